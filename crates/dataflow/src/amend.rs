@@ -9,7 +9,7 @@ use weir_log::Step;
 use weir_plan::{Changes, Prefix, Range};
 
 use crate::cells::Cells;
-use crate::operators::{Flow, Graph};
+use crate::operators::{Allowance, Flow};
 use crate::run::Run;
 use crate::shape::{Part, Shape};
 
@@ -25,9 +25,14 @@ impl Cells {
         let catalog = &step.state.catalog;
         let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
         let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, catalog));
-        let graph = Arc::new(Graph::new(catalog, [shape.clone()]));
+        let graph = self.live.read().private_graph(&shape, catalog);
         let steps = vec![step.clone(), step_after(step, changes)];
-        let flow = Flow::new(graph, steps, [(shape.table, u64::MAX)], self.flow_bytes);
+        let flow = Flow::new(
+            graph,
+            steps,
+            &[shape.table],
+            Allowance { cost: u64::MAX, bytes: self.flow_bytes },
+        );
         let mut run = Run::new(self.clone(), flow, Some(range.key.digest())).up_to(step.position);
         run.finish().await;
         let mut patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default();

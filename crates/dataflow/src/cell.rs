@@ -10,9 +10,10 @@ use weir_plan::{Prefix, Range};
 use weir_types::{Digest, IndexId, Key, Position};
 
 use crate::cache::Weigh;
-use crate::head::{Effect, Head, Version};
+use crate::head::{Effect, Head, Retention, Version};
 use crate::limits::{
-    LEAST_SPARED_COST, MAX_UNREAD_PATCHES, MAX_UNREAD_PATCHES_OF_MERGED, REPRIEVES, TASK_COST,
+    COST_PER_PAST, LEAST_SPARED_COST, MAX_PAST_POSITIONS, MAX_UNREAD_PATCHES,
+    MAX_UNREAD_PATCHES_OF_MERGED, REPRIEVES, ROW_COST,
 };
 use crate::live::Followed;
 use crate::shape::{Part, Patch};
@@ -47,14 +48,14 @@ pub struct Interest {
 impl Interest {
     pub fn new(followed: Arc<Followed>, key: &Key) -> Interest {
         let digest = key.digest();
-        followed.filter.add(&followed.shape, digest);
+        followed.filter.add(followed.shape.probe, digest);
         Interest { followed, digest }
     }
 }
 
 impl Drop for Interest {
     fn drop(&mut self) {
-        self.followed.filter.remove(&self.followed.shape, self.digest);
+        self.followed.filter.remove(self.followed.shape.probe, self.digest);
     }
 }
 
@@ -142,18 +143,23 @@ impl Cell {
             if shape.columns == 0 { MAX_UNREAD_PATCHES_OF_MERGED } else { MAX_UNREAD_PATCHES };
         // No reader needs the versions in between, unless it has pinned one.
         let is_unseen = |a: &Patch, b: &Patch| !pinned.iter().any(|at| (a.at..b.at).contains(at));
+        let recent = (self.cost() / COST_PER_PAST).min(MAX_PAST_POSITIONS) as usize;
         for together in
             patches[patches.partition_point(|it| it.at <= self.through)..].chunk_by(is_unseen)
         {
             let (deltas, last) =
                 (together.iter().map(|it| &it.delta), &together[together.len() - 1]);
-            match self.head.apply(shape, deltas, (together[0].at..=last.at, pinned)) {
+            match self.head.apply(
+                shape,
+                deltas,
+                (together[0].at..=last.at, Retention { pinned, recent }),
+            ) {
                 Effect::Unseen => {}
                 Effect::Changed => *self.unread.get_mut() += 1,
                 Effect::Lost => return false,
             }
         }
-        self.unread.get() <= most.max(self.cost / TASK_COST as u32)
+        self.unread.get() <= most.max(self.cost / ROW_COST as u32)
     }
 }
 
@@ -191,7 +197,7 @@ mod tests {
     /// Law 10: what is spent on a cell between two reads is bounded, however many changes come.
     #[test]
     fn a_cell_that_nobody_reads_is_given_up_once_patches_have_cost_what_it_did() {
-        for (cost, patches) in [(0, MAX_UNREAD_PATCHES_OF_MERGED), (5000 * TASK_COST, 5000)] {
+        for (cost, patches) in [(0, MAX_UNREAD_PATCHES_OF_MERGED), (5000 * ROW_COST, 5000)] {
             let interest = Interest::new(Followed::alone(shape(Part::First)), &Key::EMPTY);
             let nothing = Prefix { is_complete: true, ..Prefix::default() };
             let mut cell = Cell::new(interest, (nothing, 2), Position(0), cost);

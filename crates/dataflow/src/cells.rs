@@ -121,6 +121,13 @@ impl Cells {
     pub async fn reach(&self, position: Position) -> Arc<Step> {
         if self.now().0 < position {
             self.hasten(position);
+        }
+        self.reach_unhurried(position).await
+    }
+
+    /// Likewise, but no operator is left behind for its sake.
+    pub(crate) async fn reach_unhurried(&self, position: Position) -> Arc<Step> {
+        if self.now().0 < position {
             let _ = self.applied.subscribe().wait_for(|step| step.position >= position).await;
         }
         self.reached()

@@ -11,15 +11,47 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU8, AtomicU64};
 
-use weir_types::{Digest, Position, TableId, prefetch};
+use weir_types::{Digest, IndexId, Position, TableId, prefetch};
 
 use crate::limits::{
     CACHE_BYTES_PER_FILTER_BYTE, DEAR_FILTER_SHARE, LEAST_FILTER_BYTES, MAX_FILTER_BYTES,
 };
-use crate::shape::Shape;
 
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 const LINE_COUNTERS: usize = 48;
+
+/// All that the filter needs to know of a [shape](crate::shape::Shape).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Probe {
+    pub family: Family,
+    name: u64,
+}
+
+/// The shapes that find a value in the same line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Family {
+    /// The table that the first column of their keys comes from.
+    pub table: TableId,
+    pub is_dear: bool,
+}
+
+impl Probe {
+    /// That of one of the shapes of `index`, which is told from the others by a number.
+    pub fn new(family: Family, index: IndexId, number: usize) -> Probe {
+        Probe { family, name: (u64::from(index.0) << 16) ^ number as u64 }
+    }
+
+    #[inline]
+    fn hash(self, Digest(digest): Digest) -> u64 {
+        (digest ^ self.name).wrapping_mul(SPREAD)
+    }
+
+    /// A short hash of it and a digest.
+    #[inline]
+    pub fn fingerprint(self, digest: Digest) -> u32 {
+        (self.hash(digest) >> 32) as u32
+    }
+}
 
 #[repr(align(64))]
 struct Line {
@@ -29,7 +61,7 @@ struct Line {
     traces: [AtomicU64; 2],
 }
 
-/// The lines for most shapes, and those for the shapes that are [dear](Shape::is_dear). Those have few cells, and so
+/// The lines for most shapes, and those for the shapes that are [dear](crate::shape::Shape::is_dear). Those have few cells, and so
 /// are spared the false positives of the others.
 pub struct Filter([Box<[Line]>; 2]);
 
@@ -46,56 +78,60 @@ impl Filter {
 
     /// The line of a value, and which of its traces.
     #[inline]
-    fn line(&self, family: TableId, is_dear: bool, Digest(digest): Digest) -> (&Line, usize) {
+    fn line(&self, Family { table, is_dear }: Family, Digest(digest): Digest) -> (&Line, usize) {
         let (lines, hash) =
-            (&self.0[usize::from(is_dear)], (digest ^ u64::from(family.0)).wrapping_mul(SPREAD));
+            (&self.0[usize::from(is_dear)], (digest ^ u64::from(table.0)).wrapping_mul(SPREAD));
         (&lines[(((hash >> 32) * lines.len() as u64) >> 32) as usize], (hash >> 31) as usize % 2)
     }
 
     #[inline]
-    fn places(&self, shape: &Shape, digest: Digest) -> ([&AtomicU8; 2], &AtomicU64) {
-        let (Line { counters, traces }, trace) = self.line(shape.family, shape.is_dear, digest);
-        let name =
-            (u64::from(shape.index.0) << 16) ^ (shape.columns << 2 | shape.part as usize) as u64;
-        let hash = (digest.0 ^ name).wrapping_mul(SPREAD);
+    fn places(&self, probe: Probe, digest: Digest) -> ([&AtomicU8; 2], &AtomicU64) {
+        let (Line { counters, traces }, trace) = self.line(probe.family, digest);
+        let hash = probe.hash(digest);
         let counter =
             |shift: u32| &counters[(usize::from((hash >> shift) as u16) * LINE_COUNTERS) >> 16];
         ([counter(48), counter(32)], &traces[trace])
     }
 
-    /// Starts to load the lines in which some values of a `table` will be looked for.
-    pub fn prefetch(&self, table: TableId, digests: &[Digest]) {
+    /// Starts to load the lines in which some values will be looked for.
+    pub fn prefetch(&self, family: Family, digests: &[Digest]) {
         for &digest in digests {
-            prefetch(std::ptr::from_ref(self.line(table, false, digest).0).addr());
+            prefetch(std::ptr::from_ref(self.line(family, digest).0).addr());
         }
     }
 
     /// Counts a cell, or anything else that wants the changes of a key.
-    pub fn add(&self, shape: &Shape, digest: Digest) {
-        for counter in self.places(shape, digest).0 {
+    pub fn add(&self, probe: Probe, digest: Digest) {
+        for counter in self.places(probe, digest).0 {
             let _ = counter.fetch_update(SeqCst, SeqCst, |count| count.checked_add(1));
         }
     }
 
     /// Undoes [`add`](Self::add).
-    pub fn remove(&self, shape: &Shape, digest: Digest) {
-        for counter in self.places(shape, digest).0 {
+    pub fn remove(&self, probe: Probe, digest: Digest) {
+        for counter in self.places(probe, digest).0 {
             let _ = counter.fetch_update(Relaxed, Relaxed, |n| (n < u8::MAX).then(|| n - 1));
         }
     }
 
     /// Notes that a key has changed `at` a position, and says whether anything may want that.
     #[inline]
-    pub fn test(&self, shape: &Shape, digest: Digest, at: Position) -> bool {
-        let ([first, second], trace) = self.places(shape, digest);
+    pub fn test(&self, probe: Probe, digest: Digest, at: Position) -> bool {
+        let ([first, second], trace) = self.places(probe, digest);
         if trace.load(SeqCst) < at.0 {
             trace.fetch_max(at.0, SeqCst);
         }
         first.load(SeqCst) > 0 && second.load(SeqCst) > 0
     }
 
+    /// Whether anything may want the changes of a key.
+    #[inline]
+    pub fn has(&self, probe: Probe, digest: Digest) -> bool {
+        self.places(probe, digest).0.iter().all(|counter| counter.load(Relaxed) > 0)
+    }
+
     /// Whether a change to a key after `position` may have been tested already.
-    pub fn may_have_changed(&self, shape: &Shape, digest: Digest, position: Position) -> bool {
-        self.places(shape, digest).1.load(SeqCst) > position.0
+    pub fn may_have_changed(&self, probe: Probe, digest: Digest, position: Position) -> bool {
+        self.places(probe, digest).1.load(SeqCst) > position.0
     }
 }

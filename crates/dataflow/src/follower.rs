@@ -23,11 +23,12 @@ use crate::cells::Cells;
 use crate::lanes::Lanes;
 use crate::limits::{
     CELL_FUEL, CHURNED_LANE_COST, CHURNED_LANES, FILTER_FUEL, FIRST_CREDIT, LANE_COST,
-    LEAST_ALLOWANCE, LEAST_OPERATOR_WAIT, MAX_OPERATOR_WAIT, PATCHED_ROWS, PREFETCHED_CELLS,
+    LEAST_ALLOWANCE, LEAST_OPERATOR_WAIT, MAX_OPERATOR_WAIT, PATCH_COST, PATCHED_ROWS,
+    PREFETCHED_CELLS,
 };
 use crate::live::{Followed, Following, Operator};
 use crate::miss::Had;
-use crate::operators::{Finished, Flow, Kept, patches_of};
+use crate::operators::{Allowance, Finished, Flow, patches_of};
 use crate::pins::Pin;
 use crate::quantum::Quantum;
 use crate::read::hashes_of;
@@ -149,7 +150,7 @@ impl Cells {
         // The positions of those that are left behind stay readable: the cells keep the one that is published.
         let mut outcomes = Vec::new();
         for mut run in runs {
-            let late = (!run.flow.is_done()).then(|| self.leave_behind(following, &run));
+            let late = (!run.flow.is_done()).then(|| self.leave_behind(following, &mut run));
             for finished in run.flow.take_finished() {
                 self.conclude(following, finished, None, quantum).await;
             }
@@ -172,8 +173,8 @@ impl Cells {
                 .changes
                 .by_table(&step.state.catalog, |it| following.tested.contains_key(&it))
             {
-                for &column in &following.tested[&rows.table.id] {
-                    self.filter.prefetch(rows.table.id, rows.digests(column));
+                for &(column, family) in &following.tested[&rows.table.id] {
+                    self.filter.prefetch(family, rows.digests(column));
                 }
             }
         }
@@ -214,22 +215,13 @@ impl Cells {
             }
             is_busy || start.is_some()
         });
-        // Beyond this, computing its keys afresh is cheaper than following.
-        let allowance = |operator: &Operator| LEAST_ALLOWANCE + operator.worth.load(Relaxed);
+        let allowance = Allowance { cost: LEAST_ALLOWANCE, bytes: self.flow_bytes };
         let demand = Demand::new(self.clone(), None);
         let in_step = |lane: usize| {
             let is_ours = |table| !behind.contains(&table) && lanes.of(table) == lane;
-            let allowance =
-                |table| is_ours(table).then(|| allowance(&following.operators[&table].0));
-            // A lane had best test the changes on its own thread.
-            let kept = (lanes.count() == 1).then_some::<&dyn Kept>(&demand);
-            let flow = Flow::of_affected(
-                graph.clone(),
-                steps.to_vec(),
-                allowance,
-                kept,
-                self.flow_bytes / lanes.count(),
-            );
+            let allowance = Allowance { bytes: allowance.bytes / lanes.count(), ..allowance };
+            let flow =
+                Flow::of_affected(graph.clone(), steps.to_vec(), is_ours, Some(&demand), allowance);
             (!flow.is_done()).then(|| Run::new(self.clone(), flow, None))
         };
         let start = |(start, operators): (Position, Vec<Arc<Operator>>)| {
@@ -244,8 +236,8 @@ impl Cells {
             };
             all.extend_from_slice(&steps[1..]);
             let graph = following.graph_for(&all[0].state.catalog, &operators);
-            let outputs = operators.iter().map(|operator| (operator.table, allowance(operator)));
-            let flow = Flow::new(graph, all, outputs, self.flow_bytes);
+            let outputs = Vec::from_iter(operators.iter().map(|operator| operator.table));
+            let flow = Flow::new(graph, all, &outputs, allowance);
             Some(Run::new(self.clone(), flow, None))
         };
         let rejoining = starts.into_iter().filter_map(start);
@@ -257,7 +249,8 @@ impl Cells {
     }
 
     /// Holds the operators that `run` has not finished where it began. Gives a pin of where it ends.
-    fn leave_behind(&self, following: &Following, run: &Run) -> Arc<Pin> {
+    fn leave_behind(&self, following: &Following, run: &mut Run) -> Arc<Pin> {
+        run.flow.tell_all();
         let [start, end] = [run.flow.steps().first(), run.flow.steps().last()]
             .map(|step| step.expect("it has a step").position);
         let pin = Arc::new(self.pin(start));
@@ -301,12 +294,13 @@ impl Cells {
         quantum: &mut Quantum,
     ) {
         let (operator, shapes) = &following.operators[&table];
+        let cost = cost + PATCH_COST * patches.iter().flatten().map(Vec::len).sum::<usize>() as u64;
         operator.recent_cost.fetch_add(cost, Relaxed);
         // One that keeps giving up without having saved anything runs into debt, and so is seldom tried.
         let is_fined = patches.is_none() && !self.tuning.is_churned;
         self.charge(operator, cost + if is_fined { 2 * FIRST_CREDIT as u64 } else { 0 });
         let Some(patches) = patches else { return self.evict(operator) };
-        for (followed, mut patches) in shapes.iter().zip(patches) {
+        for (followed, mut patches) in shapes.iter().zip(patches).filter(|(_, it)| !it.is_empty()) {
             self.patch(followed, &mut patches, quantum).await;
         }
         if late.is_some() || !operator.frontier.is_in_step() {

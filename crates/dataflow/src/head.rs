@@ -12,15 +12,18 @@ use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
 use weir_plan::{Prefix, RowOrder};
-use weir_types::{PackedRow, Packer, Position};
+use weir_types::{Key, PackedRow, Packer, Position};
 
 use self::edits::{Placed, Unknown};
+pub use self::pasts::Retention;
+use self::pasts::{Past, Pasts};
 use self::reserve::Reserve;
 use crate::limits::MAX_HEAD_BYTES;
 use crate::shape::{Delta, Part, Shape};
 use crate::version::{Current, Dependency};
 
 mod edits;
+mod pasts;
 mod reserve;
 
 /// Some rows, and the positions at which they are true.
@@ -52,19 +55,11 @@ pub enum Effect {
     Lost,
 }
 
-/// A version that has ended.
-struct Past {
-    prefix: Prefix,
-    positions: std::ops::Range<Position>,
-    earlier: Option<Box<Past>>,
-}
-
 pub struct Head {
     prefix: Prefix,
     since: Position,
     pub version: Current,
-    /// The version before, for fills that started before the last change, and any that are pinned.
-    past: Option<Box<Past>>,
+    pasts: Option<Box<Pasts>>,
     reserve: Option<Box<Reserve>>,
     /// How many rows were asked for, and how many of those came.
     wanted: u32,
@@ -75,7 +70,7 @@ impl Head {
     /// A head of what was fetched `at` a position, when so many rows were `wanted`.
     pub fn new(version: Current, prefix: Prefix, at: Position, wanted: usize) -> Head {
         let (wanted, fetched) = (wanted as u32, prefix.rows.len() as u32);
-        Head { prefix, since: at, version, past: None, reserve: None, wanted, fetched }
+        Head { prefix, since: at, version, pasts: None, reserve: None, wanted, fetched }
     }
 
     /// The same, with the rows that were not wanted in reserve.
@@ -101,7 +96,7 @@ impl Head {
         let (prefix, since, dependency) = if self.since <= at {
             (&self.prefix, self.since, Some(self.version.dependency))
         } else {
-            let past = self.pasts().find(|past| past.positions.contains(&at))?;
+            let past = self.pasts.as_ref()?.at(at)?;
             (&past.prefix, past.positions.start, None)
         };
         // A reader asks for some rows to spare, so it is given a head that has lost a few.
@@ -125,8 +120,13 @@ impl Head {
         }
     }
 
-    fn pasts(&self) -> impl Iterator<Item = &Past> {
-        std::iter::successors(self.past.as_deref(), |past| past.earlier.as_deref())
+    /// The place of the last row that it has, unless it has all.
+    pub fn floor(&self, rank: &RowOrder) -> Option<Key> {
+        match &self.reserve {
+            Some(reserve) => reserve.floor().cloned(),
+            None if self.prefix.is_complete => None,
+            None => self.prefix.rows.iter().last().map(|row| rank.key(row)),
+        }
     }
 
     /// All the rows that it has, and the position from which they are true.
@@ -165,13 +165,12 @@ impl Head {
         (self.prefix, self.since) = (prefix, self.since.max(reserve.since));
     }
 
-    /// Applies the changes that were made at some `positions`, in order, as one. It has no version in between. Of its
-    /// older versions it keeps the last, and those that are true at one of the `pinned` positions.
+    /// Applies the changes that were made at some `positions`, in order, as one. It has no version in between.
     pub fn apply<'d>(
         &mut self,
         shape: &Shape,
         deltas: impl Iterator<Item = &'d Delta>,
-        (positions, pinned): (RangeInclusive<Position>, &[Position]),
+        (positions, retention): (RangeInclusive<Position>, Retention),
     ) -> Effect {
         let (first, at) = positions.into_inner();
         assert!(first >= self.since, "changes come in order");
@@ -186,8 +185,11 @@ impl Head {
         let positions = std::mem::replace(&mut self.since, at)..first;
         if positions.start < at {
             self.version.advance();
-            let earlier = only_pinned(self.past.take(), pinned);
-            self.past = Some(Box::new(Past { prefix: old, positions, earlier }));
+            let past = Past { prefix: old, positions };
+            match &mut self.pasts {
+                Some(pasts) => pasts.push(past, retention),
+                None => self.pasts = Some(Box::new(Pasts::new(past))),
+            }
         }
         let Prefix { rows, is_complete } = &self.prefix;
         let is_of_use = (*is_complete || !rows.is_empty()) && rows.heap_size() <= MAX_HEAD_BYTES;
@@ -201,7 +203,7 @@ impl Head {
         deltas: impl Iterator<Item = &'d Delta>,
         at: Position,
     ) -> Result<Option<Prefix>, Unknown> {
-        let (rank, mut placed) = (&shape.rank, Placed::of(&shape.rank, deltas)?);
+        let (rank, mut placed) = (&shape.rank, Placed::of(shape, deltas)?);
         if let Some(reserve) = &self.reserve {
             placed.0.retain(|(place, _)| !reserve.ends_before(place));
         }
@@ -248,9 +250,9 @@ impl Head {
 
     /// The bytes that it points to.
     pub fn heap_size(&self) -> usize {
-        let past = self.pasts().map(|past| size_of::<Past>() + past.prefix.rows.heap_size());
+        let pasts = self.pasts.as_ref().map_or(0, |pasts| pasts.size());
         let reserve = self.reserve.as_ref().map_or(0, |reserve| reserve.size());
-        self.prefix.rows.heap_size() + past.sum::<usize>() + reserve
+        self.prefix.rows.heap_size() + pasts + reserve
     }
 }
 
@@ -258,13 +260,6 @@ fn pack(rows: &[&[u8]]) -> Packer {
     let mut packer = Packer::with_capacity(rows.iter().map(|row| row.len() + 2).sum());
     rows.iter().for_each(|row| packer.push(row));
     packer
-}
-
-/// Those of some versions that are true at a `pinned` position.
-fn only_pinned(past: Option<Box<Past>>, pinned: &[Position]) -> Option<Box<Past>> {
-    let mut past = past?;
-    past.earlier = only_pinned(past.earlier.take(), pinned);
-    if pinned.iter().any(|at| past.positions.contains(at)) { Some(past) } else { past.earlier }
 }
 
 #[cfg(test)]

@@ -3,13 +3,15 @@
 //! A head is fetched at a position that the follower has passed by the time that it comes, and the changes to its
 //! key in between have been dropped. Usually the [filter](crate::filter) can tell that there were none. Otherwise
 //! the hole is *opened*: from then on it gathers its key's changes, and the earlier ones are *bridged*, by a
-//! private flow of the entries in between. A slow computation opens its hole first, so it may take any time.
+//! private flow of the entries in between. If that would cost more than the key did, the key is computed again at a
+//! position from which the hole has all changes. A slow computation opens its hole first, so it may take any time.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use weir_log::Step;
 use weir_plan::{Prefix, Range};
@@ -18,10 +20,14 @@ use weir_types::{HashMap, Key, Position};
 
 use crate::cell::{Cell, CellId, Interest};
 use crate::cells::Cells;
-use crate::head::{Effect, Head, Version};
-use crate::limits::{LEAST_ALLOWANCE, LEAST_BRIDGE_ALLOWANCE, MAX_BRIDGED_STEPS, MAX_HEAD_BYTES};
+use crate::head::{Effect, Head, Retention, Version};
+use crate::limits::{
+    LEAST_ALLOWANCE, LEAST_BRIDGE_ALLOWANCE, MAX_BRIDGED_STEPS, MAX_HEAD_BYTES,
+    ONLY_BRIDGE_ALLOWANCE,
+};
 use crate::live::{Basis, Followed};
-use crate::operators::{Flow, Graph, patches_of};
+use crate::miss::Had;
+use crate::operators::{Allowance, Flow, patches_of};
 use crate::run::{Demand, Run};
 use crate::shape::{Part, Patch, Shape};
 use crate::version::Dependency;
@@ -47,6 +53,10 @@ struct Gathered {
 }
 
 impl Holes {
+    pub fn are_closed(&self) -> bool {
+        self.count.load(SeqCst) == 0
+    }
+
     /// Those that are open, if any are. None is filled while the lock is held, so a patch that is both gathered
     /// and applied meanwhile reaches each cell once.
     pub fn lock(&self) -> Option<MutexGuard<'_, Open>> {
@@ -136,6 +146,19 @@ impl Hole {
             self.bridged = (position, patches);
         }
         Some(())
+    }
+
+    /// Computes its key where it needs no bridge, and makes a cell of that.
+    async fn fill_afresh(self) -> Option<Dependency> {
+        let (cells, CellId { index, key, part }) = (self.cells.clone(), self.id.clone());
+        let range = Range { reverse: part == Part::Last, ..Range::head(index, key, self.wanted) };
+        let step = cells.reach_unhurried(self.from).await;
+        self.interest.followed.is_live().then_some(())?;
+        let least_rows = range.rows / 2 + 1;
+        match cells.compute(&step, &[(range, least_rows)]).await.ok()?.pop()? {
+            Had::Upquery(prefix, cost) => self.fill(prefix, step.position, cost),
+            _ => None,
+        }
     }
 
     /// The position after which it has all the changes.
@@ -276,7 +299,7 @@ impl Cells {
             position.min(self.now().0).min(operator.frontier.get().unwrap_or_default())
         });
         followed.since <= position
-            && !followed.filter.may_have_changed(&followed.shape, digest, settled)
+            && !followed.filter.may_have_changed(followed.shape.probe, digest, settled)
     }
 
     /// Caches a head that was true `at` a position. Gives the version that it had.
@@ -304,14 +327,24 @@ impl Cells {
         let is_near =
             self.now().0.0.saturating_sub(at.0) <= MAX_BRIDGED_STEPS || id.part == Part::Any;
         let permit = followed.operator.as_ref().map(|it| it.bridges.clone().try_acquire_owned());
-        if !is_near && cost < LEAST_ALLOWANCE || matches!(permit, Some(Err(_))) {
+        let is_open = || followed.holes.lock().is_some_and(|it| it.by_key.contains_key(&id.key));
+        let is_computed = followed.operator.is_some() && id.part != Part::Any;
+        if !is_near && cost < LEAST_ALLOWANCE
+            || matches!(permit, Some(Err(_)))
+            || is_computed && is_open()
+        {
             return Version { dependency: None, ..fetched };
         }
         let mut hole = Hole::open(self, followed.clone(), id, wanted);
-        let mut filling = Box::pin(async move {
+        let mut filling: BoxFuture<_> = Box::pin(async move {
             let _permit = permit;
-            hole.bridge(at, LEAST_BRIDGE_ALLOWANCE + 2 * cost).await?;
-            hole.fill(prefix, at, cost)
+            let least = if is_computed { LEAST_BRIDGE_ALLOWANCE } else { ONLY_BRIDGE_ALLOWANCE };
+            match hole.bridge(at, least + cost).await {
+                Some(()) => hole.fill(prefix, at, cost),
+                // That version is not the one that was fetched.
+                None if is_computed => Box::pin(hole.fill_afresh()).await.and(None),
+                None => None,
+            }
         });
         let dependency = (&mut filling).now_or_never().unwrap_or_else(|| {
             tokio::spawn(filling);
@@ -365,8 +398,9 @@ impl Cells {
         (is_same && first.index(shape.index).is_some()).then_some(())?;
         let mut patches = Vec::new();
         if first.is_virtual(shape.table) {
-            let graph = Arc::new(Graph::new(first, [shape.clone()]));
-            let flow = Flow::new(graph, steps, [(shape.table, allowance)], self.flow_bytes);
+            let graph = self.live.read().private_graph(shape, first);
+            let allowance = Allowance { cost: allowance, bytes: self.flow_bytes };
+            let flow = Flow::new(graph, steps, &[shape.table], allowance);
             let mut run = Run::new(self.clone(), flow, Some(key.digest()));
             run.finish().await;
             patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default();
@@ -391,9 +425,19 @@ impl Cells {
     /// the earlier. Both must be in the stream's window. It may give fewer rows, or fail to tell.
     pub async fn carry(
         self: &Arc<Self>,
-        (range, prefix): (&Range, Prefix),
+        head: (&Range, Prefix),
         from: Position,
         to: Position,
+    ) -> Option<Prefix> {
+        self.carry_within(head, (from, to), u64::MAX).await
+    }
+
+    /// Likewise, unless that would cost more than `allowance`.
+    pub(crate) async fn carry_within(
+        self: &Arc<Self>,
+        (range, prefix): (&Range, Prefix),
+        (from, to): (Position, Position),
+        allowance: u64,
     ) -> Option<Prefix> {
         if from == to {
             return Some(prefix);
@@ -402,7 +446,7 @@ impl Cells {
         let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
         let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, &catalog));
         let mut patches =
-            self.changes_of(&shape, &range.key, (from.min(to), from.max(to)), u64::MAX).await?;
+            self.changes_of(&shape, &range.key, (from.min(to), from.max(to)), allowance).await?;
         if to < from {
             patches.reverse();
             patches = Vec::from_iter(
@@ -424,7 +468,8 @@ impl Cells {
             Head::new(self.versions.begin(None), prefix, at, wanted).with_reserve(&shape.rank);
         for together in patches.chunk_by(|a, b| a.at == b.at) {
             let deltas = together.iter().map(|patch| &patch.delta);
-            (head.apply(shape, deltas, (at..=at, &[])) != Effect::Lost).then_some(())?;
+            (head.apply(shape, deltas, (at..=at, Retention::default())) != Effect::Lost)
+                .then_some(())?;
         }
         Some(head.whole().0)
     }

@@ -35,6 +35,10 @@ pub const MAX_PATCHING_FUEL: u64 = 16 * fuel::SLICE;
 pub const FILTER_FUEL: u64 = 16;
 /// How many of a table's changed rows are patched in together.
 pub const PATCHED_ROWS: usize = 2048;
+/// A cell keeps one more of its recent versions for each so much that it has cost, within so many positions and bytes.
+pub const COST_PER_PAST: u64 = 32;
+pub const MAX_PAST_POSITIONS: u64 = 512;
+pub const MAX_PAST_BYTES: usize = 64 << 10;
 /// The most older positions whose versions a cell keeps.
 pub const MAX_PINS: usize = 32;
 /// So many of the last positions are the trail.
@@ -51,14 +55,25 @@ pub const DEAR_FILTER_SHARE: usize = 8;
 
 /// Upqueries and following are both reckoned in rows read, each of which takes about this much fuel.
 pub const COST_FUEL: u64 = 512;
-/// What a task of an operator costs, and a lookup.
-pub const TASK_COST: u64 = 2;
+/// So many changed rows can be passed on for the cost of one, and so many tested at a gate.
+pub const CHANGES_PER_COST: u64 = 4;
+pub const TESTS_PER_COST: u64 = 32;
+/// What working out a row's patch costs, what applying it does, and a lookup.
+pub const ROW_COST: u64 = 2;
+pub const PATCH_COST: u64 = 2;
 pub const LOOKUP_COST: u64 = 16;
 /// What an operator spends before the next has its turn, and how many such turns may pass before lookups are sent.
 pub const SLICE_COST: u64 = fuel::SLICE / COST_FUEL / 2;
 pub const SLICES_PER_ROUND: u32 = 16;
 /// The most changed rows of a table that one task takes.
 pub const ROWS_PER_TASK: usize = 512;
+/// Likewise for an operator's, whose lookups are prefetched together.
+pub const CHANGES_PER_TASK: usize = PREFETCHED_CELLS;
+/// So many changed rows of a table are tested before a flow begins, so that it need not visit the operators which want none.
+pub const MAX_FORETESTED_ROWS: usize = 64;
+/// A gate makes at most so many tests of a row, and a flow remembers so many that have failed.
+pub const MAX_GATE_TESTS: usize = 8;
+pub const MAX_NOTED_REFUSALS: usize = 64 << 10;
 /// A row whose expressions take more than this is not followed: its keys become holes.
 pub const MAX_FOLLOWED_ROW_FUEL: u64 = fuel::SLICE;
 /// One batch of entries may cost an operator this much more than all its cells did.
@@ -117,7 +132,7 @@ pub const MAX_HINT_VERSIONS: usize = 8;
 pub const MAX_MARKED_ROWS: usize = 16 << 10;
 
 /// The operators get another thread for each so much that a batch costs them. The second is for tests.
-pub const LANE_COST: u64 = 1536;
+pub const LANE_COST: u64 = 3072;
 pub const CHURNED_LANE_COST: u64 = 8;
 pub const CHURNED_LANES: usize = 3;
 /// They are divided again after so many batches, or after what so many would cost one lane.
@@ -130,10 +145,12 @@ pub const MAX_OPERATOR_WAIT: Duration = Duration::from_millis(25);
 pub const LEAST_OPERATOR_PATIENCE: Duration = Duration::from_millis(20);
 /// A cell that has cost less than this is computed again, rather than carried to another position.
 pub const LEAST_CARRIED_COST: u64 = 256;
-/// Catching a new cell up may cost this much more than computing it twice.
-pub const LEAST_BRIDGE_ALLOWANCE: u64 = 4 << 10;
+/// Catching a new cell up may cost this much more than computing it. Beyond that it is computed again, at a later position.
+pub const LEAST_BRIDGE_ALLOWANCE: u64 = 32;
+/// The same for one that has no upquery.
+pub const ONLY_BRIDGE_ALLOWANCE: u64 = 4 << 10;
 /// The most new cells of an operator that may be catching up at once.
-pub const MAX_BRIDGES: usize = 16;
+pub const MAX_BRIDGES: usize = 64;
 
 /// What a new operator may spend before it has saved anything.
 pub const FIRST_CREDIT: i64 = 16 << 10;

@@ -15,7 +15,7 @@ use weir_plan::Catalog;
 use weir_planted::Bug;
 use weir_types::{HashMap, IndexId, Position, TableId};
 
-use crate::filter::Filter;
+use crate::filter::{Family, Filter};
 use crate::hole::Holes;
 use crate::limits::{FIRST_CREDIT, MAX_BRIDGES};
 use crate::operators::{Graph, Nodes, Output};
@@ -106,9 +106,9 @@ impl Operator {
 /// All that is followed, as the follower needs it.
 pub struct Following {
     pub tables: HashMap<TableId, Vec<Arc<Followed>>>,
-    pub operators: BTreeMap<TableId, (Arc<Operator>, Vec<Arc<Followed>>)>,
+    pub operators: HashMap<TableId, (Arc<Operator>, Vec<Arc<Followed>>)>,
     /// The columns of each table by which its changed rows are tested against the filter.
-    pub tested: HashMap<TableId, BTreeSet<usize>>,
+    pub tested: HashMap<TableId, BTreeSet<(usize, Family)>>,
     /// Absent if there are no operators.
     graph: Option<Arc<Graph>>,
 }
@@ -143,18 +143,46 @@ pub struct Live {
     /// What of that outlasts a change to other operators.
     nodes: Option<Arc<Nodes>>,
     outputs: HashMap<TableId, Arc<Output>>,
+    /// The graphs for one shape each, of the latest catalog.
+    private: Mutex<HashMap<ShapeId, Arc<Graph>>>,
     filter: Arc<Filter>,
     versions: Arc<Versions>,
 }
 
 impl Live {
     pub fn new(begun: Arc<Step>, filter: Arc<Filter>, versions: Arc<Versions>) -> Live {
-        let (shapes, operators, debts, following, graph, nodes, outputs) = Default::default();
-        Live { begun, shapes, operators, debts, following, graph, nodes, outputs, filter, versions }
+        let (shapes, operators, debts, following, graph, nodes, outputs, private) =
+            Default::default();
+        Live {
+            begun,
+            shapes,
+            operators,
+            debts,
+            following,
+            graph,
+            nodes,
+            outputs,
+            private,
+            filter,
+            versions,
+        }
     }
 
     pub fn shape(&self, id: ShapeId) -> Option<Arc<Followed>> {
         self.shapes.get(&id).cloned()
+    }
+
+    /// The graph for the private flows of one `shape`, with lookups under `catalog`.
+    pub fn private_graph(&self, shape: &Arc<Shape>, catalog: &Arc<Catalog>) -> Arc<Graph> {
+        let new = || Arc::new(Graph::new(catalog, [shape.clone()]));
+        if !Arc::ptr_eq(catalog, &self.begun.state.catalog) {
+            return new();
+        }
+        self.private
+            .lock()
+            .entry((shape.index, shape.columns, shape.part))
+            .or_insert_with(new)
+            .clone()
     }
 
     /// Has a shape followed, if it can be. An index that is not ready gains rows without any change.
@@ -251,6 +279,7 @@ impl Live {
                 idle.iter().for_each(|operator| self.evict(operator));
             }
             self.debts.retain(|&table, _| catalog.table(table).is_some());
+            self.private.get_mut().clear();
         }
         self.begun = last.outline();
         let following = self.following.take().unwrap_or_else(|| Arc::new(self.compile(&before)));
@@ -262,6 +291,7 @@ impl Live {
     pub fn restart(&mut self, step: Arc<Step>) {
         self.operators.clone().values().for_each(|operator| self.evict(operator));
         self.drop_shapes(|_| true);
+        self.private.get_mut().clear();
         self.begun = step;
     }
 
@@ -269,7 +299,7 @@ impl Live {
         let mut tables = HashMap::<_, Vec<_>>::default();
         let empty =
             |(&table, operator): (_, &Arc<Operator>)| (table, (operator.clone(), Vec::new()));
-        let mut operators = BTreeMap::from_iter(self.operators.iter().map(empty));
+        let mut operators = HashMap::from_iter(self.operators.iter().map(empty));
         for followed in self.shapes.values() {
             match operators.get_mut(&followed.shape.table) {
                 Some((_, shapes)) => shapes.push(followed.clone()),
@@ -284,17 +314,18 @@ impl Live {
             let outputs = operators.iter_mut().map(|(&table, (_, shapes))| {
                 // An output has its shapes in this order, whenever it was made.
                 shapes.sort_by_key(|it| (it.shape.index, it.shape.columns, it.shape.part as u8));
-                let output = || nodes.output(shapes.iter().map(|followed| followed.shape.clone()));
+                let output =
+                    || Output::new(nodes, shapes.iter().map(|followed| followed.shape.clone()));
                 self.outputs.entry(table).or_insert_with(output).clone()
             });
             Arc::new(Graph::over(nodes.clone(), outputs))
         });
         self.graph.clone_from(&graph);
         let mut tested = HashMap::<_, BTreeSet<_>>::default();
-        for shape in self.shapes.values().map(|it| &it.shape).filter(|shape| !shape.is_dear) {
-            let of_table =
-                |first: usize| shape.groups().map_or(Some(first), |it| it.key[first].as_column());
-            tested.entry(shape.family).or_default().extend(shape.first_column().and_then(of_table));
+        let shapes = tables.values().flatten().map(|followed| &followed.shape);
+        let own = shapes.filter_map(|it| Some((it.table, it.probe, it.first_column()?)));
+        for (table, probe, column) in own.chain(graph.iter().flat_map(|graph| graph.tests())) {
+            tested.entry(table).or_default().insert((column, probe.family));
         }
         Following { tables, operators, tested, graph }
     }

@@ -252,7 +252,7 @@ impl Cells {
             }
         }
         let (latest, prefix, _) = self.latest(range).filter(|_| cost >= LEAST_CARRIED_COST)?;
-        let prefix = Box::pin(self.carry((range, prefix), latest, at)).await?;
+        let prefix = Box::pin(self.carry_within((range, prefix), (latest, at), cost)).await?;
         let is_long = prefix.is_complete || prefix.rows.len() > range.rows / 2;
         is_long.then_some(Version { prefix, since: at, dependency: None })
     }

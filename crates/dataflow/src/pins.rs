@@ -1,6 +1,6 @@
 //! The older positions at which cells are still being read.
 //!
-//! A cell keeps only the version before its last, and those that are true at a pinned position. So an operator
+//! A cell keeps only its last few versions, and those that are true at a pinned position. So an operator
 //! that is behind, or a long computation, finds even the busiest cells as they were where it is.
 //! While reads are being filled at other workers' positions, all the last few are pinned. Those are the *trail*.
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
@@ -10,10 +11,12 @@ use smallvec::SmallVec;
 use weir_log::Step;
 use weir_plan::{Prefix, Range, RowOrder};
 use weir_types::{
-    Digest, Key, PackedRow, PackedRows, Packer, Position, Result, Row, SqlState, TableId,
+    Digest, IndexId, Key, PackedRows, Packer, Position, Result, Row, SqlState, TableId,
 };
 
+use crate::cell::CellId;
 use crate::cells::Cells;
+use crate::filter::Probe;
 use crate::hints::Rehearsal;
 use crate::limits::{
     COST_FUEL, KEPT_LIST_ROWS, LEAST_CARRIED_COST, LEAST_REHEARSED_CELL_COST, LIST_PAGE_ROWS,
@@ -23,7 +26,8 @@ use crate::limits::{
 use crate::miss::Source;
 use crate::operators::{Fact, Flow, Kept, Question};
 use crate::quantum::Quantum;
-use crate::shape::Shape;
+use crate::read::hashes_of;
+use crate::shape::{Part, Shape};
 use crate::upquery::Outcome;
 
 /// A question, its answer, and what computing that has cost if it is a materialization's row or span.
@@ -62,13 +66,32 @@ impl Demand {
 
 impl Kept for Demand {
     #[inline]
-    fn may_have(&self, shape: &Shape, digest: Digest, at: Position) -> bool {
+    fn may_have(&self, probe: Probe, digest: Digest, at: Position) -> bool {
         match self.only {
             Some(only) => only == digest,
-            // Some other worker may hold it, and would keep its readers waiting for the lookups.
-            None if self.rehearsal.is_some() => true,
-            None => self.cells.filter.test(shape, digest, at),
+            // A key that is not held here is held by few, whose own lookups cost no more than a hint.
+            None if self.rehearsal.is_some() => self.cells.filter.has(probe, digest),
+            None => self.cells.filter.test(probe, digest, at),
         }
+    }
+
+    fn floor(&self, shape: &Shape, key: &Key) -> Option<Key> {
+        let id = CellId { index: shape.index, key: key.clone(), part: shape.part };
+        let section = self.only.is_none().then(|| self.cells.cache.section(&id))?;
+        let cell = section.peek(&id)?;
+        // An open hole may become a deeper cell. One that opens from now on will find the key's trace.
+        let followed = &cell.interest.followed;
+        (followed.is_live() && followed.holes.are_closed()).then(|| cell.head.floor(&shape.rank))?
+    }
+
+    fn worth(&self, table: TableId) -> u64 {
+        let live =
+            (self.only.is_none() && self.rehearsal.is_none()).then(|| self.cells.live.read());
+        live.and_then(|it| Some(it.operators.get(&table)?.worth.load(Relaxed))).unwrap_or(0)
+    }
+
+    fn prefetch(&self, index: IndexId, keys: &[&Key]) {
+        self.cells.cache.prefetch(&hashes_of(index, keys.iter().copied(), Part::First));
     }
 
     fn is_rehearsal(&self) -> bool {
@@ -257,11 +280,9 @@ impl Run {
         for (range, first_rows, cost) in &self.learned {
             let table = last.state.catalog.index(range.index).map(|index| index.table);
             let is_same = Arc::ptr_eq(&self.flow.steps()[0].state.catalog, &last.state.catalog);
-            if let Some(row) =
+            if let Some(rows) =
                 table.filter(|_| is_same).and_then(|it| self.flow.last_row(it, &range.key))
             {
-                let row = row.map(|row| PackedRow::pack(&row));
-                let rows = row.iter().map(PackedRow::as_bytes).collect();
                 cells.keep(range, Prefix { rows, is_complete: true }, last, *cost);
             } else if is_same && *cost >= LEAST_CARRIED_COST {
                 // Some of its changes may have been dropped, so it has to catch up.

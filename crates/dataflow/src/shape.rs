@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use weir_expr::SortKey;
+use smallvec::SmallVec;
+use weir_expr::{Expr, SortKey};
 use weir_plan::{Catalog, Derivation, Groups, Index, Range, RowOrder};
-use weir_types::{Digest, IndexId, Key, PackedRow, Position, RowCodec, TableId, Value};
+use weir_types::{IndexId, Key, PackedRow, Position, RowCodec, TableId, Value};
 
+use crate::filter::{Family, Probe};
 use crate::operators::Difference;
 
 /// What a cell has of its key's rows.
@@ -74,8 +76,8 @@ pub struct Shape {
     pub columns: usize,
     pub part: Part,
     pub table: TableId,
-    /// The table in whose changed rows its keys are looked for. Shapes that share that share their digests.
-    pub family: TableId,
+    pub probe: Probe,
+    key: SmallVec<[usize; 2]>,
     /// Whether working out a change to one of its keys takes more than the changed rows.
     pub is_dear: bool,
     order: RowOrder,
@@ -101,31 +103,44 @@ impl Shape {
             missing: order.missing.clone(),
         };
         let table = catalog.table(index.table).expect("an index has a table");
-        let (mut family, mut placed_by_key) = (table.id, None);
+        let (mut source, mut placed_by_key) = (table.id, None);
         if let Some(Derivation::Groups(groups)) = table.derivation.as_deref() {
             let used = if part == Part::Any { &order.columns[..columns] } else { &order.columns };
             let is_placed = used.iter().all(|by| by.column < groups.key.len());
-            (family, placed_by_key) =
+            (source, placed_by_key) =
                 (groups.source, table.derivation.clone().filter(|_| is_placed));
         }
         let sorted = Vec::from_iter(order.columns.iter().map(|by| by.column));
         let codec = index.held.as_deref().map(|held| RowCodec::new(&sorted, Some(held)));
+        let is_dear =
+            table.derivation.is_some() && (placed_by_key.is_none() || catalog.is_virtual(source));
+        let origin =
+            sorted[..columns].first().map_or(table.id, |&it| origin_of(table.id, it, catalog));
         Shape {
             index: index.id,
             codec,
             columns,
             part,
             table: table.id,
-            family,
-            is_dear: table.derivation.is_some()
-                && (placed_by_key.is_none() || catalog.is_virtual(family)),
+            probe: Probe::new(
+                Family { table: origin, is_dear },
+                index.id,
+                columns << 2 | part as usize,
+            ),
+            key: sorted[..columns].into(),
+            is_dear,
             order,
             rank,
             placed_by_key,
         }
     }
 
-    /// Its groups, if its cells can take a [`Delta::Group`].
+    /// Whether its cells can take a [`Delta::Group`].
+    pub fn takes_differences(&self) -> bool {
+        self.placed_by_key.is_some()
+    }
+
+    /// Its groups, if so.
     pub fn groups(&self) -> Option<&Groups> {
         let Derivation::Groups(groups) = self.placed_by_key.as_deref()? else { return None };
         Some(groups)
@@ -133,7 +148,7 @@ impl Shape {
 
     /// The columns of its keys.
     pub fn key_columns(&self) -> impl Iterator<Item = usize> {
-        self.order.columns[..self.columns].iter().map(|by| by.column)
+        self.key.iter().copied()
     }
 
     /// The column whose digest stands for a key, unless its one key is empty.
@@ -146,9 +161,13 @@ impl Shape {
         Key::of(self.key_columns().map(|column| &row[column]))
     }
 
-    /// The digest of that key.
-    pub fn digest_of(&self, row: &[Value]) -> Digest {
-        Key::of(self.first_column().map(|column| &row[column])).digest()
+    /// Where the row is among those of that cell.
+    pub fn place_of(&self, row: &[Value]) -> Key {
+        let mut place = Key::EMPTY;
+        for by in &self.rank.columns {
+            place.push_sorted(&row[by.column], by.descending, by.nulls_first);
+        }
+        place
     }
 
     /// The key of the cell that a packed row belongs to.
@@ -168,4 +187,23 @@ impl Shape {
     pub fn is_single(&self) -> bool {
         self.rank.columns.is_empty()
     }
+}
+
+/// The lowest table from which a `column` of `table` is copied.
+fn origin_of(table: TableId, column: usize, catalog: &Catalog) -> TableId {
+    let lower = || match catalog.table(table)?.derivation.as_deref()? {
+        Derivation::Groups(groups) => Some((groups.source, groups.key.get(column)?.as_column()?)),
+        Derivation::Join(join) => {
+            let mut all = join
+                .parts
+                .iter()
+                .flat_map(|part| part.columns.iter().map(move |it| (part.table, it)));
+            all.nth(column).and_then(|(table, expr)| Some((table, expr.as_column()?)))
+        }
+        Derivation::Pairs(pairs) => {
+            let (side, expr) = pairs.carried(&Expr::Column(column))?;
+            Some((pairs.sides[side].table, expr.as_column()?))
+        }
+    };
+    lower().map_or(table, |(source, column)| origin_of(source, column, catalog))
 }

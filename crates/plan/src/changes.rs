@@ -86,10 +86,13 @@ impl Changes {
         catalog: &'a Catalog,
         wanted: impl Fn(TableId) -> bool,
     ) -> impl Iterator<Item = ChangedRows<'a>> {
-        self.0.iter().filter(move |run| wanted(run.table)).filter_map(|run| {
-            let table = catalog.table(run.table)?;
-            Some(ChangedRows { table, run, guide: run.guide.get_or_init(|| run.guide(table)) })
-        })
+        let runs = self.0.iter().filter(move |run| wanted(run.table));
+        runs.filter_map(|run| Some(run.rows(catalog.table(run.table)?)))
+    }
+
+    /// The changed rows of one `table`, which must be as it is after the entry.
+    pub fn of<'a>(&'a self, table: &'a Table) -> Option<ChangedRows<'a>> {
+        self.0.iter().find(|run| run.table == table.id).map(|run| run.rows(table))
     }
 }
 
@@ -136,6 +139,10 @@ impl fmt::Debug for Changes {
 }
 
 impl Run {
+    fn rows<'a>(&'a self, table: &'a Table) -> ChangedRows<'a> {
+        ChangedRows { table, run: self, guide: self.guide.get_or_init(|| self.guide(table)) }
+    }
+
     /// The change at `offset`, and where the next one is.
     fn sides_at(&self, offset: usize) -> (Sides<'_>, usize) {
         let (sides, rest) =
@@ -185,8 +192,12 @@ impl<'a> ChangedRows<'a> {
     #[inline]
     pub fn digests(&self, column: usize) -> &'a [Digest] {
         let digest = |number| {
-            let value = PackedRow::value_of(self.bytes(number), column);
-            Key::of([value.as_ref().unwrap_or(&self.table.columns[column].missing)]).digest()
+            let mut key = Key::EMPTY;
+            match PackedRow::column_of(self.bytes(number), column) {
+                Some(value) => key.push_packed(value),
+                None => key.push(&self.table.columns[column].missing),
+            }
+            Digest::of(key.as_bytes())
         };
         self.guide.digests[column].get_or_init(|| self.numbers().map(digest).collect())
     }

@@ -26,6 +26,11 @@ impl Groups {
     /// The row of a `group` of the [`accumulated`](Self::accumulated) aggregates, whose others have the values
     /// `extremes`.
     pub fn row(&self, group: &Group, extremes: Vec<Value>) -> Result<Row> {
+        self.values(group, extremes).map(Row::from)
+    }
+
+    /// The values of that row.
+    pub fn values(&self, group: &Group, extremes: Vec<Value>) -> Result<Vec<Value>> {
         let (mut accumulators, mut extremes) = (group.accumulators.iter(), extremes.into_iter());
         let mut row = Vec::with_capacity(self.key.len() + self.aggregates.len() + 1);
         row.extend_from_slice(group.least_spelling());
@@ -36,9 +41,12 @@ impl Groups {
             });
         }
         let spellings = (!group.spellings.is_empty()).then_some((&group.columns, &group.spellings));
-        let state = postcard::to_stdvec(&(group.rows, &group.accumulators, spellings));
+        let state = postcard::to_extend(
+            &(group.rows, &group.accumulators, spellings),
+            Vec::with_capacity(64),
+        );
         row.push(Value::Bytes(state.expect("a group can be encoded").into()));
-        Ok(row.into())
+        Ok(row)
     }
 
     /// The row of a `group` that its [`selection`](Self::selection) has made, with all the aggregates.

@@ -51,6 +51,16 @@ pub enum Bug {
     GatherNothing,
     /// A change to a partner is dropped although it alters the outcome of a test above the join.
     OverlookTestOfPartner,
+    /// A change to a partner is tested by its own key, although the cells above it have another.
+    GatePartnerByAnyKey,
+    /// Groups drop the changes that their own cells do not want, although an operator above them does.
+    GateGroupsByOwnCells,
+    /// A group that has been looked up becomes a cell, although some of its changes were dropped.
+    LearnGroupBehindGate,
+    /// A row from a narrow index is taken to have all its columns.
+    TakeNarrowRowAsWhole,
+    /// A row that falls below the floor of a ranking stays in it.
+    IgnoreFallBelowFloor,
     /// A hint is used although its rows had changed before its write committed.
     TrustStaleHint,
     /// A hint is used although its rows have changed since it came.

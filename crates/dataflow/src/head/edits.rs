@@ -1,7 +1,7 @@
 //! What the changes to one key come to: for each place in its order, the row that is there in the end.
 
 use smallvec::SmallVec;
-use weir_plan::RowOrder;
+
 use weir_types::{Key, PackedRow};
 
 use crate::operators::Difference;
@@ -22,8 +22,8 @@ pub enum Change<'d> {
 pub struct Placed<'d>(pub SmallVec<[(Key, Change<'d>); 2]>);
 
 impl<'d> Placed<'d> {
-    pub fn of(rank: &RowOrder, deltas: impl Iterator<Item = &'d Delta>) -> Result<Self, Unknown> {
-        let mut all = SmallVec::new();
+    pub fn of(shape: &Shape, deltas: impl Iterator<Item = &'d Delta>) -> Result<Self, Unknown> {
+        let (rank, mut all) = (&shape.rank, SmallVec::new());
         for delta in deltas {
             match delta {
                 Delta::Rows(before, after) => {
@@ -35,7 +35,7 @@ impl<'d> Placed<'d> {
                     );
                 }
                 Delta::Group(difference) => {
-                    all.push((difference.place(rank), Change::Add(difference)))
+                    all.push((shape.place_of(difference.key()), Change::Add(difference)))
                 }
                 Delta::Unknown => return Err(Unknown),
             }
@@ -69,9 +69,9 @@ impl<'d> Placed<'d> {
                 _ => row_at(place),
             };
             let (Some(old), Some(groups)) = (old, shape.groups()) else { continue };
-            let mut row = old.map(|row| PackedRow::values_of(row).collect());
+            let mut row = old.map(|row| Vec::from_iter(PackedRow::values_of(row)));
             for difference in additions.into_iter().rev() {
-                row = difference.apply(groups, row.as_ref(), |_| None).ok_or(Unknown)?;
+                row = difference.apply(groups, row.as_deref(), |_| None).ok_or(Unknown)?;
             }
             edits.push((place.clone(), row.map(|row| PackedRow::pack(&row))));
         }

@@ -60,6 +60,10 @@ impl Reserve {
         self.rows.values().map(|row| &**row)
     }
 
+    pub fn floor(&self) -> Option<&Key> {
+        self.floor.as_ref()
+    }
+
     pub fn ends_before(&self, place: &Key) -> bool {
         self.floor.as_ref().is_some_and(|floor| floor < place)
     }
@@ -112,11 +116,13 @@ impl Reserve {
     }
 
     fn put(&mut self, place: Key, row: Option<&[u8]>) {
-        self.bytes -= self.rows.remove(&place).map_or(0, |old| bytes_of(&place, &old));
-        if let Some(row) = row {
-            self.bytes += bytes_of(&place, row);
-            self.rows.insert(place, row.into());
-        }
+        let empty = bytes_of(&place, &[]);
+        self.bytes += row.map_or(0, |row| empty + row.len());
+        let old = match row {
+            Some(row) => self.rows.insert(place, row.into()),
+            None => self.rows.remove(&place),
+        };
+        self.bytes -= old.map_or(0, |old| empty + old.len());
     }
 
     /// Raises the floor until it is within its bounds.

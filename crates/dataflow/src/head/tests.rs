@@ -58,7 +58,7 @@ fn a_head_and_its_reserve_are_always_a_true_prefix() {
                 change(id, before.or_else(|| table.insert(id, after?)), after)
             }));
             let before = head.first();
-            let effect = head.apply(&shape, deltas.iter(), (at..=at, &[]));
+            let effect = head.apply(&shape, deltas.iter(), (at..=at, Retention::default()));
             assert!(
                 effect != Effect::Unseen || head.first().prefix == before.prefix,
                 "seed {seed}"
@@ -90,9 +90,17 @@ fn a_version_ends_only_when_what_is_shown_changes_or_is_evicted() {
     let is_current =
         |it: &Version| versions.true_upto(&[it.dependency.unwrap()], Position(9)).is_some();
 
-    head.apply(&shape, [change(3, Some(30), Some(25))].iter(), (Position(6)..=Position(6), &[]));
+    head.apply(
+        &shape,
+        [change(3, Some(30), Some(25))].iter(),
+        (Position(6)..=Position(6), Retention::default()),
+    );
     assert!(is_current(&old));
-    head.apply(&shape, [change(1, Some(10), None)].iter(), (Position(7)..=Position(7), &[]));
+    head.apply(
+        &shape,
+        [change(1, Some(10), None)].iter(),
+        (Position(7)..=Position(7), Retention::default()),
+    );
     assert!(!is_current(&old));
 
     let (prior, new) = (head.read(Position(6), 2).unwrap(), head.read(Position(7), 2).unwrap());
@@ -112,7 +120,10 @@ fn a_head_keeps_the_version_before_its_last_and_those_that_are_pinned() {
         head.apply(
             &shape,
             [change(at, None, Some(0))].iter(),
-            (Position(at as u64)..=Position(at as u64), &[Position(3)]),
+            (
+                Position(at as u64)..=Position(at as u64),
+                Retention { pinned: &[Position(3)], recent: 0 },
+            ),
         );
     }
     let lengths = (0..=8).filter_map(|at| Some(head.read(Position(at), 9)?.prefix.rows.len()));

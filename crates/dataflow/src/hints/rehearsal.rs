@@ -18,7 +18,7 @@ use crate::limits::{
     HINT_BYTES_PER_ROW, LEAST_HINTED_WORKERS, MAX_HINT_BYTES, MAX_REHEARSED_BYTES,
     MAX_REHEARSED_ROWS, REHEARSAL_COST, REHEARSAL_PATIENCE,
 };
-use crate::operators::{Flow, Question};
+use crate::operators::{Allowance, Flow, Question};
 use crate::run::{Demand, Run};
 
 /// The rows that a rehearsal has gone by.
@@ -71,10 +71,11 @@ impl Cells {
         is_worth_it.then_some(())?;
         let next = crate::amend::step_after(&step, changes.iter().cloned().collect());
         let demand = Demand::rehearsing(self.clone(), step.position);
-        let most = REHEARSAL_COST * (1 + changes.len() as u64 / 4);
-        let allowance = |table| graph.takes_lookups(table).then_some(most);
+        let cost = REHEARSAL_COST * (1 + changes.len() as u64 / 4);
+        let (allowance, is_wanted) =
+            (Allowance { cost, bytes: self.flow_bytes }, |it| graph.takes_lookups(it));
         let flow =
-            Flow::of_affected(graph.clone(), vec![step, next], allowance, None, self.flow_bytes);
+            Flow::of_affected(graph.clone(), vec![step, next], is_wanted, Some(&demand), allowance);
         Some(Box::new(Run::with(flow, demand)))
     }
 

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use weir_expr::{Aggregate, AggregateFunction, Context};
-use weir_plan::{Group, Groups, RowOrder};
+use weir_plan::{Group, Groups};
 use weir_planted::Bug;
-use weir_types::{Key, Result, Row, Value};
+use weir_types::{Result, Row, Value};
 
 #[derive(Clone, Debug)]
 pub struct Difference {
@@ -32,15 +32,6 @@ impl Difference {
         &self.linear.columns
     }
 
-    /// Where the group's row is in an order of those.
-    pub fn place(&self, order: &RowOrder) -> Key {
-        let mut place = Key::EMPTY;
-        for by in &order.columns {
-            place.push_sorted(&self.key()[by.column], by.descending, by.nulls_first);
-        }
-        place
-    }
-
     /// Adds `sign` copies of a `row` of the source, which spells the group's `key` in this way.
     pub fn add(
         &mut self,
@@ -49,6 +40,9 @@ impl Difference {
         sign: i64,
     ) -> Result<()> {
         self.linear.update_spelled(key, linear, row, sign)?;
+        if linear.len() == groups.aggregates.len() {
+            return Ok(());
+        }
         for (nth, extreme) in extremes(groups) {
             let value = extreme.args[0].eval(row, &Context::default())?;
             match self.values.entry((nth, value)) {
@@ -87,9 +81,9 @@ impl Difference {
     pub fn apply(
         &self,
         groups: &Groups,
-        old: Option<&Row>,
+        old: Option<&[Value]>,
         mut next: impl FnMut(usize) -> Option<Value>,
-    ) -> Option<Option<Row>> {
+    ) -> Option<Option<Vec<Value>>> {
         let mut group = self.linear.clone();
         if let Some(old) = old {
             let added = std::mem::replace(&mut group, groups.group_of(old));
@@ -117,7 +111,7 @@ impl Difference {
         };
         // All are asked for at once.
         let values = Vec::from_iter(extremes(groups).map(value));
-        groups.row(&group, values.into_iter().collect::<Option<_>>()?).ok().map(Some)
+        groups.values(&group, values.into_iter().collect::<Option<_>>()?).ok().map(Some)
     }
 }
 

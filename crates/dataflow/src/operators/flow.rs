@@ -9,16 +9,34 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use weir_log::Step;
 use weir_plan::{Prefix, Range};
-use weir_types::{Digest, IndexId, Key, PackedRows, Packer, Position, Row, TableId, Value};
+use weir_planted::Bug;
+use weir_types::{Digest, HashMap, IndexId, Key, PackedRows, Packer, Position, TableId, Value};
 
 use super::Graph;
-use super::work::{Facts, History, Phase, State, States, Work};
+use super::arena::Arena;
+use super::gate::{Tester, Tests};
+use super::lookups::Facts;
+use super::state::{History, Phase, State, States, Status};
+use super::work::{Allowance, Work};
+use crate::filter::Probe;
+use crate::limits::MAX_FORETESTED_ROWS;
 use crate::shape::{Patch, Shape};
 
 /// What a flow needs to know of the cells.
 pub trait Kept {
-    /// Whether a key of `shape` with this digest may have a cell. It has changed `at` a position.
-    fn may_have(&self, shape: &Shape, digest: Digest, at: Position) -> bool;
+    /// Whether a key with this digest may have a cell, in the shape with this `probe`. It may have changed up to `at`.
+    fn may_have(&self, probe: Probe, digest: Digest, at: Position) -> bool;
+
+    /// The last place in the order of `shape` at which anything wants the rows of a key that it [may have](Self::may_have).
+    fn floor(&self, shape: &Shape, key: &Key) -> Option<Key>;
+
+    /// What computing the cells of a materialization again would cost.
+    fn worth(&self, _: TableId) -> u64 {
+        0
+    }
+
+    /// Says that some keys of an index will soon be asked for.
+    fn prefetch(&self, _: IndexId, _: &[&Key]) {}
 
     /// Whether it is one key that is being moved to another position. Its own groups are then not looked up for
     /// their extremes, which would take moving it.
@@ -74,77 +92,86 @@ pub struct Flow {
     graph: Arc<Graph>,
     /// The step before the entries, and then theirs.
     steps: Vec<Arc<Step>>,
+    allowance: Allowance,
     states: States,
+    arena: Arena,
     facts: Facts,
+    tester: Tester,
+    floors: HashMap<(Probe, Key), Option<Key>>,
     /// The nodes that have work left, sources first.
     open: Vec<usize>,
-    /// The outputs that have none, and have yet to be taken.
+    /// The outputs that have none, and have yet to be taken. Unless it `tells_all`, those that had none to do are left out.
     finished: Vec<usize>,
-    /// About the memory that it holds, and the most that it may.
+    tells_all: bool,
+    /// About the memory that it holds.
     bytes: usize,
-    max_bytes: usize,
 }
 
 impl Flow {
     /// A flow of the entries of `steps` but the first, whose catalog `graph` is of. The `outputs` are the tables
-    /// whose patches are wanted, each with the most that following may cost it.
+    /// whose patches are wanted.
     pub fn new(
         graph: Arc<Graph>,
         steps: Vec<Arc<Step>>,
-        outputs: impl IntoIterator<Item = (TableId, u64)>,
-        max_bytes: usize,
+        outputs: &[TableId],
+        allowance: Allowance,
     ) -> Flow {
-        let outputs = std::collections::BTreeMap::from_iter(outputs);
-        let mut flow =
-            Flow::of_affected(graph, steps, |it| outputs.get(&it).copied(), None, max_bytes);
-        let all =
-            outputs.keys().map(|&it| flow.graph.nodes.number_of(it).expect("it is an output"));
-        flow.finished.extend(all.filter(|&number| !flow.states[number].is_output));
+        let mut flow = Flow::of_affected(graph, steps, |it| outputs.contains(&it), None, allowance);
+        for &table in outputs {
+            let number = flow.graph.nodes.number_of(table).expect("it is an output");
+            let is_open = std::mem::replace(&mut flow.states.statuses[number].is_output, true);
+            flow.finished.extend((!is_open).then_some(number));
+        }
+        flow.tell_all();
         flow
     }
 
-    /// Likewise, but only for the outputs that the entries may affect, which are asked for their `allowance`, if
-    /// they are wanted. It costs nothing for the others, nor for groups none of whose keys are `kept`.
+    /// Likewise, but only for the outputs that the entries may affect, if they are wanted. It costs nothing for the others,
+    /// nor for those whose gates refuse every change, by what is `kept`.
     pub fn of_affected(
         graph: Arc<Graph>,
         steps: Vec<Arc<Step>>,
-        allowance: impl Fn(TableId) -> Option<u64>,
+        is_wanted: impl Fn(TableId) -> bool,
         kept: Option<&dyn Kept>,
-        max_bytes: usize,
+        allowance: Allowance,
     ) -> Flow {
-        let has_tick = steps.iter().any(|it| it.window_time() != steps[0].window_time());
-        let changed = steps[1..].iter().flat_map(|step| step.entry.changes.tables());
-        let changed = changed.filter_map(|table| graph.nodes.number_of(table));
-        let windows = graph.windows.iter().copied().filter(|_| has_tick);
-        let (mut open, mut is_affected) = (Vec::new(), vec![false; graph.uses.len()]);
-        let mut unvisited = Vec::from_iter(changed.chain(windows));
+        let mut tester = Tester::new(steps[steps.len() - 1].position);
+        let mut statuses = vec![Status::default(); graph.uses.len()];
+        let mut open = affected(&graph, &steps, (kept, &mut tester), &mut statuses);
+        let is_output =
+            |&it: &usize| graph.uses[it].output.is_some() && is_wanted(graph.nodes.table(it));
+        let mut unvisited = Vec::from_iter(open.iter().copied().filter(is_output));
+        unvisited.iter().for_each(|&number| statuses[number].is_output = true);
         while let Some(number) = unvisited.pop() {
-            let is_skipped = |kept| {
-                !(has_tick && graph.uses[number].is_window)
-                    && graph.drops_all(number, &steps[1..], kept)
-            };
-            if !std::mem::replace(&mut is_affected[number], true) && !kept.is_some_and(is_skipped) {
-                unvisited.extend(graph.uses[number].consumers.iter().map(|&it| it as usize));
-                open.push(number);
+            if !std::mem::replace(&mut statuses[number].is_needed, true) {
+                unvisited.extend(graph.uses[number].needs.iter().map(|&it| it as usize));
             }
         }
-        // A source may cost what its dearest consumer may.
-        open.sort_unstable_by(|a, b| b.cmp(a));
-        let mut states = States::new(graph.uses.len(), 2 * open.len());
-        open.retain(|&number| {
-            let uses = &graph.uses[number];
-            let own = uses.output.as_ref().and_then(|_| allowance(graph.nodes.table(number)));
-            let others = uses.consumers.iter().map(|&it| states[it as usize].allowance);
-            let Some(most) = own.into_iter().chain(others).max().filter(|&most| most > 0) else {
-                return false;
-            };
-            let state = &mut states[number];
-            (state.phase, state.is_output, state.allowance) = (Phase::Fresh, own.is_some(), most);
-            true
-        });
-        open.reverse();
-        let (facts, finished, bytes) = Default::default();
-        Flow { graph, steps, states, facts, open, finished, bytes, max_bytes }
+        for number in open.extract_if(.., |&mut it| !statuses[it].is_needed).collect::<Vec<_>>() {
+            statuses[number].phase = Phase::Done;
+        }
+        open.sort_unstable();
+        let states = States::new(statuses, open.len() + open.len() / 4);
+        let (arena, facts, floors, finished, tells_all, bytes) = Default::default();
+        Flow {
+            graph,
+            steps,
+            allowance,
+            states,
+            arena,
+            facts,
+            tester,
+            floors,
+            open,
+            finished,
+            tells_all,
+            bytes,
+        }
+    }
+
+    /// Has each output that is unfinished tell when it has finished, even if it had nothing to do.
+    pub fn tell_all(&mut self) {
+        self.tells_all = true;
     }
 
     /// The step before its entries, and then theirs.
@@ -164,24 +191,42 @@ impl Flow {
     /// Gives each operator about so `much` work, if it has any that need not wait. Says what that has cost, which
     /// is nothing once all must wait.
     pub fn advance(&mut self, kept: &dyn Kept, much: u64) -> u64 {
-        let Flow { graph, steps, states, facts, open, finished, bytes, max_bytes } = self;
+        let Flow { graph, steps, states, arena, facts, tester, floors, .. } = self;
         if std::mem::take(&mut facts.is_any_new) {
-            for &number in open.iter() {
-                let State { tasks, waiting, .. } = &mut states[number];
-                tasks.extend(waiting.drain(..));
+            for &number in &self.open {
+                if !states[number].waiting.is_empty() {
+                    let State { tasks, waiting, .. } = &mut states[number];
+                    tasks.extend(waiting.drain(..));
+                }
             }
         }
-        let mut work = Work { graph, steps, states, kept, facts, cost: 0, bytes: *bytes };
-        open.retain(|&number| {
-            if work.run(number, much, *max_bytes).is_err() {
-                let State { is_output, cost, .. } = work.states[number];
-                work.states[number] = State { is_lost: true, is_output, cost, ..State::default() };
+        let (allowance, bytes) = (self.allowance, self.bytes);
+        let mut work = Work {
+            graph,
+            steps,
+            kept,
+            allowance,
+            states,
+            arena,
+            facts,
+            tester,
+            floors,
+            cost: 0,
+            bytes,
+        };
+        self.open.retain(|&number| {
+            if work.run(number, much).is_err() {
+                let (cost, status) = (work.states[number].cost, &mut work.states.statuses[number]);
+                (status.is_lost, status.phase) = (true, Phase::Done);
+                work.states[number] = State { cost, ..State::default() };
             }
-            let State { phase, is_output, .. } = work.states[number];
-            finished.extend((phase == Phase::Done && is_output).then_some(number));
+            let Status { phase, is_output, is_lost, .. } = work.states.statuses[number];
+            let is_told = || self.tells_all || is_lost || cost_of(graph, work.states, number) > 0;
+            self.finished
+                .extend((phase == Phase::Done && is_output && is_told()).then_some(number));
             phase != Phase::Done
         });
-        *bytes = work.bytes;
+        self.bytes = work.bytes;
         work.cost
     }
 
@@ -206,10 +251,9 @@ impl Flow {
     /// The outputs that have finished since it was last asked.
     pub fn take_finished(&mut self) -> Vec<Finished> {
         let take = |number: usize| {
-            let state = &mut self.states[number];
-            let patches = (!state.is_lost).then(|| std::mem::take(&mut state.patches));
-            let shared = self.graph.node(number).sources.iter().map(|&it| self.states[it].cost);
-            let cost = self.states[number].cost + self.states[number].paid + shared.sum::<u64>();
+            let patches = std::mem::take(&mut self.states[number].patches);
+            let patches = (!self.states.statuses[number].is_lost).then_some(patches);
+            let cost = cost_of(&self.graph, &self.states, number);
             Finished { table: self.graph.nodes.table(number), patches, cost }
         };
         self.finished.drain(..).map(take).collect()
@@ -217,24 +261,28 @@ impl Flow {
 
     /// The outputs that have not.
     pub fn unfinished(&self) -> impl Iterator<Item = TableId> {
-        let open = self.open.iter().filter(|&&number| self.states[number].is_output);
+        let open = self.open.iter().filter(|&&number| self.states.statuses[number].is_output);
         open.map(|&number| self.graph.nodes.table(number))
     }
 
     /// A group that has been looked up, as it is after the entries, if that is known.
-    pub fn last_row(&self, table: TableId, key: &Key) -> Option<Option<Row>> {
+    pub fn last_row(&self, table: TableId, key: &Key) -> Option<PackedRows> {
         let number = self.graph.nodes.number_of(table)?;
+        let demand = self.graph.uses[number].gate(0).and(self.graph.demands[number].as_ref());
+        let is_whole = demand.is_none_or(|tests| self.tester.has_admitted_all(tests, key));
+        (is_whole || Bug::LearnGroupBehindGate.is_planted()).then_some(())?;
         self.last_of(number, key, self.states[number].rows.get(key)?)
     }
 
-    fn last_of(&self, number: usize, key: &Key, history: &History) -> Option<Option<Row>> {
-        // An early test may have dropped some of its changes.
-        self.graph.early_test(number).is_none().then_some(())?;
+    fn last_of(&self, number: usize, key: &Key, history: &History) -> Option<PackedRows> {
         let count = self.states[number].differences.get(key).map_or(0, |all| all.len());
-        history.at(Position(u64::MAX)).ok().filter(|_| count == history.later.len())
+        let row = history.at(Position(u64::MAX)).ok().filter(|_| count == history.later.len())?;
+        let mut packer = Packer::with_capacity(64);
+        row.inspect(|&row| packer.pack(&self.arena[row]));
+        Some(packer.finish())
     }
 
-    /// Likewise, all that have changed, of the tables that are `wanted` by their primary key and its length.
+    /// Likewise, all that have changed, of the groups that have no gate and are `wanted` by their primary key and its length.
     pub fn last_rows(
         &self,
         wanted: impl Fn(IndexId, usize) -> bool,
@@ -244,17 +292,72 @@ impl Flow {
             self.states.iter().filter(|(_, it)| !it.differences.is_empty() && !it.rows.is_empty())
         {
             let node = self.graph.node(number);
-            if !wanted(node.table.primary, node.primary.len()) {
+            if self.graph.uses[number].gate(0).is_some()
+                || !wanted(node.primary_index, node.primary.len())
+            {
                 continue;
             }
             for (key, history) in state.rows.iter().filter(|(_, it)| !it.later.is_empty()) {
-                if let Some(row) = self.last_of(number, key, history) {
-                    let mut packer = Packer::with_capacity(64);
-                    row.inspect(|row| packer.pack(row));
-                    all.push((node.table.primary, key.clone(), packer.finish()));
-                }
+                all.extend(
+                    self.last_of(number, key, history)
+                        .map(|it| (node.primary_index, key.clone(), it)),
+                );
             }
         }
         all
     }
+}
+
+/// What following has cost an output, with its share of what its sources have.
+fn cost_of(graph: &Graph, states: &States, number: usize) -> u64 {
+    let share = |&source: &u32| {
+        let (State { cost, paid, .. }, uses) =
+            (&states[source as usize], &graph.uses[source as usize]);
+        (cost + paid).div_ceil(uses.consumers.len() as u64)
+    };
+    states[number].cost
+        + states[number].paid
+        + graph.uses[number].needs.iter().map(share).sum::<u64>()
+}
+
+/// The nodes that the entries of `steps` may affect, which become fresh.
+fn affected(
+    graph: &Graph,
+    steps: &[Arc<Step>],
+    (kept, tester): (Option<&dyn Kept>, &mut Tester),
+    statuses: &mut [Status],
+) -> Vec<usize> {
+    let mut all = Vec::with_capacity(64);
+    let mut add = |number: usize, is_affected: &mut dyn FnMut() -> bool| {
+        if statuses[number].phase == Phase::Done && is_affected() {
+            statuses[number].phase = Phase::Fresh;
+            all.push(number);
+        }
+    };
+    for step in &steps[1..] {
+        let number_of = |table| graph.nodes.number_of(table).filter(|&it| graph.uses[it].is_table);
+        for rows in step.entry.changes.by_table(&step.state.catalog, |it| number_of(it).is_some()) {
+            let number = number_of(rows.table.id).expect("it was wanted");
+            let kept = kept.filter(|_| rows.numbers().len() <= MAX_FORETESTED_ROWS);
+            let mut admits = |(kept, tests): (_, &Tests)| {
+                rows.numbers().any(|nth| tester.admits_packed(kept, tests, (rows, nth)))
+            };
+            add(number, &mut || true);
+            for (consumer, tests) in &graph.outlets[number] {
+                add(*consumer as usize, &mut || kept.zip(tests.as_ref()).is_none_or(&mut admits));
+            }
+        }
+    }
+    if steps.iter().any(|it| it.window_time() != steps[0].window_time()) {
+        graph.windows.iter().for_each(|&number| add(number, &mut || true));
+    }
+    let mut visited = 0;
+    while let Some(uses) = all.get(visited).map(|&number| &graph.uses[number]) {
+        for &consumer in uses.consumers.iter().filter(|_| !uses.is_table) {
+            let before = std::mem::replace(&mut statuses[consumer as usize].phase, Phase::Fresh);
+            all.extend((before == Phase::Done).then_some(consumer as usize));
+        }
+        visited += 1;
+    }
+    all
 }

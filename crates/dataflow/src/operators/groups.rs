@@ -7,80 +7,30 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use weir_expr::{Aggregate, Context};
-use weir_log::Step;
-use weir_plan::{ChangedRows, Derivation, Groups};
+use weir_expr::Aggregate;
+use weir_plan::{Derivation, Groups};
 use weir_planted::Bug;
-use weir_types::{Key, Position, TableId, Value};
+use weir_types::{Key, Position, Value};
 
-use super::graph::{Digester, Graph, Node, Nodes, Sketch};
+use super::arena::{Load, Region, RowRef, evaluated, passes};
+use super::gate::digest_of;
+use super::nodes::{Node, Nodes, Sketch};
+use super::state::{History, State};
 use super::table::Picker;
 use super::window::Timeline;
-use super::work::{History, Stop, Work, evaluated, is_same, value_of};
-use super::{Difference, Fact, Kept, Question};
-use crate::limits::ROWS_PER_TASK;
+use super::work::{Stop, Work, around};
+use super::{Difference, Fact, Question};
 use crate::shape::{Delta, Patch, Shape};
 
 pub(super) struct Plan {
+    pub groups: Groups,
+    key: SmallVec<[Load; 2]>,
     linear: Vec<Aggregate>,
-    pub picker: Picker,
+    picker: Picker,
     /// What tells the group of a source's row.
-    key: Sketch,
+    sketch: Sketch,
     /// Where the rows are found that cross the edges of its window.
     pub timelines: Option<Vec<Timeline>>,
-}
-
-/// Tells that a row of the source is in no cell of its groups.
-pub(super) struct EarlyTest {
-    /// For each shape, the source's column that its keys begin with.
-    firsts: SmallVec<[usize; 2]>,
-    /// What tells those of another operator's row, if that is cheaper than the row.
-    digests: Option<Vec<Digester>>,
-    /// The source, if it is a table.
-    table: Option<TableId>,
-}
-
-impl EarlyTest {
-    pub fn of(
-        groups: &Groups,
-        (nodes, source): (&Nodes, usize),
-        shapes: &[Arc<Shape>],
-    ) -> Option<EarlyTest> {
-        let first = |shape: &Arc<Shape>| groups.key.get(shape.first_column()?)?.as_column();
-        let firsts = shapes.iter().map(first).collect::<Option<SmallVec<_>>>()?;
-        let table = nodes.get(source).sources.is_empty().then_some(groups.source);
-        Some(EarlyTest { digests: nodes.digesters(source, &firsts), firsts, table })
-    }
-
-    /// Whether one of a table's `rows`, which changed `at` a position, may be in a cell. Every shape is asked.
-    #[inline]
-    fn passes(
-        &self,
-        shapes: &[Arc<Shape>],
-        (rows, nth): (ChangedRows, usize),
-        at: Position,
-        kept: &dyn Kept,
-    ) -> bool {
-        let tests = shapes.iter().zip(&self.firsts);
-        tests.filter(|&(it, &first)| kept.may_have(it, rows.digests(first)[nth], at)).count() > 0
-    }
-}
-
-impl Graph {
-    /// Whether a node is of groups that have no use for the changes of some `steps`, as far as can be told at once.
-    pub(super) fn drops_all(&self, number: usize, steps: &[Arc<Step>], kept: &dyn Kept) -> bool {
-        let Some((early, table)) = self.early_test(number).and_then(|it| Some((it, it.table?)))
-        else {
-            return false;
-        };
-        steps.iter().all(|step| {
-            step.entry.changes.by_table(&step.state.catalog, |id| id == table).all(|rows| {
-                let passes =
-                    |nth| early.passes(self.shapes(number), (rows, nth), step.position, kept);
-                rows.numbers().len() <= ROWS_PER_TASK && !rows.numbers().any(passes)
-            })
-        })
-    }
 }
 
 impl Plan {
@@ -91,69 +41,76 @@ impl Plan {
         let is_plain = groups.key.iter().all(|it| it.as_column().is_some() || it.is_constant());
         let read = derivation.columns_of(groups.source);
         Plan {
+            groups: groups.clone(),
+            key: groups.key.iter().map(Load::of).collect(),
             linear: groups.accumulated().into_owned(),
-            key: if is_plain { source.sketch(&of_key) } else { Sketch::Whole },
+            sketch: if is_plain { source.sketch(&of_key) } else { Sketch::Whole },
             timelines: Timeline::all(groups, &read, nodes),
-            picker: Picker::new(
-                &source.table,
-                read.into_iter().chain(source.primary.iter().copied()),
-            ),
+            picker: Picker::new(&source.table, read),
+        }
+    }
+
+    /// The key of the group that a row of the source would count for.
+    #[inline]
+    pub fn key_of(&self, row: &[Value]) -> Result<SmallVec<[Value; 4]>, Stop> {
+        let mut key = SmallVec::new();
+        for load in &self.key {
+            key.push(load.value(row)?);
+        }
+        Ok(key)
+    }
+}
+
+impl State {
+    /// What the entry `at` a position adds to the group with `key`, so far. A new one adds to `bytes`.
+    fn difference(
+        &mut self,
+        plan: &Plan,
+        (key, at): (&[Value], Position),
+        bytes: &mut usize,
+    ) -> &mut Difference {
+        let all = self.differences.entry(Key::of(key)).or_default();
+        let nth = all.binary_search_by_key(&at, |(at, _)| *at).unwrap_or_else(|nth| {
+            let difference = Difference::new(key.into(), &plan.linear);
+            *bytes += 2 * difference.size();
+            all.insert(nth, (at, Arc::new(difference)));
+            nth
+        });
+        Arc::make_mut(&mut all[nth].1)
+    }
+
+    /// Notes which groups have changed, once all has been counted.
+    pub(super) fn list_groups(&mut self) {
+        self.touched.reserve(self.differences.len());
+        for (key, differences) in &mut self.differences {
+            differences.retain(|(_, difference)| !difference.is_empty());
+            self.touched.extend(differences.iter().map(|(at, _)| (*at, key.clone())));
         }
     }
 }
 
-impl<'a> Work<'a> {
-    pub(super) fn groups(&self, number: usize) -> &'a Groups {
-        self.graph.node(number).derivation().as_groups().expect("it is an operator of groups")
-    }
-
-    /// Counts some changed rows of a table.
-    pub(super) fn count_rows(
+impl Work<'_> {
+    /// Counts `sign` copies of a table's row, `at` a position where the window's `edges` may be known already.
+    pub(super) fn count_packed(
         &mut self,
         number: usize,
         plan: &Plan,
-        step: usize,
-        first: usize,
+        (packed, sign): (&[u8], i64),
+        (at, edges): (Position, &mut Option<Vec<Value>>),
     ) -> Result<(), Stop> {
-        let (groups, at) = (self.groups(number), self.steps[step].position);
-        let (rows, numbers) = self.some_rows(number, groups.source, (step, first));
-        let (shapes, early) = (self.graph.shapes(number), self.graph.early_test(number));
-        let (mut edges, mut row) = (None, Vec::new());
-        for nth in numbers {
-            if early.is_some_and(|early| !early.passes(shapes, (rows, nth), at, self.kept)) {
-                continue;
-            }
-            plan.picker.unpack(rows.bytes(nth), &mut row);
-            if self.is_within_window(groups, &row, at, &mut edges)? {
-                self.count(number, plan, (&row, rows.sign(nth)), at)?;
-            }
+        self.arena.clear_scratch();
+        let row = plan.picker.unpack(packed, self.arena, Region::Scratch);
+        if self.is_within_window(&plan.groups, row, at, edges)? {
+            self.count(number, plan, (row, sign), at)?;
         }
         Ok(())
     }
 
-    /// Whether a change `at` a position may be in a cell, if it is to the source's row with `key` at two `positions`.
-    pub(super) fn may_count(
-        &mut self,
-        number: usize,
-        (key, positions): (&Key, [Position; 2]),
-        at: Position,
-    ) -> Result<bool, Stop> {
-        match self.graph.early_test(number).and_then(|early| early.digests.as_ref()) {
-            Some(digests) => {
-                self.may_be_held(self.graph.shapes(number), digests, (key, positions), at)
-            }
-            None => Ok(true),
-        }
-    }
-
-    /// Likewise for a whole `row`, if it took that to tell.
-    fn may_count_row(&self, number: usize, row: &[Value], at: Position) -> bool {
-        self.graph.early_test(number).filter(|early| early.digests.is_none()).is_none_or(|early| {
-            let tests = self.graph.shapes(number).iter().zip(&early.firsts);
-            tests
-                .filter(|&(it, &first)| self.kept.may_have(it, Key::of([&row[first]]).digest(), at))
-                .count()
-                > 0
+    /// Whether a whole `row` of the source passes the gate, if it took that to tell.
+    fn may_count(&mut self, number: usize, row: RowRef) -> bool {
+        self.graph.uses[number].gate(0).filter(|it| it.digesters.is_none()).is_none_or(|gate| {
+            let (mut tests, row) = (gate.tests.iter(), &self.arena[row]);
+            tests.any(|&(probe, it)| self.tester.admits(self.kept, probe, digest_of(&row[it])))
         })
     }
 
@@ -165,34 +122,30 @@ impl<'a> Work<'a> {
         at: Position,
         key: &Key,
     ) -> Result<(), Stop> {
-        let (node, groups) = (self.graph.node(number), self.groups(number));
-        let source = node.sources[0];
-        let is_placed = || self.graph.shapes(number).iter().all(|shape| shape.groups().is_some());
-        if self.kept.is_rehearsal() && !self.graph.uses[number].is_consumed && is_placed() {
-            return self.sides(source, (at, key), &Sketch::Whole).map(drop);
-        }
-        if !self.may_count(number, (key, [Position(at.0 - 1), at]), at)? {
+        let (uses, source) = (&self.graph.uses[number], self.graph.node(number).sources[0]);
+        if !self.may_pass(uses.gate(0), (key, around(at)))? {
             return Ok(());
         }
         match self.sides(source, (at, key), &Sketch::Whole) {
-            Ok([old, new]) if is_same(&old, &new) || old == new => {}
+            Err(Stop::Waiting) => return Err(Stop::Waiting),
+            Ok(sides) if self.arena.are_equal(sides) => self.cost += 1,
             Ok(sides) => {
                 let mut edges = None;
-                for (row, sign) in sides.iter().zip([-1, 1]) {
+                for (row, sign) in sides.into_iter().zip([-1, 1]) {
                     if let Some(row) = row
-                        && self.may_count_row(number, row, at)
-                        && self.is_within_window(groups, row, at, &mut edges)?
+                        && self.may_count(number, row)
+                        && self.is_within_window(&plan.groups, row, at, &mut edges)?
                     {
                         self.count(number, plan, (row, sign), at)?;
                     }
                 }
             }
             Err(Stop::Unknown) => {
-                for row in self.sides(source, (at, key), &plan.key)?.iter().flatten() {
-                    self.difference(number, plan, &key_of(groups, row)?, at).is_unknown = true;
+                for row in self.sides(source, (at, key), &plan.sketch)?.into_iter().flatten() {
+                    let group = (&plan.key_of(&self.arena[row])?[..], at);
+                    self.states[number].difference(plan, group, &mut self.bytes).is_unknown = true;
                 }
             }
-            Err(Stop::Waiting) => return Err(Stop::Waiting),
         }
         Ok(())
     }
@@ -202,87 +155,69 @@ impl<'a> Work<'a> {
         &mut self,
         number: usize,
         plan: &Plan,
-        (row, sign): (&[Value], i64),
+        (row, sign): (RowRef, i64),
         at: Position,
     ) -> Result<(), Stop> {
-        let groups = self.groups(number);
         self.cost += 1;
-        let counts = match &groups.filter {
-            Some(filter) => evaluated(|| filter.holds(row, &Context::default())),
-            None => Ok(true),
-        };
+        let row = &self.arena[row];
+        let counts = passes(plan.groups.filter.as_ref(), row);
         if counts != Ok(false) {
-            let key = key_of(groups, row)?;
-            let difference = self.difference(number, plan, &key, at);
-            let add = || difference.add((groups, &plan.linear), (&key, row), sign);
+            let key = plan.key_of(row)?;
+            let difference = self.states[number].difference(plan, (&key, at), &mut self.bytes);
+            let add = || difference.add((&plan.groups, &plan.linear), (&key, row), sign);
             let added = counts.and_then(|_| evaluated(add));
             difference.is_unknown |= added.is_err();
         }
         Ok(())
     }
 
-    /// What the entry `at` a position adds to the group with `key`, so far.
-    fn difference(
-        &mut self,
-        number: usize,
-        plan: &Plan,
-        key: &[Value],
-        at: Position,
-    ) -> &mut Difference {
-        let all = self.states[number].differences.entry(Key::of(key)).or_default();
-        let nth = all.binary_search_by_key(&at, |(at, _)| *at).unwrap_or_else(|nth| {
-            let difference = Difference::new(key.into(), &plan.linear);
-            self.bytes += 2 * difference.size();
-            all.insert(nth, (at, Arc::new(difference)));
-            nth
-        });
-        Arc::make_mut(&mut all[nth].1)
-    }
-
-    /// Notes which groups have changed, once all has been counted.
-    pub(super) fn list_groups(&mut self, number: usize) {
-        let state = &mut self.states[number];
-        for (key, differences) in &mut state.differences {
-            differences.retain(|(_, difference)| !difference.is_empty());
-            state.touched.extend(differences.iter().map(|(at, _)| (*at, key.clone())));
-        }
-    }
-
     /// The history of the group with `key`, with all its changes up `to` a position.
     pub(super) fn group_history(
         &mut self,
         number: usize,
+        plan: &Plan,
         key: &Key,
         to: Position,
     ) -> Result<&History, Stop> {
-        let (table, groups) = (self.graph.node(number).table.id, self.groups(number));
         if !self.states[number].rows.contains_key(key) {
             self.look_up(number, key)?;
         }
+        // The values of the `min`s and `max`es that the next change takes away, once they have been asked for.
+        let mut extremes = SmallVec::<[(usize, Option<Value>); 1]>::new();
         loop {
-            let state = &self.states[number];
-            let history = &state.rows[key];
-            let next = state.differences.get(key).and_then(|all| all.get(history.later.len()));
-            let Some((changed, difference)) = next.filter(|(changed, _)| *changed <= to).cloned()
+            let State { rows, differences, .. } = &mut self.states[number];
+            let history = rows.get_mut(key).expect("it has been looked up");
+            let next = differences.get(key).and_then(|all| all.get(history.later.len()));
+            let Some(&(changed, ref difference)) = next.filter(|(changed, _)| *changed <= to)
             else {
-                let known_upto = next.map_or(Position(u64::MAX), |(next, _)| Position(next.0 - 1));
-                let history = self.states[number].rows.get_mut(key).expect("it is there");
-                history.known_upto = known_upto;
-                return Ok(history);
+                history.known_upto =
+                    next.map_or(Position(u64::MAX), |(next, _)| Position(next.0 - 1));
+                return Ok(&self.states[number].rows[key]);
             };
-            let (old, mut stop) = (history.at(changed), Stop::Unknown);
-            let next = |nth| match self.ask(Question::Extreme(table, nth, key.clone(), changed)) {
-                Ok(Fact::Extreme(value)) => Some(value),
-                Ok(_) => None,
-                Err(waiting) => (stop = waiting, None).1,
+            let mut unasked = SmallVec::<[usize; 2]>::new();
+            let next = |nth| match extremes.iter().find(|(of, _)| *of == nth) {
+                Some((_, value)) => value.clone(),
+                None => (unasked.push(nth), None).1,
             };
-            let new = old.map(|old| difference.apply(groups, old.as_ref(), next));
-            let new = new.and_then(|new| new.ok_or(stop));
-            if new == Err(Stop::Waiting) {
-                return Err(Stop::Waiting);
+            let new = history.at(changed).and_then(|old| {
+                let old = old.map(|old| &self.arena[old]);
+                difference.apply(&plan.groups, old, next).ok_or(Stop::Unknown)
+            });
+            if unasked.is_empty() {
+                let keep = |row| self.arena.add(Region::Kept, |all| all.extend::<Vec<_>>(row));
+                let new = new.map(|row| row.map(keep));
+                self.bytes += new.ok().flatten().map_or(0, |row| self.arena.size_of(row));
+                self.cost += 1;
+                history.later.push((changed, new));
+                extremes.clear();
+                continue;
             }
-            self.bytes += new.iter().flatten().map(|row| row.heap_size()).sum::<usize>();
-            self.states[number].rows.get_mut(key).expect("it is there").later.push((changed, new));
+            let table = self.graph.nodes.table(number);
+            let ask = |&nth| (nth, self.ask(Question::Extreme(table, nth, key.clone(), changed)));
+            for (nth, fact) in Vec::from_iter(unasked.iter().map(ask)) {
+                extremes
+                    .push((nth, if let Fact::Extreme(value) = fact? { Some(value) } else { None }));
+            }
         }
     }
 
@@ -300,22 +235,17 @@ impl<'a> Work<'a> {
         }
         let shapes = self.graph.shapes(number);
         let seeks_extreme = difference.may_lose_extreme() && !self.kept.is_private();
-        let needs_row = |shape: &Shape| shape.groups().is_none() || seeks_extreme;
+        let needs_row = |shape: &Shape| !shape.takes_differences() || seeks_extreme;
         if shapes.iter().any(|shape| needs_row(shape)) {
             self.output_row(number, (at, key), needs_row)?;
         }
-        for (shape, patches) in shapes.iter().zip(&mut self.states[number].patches) {
-            if !needs_row(shape) && self.kept.may_have(shape, shape.digest_of(difference.key()), at)
-            {
-                let delta = Delta::Group(difference.clone());
-                patches.push(Patch { key: shape.key_of(difference.key()), at, delta });
+        for (nth, shape) in shapes.iter().enumerate().filter(|(_, shape)| !needs_row(shape)) {
+            let key = shape.key_of(difference.key());
+            if self.tester.admits(self.kept, shape.probe, key.digest()) {
+                self.states[number]
+                    .patch(nth, Patch { key, at, delta: Delta::Group(difference.clone()) });
             }
         }
         Ok(())
     }
-}
-
-/// The key of the group that a row of the source would count for.
-pub(super) fn key_of(groups: &Groups, row: &[Value]) -> Result<SmallVec<[Value; 4]>, Stop> {
-    groups.key.iter().map(|expr| value_of(expr, row)).collect()
 }

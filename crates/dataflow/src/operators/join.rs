@@ -5,32 +5,42 @@
 //! positions. So it does not matter which sides change together, or whether a partner comes before its root.
 
 use smallvec::SmallVec;
-use weir_expr::{Context, Expr};
-use weir_plan::{Derivation, Part, StoredJoin};
+use weir_expr::Expr;
+use weir_plan::{Part, StoredJoin};
 use weir_planted::Bug;
-use weir_types::{Key, Position, Row, TableId, Value};
+use weir_types::{Key, Position, TableId};
 
-use super::graph::{Kind, Nodes, Sketch};
+use super::arena::{Arena, Load, RowRef, passes};
+use super::nodes::{Kind, Nodes, Sketch};
 use super::referrers::Link;
 use super::visible::visible;
-use super::work::{Sides, Stop, Work, both, evaluated, is_same, value_of};
+use super::work::{Sides, Stop, Work, both};
 
 pub(super) struct Plan {
     pub parts: Vec<PartPlan>,
+    computed: SmallVec<[Load; 1]>,
     width: usize,
 }
 
+/// A [`Part`], in one piece of memory.
 pub(super) struct PartPlan {
-    /// Where its columns start.
+    /// The number of its node, and what it reads of that.
+    pub source: usize,
+    sketch: Sketch,
+    key: SmallVec<[usize; 2]>,
+    pub null_safe: bool,
+    filter: Option<Box<Expr>>,
+    columns: SmallVec<[Load; 4]>,
+    /// Where those start.
     start: usize,
     /// The parts whose rows give its key. The join's own primary key needs none.
-    after: Vec<usize>,
+    after: Box<[usize]>,
     /// How the rows that refer to it are found, unless that takes an upquery.
     pub link: Option<Link>,
     /// Whether it is worth comparing its old row with its new one, before those rows are looked for.
     is_compared: bool,
     /// All that matters of its columns while the join has no cells of its own, if that is less than they are.
-    visible: Option<Vec<Expr>>,
+    visible: Option<Box<[Load]>>,
 }
 
 impl Plan {
@@ -45,20 +55,96 @@ impl Plan {
             let given = part.key.iter().filter(|&&column| column >= primary);
             let (source, link) = (nodes.get(sources[nth]), Link::of(join, nth, sources, nodes));
             // A count changes with each of its rows, but whether it is there seldom does.
-            let read = part.filter.iter().chain(&part.columns).flat_map(Expr::columns);
-            let is_steady = { read }.all(|column| column < source.primary.len());
-            let has_list = link.as_ref().is_none_or(Link::is_list);
+            let read =
+                Vec::from_iter(part.filter.iter().chain(&part.columns).flat_map(Expr::columns));
+            let is_steady = read.iter().all(|&column| column < source.primary.len());
+            let (is_table, has_list) =
+                (matches!(source.kind, Kind::Table), link.as_ref().is_none_or(Link::is_list));
+            let is_seen =
+                |it: &&Expr| !(it.is_boolean() && Bug::OverlookTestOfPartner.is_planted());
+            let visible = visible(join, nth, table, &nodes.catalog);
             PartPlan {
+                source: sources[nth],
+                sketch: if is_table { source.sketch(&read) } else { Sketch::Whole },
+                key: part.key[..].into(),
+                null_safe: part.null_safe,
+                filter: part.filter.clone().map(Box::new),
+                columns: part.columns.iter().map(Load::of).collect(),
                 start: join.start_of(nth),
                 after: given.map(|&column| part_with(join, column)).collect(),
                 link,
-                visible: visible(join, nth, table, &nodes.catalog),
-                is_compared: matches!(source.kind, Kind::Table) || nth > 0 && is_steady && has_list,
+                visible: visible.map(|all| all.iter().filter(is_seen).map(Load::of).collect()),
+                is_compared: is_table || nth > 0 && is_steady && has_list,
             }
         };
-        let width = join.start_of(join.parts.len()) + join.computed.len();
-        Plan { parts: join.parts.iter().enumerate().map(plan).collect(), width }
+        Plan {
+            parts: join.parts.iter().enumerate().map(plan).collect(),
+            computed: join.computed.iter().map(Load::of).collect(),
+            width: join.start_of(join.parts.len()) + join.computed.len(),
+        }
     }
+}
+
+impl PartPlan {
+    /// Those of two rows of its source that count. With `is_lenient`, one whose filter fails does.
+    #[inline]
+    fn counted(&self, arena: &Arena, [old, new]: Sides, is_lenient: bool) -> Result<Sides, Stop> {
+        let Some(filter) = &self.filter else { return Ok([old, new]) };
+        let counted = |row: Option<RowRef>| match row.map(|row| passes(Some(filter), &arena[row])) {
+            Some(Ok(false)) => Ok(None),
+            Some(Err(stop)) if !is_lenient => Err(stop),
+            _ => Ok(row),
+        };
+        let first = counted(old)?;
+        Ok([first, if old == new { first } else { counted(new)? }])
+    }
+
+    /// Writes what a join keeps of its source's `row` to `out`. For a sketch only some columns are `needed`.
+    #[inline]
+    fn write(
+        &self,
+        arena: &mut Arena,
+        (row, out): (Option<RowRef>, RowRef),
+        needed: Option<&[bool]>,
+    ) -> Result<(), Stop> {
+        row.map_or(Ok(()), |row| write(arena, (&self.columns, row), (out, self.start), needed))
+    }
+
+    /// Whether a join could tell two rows of its source apart, or with `visible`, whether those expressions could.
+    fn differ(
+        &self,
+        arena: &mut Arena,
+        sides: Sides,
+        visible: Option<&[Load]>,
+    ) -> Result<bool, Stop> {
+        let rows = match self.counted(arena, sides, false)? {
+            [Some(old), Some(new)] => [old, new],
+            [old, new] => return Ok(old != new),
+        };
+        let [old, new] = rows.map(|row| {
+            let out = arena.blank(self.columns.len());
+            write(arena, (&self.columns, row), (out, 0), None).map(|()| out)
+        });
+        let (old, new) = (&arena[old?], &arena[new?]);
+        let Some(visible) = visible.filter(|_| old != new) else { return Ok(old != new) };
+        visible.iter().try_fold(false, |any, it| Ok(any || it.value(old)? != it.value(new)?))
+    }
+}
+
+/// Writes the values of some `loads` for a `row` to the columns of `out` from `start` on, if they are `needed`.
+#[inline]
+fn write(
+    arena: &mut Arena,
+    (loads, row): (&[Load], RowRef),
+    (out, start): (RowRef, usize),
+    needed: Option<&[bool]>,
+) -> Result<(), Stop> {
+    for (column, load) in (start..).zip(loads) {
+        if needed.is_none_or(|needed| needed[column]) {
+            arena[out][column] = load.value(&arena[row])?;
+        }
+    }
+    Ok(())
 }
 
 /// The number of the part that has a `column` of the join's row.
@@ -88,14 +174,7 @@ pub(super) fn sketch(join: &StoredJoin, columns: &[usize]) -> Sketch {
     Sketch::Parts(needed, parts)
 }
 
-impl<'a> Work<'a> {
-    pub(super) fn join(&self, number: usize) -> &'a StoredJoin {
-        let Derivation::Join(join) = self.graph.node(number).derivation() else {
-            unreachable!("it is the operator of a join")
-        };
-        join
-    }
-
+impl Work<'_> {
     /// Takes in a change to the row of part `nth` that has `key`.
     pub(super) fn join_change(
         &mut self,
@@ -103,34 +182,14 @@ impl<'a> Work<'a> {
         plan: &Plan,
         (nth, at, key): (usize, Position, &Key),
     ) -> Result<(), Stop> {
-        if plan.parts[nth].is_compared {
-            let (part, source) =
-                (&self.join(number).parts[nth], self.graph.node(number).sources[nth]);
-            let visible = plan.parts[nth]
-                .visible
-                .as_ref()
-                .filter(|_| self.graph.uses[number].output.is_none());
-            let kept = |row: Option<Row>| {
-                let mut columns = Columns::new();
-                let is_there = append(part, row.as_ref(), (None, false), &mut columns)?;
-                if let Some(visible) = visible.filter(|_| is_there) {
-                    let visible = visible
-                        .iter()
-                        .filter(|it| !(it.is_boolean() && Bug::OverlookTestOfPartner.is_planted()));
-                    columns =
-                        visible.map(|expr| value_of(expr, &columns)).collect::<Result<_, _>>()?;
-                }
-                Ok::<_, Stop>((is_there, columns))
-            };
-            match self.sides(source, (at, key), &Sketch::Whole) {
+        let part = &plan.parts[nth];
+        if part.is_compared {
+            let visible =
+                part.visible.as_deref().filter(|_| self.graph.uses[number].output.is_none());
+            match self.sides(part.source, (at, key), &part.sketch) {
                 Err(Stop::Waiting) => return Err(Stop::Waiting),
-                Ok([None, Some(_)] | [Some(_), None]) if part.filter.is_none() => {}
-                Ok([old, new]) => {
-                    if kept(old).is_ok_and(|old| Ok(old) == kept(new)) {
-                        return Ok(());
-                    }
-                }
-                Err(Stop::Unknown) => {}
+                Ok(sides) if part.differ(self.arena, sides, visible) == Ok(false) => return Ok(()),
+                _ => {}
             }
         }
         self.reach(number, plan, (nth, at, key.clone()));
@@ -141,119 +200,79 @@ impl<'a> Work<'a> {
     /// second is made only from where the two differ, so that a part which has not changed is looked at once.
     pub(super) fn join_rows(
         &mut self,
-        number: usize,
         plan: &Plan,
-        (key, positions): (&Key, [Position; 2]),
+        (key, mut positions): (&Key, [Position; 2]),
         only: Option<(&[bool], &[bool])>,
     ) -> Result<Sides, Stop> {
-        let (join, sources) = (self.join(number), &self.graph.node(number).sources);
-        let (mut row, mut other) = (Columns::new(), None::<Columns>);
+        let (needed, mut are_there) = (only.map(|(columns, _)| columns), [true; 2]);
+        let (row, mut other) = (self.arena.blank(plan.width), None);
         // The parts that wait for a lookup. Those that do not depend on them ask for theirs in the same round.
         let mut waiting = SmallVec::<[usize; 4]>::new();
-        for (nth, (part, PartPlan { start, after, .. })) in
-            join.parts.iter().zip(&plan.parts).enumerate()
-        {
-            [&mut row]
-                .into_iter()
-                .chain(&mut other)
-                .for_each(|row| row.resize(*start, Value::Null));
-            if only.is_some_and(|(_, parts)| !parts[nth]) {
+        for (nth, part) in plan.parts.iter().enumerate() {
+            let found = match nth {
+                0 => self.sketches(part.source, (key, positions), &part.sketch),
+                _ if only.is_some_and(|(_, parts)| !parts[nth]) => continue,
+                _ if waiting.iter().any(|earlier| part.after.contains(earlier)) => {
+                    Err(Stop::Waiting)
+                }
+                _ => self.partners(part, (row, other), positions),
+            };
+            if found == Err(Stop::Waiting) {
+                if nth == 0 {
+                    self.arena[row].iter_mut().zip(key.values()).for_each(|(to, it)| *to = it);
+                }
+                waiting.push(nth);
                 continue;
             }
-            let found = match nth {
-                0 => self.rows(sources[0], key, positions),
-                _ if after.iter().any(|earlier| waiting.contains(earlier)) => Err(Stop::Waiting),
-                _ => self.partners(sources[nth], part, (&row, other.as_deref()), positions),
-            };
-            let [old, new] = match found {
-                Err(Stop::Waiting) => {
-                    row.extend((nth == 0).then(|| key.values()).into_iter().flatten());
-                    waiting.push(nth);
-                    continue;
-                }
-                found => found?,
-            };
             // A sketch may be given of a row that is not there, so it needs no verdict on its root.
-            let needed = (only.map(|(columns, _)| &columns[*start..]), nth == 0);
-            if other.is_none() && !is_same(&old, &new) {
-                other = Some(row.clone());
+            let mut sides = part.counted(self.arena, found?, nth == 0 && only.is_some())?;
+            if nth == 0 && sides.contains(&None) {
+                are_there = sides.map(|root| root.is_some());
+                let Some(side) = sides.iter().position(Option::is_some) else { return Ok(sides) };
+                (sides, positions) = ([sides[side]; 2], [positions[side]; 2]);
             }
-            let was_there = append(part, old.as_ref(), needed, &mut row)?;
-            let is_there = match &mut other {
-                Some(other) => append(part, new.as_ref(), needed, other)?,
-                None => was_there,
-            };
-            if nth == 0 && !(was_there && is_there) {
-                let mut alone =
-                    |at| Ok(self.join_rows(number, plan, (key, [at; 2]), only)?[0].take());
-                return Ok([
-                    if was_there { alone(positions[0])? } else { None },
-                    if is_there { alone(positions[1])? } else { None },
-                ]);
+            if other.is_none() && sides[0] != sides[1] {
+                other = Some(self.arena.copy(row));
+            }
+            part.write(self.arena, (sides[0], row), needed)?;
+            if let Some(other) = other {
+                part.write(self.arena, (sides[1], other), needed)?;
             }
         }
         if !waiting.is_empty() {
             return Err(Stop::Waiting);
         }
-        let start = plan.width - join.computed.len();
-        let finish = |mut row: Columns| {
-            row.resize(start, Value::Null);
-            for (nth, expr) in join.computed.iter().enumerate() {
-                let is_needed = only.is_none_or(|(columns, _)| columns[start + nth]);
-                row.push(if is_needed { value_of(expr, &row)? } else { Value::Null });
-            }
-            Ok(Some(Row::from_iter(row.iter_mut().map(std::mem::take))))
-        };
-        let old = finish(row)?;
-        Ok([old.clone(), other.map_or(Ok(old), finish)?])
+        for row in [row].into_iter().chain(other) {
+            write(
+                self.arena,
+                (&plan.computed, row),
+                (row, plan.width - plan.computed.len()),
+                needed,
+            )?;
+        }
+        Ok([are_there[0].then_some(row), are_there[1].then_some(other.unwrap_or(row))])
     }
 
     /// The rows of a `part` that a join's `row` refers to at two positions. It may be an `other` at the second.
+    #[inline]
     fn partners(
         &mut self,
-        source: usize,
-        part: &Part,
-        (row, other): (&[Value], Option<&[Value]>),
+        part: &PartPlan,
+        (row, other): (RowRef, Option<RowRef>),
         positions: [Position; 2],
     ) -> Result<Sides, Stop> {
-        let mut find = |row: &[Value], positions| {
-            let key = part.key.iter().map(|&column| &row[column]);
-            match part.null_safe || !key.clone().any(Value::is_null) {
-                true => self.rows(source, &Key::of(key), positions),
-                false => Ok([None, None]),
-            }
+        let differs = |&other: &RowRef| {
+            part.key.iter().any(|&it| self.arena[other][it] != self.arena[row][it])
         };
-        match other.filter(|other| part.key.iter().any(|&column| other[column] != row[column])) {
-            None => find(row, positions),
-            Some(other) => {
-                let first = |found: Result<Sides, _>| found.map(|[row, _]| row);
-                both([first(find(row, [positions[0]; 2])), first(find(other, [positions[1]; 2]))])
+        let other = other.filter(differs);
+        let mut find = |row: RowRef, positions| {
+            if !part.null_safe && part.key.iter().any(|&column| self.arena[row][column].is_null()) {
+                return Ok([None, None]);
             }
-        }
+            self.sketches(part.source, (&self.arena.key(row, &part.key), positions), &part.sketch)
+        };
+        let Some(other) = other else { return find(row, positions) };
+        let first = |found: Result<Sides, _>| found.map(|[row, _]| row);
+        both([first(find(row, [positions[0]; 2])), first(find(other, [positions[1]; 2]))])
     }
-}
-
-/// A join's row, while it is put together.
-type Columns = SmallVec<[Value; 16]>;
-
-/// Appends what a join keeps of a part's `row`, if that counts, and says whether it does. For a sketch only some
-/// columns are `needed`, and a root whose filter fails is taken to count.
-fn append(
-    part: &Part,
-    row: Option<&Row>,
-    (needed, is_root): (Option<&[bool]>, bool),
-    out: &mut Columns,
-) -> Result<bool, Stop> {
-    let Some(row) = row else { return Ok(false) };
-    if let Some(filter) = &part.filter {
-        match evaluated(|| filter.holds(row, &Context::default())) {
-            Ok(false) => return Ok(false),
-            Err(stop) if needed.is_none() || !is_root => return Err(stop),
-            _ => {}
-        }
-    }
-    for (nth, expr) in part.columns.iter().enumerate() {
-        out.push(if needed.is_none_or(|it| it[nth]) { value_of(expr, row)? } else { Value::Null });
-    }
-    Ok(true)
 }

@@ -8,16 +8,21 @@
 //! - *gather* the primary keys of its rows that may have changed, each with the position of the change;
 //! - give one *row* as it is at any of the flow's positions, from what it was before them all.
 //!
-//! So rows are worked out only on demand, and a change to a hole is dropped before it has cost a lookup.
+//! So rows are worked out only on demand, and a change to a hole is dropped at a [gate], before it has cost a lookup.
 
+mod arena;
 mod difference;
 mod flow;
+mod gate;
 mod graph;
 mod groups;
 mod join;
+mod lookups;
+mod nodes;
 mod output;
 mod pairs;
 mod referrers;
+mod state;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -27,5 +32,7 @@ mod work;
 
 pub use self::difference::Difference;
 pub use self::flow::{Fact, Finished, Flow, Kept, Question};
-pub use self::graph::{Graph, Nodes, Output};
+pub use self::graph::{Graph, Output};
+pub use self::nodes::Nodes;
 pub use self::table::patches_of;
+pub use self::work::Allowance;

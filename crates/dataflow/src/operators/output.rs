@@ -1,43 +1,20 @@
 //! From an operator's changed rows to the patches of its cells.
 //!
 //! The key of a row is worked out first, and if that is a hole, the rest of the row never is. A row that cannot be
-//! worked out makes holes of the keys that it may belong to, and of no others.
+//! worked out makes holes of the keys that it may belong to, and of no others. A cell of a ranking has its rows only down
+//! to a *floor*, and most changes lie below that both before and after. They make no patch.
 
-use std::sync::Arc;
+use std::collections::hash_map::Entry;
 
-use weir_types::{Digest, Key, PackedRow, Position};
+use weir_planted::Bug;
+use weir_types::{Key, PackedRow, Position};
 
-use super::graph::{Digester, Sketch};
-use super::work::{Stop, Work, distinct, is_same};
+use super::nodes::Sketch;
+use super::work::{Sides, Stop, Work, around};
+use crate::limits::ROW_COST;
 use crate::shape::{Delta, Patch, Shape};
 
 impl Work<'_> {
-    /// Whether the row with `key`, as it is at either of two `positions`, may be in a cell of one of some `shapes`. It has
-    /// changed `at` a position. Every shape is asked.
-    pub(super) fn may_be_held(
-        &mut self,
-        shapes: &[Arc<Shape>],
-        digests: &[Digester],
-        (key, positions): (&Key, [Position; 2]),
-        at: Position,
-    ) -> Result<bool, Stop> {
-        let (kept, mut is_held) = (self.kept, false);
-        for (shape, digester) in shapes.iter().zip(digests) {
-            match digester {
-                Digester::Key(nth) => {
-                    let column = key.columns().nth(*nth).expect("it is a primary key");
-                    is_held |= kept.may_have(shape, Digest::of(column), at);
-                }
-                Digester::Column(node, column, sketch) => {
-                    for row in distinct(&self.sketches(*node, (key, positions), sketch)?) {
-                        is_held |= kept.may_have(shape, Key::of([&row[*column]]).digest(), at);
-                    }
-                }
-            }
-        }
-        Ok(is_held)
-    }
-
     /// Patches the cells that have the row with `key`, of the shapes that are `chosen`.
     pub(super) fn output_row(
         &mut self,
@@ -45,55 +22,62 @@ impl Work<'_> {
         (at, key): (Position, &Key),
         chosen: impl Fn(&Shape) -> bool,
     ) -> Result<(), Stop> {
-        let (output, kept) =
-            (self.graph.uses[number].output.as_ref().expect("it has cells"), self.kept);
-        let shapes = || output.shapes.iter().enumerate().filter(|(_, shape)| chosen(shape));
-        if kept.is_rehearsal() {
-            return self.sides(number, (at, key), &Sketch::Whole).map(drop);
-        }
-        if let Some(digests) = &output.digests
-            && !self.may_be_held(&output.shapes, digests, (key, [Position(at.0 - 1), at]), at)?
-        {
+        let output = self.graph.uses[number].output.as_ref().expect("it has cells");
+        if !self.may_pass(output.gate.as_ref(), (key, around(at)))? {
             return Ok(());
         }
         let (sides, is_known) = match self.sides(number, (at, key), &Sketch::Whole) {
-            Ok([old, new]) if is_same(&old, &new) || old == new => return Ok(()),
             Err(Stop::Unknown) => (self.sides(number, (at, key), &output.keys)?, false),
             sides => (sides?, true),
         };
-        let mut packed = [None, None];
-        let mut pack = |side: usize| {
-            Some(
-                packed[side]
-                    .get_or_insert_with(|| {
-                        PackedRow::pack(sides[side].as_ref().expect("it has a key"))
-                    })
-                    .clone(),
-            )
-        };
-        for (nth, shape) in shapes() {
-            let [old, new] = sides.each_ref().map(|row| Some(shape.key_of(row.as_ref()?)));
-            // The sides that each key has.
-            let keys = if old == new {
-                [(old, [true; 2]), (None, [false; 2])]
-            } else {
-                [(old, [true, false]), (new, [false, true])]
-            };
-            for (key, has) in keys {
-                let Some(key) = key.filter(|key| kept.may_have(shape, key.digest(), at)) else {
-                    continue;
-                };
+        self.cost += 1;
+        if self.kept.is_rehearsal() || is_known && self.arena.are_equal(sides) {
+            return Ok(());
+        }
+        for (nth, shape) in output.shapes.iter().enumerate().filter(|(_, shape)| chosen(shape)) {
+            let [old, new] = sides.map(|row| Some(shape.key_of(&self.arena[row?])));
+            let mut patch = |key: Option<Key>, sides: Sides| {
+                let key =
+                    key.filter(|key| self.tester.admits(self.kept, shape.probe, key.digest()))?;
                 let delta = match is_known {
-                    true => Delta::Rows(
-                        has[0].then(|| pack(0)).flatten(),
-                        has[1].then(|| pack(1)).flatten(),
-                    ),
+                    true if self.is_below_floor(shape, &key, sides) => return None,
+                    true => {
+                        let [old, new] = sides.map(|row| Some(PackedRow::pack(&self.arena[row?])));
+                        Delta::Rows(old, new)
+                    }
                     false => Delta::Unknown,
                 };
-                self.bytes += delta.size();
-                self.states[number].patches[nth].push(Patch { key, at, delta });
+                (self.cost, self.bytes) = (self.cost + ROW_COST - 1, self.bytes + delta.size());
+                self.states[number].patch(nth, Patch { key, at, delta });
+                Some(())
+            };
+            if old == new {
+                patch(old, sides);
+            } else {
+                patch(old, [sides[0], None]);
+                patch(new, [None, sides[1]]);
             }
         }
         Ok(())
+    }
+
+    /// Whether both `sides` of a row come after all that the cell with `key` has.
+    fn is_below_floor(&mut self, shape: &Shape, key: &Key, sides: Sides) -> bool {
+        if shape.is_single() {
+            return false;
+        }
+        // A floor only ever rises, so the one from before the entries will do for all of them.
+        let floor = match self.floors.entry((shape.probe, key.clone())) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                self.bytes += 2 * (size_of::<(Key, Key, Key)>() + key.heap_size());
+                place.insert(self.kept.floor(shape, key))
+            }
+        };
+        let mut rows =
+            sides.into_iter().skip(Bug::IgnoreFallBelowFloor.is_planted().into()).flatten();
+        floor
+            .as_ref()
+            .is_some_and(|floor| rows.all(|row| shape.place_of(&self.arena[row]) > *floor))
     }
 }

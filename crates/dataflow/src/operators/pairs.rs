@@ -6,13 +6,12 @@
 //!
 //! A pair too many costs a needless comparison. A pair too few is a wrong answer.
 
-use weir_expr::Context;
 use weir_plan::{Derivation, Index, PairSide, Pairs, Range};
-use weir_types::{IndexId, Key, Position, Row};
+use weir_types::{IndexId, Key, Position, Row, Value};
 
-use super::graph::{Nodes, Sketch};
-use super::table::Picker;
-use super::work::{Sides, Stop, Task, Work};
+use super::arena::{Region, passes};
+use super::nodes::{Nodes, Sketch};
+use super::work::{Action, Sides, Stop, Task, Work};
 use crate::limits::FIRST_LIST_ROWS;
 
 /// For each side, how its rows are listed, unless no index can.
@@ -22,8 +21,6 @@ struct List {
     index: IndexId,
     /// Which of the columns that the side is joined on the index starts with.
     key: Vec<usize>,
-    /// Unpacks the side's primary key.
-    picker: Picker,
 }
 
 impl Plan {
@@ -35,20 +32,17 @@ impl Plan {
             let indexes = nodes.catalog.indexes_of(node.table.id).iter().filter(|it| it.ready);
             let index = indexes.rev().max_by_key(|index| lead(index).len())?;
             let key = Some(lead(index)).filter(|key| !key.is_empty())?;
-            let picker = Picker::new(&node.table, node.primary.iter().copied());
-            Some(List { index: index.id, key, picker })
+
+            Some(List { index: index.id, key })
         }))
     }
 }
 
 /// What is kept of a `row` of a side, if it can be in any pair.
-fn kept(side: &PairSide, row: &Option<Row>) -> Result<Option<Row>, Stop> {
+fn kept(side: &PairSide, row: Option<&[Value]>) -> Result<Option<Row>, Stop> {
     let Some(row) = row else { return Ok(None) };
-    let counts = match &side.filter {
-        _ if side.on.iter().any(|&at| row[side.columns[at]].is_null()) => false,
-        Some(filter) => super::work::evaluated(|| filter.holds(row, &Context::default()))?,
-        None => true,
-    };
+    let has_null = side.on.iter().any(|&at| row[side.columns[at]].is_null());
+    let counts = !has_null && passes(side.filter.as_ref(), row)?;
     Ok(counts.then(|| side.columns.iter().map(|&column| row[column].clone()).collect()))
 }
 
@@ -65,19 +59,17 @@ impl<'a> Work<'a> {
         &mut self,
         number: usize,
         (nth, at, key): (usize, Position, &Key),
-    ) -> Result<Sides, Stop> {
+    ) -> Result<[Option<Row>; 2], Stop> {
         let (side, source) = (&self.pairs(number).sides[nth], self.graph.node(number).sources[nth]);
-        let [old, new] = self.sides(source, (at, key), &Sketch::Whole)?;
-        Ok([kept(side, &old)?, kept(side, &new)?])
+        let sides = self.sides(source, (at, key), &Sketch::Whole)?;
+        let [old, new] = sides.map(|row| kept(side, row.map(|row| &self.arena[row])));
+        Ok([old?, new?])
     }
 
     /// Gives the operator a task for each changed row, which may be a newcomer.
     pub(super) fn list_paired_newcomers(&mut self, number: usize) {
         for (nth, &source) in self.graph.node(number).sources.iter().enumerate() {
-            let touched = self.states[source].touched.iter();
-            let tasks = touched.map(|(at, key)| Task::Newcomer(nth, *at, key.clone()));
-            let tasks = Vec::from_iter(tasks);
-            self.states[number].tasks.extend(tasks);
+            self.states[number].tasks.push_back(Task::Each(Action::Newcomer(nth), source, 0));
         }
     }
 
@@ -87,7 +79,7 @@ impl<'a> Work<'a> {
         change @ (nth, _, key): (usize, Position, &Key),
     ) -> Result<(), Stop> {
         if let [_, Some(row)] = self.kept_sides(number, change)? {
-            self.hold(key, []);
+            self.hold(key, None);
             let joined = row.key(&self.pairs(number).sides[nth].on);
             self.states[number].newcomers.entry((nth, joined)).or_default().push(key.clone());
         }
@@ -105,15 +97,14 @@ impl<'a> Work<'a> {
         if sides[0] == sides[1] {
             return Ok(());
         }
-        let List { index, key: listed, picker } = plan.0[1 - nth].as_ref().ok_or(Stop::Unknown)?;
-        let primary = &self.graph.node(self.graph.node(number).sources[1 - nth]).primary;
-        let (mut others, mut other) = (Vec::new(), Vec::new());
+        let List { index, key: listed } = plan.0[1 - nth].as_ref().ok_or(Stop::Unknown)?;
+        let (other, mut others) =
+            (self.graph.node(self.graph.node(number).sources[1 - nth]), Vec::new());
         for row in sides.iter().flatten() {
             let held = Key::of(listed.iter().map(|&at| &row[on[at]]));
             let range = Range::head(*index, held, FIRST_LIST_ROWS);
             for packed in self.list(number, range, self.start())?.iter().flat_map(|it| it.iter()) {
-                picker.unpack(packed, &mut other);
-                others.push(Key::of(primary.iter().map(|&column| &other[column])));
+                others.push(other.picker.key(packed, &other.primary));
             }
             let newcomers = self.states[number].newcomers.get(&(1 - nth, row.key(on)));
             others.extend(newcomers.into_iter().flatten().cloned());
@@ -123,11 +114,8 @@ impl<'a> Work<'a> {
             let mut pair = first.clone();
             pair.extend(second);
             self.cost += 1;
-            self.hold(&pair, []);
-            let state = &mut self.states[number];
-            if state.reached.insert((0, at, pair.clone())) {
-                state.touched.push((at, pair));
-            }
+            self.hold(&pair, None);
+            self.states[number].touched.push((at, pair));
         }
         Ok(())
     }
@@ -146,10 +134,13 @@ impl<'a> Work<'a> {
         // Both are asked for before either is awaited.
         let [lefts, rights] = [0, 1].map(|nth| self.rows(sources[nth], &keys[nth], positions));
         let (lefts, rights) = (lefts?, rights?);
-        let pair = |when: usize| {
-            let both = kept(left, &lefts[when])?.zip(kept(right, &rights[when])?);
+        let mut pair = |when: usize| {
+            let [first, second] =
+                [lefts[when], rights[when]].map(|it| it.map(|row| &self.arena[row]));
+            let both = kept(left, first)?.zip(kept(right, second)?);
             let both = both.filter(|(a, b)| a.key(&left.on) == b.key(&right.on));
-            Ok(both.map(|(a, b)| pairs.row([&a, &b])))
+            let row = both.map(|(a, b)| pairs.row([&a, &b]));
+            Ok(row.map(|row| self.arena.add(Region::Scratch, |all| all.extend_from_slice(&row))))
         };
         Ok([pair(0)?, pair(1)?])
     }

@@ -4,30 +4,36 @@
 //! and theirs in turn, as far as the root. They are a list of an index as it was before the flow's entries, and
 //! the *newcomers*: rows that an earlier one of those entries has made refer to it.
 //!
-//! Such lists become cells. Where no index has them, as for an expression, the join's own rows with that key are
+//! Such lists become cells, and their rows need no lookup of their own if the index has the columns that are read.
+//! Where no index has them, as for an expression, the join's own rows with that key are
 //! found by an upquery, just before the change.
 //!
 //! A row too many costs a needless comparison. A row too few is a wrong answer.
 
+use smallvec::SmallVec;
 use weir_plan::{Index, Range, StoredJoin};
 use weir_planted::Bug;
 use weir_types::{IndexId, Key, PackedRow, Position};
 
-use super::graph::{Nodes, Sketch};
+use super::arena::Region;
 use super::join::{Plan, part_with};
-use super::table::Picker;
-use super::work::{Stop, Task, Work};
+use super::nodes::{Kind, Nodes, Sketch};
+use super::state::History;
+use super::table::Columns;
+use super::work::{Action, Stop, Task, Work};
 use super::{Fact, Question};
-use crate::limits::{FIRST_LIST_ROWS, LOOKUP_COST};
+use crate::limits::{CHANGES_PER_COST, CHANGES_PER_TASK, FIRST_LIST_ROWS, LOOKUP_COST};
 
 /// The way from a partner's row to those of an earlier part.
 pub(super) struct Link {
     /// The number of that part.
     part: usize,
     /// The columns of the partner's key by which its rows are found.
-    key: Vec<usize>,
+    key: SmallVec<[usize; 2]>,
+    /// Whether those are all its columns, in order.
+    is_whole: bool,
     /// Absent if those are its primary key.
-    list: Option<List>,
+    list: Option<Box<List>>,
     /// The columns of the partner's key that are the same for all referrers, and their values.
     fixed: Vec<(usize, Key)>,
 }
@@ -37,8 +43,8 @@ struct List {
     /// The earlier part's columns that the index starts with, and how to get them.
     columns: Vec<usize>,
     sketch: Sketch,
-    /// Unpacks that part's primary key.
-    picker: Picker,
+    /// The columns that its rows have, if they are a table's.
+    held: Option<Columns>,
 }
 
 impl Link {
@@ -57,13 +63,20 @@ impl Link {
             let is_given = |at| places.contains(&at) || fixed.clone().any(|(it, _)| it == at);
             !places.is_empty() && (0..key.len()).all(is_given)
         };
+        let link = |part, places: Vec<usize>, list| Link {
+            part,
+            is_whole: places.iter().copied().eq(0..key.len()),
+            key: places.into(),
+            list,
+            fixed: fixed.clone().collect(),
+        };
         let through = |part: usize| {
             let node = nodes.get(sources[part]);
             let place = |&column: &usize| {
                 given.iter().position(|(of, expr)| *of == part && expr.as_column() == Some(column))
             };
             if let Some(key) = node.primary.iter().map(place).collect::<Option<Vec<_>>>() {
-                return Some(Link { part, key, list: None, fixed: fixed.clone().collect() });
+                return Some(link(part, key, None));
             }
             let lead = |index: &Index| Vec::from_iter(index.key_columns().iter().map_while(place));
             let indexes =
@@ -71,10 +84,13 @@ impl Link {
             let index = indexes.rev().max_by_key(|index| lead(index).len())?;
             let key = Some(lead(index)).filter(is_enough)?;
             let columns = index.columns[..key.len()].to_vec();
-            let picker = Picker::new(&node.table, node.primary.iter().copied());
-            let list =
-                Some(List { index: index.id, sketch: node.sketch(&columns), columns, picker });
-            Some(Link { part, key, list, fixed: fixed.clone().collect() })
+            let lacks = |it: &usize| {
+                !nodes.catalog.holds(index, *it) && !Bug::TakeNarrowRowAsWhole.is_planted()
+            };
+            let held = matches!(node.kind, Kind::Table)
+                .then(|| Columns::without(node.picker.columns.iter().copied().filter(lacks)));
+            let list = List { index: index.id, sketch: node.sketch(&columns), columns, held };
+            Some(link(part, key, Some(list.into())))
         };
         (0..nth).rev().filter_map(through).max_by_key(|link| (link.list.is_none(), link.key.len()))
     }
@@ -85,7 +101,10 @@ impl Link {
     }
 
     /// What the earlier part's rows have if they refer to the partner with `key`, unless none can.
-    fn key_for(&self, key: &Key) -> Option<Key> {
+    fn key_for(&self, key: Key) -> Option<Key> {
+        if self.is_whole && self.fixed.is_empty() {
+            return Some(key);
+        }
         let column = |nth: usize| key.columns().nth(nth).expect("it is a partner's key");
         self.fixed.iter().all(|(nth, value)| column(*nth) == value.as_bytes()).then(|| {
             let mut held = Key::EMPTY;
@@ -98,20 +117,18 @@ impl Link {
 impl Work<'_> {
     /// Gives a join a task for each changed row that a later change may have to be followed to.
     pub(super) fn list_newcomers(&mut self, number: usize, plan: &Plan) {
-        let sources = &self.graph.node(number).sources;
-        let (mut tasks, mut latest) = (Vec::new(), Position(0));
+        let mut latest = Position(0);
         for (nth, part) in plan.parts.iter().enumerate().skip(1).rev() {
             // A change to a later part may reach this one.
-            let touched = self.states[sources[nth]].touched.iter();
+            let touched = self.states[part.source].touched.iter();
             latest = touched.fold(latest, |latest, (at, _)| latest.max(*at));
-            if let Some(link) = part.link.as_ref().filter(|link| link.is_list()) {
-                let earlier = self.states[sources[link.part]].touched.iter();
-                let earlier = earlier.filter(|(at, _)| *at < latest);
-                tasks.extend(earlier.map(|(at, key)| Task::Newcomer(nth, *at, key.clone())));
+            if let Some(link) = part.link.as_ref().filter(|link| link.is_list())
+                && let earlier = plan.parts[link.part].source
+                && self.states[earlier].touched.iter().any(|(at, _)| *at < latest)
+                && !Bug::MissNewReferrers.is_planted()
+            {
+                self.states[number].tasks.push_back(Task::Each(Action::Newcomer(nth), earlier, 0));
             }
-        }
-        if !Bug::MissNewReferrers.is_planted() {
-            self.states[number].tasks.extend(tasks);
         }
     }
 
@@ -123,12 +140,14 @@ impl Work<'_> {
         (nth, at, key): (usize, Position, &Key),
     ) -> Result<(), Stop> {
         let link = plan.parts[nth].link.as_ref().expect("it has a task");
-        let List { columns, sketch, .. } = link.list.as_ref().expect("for a list");
+        let List { columns, sketch, .. } = link.list.as_deref().expect("for a list");
         let source = self.graph.node(number).sources[link.part];
         if let [Some(row), _] = self.sketches(source, (key, [at; 2]), sketch)? {
-            self.hold(key, []);
-            let newcomers =
-                self.states[number].newcomers.entry((nth, row.key(columns))).or_default();
+            self.hold(key, None);
+            let newcomers = self.states[number]
+                .newcomers
+                .entry((nth, self.arena.key(row, columns)))
+                .or_default();
             newcomers.extend((newcomers.last() != Some(key)).then(|| key.clone()));
         }
         Ok(())
@@ -141,23 +160,43 @@ impl Work<'_> {
         plan: &Plan,
         (nth, at, key): (usize, Position, Key),
     ) {
-        let part = &self.join(number).parts[nth];
-        if nth > 0 && !part.null_safe && key.has_null() {
+        if nth == 0 {
+            self.hold(&key, None);
+            return self.states[number].touched.push((at, key));
+        }
+        let (part, has_null) = (&plan.parts[nth], key.has_null());
+        if has_null && !part.null_safe {
             return;
         }
-        if let Some(link) = plan.parts[nth].link.as_ref().filter(|link| !link.is_list())
-            && (link.part == 0 || !key.has_null())
+        if let Some(link) = part.link.as_ref().filter(|link| !link.is_list())
+            && (link.part == 0 || !has_null)
         {
             return link
-                .key_for(&key)
+                .key_for(key)
                 .map_or((), |key| self.reach(number, plan, (link.part, at, key)));
         }
-        self.hold(&key, []);
+        self.hold(&key, None);
         let state = &mut self.states[number];
-        match nth {
-            _ if plan.parts.len() > 1 && !state.reached.insert((nth, at, key.clone())) => {}
-            0 => state.touched.push((at, key)),
-            _ => state.tasks.push_back(Task::Referrers(nth, at, key)),
+        // A later part may reach a row again, and an entry may change a table's row many times.
+        let is_only_time = nth + 1 == plan.parts.len() && !self.graph.uses[part.source].is_table;
+        if is_only_time || state.reached.insert((nth, at, key.clone())) {
+            state.tasks.push_back(Task::One(Action::Referrers(nth), at, key));
+        }
+    }
+
+    /// Starts to load the lists that a join's tasks will read, but for the first that were `queued`.
+    pub(super) fn prefetch_referrers(&self, number: usize, queued: usize) {
+        let tasks = &self.states[number].tasks;
+        if tasks.len() > queued + 1
+            && let Task::One(Action::Referrers(nth), ..) = tasks[queued]
+            && let Kind::Join(plan) = &self.graph.node(number).kind
+            && let Some(Link { is_whole: true, list: Some(list), .. }) = &plan.parts[nth].link
+        {
+            let keys = tasks.range(queued..).take(CHANGES_PER_TASK).filter_map(|task| match task {
+                Task::One(_, _, key) => Some(key),
+                _ => None,
+            });
+            self.kept.prefetch(list.index, &SmallVec::<[_; CHANGES_PER_TASK]>::from_iter(keys));
         }
     }
 
@@ -171,21 +210,31 @@ impl Work<'_> {
         // A NULL may also be that of a partner which is missing, and no index has those.
         let link = plan.parts[nth].link.as_ref().filter(|link| link.part == 0 || !key.has_null());
         let Some(link) = link else { return self.reach_by_upquery(number, plan, (nth, at, key)) };
-        let List { index, picker, .. } = link.list.as_ref().expect("no other link has a task");
-        let Some(held) = link.key_for(key) else { return Ok(()) };
-        let range = Range::head(*index, held.clone(), FIRST_LIST_ROWS);
-        let pages = self.list(number, range, self.start())?;
-        let primary = &self.graph.node(self.graph.node(number).sources[link.part]).primary;
-        let mut row = Vec::new();
+        let list = link.list.as_deref().expect("no other link has a task");
+        let Some(held) = link.key_for(key.clone()) else { return Ok(()) };
+        let range = Range::head(list.index, held.clone(), FIRST_LIST_ROWS);
+        let (pages, source) =
+            (self.list(number, range, self.start())?, plan.parts[link.part].source);
+        let node = self.graph.node(source);
         for packed in pages.iter().flat_map(|page| page.iter()) {
-            picker.unpack(packed, &mut row);
-            self.cost += 1;
-            self.reach(number, plan, (link.part, at, Key::of(primary.iter().map(|&it| &row[it]))));
-        }
-        for key in self.states[number].newcomers.get(&(nth, held)).cloned().unwrap_or_default() {
-            self.cost += 1;
+            let key = node.picker.key(packed, &node.primary);
+            // A row that the entries change has a history already.
+            if let Some(columns) =
+                list.held.filter(|_| !self.states[source].rows.contains_key(&key))
+            {
+                let row = node.picker.unpack(packed, self.arena, Region::Kept);
+                self.hold(&key, Some(row));
+                self.states[source]
+                    .rows
+                    .insert(key.clone(), History { columns, ..History::new(Ok(Some(row))) });
+            }
             self.reach(number, plan, (link.part, at, key));
         }
+        let newcomers =
+            self.states[number].newcomers.get(&(nth, held)).cloned().unwrap_or_default();
+        let count = pages.iter().map(|page| page.len()).sum::<usize>() + newcomers.len();
+        self.cost += 2 * count as u64 / CHANGES_PER_COST;
+        newcomers.into_iter().for_each(|key| self.reach(number, plan, (link.part, at, key)));
         Ok(())
     }
 

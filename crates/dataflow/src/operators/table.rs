@@ -4,40 +4,83 @@
 //! by the digest of a key's first column, and one that no cell wants is never decoded.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use smallvec::SmallVec;
 use weir_plan::{ChangedRows, Table};
-use weir_types::{Key, PackedRow, Position, Row, TableId, Value};
+use weir_types::{Key, PackedRow, Position, Value, fuel};
 
 use super::Kept;
-use super::work::{History, Stop, Task, Work};
-use crate::limits::{ROWS_PER_TASK, TASK_COST};
+use super::arena::{Arena, Region, RowRef};
+use super::nodes::Kind;
+use super::state::History;
+use super::work::{Action, Stop, Task, Work};
+use crate::limits::{CHANGES_PER_COST, CHANGES_PER_TASK, ROWS_PER_TASK, TESTS_PER_COST};
 use crate::shape::{Delta, Patch, Shape};
+
+/// A set of a table's columns. The last bit stands for all from the 64th on.
+#[derive(Clone, Copy)]
+pub(super) struct Columns(u64);
+
+impl Columns {
+    pub const ALL: Columns = Columns(u64::MAX);
+
+    /// At least these.
+    pub fn of(columns: impl Iterator<Item = usize>) -> Columns {
+        Columns(columns.fold(0, |all, column| all | 1 << column.min(63)))
+    }
+
+    /// At most all but these.
+    pub fn without(columns: impl Iterator<Item = usize>) -> Columns {
+        Columns(!Columns::of(columns).0)
+    }
+
+    #[inline]
+    pub fn cover(self, wanted: Columns) -> bool {
+        wanted.0 & !self.0 == 0
+    }
+}
 
 /// Unpacks some columns of a table's rows, and leaves the others NULL.
 pub(super) struct Picker {
-    columns: Vec<usize>,
+    pub columns: SmallVec<[usize; 4]>,
     missing: Vec<Value>,
 }
 
 impl Picker {
     pub fn new(table: &Table, columns: impl IntoIterator<Item = usize>) -> Picker {
         Picker {
-            columns: Vec::from_iter(BTreeSet::from_iter(columns)),
+            columns: SmallVec::from_iter(BTreeSet::from_iter(columns)),
             missing: table.columns.iter().map(|column| column.missing.clone()).collect(),
         }
     }
 
-    pub fn unpack(&self, packed: &[u8], row: &mut Vec<Value>) {
-        row.clear();
-        PackedRow::pick(packed, &self.columns, &self.missing, row);
-        row.resize(self.columns.last().map_or(0, |last| last + 1), Value::Null);
-        self.columns.iter().enumerate().rev().for_each(|(nth, &column)| row.swap(nth, column));
+    pub fn append(&self, packed: &[u8], values: &mut Vec<Value>) {
+        let start = values.len();
+        values.resize_with(start + self.columns.last().map_or(0, |last| last + 1), || Value::Null);
+        let row = &mut values[start..];
+        PackedRow::locate(packed, &self.columns, |column, value| match value {
+            Some((value, _)) => value.unpack_into(&mut row[column]),
+            None => row[column] = self.missing[column].clone(),
+        });
     }
 
-    pub fn row(&self, packed: &[u8]) -> Row {
-        let mut row = Vec::with_capacity(self.columns.last().map_or(0, |last| last + 1));
-        self.unpack(packed, &mut row);
-        row.into()
+    #[inline]
+    pub fn unpack(&self, packed: &[u8], arena: &mut Arena, region: Region) -> RowRef {
+        arena.add(region, |values| self.append(packed, values))
+    }
+
+    /// The key made of any `columns` of a row.
+    #[inline]
+    pub fn key(&self, packed: &[u8], columns: &[usize]) -> Key {
+        let mut key = Key::EMPTY;
+        for &column in columns {
+            match PackedRow::column_of(packed, column) {
+                Some(value) => key.push_packed(value),
+                None => key.push(&self.missing[column]),
+            }
+        }
+        key
     }
 }
 
@@ -52,7 +95,7 @@ pub fn patches_of(
     let (digests, of_no_key) =
         (shape.first_column().map(|it| rows.digests(it)), Key::EMPTY.digest());
     for number in numbers {
-        if kept.may_have(shape, digests.map_or(of_no_key, |digests| digests[number]), at) {
+        if kept.may_have(shape.probe, digests.map_or(of_no_key, |digests| digests[number]), at) {
             let (row, sign) = rows.row(number);
             let (key, row) = (shape.key_of_packed(row.as_bytes()), shape.narrowed(row));
             // An update of other columns than a narrow index holds is no change to its cells.
@@ -70,52 +113,105 @@ pub fn patches_of(
 }
 
 impl<'a> Work<'a> {
-    /// The rows of `table` that the step with this number changes, if any.
-    pub(super) fn changed_rows(&self, step: usize, table: TableId) -> Option<ChangedRows<'a>> {
-        let step = &self.steps[step];
-        step.entry.changes.by_table(&step.state.catalog, |id| id == table).next()
+    /// The rows of the table with this `number` that a step changes, unless it has been dropped.
+    fn changed_rows(&self, step: usize, number: usize) -> Option<ChangedRows<'a>> {
+        let (step, table) = (&self.steps[step], &self.graph.node(number).table);
+        let is_same = Arc::ptr_eq(&step.state.catalog, &self.graph.nodes.catalog);
+        step.entry.changes.of(if is_same { table } else { step.state.catalog.table(table.id)? })
     }
 
-    /// As many of those as make a task, from the `first`. The rest become the next task of node `number`.
-    pub(super) fn some_rows(
+    /// Has a node take in as many changed rows of its source `nth` as make a task. The rest become the next.
+    pub(super) fn take_rows(
         &mut self,
         number: usize,
-        table: TableId,
-        (step, first): (usize, usize),
-    ) -> (ChangedRows<'a>, std::ops::Range<usize>) {
-        let rows = self.changed_rows(step, table).expect("it has a task");
-        let end = rows.numbers().end.min(first + ROWS_PER_TASK);
-        if end < rows.numbers().end {
-            self.states[number].tasks.push_front(Task::Rows(step, end));
-        }
-        (rows, first..end)
-    }
-
-    pub(super) fn gather_rows(
-        &mut self,
-        number: usize,
-        step: usize,
-        first: usize,
+        (nth, step, first): (usize, usize, usize),
     ) -> Result<(), Stop> {
         let (node, at) = (self.graph.node(number), self.steps[step].position);
-        let (rows, numbers) = self.some_rows(number, node.table.id, (step, first));
-        for (shape, patches) in
-            self.graph.shapes(number).iter().zip(&mut self.states[number].patches)
+        let source = node.sources.get(nth).copied().unwrap_or(number);
+        let Some(rows) = self.changed_rows(step, source) else { return Ok(()) };
+        let some = first..rows.numbers().end.min(first + ROWS_PER_TASK);
+        let next = match node.kind {
+            Kind::Table => self.gather_rows(number, (rows, some), at),
+            _ => self.admit_rows((number, nth), (rows, some), at)?,
+        };
+        if next < rows.numbers().end {
+            self.states[number].tasks.push_front(Task::Rows(nth, step, next));
+        }
+        Ok(())
+    }
+
+    /// Gives an operator those of `some` changed `rows` that pass its gate. Says at which it has stopped.
+    fn admit_rows(
+        &mut self,
+        (number, nth): (usize, usize),
+        (rows, mut some): (ChangedRows, std::ops::Range<usize>),
+        at: Position,
+    ) -> Result<usize, Stop> {
+        let (node, gate) = (self.graph.node(number), self.graph.uses[number].gate(nth));
+        let (first, queued, meter) =
+            (some.start, self.states[number].tasks.len(), fuel::Meter::start());
+        let (end, mut edges, mut last) = (self.cost + 4 * CHANGES_PER_TASK as u64, None, None);
+        while self.cost < end
+            && let Some(row) = some.next()
         {
+            if gate.is_some_and(|it| !self.tester.admits_packed(self.kept, &it.tests, (rows, row)))
+            {
+                continue;
+            }
+            if let Kind::Groups(plan) = &node.kind {
+                self.count_packed(
+                    number,
+                    plan,
+                    (rows.bytes(row), rows.sign(row)),
+                    (at, &mut edges),
+                )?;
+            } else {
+                let table = self.graph.node(node.sources[nth]);
+                let key = table.picker.key(rows.bytes(row), &table.primary);
+                // An update is two rows with one key.
+                if last.as_ref() != Some(&key) {
+                    self.cost += 1;
+                    self.act_or_wait(number, Action::Change(nth), (at, last.insert(key).clone()))?;
+                }
+            }
+            if meter.spent() > fuel::SLICE {
+                break;
+            }
+        }
+        self.prefetch_referrers(number, queued);
+        self.cost += (some.start - first) as u64 / TESTS_PER_COST;
+        Ok(some.start)
+    }
+
+    /// Lays `some` changed `rows` over a table. Says at which it has stopped.
+    fn gather_rows(
+        &mut self,
+        number: usize,
+        (rows, some): (ChangedRows, std::ops::Range<usize>),
+        at: Position,
+    ) -> usize {
+        let (node, shapes, state) =
+            (self.graph.node(number), self.graph.shapes(number), &mut self.states[number]);
+        state.patches.resize_with(shapes.len(), Vec::new);
+        for (shape, patches) in shapes.iter().zip(&mut state.patches) {
             let count = patches.len();
-            patches_of(shape, (rows, numbers.clone()), at, self.kept, patches);
+            patches_of(shape, (rows, some.clone()), at, self.kept, patches);
             self.cost += (patches.len() - count) as u64;
             self.bytes += (patches.len() - count) * size_of::<Patch>();
         }
-        let is_consumed = self.graph.uses[number].is_consumed;
-        for nth in numbers.filter(|_| is_consumed) {
-            let (row, is_added) = (node.picker.row(rows.bytes(nth)), rows.sign(nth) > 0);
-            let key = row.key(&node.primary);
-            self.hold(&key, [&row]);
-            self.cost += TASK_COST / 2;
+        if !self.graph.uses[number].is_consumed {
+            return some.end;
+        }
+        state.rows.reserve(some.len());
+        state.touched.reserve(some.len());
+        self.cost += some.len() as u64 / CHANGES_PER_COST;
+        for nth in some.clone() {
+            let row = node.picker.unpack(rows.bytes(nth), self.arena, Region::Kept);
+            let (key, is_added) = (self.arena.key(row, &node.primary), rows.sign(nth) > 0);
+            self.hold(&key, Some(row));
             let state = &mut self.states[number];
             // A row that is added before it is taken away was not there.
-            let first = || History::new(Ok((!is_added).then(|| row.clone())));
+            let first = || History::new(Ok((!is_added).then_some(row)));
             let later = &mut state.rows.entry(key.clone()).or_insert_with(first).later;
             match later.last() {
                 Some((last, _)) if *last == at => _ = later.pop(),
@@ -123,6 +219,6 @@ impl<'a> Work<'a> {
             }
             later.push((at, Ok(is_added.then_some(row))));
         }
-        Ok(())
+        some.end
     }
 }

@@ -11,10 +11,12 @@ use weir_plan::{Catalog, Edge, Groups, Index, Origin, Range};
 use weir_planted::Bug;
 use weir_types::{HashSet, IndexId, Key, PackedRow, Position, TableId, Value};
 
-use super::graph::{Kind, Nodes};
-use super::groups::{Plan, key_of};
+use super::arena::{Region, RowRef};
+use super::groups::Plan;
+use super::lookups::Pages;
+use super::nodes::{Kind, Nodes};
 use super::table::Picker;
-use super::work::{Pages, Stop, Task, Work};
+use super::work::{Stop, Task, Work};
 use super::{Fact, Question};
 use crate::limits::{LIST_PAGE_ROWS, LOOKAHEAD_MICROS, STRETCH_ROWS};
 
@@ -83,7 +85,7 @@ impl Work<'_> {
     pub(super) fn is_within_window(
         &self,
         groups: &Groups,
-        row: &[Value],
+        row: RowRef,
         at: Position,
         edges: &mut Option<Vec<Value>>,
     ) -> Result<bool, Stop> {
@@ -91,7 +93,7 @@ impl Work<'_> {
         if edges.is_none() {
             *edges = window.edges_at(self.step(at).window_time()).ok();
         }
-        Ok(window.contains(&row[window.column], edges.as_ref().ok_or(Stop::Unknown)?))
+        Ok(window.contains(&self.arena[row][window.column], edges.as_ref().ok_or(Stop::Unknown)?))
     }
 
     /// Moves a window over the rows that its source had before the step with this number. That step's own changes
@@ -102,7 +104,7 @@ impl Work<'_> {
         plan: &Plan,
         step: usize,
     ) -> Result<(), Stop> {
-        let window = self.groups(number).window.as_ref().expect("it has a tick");
+        let window = plan.groups.window.as_ref().expect("it has a tick");
         let (before, after) = (&self.steps[step - 1], &self.steps[step]);
         let [from, to] = [before, after].map(|step| window.edges_at(step.window_time()));
         let (from, to) = from.ok().zip(to.ok()).ok_or(Stop::Unknown)?;
@@ -119,17 +121,18 @@ impl Work<'_> {
             }
         }
         let lists = lists.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let (mut seen, mut row) = (HashSet::default(), Vec::new());
+        let mut seen = HashSet::default();
         for (line, pages) in &lists {
             let Timeline { path, primary, picker, .. } = &timelines[*line];
             for packed in pages.iter().flat_map(|page| page.iter()) {
-                picker.unpack(packed, &mut row);
-                let key = || Key::of(primary.iter().map(|&column| &row[column]));
+                let key = || picker.key(packed, primary);
                 if !path.is_empty() {
                     self.climb(number, (step, *line, path.len()), key());
                 } else if lists.len() == 1 || seen.insert(key()) {
                     // A row may cross several edges.
-                    self.count_move(number, plan, &row, [&from, &to], after.position)?;
+                    self.arena.clear_scratch();
+                    let row = picker.unpack(packed, self.arena, Region::Scratch);
+                    self.count_move(number, plan, row, [&from, &to], after.position)?;
                 }
             }
         }
@@ -161,7 +164,7 @@ impl Work<'_> {
 
     /// Gives a window the task of following the row with `key`, which is at some depth of a timeline's path.
     fn climb(&mut self, number: usize, (step, line, depth): (usize, usize, usize), key: Key) {
-        self.hold(&key, []);
+        self.hold(&key, None);
         let (state, at) = (&mut self.states[number], self.steps[step].position);
         if depth > 0 || state.reached.insert((0, at, key.clone())) {
             state.tasks.push_back(Task::Crossing((step, line, depth), key));
@@ -181,21 +184,21 @@ impl Work<'_> {
             (&plan.timelines.as_ref().expect("it has one")[line].path, [before.position; 2]);
         let Some(&(above, nth)) = path[..depth].last() else {
             let source = self.graph.node(number).sources[0];
-            if self.may_count(number, (key, then), after.position)?
+            if self.may_pass(self.graph.uses[number].gate(0), (key, then))?
                 && let [Some(row), _] = self.rows(source, key, then)?
             {
-                let window = self.groups(number).window.as_ref().expect("it has a tick");
+                let window = plan.groups.window.as_ref().expect("it has a tick");
                 let [from, to] = [before, after].map(|step| window.edges_at(step.window_time()));
                 let (from, to) = from.ok().zip(to.ok()).ok_or(Stop::Unknown)?;
-                self.count_move(number, plan, &row, [&from, &to], after.position)?;
+                self.count_move(number, plan, row, [&from, &to], after.position)?;
             }
             return Ok(());
         };
         let (node, next) = (self.graph.node(above), (step, line, depth - 1));
-        match node.kind {
-            Kind::Groups(_) => {
+        match &node.kind {
+            Kind::Groups(groups) => {
                 if let [Some(row), _] = self.rows(node.sources[0], key, then)? {
-                    self.climb(number, next, Key::of(key_of(self.groups(above), &row)?));
+                    self.climb(number, next, Key::of(groups.key_of(&self.arena[row])?));
                 }
             }
             _ if nth == 0 => self.climb(number, next, key.clone()),
@@ -217,12 +220,13 @@ impl Work<'_> {
         &mut self,
         number: usize,
         plan: &Plan,
-        row: &[Value],
+        row: RowRef,
         edges: [&[Value]; 2],
         at: Position,
     ) -> Result<(), Stop> {
-        let window = self.groups(number).window.as_ref().expect("it has a tick");
-        match edges.map(|edges| i64::from(window.contains(&row[window.column], edges))) {
+        let window = plan.groups.window.as_ref().expect("it has a tick");
+        match edges.map(|edges| i64::from(window.contains(&self.arena[row][window.column], edges)))
+        {
             [was, is] if was == is => Ok(()),
             [was, is] => self.count(number, plan, (row, is - was), at),
         }

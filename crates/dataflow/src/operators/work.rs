@@ -1,22 +1,20 @@
-//! What one operator does within a [flow](super::flow), and how it asks its sources for rows.
+//! What one operator does within a [flow](super::flow).
 //!
 //! Its work is a list of tasks. One that lacks an answer asks for it, changes nothing, and is tried again later,
 //! while the others go on.
 
-use std::collections::VecDeque;
-use std::ops::{Index, IndexMut};
-use std::sync::{Arc, LazyLock};
-
-use smallvec::SmallVec;
-use weir_expr::{Context, Expr};
 use weir_log::Step;
-use weir_plan::Range;
-use weir_types::{HashMap, HashSet, Key, PackedRows, Position, Row, Value, fuel};
+use weir_types::{HashMap, Key, Position, fuel};
 
-use super::graph::{Graph, Kind, Sketch};
-use super::{Difference, Fact, Kept, Question};
-use crate::limits::{COST_FUEL, LOOKUP_COST, MAX_FOLLOWED_ROW_FUEL, SPARED_FLOW_SHARE, TASK_COST};
-use crate::shape::Patch;
+use super::Kept;
+use super::arena::{Arena, RowRef};
+use super::gate::Tester;
+use super::graph::Graph;
+use super::lookups::Facts;
+use super::nodes::Kind;
+use super::state::{History, Phase, State, States};
+use crate::filter::Probe;
+use crate::limits::{CHANGES_PER_COST, CHANGES_PER_TASK, COST_FUEL, SPARED_FLOW_SHARE};
 
 /// Why a row cannot be given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,14 +25,13 @@ pub(super) enum Stop {
     Unknown,
 }
 
-pub(super) type Known = Result<Option<Row>, Stop>;
-
-pub(super) type Pages = SmallVec<[PackedRows; 1]>;
+pub(super) type Known = Result<Option<RowRef>, Stop>;
 
 /// A row at two positions.
-pub(super) type Sides = [Option<Row>; 2];
+pub(super) type Sides = [Option<RowRef>; 2];
 
 /// Those, if both are known. What either lacks has been asked for.
+#[inline]
 pub(super) fn both(sides: [Known; 2]) -> Result<Sides, Stop> {
     match sides {
         [Ok(old), Ok(new)] => Ok([old, new]),
@@ -43,307 +40,287 @@ pub(super) fn both(sides: [Known; 2]) -> Result<Sides, Stop> {
     }
 }
 
-/// Whether they are one row, which is more than being equal.
-pub(super) fn is_same(a: &Option<Row>, b: &Option<Row>) -> bool {
-    a.as_deref().map(<[_]>::as_ptr) == b.as_deref().map(<[_]>::as_ptr)
-}
-
 /// The rows that there are at either position, each once.
-pub(super) fn distinct([old, new]: &Sides) -> impl Iterator<Item = &Row> {
-    old.iter().chain(new.iter().filter(move |_| !is_same(old, new)))
+#[inline]
+pub(super) fn distinct([old, new]: Sides) -> impl Iterator<Item = RowRef> {
+    old.into_iter().chain(new.filter(|_| new != old))
 }
 
-/// One row, before the entries and after each of its changes that is known so far.
-pub(super) struct History {
-    pub first: Known,
-    pub later: SmallVec<[(Position, Known); 1]>,
-    /// For a group, it has all its changes up to here.
-    pub known_upto: Position,
+/// The positions before a change and after it.
+#[inline]
+pub(super) fn around(at: Position) -> [Position; 2] {
+    [Position(at.0 - 1), at]
 }
 
-impl History {
-    pub fn new(first: Known) -> History {
-        History { first, later: SmallVec::new(), known_upto: Position(0) }
-    }
-
-    pub fn at(&self, position: Position) -> Known {
-        let count = self.later.partition_point(|(at, _)| *at <= position);
-        self.later[..count].last().map_or(&self.first, |(_, row)| row).clone()
-    }
+/// What an operator does about one row that may have changed.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Action {
+    /// It takes in the row, which is of the source with this number.
+    Change(usize),
+    /// It notes which row of the part with this number the row now refers to.
+    Newcomer(usize),
+    /// It finds those that refer to the row, which is of the part with this number.
+    Referrers(usize),
+    /// It tells its cells of the row, which is its own.
+    Output,
 }
 
 #[derive(Debug)]
 pub(super) enum Task {
-    /// Some of a table's changed rows: the number of a step, and that of the first.
-    Rows(usize, usize),
+    /// Some changed rows of a table: the numbers of that source, of a step, and of the first row.
+    Rows(usize, usize, usize),
+    /// An action for each row that a node has touched: the node's number, and that of the first row.
+    Each(Action, usize, usize),
+    One(Action, Position, Key),
     /// The move of the window time at the step with this number.
     Tick(usize),
     /// A row that may cross the edge of a window: the numbers of a step and a timeline, and its depth in that.
     Crossing((usize, usize, usize), Key),
-    /// A row of the source with this number may have changed.
-    Change(usize, Position, Key),
-    /// A row that has changed may now refer to the part with this number.
-    Newcomer(usize, Position, Key),
-    /// The rows that refer to a row of the part with this number may have changed.
-    Referrers(usize, Position, Key),
-    /// One of its own rows may have changed, and its cells must be told.
-    Output(Position, Key),
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Phase {
-    Fresh,
-    Preparing,
-    Gathering,
-    Patching,
-    #[default]
-    Done,
-}
-
-type Differences = SmallVec<[(Position, Arc<Difference>); 1]>;
-
-/// What one operator has worked out so far.
-#[derive(Default)]
-pub(super) struct State {
-    pub phase: Phase,
-    /// Whether it has given up.
-    pub is_lost: bool,
-    /// Whether its patches are wanted, and have yet to be taken.
-    pub is_output: bool,
-    pub tasks: VecDeque<Task>,
-    pub waiting: Vec<Task>,
-    /// The rows that may have changed.
-    pub touched: Vec<(Position, Key)>,
-    pub rows: HashMap<Key, History>,
-    /// For groups, what is added to each, by position.
-    pub differences: HashMap<Key, Differences>,
-    /// For a join, the rows of each part that are known to have changed.
-    pub reached: HashSet<(usize, Position, Key)>,
-    /// For a join, the rows that have come to refer to each key of each part.
-    pub newcomers: HashMap<(usize, Key), Vec<Key>>,
-    /// Those of each shape.
-    pub patches: Vec<Vec<Patch>>,
-    /// What it has cost, and what it may.
+/// What following some entries may cost each operator, beyond the [worth](Kept::worth) of its cells, and the memory that all
+/// may hold.
+#[derive(Clone, Copy)]
+pub struct Allowance {
     pub cost: u64,
-    pub allowance: u64,
-    /// What the upqueries for its questions have cost besides.
-    pub paid: u64,
-    /// The memory that its tasks have taken.
     pub bytes: usize,
-}
-
-/// The state of each node. Most are untouched by any one entry, and take no room.
-pub(super) struct States {
-    /// For each node, one more than its place among `all`.
-    places: Vec<u32>,
-    all: Vec<State>,
-}
-
-impl States {
-    pub fn new(nodes: usize, expected: usize) -> States {
-        States { places: vec![0; nodes], all: Vec::with_capacity(expected) }
-    }
-
-    /// Those that have been touched, with their numbers.
-    pub fn iter(&self) -> impl Iterator<Item = (usize, &State)> {
-        let places = self.places.iter().enumerate();
-        places
-            .filter_map(|(number, place)| Some((number, &self.all[place.checked_sub(1)? as usize])))
-    }
-}
-
-impl Index<usize> for States {
-    type Output = State;
-
-    #[inline]
-    fn index(&self, number: usize) -> &State {
-        static UNTOUCHED: LazyLock<State> = LazyLock::new(State::default);
-        self.places[number].checked_sub(1).map_or_else(|| &*UNTOUCHED, |it| &self.all[it as usize])
-    }
-}
-
-impl IndexMut<usize> for States {
-    #[inline]
-    fn index_mut(&mut self, number: usize) -> &mut State {
-        if self.places[number] == 0 {
-            self.all.push(State::default());
-            self.places[number] = self.all.len() as u32;
-        }
-        &mut self.all[self.places[number] as usize - 1]
-    }
-}
-
-#[derive(Default)]
-pub(super) struct Facts {
-    pub known: HashMap<Question, Option<Fact>>,
-    /// What some of them have cost, until an operator has paid that.
-    pub bills: HashMap<Question, u64>,
-    /// What the task at hand has paid of that.
-    paid: u64,
-    pub unasked: Vec<Question>,
-    pub is_any_new: bool,
 }
 
 /// A flow, while it works for one operator.
 pub(super) struct Work<'a> {
     pub graph: &'a Graph,
-    pub steps: &'a [Arc<Step>],
-    pub states: &'a mut States,
+    pub steps: &'a [std::sync::Arc<Step>],
     pub kept: &'a dyn Kept,
+    pub allowance: Allowance,
+    pub states: &'a mut States,
+    pub arena: &'a mut Arena,
     pub facts: &'a mut Facts,
+    pub tester: &'a mut Tester,
+    /// The floor of each cell that has been asked for it.
+    pub floors: &'a mut HashMap<(Probe, Key), Option<Key>>,
     pub cost: u64,
     pub bytes: usize,
 }
 
 impl<'a> Work<'a> {
     /// Works for one operator until it must wait, or has done about so `much`. Fails if it must give up.
-    pub(super) fn run(&mut self, number: usize, much: u64, max_bytes: usize) -> Result<(), Stop> {
-        let (node, end) = (self.graph.node(number), self.cost + much);
+    pub(super) fn run(&mut self, number: usize, much: u64) -> Result<(), Stop> {
+        let (needs, end) = (&self.graph.uses[number].needs, self.cost + much);
         // A source that gives up has no rows to give either.
-        if node.sources.iter().any(|&source| self.states[source].is_lost) {
+        if needs.iter().any(|&source| self.states.statuses[source as usize].is_lost) {
             return Err(Stop::Unknown);
         }
         while self.cost < end {
-            let Some(task) = self.states[number].tasks.pop_front() else {
+            if self.states[number].tasks.is_empty() {
                 if !self.states[number].waiting.is_empty() || !self.begin_phase(number) {
                     break;
                 }
                 continue;
-            };
-            let (before, held, meter) = (self.cost, self.bytes, fuel::Meter::start());
-            match self.perform(number, &task) {
-                Err(Stop::Waiting) => self.states[number].waiting.push(task),
-                Err(Stop::Unknown) => {
-                    tracing::debug!(?task, operator = ?node.derivation(), "a change cannot be followed");
-                    return Err(Stop::Unknown);
-                }
-                Ok(()) => {
-                    self.cost += TASK_COST + meter.spent() / COST_FUEL / 4;
-                }
             }
+            let task = self.states[number].tasks.pop_front().expect("there is one");
+            let (before, held, meter) = (self.cost, self.bytes, fuel::Meter::start());
+            let is_done = self.attempt(number, task)?;
+            self.cost += u64::from(is_done) + meter.spent() / COST_FUEL / 4;
             let state = &mut self.states[number];
             (state.cost, state.bytes) =
                 (state.cost + self.cost - before, state.bytes + self.bytes - held);
             state.paid += std::mem::take(&mut self.facts.paid);
-            let is_full = self.bytes > max_bytes && state.bytes > max_bytes / SPARED_FLOW_SHARE;
+            let Allowance { cost, bytes } = self.allowance;
+            let is_full = self.bytes > bytes && state.bytes > bytes / SPARED_FLOW_SHARE;
             // Trying again is no fault of the operator's.
             self.cost += u64::from(self.cost == before);
-            if state.cost > state.allowance || is_full {
+            if is_full || state.cost.checked_sub(cost).is_some_and(|over| over > self.worth(number))
+            {
                 return Err(Stop::Unknown);
             }
         }
         Ok(())
     }
 
+    /// The worth of an operator's cells, or of those of the dearest operator above it.
+    pub(super) fn worth(&mut self, number: usize) -> u64 {
+        self.states[number].worth.unwrap_or_else(|| {
+            let status = self.states.statuses[number];
+            let own = status.is_output.then(|| self.kept.worth(self.graph.nodes.table(number)));
+            let above = self.graph.uses[number].consumers.iter().filter(|_| status.is_needed);
+            let most = above.map(|&it| self.worth(it as usize)).chain(own).max();
+            *self.states[number].worth.insert(most.unwrap_or(0))
+        })
+    }
+
     /// Lists the tasks of an operator's next phase, unless it has none, or must wait for its sources.
     fn begin_phase(&mut self, number: usize) -> bool {
-        let node = self.graph.node(number);
-        let is_gathered = |&source: &usize| self.states[source].phase > Phase::Gathering;
-        self.states[number].phase = match (self.states[number].phase, &node.kind) {
-            (Phase::Fresh, _) if !node.sources.iter().all(is_gathered) => return false,
-            (Phase::Fresh, _) if self.has_nothing_to_follow(number) => Phase::Done,
-            (Phase::Fresh, kind) => {
-                self.states[number].patches.resize_with(self.graph.shapes(number).len(), Vec::new);
-                match kind {
-                    Kind::Join(plan) => self.list_newcomers(number, plan),
+        let (uses, status) = (&self.graph.uses[number], self.states.statuses[number]);
+        let sources = || uses.needs.iter().map(|&source| source as usize);
+        let is_gathering = |source: usize| self.states.statuses[source].phase <= Phase::Gathering;
+        let is_touched = |source: usize| !self.states[source].touched.is_empty();
+        self.states.statuses[number].phase = match status.phase {
+            Phase::Fresh if sources().any(is_gathering) => return false,
+            Phase::Fresh
+                if !uses.is_window && !uses.needs.is_empty() && !sources().any(is_touched) =>
+            {
+                Phase::Done
+            }
+            Phase::Fresh => {
+                match &self.graph.node(number).kind {
+                    Kind::Join(plan) if self.steps.len() > 2 => self.list_newcomers(number, plan),
                     Kind::Pairs(_) => self.list_paired_newcomers(number),
-                    Kind::Table | Kind::Groups(_) => {}
+                    _ => {}
                 }
                 Phase::Preparing
             }
-            (Phase::Preparing, _) => {
+            Phase::Preparing => {
                 self.list_changes(number);
                 Phase::Gathering
             }
-            (Phase::Gathering, kind) => {
-                if let Kind::Groups(_) = kind {
-                    self.list_groups(number);
+            Phase::Gathering => {
+                let (kind, state) = (&self.graph.node(number).kind, &mut self.states[number]);
+                match kind {
+                    Kind::Table => {}
+                    Kind::Groups(_) => state.list_groups(),
+                    Kind::Join(_) | Kind::Pairs(_) => state.deduplicate(),
                 }
-                let State { tasks, touched, is_output, .. } = &mut self.states[number];
-                if *is_output && !matches!(kind, Kind::Table) {
-                    tasks.extend(touched.iter().map(|(at, key)| Task::Output(*at, key.clone())));
+                if status.is_output && !matches!(kind, Kind::Table) && !state.touched.is_empty() {
+                    state.tasks.push_back(Task::Each(Action::Output, number, 0));
                 }
                 Phase::Patching
             }
-            (Phase::Patching, _) => Phase::Done,
-            (Phase::Done, _) => return false,
+            Phase::Patching => {
+                // The next operator gets this memory while the processor's cache still has it.
+                let State { tasks, touched, rows, differences, .. } = &mut self.states[number];
+                *tasks = <_>::default();
+                if !uses.is_consumed && rows.is_empty() {
+                    (*touched, *differences) = Default::default();
+                }
+                Phase::Done
+            }
+            Phase::Done => return false,
         };
         true
     }
 
-    /// Whether a node takes a table's changes from the entries, rather than from its sources.
-    fn reads_entries(&self, number: usize) -> bool {
-        let node = self.graph.node(number);
-        match &node.kind {
-            Kind::Table => self.graph.uses[number].is_consumed || self.states[number].is_output,
-            Kind::Groups(_) => matches!(self.graph.node(node.sources[0]).kind, Kind::Table),
-            Kind::Join(_) | Kind::Pairs(_) => false,
-        }
-    }
-
-    fn has_nothing_to_follow(&self, number: usize) -> bool {
-        let mut sources = self.graph.node(number).sources.iter();
-        sources.all(|&source| self.states[source].touched.is_empty())
-            && !self.graph.uses[number].is_window
-            && !self.reads_entries(number)
-    }
-
-    /// Gives an operator a task for each change of its sources.
+    /// Gives an operator its tasks for the changes of its sources. Those of a table it takes from the entries.
     fn list_changes(&mut self, number: usize) {
-        let (node, mut tasks) = (self.graph.node(number), VecDeque::new());
-        let steps = 1..self.steps.len();
-        if self.reads_entries(number) {
-            let table = node.sources.first().map_or(node, |&source| self.graph.node(source));
-            let has_rows = |&step: &usize| self.changed_rows(step, table.table.id).is_some();
-            tasks.extend(steps.clone().filter(has_rows).map(|step| Task::Rows(step, 0)));
-        } else {
-            for (nth, &source) in node.sources.iter().enumerate() {
-                let touched = self.states[source].touched.iter();
-                tasks.extend(touched.map(|(at, key)| Task::Change(nth, *at, key.clone())));
+        let (node, steps, itself) = (self.graph.node(number), 1..self.steps.len(), [number]);
+        let sources = if node.sources.is_empty() { &itself } else { &node.sources[..] };
+        for (nth, &source) in sources.iter().enumerate() {
+            if self.graph.uses[source].is_table {
+                let table = self.graph.nodes.table(source);
+                let has_rows =
+                    |&it: &usize| self.steps[it].entry.changes.tables().any(|it| it == table);
+                let tasks = steps.clone().filter(has_rows).map(|step| Task::Rows(nth, step, 0));
+                self.states[number].tasks.extend(tasks);
+            } else if !self.states[source].touched.is_empty() {
+                self.states[number].tasks.push_back(Task::Each(Action::Change(nth), source, 0));
             }
         }
         if self.graph.uses[number].is_window {
             let time = |step: usize| self.steps[step].window_time();
-            tasks.extend(steps.filter(|&step| time(step - 1) != time(step)).map(Task::Tick));
+            let ticks = steps.filter(|&step| time(step - 1) != time(step));
+            self.states[number].tasks.extend(ticks.map(Task::Tick));
         }
-        self.states[number].tasks = tasks;
     }
 
-    fn perform(&mut self, number: usize, task: &Task) -> Result<(), Stop> {
-        match (task, &self.graph.node(number).kind) {
-            (&Task::Rows(step, first), Kind::Table) => self.gather_rows(number, step, first),
-            (&Task::Rows(step, first), Kind::Groups(plan)) => {
-                self.count_rows(number, plan, step, first)
-            }
+    /// Does a task, or sets it aside until some answers have come. Says which.
+    fn attempt(&mut self, number: usize, task: Task) -> Result<bool, Stop> {
+        self.arena.clear_scratch();
+        let outcome = match (&task, &self.graph.node(number).kind) {
+            (&Task::Rows(nth, step, first), _) => self.take_rows(number, (nth, step, first)),
+            (&Task::Each(action, of, first), _) => self.act_on_each(number, action, (of, first)),
+            (Task::One(action, at, key), _) => self.act(number, *action, (*at, key)),
             (&Task::Tick(step), Kind::Groups(plan)) => self.count_crossing(number, plan, step),
             (Task::Crossing(place, key), Kind::Groups(plan)) => {
                 self.follow_crossing(number, plan, *place, key)
             }
-            (Task::Change(_, at, key), Kind::Groups(plan)) => {
-                self.count_change(number, plan, *at, key)
+            _ => unreachable!("only groups have a window"),
+        };
+        if outcome == Err(Stop::Waiting) {
+            self.states[number].waiting.push(task);
+            return Ok(false);
+        }
+        outcome.map(|()| true).inspect_err(|_| {
+            let operator = &self.graph.node(number).table.derivation;
+            tracing::debug!(?task, ?operator, "a change cannot be followed");
+        })
+    }
+
+    /// Acts on as many of the rows that node `of` has touched as make a task. The rest become the next.
+    fn act_on_each(
+        &mut self,
+        number: usize,
+        action: Action,
+        (of, first): (usize, usize),
+    ) -> Result<(), Stop> {
+        let count = self.states[of].touched.len();
+        let some = first..count.min(first + CHANGES_PER_TASK);
+        if matches!(action, Action::Output) || self.graph.node(number).kind.is_groups() {
+            self.prefetch_touched(of, some.clone());
+        }
+        let (queued, end) =
+            (self.states[number].tasks.len(), self.cost + 4 * CHANGES_PER_TASK as u64);
+        let (meter, mut next) = (fuel::Meter::start(), first);
+        while next < some.end && self.cost < end && meter.spent() < fuel::SLICE {
+            let (at, key) = self.states[of].touched[next].clone();
+            self.act_or_wait(number, action, (at, key))?;
+            next += 1;
+        }
+        self.prefetch_referrers(number, queued);
+        if next < count {
+            self.states[number].tasks.push_front(Task::Each(action, of, next));
+        }
+        self.cost += (next - first) as u64 / CHANGES_PER_COST;
+        Ok(())
+    }
+
+    /// Acts on a row now, or else once some answers have come.
+    #[inline]
+    pub(super) fn act_or_wait(
+        &mut self,
+        number: usize,
+        action: Action,
+        (at, key): (Position, Key),
+    ) -> Result<(), Stop> {
+        self.arena.clear_scratch();
+        let outcome = self.act(number, action, (at, &key));
+        if outcome == Err(Stop::Waiting) {
+            self.bytes += 2 * size_of::<Task>();
+            self.states[number].waiting.push(Task::One(action, at, key));
+            return Ok(());
+        }
+        outcome
+    }
+
+    fn act(
+        &mut self,
+        number: usize,
+        action: Action,
+        (at, key): (Position, &Key),
+    ) -> Result<(), Stop> {
+        match (action, &self.graph.node(number).kind) {
+            (Action::Change(_), Kind::Groups(plan)) => self.count_change(number, plan, at, key),
+            (Action::Change(nth), Kind::Join(plan)) => {
+                self.join_change(number, plan, (nth, at, key))
             }
-            (Task::Change(nth, at, key), Kind::Join(plan)) => {
-                self.join_change(number, plan, (*nth, *at, key))
+            (Action::Change(nth), Kind::Pairs(plan)) => {
+                self.pair_change(number, plan, (nth, at, key))
             }
-            (Task::Newcomer(nth, at, key), Kind::Join(plan)) => {
-                self.note_newcomer(number, plan, (*nth, *at, key))
+            (Action::Newcomer(nth), Kind::Join(plan)) => {
+                self.note_newcomer(number, plan, (nth, at, key))
             }
-            (Task::Referrers(nth, at, key), Kind::Join(plan)) => {
-                self.reach_referrers(number, plan, (*nth, *at, key))
+            (Action::Newcomer(nth), Kind::Pairs(_)) => {
+                self.note_paired_newcomer(number, (nth, at, key))
             }
-            (Task::Change(nth, at, key), Kind::Pairs(plan)) => {
-                self.pair_change(number, plan, (*nth, *at, key))
+            (Action::Referrers(nth), Kind::Join(plan)) => {
+                self.reach_referrers(number, plan, (nth, at, key))
             }
-            (Task::Newcomer(nth, at, key), Kind::Pairs(_)) => {
-                self.note_paired_newcomer(number, (*nth, *at, key))
-            }
-            (Task::Output(at, key), Kind::Groups(_)) => self.output_group(number, *at, key),
-            (Task::Output(at, key), _) => self.output_row(number, (*at, key), |_| true),
+            (Action::Output, Kind::Groups(_)) => self.output_group(number, at, key),
+            (Action::Output, _) => self.output_row(number, (at, key), |_| true),
             _ => unreachable!("no such operator is given that task"),
         }
     }
 
     /// The position before the entries.
+    #[inline]
     pub(super) fn start(&self) -> Position {
         self.steps[0].position
     }
@@ -353,138 +330,10 @@ impl<'a> Work<'a> {
         &self.steps[(at.0 - self.start().0) as usize]
     }
 
-    /// The row of a node that has a primary `key`, as it is at two positions, the earlier first.
-    pub(super) fn rows(
-        &mut self,
-        number: usize,
-        key: &Key,
-        positions: [Position; 2],
-    ) -> Result<Sides, Stop> {
-        let history = match &self.graph.node(number).kind {
-            _ if self.states[number].is_lost => return Err(Stop::Unknown),
-            Kind::Table => match self.states[number].rows.get(key) {
-                Some(history) => history,
-                None => self.look_up(number, key)?,
-            },
-            Kind::Groups(_) => {
-                let known = self.states[number].rows.get(key);
-                match known.filter(|history| history.known_upto >= positions[1]) {
-                    Some(history) => history,
-                    None => self.group_history(number, key, positions[1])?,
-                }
-            }
-            Kind::Join(plan) => return self.join_rows(number, plan, (key, positions), None),
-            Kind::Pairs(_) => return self.pair_rows(number, key, positions),
-        };
-        both(positions.map(|at| history.at(at)))
-    }
-
-    /// Likewise, but they need have only the columns of a `sketch`.
-    pub(super) fn sketches(
-        &mut self,
-        number: usize,
-        (key, positions): (&Key, [Position; 2]),
-        how: &Sketch,
-    ) -> Result<Sides, Stop> {
-        match (how, &self.graph.node(number).kind) {
-            (Sketch::Key, _) => {
-                let row = Some(Row::from(key.values()));
-                Ok([row.clone(), row])
-            }
-            (Sketch::Parts(columns, parts), Kind::Join(plan)) => {
-                self.join_rows(number, plan, (key, positions), Some((columns, parts)))
-            }
-            _ => self.rows(number, key, positions),
-        }
-    }
-
-    /// Those before the change `at` a position, and after it.
-    pub(super) fn sides(
-        &mut self,
-        number: usize,
-        (at, key): (Position, &Key),
-        how: &Sketch,
-    ) -> Result<Sides, Stop> {
-        self.sketches(number, (key, [Position(at.0 - 1), at]), how)
-    }
-
-    /// Begins the history of a row with what it was before the entries.
-    pub(super) fn look_up(&mut self, number: usize, key: &Key) -> Result<&mut History, Stop> {
-        let node = self.graph.node(number);
-        let range = Range::head(node.table.primary, key.clone(), 1);
-        let rows = match self.kept.at_hand(&range, self.start()) {
-            Some(prefix) => Ok(prefix.rows),
-            None => match self.ask(Question::Row(range)) {
-                Ok(Fact::Rows(pages)) => Ok(pages.into_iter().next().unwrap_or_default()),
-                Err(Stop::Waiting) => return Err(Stop::Waiting),
-                _ => Err(Stop::Unknown),
-            },
-        };
-        let first = rows.map(|rows| rows.iter().next().map(|row| node.picker.row(row)));
-        self.hold(key, first.iter().flatten());
-        self.cost += TASK_COST;
-        let history = History::new(first);
-        Ok(self.states[number].rows.entry(key.clone()).or_insert(history))
-    }
-
-    /// All the rows of a range `at` a position, unless following them would cost an operator more than it may spend.
-    pub(super) fn list(
-        &mut self,
-        number: usize,
-        range: Range,
-        at: Position,
-    ) -> Result<Pages, Stop> {
-        if let Some(prefix) = self.kept.at_hand(&range, at).filter(|prefix| prefix.is_complete) {
-            return Ok([prefix.rows].into());
-        }
-        match self.ask(Question::List(range, at, self.most_rows(number)))? {
-            Fact::Rows(pages) => Ok(pages),
-            _ => Err(Stop::Unknown),
-        }
-    }
-
-    /// The most rows that an operator could follow. Those whose allowances are alike share their lookups.
-    pub(super) fn most_rows(&self, number: usize) -> usize {
-        1 << (self.states[number].allowance / (2 * TASK_COST)).max(1).ilog2()
-    }
-
-    pub(super) fn ask(&mut self, question: Question) -> Result<Fact, Stop> {
-        if let Some(fact) = self.facts.known.get(&question) {
-            if !self.facts.bills.is_empty() {
-                let bill = self.facts.bills.remove(&question).unwrap_or(0);
-                // A scan is worth giving up for. Any other answer has been had by now, and only adds to the rent.
-                *if matches!(question, Question::List(..)) {
-                    &mut self.cost
-                } else {
-                    &mut self.facts.paid
-                } += bill;
-            }
-            return fact.clone().ok_or(Stop::Waiting);
-        }
-        (self.cost, self.bytes) = (self.cost + LOOKUP_COST, self.bytes + 3 * size_of::<Question>());
-        self.facts.known.insert(question.clone(), None);
-        self.facts.unasked.push(question);
-        Err(Stop::Waiting)
-    }
-
-    /// Counts the memory of a key in some map and some lists, and that of its `rows`.
-    pub(super) fn hold<'r>(&mut self, key: &Key, rows: impl IntoIterator<Item = &'r Row>) {
-        let rows = rows.into_iter().map(Row::heap_size).sum::<usize>();
-        self.bytes += size_of::<(Key, History, Task)>() + 3 * key.heap_size() + rows;
-    }
-}
-
-/// What `work` makes of one row, unless that fails, or would hold up the others.
-pub(super) fn evaluated<T>(work: impl FnOnce() -> weir_types::Result<T>) -> Result<T, Stop> {
-    fuel::attempt(MAX_FOLLOWED_ROW_FUEL, work).and_then(Result::ok).ok_or(Stop::Unknown)
-}
-
-/// The value of an expression for a row.
-#[inline]
-pub(super) fn value_of(expr: &Expr, row: &[Value]) -> Result<Value, Stop> {
-    match expr {
-        Expr::Column(column) => Ok(row[*column].clone()),
-        Expr::Literal(value) => Ok(value.clone()),
-        _ => evaluated(|| expr.eval(row, &Context::default())),
+    /// Counts the memory of a key in some map and some lists, and that of its `row`.
+    #[inline]
+    pub(super) fn hold(&mut self, key: &Key, row: Option<RowRef>) {
+        let row = row.map_or(0, |row| self.arena.size_of(row));
+        self.bytes += size_of::<(Key, History, Task)>() + 3 * key.heap_size() + row;
     }
 }

@@ -14,8 +14,9 @@ use weir_plan::{Catalog, Derivation, Prefix, Range};
 use weir_types::{Change, Digest, IndexId, Key, PackedRow, Position, Row, TableId, Value};
 
 use self::model::{Database, KARMA, POISON, RANKING, STORIES, TABLES, TALLIES, VOTES};
-use super::{Fact, Finished, Flow, Graph, Kept, Question};
-use crate::head::{Effect, Head};
+use super::{Allowance, Fact, Finished, Flow, Graph, Kept, Question};
+use crate::filter::Probe;
+use crate::head::{Effect, Head, Retention};
 use crate::hints::Hints;
 use crate::shape::{Part, Patch, Shape};
 use crate::version::Versions;
@@ -46,10 +47,18 @@ struct Tally {
 }
 
 impl Kept for World {
-    fn may_have(&self, shape: &Shape, digest: Digest, _: Position) -> bool {
-        self.cells
-            .iter()
-            .any(|(of, range, _)| std::ptr::eq(&**of, shape) && range.key.digest() == digest)
+    fn may_have(&self, probe: Probe, digest: Digest, _: Position) -> bool {
+        self.cells.iter().any(|(of, range, _)| of.probe == probe && range.key.digest() == digest)
+    }
+
+    fn floor(&self, shape: &Shape, key: &Key) -> Option<Key> {
+        let cells =
+            self.cells.iter().filter(|(of, range, _)| of.probe == shape.probe && range.key == *key);
+        cells
+            .map(|(.., head)| head.floor(&shape.rank))
+            .collect::<Option<Vec<_>>>()?
+            .into_iter()
+            .max()
     }
 
     fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix> {
@@ -174,8 +183,13 @@ impl World {
     fn follow(&mut self, allowance: u64) {
         let graph = Arc::new(Graph::new(&self.catalog, self.shapes.iter().cloned()));
         let steps = self.history[self.reached..].iter().map(|(step, _)| step.clone()).collect();
-        let outputs = self.shapes.iter().map(|shape| (shape.table, allowance));
-        let (mut flow, mut asked) = (Flow::new(graph, steps, outputs, usize::MAX), Vec::new());
+        let outputs = Vec::from_iter(self.shapes.iter().map(|shape| shape.table));
+        let (allowance, mut asked) = (Allowance { cost: allowance, bytes: usize::MAX }, Vec::new());
+        let mut flow = match self.rng.random() {
+            true => Flow::new(graph, steps, &outputs, allowance),
+            false => Flow::of_affected(graph, steps, |_| true, Some(self), allowance),
+        };
+        let mut looked_up = Vec::new();
         let mut finished = flow.take_finished();
         while !flow.is_done() {
             let much = self.rng.random_range(1..200);
@@ -185,11 +199,29 @@ impl World {
             asked.shuffle(&mut self.rng);
             for question in asked.split_off(self.rng.random_range(0..=asked.len())) {
                 let fact = self.fact(&question);
+                if let Question::Row(range) = &question {
+                    looked_up.push(range.clone());
+                }
                 flow.answer(question, fact);
             }
             finished.extend(flow.take_finished());
         }
+        for table in outputs {
+            if finished.iter().all(|it| it.table != table) {
+                finished.push(Finished { table, patches: Some(Vec::new()), cost: 0 });
+            }
+        }
         finished.into_iter().for_each(|finished| self.patch(finished));
+        for range in looked_up {
+            let table = self.catalog.index(range.index).unwrap().table;
+            if let Some(rows) =
+                flow.last_row(table, &range.key).filter(|_| self.catalog.is_virtual(table))
+            {
+                let [learned, truth] =
+                    [Prefix { rows, is_complete: true }, self.latest().read(&range, &self.catalog)];
+                assert_eq!(shown(&learned, true), shown(&truth, true), "{range:?} is learned");
+            }
+        }
         self.reached = self.history.len() - 1;
     }
 
@@ -211,7 +243,8 @@ impl World {
                 let is_ours = |patch: &&Patch| patch.key == range.key && patch.at == position;
                 let ours = patches.get(&Arc::as_ptr(shape)).into_iter().flatten().filter(is_ours);
                 let deltas = ours.map(|patch| &patch.delta);
-                match head.apply(shape, deltas.clone(), (position..=position, &[])) {
+                match head.apply(shape, deltas.clone(), (position..=position, Retention::default()))
+                {
                     Effect::Unseen => {}
                     Effect::Changed => self.tally.changed += 1,
                     Effect::Lost => {

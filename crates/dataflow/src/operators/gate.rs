@@ -1,0 +1,125 @@
+//! Gates: a change is dropped at the first input where it can be told to reach no cell.
+//!
+//! The keys of a shape begin with one column, and that is often a copy of a column of a source, or the key by which a
+//! partner is found. So the test for a cell is pushed down the graph, as a planner pushes down a filter. If that can be
+//! done for every shape above an input, the input has a gate. At a table, a gate needs only the digests that the entry
+//! has anyway, and no row is decoded.
+//!
+//! Groups behind a gate miss changes, and may then give a wrong row. But every row that is derived from it belongs to
+//! keys that the gate has refused. Those have no cell, and are [traced](crate::filter) as changed up to the flow's end.
+
+use smallvec::SmallVec;
+use weir_plan::ChangedRows;
+use weir_types::{Digest, Key, Position, Value};
+
+use super::Kept;
+use super::nodes::Sketch;
+use super::work::{Stop, Work, distinct};
+use crate::filter::Probe;
+use crate::limits::{MAX_GATE_TESTS, MAX_NOTED_REFUSALS};
+
+/// Each shape that a row may reach, with the row's column that its keys begin with.
+pub(super) type Tests = SmallVec<[(Probe, usize); 2]>;
+
+/// The tests of both, unless either wants every row, or they are too many to be worth making.
+pub(super) fn union(ours: Option<Tests>, theirs: Option<&Tests>) -> Option<Tests> {
+    let mut all = ours?;
+    for test in theirs? {
+        all.extend((!all.contains(test)).then_some(*test));
+    }
+    (all.len() <= MAX_GATE_TESTS).then_some(all)
+}
+
+pub(super) struct Gate {
+    pub tests: Tests,
+    /// What tells each test's digest from the key of an operator's row, if that is cheaper than making the row.
+    pub digesters: Option<Box<[Digester]>>,
+}
+
+/// How to get the digest of one column of an operator's row.
+pub(super) enum Digester {
+    /// It is this column of the primary key.
+    Key(usize),
+    /// It is a column of the row that has the same primary key in the node with this number.
+    Column(usize, usize, Sketch),
+}
+
+/// Makes the tests of one flow, and remembers which have failed.
+pub(super) struct Tester {
+    end: Position,
+    /// Hashes of the probes and digests, until there are too many.
+    refused: Vec<u32>,
+}
+
+impl Tester {
+    /// One for a flow with this last position.
+    pub fn new(end: Position) -> Tester {
+        Tester { end, refused: Vec::new() }
+    }
+
+    /// Whether a key with this `digest` may have a cell.
+    #[inline]
+    pub fn admits(&mut self, kept: &dyn Kept, probe: Probe, digest: Digest) -> bool {
+        let is_held = kept.may_have(probe, digest, self.end);
+        if !is_held && self.refused.len() < MAX_NOTED_REFUSALS {
+            self.refused.push(probe.fingerprint(digest));
+        }
+        is_held
+    }
+
+    /// Whether one of a table's changed `rows` may reach a cell.
+    #[inline]
+    pub fn admits_packed(
+        &mut self,
+        kept: &dyn Kept,
+        tests: &Tests,
+        (rows, nth): (ChangedRows, usize),
+    ) -> bool {
+        tests.iter().any(|&(probe, column)| self.admits(kept, probe, rows.digests(column)[nth]))
+    }
+
+    /// Whether it is sure to have dropped no change to the group with `key`, whose columns the `tests` are of.
+    pub fn has_admitted_all(&self, tests: &Tests, key: &Key) -> bool {
+        self.refused.len() < MAX_NOTED_REFUSALS
+            && tests.iter().any(|&(probe, column)| {
+                !self.refused.contains(&probe.fingerprint(digest_in(key, column)))
+            })
+    }
+}
+
+#[inline]
+pub(super) fn digest_of(value: &Value) -> Digest {
+    Digest::of(Key::of([value]).as_bytes())
+}
+
+#[inline]
+fn digest_in(key: &Key, column: usize) -> Digest {
+    Digest::of(key.columns().nth(column).expect("it is a primary key"))
+}
+
+impl Work<'_> {
+    /// Whether the row with `key`, as it is at either of two `positions`, may pass a `gate`, as far as can be told without
+    /// making that row.
+    #[inline]
+    pub(super) fn may_pass(
+        &mut self,
+        gate: Option<&Gate>,
+        (key, positions): (&Key, [Position; 2]),
+    ) -> Result<bool, Stop> {
+        let Some(Gate { tests, digesters: Some(digesters) }) = gate else { return Ok(true) };
+        for (&(probe, _), digester) in tests.iter().zip(digesters) {
+            let is_held = match digester {
+                Digester::Key(nth) => self.tester.admits(self.kept, probe, digest_in(key, *nth)),
+                Digester::Column(node, column, sketch) => {
+                    distinct(self.sketches(*node, (key, positions), sketch)?).any(|row| {
+                        self.tester.admits(self.kept, probe, digest_of(&self.arena[row][*column]))
+                    })
+                }
+            };
+            if is_held {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
