@@ -163,14 +163,10 @@ impl Binder<'_> {
             }
             "pg_get_constraintdef" => {
                 let all = constraints(viewpoint).into_iter().filter(|it| is_asked(it.oid));
-                let of_tables =
-                    all.map(|it| (it.oid, definitions::constraint(&it, viewpoint, pretty)));
-                let of_domains =
-                    crate::system::domains::checks(viewpoint).filter(|it| is_asked(it.0));
-                let of_domains = of_domains.map(|(oid, domain, check)| {
-                    (oid, Some(definitions::domain_check(check, domain, viewpoint, pretty)))
-                });
-                search(first, of_tables.chain(of_domains))
+                search(
+                    first,
+                    all.map(|it| (it.oid, definitions::constraint(&it, viewpoint, pretty))),
+                )
             }
             "pg_get_viewdef" => {
                 let views = views(viewpoint).filter(|view| is_asked(view.id.0));
@@ -215,11 +211,8 @@ impl Binder<'_> {
             ),
             "pg_type_is_visible" => {
                 let hidden = viewpoint.enums().filter(|of| !viewpoint.is_enum_visible(of));
-                let domains = viewpoint.domains().filter(|it| !viewpoint.is_domain_visible(it));
-                let hidden = hidden
-                    .flat_map(|of| [of.id.0, of.id.array_oid()])
-                    .chain(domains.map(|it| it.id.0));
-                search(first, hidden.map(|oid| (oid, true))).is_null()
+                search(first, hidden.flat_map(|of| [(of.id.0, true), (of.id.array_oid(), true)]))
+                    .is_null()
             }
             "pg_relation_is_publishable" => Expr::FALSE,
             "pg_is_other_temp_schema" => {

@@ -92,7 +92,6 @@ files!(
     enums,
     families,
     deferred,
-    domains,
     forum,
     generated,
     identity,
