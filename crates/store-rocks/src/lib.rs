@@ -10,6 +10,7 @@ mod generations;
 mod level_zero;
 mod manifest;
 mod obsolete;
+mod options;
 mod parcel;
 mod resident;
 mod scratch;
@@ -22,39 +23,26 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, BottommostLevelCompaction, Cache, CompactOptions,
-    DBCompressionType, ErrorKind, LogLevel, Options, Range, ReadOptions, SliceTransform,
-    SstPartitionerFactory, WriteBatch, properties,
+    BottommostLevelCompaction, CompactOptions, ErrorKind, Options, Range, ReadOptions, WriteBatch,
+    properties,
 };
-use rustix::process::{Resource, getrlimit};
 use weir_store::engine::{
     Batch, BulkLimits, Engine, EngineError, Parcel, Scratch, Snapshot, Space, Write,
-    through_first_column,
 };
 
 use self::generations::{Generation, Generations, reserve_at};
 use self::level_zero::LevelZero;
 use self::obsolete::Obsolete;
+use self::options::{MEMTABLES, Sizes, memtable_bytes, options};
 use self::parcel::RocksParcel;
 use self::scratch::ScratchFile;
 use self::snapshot::RocksSnapshot;
 
 const MIB: u64 = 1 << 20;
 
-/// One being written, one being flushed, and one so that a slow flush does not stop writes.
-const MEMTABLES: u64 = 3;
-
 /// Files waiting for their first compaction. Every read looks in each, and at 20 writes are slowed.
 const BACKLOG_FILES: u64 = 12;
-
-/// The size of the first sorted level. Every fourth flush may have all of it rewritten, however little
-/// the flushes held, so it is small. See `journal/compaction.md`.
-const BASE_LEVEL_BYTES: u64 = 32 * MIB;
-/// The size of its files, which doubles with each level from the second below it. A file moves down
-/// without being rewritten if it overlaps nothing there, and a small one often does not.
-const BASE_FILE_BYTES: u64 = 8 * MIB;
 
 /// Smaller deletions, and any beyond this many, are left to the compactions that writes bring about.
 const WORTH_RECLAIMING: u64 = MIB;
@@ -69,31 +57,6 @@ const BULK_THREAD_BYTES: u64 = 8 * MIB;
 const SMALL_FILES: u64 = 2048;
 /// How many levels RocksDB's tree has.
 const LEVELS: usize = 7;
-
-/// Sizes that are smaller on a small disk, so that a compaction fits in its reserve. See [`tombstones`].
-#[derive(Clone, Copy)]
-struct Sizes {
-    /// What a large node takes from its cache to sort rows in bulk.
-    more_sorting_bytes: u64,
-    memtable_bytes: u64,
-    base_level_bytes: u64,
-    file_bytes: u64,
-    /// The most in a parcel's file, and about the most that a file may overlap when the disk is full. A parcel's file
-    /// has its index and filter in memory until it is finished. But too many in level 0 would slow writes.
-    step_bytes: u64,
-}
-
-impl Sizes {
-    fn new(memory_bytes: u64, reserve: u64) -> Self {
-        Self {
-            more_sorting_bytes: (memory_bytes.saturating_sub(512 * MIB) / 16).min(256 * MIB),
-            memtable_bytes: memtable_bytes(memory_bytes).min(reserve / 8),
-            base_level_bytes: BASE_LEVEL_BYTES.min(reserve / 4),
-            file_bytes: BASE_FILE_BYTES.min(reserve / 16),
-            step_bytes: reserve / 4,
-        }
-    }
-}
 
 /// RocksDB in a directory of its own.
 pub struct RocksEngine {
@@ -158,93 +121,6 @@ impl RocksEngine {
     fn make_room_to_compact(&self) {
         if self.generations.is_tight() {
             self.generations.release_room();
-        }
-    }
-}
-
-fn memtable_bytes(memory_bytes: u64) -> u64 {
-    (memory_bytes / 2 / MEMTABLES).clamp(MIB, 64 * MIB)
-}
-
-fn options(memory_bytes: u64, sizes: Sizes) -> Options {
-    let memtable_bytes = sizes.memtable_bytes;
-    let cache_bytes =
-        memory_bytes.saturating_sub(MEMTABLES * memtable_bytes + sizes.more_sorting_bytes).max(MIB);
-
-    // Filters and indexes are partitioned and cached, or memory would grow with the data.
-    let mut table = BlockBasedOptions::default();
-    table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes as usize, 0));
-    table.set_bloom_filter(10.0, false);
-    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
-    // Neighbours with a long common start would else each repeat it, and the index grow with the rows.
-    table.set_index_block_restart_interval(16);
-    table.set_partition_filters(true);
-    table.set_cache_index_and_filter_blocks(true);
-    table.set_pin_top_level_index_and_filter(true);
-    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
-
-    let mut options = Options::default();
-    options.create_if_missing(true);
-    // To close is to crash. A flush would wait for compactions, and on a full disk those may fail for ever.
-    options.set_avoid_flush_during_shutdown(true);
-    options.set_block_based_table_factory(&table);
-    options.set_prefix_extractor(SliceTransform::create(
-        "weir.first-column",
-        |key| through_first_column(key).unwrap_or(key),
-        Some(|key| through_first_column(key).is_some()),
-    ));
-    options.set_memtable_prefix_bloom_ratio(0.05);
-    options.set_memtable_whole_key_filtering(true);
-    options.set_write_buffer_size(memtable_bytes as usize);
-    options.set_max_write_buffer_number(MEMTABLES as i32);
-    options.set_max_bytes_for_level_base(sizes.base_level_bytes);
-    options.set_target_file_size_base(sizes.file_bytes);
-    // The first is RocksDB's own choice. It merges this much of level 0 into one file, which has to fit in the reserve.
-    options.set_max_compaction_bytes((25 * sizes.file_bytes).min(2 * sizes.step_bytes));
-    // Files double up to four times, if the largest would still fit in a step.
-    options.set_target_file_size_multiplier(if 16 * sizes.file_bytes <= sizes.step_bytes {
-        2
-    } else {
-        1
-    });
-    // That is left to `obsolete`.
-    options.set_bottommost_file_compaction_delay(u32::MAX);
-    // Rows, records and staged loads differ in their first byte. A file that had both the newest index and the records
-    // would overlap every later index, whose files would then be written again to pass it.
-    options.set_sst_partitioner_factory(&SstPartitionerFactory::fixed_prefix(1));
-    options.set_compression_type(DBCompressionType::Lz4);
-    options.set_compaction_readahead_size(256 << 10);
-    options.set_bytes_per_sync(MIB);
-    options.set_max_background_jobs(if memory_bytes >= 1024 * MIB { 4 } else { 2 });
-    options.add_event_listener(Courtesy);
-    options.set_max_open_files(open_files(memory_bytes));
-    options.set_max_file_opening_threads(1);
-    options.set_avoid_unnecessary_blocking_io(true);
-    options.set_log_level(LogLevel::Warn);
-    options.set_keep_log_file_num(2);
-    options.set_stats_dump_period_sec(0);
-    options
-}
-
-/// A read of a file that is not open is several times dearer. An open one takes some memory, and a
-/// descriptor that a client could have had.
-fn open_files(memory_bytes: u64) -> i32 {
-    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (memory_bytes / (128 << 10)).clamp(512, 1 << 16).min(descriptors / 4) as i32
-}
-
-/// Makes compactions give way to the threads that serve clients.
-///
-/// RocksDB's own setting is the lowest priority of all, at which a node that stays busy would never
-/// compact. This one leaves a compaction about a seventh of a core that it has to share.
-struct Courtesy;
-
-impl EventListener for Courtesy {
-    fn on_compaction_begin(&self, _: &CompactionJobInfo) {
-        const NICENESS: i32 = 8;
-        // Only on Linux is that a matter of the calling thread alone.
-        if cfg!(target_os = "linux") {
-            let _ = rustix::process::setpriority_process(None, NICENESS);
         }
     }
 }

@@ -1,0 +1,196 @@
+//! One open RocksDB database, with what is kept in memory about it.
+
+use std::collections::VecDeque;
+use std::fs;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use rust_rocksdb::{DB, Options, properties};
+use weir_store::engine::{EngineError, FORMAT, RECORDS, Snapshot};
+use weir_types::HashSet;
+
+use super::directory::Directory;
+use super::faults::{FaultListener, Faults};
+use crate::disk_watch::DiskWatch;
+use crate::parcel::PARCELS;
+use crate::resident::Resident;
+use crate::{MAX_DELETED, RocksSnapshot, engine_error, manifest};
+
+/// How long there are no compactions after one has failed, unless there is room for them sooner. Each would
+/// fill the disk again for a moment.
+const COMPACTION_PAUSE: Duration = Duration::from_secs(60);
+/// RocksDB compacts the files of level 0 once there are this many.
+const COMPACTED_FILES: u64 = 4;
+const LARGE_VALUE_PATIENCE: Duration = Duration::from_secs(1);
+const LARGE_VALUE_POLL: Duration = Duration::from_millis(5);
+
+pub struct Generation {
+    pub db: DB,
+    /// Every change to the rows of `db` must go through this, from the first snapshot on.
+    pub resident: Resident,
+    /// The indexes, by the first bytes of their keys, whose rows are too large to be loaded unasked.
+    pub huge_indexes: RwLock<HashSet<Box<[u8]>>>,
+    pub disk: DiskWatch,
+    /// Prefixes that may still take room, oldest first, each with the number of its deletion.
+    pub deleted: Mutex<VecDeque<(Vec<u8>, u64)>>,
+    /// The number of the last write that deleted anything.
+    pub last_tombstone: AtomicU64,
+    /// The one up to which tombstones have been compacted for room, and when that was last tried.
+    pub tombstones_compacted: Mutex<(u64, Instant)>,
+    /// How many files of parcels there have been.
+    pub parcel_files: AtomicU64,
+    pub(super) faults: Arc<Faults>,
+    compaction_pause: Mutex<CompactionPause>,
+    seal: Mutex<manifest::Seal>,
+    /// Declared after `db`, so that the database is closed first.
+    pub directory: Directory,
+}
+
+#[derive(Clone, Copy, Default)]
+struct CompactionPause {
+    since: Option<Instant>,
+    /// When a pause was last ended early. Room may not be what was lacking, and a quota does not show in
+    /// the disk's measure, so that is not tried again at once.
+    cut_short_at: Option<Instant>,
+}
+
+impl Generation {
+    pub(super) fn open(directory: Directory, options: &Options) -> Result<Arc<Self>, EngineError> {
+        let path = &directory.path;
+        // That fails too if CURRENT is missing, when RocksDB would take the directory for a new one, and delete its tables.
+        if path.exists() {
+            manifest::check(path)?;
+        }
+        let (mut options, faults) = (options.clone(), Arc::<Faults>::default());
+        options.add_event_listener(FaultListener(faults.clone()));
+        let db = DB::open(&options, path).map_err(|error| match error.as_ref() {
+            message if message.contains("No such file") => EngineError::Corrupt(message.into()),
+            _ => engine_error(error),
+        })?;
+        if path.join(PARCELS).exists() {
+            fs::remove_dir_all(path.join(PARCELS))?;
+        }
+        directory.sync_root()?;
+        let (deleted, parcel_files, compaction_pause, seal) = Default::default();
+        let generation = Arc::new(Self {
+            resident: Resident::default(),
+            huge_indexes: RwLock::default(),
+            disk: DiskWatch::default(),
+            last_tombstone: db.latest_sequence_number().into(),
+            tombstones_compacted: Mutex::new((0, Instant::now())),
+            db,
+            deleted,
+            parcel_files,
+            faults,
+            compaction_pause,
+            seal,
+            directory,
+        });
+        let snapshot = RocksSnapshot::of(generation.clone());
+        snapshot.get(FORMAT)?;
+        snapshot.scan(RECORDS, RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
+        generation.seal_manifest();
+        Ok(generation)
+    }
+
+    /// Makes durable what has been written.
+    pub fn flush(&self) -> Result<(), EngineError> {
+        self.db.flush().map_err(engine_error).map(|()| self.seal_manifest())
+    }
+
+    /// The rows are durable without a seal, and a full disk must not be kept from the flush that frees it.
+    fn seal_manifest(&self) {
+        if let Err(error) = self.seal.lock().extend(&self.directory.path) {
+            tracing::warn!(%error, "could not seal the store's manifest; the next flush will try again");
+        }
+    }
+
+    pub fn note_tombstones(&self) {
+        self.last_tombstone.store(self.db.latest_sequence_number(), Ordering::Relaxed);
+    }
+
+    /// Whether no snapshot is from before the write with this number.
+    pub fn is_unseen(&self, write: u64) -> bool {
+        let number = |property: &str| self.db.property_int_value(property).ok().flatten();
+        number("rocksdb.num-snapshots") == Some(0)
+            || number("rocksdb.oldest-snapshot-sequence") >= Some(write)
+    }
+
+    pub fn note_deleted(&self, prefix: &[u8]) {
+        let mut deleted = self.deleted.lock();
+        deleted.truncate(MAX_DELETED);
+        deleted.push_back((prefix.to_vec(), self.db.latest_sequence_number()));
+    }
+
+    /// Pauses compactions after one has failed, or lets them go on. While they are paused, no write
+    /// waits for them.
+    pub(super) fn pace_compactions(&self, has_room: impl FnOnce() -> bool) {
+        // Only this changes it. The lock is not held meanwhile: a disk may hang, and clients' threads take it too.
+        let CompactionPause { since, mut cut_short_at } = *self.compaction_pause.lock();
+        let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < COMPACTION_PAUSE);
+        let pause = self.faults.compaction_failed.swap(false, Ordering::SeqCst);
+        if !pause && (since.is_none() || self.faults.is_damaged.load(Ordering::SeqCst)) {
+            return;
+        }
+        if !pause && is_recent(since) {
+            if is_recent(cut_short_at) || !has_room() {
+                return;
+            }
+            cut_short_at = Some(Instant::now());
+        }
+        let since = pause.then(Instant::now);
+        *self.compaction_pause.lock() = CompactionPause { since, cut_short_at };
+        // It takes effect even if the disk refuses RocksDB's record of its options.
+        let _ = self.db.set_options(&[("disable_auto_compactions", &pause.to_string())]);
+    }
+
+    /// Whether so many files wait for a compaction that is to be expected.
+    pub fn awaits_compaction_of(&self, files: u64) -> bool {
+        self.property(&properties::num_files_at_level(0)) >= files
+            && self.compaction_pause.lock().since.is_none()
+    }
+
+    /// Waits a while for flushes and compactions to keep up, before a very large value is written. Each of the files
+    /// that wait may hold one, and a read or a compaction has a block of each in memory at once.
+    pub fn make_way_for_large_value(&self) {
+        let began = Instant::now();
+        while began.elapsed() < LARGE_VALUE_PATIENCE
+            && self.compaction_pause.lock().since.is_none()
+            && (self.property(properties::NUM_IMMUTABLE_MEM_TABLE) > 0
+                || self.property(&properties::num_files_at_level(0)) >= COMPACTED_FILES)
+        {
+            std::thread::sleep(LARGE_VALUE_POLL);
+        }
+    }
+
+    pub fn note_damage(&self, damage: EngineError) {
+        *self.faults.damage.lock() = Some(damage);
+    }
+
+    pub fn take_damage(&self) -> Option<EngineError> {
+        self.faults.damage.lock().take()
+    }
+
+    pub fn property(&self, name: &properties::PropName) -> u64 {
+        self.db.property_int_value(name).ok().flatten().unwrap_or(0)
+    }
+}
+
+#[test]
+fn compactions_go_on_once_there_is_room_but_not_again_and_again() {
+    use crate::{Generations, MIB, Sizes, options};
+    let options = options(64 * MIB, Sizes::new(64 * MIB, super::room::MAX_RESERVE));
+    let folder = tempfile::tempdir().unwrap();
+    let store = Generations::open(folder.path().into(), options, MIB).unwrap().current();
+    let compacts_after = |fails, has_room| {
+        store.faults.compaction_failed.store(fails, Ordering::SeqCst);
+        store.pace_compactions(|| has_room);
+        store.awaits_compaction_of(0)
+    };
+    assert!(!compacts_after(true, false) && !compacts_after(false, false));
+    assert!(compacts_after(false, true));
+    assert!(!compacts_after(true, true) && !compacts_after(false, true));
+}
