@@ -1,7 +1,7 @@
 //! Tells whether reads of files are waiting for the disk, or are being served by the kernel's cache.
 //!
-//! The second kind costs less than a hop to another thread, so a serving thread does it. The first kind must never
-//! be done there. A read cannot be asked beforehand which it will be, so each is judged by those just before it.
+//! The second kind costs less than a hop to another thread, so a serving thread does it. A read cannot be
+//! asked beforehand which it will be, so all go to other threads once the waits of those just before have cost more than their hops would.
 
 use std::cell::Cell;
 use std::sync::atomic::AtomicU64;
@@ -18,12 +18,20 @@ const STALLED_READ: Duration = Duration::from_millis(10);
 const SUCCESSION: Duration = Duration::from_millis(50);
 /// How long a wait for the disk is remembered.
 const MEMORY: Duration = Duration::from_secs(1);
+/// What it costs to send a read to another thread.
+const HOP_MICROS: u64 = 10;
+/// By how much the waits must have outweighed the hops, and the most that they can. A serving thread is held up
+/// for about the first of these before its reads go elsewhere.
+const EXCESS_MICROS: (u64, u64) = (2_000, 20_000);
 
 pub struct DiskWatch {
     origin: Instant,
     /// In microseconds since then.
     busy_until: AtomicU64,
+    stalled_until: AtomicU64,
     last_stall: AtomicU64,
+    /// The recent waits for the disk, less a hop for each read, in microseconds.
+    excess: AtomicU64,
 }
 
 thread_local! {
@@ -33,14 +41,21 @@ thread_local! {
 
 impl Default for DiskWatch {
     fn default() -> Self {
-        Self { origin: Instant::now(), busy_until: 0.into(), last_stall: 0.into() }
+        let (busy_until, stalled_until, last_stall, excess) = Default::default();
+        Self { origin: Instant::now(), busy_until, stalled_until, last_stall, excess }
     }
 }
 
 impl DiskWatch {
-    /// Whether a read has lately waited for the disk.
+    /// Whether reads have lately waited for the disk so much that a serving thread should make none.
     pub fn is_waiting(&self) -> bool {
-        self.micros(Instant::now()) < self.busy_until.load(Relaxed)
+        self.is_waiting_at(Instant::now())
+    }
+
+    fn is_waiting_at(&self, now: Instant) -> bool {
+        let is_costly = self.excess.load(Relaxed) >= EXCESS_MICROS.0;
+        self.micros(now)
+            < (if is_costly { &self.busy_until } else { &self.stalled_until }).load(Relaxed)
     }
 
     /// Runs a read of a few blocks.
@@ -57,6 +72,7 @@ impl DiskWatch {
         bytes_from_disks: impl FnOnce() -> Option<u64>,
     ) {
         if end - start < SLOW_READ {
+            let _ = self.excess.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(HOP_MICROS));
             return;
         }
         let is_second_stall = end - start > STALLED_READ
@@ -72,6 +88,14 @@ impl DiskWatch {
         if is_second_stall || has_read_disk() {
             self.busy_until.fetch_max(self.micros(end + MEMORY), Relaxed);
         }
+        if is_second_stall {
+            self.stalled_until.fetch_max(self.micros(end + MEMORY), Relaxed);
+        }
+        if self.micros(end) < self.busy_until.load(Relaxed) {
+            let waited = (end - start).as_micros() as u64;
+            let add = |excess| Some(EXCESS_MICROS.1.min(excess + waited));
+            let _ = self.excess.fetch_update(Relaxed, Relaxed, add);
+        }
     }
 
     fn micros(&self, at: Instant) -> u64 {
@@ -85,7 +109,7 @@ fn bytes_from_disks() -> Option<u64> {
 }
 
 #[test]
-fn a_slow_read_counts_if_it_read_the_disk_or_is_the_second_stall() {
+fn reads_go_elsewhere_if_many_wait_for_the_disk_or_two_stall() {
     let is_busy_after = |reads: &[(u64, u64, u64)]| {
         let watch = DiskWatch::default();
         ASKED.set((None, 0));
@@ -93,9 +117,14 @@ fn a_slow_read_counts_if_it_read_the_disk_or_is_the_second_stall() {
             let at = |micros| watch.origin + Duration::from_micros(micros);
             watch.note((at(start_micros), at(end_micros)), || Some(bytes));
         }
-        watch.busy_until.load(Relaxed) > 0
+        watch.is_waiting_at(watch.origin + Duration::from_micros(reads[reads.len() - 1].1))
     };
-    assert!(is_busy_after(&[(0, 200, 4096)]));
+    let one_in = |reads: u64| {
+        let micros = |nth: u64| if nth.is_multiple_of(reads) { 200 } else { 10 };
+        Vec::from_iter((0..1000).map(|nth| (300 * nth, 300 * nth + micros(nth), 1 + nth / reads)))
+    };
+    assert!(is_busy_after(&one_in(5)) && !is_busy_after(&one_in(50)));
+    assert!(is_busy_after(&[(0, 5000, 4096)]));
     assert!(!is_busy_after(&[(0, 20, 4096), (100, 5000, 0)]));
     assert!(!is_busy_after(&[(0, 20_000, 0), (100_000, 120_000, 0)]));
     assert!(is_busy_after(&[(0, 20_000, 0), (30_000, 50_000, 0)]));

@@ -15,8 +15,11 @@ use weir_types::fuel;
 use crate::generations::Generation;
 use crate::{end_of, engine_error};
 
-/// How many of its first rows a backward scan reads forwards, unless so many deleted ones are in the way.
-const ROWS_READ_FORWARDS: usize = 4;
+/// How many of its first rows a backward scan reads forwards: at most, and once they have so many bytes.
+const ROWS_READ_FORWARDS: usize = 32;
+const LEAST_READ_FORWARDS: usize = 4;
+const BYTES_READ_FORWARDS: usize = 4 << 10;
+/// It reads fewer if so many deleted ones are in the way.
 const MAX_SKIPPED_FORWARDS: u64 = 64;
 /// How many deleted rows in a row an [attempt](fuel::attempt) steps over. There may be millions.
 const MAX_SKIPPED_IN_ATTEMPT: u64 = 1024;
@@ -42,9 +45,15 @@ impl Files {
         self.borrow_owner()
     }
 
-    pub fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, EngineError> {
+    /// The value of `key`, which is also shown to `keep`, unless the read has given up.
+    pub fn get(
+        &self,
+        key: &[u8],
+        keep: impl FnOnce(Option<&[u8]>),
+    ) -> Result<Option<Vec<u8>>, EngineError> {
         let get = || self.borrow_dependent().get_opt(key, self.options());
-        self.generation().disk.time(get).or_else(|error| end_read(Err(error)).map(|()| None))
+        let value = self.generation().disk.time(get).inspect(|value| keep(value.as_deref()));
+        value.or_else(|error| end_read(Err(error)).map(|()| None))
     }
 
     /// Visits the keys that start with `prefix`, from the key `from` on.
@@ -77,41 +86,63 @@ impl Files {
         !rows.valid() && rows.status().is_ok()
     }
 
+    pub fn backwards(&self, span: (&[u8], &[u8]), visit: Visitor) -> Result<(), EngineError> {
+        end_read(self.visit_backwards(span, visit).map(drop))
+    }
+
+    /// Like [`load`](Self::load), from the last key to the first.
+    pub fn load_backwards(&self, span: (&[u8], &[u8]), visit: Visitor) -> bool {
+        self.visit_backwards(span, visit).is_ok_and(|flow| flow.is_continue())
+    }
+
     /// RocksDB looks one key ahead, and going backwards it ignores the bound until it has found one. So a
     /// scan that got to its first key could go on through every row of a dropped index. This one reads
-    /// its first few keys forwards, and never gets there.
-    pub fn backwards(
+    /// its first keys forwards, and never gets there. For a short list that is also the cheaper way.
+    fn visit_backwards(
         &self,
         (start, end): (&[u8], &[u8]),
         visit: Visitor,
-    ) -> Result<(), EngineError> {
-        let (mut options, mut first) = (self.between(start, end), Vec::new());
+    ) -> Result<ControlFlow<()>, rust_rocksdb::Error> {
+        let mut options = self.between(start, end);
         options.set_max_skippable_internal_keys(MAX_SKIPPED_FORWARDS);
+        let mut bytes = Vec::with_capacity(2 * BYTES_READ_FORWARDS);
+        let mut first = Vec::with_capacity(ROWS_READ_FORWARDS);
         let rows = self.visit(options, start, &mut |key, value| {
-            if first.len() == ROWS_READ_FORWARDS {
+            if first.len() == ROWS_READ_FORWARDS
+                || bytes.len() >= BYTES_READ_FORWARDS && first.len() >= LEAST_READ_FORWARDS
+            {
                 return ControlFlow::Break(());
             }
-            first.push((key.to_vec(), value.to_vec()));
+            bytes.reserve_exact(key.len() + value.len());
+            first.push([key, value].map(|part| {
+                bytes.extend_from_slice(part);
+                bytes.len() - part.len()..bytes.len()
+            }));
             ControlFlow::Continue(())
         });
         let has_more = match rows.status() {
             Err(error) if error.kind() == ErrorKind::Incomplete => true,
-            status => status.map(|()| rows.valid()).map_err(engine_error)?,
+            status => status.map(|()| rows.valid())?,
         };
+        let mut first = first.into_iter().rev().map(|row| row.map(|it| &bytes[it])).peekable();
         if has_more {
-            let is_unread = |key: &[u8]| first.last().is_none_or(|(last, _)| key > &last[..]);
-            let mut rows = self.borrow_dependent().raw_iterator_opt(self.between(start, end));
+            let last_read = first.peek().map(|[key, _]| *key);
+            let mut options = self.between(start, end);
+            // The filters would be asked for the first column of `end`.
+            if through_first_column(start) != through_first_column(end) {
+                options.set_total_order_seek(true);
+            }
+            let mut rows = self.borrow_dependent().raw_iterator_opt(options);
             self.generation().disk.time(|| rows.seek_for_prev(end));
-            while let Some((key, value)) = rows.item().filter(|(key, _)| is_unread(key)) {
+            while let Some((key, value)) = rows.item().filter(|(key, _)| Some(*key) > last_read) {
                 if key != end && visit(key, value).is_break() {
-                    return Ok(());
+                    return Ok(ControlFlow::Break(()));
                 }
                 rows.prev();
             }
-            end_read(rows.status())?;
+            rows.status()?;
         }
-        let _ = first.iter().rev().try_for_each(|(key, value)| visit(key, value));
-        Ok(())
+        Ok(first.try_for_each(|[key, value]| visit(key, value)))
     }
 
     /// Visits the keys from `start` on, and gives the iterator where it has stopped.
@@ -141,12 +172,14 @@ impl Files {
         options.set_iterate_lower_bound(start);
         options.set_iterate_upper_bound(end);
         // The bloom filters can help only if all the keys have one first column.
-        let first_column = through_first_column(start);
-        options.set_total_order_seek(
-            first_column.is_none() || first_column != through_first_column(end),
-        );
+        options.set_total_order_seek(!is_one_list(start, end));
         options
     }
+}
+
+/// Whether all the keys from `start` and below `end` have one first column.
+pub fn is_one_list(start: &[u8], end: &[u8]) -> bool {
+    through_first_column(start).is_some_and(|list| end.starts_with(list) || end == end_of(list))
 }
 
 /// A read that gave up has missed some rows, so it uses up its attempt's fuel, and whatever was made of it is thrown away.
@@ -170,7 +203,7 @@ mod tests {
 
     #[test]
     fn a_backward_scan_does_not_walk_the_dropped_index_before_it() {
-        for rows in [0, 1, ROWS_READ_FORWARDS as u8, ROWS_READ_FORWARDS as u8 + 1, 20] {
+        for rows in [0, 1, ROWS_READ_FORWARDS as u8, ROWS_READ_FORWARDS as u8 + 1, 48] {
             let folder = tempfile::tempdir().unwrap();
             let engine = RocksEngine::open(folder.path(), 64 << 20).unwrap();
             let write = |write: Write| engine.write(&Batch::from_iter([write])).unwrap();

@@ -16,6 +16,7 @@ mod resident;
 mod scratch;
 mod snapshot;
 mod tombstones;
+mod warming;
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -38,6 +39,7 @@ use self::options::{MEMTABLES, Sizes, memtable_bytes, options};
 use self::parcel::RocksParcel;
 use self::scratch::ScratchFile;
 use self::snapshot::RocksSnapshot;
+use self::warming::{Warming, has_idle_memory};
 
 const MIB: u64 = 1 << 20;
 
@@ -71,6 +73,7 @@ pub struct RocksEngine {
     /// The size of its files, a moment ago.
     stored_bytes: AtomicU64,
     obsolete: Obsolete,
+    warming: Mutex<Warming>,
     level_zero: Arc<LevelZero>,
 }
 
@@ -94,6 +97,7 @@ impl RocksEngine {
             cached: Mutex::default(),
             stored_bytes: AtomicU64::default(),
             obsolete: Obsolete::default(),
+            warming: Mutex::default(),
             level_zero: Arc::default(),
         })
     }
@@ -255,7 +259,15 @@ impl Engine for RocksEngine {
         if let Some(replaced) = earlier.upgrade().filter(|it| !Arc::ptr_eq(it, &generation)) {
             replaced.resident.resize(0);
         }
+        let stored_bytes = self.stored_bytes.load(Ordering::Relaxed) as usize;
+        generation.resident.admission.stored_bytes.store(stored_bytes, Ordering::Relaxed);
         Some(generation.resident.resize(bytes))
+    }
+
+    fn warm(&self) -> bool {
+        let generation = self.generation();
+        let files = || tombstones::files(&generation).map(|file| (file.name, file.size as u64));
+        has_idle_memory() && self.warming.lock().advance(&generation.directory.path, files()) > 0
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot> {

@@ -20,6 +20,9 @@ const BASE_LEVEL_BYTES: u64 = 32 * MIB;
 /// without being rewritten if it overlaps nothing there, and a small one often does not.
 const BASE_FILE_BYTES: u64 = 8 * MIB;
 
+/// A lookup costs the same as with half of this, and the files and their indexes are smaller. See `journal/cold-reads.md`.
+pub const BLOCK_BYTES: u64 = 8 << 10;
+
 /// Sizes that are smaller on a small disk, so that a compaction fits in its reserve. See [`crate::tombstones`].
 #[derive(Clone, Copy)]
 pub struct Sizes {
@@ -57,7 +60,10 @@ pub fn options(memory_bytes: u64, sizes: Sizes) -> Options {
     // Filters and indexes are partitioned and cached, or memory would grow with the data.
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes as usize, 0));
+    table.set_block_size(BLOCK_BYTES as usize);
     table.set_bloom_filter(10.0, false);
+    // Filters know only first columns. Those of whole keys were four times as large, and did not stay in the cache.
+    table.set_whole_key_filtering(false);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     // Neighbours with a long common start would else each repeat it, and the index grow with the rows.
     table.set_index_block_restart_interval(16);

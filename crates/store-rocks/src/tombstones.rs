@@ -9,11 +9,10 @@ use std::time::Duration;
 
 use rust_rocksdb::{CompactionOptions, LiveFile, properties};
 
+use super::options::BLOCK_BYTES;
 use super::{Generation, LEVELS, RocksEngine};
 
 pub const LAST_LEVEL: i32 = LEVELS as i32 - 1;
-/// RocksDB's own choice.
-const BLOCK_BYTES: u64 = 4 << 10;
 
 /// RocksDB's own compactions may take the files or the room several times in a row.
 const ATTEMPTS: usize = 8;

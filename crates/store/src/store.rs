@@ -120,6 +120,7 @@ impl Store {
         tokio::spawn(replica.clone().watch_space());
         tokio::spawn(replica.clone().escape_full_disk());
         tokio::spawn(replica.clone().tend_engine());
+        tokio::spawn(replica.clone().warm_engine());
         tokio::spawn(replica.clone().scrub(server.clone()));
         let backfills = Backfills::start(replica.clone(), server.clone());
         Depot::start(replica.clone(), backfills.clone());
@@ -294,6 +295,15 @@ impl Replica {
             sleep(UPKEEP_INTERVAL).await;
             let engine = self.engine.clone();
             self.host.blocking(move || engine.tend()).await;
+        }
+    }
+
+    /// It takes at most half of the disk's time.
+    async fn warm_engine(self: Arc<Self>) {
+        loop {
+            let (engine, began) = (self.engine.clone(), Instant::now());
+            let has_read = self.host.blocking(move || engine.warm()).await;
+            sleep(if has_read { began.elapsed() } else { FLUSH_INTERVAL }).await;
         }
     }
 

@@ -148,6 +148,12 @@ pub struct Builder {
 }
 
 impl Builder {
+    /// One with room for a chunk of the usual size.
+    pub fn new() -> Builder {
+        let offsets = Vec::with_capacity(CHUNK_BYTES / 8);
+        Builder { offsets, bytes: Vec::with_capacity(2 * CHUNK_BYTES) }
+    }
+
     pub fn size(&self) -> usize {
         self.bytes.len()
     }
@@ -158,6 +164,17 @@ impl Builder {
         self.bytes.push(u8::try_from(key.len() - HEADER).expect("the key fits"));
         self.bytes.extend_from_slice(&key[HEADER..]);
         self.bytes.extend_from_slice(value);
+    }
+
+    /// Puts in order the rows that were added from the last to the first.
+    pub fn reverse(&mut self) {
+        let Builder { offsets, bytes } = std::mem::replace(self, Builder::new());
+        let mut rest = &bytes[..];
+        for &offset in offsets.iter().rev() {
+            self.offsets.push(narrow(self.bytes.len()));
+            let row = rest.split_off(usize::from(u16::from_le_bytes(offset))..);
+            self.bytes.extend_from_slice(row.expect("the offsets rise"));
+        }
     }
 
     fn extend(&mut self, rows: Rows, numbers: Range<usize>) {

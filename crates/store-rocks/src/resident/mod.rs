@@ -7,16 +7,19 @@
 //! the chunks that it touches. A snapshot has a tick only if no change was under way when it was taken, and
 //! otherwise uses no chunk. A chunk that was read from a snapshot is installed only if none of its keys has been written since.
 
+pub mod admission;
 pub mod chunk;
 mod segment;
+mod slots;
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::{Mutex, RwLock};
 use weir_store::engine::{Batch, EngineError, RECORDS, Write};
 use weir_types::HashMap;
 
+use self::admission::{Admission, Extent};
 use self::chunk::Chunk;
 use self::segment::{Found, Segment};
 use crate::end_of;
@@ -41,8 +44,7 @@ pub struct Resident {
     begun: AtomicU64,
     ended: AtomicU64,
     bytes: AtomicUsize,
-    limit_bytes: AtomicUsize,
-    has_refused: AtomicBool,
+    pub admission: Admission,
     /// The segments that may have a history to forget.
     patched: Mutex<Vec<Header>>,
     /// The next stripe to be swept, and the tick of the last resize.
@@ -52,8 +54,8 @@ pub struct Resident {
 /// What there is at a key.
 pub enum Lookup {
     Chunk(Chunk),
-    /// Nothing, from the first of these keys and below the second, and a load would be worth trying.
-    Gap(Vec<u8>, Vec<u8>),
+    /// Nothing, from the first of these keys and below the second, and so much of that is worth loading.
+    Gap(Vec<u8>, Vec<u8>, Extent),
     Nothing,
 }
 
@@ -65,8 +67,8 @@ pub fn header_of(key: &[u8]) -> Option<Header> {
 impl Default for Resident {
     fn default() -> Self {
         let stripes = (0..STRIPES).map(|_| RwLock::default()).collect();
-        let (begun, ended, bytes, limit_bytes, has_refused, patched, hand) = Default::default();
-        Resident { stripes, begun, ended, bytes, limit_bytes, has_refused, patched, hand }
+        let (begun, ended, bytes, admission, patched, hand) = Default::default();
+        Resident { stripes, begun, ended, bytes, admission, patched, hand }
     }
 }
 
@@ -152,34 +154,40 @@ impl Resident {
         }
     }
 
-    /// What a snapshot of `tick` has at `key` of a segment, or just below it. `may_load` is asked if there is a gap.
+    /// What a snapshot of `tick` has at `key` of a segment, or just below it. `admit` is asked if there is a gap.
     #[inline]
     pub fn find(
         &self,
         (header, key, is_below): (Header, &[u8], bool),
         tick: Tick,
-        may_load: impl FnOnce() -> bool,
+        admit: impl FnOnce() -> Option<Extent>,
     ) -> Lookup {
         let stripe = self.stripe(header).read();
         let Some(segment) = stripe.get(&header) else {
             drop(stripe);
-            return if may_load() { self.begin_segment(header, tick) } else { Lookup::Nothing };
+            return admit().map_or(Lookup::Nothing, |it| self.begin_segment(header, tick, it));
         };
         let is_end = !key.starts_with(&header);
         let is_settled =
             || segment.last_write(if is_end { (&header, key) } else { (key, key) }) <= tick;
         match segment.find(key, (is_below, is_end), tick) {
             Found::Chunk(chunk) => Lookup::Chunk(chunk.clone()),
-            Found::Gap(before, after) if may_load() && is_settled() => Lookup::Gap(
-                before.map_or(&header[..], |chunk| chunk.rows().end).to_vec(),
-                after.map_or_else(|| end_of(&header), |chunk| chunk.rows().start.to_vec()),
-            ),
+            Found::Gap(before, after)
+                if let Some(extent) = admit()
+                    && is_settled() =>
+            {
+                Lookup::Gap(
+                    before.map_or(&header[..], |chunk| chunk.rows().end).to_vec(),
+                    after.map_or_else(|| end_of(&header), |chunk| chunk.rows().start.to_vec()),
+                    extent,
+                )
+            }
             Found::Gap(..) | Found::Newer => Lookup::Nothing,
         }
     }
 
     /// Has writes to a segment noted from now on. Any that has begun may have passed it by.
-    fn begin_segment(&self, header: Header, tick: Tick) -> Lookup {
+    fn begin_segment(&self, header: Header, tick: Tick, extent: Extent) -> Lookup {
         let mut stripe = self.stripe(header).write();
         let segment = stripe.entry(header).or_insert_with(|| {
             let segment = Segment::new(self.begun.load(SeqCst));
@@ -187,36 +195,27 @@ impl Resident {
             segment
         });
         match segment.is_empty() && segment.last_write((&header, &end_of(&header))) <= tick {
-            true => Lookup::Gap(header.to_vec(), end_of(&header)),
+            true => Lookup::Gap(header.to_vec(), end_of(&header), extent),
             false => Lookup::Nothing,
         }
     }
 
-    /// Keeps chunks that were read from a snapshot of `tick`, if they are still true.
-    pub fn install(&self, header: Header, chunks: Vec<Chunk>, tick: Tick) {
+    /// Keeps chunks that were read from a snapshot of `tick`, if they are still true. The first has been asked for.
+    pub fn install(&self, header: Header, chunks: impl IntoIterator<Item = Chunk>, tick: Tick) {
         self.update(header, |segment| {
-            chunks.into_iter().for_each(|chunk| segment.install(chunk, tick))
+            (0..).zip(chunks).for_each(|(nth, chunk)| segment.install(chunk, tick, nth == 0))
         });
     }
 
-    /// Whether it has taken less than so many `quarters` of its room.
-    pub fn is_within(&self, quarters: usize) -> bool {
-        self.bytes.load(Relaxed) < self.limit_bytes.load(Relaxed) / 4 * quarters
-    }
-
-    /// Whether there is room for a load. If not, some will be made.
-    pub fn has_room(&self) -> bool {
-        let has_room = self.is_within(4);
-        if !has_room && !self.has_refused.load(Relaxed) {
-            self.has_refused.store(true, Relaxed);
-        }
-        has_room
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
     }
 
     /// Shrinks to `limit_bytes`, or allows that much, and says what it takes. To be called several times a second:
     /// a replaced chunk lasts until the second call after.
     pub fn resize(&self, limit_bytes: usize) -> usize {
-        self.limit_bytes.store(limit_bytes, Relaxed);
+        self.admission.limit_bytes.store(limit_bytes, Relaxed);
         let (stripe, last_tick) = &mut *self.hand.lock();
         let old = std::mem::replace(last_tick, self.begun.load(SeqCst));
         let patched = std::mem::take(&mut *self.patched.lock());
@@ -228,17 +227,18 @@ impl Resident {
                 }
             });
         }
-        let turnover =
-            usize::from(self.has_refused.swap(false, Relaxed)) * limit_bytes / TURNOVER_DIVISOR;
+        let turnover = usize::from(self.admission.has_refused.swap(false, Relaxed)) * limit_bytes
+            / TURNOVER_DIVISOR;
         // Two rounds evict all that is not being read meanwhile.
         for _ in 0..3 * STRIPES {
             if self.bytes.load(Relaxed) <= limit_bytes - turnover {
                 break;
             }
             *stripe = (*stripe + 1) % STRIPES;
+            let mut evicted = Vec::new();
             self.stripes[*stripe].write().retain(|_, segment| {
                 let before = segment.bytes;
-                segment.sweep();
+                segment.sweep(&mut evicted);
                 let after = if segment.is_empty() { 0 } else { segment.bytes };
                 self.bytes.fetch_sub(before - after, Relaxed);
                 !segment.is_empty()

@@ -1,12 +1,10 @@
 //! The chunks that are resident of one shard of one index. They are in order, and do not overlap.
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_types::prefetch_all;
-
 use super::chunk::{Chunk, fits};
+use super::slots::{Head, Slot, Slots, head};
 use super::{HEADER, Tick};
 
 /// A read gives a chunk this much credit, and each patch takes one: so many cost about as much as loading it again.
@@ -17,29 +15,20 @@ const SWEPT_CREDIT: u8 = FULL_CREDIT / 2;
 const MAX_RETIRED: usize = 16;
 /// The most writes that are remembered, for loads from snapshots before them.
 const MAX_WRITES: usize = 128;
-const MAX_PREFETCHED_SLOTS: usize = 48;
-const WRITE_BYTES: usize = size_of::<(Tick, u64)>();
+const WRITE_BYTES: usize = size_of::<(Tick, Head)>();
 /// What a chunk takes besides its bytes: its slot, and the allocator's rounding.
-const OVERHEAD_BYTES: usize = 64;
+const OVERHEAD_BYTES: usize = 96;
 const ROUNDING_DIVISOR: usize = 8;
 
 pub struct Segment {
     /// Each write to its keys after the tick `floor`, resident or not, with the [`head`] of its key.
-    writes: VecDeque<(Tick, u64)>,
+    writes: VecDeque<(Tick, Head)>,
     floor: Tick,
-    /// The [`head`] of each slot's start, so that a search seldom looks at a chunk.
-    heads: Vec<u64>,
-    slots: Vec<Slot>,
+    slots: Slots,
     /// Chunks that a write has replaced, oldest first, each with the ticks at which it was true.
     retired: Vec<(Chunk, std::ops::Range<Tick>)>,
     /// The memory that it takes.
     pub bytes: usize,
-}
-
-struct Slot {
-    chunk: Chunk,
-    since: Tick,
-    credit: AtomicU8,
 }
 
 /// What a segment has at some key.
@@ -51,14 +40,6 @@ pub enum Found<'a> {
     Gap(Option<&'a Chunk>, Option<&'a Chunk>),
 }
 
-/// The first bytes of a key after its header. These are in the order of the keys.
-fn head(key: &[u8]) -> u64 {
-    let (rest, mut head) = (&key[HEADER..], [0; 8]);
-    let length = rest.len().min(head.len());
-    head[..length].copy_from_slice(&rest[..length]);
-    u64::from_be_bytes(head)
-}
-
 fn weight(chunk: &Chunk) -> usize {
     chunk.size() + chunk.size() / ROUNDING_DIVISOR + OVERHEAD_BYTES
 }
@@ -66,8 +47,8 @@ fn weight(chunk: &Chunk) -> usize {
 impl Segment {
     /// One that will be told of every write after `floor`.
     pub fn new(floor: Tick) -> Segment {
-        let (writes, heads, slots, retired) = Default::default();
-        Segment { writes, floor, heads, slots, retired, bytes: 2 * size_of::<Segment>() }
+        let (writes, slots, retired) = Default::default();
+        Segment { writes, floor, slots, retired, bytes: 2 * size_of::<Segment>() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -82,29 +63,9 @@ impl Segment {
     /// A tick after which nothing has been written to the keys from `start` to `end`.
     pub fn last_write(&self, (start, end): (&[u8], &[u8])) -> Tick {
         let is_within = |key: &[u8]| key.get(..HEADER) == start.get(..HEADER);
-        let heads = head(start)..=if is_within(end) { head(end) } else { u64::MAX };
+        let heads = head(start)..=if is_within(end) { head(end) } else { Head::MAX };
         let ticks = self.writes.iter().filter(|(_, head)| heads.contains(head));
         ticks.fold(self.floor, |last, (tick, _)| last.max(*tick))
-    }
-
-    /// How many chunks start below `key`, or at it too unless `is_below`.
-    fn count_starting(&self, key: &[u8], is_below: bool) -> usize {
-        let head = head(key);
-        // Each step of the search would wait for memory in turn, and then the slot would.
-        if self.heads.len() <= MAX_PREFETCHED_SLOTS {
-            prefetch_all(&self.heads);
-            prefetch_all(&self.slots);
-        }
-        let most = self.heads.partition_point(|&other| other <= head);
-        if most == 0 || self.heads[most - 1] < head {
-            return most;
-        }
-        let least = self.heads[..most].partition_point(|&other| other < head);
-        let starts = |slot: &Slot| match is_below {
-            true => slot.chunk.rows().start < key,
-            false => slot.chunk.rows().start <= key,
-        };
-        least + self.slots[least..most].partition_point(starts)
     }
 
     /// What it has at `key` for a snapshot of `tick`, or else just below `key`, which may then be the segment's end.
@@ -117,11 +78,11 @@ impl Segment {
                 (rows.start..rows.end).contains(&key)
             }
         };
-        let count = if is_end { self.slots.len() } else { self.count_starting(key, is_below) };
-        let before = count.checked_sub(1).map(|at| &self.slots[at]);
+        let place = if is_end { self.slots.end() } else { self.slots.place_of(key, is_below) };
+        let before = self.slots.before(place);
         before.inspect(|slot| slot.chunk.prefetch());
         let Some(slot) = before.filter(|slot| has(&slot.chunk)) else {
-            let after = self.slots.get(count);
+            let after = self.slots.after(place);
             return Found::Gap(before.map(|slot| &slot.chunk), after.map(|slot| &slot.chunk));
         };
         // Many threads read a hot slot, so it is written only if it must be.
@@ -136,23 +97,17 @@ impl Segment {
     }
 
     /// Adds a chunk that was read at `tick`, unless it has been written since, or another has some of its keys.
-    pub fn install(&mut self, chunk: Chunk, tick: Tick) {
-        let rows = chunk.rows();
+    pub fn install(&mut self, chunk: Chunk, tick: Tick, is_read: bool) {
+        let (rows, credit) = (chunk.rows(), if is_read { FULL_CREDIT } else { SWEPT_CREDIT });
         let since = self.last_write((rows.start, rows.end));
-        let at = self.count_starting(rows.start, false);
-        let follows = at == 0 || self.slots[at - 1].chunk.rows().end <= rows.start;
+        let place = self.slots.place_of(rows.start, false);
         if since <= tick
-            && follows
-            && self.slots.get(at).is_none_or(|next| rows.end <= next.chunk.rows().start)
+            && self.slots.before(place).is_none_or(|last| last.chunk.rows().end <= rows.start)
+            && self.slots.after(place).is_none_or(|next| rows.end <= next.chunk.rows().start)
         {
-            self.insert(at, chunk, since, SWEPT_CREDIT);
+            self.bytes += weight(&chunk);
+            self.slots.insert(place, Slot::new(chunk, since, credit));
         }
-    }
-
-    fn insert(&mut self, at: usize, chunk: Chunk, since: Tick, credit: u8) {
-        self.bytes += weight(&chunk);
-        self.heads.insert(at, head(chunk.rows().start));
-        self.slots.insert(at, Slot { chunk, since, credit: credit.into() });
     }
 
     /// Follows the write of `tick`, which has given `key` a `value` or taken it away.
@@ -164,21 +119,23 @@ impl Segment {
             _ => self.bytes += WRITE_BYTES,
         }
         self.writes.push_back((tick, head(key)));
-        let Some(at) = self.count_starting(key, false).checked_sub(1) else { return };
-        let slot = &mut self.slots[at];
+        let place = self.slots.place_of(key, false);
+        let Some(slot) = self.slots.before_mut(place) else { return };
         if key >= slot.chunk.rows().end {
             return;
         }
         let credit = slot.credit.get_mut().saturating_sub(1);
         if credit == 0 || !fits(key, value.unwrap_or_default()) {
-            self.heads.remove(at);
-            self.bytes -= weight(&self.slots.remove(at).chunk);
+            self.bytes -= weight(&self.slots.remove_before(place).chunk);
             return;
         }
         let ((first, second), since) = (slot.chunk.patched(key, value), slot.since.max(tick));
         self.bytes += weight(&first);
-        let old = std::mem::replace(slot, Slot { chunk: first, since, credit: credit.into() });
-        second.into_iter().for_each(|second| self.insert(at + 1, second, since, credit));
+        let old = std::mem::replace(slot, Slot::new(first, since, credit));
+        if let Some(second) = second {
+            self.bytes += weight(&second);
+            self.slots.insert(place, Slot::new(second, since, credit));
+        }
         if old.since == since {
             self.bytes -= weight(&old.chunk);
             return;
@@ -202,21 +159,14 @@ impl Segment {
         }
     }
 
-    /// Evicts the chunks that have not been read since the sweep before last.
-    pub fn sweep(&mut self) {
-        let mut kept = 0;
-        for at in 0..self.slots.len() {
-            let credit = self.slots[at].credit.get_mut();
+    /// Evicts the chunks that have not been read since the sweep before last. They are moved to `evicted`,
+    /// to be freed once readers are no longer locked out.
+    pub fn sweep(&mut self, evicted: &mut Vec<Chunk>) {
+        let is_kept = |slot: &mut Slot| {
+            let credit = slot.credit.get_mut();
             *credit = credit.saturating_sub(SWEPT_CREDIT);
-            if *credit > 0 {
-                self.slots.swap(kept, at);
-                self.heads.swap(kept, at);
-                kept += 1;
-            }
-        }
-        self.bytes -= self.slots.drain(kept..).map(|slot| weight(&slot.chunk)).sum::<usize>();
-        self.heads.truncate(kept);
-        self.slots.shrink_to(2 * kept);
-        self.heads.shrink_to(2 * kept);
+            *credit > 0
+        };
+        self.slots.retain(is_kept, |slot| self.bytes -= weight(evicted.push_mut(slot.chunk)));
     }
 }

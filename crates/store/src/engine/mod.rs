@@ -125,6 +125,10 @@ pub trait Engine: Send + Sync {
     fn resize_cache(&self, _bytes: usize) -> Option<usize> {
         None
     }
+    /// Reads some of the disk into memory that the machine has no other use for, and says whether it did. It may block.
+    fn warm(&self) -> bool {
+        false
+    }
     /// What has been written so far, unaffected by anything later.
     fn snapshot(&self) -> Box<dyn Snapshot>;
     /// Makes durable what was written before the call.
