@@ -41,6 +41,8 @@ const LEAST_SHARE: f32 = 0.03;
 const FIRST_SHARE: f32 = 0.1;
 const MOST_SHARE: f32 = 0.5;
 const SHARE_STEP: f32 = 0.02;
+/// Beside clients a backfill runs on one thread, and has at most this much of that.
+const MOST_OF_THREAD: f32 = 0.9;
 
 /// Tells how much of the time goes to reads that a build would spare.
 pub struct Relief {
@@ -94,6 +96,11 @@ impl Throttle {
     }
 }
 
+/// The part of one thread's time that is `share` of all but one of a worker's `threads`.
+fn of_one_thread(share: f32, threads: usize) -> f32 {
+    (share * threads.saturating_sub(1) as f32).min(MOST_OF_THREAD).max(share)
+}
+
 /// A few statements in a window, such as those that watch the backfill, are not yet traffic.
 const IDLE_DELAYS: f32 = 3.0;
 
@@ -102,8 +109,9 @@ fn is_late(usual: &Window, seen: &Window) -> bool {
     let all: f32 = usual.iter().sum();
     let p99 = (0..BUCKETS).find(|&bucket| above(usual, bucket) <= all / 100.0);
     let p99 = p99.filter(|_| all >= ENOUGH_DELAYS).unwrap_or(ASSUMED);
-    // One late delay among a few says little.
-    above(seen, p99 + TOLERANCE) > (seen.iter().sum::<f32>() * MAX_LATE).max(1.0)
+    // A few more may be late by chance. A backfill goes at its slowest worker's pace, and of many workers one always is.
+    let allowed = seen.iter().sum::<f32>() * MAX_LATE;
+    above(seen, p99 + TOLERANCE) > (allowed + 2.0 * allowed.sqrt()).max(1.0)
 }
 
 /// Starts to set the share of the time that the backfills of this worker get.
@@ -141,7 +149,7 @@ async fn watch(
             || backfills.is_dividing();
         let windows = [&traffic.commits, &traffic.reads, &traffic.threads].map(Delays::take);
         let share = throttle.after(windows, backfilling, others).max(relief.least_share());
-        backfills.set_share(share);
+        backfills.set_share(of_one_thread(share, relief.threads));
         gauge.set((share * 100.0) as i64);
     }
 }
@@ -179,5 +187,11 @@ mod tests {
         let slowed = shares(reads(40), true);
         assert_eq!((slowed[5], slowed[30], slowed[99]), (LEAST_SHARE, LEAST_SHARE, MOST_SHARE));
         assert_eq!(shares(Default::default(), true)[0], 1.0);
+    }
+
+    #[test]
+    fn a_larger_worker_gives_a_backfill_more_of_one_thread() {
+        let shares = [1, 2, 4, 32].map(|threads| of_one_thread(0.25, threads));
+        assert_eq!((shares, of_one_thread(1.0, 8)), ([0.25, 0.25, 0.75, MOST_OF_THREAD], 1.0));
     }
 }
