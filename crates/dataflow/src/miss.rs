@@ -187,7 +187,7 @@ impl Cells {
         let mut heavy = try_join_all(Vec::from_iter(heavy)).await?.into_iter();
         let had = |outcome| match outcome {
             Outcome::Done { value, cost } => Had::Upquery(value, cost),
-            Outcome::Heavy => heavy.next().flatten().map_or(Had::Failed, Had::Cell),
+            Outcome::Heavy => heavy.next().expect("each has been fetched"),
             Outcome::Failed => Had::Failed,
         };
         Ok(outcomes.into_iter().map(had).collect())

@@ -35,9 +35,11 @@ impl Cells {
             if let Some(index) =
                 catalog.index(range.index).filter(|index| !catalog.is_on_disk(index))
                 && let Some(&debt) = self.live.read().debts.get(&index.table)
-                && self
-                    .home_of(range, step, &self.upqueries.over(catalog, snapshot, &self.budget))
-                    .is_none()
+                && !self.is_kept_elsewhere(
+                    range,
+                    step,
+                    &self.upqueries.over(catalog, snapshot, &self.budget),
+                )
             {
                 owing.entry((index.table, debt)).or_default().push(nth);
             }

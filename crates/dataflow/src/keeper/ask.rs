@@ -1,7 +1,10 @@
 //! Gets a heavy key from its keepers, as it is at the asker's position, and makes a cell of it.
 //!
-//! The asker opens its hole first. So however long the keeper takes, the asker has gathered the changes that lie between
-//! its own position and that of the head, and can undo them.
+//! If the first keeper has it, it is [recalled](super::medium). Otherwise the asker opens its hole first. So however long the
+//! keeper takes, the asker has gathered the changes that lie between its own position and that of the head, and can undo them.
+//!
+//! Only at the first two keepers is a cell worth what computing it has cost. Any other copy saves no more than asking again,
+//! so the operator of a key that is seldom read is followed by those two alone.
 
 use std::sync::Arc;
 
@@ -11,11 +14,12 @@ use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
 use weir_types::{Position, Result};
 
-use super::limits::POSITION_PATIENCE;
+use super::limits::{COPY_COST, POSITION_PATIENCE};
 use super::messages::{Head, Purpose, Reply, Seek};
 use crate::cells::Cells;
 use crate::head::Version;
 use crate::hole::Hole;
+use crate::miss::Had;
 
 impl Cells {
     /// The first rows of a heavy key at `step`, unless an expression fails for it. A cell that has fewer than
@@ -25,32 +29,47 @@ impl Cells {
         step: &Arc<Step>,
         range: &Range,
         least_rows: usize,
-    ) -> Result<Option<Version>> {
-        let at = step.position;
+    ) -> Result<Had> {
+        let (at, latest) = (step.position, self.stream.head().outline());
+        let placement = &latest.state.placement;
+        let keepers = self.keepers_of(range, step, placement);
+        let is_keeper = keepers.iter().take(2).any(|&it| Some(it) == self.me(placement));
+        if let Some(&keeper) =
+            keepers.first().filter(|_| !is_keeper && least_rows <= range.rows / 2 + 1)
+            && let Some((prefix, cost)) = self.recall_heavy((keeper, placement), at, range).await
+        {
+            self.note_cost(range, cost, None);
+            return Ok(Had::Upquery(prefix, cost.min(COPY_COST)));
+        }
         let (_pin, hole) = (self.pin(at), self.open(range, step).await);
         let copied = match self.ask_keepers(range, step, least_rows).await {
             Reply::Head(head) => {
                 self.move_head(range, &head, at, hole.as_ref()).await.map(|it| (it, head))
             }
-            Reply::Failed => return Ok(None),
+            Reply::Failed => return Ok(Had::Failed),
             Reply::Working | Reply::Absent => None,
         };
+        let max_price = if is_keeper || copied.is_none() { u64::MAX } else { COPY_COST };
         let (prefix, head) = match copied {
             Some(copied) => copied,
             None => match self.compute_here(step, range).await? {
                 Some(head) => (head.prefix.clone(), head),
-                None => return Ok(None),
+                None => return Ok(Had::Failed),
             },
         };
-        self.keeper.note(range, head.cost > self.max_light_cost(), None);
+        self.note_cost(range, head.cost, None);
         if let Some(hole) = hole.filter(|_| self.head_of(range, least_rows).is_none()) {
             // To be taken back and forth would shorten a head.
             match head.at <= at || head.prefix == prefix {
-                true => hole.fill(prefix.clone(), at, head.cost),
-                false => hole.fill(head.prefix, head.at, head.cost),
+                true => hole.fill(prefix.clone(), at, head.cost.min(max_price)),
+                false => hole.fill(head.prefix, head.at, head.cost.min(max_price)),
             };
         }
-        Ok(self.get(range, at).or(Some(Version { prefix, since: at, dependency: None })))
+        Ok(Had::Cell(self.get(range, at).unwrap_or(Version {
+            prefix,
+            since: at,
+            dependency: None,
+        })))
     }
 
     /// Asks each keeper in turn, for as long as it is at work.
@@ -70,7 +89,7 @@ impl Cells {
             let seek = Seek { range: range.clone(), at, least_rows, purpose, asker };
             match self.seek(keeper, placement, seek).await {
                 Reply::Working => {
-                    self.keeper.note(range, true, None);
+                    self.keeper.note(range, None, None);
                     self.shards.keep(at);
                 }
                 Reply::Absent => tried.push(keeper),

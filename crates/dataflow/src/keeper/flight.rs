@@ -77,7 +77,7 @@ impl Cells {
             }
             let reply = timeout(POLL, self.find_head(&seek)).await.unwrap_or(Reply::Working);
             if let Reply::Head(head) = &reply {
-                self.keeper.note(&seek.range, head.cost > self.max_light_cost(), seek.asker);
+                self.note_cost(&seek.range, head.cost, seek.asker);
             }
             reply
         })
@@ -129,6 +129,7 @@ impl Cells {
     /// All that a cell has of `range`, unless that is less than `least_rows` and computing it would give more.
     pub(super) fn head_of(&self, range: &Range, least_rows: usize) -> Option<Head> {
         let (id, (at, prefix, cost)) = (CellId::of(range)?, self.latest(range)?);
+        let cost = cost.max(self.keeper.known(range).cost);
         let is_full = || {
             let wanted = self.cache.section(&id).peek(&id).map(|cell| cell.head.wanted());
             prefix.rows.heap_size() >= FULL_HEAD_BYTES && wanted >= Some(range.rows)
@@ -173,7 +174,7 @@ impl Cells {
             _ => self
                 .keepers_of(range, &step, placement)
                 .into_iter()
-                .chain(self.keeper.takers(range))
+                .chain(self.keeper.known(range).takers.into_iter().flatten())
                 .collect(),
         };
         peers.retain(|&peer| Some(peer) != me && placement.is_up(peer));

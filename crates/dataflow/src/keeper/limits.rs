@@ -15,8 +15,9 @@ pub const MAX_KNOWN_KEYS: usize = 32 << 10;
 
 /// Keys that usually cost this much are recalled from their homes, which hold those that do.
 pub const LEAST_MEDIUM_COST: u64 = 64;
-/// What a recall costs both workers.
+/// What a recall costs both workers, and what doing without a copy of a heavy key is taken to, since its keepers may lose it.
 pub const RECALL_COST: u64 = 192;
+pub const COPY_COST: u64 = 512;
 /// The most recalls that a home answers at once, and the most rows that it sends for one, in bytes.
 pub const MAX_RECALLS: usize = 1024;
 pub const MAX_RECALLED_BYTES: usize = 256 << 10;

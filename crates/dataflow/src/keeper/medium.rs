@@ -12,21 +12,22 @@ use std::task::Poll;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
-use weir_cluster::WorkerId;
+use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
 use weir_net::Hedging;
 use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
-use weir_types::{HashMap, Result, aside};
+use weir_types::{HashMap, Position, Result, aside};
 
 use super::limits::{
-    CALL_PATIENCE, CELLS_PATIENCE, LEAST_HEDGE_DELAY, LEAST_MEDIUM_COST, MAX_RECALLED_BYTES,
-    MAX_RECALLS, RECALL_COST, SUSPICION,
+    BACKUP_FACTOR, CALL_PATIENCE, CELLS_PATIENCE, LEAST_HEDGE_DELAY, LEAST_MEDIUM_COST,
+    MAX_RECALLED_BYTES, MAX_RECALLS, POLL, RECALL_COST, SUSPICION,
 };
 use super::messages::Recall;
 use super::on_own_task;
 use crate::cell::CellId;
 use crate::cells::Cells;
+use crate::head::Version;
 use crate::miss::Source;
 use crate::upquery::{Outcome, Upquerier};
 
@@ -91,7 +92,7 @@ impl Cells {
         let (source, address) = (Source::light(self, step), step.state.placement.address(home));
         let (upquerier, most) = (source.upquerier(), Some(self.max_light_cost()));
         let suspect = || suspects.lock().insert(home, Instant::now() + SUSPICION);
-        let recall = Recall { at: step.position, ranges: ranges.to_vec() };
+        let recall = Recall { at: step.position, ranges: ranges.to_vec(), taker: None };
         let mut call = pin!(self.shards.endpoint().call(address, recall, CALL_PATIENCE));
         let reply = loop {
             let delay = hedging.lock().delay();
@@ -117,14 +118,31 @@ impl Cells {
         for (range, outcome) in ranges.iter().zip(&mut outcomes) {
             upquerier.note_cost(range, outcome);
             // A copy saves no more than another recall.
-            if let Outcome::Done { cost, .. } = outcome {
-                *cost = RECALL_COST.min(*cost);
+            match outcome {
+                // This worker may be one of its keepers, who need its reserve.
+                Outcome::Done { cost, .. } if *cost > BACKUP_FACTOR * self.max_light_cost() => {
+                    *outcome = Outcome::Heavy
+                }
+                Outcome::Done { cost, .. } => *cost = RECALL_COST.min(*cost),
+                Outcome::Heavy | Outcome::Failed => {}
             }
         }
         if outcomes.len() < ranges.len() {
             outcomes.extend(Box::pin(upquerier.heads(&ranges[outcomes.len()..], most)).await?);
         }
         Ok(outcomes)
+    }
+
+    /// The head of a heavy key `at` a position, and its cost, if its `keeper` has it and soon says so.
+    pub(super) async fn recall_heavy(
+        &self,
+        (keeper, placement): (WorkerId, &Placement),
+        at: Position,
+        range: &Range,
+    ) -> Option<(Prefix, u64)> {
+        let recall = Recall { at, ranges: vec![range.clone()], taker: Some(self.me(placement)?) };
+        let reply = self.shards.endpoint().call(placement.address(keeper), recall, POLL).await;
+        reply.ok()?.pop()?.done().inspect(|_| _ = self.keeper.recalled.inc())
     }
 
     pub(super) async fn answer_recall(self: Arc<Self>, recall: Recall) -> Vec<Outcome<Prefix>> {
@@ -141,7 +159,10 @@ impl Cells {
     }
 
     /// Takes each key from its cell, or else computes it, and keeps it unless that was cheap.
-    async fn hold(self: &Arc<Self>, Recall { at, ranges }: Recall) -> Option<Vec<Outcome<Prefix>>> {
+    async fn hold(
+        self: &Arc<Self>,
+        Recall { at, ranges, taker }: Recall,
+    ) -> Option<Vec<Outcome<Prefix>>> {
         let step = self.step_for_peer(at).await?;
         ranges.iter().all(|range| self.can_keep(range, &step)).then_some(())?;
         // The asker may be an operator for which this worker's own are waiting.
@@ -151,18 +172,22 @@ impl Cells {
             let at = if Bug::RecallAtAnyPosition.is_planted() { self.now().0 } else { at };
             let id = CellId::of(range).expect("it can be kept");
             let cost = self.cache.section(&id).peek(&id).map(|cell| cell.cost());
-            if cost.map_or_else(|| self.is_known_heavy(range), |it| it > 2 * self.max_light_cost())
-            {
-                outcomes.push(Outcome::Heavy);
-                continue;
-            }
             let version = match self.get(range, at) {
                 None if cost.is_some() => Box::pin(self.recall(range, at)).await,
                 version => version,
             };
-            missing.extend(version.is_none().then_some(outcomes.len()));
-            let done = version.zip(cost).map(|(it, cost)| Outcome::Done { value: it.prefix, cost });
-            outcomes.push(done.unwrap_or(Outcome::Heavy));
+            outcomes.push(match version.zip(cost) {
+                Some((Version { prefix, .. }, cost)) => {
+                    let cost = cost.max(self.keeper.known(range).cost);
+                    self.note_cost(range, cost, taker);
+                    Outcome::Done { value: prefix, cost }
+                }
+                None => {
+                    let may_be_light = taker.is_none() && !self.is_known_heavy(range);
+                    missing.extend(may_be_light.then_some(outcomes.len()));
+                    Outcome::Heavy
+                }
+            });
         }
         if !missing.is_empty() {
             let cold = Vec::from_iter(missing.iter().map(|&at| ranges[at].clone()));
@@ -187,7 +212,7 @@ impl Cells {
                 Outcome::Done { value: self.keep(range, value, &step, cost).prefix, cost }
             }
             Outcome::Heavy => {
-                self.keeper.note(range, true, None);
+                self.keeper.note(range, None, None);
                 Outcome::Heavy
             }
             outcome => outcome,

@@ -60,6 +60,8 @@ impl Request for Seek {
 pub struct Recall {
     pub at: Position,
     pub ranges: Vec<Range>,
+    /// The asker, if it knows them to be heavy. They are then taken only from cells.
+    pub taker: Option<WorkerId>,
 }
 
 impl Request for Recall {

@@ -35,11 +35,12 @@ use self::medium::Recalls;
 use self::messages::{Reply, Seek};
 use crate::cells::Cells;
 use crate::miss::Source;
+use crate::upquery::Upquerier;
 
 /// What a worker has, in order to ask for heavy keys and to keep them.
 pub struct Keeper {
-    /// The keys that have proved heavy, by their hashes, each with the last workers that took it from here.
-    known: Mutex<HashMap<u64, [Option<WorkerId>; 2]>>,
+    /// The keys that have proved heavy, by their hashes.
+    known: Mutex<HashMap<u64, Known>>,
     flights: Flights,
     recalls: Recalls,
     helping: Turns,
@@ -51,6 +52,14 @@ pub struct Keeper {
     portions: Counter,
     recalled: Counter,
     recalls_hedged: Counter,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Known {
+    /// What computing it has cost, if that has been heard. A copy's cell has only the price of asking again.
+    cost: u64,
+    /// The last workers that took it from here, and so may still have a copy.
+    takers: [Option<WorkerId>; 2],
 }
 
 impl Keeper {
@@ -83,25 +92,21 @@ impl Keeper {
         tokio::task::yield_now().await;
     }
 
-    /// Notes whether a key `is_heavy`, and who is taking a copy of it.
-    fn note(&self, range: &Range, is_heavy: bool, taker: Option<WorkerId>) {
+    /// Notes that a key is heavy, with its cost if that is known, and who is taking a copy of it.
+    fn note(&self, range: &Range, cost: Option<u64>, taker: Option<WorkerId>) {
         let mut known = self.known.lock();
-        if !is_heavy {
-            known.remove(&hash_of(range));
-            return;
-        }
         if known.len() >= MAX_KNOWN_KEYS {
             known.clear();
         }
-        let takers = known.entry(hash_of(range)).or_default();
-        if taker.is_some() && !takers.contains(&taker) {
-            *takers = [taker, takers[0]];
+        let known = known.entry(hash_of(range)).or_default();
+        known.cost = cost.unwrap_or(known.cost);
+        if taker.is_some() && !known.takers.contains(&taker) {
+            known.takers = [taker, known.takers[0]];
         }
     }
 
-    /// The workers that may still have a copy of a key, which they took from here.
-    fn takers(&self, range: &Range) -> impl Iterator<Item = WorkerId> + use<> {
-        self.known.lock().get(&hash_of(range)).copied().into_iter().flatten().flatten()
+    fn known(&self, range: &Range) -> Known {
+        self.known.lock().get(&hash_of(range)).copied().unwrap_or_default()
     }
 }
 
@@ -141,6 +146,25 @@ impl Cells {
     /// The most that a key may cost before it is left to its keepers.
     pub(crate) fn max_light_cost(&self) -> u64 {
         if self.tuning.is_churned { CHURNED_LIGHT_COST } else { MAX_LIGHT_COST }
+    }
+
+    /// Notes what a key has cost, and who is taking a copy of it.
+    fn note_cost(&self, range: &Range, cost: u64, taker: Option<WorkerId>) {
+        match cost > self.max_light_cost() {
+            true => self.keeper.note(range, Some(cost), taker),
+            false => _ = self.keeper.known.lock().remove(&hash_of(range)),
+        }
+    }
+
+    /// Whether a key is better asked of another worker than computed here.
+    pub(crate) fn is_kept_elsewhere(
+        &self,
+        range: &Range,
+        step: &Step,
+        upquerier: &Upquerier,
+    ) -> bool {
+        range.bounds.is_none() && self.is_known_heavy(range)
+            || self.home_of(range, step, upquerier).is_some()
     }
 
     /// Whether a key has proved heavy before, so that there is no need to try it.

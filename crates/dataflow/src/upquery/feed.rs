@@ -47,15 +47,22 @@ pub(super) fn first_input(route: &Route) -> Option<(&Carried, Option<usize>)> {
                 join.part_of(column) == 0 && !route.pins.contains(&Expr::Column(column))
             };
             let leads = joining.rounds.iter().flatten().filter_map(|(nth, partner)| {
-                let column = join.parts[*nth].key.first().copied().filter(varies)?;
+                let column =
+                    Some(join.parts[*nth].key[partner.driver().sharding_pin()?]).filter(varies)?;
                 // A partner that is computed is dearer than a row.
                 Some((matches!(partner.way, Way::Index(_)), column))
             });
             Some((&joining.root, leads.min().map(|(_, column)| column)))
         }
-        (Way::Referrers(referring), _) => Some((&referring.partner, Some(0))),
+        (Way::Referrers(referring), Some(Derivation::Join(join))) => {
+            let (pin, key) =
+                (referring.then.driver().sharding_pin(), &join.parts[referring.nth].key);
+            Some((&referring.partner, pin.filter(|&pin| pin < key.len())))
+        }
         (Way::Pairs(pairing), Some(Derivation::Pairs(pairs))) => {
-            Some((&pairing.first, pairs.sides[pairing.nth].on.first().copied()))
+            let (Carried { places, route }, on) = (&pairing.second, &pairs.sides[pairing.nth].on);
+            let joined = route.driver().sharding_pin().and_then(|it| it.checked_sub(places.len()));
+            Some((&pairing.first, joined.map(|nth| on[nth])))
         }
         _ => None,
     }

@@ -167,9 +167,10 @@ impl Heads {
         let wanted = range.rows.saturating_mul(if bounds.is_some() { 1 } else { 2 }).max(1);
         let (columns, rows) = (access.key.len(), wanted.min(MAX_WALKED_ROWS));
         let mut walked = Range { index: access.index, key, reverse: range.reverse, bounds, rows };
+        let shards = if columns == 0 { replay.sources.snapshot.shard_count().into() } else { 1 };
         let has_all = loop {
             let prefix = replay.sources.snapshot.ranges(vec![walked.clone()]).await?.swap_remove(0);
-            replay.charge(0, LOOKUP_COST + prefix.rows.len() as u64);
+            replay.charge(0, shards * LOOKUP_COST + prefix.rows.len() as u64);
             let next =
                 prefix.rows.iter().map(|row| order.value(row, order.columns[columns].column));
             let mut next = Vec::from_iter(next);

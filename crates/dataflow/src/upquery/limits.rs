@@ -6,7 +6,7 @@ pub const LOOKUP_COST: u64 = 16;
 pub const MAX_COST_BEFORE_WALK: u64 = 1024;
 /// A walk that could be a scatter instead is given up at this cost, in all and for each row that is wanted.
 pub const LEAST_WALKED_COST: u64 = 128 << 10;
-pub const WALKED_COST_PER_ROW: u64 = 256;
+pub const WALKED_COST_PER_ROW: u64 = 32;
 /// A transaction computes a key itself up to this cost, so that it records just what it has read.
 pub const MAX_COST_IN_TRANSACTION: u64 = 16 << 10;
 /// After more writes than this, it does so rather than amend a kept key by all of them.

@@ -221,6 +221,12 @@ impl Route {
 }
 
 impl Driver<'_> {
+    /// The pin of the outermost route whose value says which shard it reads, if any does.
+    pub fn sharding_pin(&self) -> Option<usize> {
+        let Given::Pin(pin) = self.access.key.first()? else { return None };
+        Some(self.places[*pin])
+    }
+
     /// The key that it reads for a probe of the outermost route.
     pub fn key_for(&self, values: &[Value]) -> Key {
         self.access.key_for(&Vec::from_iter(self.places.iter().map(|&at| values[at].clone())))
