@@ -1,0 +1,152 @@
+//! A parsed statement, and how it is bound to a catalog.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use parking_lot::Mutex;
+use weir_plan::{Catalog, Consulted, SearchPath};
+use weir_sql::{Bound, Environment, Parsed, Statement};
+use weir_types::datetime::Zone;
+use weir_types::{Lease, Position, Result, Type};
+use weir_views::ViewQuery;
+
+use super::binding::{Binding, constant_row, query_of, reads_data};
+use super::prepared::Signature;
+use crate::followed::FollowedTables;
+use crate::footprint;
+
+/// A text keeps its bindings for so many search paths.
+pub(super) const KEPT_PATHS: usize = 8;
+
+/// The statements of one text; at least one.
+pub type Script = Arc<[Arc<Source>]>;
+
+/// A parsed statement, with the parameter types that its client declared.
+pub struct Source {
+    /// Its syntax tree.
+    pub parsed: Parsed,
+    /// The types that the client gave its parameters.
+    pub declared: Vec<Type>,
+    /// The zone of its literals, if it is one session's copy of a statement that was prepared in another.
+    pub literal_zone: Option<Zone>,
+    /// About what its tree takes.
+    pub bytes: usize,
+    /// Its latest binding for each of a few search paths, oldest first.
+    pub(super) latest: Mutex<Vec<Arc<Binding>>>,
+    /// That of the last statement that was prepared from it.
+    pub(super) signature: Mutex<Weak<Signature>>,
+    /// Its memory, from when a session first keeps it under a name.
+    pub(super) kept: OnceLock<Lease>,
+    shape: OnceLock<Arc<str>>,
+}
+
+impl Source {
+    /// Its text without its values.
+    pub fn shape(&self) -> Arc<str> {
+        self.shape.get_or_init(|| weir_sql::shape_of(self.parsed.text()).into()).clone()
+    }
+
+    /// One that is bound in the session's time zone.
+    pub fn new(parsed: Parsed, declared: Vec<Type>) -> Arc<Source> {
+        Source::in_zone(parsed, declared, None)
+    }
+
+    /// One that is bound in a given time zone.
+    pub fn in_zone(parsed: Parsed, declared: Vec<Type>, literal_zone: Option<Zone>) -> Arc<Source> {
+        let bytes = weir_sql::footprint(parsed.text()) + size_of_val(&declared[..]);
+        Arc::new(Source {
+            parsed,
+            declared,
+            literal_zone,
+            bytes,
+            latest: Mutex::default(),
+            signature: Mutex::default(),
+            shape: OnceLock::new(),
+            kept: OnceLock::new(),
+        })
+    }
+
+    /// The binding that it has for `catalog`, if any.
+    pub fn bound_to(
+        &self,
+        catalog: &Arc<Catalog>,
+        zone: &Zone,
+        path: &SearchPath,
+    ) -> Option<Arc<Binding>> {
+        self.latest.lock().iter().find(|binding| binding.suits(catalog, zone, path)).cloned()
+    }
+
+    /// Keeps `binding` for whoever runs it next.
+    pub fn share(&self, binding: &Arc<Binding>) {
+        let mut latest = self.latest.lock();
+        latest.retain(|earlier| earlier.path != binding.path);
+        if latest.len() == KEPT_PATHS {
+            latest.remove(0);
+        }
+        latest.push(binding.clone());
+    }
+
+    /// Binds it to `catalog`, which is known to be in force from `since`.
+    pub fn bind(
+        &self,
+        catalog: Arc<Catalog>,
+        since: Position,
+        environment: &dyn Environment,
+    ) -> Result<Binding> {
+        let path = environment.path();
+        let earlier = self.latest.lock().iter().find(|earlier| earlier.path == path).cloned();
+        if let Some(earlier) = &earlier
+            && earlier.suits(&earlier.catalog, &environment.zone(), &path)
+            && let Some(carried) = earlier.carried_to(&catalog, since)
+        {
+            return Ok(carried);
+        }
+        let (bound, consulted) =
+            Consulted::by(|| weir_sql::bind(&self.parsed, &catalog, &self.declared, environment));
+        let Bound { statement, without_ties, params, zone, reads_settings, needs, relations } =
+            bound?;
+        let binding_of =
+            |statement: Statement, earlier: Option<Arc<Binding>>, params, needs, relations| {
+                let query = query_of(&statement);
+                let earlier = earlier.filter(|earlier| query_of(&earlier.statement) == query);
+                let carried = earlier.and_then(|earlier| {
+                    earlier.view_read.as_ref().or(earlier.timed_read.as_ref())?.carried_to(&catalog)
+                });
+                let mut view_read =
+                    carried.or_else(|| ViewQuery::of(query?, &catalog)).map(Arc::new);
+                Binding {
+                    bytes: footprint::of_statement(&statement, &catalog),
+                    plans: None,
+                    lease: None,
+                    without_ties: None,
+                    timed_read: view_read.take_if(|read| read.program.calls_now()),
+                    view_read,
+                    constant: constant_row(&statement, &needs),
+                    followed: FollowedTables::of(&relations, &catalog),
+                    reads_data: reads_data(&statement, &needs),
+                    catalog: catalog.clone(),
+                    since,
+                    zone: zone.clone(),
+                    path: path.clone(),
+                    reads_settings,
+                    consulted: consulted.clone(),
+                    statement,
+                    params,
+                    needs,
+                    relations,
+                }
+            };
+        let without_ties = without_ties.map(|statement| {
+            let earlier = earlier.as_ref().and_then(|earlier| earlier.without_ties.clone());
+            Arc::new(binding_of(
+                statement,
+                earlier,
+                params.clone(),
+                needs.clone(),
+                relations.clone(),
+            ))
+        });
+        let binding = binding_of(statement, earlier, params, needs, relations);
+        let bytes = binding.bytes + without_ties.as_ref().map_or(0, |other| other.bytes);
+        Ok(Binding { bytes, without_ties, ..binding })
+    }
+}
