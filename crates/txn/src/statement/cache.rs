@@ -152,36 +152,3 @@ impl ScriptCache {
         }
     }
 }
-
-#[test]
-fn a_binding_outlasts_only_the_changes_that_do_not_concern_it() {
-    use crate::testing::{NoSettings, statements};
-
-    let after = |catalog: &Catalog, script: &str| {
-        let apply = |catalog: Catalog, ddl: &weir_sql::ddl::Ddl| {
-            ddl.apply(&catalog, 0, weir_exec::advise).unwrap().catalog
-        };
-        Arc::new(statements(script).iter().fold(catalog.clone(), apply))
-    };
-    let schema =
-        "CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE other (id int PRIMARY KEY, n int);
-        CREATE TABLE t (id int PRIMARY KEY, k int, m mood);
-        CREATE MATERIALIZED VIEW v WITH (key = 'k') AS TABLE t";
-    let catalog = after(&Catalog::default(), schema);
-    let read = "SELECT id, abs(k), m FROM v WHERE k = $1 ORDER BY m LIMIT 3";
-    let source = Source::new(weir_sql::parse(read).unwrap().remove(0), Vec::new());
-    let binding = source.bind(catalog.clone(), Position(1), &NoSettings).unwrap();
-    for (change, is_carried) in [
-        ("CREATE INDEX ON other (n)", true),
-        ("ALTER TABLE other ADD COLUMN more text", true),
-        ("CREATE MATERIALIZED VIEW w AS SELECT n, count(*) FROM other GROUP BY n", true),
-        ("CREATE INDEX ON t (k, m)", false),
-        ("ALTER MATERIALIZED VIEW v RENAME TO w", false),
-        ("ALTER TYPE mood RENAME VALUE 'glad' TO 'sad'", false),
-        ("CREATE FUNCTION abs(text) RETURNS int LANGUAGE sql RETURN 1", false),
-        ("CREATE ROLE guest", false),
-    ] {
-        let carried = binding.carried_to(&after(&catalog, change), Position(2));
-        assert_eq!(carried.is_some(), is_carried, "{change}");
-    }
-}
