@@ -89,6 +89,10 @@ fn touched(old: &Catalog, new: &Catalog) -> BTreeSet<TableId> {
     BTreeSet::from_iter(edited.filter_map(|pair| match pair.into_left() {
         Object::Table(table) => Some(table.id),
         Object::Index(index) => Some(index.table),
-        Object::View(_) | Object::Sequence(_) | Object::Enum(_) | Object::Routine(_) => None,
+        Object::View(_)
+        | Object::Sequence(_)
+        | Object::Enum(_)
+        | Object::Routine(_)
+        | Object::Domain(_) => None,
     }))
 }

@@ -22,6 +22,9 @@ pub(crate) fn existing_null(table: &Table, column: usize) -> Error {
 }
 
 pub(crate) fn check(table: &Table, check: &Check, row: &Row) -> Error {
+    if let Some(error) = check.domain_violation() {
+        return error.with_table(&table.name);
+    }
     let Check { name, .. } = check;
     let message =
         format!("new row for relation \"{}\" violates check constraint \"{name}\"", table.name);
@@ -30,6 +33,11 @@ pub(crate) fn check(table: &Table, check: &Check, row: &Row) -> Error {
 
 pub(crate) fn existing_check(table: &Table, check: &Check) -> Error {
     let (relation, name) = (&table.name, &check.name);
+    if let Some(error) = check.domain_violation() {
+        return error
+            .with_detail(format!("Table {relation} has such a value."))
+            .with_table(relation);
+    }
     let message =
         format!("check constraint \"{name}\" of relation \"{relation}\" is violated by some row");
     Error::new(SqlState::CHECK_VIOLATION, message).with_table(relation).with_constraint(name)

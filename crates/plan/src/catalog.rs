@@ -10,13 +10,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_expr::{AggregateFunction, Comparison, Expr};
-use weir_types::{Enum, EnumId, IndexId, ReaderId, RoutineId, SequenceId, TableId, Type, ViewId};
+use weir_types::{
+    DomainId, Enum, EnumId, IndexId, ReaderId, RoutineId, SequenceId, TableId, Type, ViewId,
+};
 
 pub use self::consulted::Consulted;
 use self::consulted::{Noted, Subject};
 use crate::{
-    Belonging, Derivation, ForeignKey, Index, Namespace, NamespaceId, Namespaces, Reader, Role,
-    RoleId, Roles, Routine, Sequence, SharedMap, Table, View, Window,
+    Belonging, Derivation, Domain, ForeignKey, Index, Namespace, NamespaceId, Namespaces, Reader,
+    Role, RoleId, Roles, Routine, Sequence, SharedMap, Table, View, Window,
 };
 
 /// PostgreSQL's first oid for users' objects, so that ids can serve as oids.
@@ -64,6 +66,8 @@ pub enum Object {
     Enum(Arc<Enum>),
     /// A function that is written in SQL.
     Routine(Arc<Routine>),
+    /// A domain.
+    Domain(Arc<Domain>),
 }
 
 /// The identity of an [`Object`].
@@ -81,12 +85,14 @@ pub enum ObjectId {
     Enum(EnumId),
     /// A routine's.
     Routine(RoutineId),
+    /// A domain's.
+    Domain(DomainId),
 }
 
 impl ObjectId {
     /// Whether it is of something that `pg_class` would list.
     pub fn is_relation(self) -> bool {
-        !matches!(self, ObjectId::Enum(_) | ObjectId::Routine(_))
+        !matches!(self, ObjectId::Enum(_) | ObjectId::Routine(_) | ObjectId::Domain(_))
     }
 
     /// The id as PostgreSQL's catalogs would show it.
@@ -97,6 +103,7 @@ impl ObjectId {
             | ObjectId::View(ViewId(id))
             | ObjectId::Enum(EnumId(id))
             | ObjectId::Routine(RoutineId(id))
+            | ObjectId::Domain(DomainId(id))
             | ObjectId::Sequence(SequenceId(id)) => id,
         }
     }
@@ -111,6 +118,7 @@ impl Object {
             Object::View(view) => ObjectId::View(view.id),
             Object::Enum(of) => ObjectId::Enum(of.id),
             Object::Routine(routine) => ObjectId::Routine(routine.id),
+            Object::Domain(domain) => ObjectId::Domain(domain.id),
             Object::Sequence(sequence) => ObjectId::Sequence(sequence.id),
         }
     }
@@ -123,6 +131,7 @@ impl Object {
             Object::View(view) => &view.name,
             Object::Enum(of) => &of.name,
             Object::Routine(routine) => &routine.name,
+            Object::Domain(domain) => &domain.name,
             Object::Sequence(sequence) => &sequence.name,
         }
     }
@@ -134,6 +143,7 @@ impl Object {
             Object::Index(_) => None,
             Object::View(view) => Some(view.belongs),
             Object::Routine(routine) => Some(routine.belongs),
+            Object::Domain(domain) => Some(domain.belongs),
             Object::Enum(of) => {
                 Some(Belonging { schema: NamespaceId(of.schema), owner: RoleId(of.owner) })
             }
@@ -149,6 +159,7 @@ impl Object {
             (Object::View(a), Object::View(b)) => Arc::ptr_eq(a, b),
             (Object::Enum(a), Object::Enum(b)) => Arc::ptr_eq(a, b),
             (Object::Routine(a), Object::Routine(b)) => Arc::ptr_eq(a, b),
+            (Object::Domain(a), Object::Domain(b)) => Arc::ptr_eq(a, b),
             (Object::Sequence(a), Object::Sequence(b)) => Arc::ptr_eq(a, b),
             _ => false,
         }
@@ -160,7 +171,7 @@ impl Object {
             Object::Table(table) => table.is_visible(),
             Object::Index(index) => index.ready,
             Object::Routine(_) => false,
-            Object::View(_) | Object::Sequence(_) | Object::Enum(_) => true,
+            Object::View(_) | Object::Sequence(_) | Object::Enum(_) | Object::Domain(_) => true,
         }
     }
 
@@ -203,7 +214,7 @@ macro_rules! put_edit_from {
         }
     )*};
 }
-put_edit_from!(Table, Index, View, Sequence, Enum, Routine);
+put_edit_from!(Table, Index, View, Sequence, Enum, Routine, Domain);
 
 /// Hands out ids that a catalog has never used. Applying an edit that uses one is what takes it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -275,7 +286,7 @@ impl Directory {
                     let window = table.derivation.as_ref().and_then(|d| d.window());
                     self.windows.extend(window.map(|_| table.id));
                 }
-                Object::Sequence(_) | Object::Enum(_) | Object::Routine(_) => {}
+                Object::Sequence(_) | Object::Enum(_) | Object::Routine(_) | Object::Domain(_) => {}
             }
         }
         self.names.assign(names);
@@ -325,6 +336,28 @@ impl Catalog {
         }
         self.directory.update(objects);
         *self.version += 1;
+    }
+
+    /// The domain with this id.
+    pub fn domain(&self, id: DomainId) -> Option<&Arc<Domain>> {
+        if let Object::Domain(domain) = self.object(ObjectId::Domain(id))? {
+            Some(domain)
+        } else {
+            None
+        }
+    }
+
+    /// Every domain.
+    pub fn domains(&self) -> impl Iterator<Item = &Arc<Domain>> {
+        self.objects()
+            .filter_map(|it| if let Object::Domain(domain) = it { Some(domain) } else { None })
+    }
+
+    /// The column whose default `column` takes: itself, or else the base of its domain.
+    pub fn default_source<'a>(&'a self, column: &'a crate::Column) -> &'a crate::Column {
+        let domain =
+            column.domain.filter(|_| column.default.is_none() && column.generated.is_none());
+        domain.and_then(|id| self.domain(id)).map_or(column, |domain| &domain.base)
     }
 
     /// Whether a table is a materialization whose rows are computed by upquery, and are not in the store.

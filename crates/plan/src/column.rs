@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
-use weir_types::{Type, Value};
+use weir_types::{DomainId, Type, Value};
 
 use crate::Definition;
 
@@ -38,6 +38,9 @@ pub struct Column {
     /// Whether it has collation `C`, under which only ASCII has cases and classes.
     #[serde(default)]
     pub is_ascii: bool,
+    /// The domain that it was declared with, of which `ty` is the base.
+    #[serde(default)]
+    pub domain: Option<DomainId>,
 }
 
 /// The expression of a generated column.
@@ -66,6 +69,7 @@ impl Column {
             hidden: false,
             generated: None,
             is_ascii: false,
+            domain: None,
         }
     }
 

@@ -1,4 +1,4 @@
-//! Which enums and routines an object depends on.
+//! Which enums, domains and routines an object depends on.
 
 use std::collections::BTreeSet;
 
@@ -33,12 +33,13 @@ impl Definition {
 }
 
 impl Object {
-    /// The enums and the routines of its columns and of its definitions. A routine's relations count too.
+    /// The enums, domains and routines of its columns and of its definitions. A routine's relations count too.
     pub fn mentions(&self) -> BTreeSet<ObjectId> {
         let mut found = BTreeSet::new();
         let (types, definitions): (Vec<&Type>, Vec<&Definition>) = match self {
             Object::Table(table) => {
                 let columns = || table.columns.iter().filter(|column| !column.is_vacant());
+                found.extend(columns().filter_map(|column| column.domain).map(ObjectId::Domain));
                 let defaults = columns().filter_map(|column| column.default_definition.as_ref());
                 let generated = columns().flat_map(|it| &it.generated).map(|it| &it.definition);
                 let checks = table.checks.iter().map(|check| &check.definition).chain(generated);
@@ -60,7 +61,7 @@ impl Object {
                 }
                 (types, routine.definition().into_iter().collect())
             }
-            Object::Sequence(_) | Object::Enum(_) => return found,
+            Object::Sequence(_) | Object::Enum(_) | Object::Domain(_) => return found,
         };
         let counts = |id: &ObjectId| !id.is_relation() || matches!(self, Object::Routine(_));
         let named = definitions.into_iter().flat_map(Definition::all_names).map(|names| names.of);

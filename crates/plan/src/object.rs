@@ -73,6 +73,11 @@ impl Table {
         }
     }
 
+    /// Its checks, without those of its columns' domains.
+    pub fn own_checks(&self) -> impl Iterator<Item = &Check> {
+        self.checks.iter().filter(|check| check.domain.is_none())
+    }
+
     /// Whether SQL knows of it.
     pub fn is_visible(&self) -> bool {
         self.derivation.is_none() && !self.is_shadow
@@ -151,6 +156,9 @@ pub struct Check {
     /// What `COMMENT ON` said of it.
     #[serde(default)]
     pub comment: Option<String>,
+    /// The name of the [domain](crate::Domain) that it is copied from, if it is not the table's own.
+    #[serde(default)]
+    pub domain: Option<String>,
 }
 
 /// A `FOREIGN KEY` constraint.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use pg_query::protobuf::RangeVar;
 use weir_expr::quote_ident;
 use weir_plan::{
-    Catalog, Namespace, NamespaceId, Object, Privilege, Reader, Role, RoleId, Routine, SearchPath,
-    View, split_identifiers,
+    Catalog, Domain, Namespace, NamespaceId, Object, Privilege, Reader, Role, RoleId, Routine,
+    SearchPath, View, split_identifiers,
 };
 use weir_types::{Enum, Error, Result, SqlState, Type};
 
@@ -226,7 +226,7 @@ impl<'a> Viewpoint<'a> {
             || reader_named(self.catalog, schema, name).map(|(view, it)| Named::Reader(view, it));
         self.catalog
             .named(schema, name)
-            .filter(|it| !matches!(it, Object::Enum(_)))
+            .filter(|it| it.id().is_relation())
             .map(Named::Object)
             .or_else(reader)
     }
@@ -273,14 +273,41 @@ impl<'a> Viewpoint<'a> {
         self.catalog.enums().filter(|of| self.has(NamespaceId(of.schema)))
     }
 
-    /// The enum that a name means. A built-in type hides one that is not qualified.
-    pub fn enum_named(&self, parts: &[&str]) -> Option<&'a Arc<Enum>> {
+    /// The enum or the domain that a name means. A built-in type hides one that is not qualified.
+    fn type_named(&self, parts: &[&str]) -> Option<&'a Object> {
         let name = qualified_name(parts).ok()?;
-        let within = |schema| self.catalog.enum_named(schema, &name.relname);
+        let within =
+            |schema| self.catalog.named(schema, &name.relname).filter(|it| !it.id().is_relation());
         match self.qualifier(&name).ok()? {
             Some(schema) => within(schema).filter(|_| self.may(Privilege::Usage, schema)),
             None if Type::from_name(&name.relname).is_some() => None,
             None => self.searched().find_map(within),
+        }
+    }
+
+    pub fn enum_named(&self, parts: &[&str]) -> Option<&'a Arc<Enum>> {
+        if let Object::Enum(found) = self.type_named(parts)? { Some(found) } else { None }
+    }
+
+    pub fn domain_named(&self, parts: &[&str]) -> Option<&'a Arc<Domain>> {
+        if let Object::Domain(found) = self.type_named(parts)? { Some(found) } else { None }
+    }
+
+    /// The domains of the database.
+    pub fn domains(&self) -> impl Iterator<Item = &'a Arc<Domain>> {
+        self.catalog.domains().filter(|it| self.has(it.belongs.schema))
+    }
+
+    /// Whether the name of a domain alone means it.
+    pub fn is_domain_visible(&self, domain: &Domain) -> bool {
+        self.domain_named(&[&domain.name]).is_some_and(|found| found.id == domain.id)
+    }
+
+    /// A domain as SQL, with its schema only if that is needed.
+    pub fn domain_name(&self, domain: &Domain) -> String {
+        match self.is_domain_visible(domain) {
+            true => quote_ident(&domain.name),
+            false => self.full_name(domain.belongs.schema, &domain.name),
         }
     }
 

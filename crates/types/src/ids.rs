@@ -37,6 +37,8 @@ numbers! {
     EnumId(u32);
     /// A function that is written in SQL.
     RoutineId(u32);
+    /// A domain.
+    DomainId(u32);
     /// A slice of every index, chosen by the hash of the index's first column.
     ShardId(u16);
 }

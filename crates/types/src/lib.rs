@@ -35,7 +35,7 @@ pub use format::{
     MAX_MISSING_BYTES, check_stored_row, compact_row, is_space, printed_row_size, utf8,
 };
 pub use ids::{
-    EnumId, IndexId, Position, ReaderId, RoutineId, SequenceId, ShardId, TableId, ViewId,
+    DomainId, EnumId, IndexId, Position, ReaderId, RoutineId, SequenceId, ShardId, TableId, ViewId,
 };
 pub use inet::Inet;
 pub use json::{Json, JsonText};

@@ -278,6 +278,7 @@ impl<'a> Binder<'a> {
 
     /// What `column` gets when a statement gives it no value, computed in the writer's zone.
     pub(super) fn default_of(&mut self, column: &Column) -> Result<Expr> {
+        let column = self.catalog.default_source(column);
         let Some(default) = column.default.as_ref().filter(|_| !column.dropped) else {
             return Ok(Expr::NULL);
         };
@@ -477,7 +478,9 @@ pub(super) fn names(object: &Object, viewpoint: &Viewpoint) -> Names {
         }
         Object::View(view) => view.query.columns.iter().map(|c| Some(c.name.clone())).collect(),
         Object::Enum(of) => of.labels.iter().map(|label| Some(label.text.to_string())).collect(),
-        Object::Index(_) | Object::Sequence(_) | Object::Routine(_) => Vec::new(),
+        Object::Index(_) | Object::Sequence(_) | Object::Routine(_) | Object::Domain(_) => {
+            Vec::new()
+        }
     };
     let (schema, name) = (viewpoint.catalog.belonging(object).schema, object.name());
     Names {
@@ -486,6 +489,7 @@ pub(super) fn names(object: &Object, viewpoint: &Viewpoint) -> Names {
         schema: viewpoint.name_of(schema).to_owned(),
         is_off_path: match object {
             Object::Enum(of) => !viewpoint.is_enum_visible(of),
+            Object::Domain(domain) => !viewpoint.is_domain_visible(domain),
             Object::Routine(routine) => !viewpoint.is_routine_visible(routine),
             _ => !viewpoint.is_visible(schema, name),
         },

@@ -44,7 +44,8 @@ impl<'a> Binder<'a> {
 
     /// Whether a `regtype` may stand for a type that only the catalog can name.
     pub(super) fn has_own_types(&self) -> bool {
-        self.environment.is_some() && !self.resolver.enums.current.is_empty()
+        self.environment.is_some()
+            && (!self.resolver.enums.current.is_empty() || self.catalog.domains().next().is_some())
     }
 
     /// The name of the type with this `oid`. That of a built-in one is `otherwise`.
@@ -53,6 +54,8 @@ impl<'a> Binder<'a> {
             let name = self.viewpoint.type_name(&of.ty());
             [(of.id.array_oid(), format!("{name}[]")), (of.id.0, name)]
         });
+        let names = names
+            .chain(self.viewpoint.domains().map(|it| (it.id.0, self.viewpoint.domain_name(it))));
         let name = Expr::Coalesce(vec![search(oid, names), otherwise]);
         self.budget.charge_made(&name).map(|()| name)
     }
@@ -60,20 +63,22 @@ impl<'a> Binder<'a> {
     /// The oid of the type with this `name`. That of a built-in one is `otherwise`.
     fn oid_of_type(&mut self, name: Expr, otherwise: Expr) -> Result<Expr> {
         let mut spellings = Vec::new();
+        let mut add = |oid: u32, (schema, is_visible): (NamespaceId, bool), name: String| {
+            spellings.extend(is_visible.then(|| (vec![Value::text(&name)], oid)));
+            spellings.push((vec![self.viewpoint.name_of(schema).into(), name.into()], oid));
+        };
         for of in self.viewpoint.enums() {
-            for (oid, name) in [
-                (of.id.0, of.name.clone()),
-                (of.id.array_oid(), format!("{}[]", of.name)),
-                (of.id.array_oid(), format!("_{}", of.name)),
-            ] {
-                spellings.extend(
-                    self.viewpoint.is_enum_visible(of).then(|| (vec![Value::text(&name)], oid)),
-                );
-                spellings.push((
-                    vec![self.viewpoint.name_of(NamespaceId(of.schema)).into(), name.into()],
-                    oid,
-                ));
-            }
+            let place = (NamespaceId(of.schema), self.viewpoint.is_enum_visible(of));
+            add(of.id.0, place, of.name.clone());
+            add(of.id.array_oid(), place, format!("{}[]", of.name));
+            add(of.id.array_oid(), place, format!("_{}", of.name));
+        }
+        for it in self.viewpoint.domains() {
+            add(
+                it.id.0,
+                (it.belongs.schema, self.viewpoint.is_domain_visible(it)),
+                it.name.clone(),
+            );
         }
         let oid = Expr::Coalesce(vec![
             search(internal("name parts(text)", [name]), spellings),
@@ -86,7 +91,9 @@ impl<'a> Binder<'a> {
     pub(super) fn explicit_cast(&mut self, value: Typed, to: &Type) -> Result<Expr> {
         let context = CastContext::Explicit;
         match (&value.1, to) {
-            _ if !self.has_own_types() => self.cast(value, to, context),
+            _ if ![&value.1, to].contains(&&Type::RegType) || !self.has_own_types() => {
+                self.cast(value, to, context)
+            }
             (Type::RegType, _) if to.is_string() => {
                 let built_in = self.cast(value.clone(), &Type::Text, context)?;
                 let name = self.name_of_type(value.0, built_in)?;
@@ -109,12 +116,11 @@ impl<'a> Binder<'a> {
         (answer, ty): Typed,
     ) -> Result<Typed> {
         let answer = match name {
-            _ if !self.has_own_types() => answer,
-            "format_type" => {
+            "format_type" if self.has_own_types() => {
                 let oid = self.cast(args[0].clone(), &Type::Oid, CastContext::Assignment)?;
                 self.name_of_type(oid, answer)?
             }
-            "to_regtype" => {
+            "to_regtype" if self.has_own_types() => {
                 let name = self.cast(args[0].clone(), &Type::Text, CastContext::Assignment)?;
                 self.oid_of_type(name, answer)?
             }

@@ -177,6 +177,17 @@ impl Binder<'_> {
         if let Ok("regproc" | "regprocedure") = ast::builtin_name(&name.names) {
             return self.function_name(operand);
         }
+        if let Some(domain) =
+            self.domain_named(&ast::names(&name.names)?).filter(|_| types::is_bare(name))
+        {
+            let value = match (ast::node(operand)?, domain.base.ty.element()) {
+                (NodeEnum::AArrayExpr(array), Some(element)) => {
+                    (self.array_of(element, &array.elements)?, domain.base.ty.clone())
+                }
+                _ => self.expr(operand)?,
+            };
+            return self.cast_to_domain(value, domain);
+        }
         let ty = self.type_name(name)?;
         if let (NodeEnum::AArrayExpr(array), Some(element)) = (ast::node(operand)?, ty.element()) {
             return Ok((self.array_of(element, &array.elements)?, ty));

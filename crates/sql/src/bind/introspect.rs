@@ -163,10 +163,14 @@ impl Binder<'_> {
             }
             "pg_get_constraintdef" => {
                 let all = constraints(viewpoint).into_iter().filter(|it| is_asked(it.oid));
-                search(
-                    first,
-                    all.map(|it| (it.oid, definitions::constraint(&it, viewpoint, pretty))),
-                )
+                let of_tables =
+                    all.map(|it| (it.oid, definitions::constraint(&it, viewpoint, pretty)));
+                let of_domains =
+                    crate::system::domains::checks(viewpoint).filter(|it| is_asked(it.0));
+                let of_domains = of_domains.map(|(oid, domain, check)| {
+                    (oid, Some(definitions::domain_check(check, domain, viewpoint, pretty)))
+                });
+                search(first, of_tables.chain(of_domains))
             }
             "pg_get_viewdef" => {
                 let views = views(viewpoint).filter(|view| is_asked(view.id.0));
@@ -209,21 +213,16 @@ impl Binder<'_> {
                 first,
                 all.iter().map(|r| (r.oid, viewpoint.is_visible(r.belongs.schema, r.name))),
             ),
-            "pg_type_is_visible" => {
-                let hidden = viewpoint.enums().filter(|of| !viewpoint.is_enum_visible(of));
-                search(first, hidden.flat_map(|of| [(of.id.0, true), (of.id.array_oid(), true)]))
-                    .is_null()
-            }
             "pg_relation_is_publishable" => Expr::FALSE,
             "pg_is_other_temp_schema" => {
                 let others = schema_ids(viewpoint).filter(|&it| viewpoint.is_others_temporary(it));
                 !search(first, others.map(|it| (it.0, true))).is_null()
             }
-            _ => self.answer_about_routines(name, first, &is_asked),
+            _ => self.answer_about_routines_or_types(name, first, &is_asked),
         }
     }
 
-    fn answer_about_routines(
+    fn answer_about_routines_or_types(
         &self,
         name: &str,
         first: Expr,
@@ -239,6 +238,14 @@ impl Binder<'_> {
                 let types =
                     |it: &Routine| it.input_types().map(|ty| viewpoint.type_name(ty)).join(", ");
                 search(first, viewpoint.routines().map(|it| (routines::input_oids(it), types(it))))
+            }
+            "pg_type_is_visible" => {
+                let hidden = viewpoint.enums().filter(|of| !viewpoint.is_enum_visible(of));
+                let domains = viewpoint.domains().filter(|it| !viewpoint.is_domain_visible(it));
+                let hidden = hidden
+                    .flat_map(|of| [of.id.0, of.id.array_oid()])
+                    .chain(domains.map(|it| it.id.0));
+                search(first, hidden.map(|oid| (oid, true))).is_null()
             }
             "pg_function_is_visible" => search(
                 first,

@@ -11,6 +11,7 @@ mod copy;
 mod create_as;
 mod deferred;
 mod definition;
+mod domain;
 mod enums;
 mod expr;
 mod frame;
@@ -67,13 +68,14 @@ use self::deferred::Deferred;
 pub(crate) use self::definition::{
     Text, ViewQuery, check, default, is_untyped, new_view, predicate, view, write,
 };
+pub(crate) use self::domain::domain_check;
 use self::name::Headings;
 use self::order::Order;
 pub(crate) use self::restate::{relies_on_keys, restate_body, restate_expression, restate_view};
 use self::scope::Scope;
 pub use self::session::unknown_setting;
 use self::share::Sharing;
-pub(crate) use self::types::{time_precision, type_name};
+pub(crate) use self::types::{is_bare, time_precision, type_name};
 use self::with::Cte;
 use crate::ast::bail;
 use crate::ddl::Ddl;

@@ -284,7 +284,11 @@ impl<'a> Edits<'a> {
                 }
             }
         }
-        if definition.enums().next().is_some() {
+        if definition
+            .vocabulary
+            .iter()
+            .any(|it| matches!(it.of, ObjectId::Enum(_) | ObjectId::Domain(_)))
+        {
             edits.rename_types()?;
         }
         if definition.vocabulary.iter().any(|it| matches!(it.of, ObjectId::Routine(_))) {
@@ -348,8 +352,11 @@ impl<'a> Edits<'a> {
             // The grammar makes some casts of its own, which are nowhere in the text.
             let Some(first) = self.token_at(location) else { continue };
             let name = Vec::from_iter((0..parts).map(|nth| self.identifier(first + 2 * nth)));
-            if let Some(of) = binder.enum_named(&Vec::from_iter(name.iter().map(String::as_str))) {
-                self.replace(first..first + 2 * parts - 1, self.viewpoint.type_name(&of.ty()));
+            let name = Vec::from_iter(name.iter().map(String::as_str));
+            let of_enum = binder.enum_named(&name).map(|of| self.viewpoint.type_name(&of.ty()));
+            let of_domain = || binder.domain_named(&name).map(|it| self.viewpoint.domain_name(it));
+            if let Some(now) = of_enum.or_else(of_domain) {
+                self.replace(first..first + 2 * parts - 1, now);
             }
         }
         Some(())

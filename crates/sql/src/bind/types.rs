@@ -19,6 +19,8 @@ const MAX_LENGTH: i32 = 10 << 20;
 impl Binder<'_> {
     /// The type that the text which is being bound means by `name`.
     pub(super) fn type_name(&mut self, name: &TypeName) -> Result<Type> {
+        let is_domain = self.domain_named(&ast::names(&name.names)?).is_some();
+        refuse(is_domain, "a domain as anything but the whole type of a column or a cast")?;
         let own = self.enum_named(&ast::names(&name.names)?);
         self.resolver.enums.used.extend(own.map(|own| own.id));
         resolve(name, own, &self.viewpoint).map_err(|error| self.mark(name.location, error))
@@ -28,6 +30,11 @@ impl Binder<'_> {
 /// The type that `name` names.
 pub(crate) fn type_name(name: &TypeName, viewpoint: &Viewpoint) -> Result<Type> {
     Binder { viewpoint: viewpoint.clone(), ..Binder::new(viewpoint.catalog, None) }.type_name(name)
+}
+
+/// Whether `name` is only a name, with no modifiers or brackets.
+pub(crate) fn is_bare(name: &TypeName) -> bool {
+    name.array_bounds.is_empty() && name.typmods.is_empty() && !name.setof
 }
 
 /// `own` is the enum of that name, if there is one.

@@ -169,7 +169,8 @@ impl Editor {
         // A failed migration leaves its places behind. Were they not used again, retries would use up all.
         let number = table.published_width();
         let constraints = self.add_column((table.id, number), column)?;
-        let default = self.table(table.id).columns[number].default.clone();
+        let default =
+            self.catalog.default_source(&self.table(table.id).columns[number]).default.clone();
         if let Some(default) = default.clone().filter(Expr::is_volatile) {
             self.rewrite_column((table.id, number), default);
         } else if let Some(default) = default {
@@ -355,7 +356,9 @@ fn renamed(object: Object, name: String) -> Edit {
         Object::Table(old) => Table { name, ..Arc::unwrap_or_clone(old) }.into(),
         Object::Index(old) => Index { name, ..Arc::unwrap_or_clone(old) }.into(),
         Object::View(old) => View { name, ..Arc::unwrap_or_clone(old) }.into(),
-        Object::Enum(_) | Object::Routine(_) => unreachable!("it is a relation"),
+        Object::Enum(_) | Object::Routine(_) | Object::Domain(_) => {
+            unreachable!("it is a relation")
+        }
         Object::Sequence(old) => Sequence { name, ..Arc::unwrap_or_clone(old) }.into(),
     }
 }

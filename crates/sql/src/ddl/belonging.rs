@@ -153,6 +153,7 @@ impl Editor {
                 Object::View(view) => Arc::make_mut(view).belongs = belongs,
                 Object::Sequence(sequence) => Arc::make_mut(sequence).belongs = belongs,
                 Object::Routine(routine) => Arc::make_mut(routine).belongs = belongs,
+                Object::Domain(domain) => Arc::make_mut(domain).belongs = belongs,
                 Object::Enum(of) => {
                     let of = Arc::make_mut(of);
                     (of.schema, of.owner) = (belongs.schema.0, belongs.owner.0);

@@ -268,7 +268,14 @@ impl Editor {
                 .push(Notice::new(format!("constraint {name} always uses time zone {zone}")));
         }
         self.edit_table(table.id, |table| {
-            table.checks.push(Check { comment: None, name, expr, definition, not_valid })
+            table.checks.push(Check {
+                comment: None,
+                domain: None,
+                name,
+                expr,
+                definition,
+                not_valid,
+            })
         });
         Ok(())
     }
@@ -397,7 +404,7 @@ impl Editor {
 
 /// Their names.
 fn checks_and_foreign_keys(table: &Table) -> impl Iterator<Item = &str> {
-    let checks = table.checks.iter().map(|check| check.name.as_str());
+    let checks = table.own_checks().map(|check| check.name.as_str());
     checks.chain(table.foreign_keys.iter().map(|key| key.name.as_str()))
 }
 

@@ -203,7 +203,7 @@ impl Editor {
                 }
                 defaults
             }
-            Object::View(_) | Object::Enum(_) | Object::Routine(_) => Vec::new(),
+            Object::View(_) | Object::Enum(_) | Object::Routine(_) | Object::Domain(_) => Vec::new(),
         });
         Ok(dependents)
     }

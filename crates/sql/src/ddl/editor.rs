@@ -252,7 +252,7 @@ pub(super) fn kind_of(object: &Object) -> &'static str {
         Object::Index(_) => "index",
         Object::View(view) if view.materialized => "materialized view",
         Object::View(_) => "view",
-        Object::Enum(_) => "type",
+        Object::Enum(_) | Object::Domain(_) => "type",
         Object::Routine(_) => "function",
         Object::Sequence(_) => "sequence",
     }

@@ -18,12 +18,7 @@ pub(super) fn tag(node: &NodeEnum) -> Option<&'static str> {
     let (kind, tag) = match node {
         NodeEnum::CreateEnumStmt(_) => return Some("CREATE TYPE"),
         NodeEnum::AlterEnumStmt(_) => return Some("ALTER TYPE"),
-        NodeEnum::RenameStmt(rename) => (rename.rename_type(), "ALTER TYPE"),
-        NodeEnum::AlterOwnerStmt(alter) => (alter.object_type(), "ALTER TYPE"),
-        NodeEnum::AlterObjectSchemaStmt(alter) => (alter.object_type(), "ALTER TYPE"),
-        NodeEnum::DropStmt(drop) => (drop.remove_type(), "DROP TYPE"),
-        NodeEnum::CommentStmt(comment) => (comment.objtype(), "COMMENT"),
-        _ => return None,
+        _ => super::subject_and_tag(node, "ALTER TYPE", "DROP TYPE")?,
     };
     (kind == ObjectType::ObjectType).then_some(tag)
 }
@@ -43,7 +38,12 @@ impl Editor {
             NodeEnum::AlterObjectSchemaStmt(alter) => {
                 self.move_to(Object::Enum(subject(&alter.object)?.into()), &alter.newschema)
             }
-            NodeEnum::DropStmt(drop) => self.drop_enums(drop),
+            NodeEnum::DropStmt(drop) => {
+                self.drop_types(drop, |editor, name| match editor.domain_named(name) {
+                    Ok(domain) => Ok(Object::Domain(domain.into())),
+                    Err(_) => Ok(Object::Enum(editor.enum_named(name)?.into())),
+                })
+            }
             NodeEnum::RenameStmt(rename) => {
                 let old = subject(&rename.object)?;
                 self.check_type_name(NamespaceId(old.schema), &rename.newname)?;
@@ -68,7 +68,7 @@ impl Editor {
         }
     }
 
-    fn check_type_name(&self, schema: NamespaceId, name: &str) -> Result<()> {
+    pub(super) fn check_type_name(&self, schema: NamespaceId, name: &str) -> Result<()> {
         if self.is_taken(schema, name) {
             bail!(DUPLICATE_OBJECT, "type \"{name}\" already exists");
         }
@@ -113,11 +113,16 @@ impl Editor {
         }
     }
 
-    fn drop_enums(&mut self, drop: &DropStmt) -> Result<()> {
+    /// Drops the types that `find` gives for the names in `drop`.
+    pub(super) fn drop_types(
+        &mut self,
+        drop: &DropStmt,
+        find: fn(&Editor, &[Node]) -> Result<Object>,
+    ) -> Result<()> {
         let mut doomed = Vec::new();
         for name in &drop.objects {
-            match self.enum_named(&cast!(name, TypeName).names) {
-                Ok(found) => doomed.push(Object::Enum(found.into())),
+            match find(self, &cast!(name, TypeName).names) {
+                Ok(found) => doomed.push(found),
                 Err(missing) => self.skip(drop.missing_ok, missing)?,
             }
         }

@@ -84,6 +84,7 @@ impl Editor {
                     .filter(|_| includes(GENERATED))
                     .map(|it| likeness.generated(it)),
                 is_ascii: old.is_ascii,
+                domain: old.domain,
                 ..Column::new(&old.name, old.ty.clone())
             };
             match self.identity_sequence(&model, number) {
@@ -100,7 +101,7 @@ impl Editor {
             }
             self.push_column(id, column)?;
         }
-        for check in model.checks.iter().filter(|_| includes(CONSTRAINTS)) {
+        for check in model.own_checks().filter(|_| includes(CONSTRAINTS)) {
             self.check_constraint_name(&self.table(id), &check.name)?;
             let (expr, definition) = likeness.moved(&check.expr, &check.definition);
             let check = Check {
@@ -109,6 +110,7 @@ impl Editor {
                 expr,
                 definition,
                 not_valid: false,
+                domain: None,
             };
             self.edit_table(id, |table| table.checks.push(check));
         }

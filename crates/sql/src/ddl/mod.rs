@@ -13,6 +13,7 @@ mod block;
 mod comment;
 mod constraint;
 mod dependents;
+mod domain;
 mod drop;
 mod editor;
 mod enums;
@@ -111,7 +112,11 @@ impl Ddl {
         viewpoint: &Viewpoint,
     ) -> Option<Ddl> {
         let tag = match node {
-            _ if let Some(tag) = enums::tag(node).or_else(|| routine::tag(node)) => tag,
+            _ if let Some(tag) =
+                enums::tag(node).or_else(|| routine::tag(node)).or_else(|| domain::tag(node)) =>
+            {
+                tag
+            }
             NodeEnum::AlterDefaultPrivilegesStmt(_) => "ALTER DEFAULT PRIVILEGES",
             NodeEnum::CreatedbStmt(_) => "CREATE DATABASE",
             NodeEnum::DropdbStmt(_) => "DROP DATABASE",
@@ -309,6 +314,7 @@ impl Ddl {
         let mut fill = None;
         match &*self.node {
             node if enums::tag(node).is_some() => editor.change_type(node),
+            node if domain::tag(node).is_some() => editor.change_domain(node),
             node if routine::tag(node).is_some() => editor.change_routine(node, self.checks_bodies),
             NodeEnum::CreatedbStmt(create) => editor.create_database(create),
             NodeEnum::DropdbStmt(drop) => editor.drop_database(drop),
@@ -358,8 +364,19 @@ impl Ddl {
             _ => Err(Error::unsupported(self.tag)),
         }
         .map_err(|error| self.origin.locate(error))?;
+        self.conclude(editor, catalog, fill)
+    }
+
+    /// Does and checks what follows from any change that `editor` has made to `catalog`.
+    fn conclude(
+        &self,
+        mut editor: Editor,
+        catalog: &Catalog,
+        fill: Option<Fill>,
+    ) -> Result<Applied> {
         if !self.is_restore() {
             editor.grant_by_default(catalog);
+            editor.copy_domain_checks()?;
             editor.drop_broken_routines(catalog, self.behavior())?;
         }
         editor.check_temporary_uses()?;
@@ -377,6 +394,22 @@ impl Ddl {
         }
         Ok(Applied { catalog: after, notices, fill })
     }
+}
+
+/// The kind of thing that `node` is about and its tag, if it is one of the statements that serve all kinds.
+fn subject_and_tag(
+    node: &NodeEnum,
+    alter: &'static str,
+    drop: &'static str,
+) -> Option<(ObjectType, &'static str)> {
+    Some(match node {
+        NodeEnum::RenameStmt(it) => (it.rename_type(), alter),
+        NodeEnum::AlterOwnerStmt(it) => (it.object_type(), alter),
+        NodeEnum::AlterObjectSchemaStmt(it) => (it.object_type(), alter),
+        NodeEnum::DropStmt(it) => (it.remove_type(), drop),
+        NodeEnum::CommentStmt(it) => (it.objtype(), "COMMENT"),
+        _ => return None,
+    })
 }
 
 fn alter_tag(kind: ObjectType) -> Option<&'static str> {

@@ -1,6 +1,8 @@
 //! `CREATE TABLE`, and the column definitions that it shares with `ALTER TABLE`.
 
-use pg_query::protobuf::{ColumnDef, ConstrType, Constraint, CreateStmt, RangeVar, TypeName};
+use pg_query::protobuf::{
+    CollateClause, ColumnDef, ConstrType, Constraint, CreateStmt, RangeVar, TypeName,
+};
 use pg_query::{Node, NodeEnum};
 use weir_plan::{Column, Table, Timing};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
@@ -69,6 +71,23 @@ impl Editor {
         Ok(Some(id))
     }
 
+    /// A column that has only a type or a domain, and a collation.
+    pub(super) fn typed_column(
+        &self,
+        name: &TypeName,
+        collation: Option<&CollateClause>,
+    ) -> Result<Column> {
+        let at = self.viewpoint();
+        let domain = at.domain_named(&ast::names(&name.names)?).filter(|_| bind::is_bare(name));
+        let (ty, precision) = match domain {
+            Some(domain) => (domain.base.ty.clone(), domain.base.precision),
+            None => (column_type(name, &at)?, bind::time_precision(name)),
+        };
+        let is_ascii =
+            is_ascii(collation, &ty)?.unwrap_or(domain.is_some_and(|it| it.base.is_ascii));
+        Ok(Column { precision, is_ascii, domain: domain.map(|it| it.id), ..Column::new("", ty) })
+    }
+
     /// Puts `column` in the place `number`, which is one that the table has or the next.
     pub(super) fn place_column(&mut self, (id, number): (TableId, usize), column: Column) {
         self.edit_table(id, |table| match table.columns.get_mut(number) {
@@ -87,10 +106,12 @@ impl Editor {
         check_new_column(&table, definition)?;
         let type_name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
         let serial = serial_type(type_name)?;
-        let ty = serial.clone().map_or_else(|| column_type(type_name, &self.viewpoint()), Ok)?;
-        let is_ascii = is_ascii(definition, &ty)?;
-        let mut column = Column { is_ascii, ..Column::new(&definition.colname, ty) };
-        column.precision = bind::time_precision(type_name);
+        let typed = match &serial {
+            Some(ty) => is_ascii(definition.coll_clause.as_deref(), ty)
+                .map(|_| Column::new("", ty.clone()))?,
+            None => self.typed_column(type_name, definition.coll_clause.as_deref())?,
+        };
+        let mut column = Column { name: definition.colname.clone(), ..typed };
         if serial.is_some() {
             self.generate((id, number), &mut column, &[])?;
         }
@@ -158,10 +179,9 @@ pub(super) fn check_width(table: &Table) -> Result<()> {
     Ok(())
 }
 
-/// Whether a column of `ty` that is defined so has collation `C`.
-pub(super) fn is_ascii(definition: &ColumnDef, ty: &Type) -> Result<bool> {
-    let Some(clause) = &definition.coll_clause else { return Ok(false) };
-    bind::collation::is_ascii(&clause.collname, ty)
+/// Whether the `collation` of a column of `ty` is `C`, if it is given one.
+fn is_ascii(collation: Option<&CollateClause>, ty: &Type) -> Result<Option<bool>> {
+    collation.map(|it| bind::collation::is_ascii(&it.collname, ty)).transpose()
 }
 
 pub(super) fn duplicate_column(name: &str) -> Error {

@@ -1,4 +1,4 @@
-//! Replacing or dropping an enum or a routine, whose labels or body its *users* have had written into them.
+//! Replacing or dropping an enum, a domain or a routine, whose labels, checks or body its *users* have had written into them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -124,6 +124,7 @@ impl Editor {
         });
         for (number, column) in table.columns.iter().enumerate() {
             let is_user = column.ty.enums().into_iter().any(|it| ObjectId::Enum(it) == id)
+                || column.domain.map(ObjectId::Domain) == Some(id)
                 || column.generated.as_ref().is_some_and(|it| it.definition.mentions(id));
             // A generated column may have gone with an earlier one.
             if !is_user || self.table(table.id).columns[number].is_vacant() {

@@ -15,7 +15,7 @@ use super::constraint::check_comparable;
 use super::dependents::views_on_column;
 use super::editor::Editor;
 use super::index::check_key_types;
-use super::table::{column_type, is_ascii};
+use super::table::column_type;
 use crate::ast::{self, refuse};
 use crate::bind::{self, Text, computed};
 
@@ -32,8 +32,8 @@ impl Editor {
     ) -> Result<()> {
         let old = &table.columns[number];
         let name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
-        let (ty, precision) = (column_type(name, &self.viewpoint())?, bind::time_precision(name));
-        let is_ascii = is_ascii(definition, &ty)?;
+        let Column { ty, precision, is_ascii, domain, .. } =
+            self.typed_column(name, definition.coll_clause.as_deref())?;
         refuse(
             old.ty != original.columns[number].ty,
             "changing a column's type twice in one statement",
@@ -70,6 +70,7 @@ impl Editor {
                 using,
             )?;
         }
+        self.edit_table(table.id, |table| table.columns[number].domain = domain);
         self.retype_default_and_checks(table.id, number)?;
         self.retype_generated(table.id, number)?;
         self.retype_predicates(table.id, number)?;
@@ -164,7 +165,7 @@ impl Editor {
     /// or of itself to `character`. Here the text would be read again in the catalog `after` the change, without them.
     fn check_conditions_keep_meaning(&self, table: &Table, after: &Catalog) -> Result<()> {
         let wider = after.table(table.id).expect("the table is in the catalog");
-        let checks = table.checks.iter().map(|check| (&check.name, &check.expr, &check.definition));
+        let checks = table.own_checks().map(|check| (&check.name, &check.expr, &check.definition));
         let predicates = self.catalog.indexes_of(table.id).iter().filter_map(|index| {
             index.partial.as_ref().map(|it| (&index.name, &it.predicate, &it.definition))
         });
@@ -247,7 +248,11 @@ impl Editor {
             let default = bind::default(Text::Kept(definition), column, &self.catalog)?;
             new.columns[number].set_default(Some(default));
         }
-        for check in new.checks.iter_mut().filter(|check| check.expr.columns().contains(&number)) {
+        for check in new
+            .checks
+            .iter_mut()
+            .filter(|check| check.domain.is_none() && check.expr.columns().contains(&number))
+        {
             (check.expr, check.definition) =
                 bind::check(Text::Kept(&check.definition), &old, &self.catalog)?;
         }

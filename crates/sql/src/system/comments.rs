@@ -39,6 +39,7 @@ pub(crate) fn all(at: &Viewpoint) -> Vec<Comment> {
         add(it.oid, "pg_constraint", 0, comment.as_deref());
     }
     at.enums().for_each(|it| add(it.id.0, "pg_type", 0, it.comment.as_deref()));
+    at.domains().for_each(|it| add(it.id.0, "pg_type", 0, it.base.comment.as_deref()));
     at.routines().for_each(|it| add(it.id.0, "pg_proc", 0, it.comment.as_deref()));
     at.schemas().for_each(|it| add(it.id.0, "pg_namespace", 0, it.comment.as_deref()));
     let databases = at.catalog.namespaces().within(None);

@@ -6,7 +6,9 @@
 //! [restated](crate::bind::restate_expression) instead. What has no exact text is shown as NULL.
 
 use weir_expr::{Comparison, Expr, quote_ident};
-use weir_plan::{Column, Definition, Object, ObjectId, ReferentialAction, Table, View};
+use weir_plan::{
+    Check, Column, Definition, Domain, Object, ObjectId, ReferentialAction, Table, View,
+};
 use weir_types::{Type, Value};
 
 use super::objects::{Constraint, Key, Rule};
@@ -59,6 +61,25 @@ pub(crate) fn condition(
     of_row((expr, definition), (table, &meaning), at, pretty)
 }
 
+/// The condition of a domain's check. It names nothing that can be renamed, so its own words will always do.
+pub(crate) fn domain_condition(
+    check: &Check,
+    domain: &Domain,
+    at: &Viewpoint,
+    pretty: bool,
+) -> String {
+    let writer = Writer { at, columns: std::slice::from_ref(&domain.base), pretty };
+    let meaning = |text: Text| Ok(bind::domain_check(text, &domain.base, at.catalog)?.0);
+    let text =
+        restate_expression(&check.definition, writer.whole(&check.expr), at, (None, &meaning));
+    qualify_calls(text.unwrap_or_else(|| format!("({})", check.definition.expression())), at)
+}
+
+pub(crate) fn domain_check(check: &Check, domain: &Domain, at: &Viewpoint, pretty: bool) -> String {
+    let validity = if check.not_valid { " NOT VALID" } else { "" };
+    format!("CHECK ({}){validity}", domain_condition(check, domain, at, pretty))
+}
+
 type Meaning<'a> = dyn Fn(Text) -> weir_types::Result<Expr> + 'a;
 
 /// An expression of one row of `table`, which `meaning` binds.
@@ -69,7 +90,7 @@ fn of_row(
     pretty: bool,
 ) -> Option<String> {
     let writer = Writer { at, columns: &table.columns, pretty };
-    let text = writer.within(if pretty { Binding::Or } else { Binding::Atom }, expr, None);
+    let text = writer.whole(expr);
     let id = Some(ObjectId::Table(table.id));
     Some(qualify_calls(restate_expression(definition, text, at, (id, meaning))?, at))
 }
@@ -268,7 +289,16 @@ struct Writer<'a> {
     pretty: bool,
 }
 
+/// A column as SQL. That of a domain has no name.
+fn name_of(column: &Column) -> String {
+    if column.name.is_empty() { "VALUE".to_owned() } else { quote_ident(&column.name) }
+}
+
 impl Writer<'_> {
+    fn whole(&self, expr: &Expr) -> String {
+        self.within(Binding::Or, expr, None)
+    }
+
     fn operand(&self, expr: &Expr, ty: Option<&Type>) -> String {
         self.within(Binding::Atom, expr, ty)
     }
@@ -379,7 +409,7 @@ impl Writer<'_> {
 
     /// PostgreSQL's operators take `text`, and it shows the cast from `varchar`.
     fn column(&self, column: &Column) -> String {
-        match (quote_ident(&column.name), &column.ty) {
+        match (name_of(column), &column.ty) {
             (name, Type::Varchar(_)) if self.pretty => format!("{name}::text"),
             (name, Type::Varchar(_)) => format!("({name})::text"),
             (name, _) => name,
@@ -388,7 +418,7 @@ impl Writer<'_> {
 
     /// The operand of `IS NULL`, which needs no cast.
     fn tested(&self, expr: &Expr) -> String {
-        let name = expr.as_column().map(|column| quote_ident(&self.columns[column].name));
+        let name = expr.as_column().map(|column| name_of(&self.columns[column]));
         name.unwrap_or_else(|| self.operand(expr, None))
     }
 

@@ -24,7 +24,7 @@ const INTERNAL: &str = "i";
 
 fn class_of(id: ObjectId) -> u32 {
     class(match id {
-        ObjectId::Enum(_) => "pg_type",
+        ObjectId::Enum(_) | ObjectId::Domain(_) => "pg_type",
         ObjectId::Routine(_) => "pg_proc",
         _ => "pg_class",
     })
@@ -67,6 +67,10 @@ fn dependencies(at: &Viewpoint) -> Rows {
         }
     }
     rows.extend(at.enums().map(|of| row![class("pg_type"), of.id.0, schema, of.schema, 0, NORMAL]));
+    rows.extend(
+        at.domains()
+            .map(|it| row![class("pg_type"), it.id.0, schema, it.belongs.schema.0, 0, NORMAL]),
+    );
     for it in at.routines() {
         let (object, routine) = (Object::Routine(it.clone()), class("pg_proc"));
         rows.push(row![routine, it.id.0, schema, it.belongs.schema.0, 0, NORMAL]);

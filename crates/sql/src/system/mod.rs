@@ -11,6 +11,7 @@ mod classes;
 pub(crate) mod comments;
 pub(crate) mod definitions;
 mod depend;
+pub(crate) mod domains;
 pub(crate) mod objects;
 mod postgres;
 pub(crate) mod routines;

@@ -186,7 +186,7 @@ pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
         match object {
             Object::Table(table) if !table.is_visible() => {}
             Object::Table(table) => add(oid, name, Kind::Table(table), table.comment.as_deref()),
-            Object::Enum(_) | Object::Routine(_) => {}
+            Object::Enum(_) | Object::Routine(_) | Object::Domain(_) => {}
             Object::Sequence(sequence) => {
                 add(oid, name, Kind::Sequence(sequence), sequence.comment.as_deref())
             }
@@ -293,7 +293,7 @@ pub(crate) fn constraints<'a>(at: &Viewpoint<'a>) -> Vec<Constraint<'a>> {
             true => (&index.name, Rule::Primary(index)),
             false => (&index.name, Rule::Unique(index)),
         });
-        let checks = table.checks.iter().map(|check| (&check.name, Rule::Check(check)));
+        let checks = table.own_checks().map(|check| (&check.name, Rule::Check(check)));
         let foreign = table.foreign_keys.iter().filter_map(|key| {
             let index = catalog.index(key.references)?;
             Some((&key.name, Rule::Foreign { key, parent: catalog.table(index.table)?, index }))

@@ -38,14 +38,14 @@ pub(super) static TABLES: &[Declaration] = &[
         indpred:text", Source::Catalog(indexes)),
     Declaration(2606, "pg_constraint", "oid:oid conname:name connamespace:oid contype:char
         condeferrable:bool condeferred:bool conenforced:bool=t convalidated:bool conrelid:oid
-        contypid:oid=0 conindid:oid conparentid:oid=0 confrelid:oid confupdtype:char confdeltype:char
+        contypid:oid conindid:oid conparentid:oid=0 confrelid:oid confupdtype:char confdeltype:char
         confmatchtype:char conislocal:bool=t coninhcount:int4=0 connoinherit:bool=f conperiod:bool=f
         conkey:int2[] confkey:int2[] confdelsetcols:int2[]=NULL conexclop:oid[]=NULL
         conbin:text", Source::Catalog(constraint_rows)),
     Declaration(1247, "pg_type", "oid:oid typname:name typnamespace:oid typowner:oid typlen:int2
         typtype:char typcategory:char typisdefined:bool=t typdelim:char=, typrelid:oid=0 typelem:oid
-        typarray:oid typinput:name typstorage:char typnotnull:bool=f typbasetype:oid=0 typtypmod:int4=-1
-        typndims:int4=0 typcollation:oid typdefaultbin:text=NULL typdefault:text=NULL
+        typarray:oid typinput:name typstorage:char typndims:int4=0 typcollation:oid
+        typnotnull:bool typbasetype:oid typtypmod:int4 typdefaultbin:text typdefault:text
         typacl:text[]=NULL", Source::Catalog(types)),
     Declaration(2224, "pg_sequence", "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8
         seqmin:int8 seqcache:int8 seqcycle:bool", Source::Catalog(sequences)),
@@ -110,7 +110,7 @@ fn classes(at: &Viewpoint) -> Rows {
             (has_indexes(&relation, at), 0, false, None);
         let method = match relation.kind {
             Kind::Table(table) => {
-                (options, checks) = (listed(&table.options), table.checks.len() as i64);
+                (options, checks) = (listed(&table.options), table.own_checks().count() as i64);
                 // PostgreSQL enforces foreign keys by triggers, and psql looks for no key without.
                 triggers = !table.foreign_keys.is_empty() || parents.contains(&table.id);
                 HEAP
@@ -151,7 +151,7 @@ fn classes(at: &Viewpoint) -> Rows {
     rows
 }
 
-fn storage(ty: &Type) -> &'static str {
+pub(super) fn storage(ty: &Type) -> &'static str {
     match ty {
         Type::Numeric(_) => "m",
         _ if ty.len() == -1 => "x",
@@ -163,7 +163,7 @@ fn collation(ty: &Type) -> u32 {
     if ty.element().unwrap_or(ty).is_string() { DEFAULT_COLLATION } else { 0 }
 }
 
-fn collation_of(column: &weir_plan::Column) -> u32 {
+pub(super) fn collation_of(column: &weir_plan::Column) -> u32 {
     if column.is_ascii && collation(&column.ty) != 0 { C_COLLATION } else { collation(&column.ty) }
 }
 
@@ -184,11 +184,15 @@ fn attributes(at: &Viewpoint) -> Rows {
                 } else {
                     column.name.clone()
                 },
-                if column.dropped { 0 } else { ty.oid() },
+                if column.dropped { 0 } else { column.domain.map_or(ty.oid(), |it| it.0) },
                 i32::from(ty.len()),
                 number,
                 i32::from(ty.element().is_some()),
-                column.precision.map_or(ty.typmod(), i32::from),
+                if column.domain.is_some() {
+                    -1
+                } else {
+                    column.precision.map_or(ty.typmod(), i32::from)
+                },
                 storage(ty),
                 column.not_null,
                 objects::has_default(&column),
@@ -278,12 +282,12 @@ fn constraint_rows(at: &Viewpoint) -> Rows {
         let mut row =
             row![constraint.oid, constraint.name, table.belongs.schema.0, constraint.kind().0];
         row.extend(constraint.deferral().map(Value::from));
-        row.extend(row![constraint.is_valid(), table.id.0]);
+        row.extend(row![constraint.is_valid(), table.id.0, 0]);
         row.extend(row![index_oid, parent_oid, letters[0], letters[1], letters[2]]);
         row.extend(row![numbers(table, &constraint.columns()), referenced, condition]);
         row
     });
-    rows.collect()
+    rows.chain(super::domains::constraints(at)).collect()
 }
 
 fn enum_labels(at: &Viewpoint) -> Rows {
@@ -301,25 +305,29 @@ fn enum_labels(at: &Viewpoint) -> Rows {
     rows
 }
 
+/// A type's `typcategory`.
+pub(super) fn category(ty: &Type) -> &'static str {
+    match ty {
+        Type::Unknown | Type::Void => "P",
+        Type::Bool => "B",
+        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => "D",
+        Type::Interval => "T",
+        Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb => "U",
+        Type::Inet | Type::Cidr => "I",
+        Type::Enum(_) => "E",
+        Type::Int2Vector | Type::Array(_) => "A",
+        _ if ty.is_string() => "S",
+        _ => "N",
+    }
+}
+
 fn types(at: &Viewpoint) -> Rows {
     let mut rows = Vec::new();
     for ty in Type::scalars().chain(at.enums().map(|of| of.ty())) {
         let schema = at.schema_of_type(&ty).0;
         let owner = at.enum_of(&ty).map_or(RoleId::ROOT, |of| at.shown_role(RoleId(of.owner))).0;
         let (array, name) = (Type::array(ty.clone()), ty.name());
-        let category = match ty {
-            _ if array.oid() == 0 => "P",
-            Type::Bool => "B",
-            Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => "D",
-            Type::Interval => "T",
-            Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb => "U",
-            Type::Inet | Type::Cidr => "I",
-            Type::Enum(_) => "E",
-            Type::Int2Vector => "A",
-            _ if ty.is_string() => "S",
-            _ => "N",
-        };
-        let (kind, input) = match category {
+        let (kind, input) = match category(&ty) {
             "E" => ("e", "enum_"),
             "P" => ("p", name),
             _ => ("b", name),
@@ -331,7 +339,7 @@ fn types(at: &Viewpoint) -> Rows {
             owner,
             i32::from(ty.len()),
             kind,
-            category,
+            category(&ty),
             0,
             array.oid()
         ];
@@ -355,6 +363,9 @@ fn types(at: &Viewpoint) -> Rows {
             ]);
         }
     }
+    // None of those is a domain.
+    rows.iter_mut().for_each(|row| row.extend(row![false, 0, -1, Value::Null, Value::Null]));
+    rows.extend(super::domains::types(at));
     rows
 }
 

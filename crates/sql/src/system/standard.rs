@@ -29,11 +29,12 @@ pub(super) static TABLES: &[Declaration] = &[
         datetime_precision:int4 character_octet_length:int4=NULL maximum_cardinality:int4=NULL
         dtd_identifier:name=NULL is_self_referencing:varchar=NO interval_type:varchar=NULL interval_precision:int4=NULL character_set_catalog:name=NULL
         character_set_schema:name=NULL collation_catalog:name=NULL character_set_name:name=NULL collation_schema:name=NULL
-        domain_catalog:name=NULL domain_schema:name=NULL domain_name:name=NULL udt_catalog:name=@
+        udt_catalog:name=@
         udt_schema:name udt_name:name is_identity:varchar identity_generation:varchar
         identity_start:varchar identity_increment:varchar identity_maximum:varchar identity_minimum:varchar
         identity_cycle:varchar is_updatable:varchar=YES
-        is_generated:varchar generation_expression:varchar collation_name:name", Source::Catalog(columns)),
+        is_generated:varchar generation_expression:varchar collation_name:name
+        domain_catalog:name domain_schema:name domain_name:name", Source::Catalog(columns)),
     Declaration(13005, "table_constraints", "constraint_catalog:name=@ constraint_schema:name
         constraint_name:name table_catalog:name=@ table_schema:name table_name:name
         constraint_type:varchar is_deferrable:varchar initially_deferred:varchar enforced:varchar=YES",
@@ -68,7 +69,7 @@ pub(super) static TABLES: &[Declaration] = &[
         event_manipulation:varchar event_object_catalog:name event_object_schema:name event_object_table:name
         action_statement:varchar action_timing:varchar", Source::Empty),
     Declaration(13015, "domains", "domain_catalog:name domain_schema:name domain_name:name data_type:varchar",
-        Source::Empty),
+        Source::Catalog(super::domains::standard)),
 ];
 
 fn yes_no(yes: bool) -> &'static str {
@@ -135,7 +136,9 @@ fn columns(at: &Viewpoint) -> Rows {
     {
         rows.extend(table.columns().map(|(number, column)| {
             let mut row = row![at.name_of(table.belongs.schema), table.name, &*column.name, number];
-            row.extend(row![definitions::default(&column, at), yes_no(!column.not_null)]);
+            let domain = column.domain.and_then(|id| at.catalog.domain(id));
+            let not_null = column.not_null || domain.is_some_and(|it| it.base.not_null);
+            row.extend(row![definitions::default(&column, at), yes_no(!not_null)]);
             row.extend(type_description(&column, at));
             let generation = column.identity.map(|identity| match identity {
                 Identity::Always => "ALWAYS",
@@ -153,7 +156,14 @@ fn columns(at: &Viewpoint) -> Rows {
             let expression = own.and_then(|own| definitions::generated(&column, own, at, false));
             let generated = if column.generated.is_some() { "ALWAYS" } else { "NEVER" };
             row.extend(row![yes_no(sequence.is_some_and(|it| it.cycle)), generated, expression]);
-            row.extend(row![column.is_ascii.then_some("C")]);
+            row.extend(row![
+                column.is_ascii.then_some("C"),
+                domain.map(|_| at.name_of(at.path.database))
+            ]);
+            row.extend(row![
+                domain.map(|it| at.name_of(it.belongs.schema)),
+                domain.map(|it| &*it.name)
+            ]);
             row
         }));
     }
@@ -256,7 +266,7 @@ fn references(at: &Viewpoint) -> Rows {
 }
 
 fn checks(at: &Viewpoint) -> Rows {
-    let checks = objects::tables(at).flat_map(|table| table.checks.iter().map(move |c| (table, c)));
+    let checks = objects::tables(at).flat_map(|table| table.own_checks().map(move |c| (table, c)));
     let rows = checks.map(|(table, check)| {
         let text = definitions::condition((&check.expr, &check.definition), table, at, false);
         [beside(at, table, &check.name), row![text]].concat()

@@ -267,7 +267,7 @@ impl Footprint {
             Object::Routine(routine) => {
                 routine.definition().into_iter().for_each(|it| self.name_all_in(it))
             }
-            Object::Sequence(_) | Object::Enum(_) => {}
+            Object::Sequence(_) | Object::Enum(_) | Object::Domain(_) => {}
         }
     }
 
@@ -377,7 +377,11 @@ pub fn reshapes(edits: &[Edit], base: &Catalog, table: TableId) -> bool {
         Object::Index(index) => {
             index.table == table || base.table(index.table).is_some_and(|it| it.projects(table))
         }
-        Object::View(_) | Object::Sequence(_) | Object::Enum(_) | Object::Routine(_) => false,
+        Object::View(_)
+        | Object::Sequence(_)
+        | Object::Enum(_)
+        | Object::Routine(_)
+        | Object::Domain(_) => false,
     };
     edits.iter().any(|edit| match edit {
         Edit::Put(object) => is_its(object),
@@ -399,6 +403,7 @@ fn extends(new: &Object, old: &Object) -> bool {
                 && old.readers.iter().all(|old| new.readers.iter().any(|new| new.id == old.id))
         }
         (Object::Enum(new), Object::Enum(old)) => new == old,
+        (Object::Domain(new), Object::Domain(old)) => new == old,
         (Object::Routine(new), Object::Routine(old)) => new == old,
         (Object::Index(new), Object::Index(old)) => new.is_exclusive() == old.is_exclusive(),
         _ => true,

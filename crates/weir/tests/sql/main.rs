@@ -92,6 +92,7 @@ files!(
     enums,
     families,
     deferred,
+    domains,
     forum,
     generated,
     identity,

@@ -51,3 +51,7 @@ INSERT INTO audit.visits SELECT '::1', '1 mon -2 days 00:00:03.5', '0044-03-15 B
 ALTER TABLE stories ADD CHECK (price > 0) NOT VALID;
 SELECT nextval('audit.tickets');
 REFRESH MATERIALIZED VIEW counts;
+CREATE DOMAIN email AS text NOT NULL DEFAULT 'no@one' CHECK (VALUE ~ '@');
+COMMENT ON DOMAIN email IS 'An address';
+CREATE TABLE invitations (address email PRIMARY KEY);
+INSERT INTO invitations DEFAULT VALUES;

@@ -55,9 +55,11 @@ pub fn image(catalog: &Catalog) -> Result<String> {
         Object::Table(table) if table.followed.is_some() => {
             Some(Object::Table(Arc::new(Table { followed: None, ..Table::clone(table) })))
         }
-        Object::Table(_) | Object::Sequence(_) | Object::Enum(_) | Object::Routine(_) => {
-            Some(object.clone())
-        }
+        Object::Table(_)
+        | Object::Sequence(_)
+        | Object::Enum(_)
+        | Object::Routine(_)
+        | Object::Domain(_) => Some(object.clone()),
         Object::Index(index) if !index.implicit || is_on_row_id(index) => {
             Some(Object::Index(Arc::new(Index { heir_of: None, ..Index::clone(index) })))
         }

@@ -1,0 +1,59 @@
+//! The names of domains, their checks, and casts to them.
+
+use std::sync::Arc;
+
+use weir_expr::{Expr, Typed};
+use weir_plan::{Catalog, Column, Definition, Domain, ObjectId};
+use weir_types::Result;
+
+use super::definition::expression;
+use super::scope::{Relation, Scope};
+use super::{Binder, Text};
+
+/// A `CHECK` of a domain with this `base`.
+pub(crate) fn domain_check(
+    text: Text,
+    base: &Column,
+    catalog: &Catalog,
+) -> Result<(Expr, Definition)> {
+    Binder::for_text(text, catalog).define(text, |binder, node| {
+        let value =
+            Relation::new("", [("value".to_owned(), base.ty.clone())]).collated([base.is_ascii]);
+        let condition = binder
+            .within(Scope::of(value), |binder| binder.condition(expression(node)?, "CHECK"))?;
+        binder.require_simple(&condition, "check constraints").map(|()| condition)
+    })
+}
+
+impl<'a> Binder<'a> {
+    /// The domain that the text which is being bound means by `name`.
+    pub(super) fn domain_named(&self, name: &[&str]) -> Option<&'a Arc<Domain>> {
+        let Some(vocabulary) = self.vocabulary else { return self.viewpoint.domain_named(name) };
+        vocabulary.iter().filter(|known| known.is_written(name)).find_map(|known| match known.of {
+            ObjectId::Domain(id) => self.catalog.domain(id),
+            _ => None,
+        })
+    }
+
+    /// `value` as the base of `domain`, or a failure if it breaks a constraint of that.
+    pub(super) fn cast_to_domain(&mut self, value: Typed, domain: &Domain) -> Result<Typed> {
+        self.mentions.insert(ObjectId::Domain(domain.id));
+        let ty = &domain.base.ty;
+        let value = domain.base.rounded(self.explicit_cast(value, ty)?);
+        let collation = super::collation::Collation::implicit(domain.base.is_ascii);
+        self.collation.set(self.collation.get().max(collation));
+        let mut branches = Vec::new();
+        for check in domain.checks_of(0) {
+            let is_broken = !check.expr.substitute(&[self.budget.repeat_expr(&value)?]);
+            self.budget.charge_made(&is_broken)?;
+            branches.extend(check.domain_violation().map(|error| (is_broken, Expr::Fail(error))));
+        }
+        let mut checked = match branches.is_empty() {
+            true => value,
+            false => Expr::Case { branches, otherwise: Box::new(value) },
+        };
+        crate::limits::check_expr(&checked)?;
+        checked.fold();
+        Ok((checked, ty.clone()))
+    }
+}
