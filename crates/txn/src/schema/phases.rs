@@ -68,7 +68,9 @@ impl<'a> Declared<'a> {
     /// Columns that are being added are there from the start, hidden, for the rest to refer to.
     fn new(base: &'a Catalog, target: &'a Catalog) -> Declared<'a> {
         let mut tables = BTreeMap::new();
-        for (old, new) in base.tables().filter_map(|old| Some((old, target.table(old.id)?))) {
+        // A table that the same transaction has rewritten is a shadow so far.
+        let stored = base.all_tables().filter(|table| table.derivation.is_none());
+        for (old, new) in stored.filter_map(|old| Some((old, target.table(old.id)?))) {
             let mut table = Table::clone(old);
             // They take the places of any that failed.
             let added = old.published_width()..new.published_width();
