@@ -166,3 +166,4 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [garbling-the-inputs](garbling-the-inputs.md): fuzzing the protocols, SQL and the disks, and what that cannot find.
 - [suspicions-in-sql](suspicions-in-sql.md): what was suspected of SQL, views and transactions, and how each came out.
 - [watches](watches.md): how a watch learns that its answer has changed, and how notifications travel.
+- [merge-temporary-tables-and-domains](merge-temporary-tables-and-domains.md): those three and GIN indexes, each lowered to what Weir had.

@@ -15,7 +15,6 @@ use super::constraint::check_comparable;
 use super::dependents::views_on_column;
 use super::editor::Editor;
 use super::index::check_key_types;
-use super::table::column_type;
 use crate::ast::{self, refuse};
 use crate::bind::{self, Text, computed};
 
@@ -145,8 +144,7 @@ impl Editor {
 
     /// Whether `using` only spells out what happens without it, as Django and Knex do: it is `column`, perhaps cast `to` its new type.
     fn is_plain_conversion(&self, using: &Node, column: &str, to: &TypeName) -> Result<bool> {
-        let meaning =
-            |name| column_type(name, &self.viewpoint()).map(|ty| (ty, bind::time_precision(name)));
+        let meaning = |name| self.typed_column(name, None);
         let operand = match ast::node(using)? {
             NodeEnum::TypeCast(cast) => {
                 let name = cast.type_name.as_ref().ok_or_else(ast::malformed)?;

@@ -184,10 +184,10 @@ fn restart_after(pair: &mut Pair, script: &str) {
 
 const SAVE_DISK: &str = r#"cp -a "$0" "$0.old""#;
 
-/// Puts the upstream back on its saved disk, has it write more of its log than it has lost, and starts the worker.
-fn resume_on_the_old_disk(pair: &mut Pair) {
+/// Puts the upstream back on its saved disk, has it run `first` and then write more of its log than it has lost, and starts the worker.
+fn resume_on_the_old_disk(pair: &mut Pair, first: &str) {
     restart_after(pair, r#"rm -r "$0"; mv "$0.old" "$0""#);
-    pair.there("INSERT INTO t VALUES (3)");
+    pair.there(first);
     pair.there("SELECT pg_switch_wal()");
     pair.there("INSERT INTO t VALUES (4)");
     pair.cluster.workers[0].start().unwrap();
@@ -224,7 +224,8 @@ fn a_copy_that_is_ahead_of_the_other_tables_does_not_outlive_the_upstreams_disk(
     kill_process(sender, Signal::CONT).unwrap();
     copied.unwrap();
 
-    resume_on_the_old_disk(&mut pair);
+    // A commit before the subscription's position would give the loss away.
+    resume_on_the_old_disk(&mut pair, "SELECT");
     pair.assert_same(&["t"]);
 }
 
@@ -253,7 +254,7 @@ fn an_upstream_that_comes_back_on_an_old_disk_is_copied_again() {
     assert!(!pair.cluster.workers[0].log().contains("gone back"), "a crash loses nothing");
 
     pair.cluster.workers[0].kill().unwrap();
-    resume_on_the_old_disk(&mut pair);
+    resume_on_the_old_disk(&mut pair, "INSERT INTO t VALUES (3)");
     pair.assert_same(&["t"]);
 }
 
