@@ -74,9 +74,12 @@ pub const MAX_QUEUE_AGE: Duration = Duration::from_secs(1);
 /// A view is in a storm once its queue has been longer than this, which is four full pipelines, for so long.
 pub const LONG_QUEUE: usize = 1024;
 pub const MAX_STANDING: Duration = Duration::from_millis(500);
-/// Pipelined reads are then refused while the queue is older than this, until none has been for so long.
+/// Pipelined reads are then refused if they would wait longer than this, until none has been for so long.
 pub const STORM_QUEUE_AGE: Duration = Duration::from_millis(5);
 pub const STORM_LULL: Duration = Duration::from_millis(250);
+/// Their wait is reckoned from how fast the queue was served in the last such period. A shorter queue than this takes all.
+pub const STORM_DRAIN_PERIOD: Duration = Duration::from_millis(40);
+pub const LEAST_STORM_QUEUE: usize = 32;
 /// How long a read waits for the cache to reach its floor.
 pub const MAX_LAG: Duration = Duration::from_secs(5);
 

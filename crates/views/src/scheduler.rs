@@ -37,8 +37,8 @@ trait Waiter {
     fn has_left(&self) -> bool;
 }
 
-/// A task that waits, and since when.
-struct Task(oneshot::Sender<()>, Instant);
+/// A task that waits.
+struct Task(oneshot::Sender<()>);
 
 impl Waiter for Task {
     fn has_left(&self) -> bool {
@@ -192,7 +192,7 @@ impl Scheduler {
             return None;
         }
         let (sender, signal) = oneshot::channel();
-        let place = queue.wait(work, fuel, Task(sender, Instant::now()));
+        let place = queue.wait(work, fuel, Task(sender));
         drop(queue);
         self.wanted.notify_one();
         Some(Turn { signal, place })
@@ -204,7 +204,6 @@ impl Scheduler {
         let Some(Queue { waiters, .. }) = queues.queues.get(&Work::Fill(view)) else {
             return false;
         };
-        let Some(&(_, Task(_, since))) = waiters.front() else { return false };
         let (waiters, now) = (waiters.len(), Instant::now());
         drop(queues);
         let (holds, (storms, known_holds)) = (held_by_writes(), &mut *self.storms.lock());
@@ -212,7 +211,7 @@ impl Scheduler {
             storms.clear();
         }
         storms.retain(|_, storm| !storm.is_calm(now));
-        storms.entry(view).or_default().refuses(now, waiters, now - since)
+        storms.entry(view).or_default().refuses(now, waiters)
     }
 
     /// Notes that a fill of `view` has outlasted its turn.
