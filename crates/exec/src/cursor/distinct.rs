@@ -74,6 +74,9 @@ impl Cursor for Distinct<'_> {
                 Next::Pending => break,
                 Next::End => return Ok(self.held.pop().map_or(Next::End, |row| give(&row, out))),
             }
+            if self.taken == 0 {
+                self.given.reserve(self.input.queued());
+            }
             let is_given = self.take_row(run, out)?;
             self.input.pop();
             self.taken += 1;

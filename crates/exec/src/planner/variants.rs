@@ -93,7 +93,6 @@ fn from_lists<'p>(block: &Block<'p>) -> Result<Vec<Block<'p>>> {
             // The join does all that a plain `IN` would, since NULL then matches nothing.
             let is_same = |test: &mut Test| {
                 test.owner.is_none()
-                    && test.is_leakproof
                     && matches!(test.expr, Expr::Any(..))
                     && lists(&test.expr) == [(column, list.clone())]
             };
