@@ -3,8 +3,6 @@
 //! The messages that answer every read are written straight into the buffer, without allocating.
 //! The rest go through `pgwire`'s encoders.
 
-use std::mem::ManuallyDrop;
-
 // `extend_from_slice` is used throughout because, unlike `put_*`, it is inlined.
 use bytes::BytesMut;
 use pgwire::messages::Message;
@@ -13,12 +11,16 @@ use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use weir_plan::OutputColumn;
 use weir_session::{Format, Formats, Prepared, Tag, TransactionStatus};
 use weir_types::datetime::Zone;
-use weir_types::{Error, Notice, PackedRow, PackedRows, Severity, Type, Value};
+use weir_types::{
+    Error, Notice, PackedRow, PackedRows, PackedValue, Severity, Type, Value, short_digits,
+};
 
 /// Errors quote what the client sent, which may be huge.
 const FIELD_BYTES: usize = 4096;
 /// A packed row is written as it is read only if it prints to about this much or less.
 const SHORT_ROW_BYTES: usize = 16 << 10;
+/// A string of up to this length is copied as if it had just that.
+const SHORT_TEXT_BYTES: usize = 64;
 
 /// The messages that have no body.
 #[derive(Clone, Copy)]
@@ -93,11 +95,12 @@ impl Output {
             for (index, OutputColumn { name, ty, .. }) in columns.iter().enumerate() {
                 body.extend_from_slice(name.as_bytes());
                 // The name's terminator; then the table and column that it came from, left unsaid.
-                body.extend_from_slice(&[0; 7]);
-                body.extend_from_slice(&ty.oid().to_be_bytes());
-                body.extend_from_slice(&ty.len().to_be_bytes());
-                body.extend_from_slice(&ty.typmod().to_be_bytes());
-                body.extend_from_slice(&(formats.get(index) as i16).to_be_bytes());
+                let mut rest = [0; 19];
+                rest[7..11].copy_from_slice(&ty.oid().to_be_bytes());
+                rest[11..13].copy_from_slice(&ty.len().to_be_bytes());
+                rest[13..17].copy_from_slice(&ty.typmod().to_be_bytes());
+                rest[18] = formats.get(index) as u8;
+                body.extend_from_slice(&rest);
             }
         });
     }
@@ -126,33 +129,34 @@ impl Output {
         formats: &Formats,
         zone: &Zone,
     ) -> bool {
-        if row.len() > SHORT_ROW_BYTES {
+        self.short_row_within((row.len(), row), columns, formats, zone)
+    }
+
+    /// Likewise for the row of `size` bytes that `row` starts with. Any that follow let it be read a word at a time.
+    #[inline]
+    fn short_row_within(
+        &mut self,
+        (mut size, row): (usize, &[u8]),
+        columns: &[OutputColumn],
+        formats: &Formats,
+        zone: &Zone,
+    ) -> bool {
+        if size > SHORT_ROW_BYTES {
             return false;
         }
-        let (start, mut size, mut value) = (self.0.len(), row.len(), Value::Null);
+        let start = self.0.len();
         self.frame(b'D', |body| {
             body.extend_from_slice(&(columns.len() as u16).to_be_bytes());
-            let fields = PackedRow::fields_of(row).zip(columns).enumerate();
-            for (index, (field, OutputColumn { ty, .. })) in fields {
+            let fields = columns.iter().zip(PackedRow::columns_of(row)).enumerate();
+            for (index, (OutputColumn { ty, .. }, field)) in fields {
                 let format = formats.get(index);
-                match ty {
-                    Type::Text | Type::Varchar(_) if let Some(text) = field.as_text() => {
-                        put_bytes(body, text);
+                if put_plain(body, (field, ty), format).is_none() {
+                    let value = field.unpack();
+                    size += value.printing_fuel(ty) as usize;
+                    if size > SHORT_ROW_BYTES {
+                        return;
                     }
-                    Type::Int8 if let (Some(int), Format::Binary) = (field.as_int(), format) => {
-                        put_bytes(body, &int.to_be_bytes());
-                    }
-                    Type::Int4 | Type::Int8 if let Some(int) = field.as_int() => {
-                        put_value(body, (&ManuallyDrop::new(Value::Int(int)), ty), format, zone);
-                    }
-                    _ => {
-                        field.decode_into(&mut value);
-                        size += value.printing_fuel(ty) as usize;
-                        if size > SHORT_ROW_BYTES {
-                            return;
-                        }
-                        put_value(body, (&value, ty), format, zone);
-                    }
+                    put_value(body, (&value, ty), format, zone);
                 }
             }
         });
@@ -170,9 +174,11 @@ impl Output {
         formats: &Formats,
         zone: &Zone,
     ) -> bool {
-        let start = self.0.len();
-        let is_short = rows.iter().all(|row| {
-            self.short_packed_row(row, columns, formats, zone)
+        let (start, mut offset, bytes) = (self.0.len(), 0, rows.as_bytes());
+        weir_types::prefetch_all(bytes);
+        let is_short = (0..rows.len()).all(|_| {
+            let size = rows.next_at(&mut offset).expect("the rows were counted").len();
+            self.short_row_within((size, &bytes[offset - size..]), columns, formats, zone)
                 && self.0.len() - start <= SHORT_ROW_BYTES
         });
         match is_short {
@@ -201,10 +207,35 @@ impl Output {
     }
 }
 
-#[inline]
-fn put_bytes(body: &mut BytesMut, bytes: &[u8]) {
-    body.extend_from_slice(&(bytes.len() as u32).to_be_bytes());
+/// Writes a string or an integer after its length, unless it is of a kind that must be unpacked for that.
+#[inline(always)]
+fn put_plain(body: &mut BytesMut, (field, ty): (PackedValue, &Type), format: Format) -> Option<()> {
+    match (ty, format) {
+        (Type::Text | Type::Varchar(_), _) => {
+            let (length, text) = field.as_text()?;
+            match text.first_chunk::<SHORT_TEXT_BYTES>().filter(|_| length <= SHORT_TEXT_BYTES) {
+                Some(chunk) => put_first(body, chunk, length),
+                None => put_first(body, &text[..length], length),
+            }
+        }
+        (Type::Int2 | Type::Int4 | Type::Int8, Format::Text) => {
+            let (digits, count) = short_digits(field.as_int()?)?;
+            put_first(body, &digits, count);
+        }
+        (Type::Int4, Format::Binary) => put_first(body, &(field.as_int()? as i32).to_be_bytes(), 4),
+        (Type::Int8, Format::Binary) => put_first(body, &field.as_int()?.to_be_bytes(), 8),
+        _ => return None,
+    }
+    Some(())
+}
+
+/// Writes the first `length` of some `bytes`, after that length. A copy of a fixed size takes no call and no branch.
+#[inline(always)]
+fn put_first(body: &mut BytesMut, bytes: &[u8], length: usize) {
+    body.extend_from_slice(&(length as u32).to_be_bytes());
+    let end = body.len() + length;
     body.extend_from_slice(bytes);
+    body.truncate(end);
 }
 
 #[inline(always)]

@@ -42,6 +42,8 @@ pub(crate) struct Connection {
     pub is_idle: bool,
     /// How many reads were ahead when the input was last searched for more.
     pub last_ahead: usize,
+    /// The address of the statement that it read by last, which is likely to be in the processor's cache.
+    pub last_read: usize,
     crowd: Arc<Crowd>,
 }
 
@@ -65,6 +67,7 @@ impl Connection {
             is_ending: false,
             is_idle: true,
             last_ahead: 0,
+            last_read: 0,
             crowd,
         };
         connection.wire.attach(&connection.session);

@@ -192,6 +192,9 @@ pub(crate) fn decode_params(
     statement: &Prepared,
     session: &Session,
 ) -> Option<Result<Params>> {
+    if let Some(int) = sole_integer(bind, statement) {
+        return Some(Ok(Params::from_iter([Value::Int(int)])));
+    }
     fuel::attempt(fuel::SLICE, || decode(bind, statement, session.zone()))
 }
 

@@ -143,6 +143,10 @@ impl Connection {
             }
             Some(_) => return None,
         };
+        let address = Arc::as_ptr(&statement).addr();
+        if std::mem::replace(&mut self.last_read, address) != address {
+            statement.prefetch();
+        }
         statement.columns()?;
         let params: &[Value] = match sole_integer(&bind, &statement) {
             Some(int) => &[Value::Int(int)],

@@ -32,7 +32,8 @@ pub use decode::decode;
 pub use enums::{Enum, EnumType, Label};
 pub use error::{Error, ErrorFields, Notice, Result, Severity, SqlState};
 pub use format::{
-    MAX_MISSING_BYTES, check_stored_row, compact_row, is_space, printed_row_size, utf8,
+    MAX_MISSING_BYTES, check_stored_row, compact_row, is_space, printed_row_size, short_digits,
+    utf8,
 };
 pub use ids::{
     DomainId, EnumId, IndexId, Position, ReaderId, RoutineId, SequenceId, ShardId, TableId, ViewId,
@@ -42,8 +43,8 @@ pub use json::{Json, JsonText};
 pub use key::{Digest, Key};
 pub use memory::{Account, Budget, Cache, Headroom, Lease, Memory, Shortfall};
 pub use numeric::{Numeric, Rounding};
-pub use packed::{Change, Field, PackedRow, PackedRows, PackedValue, Packer, RowCodec};
-pub use prefetch::{CACHE_LINE, prefetch, prefetch_all};
+pub use packed::{Change, PackedRow, PackedRows, PackedValue, Packer, RowCodec};
+pub use prefetch::{CACHE_LINE, prefetch, prefetch_all, prefetch_value};
 pub use row::Row;
 pub use ty::{Precision, Type};
 pub use value::{Text, Value, check_size};

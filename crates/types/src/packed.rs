@@ -43,29 +43,6 @@ pub struct Change {
     pub after: Option<PackedRow>,
 }
 
-/// One column of a [`PackedRow`], which has yet to be decoded.
-pub struct Field<'a>(Column<'a>);
-
-impl<'a> Field<'a> {
-    /// The UTF-8 of a [`Value::Text`].
-    #[inline]
-    pub fn as_text(&self) -> Option<&'a [u8]> {
-        (self.0.tag == TEXT).then_some(self.0.bytes)
-    }
-
-    /// The number of a [`Value::Int`].
-    #[inline]
-    pub fn as_int(&self) -> Option<i64> {
-        (self.0.tag == INT).then(|| self.0.signed())
-    }
-
-    /// Replaces `value` with its own.
-    #[inline]
-    pub fn decode_into(self, value: &mut Value) {
-        self.0.decode_into(value);
-    }
-}
-
 impl PackedRow {
     /// Packs a row.
     pub fn pack(values: &[Value]) -> Self {
@@ -116,12 +93,6 @@ impl PackedRow {
         // A mapped range has a length that `collect` trusts, so a `Row` takes one allocation.
         let mut columns = Columns::of(bytes);
         (0..columns.len()).map(move |_| columns.next().expect("the width was counted").decode())
-    }
-
-    /// Likewise, but undecoded.
-    #[inline]
-    pub fn fields_of(bytes: &[u8]) -> impl Iterator<Item = Field<'_>> {
-        Columns::of(bytes).map(Field)
     }
 
     /// Replaces `values` with those of an encoding that is borrowed, as from a storage engine.

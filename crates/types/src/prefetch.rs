@@ -22,10 +22,14 @@ pub fn prefetch(address: usize) {
 /// Starts to load all of `items`.
 #[inline]
 pub fn prefetch_all<T>(items: &[T]) {
-    let range = items.as_ptr_range();
-    (range.start.addr() & !(CACHE_LINE - 1)..range.end.addr())
-        .step_by(CACHE_LINE)
-        .for_each(prefetch);
+    prefetch_value(items);
+}
+
+/// Starts to load `value` itself, and nothing that it points to.
+#[inline]
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).addr();
+    (start & !(CACHE_LINE - 1)..start + size_of_val(value)).step_by(CACHE_LINE).for_each(prefetch);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use weir_plan::OutputColumn;
 use weir_sql::{Effect, Statement};
 use weir_types::datetime::Zone;
-use weir_types::{Budget, Error, Lease, Result, SqlState, Type};
+use weir_types::{Budget, Error, Lease, Result, SqlState, Type, prefetch_value};
 
 use super::binding::Binding;
 use super::source::{KEPT_PATHS, Source};
@@ -15,6 +15,8 @@ use crate::footprint::COLUMN_BYTES;
 
 /// About what a prepared statement takes for itself.
 pub(super) const PREPARED_BYTES: usize = 256;
+/// The most columns whose descriptions are loaded ahead of a read.
+const PREFETCHED_COLUMNS: usize = 12;
 
 /// What a client knows of a statement. Sessions share it, so that a read finds it in the processor's cache.
 #[derive(PartialEq)]
@@ -79,6 +81,18 @@ impl Prepared {
     /// The zone that its literals were read in, unless they would mean the same in `zone`.
     pub fn zone_other_than(&self, zone: &Zone) -> Option<&Zone> {
         self.zone.as_ref().filter(|own| *own != zone)
+    }
+
+    /// Starts to load what a read of it needs. A site has hundreds of statements, so most have left the processor's
+    /// cache by their next turn, and each of these parts would otherwise be waited for by itself.
+    #[inline]
+    pub fn prefetch(&self) {
+        let binding = self.binding.lock();
+        prefetch_value(&*self.signature);
+        prefetch_value(&**binding);
+        binding.view_read.as_deref().inspect(|read| prefetch_value(*read));
+        self.params().first().inspect(|ty| prefetch_value(*ty));
+        self.columns().inspect(|all| prefetch_value(&all[..all.len().min(PREFETCHED_COLUMNS)]));
     }
 
     /// The binding that it was last run by, or else prepared with.

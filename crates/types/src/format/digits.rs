@@ -17,8 +17,27 @@ fn pair(number: u64) -> [u8; 2] {
     [b'0' + number / 10, b'0' + number % 10]
 }
 
+/// The digits of `int` and how many they are, if it has at most eight and no sign. It takes no branch on their number,
+/// which would be mispredicted whenever two rows differ in it.
+#[inline(always)]
+pub fn short_digits(int: i64) -> Option<([u8; 8], usize)> {
+    let number = u64::try_from(int).ok().filter(|&number| number < 100_000_000)?;
+    // Each step divides all the parts of one word at once, by multiplying.
+    let fours = (number / 10_000) | (number % 10_000) << 32;
+    let high = fours.wrapping_mul(10_486) >> 20 & 0x7f_0000_007f;
+    let twos = high | fours.wrapping_sub(high.wrapping_mul(100)) << 16;
+    let tens = twos.wrapping_mul(103) >> 10 & 0x000f_000f_000f_000f;
+    let ones = tens | twos.wrapping_sub(tens.wrapping_mul(10)) << 8;
+    let zeros = (ones | 1 << 56).trailing_zeros() as usize / 8;
+    Some((((ones | 0x3030_3030_3030_3030) >> (8 * zeros)).to_le_bytes(), 8 - zeros))
+}
+
 #[inline]
 pub(super) fn put_int(out: &mut BytesMut, int: i64) {
+    if let Some((digits, count)) = short_digits(int) {
+        out.extend_from_slice(&digits);
+        return out.truncate(out.len() - digits.len() + count);
+    }
     let (start, mut rest) = (out.len() + usize::from(int < 0), int.unsigned_abs());
     out.extend_from_slice(&[b'-'; 24]);
     out.truncate(start + 1 + rest.max(1).ilog10() as usize);
@@ -62,6 +81,16 @@ mod tests {
 
     use super::*;
     use crate::{Type, Value};
+
+    #[test]
+    fn short_numbers_have_their_digits() {
+        let halves = (0..10_000).flat_map(|n| [n, n * 10_000, n * 10_001, n * 10_000 + 9_999]);
+        for number in halves {
+            let (digits, count) = short_digits(number).unwrap();
+            assert_eq!(&digits[..count], number.to_string().as_bytes());
+        }
+        assert_eq!([-1, 100_000_000].map(short_digits), [None, None]);
+    }
 
     fn check(number: i64) {
         let typed = [Type::Timestamp, Type::TimestampTz].map(|ty| (Value::Timestamp(number), ty));

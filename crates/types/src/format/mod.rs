@@ -10,6 +10,7 @@ mod digits;
 mod text;
 
 pub use self::compact::compact_row;
+pub use self::digits::short_digits;
 use crate::{Error, Result, SqlState, Type, Value};
 
 /// The longest `name`.

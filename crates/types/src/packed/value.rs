@@ -77,6 +77,18 @@ impl<'a> PackedValue<'a> {
         matches!(self.0[0], INT | TIMESTAMP).then(|| self.signed())
     }
 
+    /// The number of a [`Value::Int`].
+    #[inline(always)]
+    pub fn as_int(self) -> Option<i64> {
+        (self.0[0] == INT).then(|| self.signed())
+    }
+
+    /// The length of a [`Value::Text`], and bytes that start with its UTF-8.
+    #[inline(always)]
+    pub fn as_text(self) -> Option<(usize, &'a [u8])> {
+        (self.0[0] == TEXT).then(|| self.length())
+    }
+
     /// The value.
     #[inline]
     pub fn unpack(self) -> Value {
@@ -171,6 +183,17 @@ impl<'a> PackedValue<'a> {
 }
 
 impl PackedRow {
+    /// The columns of an encoding that is borrowed. Other bytes may follow the row's.
+    #[inline(always)]
+    pub fn columns_of(bytes: &[u8]) -> impl Iterator<Item = PackedValue<'_>> {
+        let Columns { left: width, mut rest } = Columns::of(bytes);
+        (0..width).map(move |_| {
+            let value = PackedValue(rest);
+            rest = &rest[value.size()..];
+            value
+        })
+    }
+
     /// One column of an encoding that is borrowed, or `None` if the row is older than it.
     #[inline]
     pub fn column_of(bytes: &[u8], column: usize) -> Option<PackedValue<'_>> {
