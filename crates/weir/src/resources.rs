@@ -142,7 +142,7 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
     let slack = (total / 8).min(MAX_SLACK_BYTES) as isize;
     let mut statm = File::open("/proc/self/statm")?;
     let spare = slack + (SPARE_BYTES + total / SPARE_SHARE) as isize;
-    let mut had_spare = false;
+    let (mut had_spare, mut reserve) = (false, allocator::Reserve::default());
     let mut headroom = move || {
         let mut headroom = target - resident_bytes(&mut statm)?;
         if headroom < spare {
@@ -152,6 +152,7 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
         if std::mem::replace(&mut had_spare, headroom >= spare) != had_spare {
             allocator::allow_huge_pages(had_spare);
         }
+        reserve.look((target - headroom) as usize, headroom >= spare + BURST_BYTES as isize);
         Some(headroom)
     };
     std::thread::Builder::new().name("memory".to_owned()).spawn(move || {
