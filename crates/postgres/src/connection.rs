@@ -223,10 +223,14 @@ impl Connection {
         let known = self.wire.input.len();
         // One of many connections has left the processor's cache by its next turn. It comes back while its socket is read.
         let start = std::ptr::from_ref(self).addr();
+        let input = self.wire.input.as_ptr_range().end.addr();
+        let others = [input, self.wire.output.0.as_ptr().addr(), self.last_read];
         {
             let mut receive = pin!(self.wire.receive());
             poll_fn(|context| {
                 (start..start + size_of::<Self>()).step_by(CACHE_LINE).for_each(prefetch);
+                others.iter().flat_map(|&it| [it, it + CACHE_LINE]).for_each(prefetch);
+                self.session.prefetch();
                 receive.as_mut().poll(context)
             })
             .await?;

@@ -194,6 +194,12 @@ impl Session {
         &self.guard.interrupt
     }
 
+    /// Starts to load what every statement uses, apart from the session itself.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.guard.prefetch();
+    }
+
     /// Fails if the running statement has been cancelled, or has timed out.
     pub fn check_guard(&self) -> Result<()> {
         self.guard.check()

@@ -107,6 +107,12 @@ impl Activity {
         look(&self.0.lock().status)
     }
 
+    /// Starts to load what [`begin`](Self::begin) will write.
+    #[inline]
+    pub fn prefetch(&self) {
+        weir_types::prefetch_value(&*self.0);
+    }
+
     /// What `pg_backend_pid()` gives.
     pub fn pid(&self) -> i32 {
         self.inspect(|status| status.pid)

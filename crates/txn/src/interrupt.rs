@@ -108,6 +108,13 @@ pub struct Guard {
 }
 
 impl Guard {
+    /// Starts to load what every statement uses of it.
+    #[inline]
+    pub fn prefetch(&self) {
+        weir_types::prefetch_value(&*self.interrupt.0);
+        self.activity.prefetch();
+    }
+
     /// Fails if the statement should stop.
     pub fn check(&self) -> Result<()> {
         match self.deadline {
