@@ -25,6 +25,8 @@ use crate::wire::Wire;
 
 /// About what an idle connection takes: its task, its session, and small buffers.
 const CONNECTION_BYTES: usize = 12 << 10;
+/// How many lines of memory are loaded ahead, of each thing that a connection points to.
+const PREFETCHED_LINES: usize = 3;
 
 pub(crate) struct Connection {
     pub wire: Wire,
@@ -224,13 +226,15 @@ impl Connection {
         // One of many connections has left the processor's cache by its next turn. It comes back while its socket is read.
         let start = std::ptr::from_ref(self).addr();
         let input = self.wire.input.as_ptr_range().end.addr();
-        let others = [input, self.wire.output.0.as_ptr().addr(), self.last_read];
+        let own = [input, self.wire.output.0.as_ptr().addr(), self.last_read];
+        let parts = [own, self.session.addresses()];
         {
             let mut receive = pin!(self.wire.receive());
             poll_fn(|context| {
                 (start..start + size_of::<Self>()).step_by(CACHE_LINE).for_each(prefetch);
-                others.iter().flat_map(|&it| [it, it + CACHE_LINE]).for_each(prefetch);
-                self.session.prefetch();
+                for &part in parts.as_flattened() {
+                    (0..PREFETCHED_LINES).for_each(|line| prefetch(part + line * CACHE_LINE));
+                }
                 receive.as_mut().poll(context)
             })
             .await?;

@@ -194,10 +194,10 @@ impl Session {
         &self.guard.interrupt
     }
 
-    /// Starts to load what every statement uses, apart from the session itself.
+    /// What is worth prefetching for any statement, apart from the session itself.
     #[inline]
-    pub fn prefetch(&self) {
-        self.guard.prefetch();
+    pub fn addresses(&self) -> [usize; 3] {
+        self.guard.addresses()
     }
 
     /// Fails if the running statement has been cancelled, or has timed out.

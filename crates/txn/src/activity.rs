@@ -107,10 +107,10 @@ impl Activity {
         look(&self.0.lock().status)
     }
 
-    /// Starts to load what [`begin`](Self::begin) will write.
+    /// Where [`begin`](Self::begin) will write.
     #[inline]
-    pub fn prefetch(&self) {
-        weir_types::prefetch_value(&*self.0);
+    pub(crate) fn addresses(&self) -> [usize; 2] {
+        [Arc::as_ptr(&self.0).addr(), self.inspect(|status| status.query.as_ptr().addr())]
     }
 
     /// What `pg_backend_pid()` gives.

@@ -108,11 +108,11 @@ pub struct Guard {
 }
 
 impl Guard {
-    /// Starts to load what every statement uses of it.
+    /// Where the parts of it are that every statement uses.
     #[inline]
-    pub fn prefetch(&self) {
-        weir_types::prefetch_value(&*self.interrupt.0);
-        self.activity.prefetch();
+    pub fn addresses(&self) -> [usize; 3] {
+        let [activity, text] = self.activity.addresses();
+        [Arc::as_ptr(&self.interrupt.0).addr(), activity, text]
     }
 
     /// Fails if the statement should stop.
