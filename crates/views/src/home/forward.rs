@@ -58,7 +58,7 @@ impl Views {
         floor: Position,
     ) -> Option<Answer> {
         let (homes, homing) = (&self.0.homes, query.homing.as_ref().expect("it has a route"));
-        let (state, ceiling) = (&route.step.state, route.ceiling());
+        let (state, ceiling) = (&route.state, route.ceiling());
         let is_careless = Bug::TakeAnyAnswerOfHome.is_planted();
         let (sent, stopwatch) =
             (Instant::now(), route.slot.map(|_| homes.promptness.time(route.home)));
@@ -98,7 +98,7 @@ impl Views {
             homing.costs.note_fill(0, reads_all_shards);
         }
         if reads_all_shards {
-            self.keep_copy(query, params, &answer, route.step.entry.time);
+            self.keep_copy(query, params, &answer, route.time);
         }
         Some(answer)
     }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-/// Fetching a cell from another worker, and holding it, costs about as much as so many forwarded reads.
-pub const FORWARDS_PER_CELL: u32 = 2;
-/// A statement is not forwarded before so many of its keys have shown what they cost. Older ones count for half,
-/// each time that there have been the most.
-pub const LEAST_PRICED_KEYS: u32 = 32;
+/// To fetch a cell from another worker, hold it and follow it costs about as much as so many forwarded reads. So does
+/// computing and holding an answer that its home has already.
+pub const FORWARDS_PER_CELL: u32 = 4;
+pub const FORWARDS_PER_ANSWER: u32 = 6;
+/// A statement's price begins as if so many of its keys had needed a cell each. Older keys count for half, each time
+/// that there have been the most.
+pub const PRESUMED_KEYS: u32 = 16;
 pub const MAX_PRICED_KEYS: u32 = 512;
 /// No fill counts for more cells than this, so that one large key does not set the price of all.
 pub const MAX_PRICED_CELLS: u32 = 64;

@@ -2,8 +2,8 @@
 //!
 //! To forward a read is to pay rent, and to fetch its cells is to buy. As in the ski rental problem, a gateway rents a key
 //! until it has paid the price, and so never pays twice what the best choice would have cost. The price of a statement's
-//! keys is the cells that they have needed from other workers. So a cheap statement, or a cluster in which most shards are
-//! local, forwards nothing. And however hot a key is, its home gets only a few of its reads from each gateway.
+//! keys goes by the cells that they have needed, and by how many shards are on other workers. So a small cluster forwards
+//! little, and a large one every cold key. However hot a key is, its home gets only a few of its reads from each gateway.
 //!
 //! Nothing is gained by buying a statement that reads all shards for each fill. That is always left to its home.
 
@@ -136,16 +136,11 @@ impl Costs {
         self.scans.load(Relaxed) >= LEAST_SCANS
     }
 
-    /// How many reads of a key are to be forwarded, if so many of a hundred shards are on other workers. That is
-    /// the chance that a cell is remote, and also that the home is better placed than this worker. The first read
-    /// is not counted, since the home may have to fetch as much for it.
+    /// How many reads of a key are to be forwarded, if so many of a hundred shards are on other workers. That is the chance
+    /// that a cell is remote, that the home is better placed than this worker, and that another gateway has been there first.
     pub fn price(&self, remote_percent: u32) -> u32 {
-        let (keys, cells) = (self.keys.load(Relaxed), self.cells.load(Relaxed));
-        match keys {
-            ..LEAST_PRICED_KEYS => 0,
-            _ => (FORWARDS_PER_CELL * cells * remote_percent.pow(2) / (10_000 * keys))
-                .saturating_sub(1),
-        }
+        let [keys, cells] = [&self.keys, &self.cells].map(|it| it.load(Relaxed) + PRESUMED_KEYS);
+        (FORWARDS_PER_ANSWER + FORWARDS_PER_CELL * cells / keys) * remote_percent.pow(3) / 1_000_000
     }
 
     pub fn begin_rest(&self) {
@@ -173,9 +168,9 @@ mod tests {
 
     #[test]
     fn only_what_needs_other_workers_has_a_price() {
-        assert_eq!([0, 25, 88].map(|remote| price(3, 5000, remote)), [0, 0, 3]);
-        assert_eq!(price(1, 5000, 99), 0, "one lookup is no dearer than one forward");
-        assert_eq!(price(50, 3, 99), 0, "a few keys prove nothing");
+        assert_eq!([0, 25, 88].map(|remote| price(3, 5000, remote)), [0, 0, 11]);
+        assert_eq!([0, 40, 94].map(|remote| price(1, 5000, remote)), [0, 0, 8]);
+        assert_eq!([3, 5000].map(|keys| price(50, keys, 25)), [0, 3], "a few keys prove little");
     }
 
     #[test]

@@ -5,8 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use tokio::sync::OwnedSemaphorePermit;
-use weir_cluster::{Placement, WorkerId};
-use weir_log::Step;
+use weir_cluster::{ClusterState, Placement, WorkerId};
 use weir_types::{Key, Position, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,8 +19,10 @@ type Read<'a> = (&'a Arc<ViewQuery>, &'a [Value], Position);
 /// Where a read is to be forwarded.
 pub struct Route {
     pub(super) home: WorkerId,
-    /// Where it would have been filled here. It has the query's catalog.
-    pub(super) step: Arc<Step>,
+    /// Where it would have been filled here, with the time and the state there. That has the query's catalog.
+    ceiling: Position,
+    pub(super) time: i64,
+    pub(super) state: Arc<ClusterState>,
     /// That of its key, if the home is that key's own. Only such reads are alike enough to compare homes by.
     pub(super) slot: Option<Slot>,
     _place: OwnedSemaphorePermit,
@@ -30,7 +31,7 @@ pub struct Route {
 impl Route {
     /// The position from which its answer will be true, at the latest.
     pub fn ceiling(&self) -> Position {
-        self.step.position
+        self.ceiling
     }
 }
 
@@ -89,12 +90,13 @@ impl Views {
         candidates: impl FnOnce(WorkerId, &Placement) -> Vec<WorkerId>,
     ) -> Option<Route> {
         let homes = &self.0.homes;
-        let step = homes.stream.at(self.0.cells.now().0.max(floor))?.outline();
+        let step = homes.stream.at(self.0.cells.now().0.max(floor))?;
         Arc::ptr_eq(&step.state.catalog, query.program.catalog()).then_some(())?;
         let me = step.state.placement.worker_at(self.0.shards.endpoint().address())?;
         let route = |home| {
             let place = homes.away.clone().try_acquire_owned().ok()?;
-            Some(Route { home, step: step.clone(), slot, _place: place })
+            let (ceiling, time, state) = (step.position, step.entry.time, step.state.clone());
+            Some(Route { home, ceiling, time, state, slot, _place: place })
         };
         let others = candidates(me, &step.state.placement).into_iter().take_while(|&it| it != me);
         for home in others.filter(|&home| !homes.newcomers.is_spared(home, hash)) {
