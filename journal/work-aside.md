@@ -25,7 +25,7 @@ We knew of the first two. The rest showed that expressions were the lesser part:
 | Send copies of the row and the expression to another thread | Planning, the upkeep of stored tables and commits each borrow other things, and would each need a way of their own. Argued. |
 | **Poll the whole task on another thread** | Chosen. A connection already owns all that its work borrows, so nothing is copied and no unsafe code is needed. |
 
-Work asks for that by awaiting `aside::run` (`types/src/aside.rs`), and the wrapper around its task obliges (`views/src/aside.rs`). There are two reasons to ask.
+Work asks for that by awaiting `aside::run` (`types/src/aside.rs`), and the wrapper around its task obliges (`dataflow/src/aside.rs`). There are two reasons to ask.
 
 **A piece of work has proved long.** A row, a parse or a plan is first attempted on one slice of fuel. If that runs out it is done again aside, so at most a slice is wasted. A cursor keeps
 its row and says that it is pending. The attempt's draws and random numbers are put back: otherwise a sequence would skip, and of rows that are costly half the time only a quarter would be.

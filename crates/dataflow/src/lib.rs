@@ -4,6 +4,7 @@
 //! that pay for themselves, and every other key is a hole, which a read fills by an upquery.
 
 mod amend;
+mod aside;
 mod cache;
 mod cell;
 mod cells;
@@ -29,6 +30,7 @@ mod upcoming;
 mod upquery;
 mod version;
 
+pub use crate::aside::{AsideThreads, Movable};
 pub use crate::cache::{Cache, Weigh};
 pub use crate::cells::{Cells, Tuning};
 pub use crate::head::Version;

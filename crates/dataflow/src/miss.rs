@@ -43,6 +43,11 @@ impl<'a> Source<'a> {
         Source { is_heavy: true, ..Source::light(cells, step) }
     }
 
+    /// To be called before it waits for other portions, which could otherwise be waiting for its turn.
+    pub fn end_turn(&self) {
+        self.turn.lock().take();
+    }
+
     pub fn upquerier(&self) -> Upquerier<'_> {
         self.cells.upqueries.over(&self.step.state.catalog, self, &self.cells.budget).with(self)
     }
@@ -314,6 +319,7 @@ impl Snapshot for Source<'_> {
             &ranges,
             async |ranges| cells.read_store(step, step.position, ranges).await,
             async |ranges| {
+                self.end_turn();
                 Ok(cells.fetch(step, ranges).await?.into_iter().map(|it| it.prefix).collect())
             },
         )

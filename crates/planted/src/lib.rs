@@ -71,6 +71,8 @@ pub enum Bug {
     LosePortion,
     /// A head goes on past the last row that one of its portions has sent.
     OverlookEdgeOfPortion,
+    /// A row beneath a key is used as it was when it was given up as heavy.
+    TakePartOfHeavyRow,
     /// A home gives a key as it is now, whatever position was asked for.
     RecallAtAnyPosition,
     /// The half of a shard that has split shows the other half's rows too, until they are divided.

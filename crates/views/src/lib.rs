@@ -12,7 +12,6 @@
 
 mod admission;
 mod answers;
-mod aside;
 mod failures;
 mod fill;
 mod home;
@@ -34,6 +33,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
+pub use weir_dataflow::{AsideThreads, Movable};
 use weir_dataflow::{Cache, Cells, ENTRY_BYTES, Weigh};
 use weir_log::{Step, Stream};
 use weir_net::Host;
@@ -44,7 +44,6 @@ use weir_types::{
 };
 
 use crate::answers::{Cached, Name};
-pub use crate::aside::{AsideThreads, Movable};
 use crate::home::Homes;
 pub use crate::keeping::Keeping;
 pub use crate::lessons::Lesson;
@@ -150,6 +149,7 @@ impl Views {
                 host,
                 (stream, shards.clone()),
                 (config.cell_bytes + config.view_memory, config.fills.clone()),
+                config.aside.clone(),
                 config.keeping.tuning(),
             )),
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),

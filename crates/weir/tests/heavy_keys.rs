@@ -254,3 +254,36 @@ fn a_medium_key_is_computed_once_for_all_workers() {
         );
     }
 }
+
+#[test]
+fn a_heavy_count_is_computed_once_for_all_the_keys_above_it() {
+    const VOTES: u64 = 320_000;
+    const READERS: u64 = 30;
+    let (cluster, mut client) = start((100, 1), VOTES);
+    for statement in [
+        "CREATE TABLE bookmarks (reader bigint, story bigint, PRIMARY KEY (reader, story))",
+        &format!(
+            "INSERT INTO bookmarks SELECT n, n * m FROM generate_series(1, {READERS}) n, generate_series(0, 2) m"
+        ),
+        &format!(
+            "CREATE MATERIALIZED VIEW saved WITH (key = 'reader') AS SELECT reader, id, votes
+             FROM bookmarks JOIN ({SCORES}) s ON id = story ORDER BY votes DESC, id"
+        ),
+    ] {
+        client.batch_execute(statement).unwrap();
+    }
+    let read = |reader| {
+        format!("SELECT votes FROM saved WHERE reader = {reader} ORDER BY votes DESC, id LIMIT 1")
+    };
+    let plan = format!("{:?}", text_rows(&mut client, &format!("EXPLAIN {}", read(1))).unwrap());
+    assert!(plan.contains("rows of bookmarks joined to"), "{plan}");
+    let [rows, hedges] = cost(&cluster, [ROWS_READ, HEDGES], || {
+        for reader in 1..=READERS {
+            assert_eq!(
+                strict_read(&cluster, reader as usize, &read(reader)),
+                [[Some(VOTES.to_string())]]
+            );
+        }
+    });
+    assert!(rows <= 2 * VOTES + 2 * READERS * TRIAL_ROWS + hedges * PAGE_ROWS, "{rows} rows");
+}

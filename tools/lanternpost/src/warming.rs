@@ -57,9 +57,10 @@ impl Timed {
 }
 
 impl Warming {
-    /// Reads every view of `site`. It writes nothing and checks nothing.
+    /// Reads every view of `site`, the most read first. It writes nothing and checks nothing.
     pub fn run(&self, site: &Site, target: &Target) -> Result<FirstReads> {
-        let views = View::of(site);
+        let mut views = View::of(site);
+        views.sort_by_key(|view| std::cmp::Reverse(view.weight));
         let total_weight: u32 = views.iter().map(|view| view.weight).sum();
         let (queue, timed) = (Mutex::new(views.iter()), Mutex::new(Vec::new()));
         let read = || {

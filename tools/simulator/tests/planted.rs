@@ -135,6 +135,7 @@ fn following_wrongly() {
         Bug::TakeHeadAsItComes,
         Bug::LosePortion,
         Bug::OverlookEdgeOfPortion,
+        Bug::TakePartOfHeavyRow,
         Bug::RecallAtAnyPosition,
     ] {
         assert!((0..SEEDS).any(|seed| is_seen(bug, seed)), "{bug:?}");

@@ -2,7 +2,7 @@
 //!
 //! A flight is a task of its own, so it goes on when its askers have given up. It first looks for a copy: at the other
 //! keepers, and at those who took the key from here. So a worker that is new or has restarted computes nothing that another
-//! still has. A flight waits only for those that are computing, and those wait for none.
+//! still has. A flight waits only for those that are computing, and those wait only for the keys beneath theirs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
@@ -28,8 +28,8 @@ use crate::miss::Source;
 #[derive(Default)]
 pub struct Flights {
     by_key: Mutex<HashMap<CellId, Arc<Flight>>>,
-    /// Each index has its own turns, so a cold ranking does not hold up a count.
-    turns: Mutex<BTreeMap<IndexId, Weak<Semaphore>>>,
+    /// Each length of key of each index has its own turns, so a cold ranking does not hold up the counts that it waits for.
+    turns: Mutex<BTreeMap<(IndexId, usize), Weak<Semaphore>>>,
 }
 
 struct Flight {
@@ -49,12 +49,12 @@ impl Flight {
 }
 
 impl Flights {
-    fn turns(&self, index: IndexId) -> Arc<Semaphore> {
-        let mut all = self.turns.lock();
+    fn turns(&self, range: &Range) -> Arc<Semaphore> {
+        let (kind, mut all) = ((range.index, range.key.columns().count()), self.turns.lock());
         all.retain(|_, turns| turns.strong_count() > 0);
-        all.get(&index).and_then(Weak::upgrade).unwrap_or_else(|| {
+        all.get(&kind).and_then(Weak::upgrade).unwrap_or_else(|| {
             let turns = Arc::new(Semaphore::new(COMPUTED_AT_ONCE));
-            all.insert(index, Arc::downgrade(&turns));
+            all.insert(kind, Arc::downgrade(&turns));
             turns
         })
     }
@@ -151,7 +151,7 @@ impl Cells {
         let flight = Arc::new(Flight { rows: seek.range.rows, is_computing, outcome });
         flights.insert(id.clone(), flight.clone());
         let (cells, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
-        tokio::spawn(async move {
+        let fly = async move {
             let mut outcome = cells.copy(&seek).await.map(Reply::Head);
             if outcome.is_none() && seek.purpose == Purpose::Read {
                 flown.is_computing.store(true, Relaxed);
@@ -159,7 +159,8 @@ impl Cells {
             }
             cells.keeper.flights.by_key.lock().remove(&id);
             flown.outcome.send_replace(Some(outcome.unwrap_or(Reply::Absent)));
-        });
+        };
+        tokio::spawn(self.keeper.aside.movable(None, Box::pin(fly)));
         Some(flight)
     }
 
@@ -206,7 +207,7 @@ impl Cells {
 
     /// Computes a key in its turn, makes a cell of it, and has the next keeper copy that.
     async fn compute_and_keep(self: &Arc<Self>, seek: &Seek) -> Option<Reply> {
-        let (range, turns) = (&seek.range, self.keeper.flights.turns(seek.range.index));
+        let (range, turns) = (&seek.range, self.keeper.flights.turns(&seek.range));
         let _turn = turns.acquire().await.expect("it is never closed");
         if let Some(head) = self.head_of(range, seek.least_rows) {
             return Some(Reply::Head(head));

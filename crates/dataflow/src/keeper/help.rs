@@ -19,6 +19,7 @@ use super::limits::{
 };
 use super::messages::Help;
 use super::on_own_task;
+use crate::aside::Movable;
 use crate::cells::Cells;
 use crate::miss::Source;
 use crate::upquery::{Helpers, Reduced, Task};
@@ -35,8 +36,7 @@ impl Turns {
 
 impl Helpers for Source<'_> {
     fn deal(&self) -> Vec<(Option<WorkerId>, Vec<ShardId>)> {
-        // Portions that kept their turns while they waited for others could wait for each other.
-        self.turn.lock().take();
+        self.end_turn();
         let (head, mut dealt) = (self.cells.stream.head(), BTreeMap::<_, Vec<_>>::new());
         let is_same = head.state.placement.shard_count() == self.step.state.placement.shard_count();
         let placement = if is_same { &head.state.placement } else { &self.step.state.placement };
@@ -53,7 +53,7 @@ impl Helpers for Source<'_> {
             let (endpoint, at) = (cells.shards.endpoint(), step.position);
             let address = cells.stream.head().state.placement.workers.get(&worker)?.address.clone();
             if address == *endpoint.address() {
-                return cells.reduce(&step, task).await;
+                return cells.reduce(step, task).await;
             }
             let is_lost = async {
                 loop {
@@ -74,6 +74,10 @@ impl Helpers for Source<'_> {
         })
     }
 
+    fn max_light_cost(&self) -> u64 {
+        self.cells.max_light_cost()
+    }
+
     fn forced_sizes(&self) -> Option<(usize, usize)> {
         let is_cramped = self.cells.churns(self.step.position, 0, 3);
         let bytes = CHURNED_REDUCED_BYTES[usize::from(is_cramped)];
@@ -83,7 +87,7 @@ impl Helpers for Source<'_> {
 
 impl Cells {
     pub(super) async fn help(self: Arc<Self>, Help { at, task }: Help) -> Option<Reduced> {
-        on_own_task(async move { self.reduce(&self.step_for_peer(at).await?, task).await }).await
+        on_own_task(async move { self.reduce(self.step_for_peer(at).await?, task).await }).await
     }
 
     /// The step at which another worker asks for something, unless that is too far from this one's.
@@ -93,12 +97,17 @@ impl Cells {
         self.me(&step.state.placement).map(|_| step)
     }
 
-    async fn reduce(self: &Arc<Self>, step: &Arc<Step>, task: Task) -> Option<Reduced> {
-        let (source, turns) = (Source::heavy(self, step), &self.keeper.helping.0);
-        let turn = turns[usize::from(task.is_scan())].clone().acquire_owned().await;
-        *source.turn.lock() = turn.ok();
-        self.keeper.portions.inc();
-        let upquerier = source.upquerier();
-        Box::pin(upquerier.reduce(task)).await.ok()?
+    fn reduce(self: &Arc<Self>, step: Arc<Step>, task: Task) -> Movable<Option<Reduced>> {
+        let cells = self.clone();
+        let reduce = async move {
+            let (source, mut lease) = (Source::heavy(&cells, &step), cells.budget.lease());
+            lease.grow(task.size()).ok()?;
+            let turns = cells.keeper.helping.0[usize::from(task.is_scan())].clone();
+            let turn = turns.acquire_owned().await;
+            *source.turn.lock() = turn.ok();
+            cells.keeper.portions.inc();
+            source.upquerier().reduce(task).await.ok()?
+        };
+        self.keeper.aside.movable(None, Box::pin(reduce))
     }
 }

@@ -33,6 +33,7 @@ use self::help::Turns;
 use self::limits::{CHURNED_LIGHT_COST, MAX_KNOWN_KEYS, MAX_LIGHT_COST};
 use self::medium::Recalls;
 use self::messages::{Reply, Seek};
+use crate::aside::AsideThreads;
 use crate::cells::Cells;
 use crate::miss::Source;
 use crate::upquery::Upquerier;
@@ -44,6 +45,8 @@ pub struct Keeper {
     flights: Flights,
     recalls: Recalls,
     helping: Turns,
+    /// For the costly rows of heavy keys.
+    aside: Arc<AsideThreads>,
     /// Taken after each slice of a heavy computation, so that all of those together have one slice in a round of tasks.
     turn: tokio::sync::Mutex<()>,
     computed: Counter,
@@ -63,13 +66,14 @@ struct Known {
 }
 
 impl Keeper {
-    pub fn new(host: &Host, cores: usize) -> Keeper {
+    pub fn new(host: &Host, cores: usize, aside: Arc<AsideThreads>) -> Keeper {
         let counter = |name, help| host.metric(name, help);
         Keeper {
             known: Mutex::default(),
             flights: Flights::default(),
             recalls: Recalls::default(),
             helping: Turns::new(cores),
+            aside,
             portions: counter(
                 "upquery_portions",
                 "Portions of long upqueries that it has computed",

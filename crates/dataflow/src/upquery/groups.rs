@@ -4,18 +4,18 @@
 //! begins, so any number of them take little memory. Otherwise all are held until the source ends. If they outgrow
 //! the memory, those whose keys hash into the upper half of the present range are left to another pass.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use weir_plan::{Derivation, Group, Route, Way};
+use weir_plan::{Derivation, Found, Group, Route, Way};
 use weir_types::{Key, Lease, Result, Row, ShardId};
 
 use super::limits::{BATCH_ROWS, LEAST_GROUPS_SHARE};
-use super::replay::{Piece, Pieces, Portion, Probe, Replay, Rows};
+use super::replay::{Lane, Piece, Pieces, Portion, Probe, Replay, Rows};
 
 const ALL_HASHES: RangeInclusive<u64> = 0..=u64::MAX;
 
@@ -52,6 +52,8 @@ pub(super) struct Merging {
     source: Arc<Route>,
     /// Absent once it has ended.
     input: Option<Box<dyn Pieces>>,
+    /// What it has given, in pieces that are each quick to take in.
+    waiting: VecDeque<Piece>,
     /// The probes that the input has, if it may be opened again, and which of all the probes each is.
     probes: Vec<Probe>,
     places: Vec<usize>,
@@ -83,19 +85,28 @@ impl Merging {
             probes.clone()
         };
         let (input, lease) = (Some(replay.open(&source, input)), replay.sources.budget.lease());
-        let (held, later) = Default::default();
-        Merging { source, input, probes, places, held, lease, hashes: ALL_HASHES, later }
+        let (waiting, held, later) = Default::default();
+        Merging { source, input, waiting, probes, places, held, lease, hashes: ALL_HASHES, later }
     }
 
     /// Some more groups, each with its probe, unless all have been given.
     pub async fn next(&mut self, replay: &Replay<'_>) -> Result<Option<Vec<(usize, Group)>>> {
         let mut whole = Vec::new();
         while whole.is_empty() {
-            if let Some(input) = &mut self.input {
+            if !self.waiting.is_empty() {
+                let mut count = 0;
+                while count < BATCH_ROWS
+                    && let Some(piece) = self.waiting.pop_front()
+                {
+                    count += piece.found.groups.len();
+                    self.take_in(piece, &mut whole, replay)?;
+                }
+                if !self.waiting.is_empty() {
+                    replay.pace(count).await?;
+                }
+            } else if let Some(input) = &mut self.input {
                 match input.next(replay).await? {
-                    Some(pieces) => pieces
-                        .into_iter()
-                        .try_for_each(|it| self.take_in(it, &mut whole, replay))?,
+                    Some(pieces) => self.waiting = in_batches(pieces),
                     None => self.input = None,
                 }
             } else if !self.held.is_empty() {
@@ -119,7 +130,7 @@ impl Merging {
         whole: &mut Vec<(usize, Group)>,
         replay: &Replay,
     ) -> Result<()> {
-        let (probe, groups, source) =
+        let (probe, mut groups, source) =
             (self.places[piece.probe], piece.found.groups, self.source.clone());
         let (Some(lane), Some(sorted_by)) = (piece.lane, sorted_by(&source)) else {
             self.hold((probe, probe), groups)?;
@@ -131,6 +142,16 @@ impl Merging {
             return Ok(());
         }
         let run = groups.last().map(|group| group.columns.key(sorted_by));
+        if lane.is_sorted
+            && !sorted_by.is_empty()
+            && let Some(run) = &run
+        {
+            // Only the first run and the last can have rows in other pieces.
+            let first = groups[0].columns.key(sorted_by);
+            let start = groups.partition_point(|group| group.columns.key(sorted_by) == first);
+            let end = groups.partition_point(|group| group.columns.key(sorted_by) != *run);
+            whole.extend(groups.drain(start..end.max(start)).map(|group| (probe, group)));
+        }
         self.hold((lane.id, probe), groups)?;
         if lane.has_ended || lane.is_sorted && !sorted_by.is_empty() && run.is_some() {
             let is_whole = |_: &_, (_, group): &mut (usize, Group)| {
@@ -181,6 +202,24 @@ impl Merging {
         }
         Ok(())
     }
+}
+
+/// The same pieces, with those that have very many groups divided.
+fn in_batches(pieces: Vec<Piece>) -> VecDeque<Piece> {
+    if pieces.iter().all(|piece| piece.found.groups.len() <= BATCH_ROWS) {
+        return pieces.into();
+    }
+    let mut batches = VecDeque::new();
+    for Piece { probe, found, lane } in pieces {
+        let mut groups = found.groups.into_iter();
+        for left in (0..groups.len().div_ceil(BATCH_ROWS).max(1)).rev() {
+            let found =
+                Found { groups: groups.by_ref().take(BATCH_ROWS).collect(), ..Found::default() };
+            let lane = lane.map(|lane| Lane { has_ended: lane.has_ended && left == 0, ..lane });
+            batches.push_back(Piece { probe, found, lane });
+        }
+    }
+    batches
 }
 
 /// The nodes of a tree can be half empty.

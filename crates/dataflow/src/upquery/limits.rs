@@ -7,6 +7,8 @@ pub const MAX_COST_BEFORE_WALK: u64 = 1024;
 /// A walk that could be a scatter instead is given up at this cost, in all and for each row that is wanted.
 pub const LEAST_WALKED_COST: u64 = 128 << 10;
 pub const WALKED_COST_PER_ROW: u64 = 32;
+/// Beneath a key that has no limit, a row is asked of its keepers once it has cost so many times what a light key may.
+pub const KEPT_ROW_FACTOR: u64 = 16;
 /// A transaction computes a key itself up to this cost, so that it records just what it has read.
 pub const MAX_COST_IN_TRANSACTION: u64 = 16 << 10;
 /// After more writes than this, it does so rather than amend a kept key by all of them.
@@ -30,6 +32,8 @@ pub const SCATTERED_ROWS_PER_WORKER: usize = 64;
 pub const PORTION_ROWS: usize = 2048;
 pub const LEAST_PORTION_BYTES: usize = 4 << 10;
 pub const MAX_PORTION_BYTES: usize = MAX_HEAD_BYTES;
+/// About what a route takes.
+pub const ROUTE_BYTES: usize = 8 << 10;
 /// The portions that are away may be so many for each worker, and their results one part in so many of the memory.
 pub const PORTIONS_PER_WORKER: usize = 6;
 pub const SCATTER_SHARE: usize = 16;
@@ -44,9 +48,10 @@ pub const MAX_AVERAGED_COST: u64 = 1024;
 /// Until it is known, a key that joins a list is taken to cost this.
 pub const GUESSED_COST: u64 = 128;
 
-/// What handling a row costs, apart from its expressions, and how many are handled between two pauses.
+/// What handling a row costs, apart from its expressions, and how many are handled between two pauses. With cold
+/// caches a row takes several times its fuel.
 pub const ROW_FUEL: u64 = 256;
-pub const SLICE_ROWS: usize = (weir_types::fuel::SLICE / ROW_FUEL) as usize;
+pub const SLICE_ROWS: usize = (weir_types::fuel::SLICE / ROW_FUEL) as usize / 4;
 
 /// Groups that take one part in so many of the memory are not split further, since each part costs a pass.
 pub const LEAST_GROUPS_SHARE: usize = 8;

@@ -37,7 +37,7 @@ use weir_plan::{Catalog, Derivation, Lookup, Prefix, Range, RowOrder, unfit};
 use weir_types::{Budget, Key, Result, Row, TableId, Value};
 
 use self::limits::{EXTREME_ROWS, LOOKUP_COST, MAX_CATALOGS};
-use self::replay::{Probe, Replay};
+use self::replay::{Probe, Replay, Reuse};
 use self::routes::Routes;
 pub use self::scatter::{Helpers, Reduced, Task};
 
@@ -221,7 +221,8 @@ impl<'a> Upquerier<'a> {
             (self.upquery().replay(keys.len(), max_cost), self.sources.budget.lease());
         let probes =
             keys.iter().enumerate().map(|(at, key)| Probe::new(at, key.values())).collect();
-        let mut found = replay.open(&self.routes.route(table, columns), probes);
+        // Its caller may be the operator that a keeper would wait for.
+        let mut found = replay.open_as(&self.routes.route(table, columns), probes, Reuse::Cells);
         let mut rows = vec![Vec::new(); keys.len()];
         while let Some(pieces) = found.next(&replay).await? {
             lease.grow(pieces.iter().map(|piece| piece.found.heap_size()).sum())?;

@@ -5,7 +5,7 @@
 //!
 //! Every probe has an *owner*, the key of the batch that it is for. An owner that proves heavy, or for which an
 //! expression fails, is given up alone. Operators then skip its probes, and whatever they have given for it means
-//! nothing.
+//! nothing. A row that keepers could give is an owner too, within that of its key.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,7 +18,7 @@ use weir_expr::{Context, Expr};
 use weir_plan::{Carried, Found, Reduce, Route, Selection, Way, in_turn};
 use weir_types::{PackedRows, Result, Row, ShardId, Value, fuel};
 
-use super::limits::{ROW_FUEL, SLICE_ROWS};
+use super::limits::{KEPT_ROW_FACTOR, LOOKUP_COST, ROW_FUEL, SLICE_ROWS};
 use super::scatter::{Helpers, Scatter};
 use super::{Outcome, Upquery, either, fan_out, feed, groups, index, join, pairs, select};
 
@@ -27,15 +27,18 @@ pub(super) struct Replay<'a> {
     pub sources: Sources<'a>,
     /// The transaction whose writes are seen, and whose reads are recorded.
     pub transaction: Option<&'a Uncommitted>,
-    /// Present if its keys may be long, and other workers can share the work.
+    /// Present if other workers can share the work.
     pub helpers: Option<&'a dyn Helpers>,
     max_cost: u64,
-    owners: Box<[Owner]>,
+    owners: Arc<[Owner]>,
+    /// The replay whose owners its own are within.
+    outer: Option<&'a Replay<'a>>,
     rows_since_pause: AtomicUsize,
 }
 
 #[derive(Default)]
-struct Owner {
+pub(super) struct Owner {
+    outer: usize,
     cost: AtomicU64,
     is_heavy: AtomicBool,
     has_failed: AtomicBool,
@@ -64,6 +67,15 @@ impl Portion {
     pub fn has(&self, shard: ShardId) -> bool {
         !matches!(self, Portion::Shard(own) if *own != shard)
     }
+}
+
+/// From where a row that is wanted by its primary key may be taken, rather than computed.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(super) enum Reuse {
+    Nothing,
+    Cells,
+    /// Those, and for a heavy group its keepers.
+    Keepers,
 }
 
 /// What a route's selection has made of some rows of one probe.
@@ -111,23 +123,58 @@ impl Probe {
 impl<'a> Replay<'a> {
     pub fn new(upquery: Upquery<'a>, owners: usize, max_cost: Option<u64>) -> Replay<'a> {
         let Upquery { sources, transaction, helpers, .. } = upquery;
-        let helpers = helpers.filter(|_| max_cost.is_none() && transaction.is_none());
+        let helpers = helpers.filter(|_| transaction.is_none());
         let owners = (0..owners).map(|_| Owner::default()).collect();
         let max_cost = max_cost.unwrap_or(u64::MAX);
-        Replay { sources, transaction, helpers, max_cost, owners, rows_since_pause: 0.into() }
+        Replay {
+            sources,
+            transaction,
+            helpers,
+            max_cost,
+            owners,
+            outer: None,
+            rows_since_pause: 0.into(),
+        }
     }
 
-    /// Begins to follow `route`. Rows of a materialization are taken from its cells where those have them.
+    /// Makes each of some `probes` an owner of its own, in a replay [within](Self::within) this one.
+    pub fn divide(probes: &mut [Probe]) -> Arc<[Owner]> {
+        let own = |(at, probe): (usize, &mut Probe)| Owner {
+            outer: std::mem::replace(&mut probe.owner, at),
+            ..Owner::default()
+        };
+        probes.iter_mut().enumerate().map(own).collect()
+    }
+
+    /// A replay of `owners` that may each prove heavy by themselves. Those that do not are charged to the outer ones.
+    pub fn within(&self, owners: &Arc<[Owner]>) -> Replay<'_> {
+        let light = self.helpers.map_or(u64::MAX, |it| it.max_light_cost());
+        let max_cost =
+            light.saturating_mul(if self.max_cost > light { KEPT_ROW_FACTOR } else { 1 });
+        let (owners, outer) = (owners.clone(), Some(self));
+        Replay { max_cost, owners, outer, rows_since_pause: 0.into(), ..*self }
+    }
+
+    pub fn is_unlimited(&self) -> bool {
+        self.max_cost == u64::MAX
+    }
+
+    /// The replay that it is within, and the owner there that `owner` is within.
+    pub fn outer_of(&self, owner: usize) -> Option<(&Replay<'a>, usize)> {
+        Some((self.outer?, self.owners[owner].outer))
+    }
+
+    /// Begins to follow `route`. Rows of a materialization are taken from whoever has them.
     pub fn open(&self, route: &Arc<Route>, probes: Vec<Probe>) -> Box<dyn Pieces> {
-        self.open_as(route, probes, self.transaction.is_none())
+        self.open_as(route, probes, Reuse::Keepers)
     }
 
     /// Likewise, for the rows that no cell has.
     pub fn open_uncached(&self, route: &Arc<Route>, probes: Vec<Probe>) -> Box<dyn Pieces> {
-        self.open_as(route, probes, false)
+        self.open_as(route, probes, Reuse::Nothing)
     }
 
-    fn open_as(&self, route: &Arc<Route>, probes: Vec<Probe>, uses_cells: bool) -> Box<dyn Pieces> {
+    pub fn open_as(&self, route: &Arc<Route>, probes: Vec<Probe>, reuse: Reuse) -> Box<dyn Pieces> {
         if let [Probe { portion: Portion::Rows(rows), .. }] = &probes[..]
             && feed::first_input(route).is_none()
         {
@@ -146,34 +193,48 @@ impl<'a> Replay<'a> {
             Way::Pairs(_) => pairs::open,
             Way::Either(routes) => return either::open(routes, probes),
         };
-        Box::new(select::Selecting::new((route.clone(), operator), probes, uses_cells, self))
+        Box::new(select::Selecting::new((route.clone(), operator), probes, reuse, self))
     }
 
     pub fn charge(&self, owner: usize, cost: u64) {
-        self.owners[owner].cost.fetch_add(cost, Relaxed);
+        let account = &self.owners[owner];
+        account.cost.fetch_add(cost, Relaxed);
+        if let Some((outer, owner)) =
+            self.outer_of(owner).filter(|_| !account.is_heavy.load(Relaxed))
+        {
+            outer.charge(owner, cost);
+        }
     }
 
     /// Whether anything more may be looked up for `owner`. If that is because of its cost, it is heavy from now on.
     pub fn may_go_on(&self, owner: usize) -> bool {
-        let account = &self.owners[owner];
-        if account.cost.load(Relaxed) > self.max_cost {
-            account.is_heavy.store(true, Relaxed);
+        let (account, outer) = (&self.owners[owner], self.outer_of(owner));
+        let cost = account.cost.load(Relaxed);
+        if cost > self.max_cost
+            && !account.is_heavy.swap(true, Relaxed)
+            && let Some((outer, owner)) = outer
+        {
+            // All but a lookup is refunded.
+            outer.charge(owner, LOOKUP_COST.wrapping_sub(cost));
         }
-        self.is_live(owner)
+        self.is_live(owner) && outer.is_none_or(|(outer, owner)| outer.may_go_on(owner))
     }
 
     pub fn is_live(&self, owner: usize) -> bool {
         let Owner { is_heavy, has_failed, .. } = &self.owners[owner];
-        !is_heavy.load(Relaxed) && !has_failed.load(Relaxed)
+        !is_heavy.load(Relaxed)
+            && !has_failed.load(Relaxed)
+            && self.outer_of(owner).is_none_or(|(outer, owner)| outer.is_live(owner))
     }
 
     pub fn fail(&self, owner: usize) {
         self.owners[owner].has_failed.store(true, Relaxed);
+        self.outer_of(owner).inspect(|(outer, owner)| outer.fail(*owner));
     }
 
     /// What has become of `owner`, which has come to `value` unless it was given up.
     pub fn outcome<T>(&self, owner: usize, value: T) -> Outcome<T> {
-        let Owner { cost, is_heavy, has_failed } = &self.owners[owner];
+        let Owner { cost, is_heavy, has_failed, .. } = &self.owners[owner];
         match (has_failed.load(Relaxed), is_heavy.load(Relaxed)) {
             (true, _) => Outcome::Failed,
             (_, true) => Outcome::Heavy,
@@ -184,10 +245,11 @@ impl<'a> Replay<'a> {
     /// Counts the handling of so many `rows`, and lets other work run now and then.
     pub async fn pace(&self, rows: usize) -> Result<()> {
         fuel::count(rows as u64 * ROW_FUEL);
-        if self.rows_since_pause.fetch_add(rows, Relaxed) + rows < SLICE_ROWS {
+        let outermost = std::iter::successors(Some(self), |it| it.outer).last().unwrap_or(self);
+        if outermost.rows_since_pause.fetch_add(rows, Relaxed) + rows < SLICE_ROWS {
             return Ok(());
         }
-        self.rows_since_pause.store(0, Relaxed);
+        outermost.rows_since_pause.store(0, Relaxed);
         self.sources.snapshot.pause().await
     }
 }

@@ -22,7 +22,8 @@ use super::Upquerier;
 use super::feed::Feed;
 use super::head::Best;
 use super::limits::{
-    LEAST_REDUCED_BYTES, MAX_REDUCED_BYTES, PORTIONS_PER_WORKER, REDUCED_SHARE, SCATTER_SHARE,
+    LEAST_REDUCED_BYTES, MAX_REDUCED_BYTES, PORTIONS_PER_WORKER, REDUCED_SHARE, ROUTE_BYTES,
+    SCATTER_SHARE,
 };
 use super::replay::{Piece, Pieces, Portion, Probe, Replay};
 
@@ -33,6 +34,9 @@ pub trait Helpers: Send + Sync {
 
     /// Has a worker, which may be this one, do a task. Gives nothing if it has not, for whatever reason.
     fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Reduced>>;
+
+    /// The most that a key may cost before it is better asked of its keepers.
+    fn max_light_cost(&self) -> u64;
 
     /// If a test wants short lists scattered too: the rows in a portion, and the most bytes that come back for one.
     fn forced_sizes(&self) -> Option<(usize, usize)>;
@@ -65,6 +69,11 @@ impl Task {
     pub fn is_scan(&self) -> bool {
         matches!(self.portion, Portion::Shard(_))
     }
+
+    /// About the memory that it takes.
+    pub fn size(&self) -> usize {
+        ROUTE_BYTES + if let Portion::Rows(rows) = &self.portion { rows.heap_size() } else { 0 }
+    }
 }
 
 pub(super) enum Gathered {
@@ -89,7 +98,7 @@ impl Scatter {
     /// Begins to scatter `route`, if there is one probe, it may be long, and it can be divided.
     pub fn new(route: &Arc<Route>, probes: &[Probe], replay: &Replay) -> Option<Scatter> {
         let ([probe @ Probe { portion: Portion::All, .. }], Some(helpers)) =
-            (probes, replay.helpers)
+            (probes, replay.helpers.filter(|_| replay.is_unlimited()))
         else {
             return None;
         };

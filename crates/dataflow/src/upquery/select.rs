@@ -1,16 +1,22 @@
 //! Does for a materialization's rows what a replica does for a table's: tests the pins and applies the selection.
 //!
 //! A row that is wanted by its primary key is taken from its cell if it has one. That is how a ranking is computed
-//! without scanning the lists behind its hottest counts.
+//! without scanning the lists behind its hottest counts. A group that has no cell and proves heavy is asked of its keepers, so
+//! it is computed once however many keys are above it.
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::future::try_join_all;
 use weir_expr::Expr;
-use weir_plan::{Found, Range, Route, Selection};
-use weir_types::{Key, PackedRow, Result, Row, aside};
+use weir_plan::{Found, Range, Route, Selection, Way};
+use weir_planted::Bug;
+use weir_types::{Key, PackedRow, Result, Row, SqlState, aside};
 
-use super::replay::{Piece, Pieces, Portion, Probe, Replay, Rows, pinned, select, selection_of};
+use super::Outcome;
+use super::replay::{
+    Owner, Piece, Pieces, Portion, Probe, Replay, Reuse, Rows, pinned, select, selection_of,
+};
 
 /// Opens the operator that computes the rows.
 pub(super) type Open = fn(Arc<Route>, Arc<[Probe]>, &Replay) -> Box<dyn Rows>;
@@ -24,18 +30,23 @@ pub(super) struct Selecting {
     computed: Box<dyn Rows>,
     /// The rows that cells had, each with its probe and the owner of that.
     cached: Vec<(usize, usize, Row)>,
+    /// An owner for each computed probe, if keepers could give their rows, and whether each has had its row.
+    owners: Option<Arc<[Owner]>>,
+    is_found: Vec<bool>,
 }
 
 impl Selecting {
     pub fn new(
         (route, open): (Arc<Route>, Open),
         probes: Vec<Probe>,
-        uses_cells: bool,
+        reuse: Reuse,
         replay: &Replay,
     ) -> Selecting {
         let primary = replay.sources.catalog.primary_key(&route.table);
         let columns = primary.columns.iter().copied().map(Some);
-        let uses_cells = uses_cells && route.pins.iter().map(Expr::as_column).eq(columns);
+        let uses_cells = reuse >= Reuse::Cells
+            && replay.transaction.is_none()
+            && route.pins.iter().map(Expr::as_column).eq(columns);
         let (mut missing, mut places, mut cached) = (Vec::new(), Vec::new(), Vec::new());
         for (at, probe) in probes.into_iter().enumerate() {
             let range = || Range::head(primary.id, Key::of(&probe.values[..route.pins.len()]), 1);
@@ -50,19 +61,72 @@ impl Selecting {
             let rows = head.rows.iter().map(|row| PackedRow::values_of(row).collect());
             cached.extend(rows.map(|row| (at, probe.owner, row)));
         }
+        let may_be_kept = uses_cells
+            && reuse == Reuse::Keepers
+            && matches!(route.way, Way::Groups(_))
+            && replay.helpers.is_some()
+            && missing.iter().all(|probe| matches!(probe.portion, Portion::All));
+        let owners = may_be_kept.then(|| Replay::divide(&mut missing));
+        let is_found = vec![false; owners.as_ref().map_or(0, |it| it.len())];
         let (probes, selection) = (Arc::from(missing), selection_of(&route, replay.sources));
-        let computed = open(route.clone(), Arc::clone(&probes), replay);
-        Selecting { route, selection, probes, places, computed, cached }
+        let inner = owners.as_ref().map(|owners| replay.within(owners));
+        let computed = open(route.clone(), Arc::clone(&probes), inner.as_ref().unwrap_or(replay));
+        Selecting { route, selection, probes, places, computed, cached, owners, is_found }
+    }
+
+    /// Whether `row` has the values of `probe` in the pins that are columns.
+    fn has_values(&self, probe: &Probe, row: &Row) -> bool {
+        let mut pins = self.route.pins.iter().zip(&probe.values);
+        pins.all(|(pin, value)| pin.as_column().is_none_or(|at| row[at].sql_cmp(value).is_eq()))
+    }
+
+    /// Some more computed rows, or at last those that have proved heavy, from their keepers.
+    async fn compute(&mut self, replay: &Replay<'_>) -> Result<Option<Vec<(usize, Row)>>> {
+        if let Some(mut rows) = self.computed.next(replay).await? {
+            if self.owners.is_some() {
+                let is_whole = |at| replay.is_live(at) || Bug::TakePartOfHeavyRow.is_planted();
+                rows.retain(|(at, row)| is_whole(*at) && self.has_values(&self.probes[*at], row));
+                rows.iter().for_each(|(at, _)| self.is_found[*at] = true);
+            }
+            return Ok(Some(rows));
+        }
+        let is_found = std::mem::take(&mut self.is_found);
+        let is_wanted = |&at: &usize| {
+            !is_found[at]
+                && replay.outcome(at, ()) == Outcome::Heavy
+                && replay.outer_of(at).is_some_and(|(outer, owner)| outer.may_go_on(owner))
+        };
+        let heavy = Vec::from_iter((0..is_found.len()).filter(is_wanted));
+        if heavy.is_empty() {
+            return Ok(None);
+        }
+        let kept = Vec::from_iter(heavy.into_iter().map(|at| self.kept_row(at, replay)));
+        Ok(Some(try_join_all(kept).await?.into_iter().flatten().collect()))
+    }
+
+    async fn kept_row(&self, at: usize, replay: &Replay<'_>) -> Result<Option<(usize, Row)>> {
+        let key = Key::of(&self.probes[at].values[..self.route.pins.len()]);
+        match replay
+            .sources
+            .snapshot
+            .ranges(vec![Range::head(self.route.table.primary, key, 1)])
+            .await
+        {
+            Ok(heads) => {
+                Ok(heads[0].rows.iter().next().map(|row| (at, PackedRow::values_of(row).collect())))
+            }
+            Err(error) if error.code == SqlState::UNFIT => {
+                replay.fail(at);
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// What becomes of some `rows` of one `probe`.
     fn select(&self, probe: &Probe, rows: &[(usize, Row)]) -> Found {
         let pins = || self.route.pins.iter().zip(&probe.values);
-        let has_values = |row: &&Row| {
-            let mut columns = pins().filter_map(|(pin, value)| Some((pin.as_column()?, value)));
-            columns.all(|(column, value)| row[column].sql_cmp(value).is_eq())
-        };
-        let rows = rows.iter().map(|(_, row)| row).filter(has_values);
+        let rows = rows.iter().map(|(_, row)| row).filter(|row| self.has_values(probe, row));
         let selection =
             pinned(&self.selection, pins().filter(|(pin, _)| pin.as_column().is_none()));
         match *selection == Selection::default() {
@@ -75,8 +139,10 @@ impl Selecting {
 #[async_trait]
 impl Pieces for Selecting {
     async fn next(&mut self, replay: &Replay) -> Result<Option<Vec<Piece>>> {
+        let inner = self.owners.as_ref().map(|owners| replay.within(owners));
+        let inner = inner.as_ref();
         let (computed, cached) =
-            (self.computed.next(replay).await?, std::mem::take(&mut self.cached));
+            (self.compute(inner.unwrap_or(replay)).await?, std::mem::take(&mut self.cached));
         if computed.is_none() && cached.is_empty() {
             return Ok(None);
         }
@@ -87,7 +153,9 @@ impl Pieces for Selecting {
             });
             let computed = computed.chunk_by(|a, b| a.0 == b.0).map(|rows| {
                 let probe = &this.probes[rows[0].0];
-                (this.places[rows[0].0], probe.owner, this.select(probe, rows))
+                let outer = inner.and_then(|it| it.outer_of(probe.owner));
+                let owner = outer.map_or(probe.owner, |(_, owner)| owner);
+                (this.places[rows[0].0], owner, this.select(probe, rows))
             });
             Vec::from_iter(cached.chain(computed))
         });

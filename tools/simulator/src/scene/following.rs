@@ -52,6 +52,8 @@ const VIEWS: &[&str] = &[
     "SELECT t.tag AS k, count(*) AS a, weight AS b FROM taggings t JOIN votes v USING (story) WHERE due > now() GROUP BY 1, 3",
     "SELECT story AS k, count(*) AS a, 0 AS b FROM (SELECT story, CASE WHEN weight > 5 THEN due END AS due FROM votes) v
      WHERE due > now() GROUP BY story",
+    "SELECT u.region AS k, coalesce(n, 0) AS a, u.id AS b FROM authors u LEFT JOIN
+     (SELECT author, count(*) AS n FROM votes v JOIN stories s ON s.id = story GROUP BY 1) m ON author = u.id",
 ];
 
 /// Half of the stories that are written are among the keys that are read.
