@@ -116,6 +116,10 @@ impl Snapshot for RocksSnapshot {
         self.forwards((from, &end_of(prefix)), visit, rest)
     }
 
+    fn scan_once(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
+        self.files.scan(prefix, from, visit)
+    }
+
     fn scan_between(
         &self,
         (start, end): (&[u8], &[u8]),

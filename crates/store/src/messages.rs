@@ -116,8 +116,18 @@ pub struct CopyPage {
     pub from: Bytes,
     /// The asker has every write to the shard after this, and so needs only the rows of a [baseline](crate::history::History::baseline).
     pub since: Option<Position>,
+    /// The page ends once it has this much.
+    pub full_bytes: usize,
     /// A larger page is withheld.
     pub max_bytes: Option<usize>,
+}
+
+impl CopyPage {
+    /// Asks for a page of the usual size, which skips no row.
+    pub fn new(at: Position, shard: ShardId, from: Bytes) -> CopyPage {
+        let full_bytes = crate::raw_page::PAGE_BYTES;
+        CopyPage { at, shard, from, since: None, full_bytes, max_bytes: None }
+    }
 }
 
 impl Request for CopyPage {

@@ -14,8 +14,8 @@ use crate::keys;
 use crate::read::ReadError;
 use crate::sorter::Part;
 
-/// A page ends once it has this much.
-const PAGE_BYTES: usize = 256 << 10;
+/// A page ends once it has this much, unless its asker has room for more.
+pub const PAGE_BYTES: usize = 256 << 10;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RawPage {
@@ -31,16 +31,23 @@ struct Reading {
     chunks: Vec<(ShardId, IndexId, Vec<u8>)>,
     rows: usize,
     bytes: usize,
+    /// It ends once it has so many.
+    full_bytes: usize,
     resume: Option<Bytes>,
 }
 
 impl Version {
-    /// The entries of every index of a shard, from the key `from` on.
-    pub fn raw_page(&self, shard: ShardId, from: &[u8]) -> Result<RawPage, ReadError> {
+    /// The entries of every index of a shard, from the key `from` on, up to about `full_bytes`.
+    pub fn raw_page(
+        &self,
+        shard: ShardId,
+        from: &[u8],
+        full_bytes: usize,
+    ) -> Result<RawPage, ReadError> {
         if !self.holds(shard) {
             return Err(ReadError::NotHeld);
         }
-        let (mut reading, mut lacking) = (Reading::default(), Vec::new());
+        let (mut reading, mut lacking) = (Reading { full_bytes, ..Reading::default() }, Vec::new());
         for &index in self.schema.ids() {
             let prefix = &keys::shard_prefix(index, self.bucket(shard))[..];
             if from > prefix && !from.starts_with(prefix) {
@@ -70,8 +77,8 @@ impl Reading {
     fn read(&mut self, disk: &dyn Snapshot, part: Part, from: &[u8]) -> Result<(), EngineError> {
         let (prefix, most_rows) = (keys::shard_prefix(part.0, part.1), disk.rows_per_page());
         let mut chunk = Vec::new();
-        let scanned = disk.scan(&prefix, from, &mut |key, value| {
-            if self.bytes + chunk.len() >= PAGE_BYTES || self.rows == most_rows {
+        let scanned = disk.scan_once(&prefix, from, &mut |key, value| {
+            if self.bytes + chunk.len() >= self.full_bytes || self.rows == most_rows {
                 self.resume = Some(Bytes::copy_from_slice(key));
                 return ControlFlow::Break(());
             }
@@ -100,7 +107,7 @@ impl Reading {
 impl RawPage {
     /// A page of one `part` alone.
     pub fn of(disk: &dyn Snapshot, part: Part, from: &[u8]) -> Result<RawPage, EngineError> {
-        let mut reading = Reading::default();
+        let mut reading = Reading { full_bytes: PAGE_BYTES, ..Reading::default() };
         reading.read(disk, part, from).map(|()| reading.finish())
     }
 

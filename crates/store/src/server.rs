@@ -197,7 +197,7 @@ impl Server {
     pub async fn copy_page(self: Arc<Self>, request: CopyPage) -> Result<RawPage, Declined> {
         let version = self.version(request.at).await?;
         let read = move |server: &Self| {
-            let page = version.raw_page(request.shard, &request.from);
+            let page = version.raw_page(request.shard, &request.from, request.full_bytes);
             let mut page = page.map_err(|error| server.decline(error))?;
             if let Some(since) = request.since {
                 server.skip_newer_rows((since, request.at), &mut page.resume);
@@ -262,7 +262,7 @@ impl Server {
         let (part, header) = (keys::part_of(from), &from[..keys::HEADER]);
         let (position, baseline) = self.history.baseline(positions, |it| it.is_complete(part))?;
         let mut next = keys::past_part(header);
-        let scanned = baseline.rows.scan(header, from, &mut |key, _| {
+        let scanned = baseline.rows.scan_once(header, from, &mut |key, _| {
             next = key.to_vec();
             ControlFlow::Break(())
         });

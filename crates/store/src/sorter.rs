@@ -26,6 +26,9 @@ const UNSPILLED_BLOCKS: u64 = 64;
 /// However many sorters there are, each has this part of the memory.
 const MAX_SHARES: usize = 16;
 
+/// What it takes to hold a chunk, besides its bytes.
+const CHUNK_OVERHEAD_BYTES: usize = 48;
+
 /// One shard of one index.
 pub type Part = (IndexId, Bucket);
 
@@ -64,7 +67,9 @@ pub struct Sorter {
 
 #[derive(Default)]
 struct Pile {
-    unsorted: Vec<u8>,
+    /// Chunks, and the memory that they take. To keep them in one buffer would copy them each time that it grew.
+    unsorted: Vec<Box<[u8]>>,
+    held_bytes: usize,
     runs: Vec<Vec<Block>>,
     /// One more run, of chunks that came in order.
     in_order: Vec<Block>,
@@ -137,17 +142,14 @@ impl Sorter {
         if chunk.len() > room {
             return pile.spill(chunk, spill, block_bytes);
         }
-        self.held_bytes -= pile.unsorted.capacity();
-        pile.unsorted.extend_from_slice(chunk);
-        self.held_bytes += pile.unsorted.capacity();
+        pile.unsorted.push(chunk.into());
+        pile.held_bytes += chunk.len() + CHUNK_OVERHEAD_BYTES;
+        self.held_bytes += chunk.len() + CHUNK_OVERHEAD_BYTES;
         while self.held_bytes > room {
-            let pile = self
-                .piles
-                .values_mut()
-                .max_by_key(|pile| pile.unsorted.capacity())
-                .expect("some are held");
-            let unsorted = std::mem::take(&mut pile.unsorted);
-            self.held_bytes -= unsorted.capacity();
+            let pile =
+                self.piles.values_mut().max_by_key(|pile| pile.held_bytes).expect("some are held");
+            let unsorted = std::mem::take(&mut pile.unsorted).concat();
+            self.held_bytes -= std::mem::take(&mut pile.held_bytes);
             pile.spill(&unsorted, spill, block_bytes)?;
         }
         Ok(())
@@ -178,8 +180,9 @@ impl Sorter {
             let Some(((index, bucket), mut pile)) = self.piles.pop_first() else { return Ok(None) };
             pile.runs.push(pile.in_order);
             self.key = keys::shard_prefix(index, bucket).to_vec();
-            let mut rest = Vec::with_capacity(pile.unsorted.len());
-            sorted(&pile.unsorted).for_each(|entry| rest.extend_from_slice(entry));
+            let unsorted = std::mem::take(&mut pile.unsorted).concat();
+            let mut rest = Vec::with_capacity(unsorted.len());
+            sorted(&unsorted).for_each(|entry| rest.extend_from_slice(entry));
             self.merge = Merge::of(rest, pile.runs, &self.spill)?;
         }
         let head = &self.merge.0.peek().expect("it is not empty").0;

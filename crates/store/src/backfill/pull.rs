@@ -27,6 +27,8 @@ use crate::messages::Declined;
 const PAGE_ROWS: (u64, u64) = (16 << 10, 1 << 10);
 /// Smaller pages would cost more in messages, for each worker that shares them, than they spare.
 const ROWS_PER_WORKER: u64 = 192;
+/// A page's hops between threads cost as much as the messages of so many more.
+const LEAST_WORKERS: u64 = 8;
 const MIN_PAGE_ROWS: u64 = 16;
 
 /// Enough to overlap the reading of one page from this disk with the storing of another.
@@ -252,8 +254,8 @@ impl Scan<'_> {
     fn page_rows(&self, share: f32) -> u64 {
         let workers = self.backfills.0.replica.stream.head().state.placement.up_workers().len();
         let most = PAGE_ROWS.0.max(PAGE_ROWS.1 * workers as u64);
-        let rows =
-            ((most as f32 * share.powi(2)) as u64).max(ROWS_PER_WORKER * (1 + workers as u64));
+        let rows = ((most as f32 * share.powi(2)) as u64)
+            .max(ROWS_PER_WORKER * (LEAST_WORKERS + workers as u64));
         self.max_rate().map_or(rows, |rate| rows.min(rate / 8 + 1))
     }
 

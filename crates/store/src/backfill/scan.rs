@@ -99,7 +99,7 @@ impl Version {
         let (max_rows, meter) =
             (pull.max_rows.min(self.rows.rows_per_page() as u64), Meter::start());
         let is_computed = layouts.iter().any(|layout| layout.computation.is_some());
-        self.rows.scan(prefix, prefix.max(&pull.from), &mut |key, value| {
+        self.rows.scan_once(prefix, prefix.max(&pull.from), &mut |key, value| {
             let is_spent = is_computed && page.scanned > 0 && meter.spent() >= fuel::PAGE;
             if page.scanned >= max_rows || bytes >= max_bytes || is_spent {
                 page.resume = Some(Bytes::copy_from_slice(key));

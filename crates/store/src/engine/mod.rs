@@ -191,6 +191,10 @@ pub trait Snapshot: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, EngineError>;
     /// Visits in order the keys that start with `prefix` and are at least `from`, which does too.
     fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError>;
+    /// Likewise, for rows that will not be wanted again, and so are not worth caching.
+    fn scan_once(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
+        self.scan(prefix, from, visit)
+    }
     /// Visits the keys from `start` and below `end`, in order or the reverse.
     fn scan_between(
         &self,

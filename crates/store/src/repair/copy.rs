@@ -24,7 +24,7 @@ use crate::Bucket;
 use crate::holdings::Holding;
 use crate::inflow::{Cursor, Inflow, Page};
 use crate::messages::{CopyPage, Declined};
-use crate::raw_page::RawPage;
+use crate::raw_page::{PAGE_BYTES, RawPage};
 use crate::server::Server;
 use crate::store::Replica;
 use crate::writer::{Condition, Writer};
@@ -36,7 +36,11 @@ const CONCURRENT_COPIES: usize = 2;
 const FULL_PAGE_SLOTS: usize = 8;
 
 /// That part of the bytes of a page.
-const SLOT_BYTES: usize = 32 << 10;
+const SLOT_BYTES: usize = PAGE_BYTES / FULL_PAGE_SLOTS;
+/// A shard has one page on its way, so small ones would bind it to the round trip. Together they may take one
+/// part in so many of the memory for work in bulk.
+const MAX_PAGE_BYTES: usize = 2 << 20;
+const MEMORY_SHARE: usize = 16;
 
 /// The bytes a second, for each core, that a worker's copies take their share of, and the least that they get:
 /// however much clients suffer, the shards are at risk until they are copied.
@@ -94,6 +98,10 @@ async fn copy(
         slots.acquire_many(FULL_PAGE_SLOTS as u32).await.expect("the semaphore is never closed")
     };
     let mut room = full_room().await;
+    let limits = replica.engine.bulk_limits();
+    let in_flight = backfills.cores().min(limits.threads) * CONCURRENT_COPIES;
+    let full_bytes =
+        (limits.memory_bytes / MEMORY_SHARE / in_flight).clamp(PAGE_BYTES, MAX_PAGE_BYTES);
     let peers = peers(replica, shard);
     // How many peers in a row have given nothing. Each may be damaged in another place. An index that
     // one lacks is done without, and filled later, only when none of them has given it.
@@ -108,7 +116,14 @@ async fn copy(
                 return;
             };
             let max_bytes = (room.num_permits() == 1).then_some(SLOT_BYTES);
-            let request = CopyPage { at, shard, from: from.clone(), since: Some(since), max_bytes };
+            let request = CopyPage {
+                at,
+                shard,
+                from: from.clone(),
+                since: Some(since),
+                full_bytes,
+                max_bytes,
+            };
             let reply = replica.endpoint.call(peer, request, CALL_TIMEOUT).await;
             let is_withheld = matches!(reply, Ok(Err(Declined::NeedsRoom(_))));
             let mut page = reply.ok().and_then(Result::ok);

@@ -84,7 +84,7 @@ pub async fn rewrite_part(
         let mut page = replica.host.blocking(read).await;
         let mut peers = peers(replica, shard).into_iter();
         while let (None, Some(peer)) = (&page, peers.next()) {
-            let request = CopyPage { at, shard, from: from.clone(), since: None, max_bytes: None };
+            let request = CopyPage::new(at, shard, from.clone());
             page = ask(replica, &peer, request).await;
             page.take_if(|page| page.lacking.contains(&index));
             page.iter_mut().for_each(|page| page.chunks.retain(|of| of == index));

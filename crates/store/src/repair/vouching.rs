@@ -169,7 +169,7 @@ pub async fn reads_through(
     let (mut next, mut failures) = (Some(Bytes::new()), 0);
     while let Some(from) = next.clone() {
         let (began, at) = (Instant::now(), replica.history.applied());
-        match ask(replica, peer, CopyPage { at, shard, from, since: None, max_bytes: None }).await {
+        match ask(replica, peer, CopyPage::new(at, shard, from)).await {
             Some(page) => {
                 yield_to_clients(backfills, began, page.bytes()).await;
                 (next, failures) = (page.resume, 0);
