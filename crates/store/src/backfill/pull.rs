@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use weir_cluster::Placement;
@@ -70,10 +70,7 @@ impl Backfills {
         let mut open = self.0.replica.writer.lock().await.intake().subscribe();
         let mut tasks: BTreeMap<Arc<[Pass]>, JoinHandle<()>> = BTreeMap::new();
         loop {
-            // An entry's passes begin one by one. A worker that saw only some would group them unlike all others.
-            let writer = self.0.replica.writer.lock().await;
-            let mut passes = open.borrow_and_update().clone();
-            drop(writer);
+            let mut passes = between_entries(&mut open, &self.0.replica.writer).await;
             let is_open = |pass: &Pass| passes.get(&pass.index) == Some(pass);
             let ended = tasks.extract_if(.., |passes, _| !passes.iter().any(is_open));
             ended.for_each(|(_, task)| task.abort());
@@ -268,7 +265,28 @@ impl Scan<'_> {
     }
 }
 
+/// The passes that are open while the `writer` is applying no entry. An entry's passes begin one by one, on another
+/// thread. A worker that saw only some would group them unlike all others, and their convoys would wait for it for ever.
+async fn between_entries<P: Clone, W>(passes: &mut watch::Receiver<P>, writer: &Mutex<W>) -> P {
+    let _writer = writer.lock().await;
+    passes.borrow_and_update().clone()
+}
+
 fn source_address(placement: &Placement, source: ShardId, failures: usize) -> Option<&Address> {
     let live: Vec<_> = placement.live_replicas(source).collect();
     Some(placement.address(live[failures.checked_rem(live.len())?]))
+}
+
+#[test]
+fn the_passes_of_one_entry_are_seen_together() {
+    use futures::FutureExt;
+    let (intake, mut passes) = watch::channel(Vec::new());
+    let writer = Mutex::new(intake);
+    let applying = writer.try_lock().unwrap();
+    applying.send_modify(|passes| passes.push(IndexId(1)));
+    let mut seen = Box::pin(between_entries(&mut passes, &writer));
+    assert_eq!((&mut seen).now_or_never(), None);
+    applying.send_modify(|passes| passes.push(IndexId(2)));
+    drop(applying);
+    assert_eq!(seen.now_or_never(), Some(vec![IndexId(1), IndexId(2)]));
 }
