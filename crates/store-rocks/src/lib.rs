@@ -233,6 +233,10 @@ impl Engine for RocksEngine {
         self.generations.space()
     }
 
+    fn room_if_emptied(&self) -> Option<u64> {
+        self.generations.room_if_emptied()
+    }
+
     fn wait_for_space(&self, waits: bool) {
         self.generations.gives_up.store(!waits, Ordering::SeqCst);
     }

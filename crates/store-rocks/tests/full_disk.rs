@@ -119,16 +119,20 @@ fn fill(
     }
 }
 
+/// RocksDB removes files in the background.
+fn await_room(engine: &RocksEngine, bytes: u64) {
+    let is_freed = |_| {
+        sleep(Duration::from_millis(100));
+        engine.space().for_rows > bytes
+    };
+    assert!((0..100).any(is_freed), "{:?}", engine.space());
+}
+
 /// Checks that most of the room of a third of the rows comes back, and that the others are all there.
 fn assert_freed(engine: &RocksEngine, left: &Keys) {
     engine.flush().unwrap();
     engine.reclaim();
-    // RocksDB removes files in the background.
-    let is_freed = |_| {
-        sleep(Duration::from_millis(100));
-        engine.space().for_rows > 24 * MIB
-    };
-    assert!((0..100).any(is_freed), "{:?}", engine.space());
+    await_room(engine, 24 * MIB);
     let mut found = Keys::new();
     let mut note = |key: &[u8], _: &[u8]| {
         found.insert(key.into());
@@ -206,23 +210,24 @@ fn a_flush_that_fits_is_not_given_the_room_that_the_store_holds() {
     assert!(free() < 30 * MIB, "{} MiB are free", free() / MIB);
 }
 
-/// A known issue: see `journal/bugs/new-used-up-reserve-stays-full.md`. If it cannot be run, it fails as expected.
+/// A store that has no room to compact relies on this, to be copied anew from its peers.
 #[test]
-#[should_panic(expected = "it stays full")]
-fn deleting_frees_a_store_that_has_used_up_its_reserve() {
-    let is_freed = |engine: &RocksEngine| {
+fn a_store_that_has_used_up_its_reserve_has_the_room_that_it_foretold_once_it_is_wiped() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    disk.with_engine(|engine| {
+        assert_eq!(engine.room_if_emptied(), None);
         let rows = Vec::from_iter((0..2_540).map(ascending));
         // The second parcel finds no room until the store gives up what it holds.
         let (most, rest) = rows.split_at(2_436);
         for keys in [most, rest] {
             apply(engine, &keys.iter().cloned().collect(), Some(50_000), true);
         }
-        apply(engine, &most.iter().step_by(3).cloned().collect(), None, false);
-        engine.flush().unwrap();
-        engine.reclaim();
-        engine.space().for_rows > 0
-    };
-    assert!(SmallDisk::mount().is_some_and(|disk| disk.with_engine(is_freed)), "it stays full");
+        let room = engine.room_if_emptied().expect("the reserve is used up");
+        assert!(room > 100 * MIB, "{} MiB", room / MIB);
+        // The first attempt may fail, and gives up the last of what the store holds.
+        engine.wipe().or_else(|_| engine.wipe()).unwrap();
+        await_room(engine, room - MIB);
+    });
 }
 
 /// A flush waits for compactions, which may fail for ever on a full disk. Nobody tends a store that is being closed.

@@ -53,6 +53,15 @@ impl Generations {
         Space { for_rows: if self.is_full() { 0 } else { for_rows }, for_deletes, disk: self.disk }
     }
 
+    /// A step of a compaction can take half of the reserve.
+    pub fn room_if_emptied(&self) -> Option<u64> {
+        let Usage { spare, reserve, .. } = self.usage().filter(|it| it.spare < it.reserve / 2)?;
+        Some(
+            (spare + self.current().property(properties::LIVE_SST_FILES_SIZE))
+                .saturating_sub(reserve),
+        )
+    }
+
     /// Whether so little room is left that writes are refused, or soon will be.
     pub fn is_tight(&self) -> bool {
         self.usage().is_some_and(|usage| usage.spare < 2 * usage.reserve)

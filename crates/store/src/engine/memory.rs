@@ -44,6 +44,8 @@ pub enum Room {
     Tight,
     /// Only what its reserve is for.
     Reserve,
+    /// Nothing, until the store is replaced. There would then be so many bytes.
+    UsedUp(u64),
 }
 
 /// The rows that fail their checksums.
@@ -174,8 +176,16 @@ impl Engine for MemoryEngine {
     }
 
     fn space(&self) -> Space {
-        let for_rows = if self.0.lock().room == Room::Reserve { 0 } else { u64::MAX };
+        let for_rows = if matches!(self.0.lock().room, Room::Reserve | Room::UsedUp(_)) {
+            0
+        } else {
+            u64::MAX
+        };
         Space { for_rows, for_deletes: u64::MAX, disk: None }
+    }
+
+    fn room_if_emptied(&self) -> Option<u64> {
+        if let Room::UsedUp(bytes) = self.0.lock().room { Some(bytes) } else { None }
     }
 
     fn has_room_for(&self, prefixes: &[&[u8]]) -> bool {
@@ -185,7 +195,7 @@ impl Engine for MemoryEngine {
             Room::Ample => true,
             Room::Little => rows() <= written.len() / 4,
             Room::Tight => prefixes.is_empty(),
-            Room::Reserve => false,
+            Room::Reserve | Room::UsedUp(_) => false,
         }
     }
 
@@ -204,6 +214,9 @@ impl Engine for MemoryEngine {
         let successor = disk.successor.take().ok_or_else(EngineError::no_successor)?;
         (disk.written, disk.flushed, disk.damage) = (successor.clone(), successor, Arc::default());
         disk.old_damage = None;
+        if let Room::UsedUp(_) = disk.room {
+            disk.room = Room::Tight;
+        }
         Ok(())
     }
 

@@ -104,6 +104,8 @@ pub trait Engine: Send + Sync {
     }
     /// The room on the disk. It may block.
     fn space(&self) -> Space;
+    /// The room for rows that it would have if it were wiped, if too little of the reserve is left for its compactions. It may block.
+    fn room_if_emptied(&self) -> Option<u64>;
     /// Sets whether writes and flushes wait for space, as they do at first, or fail. It holds for those that are waiting.
     fn wait_for_space(&self, _waits: bool) {}
     /// Whether the disk has room for another copy of what is under `prefixes`, and a reserve beyond.

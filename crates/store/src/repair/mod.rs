@@ -13,6 +13,7 @@
 mod copy;
 mod rewrite;
 mod stranded;
+mod used_up;
 mod vouching;
 
 use std::sync::Arc;
@@ -48,6 +49,7 @@ const LEAST_SHARE: f32 = 0.3;
 
 /// Runs for the life of the node.
 pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfills) {
+    tokio::spawn(used_up::watch(replica.clone()));
     let (mut rewrite, mut had_room) = (None, true);
     let mut waiting_since = Instant::now();
     let mut inflow =

@@ -382,6 +382,24 @@ fn two_stores_with_no_room_that_are_damaged_in_every_shard_are_mended() {
     assert!(world.status().unwrap().problems.is_empty(), "they wait for each other");
 }
 
+#[test]
+fn a_store_that_has_used_up_its_reserve_is_copied_anew_once_it_would_fit_and_its_peers_are_well() {
+    let mut world = World::new(3, 45);
+    world.model.borrow_mut().pause = true;
+    world.until("the writer rests", |world| world.model.borrow().paused);
+    let disks = [1, 2].map(|worker| world.machines[worker].disk.borrow().clone());
+    for rooms in [[Room::UsedUp(1000), Room::Ample], [Room::UsedUp(1 << 30); 2]] {
+        disks.iter().zip(rooms).for_each(|(disk, room)| disk.set_room(room));
+        world.run_for(110 * SECOND);
+        assert_eq!(rebuilds(&mut world), [0; 3]);
+    }
+    let keys = keys_under(&world, &BY_ID.0.to_be_bytes());
+    disks[1].set_room(Room::Ample);
+    world.until("it is emptied", |world| rebuilds(world) == [0, 1, 0]);
+    assert!(least_copies(&world, &keys) >= 2, "a single copy is left");
+    world.audit();
+}
+
 /// Makes the stores of `workers` stale, and stops the writer, which would not outlive a restart of worker 0.
 fn make_stale(world: &mut World, workers: Range<usize>) {
     workers.for_each(|worker| world.machines[worker].disk.borrow().fail_writes());
