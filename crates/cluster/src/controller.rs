@@ -327,10 +327,8 @@ impl Controller {
         };
         let reports =
             placement.workers.values().filter_map(|it| self.reports.recent(&it.address, now));
-        placement.is_placed()
-            && placement.has_too_few_shards()
-            && state.migrations.is_empty()
-            && placement.shards().flat_map(|(_, all)| all).all(|it| it.serving && !it.leaving)
+        placement.is_due_to_split()
+            && !state.has_migration_at_work()
             && reports.into_iter().all(is_ready)
     }
 

@@ -145,6 +145,14 @@ impl Placement {
         self.shards.len() < (workers * MIN_SHARDS_PER_WORKER).min(MAX_SHARDS.into())
     }
 
+    /// Whether there are too few shards, none of them is moving, and no disk is full.
+    pub fn is_due_to_split(&self) -> bool {
+        self.is_placed()
+            && self.has_too_few_shards()
+            && self.shards().flat_map(|(_, all)| all).all(|it| it.serving && !it.leaving)
+            && !self.workers.values().any(|member| member.up && member.disk_full)
+    }
+
     /// Whether the shards exist yet. Until they do, there are no tables.
     pub fn is_placed(&self) -> bool {
         !self.shards.is_empty()

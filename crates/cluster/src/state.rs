@@ -156,7 +156,7 @@ impl ClusterState {
             Command::Adjust { base, adjustments } => {
                 // Loads, backfills and checks of constraints keep count by shard.
                 let is_in_the_way =
-                    adjustments.contains(&Adjustment::Split) && !self.migrations.is_empty();
+                    adjustments.contains(&Adjustment::Split) && self.has_migration_at_work();
                 expect(!is_in_the_way, "a migration is running")?;
                 expect(*base == self.placement.version, "the placement has changed")
             }
@@ -240,6 +240,12 @@ impl ClusterState {
     /// The progress of `index`, until its migration ends.
     pub fn backfill(&self, index: IndexId) -> Option<Backfill> {
         self.migrations.values().find_map(|running| running.backfills.get(&index)).copied()
+    }
+
+    /// Whether any migration is doing more than wait for its turn.
+    pub(crate) fn has_migration_at_work(&self) -> bool {
+        let only_waits = |it: &crate::Migration| it.waits.is_some() && it.fills.is_empty();
+        !self.migrations.values().all(|running| only_waits(&running.migration))
     }
 
     /// Whether `index` is declared, and reads cannot rely on it yet.

@@ -46,6 +46,8 @@ enum Attempt {
     Blocked(MigrationId),
     /// It must take these locks first.
     Unlocked(Relations),
+    /// It must wait while the shards get their chance to [split](crate::split).
+    HeldBack,
     /// Another change got there first.
     Overtaken,
     /// It must [fill](crate::fill) a table first.
@@ -99,6 +101,16 @@ impl Migrations {
             true => guard.check().map(|()| None),
             false => guard.run(async { Ok(Some(self.0.turn.lock().await)) }).await,
         }
+    }
+
+    /// Waits while new migrations are held back for an overdue split.
+    pub(crate) async fn make_way_for_split(&self, guard: &Guard) -> Result<()> {
+        guard
+            .run(async {
+                self.0.due_split.outlast_round().await;
+                Ok(())
+            })
+            .await
     }
 
     /// Runs a lone statement. Returns once every connection sees the change. If it has to wait, the cluster
@@ -209,7 +221,7 @@ impl Migrations {
             let mut is_left_to_cluster = matches!(attempt, Attempt::Blocked(_))
                 && awaits_load(&draft)
                 || draft.fill().is_some();
-            if let Attempt::Blocked(_) | Attempt::Unlocked(_) = attempt {
+            if let Attempt::Blocked(_) | Attempt::Unlocked(_) | Attempt::HeldBack = attempt {
                 // It holds nothing while it waits, so it is in no deadlock.
                 contention.release();
                 wait.locks.release();
@@ -240,6 +252,7 @@ impl Migrations {
             match attempt {
                 Attempt::Blocked(id) => wait.for_migration(&draft, id, guard).await?,
                 Attempt::Unlocked(wanted) => wait.for_locks(&draft, &wanted, guard).await?,
+                Attempt::HeldBack => self.make_way_for_split(guard).await?,
                 Attempt::Overtaken => _ = attempts.next(),
                 Attempt::Unfilled if statement.is_some() => _ = attempts.next(),
                 attempt => return Ok((attempt, draft, notices)),
@@ -300,7 +313,7 @@ impl Migrations {
             transaction.refresh(&step, draft.catalog().clone()).await?;
             let attempt = self.attempt(&draft, Some(transaction), wait, race).await?;
             drop(turn);
-            if let Attempt::Blocked(_) | Attempt::Unlocked(_) = attempt {
+            if let Attempt::Blocked(_) | Attempt::Unlocked(_) | Attempt::HeldBack = attempt {
                 // The commits that it waits for may be held back by its read locks.
                 contention.release();
             }
@@ -310,6 +323,7 @@ impl Migrations {
                 Attempt::Blocked(id) => {
                     unless(wait.for_migration(&draft, id, guard), conflict).await?
                 }
+                Attempt::HeldBack => unless(self.make_way_for_split(guard), conflict).await?,
                 Attempt::Unlocked(wanted) => {
                     unless(wait.for_locks(&draft, &wanted, guard), conflict).await?;
                 }
@@ -354,6 +368,9 @@ impl Migrations {
         let mut phases = Phases::of(draft)?;
         if let Some(id) = Footprint::blocker(draft, &phases) {
             return Ok(Attempt::Blocked(id));
+        }
+        if phases.migration.is_some() && self.0.due_split.holds_back() {
+            return Ok(Attempt::HeldBack);
         }
         // One that has work to do takes its locks when that is done.
         let mut wanted = match phases.migration {

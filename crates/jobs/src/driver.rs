@@ -48,7 +48,9 @@ impl Migrations {
         let mut step = self.0.stream.head();
         loop {
             let (address, locks) = (self.0.endpoint.address(), self.0.gateway.lock_table());
-            locks.observe(&step.state.placement);
+            let placement = &step.state.placement;
+            locks.observe(placement);
+            self.0.due_split.observe(placement.is_due_to_split().then(|| placement.shard_count()));
             let mut jobs = jobs(&step.state, address, &self.0.held.lock());
             jobs.extend(lock_jobs(&step.state, address, locks));
             running.extract_if(.., |job, _| !jobs.contains(job)).for_each(|(_, task)| task.abort());

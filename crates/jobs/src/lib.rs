@@ -21,6 +21,7 @@ mod pace;
 mod progress;
 mod renewal;
 mod restage;
+mod split;
 mod staging;
 mod wait;
 
@@ -68,13 +69,14 @@ struct Parts {
     held: Mutex<Vec<MigrationId>>,
     /// How many lessons are being learned.
     learning: AtomicUsize,
+    due_split: split::DueSplit,
 }
 
 impl Migrations {
     /// Starts doing the share of the worker at `endpoint` in every migration.
     pub fn start(gateway: &weir_txn::Gateway) -> Migrations {
         let shares = gateway.shares();
-        let (turn, held, learning) = Default::default();
+        let (turn, held, learning, due_split) = Default::default();
         let parts = Parts {
             gateway: gateway.clone(),
             endpoint: gateway.endpoint().clone(),
@@ -86,6 +88,7 @@ impl Migrations {
             turn,
             held,
             learning,
+            due_split,
         };
         let migrations = Migrations(Arc::new(parts));
         migrations.serve_checks();

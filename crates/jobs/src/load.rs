@@ -176,6 +176,10 @@ impl Load {
         now: i64,
     ) -> Result<Option<Load>> {
         let worker = &migrations.0.gateway;
+        // The snapshot of one that has read anything would grow too old.
+        if copy.is_some() && observed.reads.is_empty() {
+            migrations.make_way_for_split(&guard).await?;
+        }
         let (flights, flight_bytes) = guard.run(lease_flights(&grant)).await?;
         let declaring = migrations.declare_load((table, copy.is_none()), &mut observed);
         let Some((hold, declared)) = guard.run(declaring).await.map_err(harmless)? else {
