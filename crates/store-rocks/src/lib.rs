@@ -7,7 +7,7 @@ mod ballast;
 mod disk_watch;
 mod files;
 mod generations;
-mod influx;
+mod level_zero;
 mod manifest;
 mod obsolete;
 mod options;
@@ -33,7 +33,7 @@ use weir_store::engine::{
 };
 
 use self::generations::{Generation, Generations, reserve_at};
-use self::influx::Influx;
+use self::level_zero::LevelZero;
 use self::obsolete::Obsolete;
 use self::options::{MEMTABLES, Sizes, memtable_bytes, options};
 use self::parcel::RocksParcel;
@@ -74,7 +74,7 @@ pub struct RocksEngine {
     stored_bytes: AtomicU64,
     obsolete: Obsolete,
     warming: Mutex<Warming>,
-    influx: Arc<Influx>,
+    level_zero: Arc<LevelZero>,
 }
 
 impl RocksEngine {
@@ -98,7 +98,7 @@ impl RocksEngine {
             stored_bytes: AtomicU64::default(),
             obsolete: Obsolete::default(),
             warming: Mutex::default(),
-            influx: Arc::default(),
+            level_zero: Arc::default(),
         })
     }
 
@@ -163,7 +163,6 @@ impl Engine for RocksEngine {
             self.generation().make_way_for_large_value();
         }
         self.obsolete.note(batch);
-        self.influx.note(batch);
         let write = writer_of(batch);
         self.generations.persevere(&write)?;
         self.generations.mirror(write);
@@ -176,7 +175,7 @@ impl Engine for RocksEngine {
 
     fn parcel(&self) -> Box<dyn Parcel> {
         Box::new(RocksParcel::new(
-            (self.generations.clone(), self.influx.clone()),
+            (self.generations.clone(), self.level_zero.clone()),
             self.options.clone(),
             self.sizes.step_bytes,
             self.large_value_bytes,
@@ -252,7 +251,7 @@ impl Engine for RocksEngine {
     fn tend(&self) {
         self.generations.pace_compactions();
         let generation = self.generation();
-        self.influx.tend(&generation, self.sizes, || self.space().for_rows);
+        self.level_zero.tighten(&generation);
         self.stored_bytes
             .store(generation.property(properties::LIVE_SST_FILES_SIZE), Ordering::Relaxed);
         self.generations.hold_room();

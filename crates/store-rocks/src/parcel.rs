@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter};
 use weir_store::engine::{Batch, EngineError, Parcel, Write};
 
-use super::influx::Influx;
+use super::level_zero::LevelZero;
 use super::resident::{Header, header_of};
 use super::{Generation, Generations, LEVELS, end_of, engine_error};
 
@@ -30,7 +30,7 @@ self_cell::self_cell!(
 
 pub struct RocksParcel {
     generations: Arc<Generations>,
-    influx: Arc<Influx>,
+    level_zero: Arc<LevelZero>,
     /// The one whose folder has the files.
     generation: Arc<Generation>,
     options: Options,
@@ -55,7 +55,7 @@ impl Generation {
 
 impl RocksParcel {
     pub(super) fn new(
-        (generations, influx): (Arc<Generations>, Arc<Influx>),
+        (generations, level_zero): (Arc<Generations>, Arc<LevelZero>),
         options: Options,
         file_bytes: u64,
         large_value_bytes: usize,
@@ -63,7 +63,7 @@ impl RocksParcel {
         let generation = generations.current();
         Self {
             generations,
-            influx,
+            level_zero,
             generation,
             options,
             files: Vec::new(),
@@ -77,7 +77,7 @@ impl RocksParcel {
 
     /// An empty parcel, for a few keys that go with this one.
     fn sibling(&self) -> Self {
-        let engine = (self.generations.clone(), self.influx.clone());
+        let engine = (self.generations.clone(), self.level_zero.clone());
         Self::new(engine, self.options.clone(), self.file_bytes, usize::MAX)
     }
 
@@ -227,7 +227,7 @@ impl Parcel for RocksParcel {
         if self.has_large_value {
             self.generations.current().make_way_for_large_value();
         }
-        self.influx.admit(self.files.len(), &self.generations.current());
+        self.level_zero.admit(self.files.len(), &self.generations.current());
         self.generations.persevere(|generation| self.ingest(batch, generation))?;
         self.generations.mirror(|successor| self.ingest(batch, successor));
         Ok(())

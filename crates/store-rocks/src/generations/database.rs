@@ -15,7 +15,6 @@ use weir_types::HashSet;
 use super::directory::Directory;
 use super::faults::{FaultListener, Faults};
 use crate::disk_watch::DiskWatch;
-use crate::influx::COMPACTED_FILES;
 use crate::parcel::PARCELS;
 use crate::resident::Resident;
 use crate::{MAX_DELETED, RocksSnapshot, engine_error, manifest};
@@ -23,6 +22,8 @@ use crate::{MAX_DELETED, RocksSnapshot, engine_error, manifest};
 /// How long there are no compactions after one has failed, unless there is room for them sooner. Each would
 /// fill the disk again for a moment.
 const COMPACTION_PAUSE: Duration = Duration::from_secs(60);
+/// RocksDB compacts the files of level 0 once there are this many.
+const COMPACTED_FILES: u64 = 4;
 const LARGE_VALUE_PATIENCE: Duration = Duration::from_secs(1);
 const LARGE_VALUE_POLL: Duration = Duration::from_millis(5);
 
