@@ -40,13 +40,6 @@ impl Promises {
         promised
     }
 
-    /// Whether there was so much room a moment ago that there is no need to measure it again.
-    fn is_ample(&self, now: Instant) -> bool {
-        self.recent
-            .back()
-            .is_some_and(|&(at, room)| room >= 2 * AMPLE_BYTES && now < at + PROMISE_LIFETIME / 2)
-    }
-
     /// Whether any of `room` is left for work in bulk.
     fn ask(&mut self, room: u64, now: Instant) -> bool {
         self.asked_at = Some(now);
@@ -67,9 +60,6 @@ impl Replica {
 
     /// Whether a page of a backfill or of a copy may be stored now.
     pub async fn has_spare_room(&self) -> bool {
-        if self.promises.lock().is_ample(Instant::now()) {
-            return true;
-        }
         let room = self.space().await.for_rows;
         self.promises.lock().ask(room, Instant::now())
     }
