@@ -1,7 +1,7 @@
 //! One cell: the [head](crate::head) of one key, with what it costs to keep and to do without.
 //!
-//! A cell that is patched often and not read is dropped, once the patches have cost about as much as fetching it
-//! again would.
+//! A cell that is not read is dropped, once following its key has cost about as much as fetching it again would. A copy of
+//! another worker's cell is cheap to fetch, so a key that is written more than it is read comes to be followed only there.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,11 +12,11 @@ use weir_types::{Digest, IndexId, Key, Position};
 use crate::cache::Weigh;
 use crate::head::{Effect, Head, Retention, Version};
 use crate::limits::{
-    COST_PER_PAST, LEAST_SPARED_COST, MAX_PAST_POSITIONS, MAX_UNREAD_PATCHES,
-    MAX_UNREAD_PATCHES_OF_MERGED, REPRIEVES, ROW_COST,
+    COST_PER_PAST, LEAST_SPARED_COST, LEAST_UNREAD_BATCHES, MAX_PAST_POSITIONS, MERGED_MISS_COST,
+    MISS_COST, PATCH_COST, REPRIEVES,
 };
 use crate::live::Followed;
-use crate::shape::{Part, Patch};
+use crate::shape::{Part, Patch, Shape};
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct CellId {
@@ -30,6 +30,18 @@ impl CellId {
     #[inline]
     pub fn of(range: &Range) -> Option<CellId> {
         Part::of(range).map(|part| CellId { index: range.index, key: range.key.clone(), part })
+    }
+
+    pub fn in_shape(shape: &Shape, key: &Key) -> CellId {
+        CellId { index: shape.index, key: key.clone(), part: shape.part }
+    }
+
+    /// The range of its first `rows`.
+    pub fn range(&self, rows: usize) -> Range {
+        Range {
+            reverse: self.part == Part::Last,
+            ..Range::head(self.index, self.key.clone(), rows)
+        }
     }
 }
 
@@ -67,8 +79,8 @@ pub struct Cell {
     pub through: Position,
     /// What computing it has cost, if it is of a materialization.
     cost: u32,
-    /// The patches since it was last read, and the reads since it was last asked.
-    unread: std::cell::Cell<u32>,
+    /// What following has cost since it was last read, and the reads since it was last asked.
+    spent: std::cell::Cell<u32>,
     reads: std::cell::Cell<u8>,
     /// How often it has been spared from eviction for its cost, since it was last of use.
     spared: std::cell::Cell<u8>,
@@ -94,7 +106,7 @@ impl Cell {
             interest,
             through: at,
             cost: cost as u32,
-            unread: 0.into(),
+            spent: 0.into(),
             reads: 0.into(),
             spared: 0.into(),
         }
@@ -120,7 +132,7 @@ impl Cell {
 
     #[inline]
     pub fn note_read(&self) {
-        self.unread.set(0);
+        self.spent.set(0);
         self.spared.set(0);
         self.reads.set(self.reads.get().saturating_add(1));
     }
@@ -136,11 +148,9 @@ impl Cell {
             || other.head.depth() < usize::MAX && self.head.depth() >= other.head.depth()
     }
 
-    /// Applies those of some `patches` that it lacks, which are in order. Says whether it is still worth keeping.
+    /// Applies those of some `patches` that it lacks, which are in order. Says whether it can still be kept.
     pub fn apply(&mut self, patches: &[Patch], pinned: &[Position]) -> bool {
         let shape = &self.interest.followed.shape;
-        let most =
-            if shape.columns == 0 { MAX_UNREAD_PATCHES_OF_MERGED } else { MAX_UNREAD_PATCHES };
         // No reader needs the versions in between, unless it has pinned one.
         let is_unseen = |a: &Patch, b: &Patch| !pinned.iter().any(|at| (a.at..b.at).contains(at));
         let recent = (self.cost() / COST_PER_PAST).min(MAX_PAST_POSITIONS) as usize;
@@ -154,12 +164,29 @@ impl Cell {
                 deltas,
                 (together[0].at..=last.at, Retention { pinned, recent }),
             ) {
-                Effect::Unseen => {}
-                Effect::Changed => *self.unread.get_mut() += 1,
+                Effect::Unseen => self.spend(PATCH_COST / 2),
+                Effect::Changed => self.spend(PATCH_COST),
                 Effect::Lost => return false,
             }
         }
-        self.unread.get() <= most.max(self.cost / ROW_COST as u32)
+        true
+    }
+
+    fn spend(&self, cost: u64) {
+        self.spent.set(self.spent.get().saturating_add(cost as u32));
+    }
+
+    /// Counts the `cost` of working out some changes to its key. Says whether it is still worth keeping.
+    pub fn pays(&self, cost: u64) -> bool {
+        let Followed { shape, operator, .. } = &*self.interest.followed;
+        let is_merged = shape.columns == 0 && operator.is_none();
+        let price = self.cost() + if is_merged { MERGED_MISS_COST } else { MISS_COST };
+        // One large write says little of those to come.
+        self.spend(cost.min(price / LEAST_UNREAD_BATCHES));
+        if u64::from(self.spent.get()) > price && self.head.version.take_service() {
+            self.note_read();
+        }
+        u64::from(self.spent.get()) <= price
     }
 }
 
@@ -197,13 +224,15 @@ mod tests {
     /// Law 10: what is spent on a cell between two reads is bounded, however many changes come.
     #[test]
     fn a_cell_that_nobody_reads_is_given_up_once_patches_have_cost_what_it_did() {
-        for (cost, patches) in [(0, MAX_UNREAD_PATCHES_OF_MERGED), (5000 * ROW_COST, 5000)] {
+        for (cost, patches) in
+            [0, 5000].map(|it| (it * PATCH_COST, MERGED_MISS_COST / PATCH_COST + it))
+        {
             let interest = Interest::new(Followed::alone(shape(Part::First)), &Key::EMPTY);
             let nothing = Prefix { is_complete: true, ..Prefix::default() };
             let mut cell = Cell::new(interest, (nothing, 2), Position(0), cost);
             let insert = |cell: &mut Cell, at: i64| {
                 let (key, delta) = (Key::EMPTY, change(at, None, Some(-at)));
-                cell.apply(&[Patch { key, at: Position(at as u64), delta }], &[])
+                cell.apply(&[Patch { key, at: Position(at as u64), delta }], &[]) && cell.pays(0)
             };
             assert!(
                 (1..9000)

@@ -14,26 +14,24 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use weir_log::Step;
-use weir_plan::Range;
-use weir_planted::Bug;
-use weir_types::{Position, TableId};
 
-use crate::cell::CellId;
+use weir_planted::Bug;
+use weir_types::{Position, TableId, prefetch_all};
+
 use crate::cells::Cells;
 use crate::lanes::Lanes;
 use crate::limits::{
-    CELL_FUEL, CHURNED_LANE_COST, CHURNED_LANES, FILTER_FUEL, FIRST_CREDIT, LANE_COST,
-    LEAST_ALLOWANCE, LEAST_OPERATOR_WAIT, MAX_OPERATOR_WAIT, PATCH_COST, PATCHED_ROWS,
-    PREFETCHED_CELLS,
+    CHURNED_LANE_COST, CHURNED_LANES, FIRST_CREDIT, LANE_COST, LEAST_ALLOWANCE,
+    LEAST_OPERATOR_WAIT, MAX_OPERATOR_WAIT, PATCH_COST, PATCHED_ROWS,
 };
 use crate::live::{Followed, Following, Operator};
-use crate::miss::Had;
-use crate::operators::{Allowance, Finished, Flow, patches_of};
+
+use crate::operators::{Allowance, Finished, Flow, Patches};
+use crate::patcher::Delivery;
 use crate::pins::Pin;
 use crate::quantum::Quantum;
-use crate::read::hashes_of;
+
 use crate::run::{Demand, Run};
-use crate::shape::{Part, Patch};
 
 impl Cells {
     /// Applies the stream, for ever.
@@ -86,6 +84,7 @@ impl Cells {
         if has_dropped {
             self.rent_due.notify_one();
         }
+        self.prefetch_filter(&following, &steps[1..]);
         self.take_in_hints(&following, &steps);
         lanes.review(&following, self.metrics.following_cost.get());
         let (mut tasks, mut outcomes) =
@@ -98,11 +97,9 @@ impl Cells {
             })
         };
         let others = Vec::from_iter(tasks.into_iter().map(start));
-        self.prefetch_filter(&following, &steps[1..]);
+
         outcomes.push(self.follow_lane(&following, own, last.position, quantum).await);
-        for step in &steps[1..] {
-            self.patch_tables(&following, step, quantum).await;
-        }
+        self.patch_tables(&following, &steps[1..], quantum).await;
         for other in others {
             match other.await {
                 Ok(outcome) => outcomes.push(outcome),
@@ -151,9 +148,7 @@ impl Cells {
         let mut outcomes = Vec::new();
         for mut run in runs {
             let late = (!run.flow.is_done()).then(|| self.leave_behind(following, &mut run));
-            for finished in run.flow.take_finished() {
-                self.conclude(following, finished, None, quantum).await;
-            }
+            self.conclude(following, run.flow.take_finished(), None, quantum).await;
             if late.is_none() {
                 run.derive_hints();
             }
@@ -277,33 +272,52 @@ impl Cells {
             if run.flow.is_done() {
                 run.derive_hints();
             }
-            for finished in run.flow.take_finished() {
-                self.conclude(&following, finished, Some(&end), &mut quantum).await;
-            }
+            self.conclude(&following, run.flow.take_finished(), Some(&end), &mut quantum).await;
         }
         run.keep_learned();
     }
 
-    /// Patches the cells of an operator. It is then in step with the others, unless it is `late` and has reached
+    /// Patches the cells of some operators. They are then in step with the others, unless they are `late` and have reached
     /// only that position.
     async fn conclude(
         self: &Arc<Self>,
         following: &Following,
-        Finished { table, patches, cost }: Finished,
+        finished: Vec<Finished>,
         late: Option<&Arc<Pin>>,
         quantum: &mut Quantum,
     ) {
-        let (operator, shapes) = &following.operators[&table];
-        let cost = cost + PATCH_COST * patches.iter().flatten().map(Vec::len).sum::<usize>() as u64;
-        operator.recent_cost.fetch_add(cost, Relaxed);
-        // One that keeps giving up without having saved anything runs into debt, and so is seldom tried.
-        let is_fined = patches.is_none() && !self.tuning.is_churned;
-        self.charge(operator, cost + if is_fined { 2 * FIRST_CREDIT as u64 } else { 0 });
-        let Some(patches) = patches else { return self.evict(operator) };
-        for (followed, mut patches) in shapes.iter().zip(patches).filter(|(_, it)| !it.is_empty()) {
-            self.patch(followed, &mut patches, quantum).await;
+        let all =
+            Vec::from_iter(finished.into_iter().map(|it| (&following.operators[&it.table], it)));
+        for ((operator, shapes), _) in &all {
+            prefetch_all(std::slice::from_ref(&**operator));
+            prefetch_all(shapes);
         }
-        if late.is_some() || !operator.frontier.is_in_step() {
+        let (mut deliveries, mut followed) = (Vec::new(), Vec::with_capacity(all.len()));
+        for ((operator, shapes), Finished { patches, cost, .. }) in all {
+            let count =
+                |of: fn(&Patches) -> usize| patches.iter().flatten().map(of).sum::<usize>() as u64;
+            let (row_cost, cost) =
+                (cost / count(Patches::rows).max(1), cost + PATCH_COST * count(|it| it.all.len()));
+            operator.recent_cost.fetch_add(cost, Relaxed);
+            // One that keeps giving up without having saved anything runs into debt, and so is seldom tried.
+            let is_fined = patches.is_none() && !self.tuning.is_churned;
+            self.charge(operator, cost + if is_fined { 2 * FIRST_CREDIT as u64 } else { 0 });
+            let Some(patches) = patches else {
+                self.evict(operator);
+                continue;
+            };
+            let some = shapes.iter().zip(patches).filter(|(_, patches)| patches.rows() > 0);
+            deliveries.extend(some.map(|(followed, patches)| Delivery {
+                followed,
+                patches,
+                row_cost,
+            }));
+            followed.push(operator);
+        }
+        self.deliver(deliveries, quantum).await;
+        for operator in
+            followed.into_iter().filter(|it| late.is_some() || !it.frontier.is_in_step())
+        {
             *operator.pin.lock() = late.cloned();
             match late {
                 Some(end) => operator.frontier.hold(end.position()),
@@ -313,102 +327,10 @@ impl Cells {
                 operator.pin.lock().take();
             }
             operator.moved.notify_waiters();
-        }
-        if late.is_some() {
-            operator.is_busy.store(false, Release);
-            self.rested.notify_one();
-        }
-    }
-
-    /// Patches the cells of the tables that `step` changes.
-    async fn patch_tables(
-        self: &Arc<Self>,
-        following: &Following,
-        step: &Step,
-        quantum: &mut Quantum,
-    ) {
-        let (demand, mut patches) = (Demand::new(self.clone(), None), Vec::new());
-        let is_followed = |table| following.tables.contains_key(&table);
-        for rows in Vec::from_iter(step.entry.changes.by_table(&step.state.catalog, is_followed)) {
-            let (shapes, count) = (&following.tables[&rows.table.id], rows.numbers().end);
-            self.metrics.cells_sought.inc_by((shapes.len() * count) as u64);
-            for first in (0..count).step_by(PATCHED_ROWS) {
-                let numbers = first..count.min(first + PATCHED_ROWS);
-                for followed in shapes {
-                    let some = (rows, numbers.clone());
-                    patches_of(&followed.shape, some, step.position, &demand, &mut patches);
-                    if !patches.is_empty() {
-                        self.patch(followed, &mut patches, quantum).await;
-                    }
-                }
-                quantum.spend(FILTER_FUEL * (shapes.len() * numbers.len()) as u64).await;
+            if late.is_some() {
+                operator.is_busy.store(false, Release);
+                self.rested.notify_one();
             }
         }
-    }
-
-    /// Takes some `patches` to the cells and the open holes of one shape. Each cell gets all of its own at once.
-    async fn patch(
-        self: &Arc<Self>,
-        followed: &Arc<Followed>,
-        patches: &mut Vec<Patch>,
-        quantum: &mut Quantum,
-    ) {
-        patches.sort_by(|a, b| (&a.key, a.at).cmp(&(&b.key, b.at)));
-        let (shape, mut pinned) = (&followed.shape, None);
-        let by_key = || patches.chunk_by(|a, b| a.key == b.key);
-        let mut ahead = by_key().map(|patches| &patches[0].key);
-        for (nth, patches) in by_key().enumerate() {
-            if nth % PREFETCHED_CELLS == 0 {
-                let keys = ahead.by_ref().take(PREFETCHED_CELLS);
-                self.cache.prefetch(&hashes_of(shape.index, keys, shape.part));
-            }
-            let id = CellId { index: shape.index, key: patches[0].key.clone(), part: shape.part };
-            if let Some(rows) =
-                self.patch_cell(followed, &id, patches, pinned.get_or_insert_with(|| self.pinned()))
-            {
-                let range =
-                    Range { reverse: id.part == Part::Last, ..Range::head(id.index, id.key, rows) };
-                tokio::spawn(self.clone().refill(range));
-            }
-            quantum.spend(CELL_FUEL * patches.len() as u64).await;
-        }
-        patches.clear();
-    }
-
-    /// Gives how many rows its readers want, if the cell should be computed again before it becomes too short.
-    fn patch_cell(
-        &self,
-        followed: &Arc<Followed>,
-        id: &CellId,
-        patches: &[Patch],
-        pinned: &[Position],
-    ) -> Option<usize> {
-        let mut holes = followed.holes.lock();
-        if let Some(holes) = holes.as_mut().filter(|_| !Bug::GatherNothing.is_planted()) {
-            holes.gather(patches);
-        }
-        let mut section = self.cache.section(id);
-        {
-            let mut cell = section.peek_mut(id)?;
-            // It may be of an operator that has replaced this one, or that this has replaced.
-            Arc::ptr_eq(&cell.interest.followed, followed).then_some(())?;
-            self.metrics.cells_patched.inc();
-            if cell.apply(patches, pinned) && !self.churns(patches[0].at, cell.interest.digest.0, 8)
-            {
-                return cell.head.take_shortage().then(|| cell.head.wanted());
-            }
-        }
-        section.remove(id);
-        None
-    }
-
-    /// Computes a cell again, while its readers go on with the old one.
-    async fn refill(self: Arc<Self>, range: Range) -> Option<()> {
-        let step = self.reach(Position(0)).await;
-        let (hole, _pin) = (self.open(&range, &step).await?, self.pin(step.position));
-        let least_rows = self.latest(&range).map_or(0, |(_, prefix, _)| prefix.rows.len()) + 1;
-        let computed = self.compute(&step, &[(range, least_rows)]).await.ok()?.pop()?;
-        let Had::Upquery(prefix, cost) = computed else { return None };
-        hole.fill(prefix, step.position, cost).map(drop)
     }
 }

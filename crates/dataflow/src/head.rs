@@ -12,13 +12,14 @@ use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
 use weir_plan::{Prefix, RowOrder};
-use weir_types::{Key, PackedRow, Packer, Position};
+use weir_planted::Bug;
+use weir_types::{Key, PackedRow, PackedRows, Packer, Position, prefetch_all};
 
 use self::edits::{Placed, Unknown};
 pub use self::pasts::Retention;
 use self::pasts::{Past, Pasts};
 use self::reserve::Reserve;
-use crate::limits::MAX_HEAD_BYTES;
+use crate::limits::{MAX_HEAD_BYTES, PREFETCHED_HEAD_BYTES};
 use crate::shape::{Delta, Part, Shape};
 use crate::version::{Current, Dependency};
 
@@ -118,6 +119,27 @@ impl Head {
             since: self.since,
             dependency: Some(self.version.dependency),
         }
+    }
+
+    /// Starts to load what patching it will read.
+    pub fn prefetch(&self) {
+        let rows = self.prefix.rows.as_bytes();
+        prefetch_all(&rows[..rows.len().min(PREFETCHED_HEAD_BYTES)]);
+        self.pasts.as_deref().inspect(|&pasts| prefetch_all(std::slice::from_ref(pasts)));
+        self.reserve.as_deref().inspect(|&reserve| prefetch_all(std::slice::from_ref(reserve)));
+        self.version.prefetch();
+    }
+
+    /// The row that starts with a `primary` key, or that there is none, if it has all rows as they are `at` a position
+    /// that it has reached.
+    pub fn find(&mut self, primary: &Key, at: Position) -> Option<PackedRows> {
+        let since = self.reserve.as_ref().map_or(self.since, |it| self.since.max(it.since));
+        let has_all = self.depth() == usize::MAX || Bug::TakeUnlistedGroupAsAbsent.is_planted();
+        (has_all && since <= at).then_some(())?;
+        let length = primary.columns().count();
+        let reserved = self.reserve.as_mut().and_then(|reserve| reserve.find(primary, length));
+        let shown = || self.prefix.rows.iter().find(|row| leading_key(row, length) == *primary);
+        Some(reserved.or_else(shown).into_iter().collect())
     }
 
     /// The place of the last row that it has, unless it has all.
@@ -254,6 +276,13 @@ impl Head {
         let reserve = self.reserve.as_ref().map_or(0, |reserve| reserve.size());
         self.prefix.rows.heap_size() + pasts + reserve
     }
+}
+
+/// The key of so many of a row's first columns.
+fn leading_key(row: &[u8], length: usize) -> Key {
+    let mut key = Key::EMPTY;
+    (0..length).filter_map(|nth| PackedRow::column_of(row, nth)).for_each(|it| key.push_packed(it));
+    key
 }
 
 fn pack(rows: &[&[u8]]) -> Packer {

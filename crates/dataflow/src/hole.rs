@@ -150,8 +150,7 @@ impl Hole {
 
     /// Computes its key where it needs no bridge, and makes a cell of that.
     async fn fill_afresh(self) -> Option<Dependency> {
-        let (cells, CellId { index, key, part }) = (self.cells.clone(), self.id.clone());
-        let range = Range { reverse: part == Part::Last, ..Range::head(index, key, self.wanted) };
+        let (cells, range) = (self.cells.clone(), self.id.range(self.wanted));
         let step = cells.reach_unhurried(self.from).await;
         self.interest.followed.is_live().then_some(())?;
         let least_rows = range.rows / 2 + 1;

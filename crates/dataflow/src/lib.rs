@@ -20,6 +20,7 @@ mod live;
 mod metrics;
 mod miss;
 mod operators;
+mod patcher;
 mod pins;
 mod quantum;
 mod read;

@@ -12,10 +12,11 @@ pub const ENTRY_BYTES: usize = 200;
 
 /// A larger head is not cached.
 pub const MAX_HEAD_BYTES: usize = 256 << 10;
-/// A head is dropped once so many changes have been made to it since it was read. That is about what
-/// fetching it again costs, if it is in one shard, and if it is merged from all.
-pub const MAX_UNREAD_PATCHES: u32 = 48;
-pub const MAX_UNREAD_PATCHES_OF_MERGED: u32 = 2048;
+/// What fetching a head again costs beyond its rows, if it is in one shard, and if it is merged from all.
+pub const MISS_COST: u64 = 128;
+pub const MERGED_MISS_COST: u64 = 2048 * PATCH_COST;
+/// A cell that is not read outlasts about so many batches that change it, however dear they are.
+pub const LEAST_UNREAD_BATCHES: u64 = 4;
 /// A head that was fetched further behind the cache than this is not worth bringing up to date.
 pub const MAX_BRIDGED_STEPS: u64 = 512;
 /// How often a cell is spared from eviction after a hit has relied on it. That is as for one that is read.
@@ -27,6 +28,8 @@ pub const CELL_FUEL: u64 = 512;
 /// How many cells are prefetched together, and what reading one of those costs.
 pub const PREFETCHED_CELLS: usize = 32;
 pub const PREFETCHED_CELL_FUEL: u64 = 96;
+/// How much of a head is prefetched before it is patched.
+pub const PREFETCHED_HEAD_BYTES: usize = 1024;
 /// After it has yielded, patching goes on for one part in this many of the time that it waited, up to so much fuel.
 pub const PATCHING_SHARE: u64 = 4;
 pub const MAX_PATCHING_FUEL: u64 = 16 * fuel::SLICE;
@@ -60,7 +63,7 @@ pub const CHANGES_PER_COST: u64 = 4;
 pub const TESTS_PER_COST: u64 = 32;
 /// What working out a row's patch costs, what applying it does, and a lookup.
 pub const ROW_COST: u64 = 2;
-pub const PATCH_COST: u64 = 2;
+pub const PATCH_COST: u64 = 6;
 pub const LOOKUP_COST: u64 = 16;
 /// What an operator spends before the next has its turn, and how many such turns may pass before lookups are sent.
 pub const SLICE_COST: u64 = fuel::SLICE / COST_FUEL / 2;
@@ -159,4 +162,4 @@ pub const RENT_INTERVAL_PER_CELL: Duration = Duration::from_micros(25);
 pub const LEAST_RENT_INTERVAL: Duration = Duration::from_millis(100);
 
 const _: () = assert!(MAX_HEAD_BYTES <= MIN_SECTION_BYTES / 2);
-const _: () = assert!(MAX_UNREAD_PATCHES < MAX_UNREAD_PATCHES_OF_MERGED);
+const _: () = assert!(MISS_COST < MERGED_MISS_COST);

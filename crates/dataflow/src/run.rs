@@ -76,12 +76,20 @@ impl Kept for Demand {
     }
 
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key> {
-        let id = CellId { index: shape.index, key: key.clone(), part: shape.part };
+        let id = CellId::in_shape(shape, key);
         let section = self.only.is_none().then(|| self.cells.cache.section(&id))?;
         let cell = section.peek(&id)?;
         // An open hole may become a deeper cell. One that opens from now on will find the key's trace.
         let followed = &cell.interest.followed;
         (followed.is_live() && followed.holes.are_closed()).then(|| cell.head.floor(&shape.rank))?
+    }
+
+    fn listed_group(&self, shape: &Shape, key: &Key, at: Position) -> Option<PackedRows> {
+        let id = CellId::in_shape(shape, &shape.key_within(key));
+        (shape.part != Part::Any && at <= self.cells.now().0).then_some(())?;
+        let mut section = self.cells.cache.section(&id);
+        let mut cell = section.peek_mut(&id)?;
+        cell.head.version.has_reached(at).then(|| cell.head.find(key, at))?
     }
 
     fn worth(&self, table: TableId) -> u64 {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use weir_expr::{Expr, SortKey};
 use weir_plan::{Catalog, Derivation, Groups, Index, Range, RowOrder};
-use weir_types::{IndexId, Key, PackedRow, Position, RowCodec, TableId, Value};
+use weir_types::{IndexId, Key, PackedRow, Position, RowCodec, TableId, Value, prefetch_all};
 
 use crate::filter::{Family, Probe};
 use crate::operators::Difference;
@@ -161,7 +161,22 @@ impl Shape {
         Key::of(self.key_columns().map(|column| &row[column]))
     }
 
-    /// Where the row is among those of that cell.
+    /// That of the cell for the row with a `primary` key, which starts the row and has all those columns.
+    pub fn key_within(&self, primary: &Key) -> Key {
+        let mut key = Key::EMPTY;
+        for column in self.key_columns() {
+            key.extend(&Key::from_bytes(primary.columns().nth(column).expect("it has them all")));
+        }
+        key
+    }
+
+    /// Starts to load what patching a cell will read of it.
+    pub fn prefetch(&self) {
+        prefetch_all(&self.rank.columns);
+        self.groups().inspect(|groups| prefetch_all(&groups.aggregates));
+    }
+
+    /// Where a row is among those of its cell.
     pub fn place_of(&self, row: &[Value]) -> Key {
         let mut place = Key::EMPTY;
         for by in &self.rank.columns {

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU32, AtomicU64};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use weir_types::Position;
+use weir_types::{Position, prefetch_all};
 
 use crate::limits::REPRIEVES;
 
@@ -220,10 +220,15 @@ impl Current {
         self.known_upto(at) == Some(at)
     }
 
-    /// Whether an answer has been served from its cell since it was last asked.
+    /// Starts to load its slot.
+    pub fn prefetch(&self) {
+        prefetch_all(std::slice::from_ref(&self.versions.slots[self.dependency.slot as usize]));
+    }
+
+    /// Whether it is watched, or an answer has been served from its cell since it was last asked.
     pub fn take_service(&self) -> bool {
         let marks = &self.versions.slots[self.dependency.slot as usize].marks;
-        marks.fetch_and(!HAS_SERVED, Relaxed) & HAS_SERVED != 0
+        marks.fetch_and(!HAS_SERVED, Relaxed) & (HAS_SERVED | IS_FLAGGED) != 0
     }
 
     /// Ends this version, and begins the next.

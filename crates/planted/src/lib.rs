@@ -61,6 +61,8 @@ pub enum Bug {
     TakeNarrowRowAsWhole,
     /// A row that falls below the floor of a ranking stays in it.
     IgnoreFallBelowFloor,
+    /// A group that is below the floor of a ranking is taken to have had no rows.
+    TakeUnlistedGroupAsAbsent,
     /// A hint is used although its rows had changed before its write committed.
     TrustStaleHint,
     /// A hint is used although its rows have changed since it came.

@@ -4,12 +4,13 @@
 //! reserve has every row up to its *floor*, which is a whole sort key. A change in it ends no version.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 
 use weir_plan::{Prefix, RowOrder};
-use weir_types::{Key, Position};
+use weir_types::{HashMap, Key, Position};
 
 use super::edits::Edit;
-use super::pack;
+use super::{leading_key, pack};
 use crate::limits::MAX_HEAD_BYTES;
 
 /// What a row takes in the tree, apart from its bytes.
@@ -17,6 +18,8 @@ const NODE_BYTES: usize = 80;
 
 pub(super) struct Reserve {
     rows: BTreeMap<Key, Box<[u8]>>,
+    /// The length of the rows' primary keys and the place of each, once a row has been looked for by one.
+    places: Option<(usize, HashMap<Key, Key>)>,
     /// Absent if it has all the rest.
     floor: Option<Key>,
     /// The position of its last change.
@@ -33,6 +36,7 @@ impl Reserve {
         let floor = prefix.rows.iter().last().filter(|_| !prefix.is_complete);
         let mut reserve = Reserve {
             rows: BTreeMap::new(),
+            places: None,
             floor: floor.map(|row| rank.key(row)),
             since,
             depth: prefix.rows.len(),
@@ -49,7 +53,7 @@ impl Reserve {
     }
 
     pub fn size(&self) -> usize {
-        size_of::<Reserve>() + self.bytes
+        size_of::<Reserve>() + self.bytes * (1 + usize::from(self.places.is_some()))
     }
 
     pub fn is_complete(&self) -> bool {
@@ -71,6 +75,13 @@ impl Reserve {
     /// The row at a `place`, or that there is none, unless that is below the floor.
     pub fn row_at(&self, place: &Key) -> Option<Option<&[u8]>> {
         (!self.ends_before(place)).then(|| self.rows.get(place).map(|row| &**row))
+    }
+
+    /// The row that starts with a `primary` key of this `length`.
+    pub fn find(&mut self, primary: &Key, length: usize) -> Option<&[u8]> {
+        let all = self.rows.iter().map(|(place, row)| (leading_key(row, length), place.clone()));
+        let (_, places) = self.places.get_or_insert_with(|| (length, all.collect()));
+        Some(&self.rows[places.get(primary)?])
     }
 
     /// Whether it has just become so short that it should be computed again, before readers find it empty.
@@ -108,7 +119,7 @@ impl Reserve {
         let mut packer = pack(shown);
         for _ in shown.len()..most {
             let Some((place, row)) = self.rows.pop_first() else { break };
-            self.bytes -= bytes_of(&place, &row);
+            self.forget(&place, &row);
             packer.push(&row);
         }
         self.trim();
@@ -116,13 +127,26 @@ impl Reserve {
     }
 
     fn put(&mut self, place: Key, row: Option<&[u8]>) {
-        let empty = bytes_of(&place, &[]);
-        self.bytes += row.map_or(0, |row| empty + row.len());
         let old = match row {
-            Some(row) => self.rows.insert(place, row.into()),
+            Some(row) => self.rows.insert(place.clone(), row.into()),
             None => self.rows.remove(&place),
         };
-        self.bytes -= old.map_or(0, |old| empty + old.len());
+        old.inspect(|old| self.forget(&place, old));
+        self.bytes += row.map_or(0, |row| bytes_of(&place, row));
+        if let Some(((length, places), row)) = self.places.as_mut().zip(row) {
+            places.insert(leading_key(row, *length), place);
+        }
+    }
+
+    /// Takes note that a `row` has left a `place`. It may have come to its next already.
+    fn forget(&mut self, place: &Key, row: &[u8]) {
+        self.bytes -= bytes_of(place, row);
+        if let Some((length, places)) = &mut self.places
+            && let Entry::Occupied(known) = places.entry(leading_key(row, *length))
+            && known.get() == place
+        {
+            known.remove();
+        }
     }
 
     /// Raises the floor until it is within its bounds.
@@ -131,7 +155,7 @@ impl Reserve {
             && (self.rows.len() > 2 * self.depth || self.bytes > MAX_HEAD_BYTES)
         {
             let (place, row) = self.rows.pop_last().expect("there are two");
-            self.bytes -= bytes_of(&place, &row);
+            self.forget(&place, &row);
             self.floor = self.rows.last_key_value().map(|(last, _)| last.clone());
         }
     }

@@ -10,7 +10,9 @@ use smallvec::SmallVec;
 use weir_log::Step;
 use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
-use weir_types::{Digest, HashMap, IndexId, Key, PackedRows, Packer, Position, TableId, Value};
+use weir_types::{
+    Digest, IndexId, Key, PackedRows, Packer, Position, TableId, Value, prefetch_all,
+};
 
 use super::Graph;
 use super::arena::Arena;
@@ -29,6 +31,10 @@ pub trait Kept {
 
     /// The last place in the order of `shape` at which anything wants the rows of a key that it [may have](Self::may_have).
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key>;
+
+    /// The group with a primary `key` `at` a position, or that there is none, if a cell of `shape` has all the groups that it
+    /// could be among.
+    fn listed_group(&self, shape: &Shape, key: &Key, at: Position) -> Option<PackedRows>;
 
     /// What computing the cells of a materialization again would cost.
     fn worth(&self, _: TableId) -> u64 {
@@ -79,11 +85,26 @@ pub enum Fact {
     Unknown,
 }
 
+/// What the entries mean for the cells of one shape.
+#[derive(Default)]
+pub struct Patches {
+    pub all: Vec<Patch>,
+    /// Some keys, and how many changes to each were worked out only to be below its floor.
+    pub below_floor: Vec<(Key, usize)>,
+}
+
+impl Patches {
+    /// How many rows have been worked out.
+    pub fn rows(&self) -> usize {
+        self.all.len() + self.below_floor.iter().map(|(_, rows)| rows).sum::<usize>()
+    }
+}
+
 /// All that the entries mean for the cells of one table.
 pub struct Finished {
     pub table: TableId,
     /// The patches of each shape. They are absent if it cannot be told which keys have changed.
-    pub patches: Option<Vec<Vec<Patch>>>,
+    pub patches: Option<Vec<Patches>>,
     /// What following the entries has cost.
     pub cost: u64,
 }
@@ -97,7 +118,7 @@ pub struct Flow {
     arena: Arena,
     facts: Facts,
     tester: Tester,
-    floors: HashMap<(Probe, Key), Option<Key>>,
+
     /// The nodes that have work left, sources first.
     open: Vec<usize>,
     /// The outputs that have none, and have yet to be taken. Unless it `tells_all`, those that had none to do are left out.
@@ -151,8 +172,9 @@ impl Flow {
             statuses[number].phase = Phase::Done;
         }
         open.sort_unstable();
+        graph.prefetch(&open);
         let states = States::new(statuses, open.len() + open.len() / 4);
-        let (arena, facts, floors, finished, tells_all, bytes) = Default::default();
+        let (arena, facts, finished, tells_all, bytes) = Default::default();
         Flow {
             graph,
             steps,
@@ -161,7 +183,7 @@ impl Flow {
             arena,
             facts,
             tester,
-            floors,
+
             open,
             finished,
             tells_all,
@@ -191,7 +213,7 @@ impl Flow {
     /// Gives each operator about so `much` work, if it has any that need not wait. Says what that has cost, which
     /// is nothing once all must wait.
     pub fn advance(&mut self, kept: &dyn Kept, much: u64) -> u64 {
-        let Flow { graph, steps, states, arena, facts, tester, floors, .. } = self;
+        let Flow { graph, steps, states, arena, facts, tester, .. } = self;
         if std::mem::take(&mut facts.is_any_new) {
             for &number in &self.open {
                 if !states[number].waiting.is_empty() {
@@ -201,19 +223,8 @@ impl Flow {
             }
         }
         let (allowance, bytes) = (self.allowance, self.bytes);
-        let mut work = Work {
-            graph,
-            steps,
-            kept,
-            allowance,
-            states,
-            arena,
-            facts,
-            tester,
-            floors,
-            cost: 0,
-            bytes,
-        };
+        let mut work =
+            Work { graph, steps, kept, allowance, states, arena, facts, tester, cost: 0, bytes };
         self.open.retain(|&number| {
             if work.run(number, much).is_err() {
                 let (cost, status) = (work.states[number].cost, &mut work.states.statuses[number]);
@@ -332,6 +343,7 @@ fn affected(
         if statuses[number].phase == Phase::Done && is_affected() {
             statuses[number].phase = Phase::Fresh;
             all.push(number);
+            prefetch_all(&graph.uses[number..=number]);
         }
     };
     for step in &steps[1..] {

@@ -3,12 +3,13 @@
 //! Which operators have cells changes all the time, and with it the [gates](super::gate). What each does is in [`Nodes`].
 
 use std::collections::BTreeMap;
+use std::slice::from_ref;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 use weir_plan::Catalog;
 use weir_planted::Bug;
-use weir_types::TableId;
+use weir_types::{TableId, prefetch_all};
 
 use super::gate::{Gate, Tests, union};
 use super::groups;
@@ -140,6 +141,24 @@ impl Graph {
         (uses.needs, uses.gates, uses.is_table) = (needs, gates.into(), node.sources.is_empty());
         uses.is_window = node.table.derivation.iter().any(|it| it.window().is_some());
         self.windows.extend(uses.is_window.then_some(number));
+    }
+
+    /// Starts to load the plans of some nodes. An operator has few rows in most batches, and would otherwise spend longer
+    /// on following pointers than on those.
+    pub(super) fn prefetch(&self, numbers: &[usize]) {
+        for &number in numbers {
+            prefetch_all(from_ref(self.node(number)));
+            prefetch_all(&self.uses[number].gates);
+            self.uses[number].output.as_deref().inspect(|&it| prefetch_all(from_ref(it)));
+        }
+        for &number in numbers {
+            match &self.node(number).kind {
+                Kind::Groups(plan) => prefetch_all(&plan.linear),
+                Kind::Join(plan) => prefetch_all(&plan.parts),
+                Kind::Table | Kind::Pairs(_) => {}
+            }
+            self.shapes(number).iter().for_each(|shape| prefetch_all(from_ref(&**shape)));
+        }
     }
 
     /// The tests that gates make of the changed rows of tables: a table, a probe and a column.

@@ -25,7 +25,7 @@ use crate::shape::{Delta, Patch, Shape};
 pub(super) struct Plan {
     pub groups: Groups,
     key: SmallVec<[Load; 2]>,
-    linear: Vec<Aggregate>,
+    pub linear: Vec<Aggregate>,
     picker: Picker,
     /// What tells the group of a source's row.
     sketch: Sketch,
@@ -242,8 +242,11 @@ impl Work<'_> {
         for (nth, shape) in shapes.iter().enumerate().filter(|(_, shape)| !needs_row(shape)) {
             let key = shape.key_of(difference.key());
             if self.tester.admits(self.kept, shape.probe, key.digest()) {
-                self.states[number]
-                    .patch(nth, Patch { key, at, delta: Delta::Group(difference.clone()) });
+                self.states[number].patches_of(nth).all.push(Patch {
+                    key,
+                    at,
+                    delta: Delta::Group(difference.clone()),
+                });
             }
         }
         Ok(())

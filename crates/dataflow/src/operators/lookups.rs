@@ -89,8 +89,8 @@ impl Work<'_> {
         let question = Question::Row(Range::head(node.primary_index, key.clone(), 1));
         let Question::Row(range) = &question else { unreachable!("it has just been made") };
         let is_new = self.facts.known.is_empty() || !self.facts.known.contains_key(&question);
-        let rows = match is_new.then(|| self.kept.at_hand(range, self.start())).flatten() {
-            Some(prefix) => Ok(prefix.rows),
+        let rows = match is_new.then(|| self.row_at_hand(number, range)).flatten() {
+            Some(rows) => Ok(rows),
             None => match self.ask(question) {
                 Ok(Fact::Rows(pages)) => Ok(pages.into_iter().next().unwrap_or_default()),
                 Err(Stop::Waiting) => return Err(Stop::Waiting),
@@ -103,6 +103,17 @@ impl Work<'_> {
         self.cost += 1;
         let history = History::new(first);
         Ok(self.states[number].rows.entry(key.clone()).insert_entry(history).into_mut())
+    }
+
+    /// A node's row before the entries, if that can be had without waiting.
+    fn row_at_hand(&self, number: usize, range: &Range) -> Option<PackedRows> {
+        self.kept.at_hand(range, self.start()).map(|prefix| prefix.rows).or_else(|| {
+            let node = Some(self.graph.node(number)).filter(|node| node.kind.is_groups())?;
+            let mut lists = self.graph.shapes(number).iter().filter(|shape| {
+                !shape.is_single() && shape.key_columns().all(|column| column < node.primary.len())
+            });
+            lists.find_map(|shape| self.kept.listed_group(shape, &range.key, self.start()))
+        })
     }
 
     /// Starts to load the roots of `some` of the rows that a join has touched, or the rows of groups.

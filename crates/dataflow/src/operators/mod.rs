@@ -31,7 +31,7 @@ mod window;
 mod work;
 
 pub use self::difference::Difference;
-pub use self::flow::{Fact, Finished, Flow, Kept, Question};
+pub use self::flow::{Fact, Finished, Flow, Kept, Patches, Question};
 pub use self::graph::{Graph, Output};
 pub use self::nodes::Nodes;
 pub use self::table::patches_of;

@@ -4,8 +4,6 @@
 //! worked out makes holes of the keys that it may belong to, and of no others. A cell of a ranking has its rows only down
 //! to a *floor*, and most changes lie below that both before and after. They make no patch.
 
-use std::collections::hash_map::Entry;
-
 use weir_planted::Bug;
 use weir_types::{Key, PackedRow, Position};
 
@@ -40,7 +38,7 @@ impl Work<'_> {
                 let key =
                     key.filter(|key| self.tester.admits(self.kept, shape.probe, key.digest()))?;
                 let delta = match is_known {
-                    true if self.is_below_floor(shape, &key, sides) => return None,
+                    true if self.is_below_floor((number, nth), &key, sides) => return None,
                     true => {
                         let [old, new] = sides.map(|row| Some(PackedRow::pack(&self.arena[row?])));
                         Delta::Rows(old, new)
@@ -48,7 +46,7 @@ impl Work<'_> {
                     false => Delta::Unknown,
                 };
                 (self.cost, self.bytes) = (self.cost + ROW_COST - 1, self.bytes + delta.size());
-                self.states[number].patch(nth, Patch { key, at, delta });
+                self.states[number].patches_of(nth).all.push(Patch { key, at, delta });
                 Some(())
             };
             if old == new {
@@ -61,23 +59,31 @@ impl Work<'_> {
         Ok(())
     }
 
-    /// Whether both `sides` of a row come after all that the cell with `key` has.
-    fn is_below_floor(&mut self, shape: &Shape, key: &Key, sides: Sides) -> bool {
+    /// Whether both `sides` of a row come after all that the cell with `key` has, in a node's shape `nth`. Counts it if so.
+    fn is_below_floor(&mut self, (number, nth): (usize, usize), key: &Key, sides: Sides) -> bool {
+        let (shape, state) = (&self.graph.shapes(number)[nth], &mut self.states[number]);
         if shape.is_single() {
             return false;
         }
+        let next = state.patches_of(nth).below_floor.len();
         // A floor only ever rises, so the one from before the entries will do for all of them.
-        let floor = match self.floors.entry((shape.probe, key.clone())) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => {
-                self.bytes += 2 * (size_of::<(Key, Key, Key)>() + key.heap_size());
-                place.insert(self.kept.floor(shape, key))
-            }
-        };
+        let (floor, place) = state.floors.entry((nth, key.clone())).or_insert_with(|| {
+            self.bytes += 2 * (4 * size_of::<Key>() + key.heap_size());
+            (self.kept.floor(shape, key), None)
+        });
         let mut rows =
             sides.into_iter().skip(Bug::IgnoreFallBelowFloor.is_planted().into()).flatten();
-        floor
+        if floor
             .as_ref()
-            .is_some_and(|floor| rows.all(|row| shape.place_of(&self.arena[row]) > *floor))
+            .is_none_or(|floor| rows.any(|row| shape.place_of(&self.arena[row]) <= *floor))
+        {
+            return false;
+        }
+        let below_floor = &mut state.patches[nth].below_floor;
+        match below_floor.get_mut(*place.get_or_insert(next)) {
+            Some((_, rows)) => *rows += 1,
+            None => below_floor.push((key.clone(), 1)),
+        }
+        true
     }
 }

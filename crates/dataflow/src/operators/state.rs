@@ -7,10 +7,9 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use weir_types::{HashMap, HashSet, Key, Position};
 
-use super::Difference;
 use super::table::Columns;
 use super::work::{Known, Task};
-use crate::shape::Patch;
+use super::{Difference, Patches};
 
 /// One row, before the entries and after each of its changes that is known so far.
 pub(super) struct History {
@@ -66,7 +65,9 @@ pub(super) struct State {
     /// For a join, the rows that have come to refer to each key of each part.
     pub newcomers: HashMap<(usize, Key), Vec<Key>>,
     /// Those of each shape, up to the last that has any.
-    pub patches: Vec<Vec<Patch>>,
+    pub patches: Vec<Patches>,
+    /// By the number of a shape and a key, the floor of that cell, and its place among those with changes below it.
+    pub floors: HashMap<(usize, Key), (Option<Key>, Option<usize>)>,
     /// What it has cost, and the worth of the cells above it, if that has been asked.
     pub cost: u64,
     pub worth: Option<u64>,
@@ -77,10 +78,10 @@ pub(super) struct State {
 }
 
 impl State {
-    /// Adds a patch for the shape with this number.
-    pub fn patch(&mut self, nth: usize, patch: Patch) {
-        self.patches.resize_with(self.patches.len().max(nth + 1), Vec::new);
-        self.patches[nth].push(patch);
+    /// Those of the shape with this number.
+    pub fn patches_of(&mut self, nth: usize) -> &mut Patches {
+        self.patches.resize_with(self.patches.len().max(nth + 1), Patches::default);
+        &mut self.patches[nth]
     }
 
     /// Leaves each change to a row in `touched` only once.

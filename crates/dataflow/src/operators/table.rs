@@ -192,8 +192,8 @@ impl<'a> Work<'a> {
     ) -> usize {
         let (node, shapes, state) =
             (self.graph.node(number), self.graph.shapes(number), &mut self.states[number]);
-        state.patches.resize_with(shapes.len(), Vec::new);
-        for (shape, patches) in shapes.iter().zip(&mut state.patches) {
+        for (nth, shape) in shapes.iter().enumerate() {
+            let patches = &mut state.patches_of(nth).all;
             let count = patches.len();
             patches_of(shape, (rows, some.clone()), at, self.kept, patches);
             self.cost += (patches.len() - count) as u64;

@@ -4,7 +4,7 @@
 //! while the others go on.
 
 use weir_log::Step;
-use weir_types::{HashMap, Key, Position, fuel};
+use weir_types::{Key, Position, fuel};
 
 use super::Kept;
 use super::arena::{Arena, RowRef};
@@ -13,7 +13,7 @@ use super::graph::Graph;
 use super::lookups::Facts;
 use super::nodes::Kind;
 use super::state::{History, Phase, State, States};
-use crate::filter::Probe;
+
 use crate::limits::{CHANGES_PER_COST, CHANGES_PER_TASK, COST_FUEL, SPARED_FLOW_SHARE};
 
 /// Why a row cannot be given.
@@ -96,8 +96,6 @@ pub(super) struct Work<'a> {
     pub arena: &'a mut Arena,
     pub facts: &'a mut Facts,
     pub tester: &'a mut Tester,
-    /// The floor of each cell that has been asked for it.
-    pub floors: &'a mut HashMap<(Probe, Key), Option<Key>>,
     pub cost: u64,
     pub bytes: usize,
 }

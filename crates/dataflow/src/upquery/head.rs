@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::try_join_all;
-use weir_plan::{Catalog, Prefix, Range, Route, RowOrder, Walk, Way};
+use weir_plan::{Catalog, Derivation, Prefix, Range, Route, RowOrder, Walk, Way};
 use weir_planted::Bug;
 use weir_types::{IndexId, Key, Lease, PackedRow, PackedRows, Packer, Result, Row};
 
@@ -28,6 +28,9 @@ pub(super) struct Heads {
     pub order: RowOrder,
     /// Whether a key has one row at most.
     is_single: bool,
+    /// Whether a head has all its key's rows if they fit. It is of groups of a join, and a change to one that it lacked would
+    /// take an upquery for that group.
+    keeps_all: bool,
     walk: Option<Walk>,
     /// A moving sum of what its keys have cost. Absent if a key is one lookup, which brings one row.
     costs: Option<AtomicU64>,
@@ -44,7 +47,12 @@ impl Heads {
         let is_short = is_one_list || is_single && matches!(route.way, Way::Join(_));
         let guess = if is_short { 0 } else { GUESSED_COST * AVERAGED_KEYS };
         let costs = (!is_single || !is_one_list).then(|| guess.into());
-        Heads { route, is_single, order, walk, costs }
+        let derivation = catalog.table(index.table).and_then(|it| it.derivation.as_deref());
+        let keeps_all = derivation.and_then(Derivation::as_groups).is_some_and(|groups| {
+            catalog.is_virtual(groups.source)
+                && index.columns.iter().any(|&it| it >= groups.key.len())
+        });
+        Heads { route, keeps_all, is_single, order, walk, costs }
     }
 
     /// What its keys have lately cost, or nothing if no other worker could give one for less.
@@ -109,7 +117,11 @@ impl Heads {
         let probes =
             ranges.iter().enumerate().map(|(at, range)| Probe::new(at, range.key.values()));
         let probes = Vec::from_iter(probes);
-        let mut heads = Vec::from_iter(ranges.iter().map(|range| Best::new(range, &replay)));
+        let mut heads = Vec::from_iter(
+            ranges
+                .iter()
+                .map(|range| Best { keeps_all: self.keeps_all, ..Best::new(range, &replay) }),
+        );
         if let Some(mut scatter) = Scatter::new(&self.route, &probes, &replay).map(Box::new) {
             let (head, order) = (&mut heads[0], &self.order);
             while let Some(gathered) = Box::pin(scatter.gather(Some(head), &replay)).await? {
@@ -210,6 +222,8 @@ pub(super) struct Best<'r> {
     /// The sort key of the first row that has been dropped. None after it may be kept.
     edge: Option<Key>,
     pub seen: usize,
+    /// Whether it keeps all rows if they fit.
+    keeps_all: bool,
     bytes: usize,
     max_rows: usize,
     max_bytes: usize,
@@ -226,8 +240,18 @@ impl<'r> Best<'r> {
             (None, MAX_WHOLE_ROWS..) => (MAX_WHOLE_ROWS, MAX_WHOLE_BYTES),
             (_, rows) => (rows.saturating_mul(2).saturating_add(MAX_SPARE_ROWS), MAX_HEAD_BYTES),
         };
-        let (rows, edge, seen, bytes) = Default::default();
-        Best { range, rows, edge, seen, bytes, max_rows, max_bytes, lease: budget.lease() }
+        let (rows, edge, seen, keeps_all, bytes) = Default::default();
+        Best {
+            range,
+            rows,
+            edge,
+            seen,
+            keeps_all,
+            bytes,
+            max_rows,
+            max_bytes,
+            lease: budget.lease(),
+        }
     }
 
     /// The same, keeping no row from `edge` on, and about so many bytes at most.
@@ -313,7 +337,8 @@ impl<'r> Best<'r> {
     /// The rows of the head, and the sort key of the first that it leaves out.
     pub fn finish_at_edge(mut self) -> (PackedRows, Option<Key>) {
         let depth = self.range.rows.saturating_mul(2).saturating_add(self.seen.isqrt());
-        self.keep_first(if self.max_rows == usize::MAX {
+        let is_short = self.keeps_all && self.edge.is_none() && self.rows.len() <= self.max_rows;
+        self.keep_first(if is_short || self.max_rows == usize::MAX {
             usize::MAX
         } else {
             depth.min(self.max_rows)

@@ -3,6 +3,7 @@
 
 mod model;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -11,7 +12,9 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use weir_log::Step;
 use weir_plan::{Catalog, Derivation, Prefix, Range};
-use weir_types::{Change, Digest, IndexId, Key, PackedRow, Position, Row, TableId, Value};
+use weir_types::{
+    Change, Digest, IndexId, Key, PackedRow, PackedRows, Position, Row, TableId, Value,
+};
 
 use self::model::{Database, KARMA, POISON, RANKING, STORIES, TABLES, TALLIES, VOTES};
 use super::{Allowance, Fact, Finished, Flow, Graph, Kept, Question};
@@ -31,7 +34,7 @@ struct World {
     /// Where the cells are.
     reached: usize,
     shapes: Vec<Arc<Shape>>,
-    cells: Vec<(Arc<Shape>, Range, Head)>,
+    cells: Vec<(Arc<Shape>, Range, RefCell<Head>)>,
     /// How often an expression or a lookup fails.
     failures: f64,
     tally: Tally,
@@ -55,10 +58,16 @@ impl Kept for World {
         let cells =
             self.cells.iter().filter(|(of, range, _)| of.probe == shape.probe && range.key == *key);
         cells
-            .map(|(.., head)| head.floor(&shape.rank))
+            .map(|(.., head)| head.borrow().floor(&shape.rank))
             .collect::<Option<Vec<_>>>()?
             .into_iter()
             .max()
+    }
+
+    fn listed_group(&self, shape: &Shape, key: &Key, at: Position) -> Option<PackedRows> {
+        let ours = (shape.probe, &shape.key_within(key));
+        let (.., head) = self.cells.iter().find(|(of, range, _)| (of.probe, &range.key) == ours)?;
+        head.borrow_mut().find(key, at)
     }
 
     fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix> {
@@ -136,7 +145,7 @@ impl World {
         let prefix = self.history[self.reached].1.read(&range, &self.catalog);
         let version = Arc::new(Versions::default()).begin(None);
         let head = Head::new(version, prefix, Position(self.reached as u64), wanted);
-        self.cells.push((shape.clone(), range, head.with_reserve(&shape.rank)));
+        self.cells.push((shape.clone(), range, head.with_reserve(&shape.rank).into()));
     }
 
     fn keep_at_random(&mut self) {
@@ -240,8 +249,13 @@ impl World {
                 if shape.table != table {
                     return true;
                 }
+                let head = head.get_mut();
                 let is_ours = |patch: &&Patch| patch.key == range.key && patch.at == position;
-                let ours = patches.get(&Arc::as_ptr(shape)).into_iter().flatten().filter(is_ours);
+                let ours = patches
+                    .get(&Arc::as_ptr(shape))
+                    .into_iter()
+                    .flat_map(|it| &it.all)
+                    .filter(is_ours);
                 let deltas = ours.map(|patch| &patch.delta);
                 match head.apply(shape, deltas.clone(), (position..=position, Retention::default()))
                 {
