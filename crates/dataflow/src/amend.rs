@@ -35,7 +35,7 @@ impl Cells {
         );
         let mut run = Run::new(self.clone(), flow, Some(range.key.digest())).up_to(step.position);
         run.finish().await;
-        let mut patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default();
+        let mut patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default().all;
         patches.retain(|patch| patch.key == range.key);
         let wanted = range.rows.max(prefix.rows.len());
         self.patched(&shape, (prefix, wanted), &patches)

@@ -24,7 +24,7 @@ use crate::limits::{
     CHURNED_LANE_COST, CHURNED_LANES, FIRST_CREDIT, LANE_COST, LEAST_ALLOWANCE,
     LEAST_OPERATOR_WAIT, MAX_OPERATOR_WAIT, PATCH_COST, PATCHED_ROWS,
 };
-use crate::live::{Followed, Following, Operator};
+use crate::live::{Following, Operator};
 
 use crate::operators::{Allowance, Finished, Flow, Patches};
 use crate::patcher::Delivery;

@@ -402,7 +402,7 @@ impl Cells {
             let flow = Flow::new(graph, steps, &[shape.table], allowance);
             let mut run = Run::new(self.clone(), flow, Some(key.digest()));
             run.finish().await;
-            patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default();
+            patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default().all;
         } else {
             // A table's changes are in the entries, and take no operator.
             let demand = Demand::new(self.clone(), Some(key.digest()));

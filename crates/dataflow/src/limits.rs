@@ -58,6 +58,8 @@ pub const DEAR_FILTER_SHARE: usize = 8;
 
 /// Upqueries and following are both reckoned in rows read, each of which takes about this much fuel.
 pub const COST_FUEL: u64 = 512;
+/// An operator finds less of what it needs in the processor's cache than an upquery does.
+pub const FOLLOWING_FUEL: u64 = 2 * COST_FUEL;
 /// So many changed rows can be passed on for the cost of one, and so many tested at a gate.
 pub const CHANGES_PER_COST: u64 = 4;
 pub const TESTS_PER_COST: u64 = 32;
@@ -66,8 +68,8 @@ pub const ROW_COST: u64 = 2;
 pub const PATCH_COST: u64 = 6;
 pub const LOOKUP_COST: u64 = 16;
 /// What an operator spends before the next has its turn, and how many such turns may pass before lookups are sent.
-pub const SLICE_COST: u64 = fuel::SLICE / COST_FUEL / 2;
-pub const SLICES_PER_ROUND: u32 = 16;
+pub const SLICE_COST: u64 = fuel::SLICE / COST_FUEL / 4;
+pub const SLICES_PER_ROUND: u32 = 32;
 /// The most changed rows of a table that one task takes.
 pub const ROWS_PER_TASK: usize = 512;
 /// Likewise for an operator's, whose lookups are prefetched together.

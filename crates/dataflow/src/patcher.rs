@@ -14,7 +14,7 @@ use weir_types::{Key, Position};
 use crate::cache::hash_of;
 use crate::cell::CellId;
 use crate::cells::Cells;
-use crate::limits::{CELL_FUEL, FILTER_FUEL, PATCHED_ROWS, PREFETCHED_CELLS};
+use crate::limits::{COST_FUEL, FILTER_FUEL, PATCH_COST, PATCHED_ROWS, PREFETCHED_CELLS};
 use crate::live::{Followed, Following};
 use crate::miss::Had;
 use crate::operators::{Patches, patches_of};
@@ -101,7 +101,7 @@ impl Cells {
         for some in visits.chunks(PREFETCHED_CELLS) {
             self.visit_all(some);
             let patches = some.iter().map(|visit| visit.patches.len()).sum::<usize>();
-            quantum.spend(CELL_FUEL * (some.len() + patches) as u64).await;
+            quantum.spend(COST_FUEL * (PATCH_COST * some.len() as u64 + patches as u64)).await;
         }
     }
 

@@ -19,7 +19,7 @@ use crate::cells::Cells;
 use crate::filter::Probe;
 use crate::hints::Rehearsal;
 use crate::limits::{
-    COST_FUEL, KEPT_LIST_ROWS, LEAST_CARRIED_COST, LEAST_REHEARSED_CELL_COST, LIST_PAGE_ROWS,
+    FOLLOWING_FUEL, KEPT_LIST_ROWS, LEAST_CARRIED_COST, LEAST_REHEARSED_CELL_COST, LIST_PAGE_ROWS,
     LOOKUP_ATTEMPTS, LOOKUP_BATCH, LOOKUP_COST, LOOKUP_PAUSE, MAX_LEARNED_ROWS,
     PRIVATE_LOOKUP_ATTEMPTS, SLICE_COST, SLICES_PER_ROUND,
 };
@@ -178,7 +178,7 @@ impl Run {
                 self.take(answers);
             }
         }
-        self.quantum.spend(cost * COST_FUEL).await;
+        self.quantum.spend(cost * FOLLOWING_FUEL).await;
     }
 
     pub async fn finish(&mut self) {

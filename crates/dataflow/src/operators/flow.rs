@@ -121,6 +121,8 @@ pub struct Flow {
 
     /// The nodes that have work left, sources first.
     open: Vec<usize>,
+    /// The least number among those whose turn has yet to come, in this round.
+    turn: usize,
     /// The outputs that have none, and have yet to be taken. Unless it `tells_all`, those that had none to do are left out.
     finished: Vec<usize>,
     tells_all: bool,
@@ -174,7 +176,7 @@ impl Flow {
         open.sort_unstable();
         graph.prefetch(&open);
         let states = States::new(statuses, open.len() + open.len() / 4);
-        let (arena, facts, finished, tells_all, bytes) = Default::default();
+        let (arena, facts, turn, finished, tells_all, bytes) = Default::default();
         Flow {
             graph,
             steps,
@@ -185,6 +187,7 @@ impl Flow {
             tester,
 
             open,
+            turn,
             finished,
             tells_all,
             bytes,
@@ -210,8 +213,8 @@ impl Flow {
         self.open.is_empty()
     }
 
-    /// Gives each operator about so `much` work, if it has any that need not wait. Says what that has cost, which
-    /// is nothing once all must wait.
+    /// Does about so `much` work, of which the operators get as much in turn. Says what that has cost, which is nothing once
+    /// all must wait.
     pub fn advance(&mut self, kept: &dyn Kept, much: u64) -> u64 {
         let Flow { graph, steps, states, arena, facts, tester, .. } = self;
         if std::mem::take(&mut facts.is_any_new) {
@@ -225,7 +228,14 @@ impl Flow {
         let (allowance, bytes) = (self.allowance, self.bytes);
         let mut work =
             Work { graph, steps, kept, allowance, states, arena, facts, tester, cost: 0, bytes };
+        let first = std::mem::take(&mut self.turn);
         self.open.retain(|&number| {
+            if work.cost >= much && self.turn == 0 {
+                self.turn = number;
+            }
+            if number < first || self.turn > 0 {
+                return true;
+            }
             if work.run(number, much).is_err() {
                 let (cost, status) = (work.states[number].cost, &mut work.states.statuses[number]);
                 (status.is_lost, status.phase) = (true, Phase::Done);
@@ -238,7 +248,7 @@ impl Flow {
             phase != Phase::Done
         });
         self.bytes = work.bytes;
-        work.cost
+        work.cost.max((first > 0).into())
     }
 
     /// The questions that it has not asked before.
