@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use weir_log::Step;
 
 use weir_planted::Bug;
@@ -21,13 +21,14 @@ use weir_types::{Position, TableId, prefetch_all};
 use crate::cells::Cells;
 use crate::lanes::Lanes;
 use crate::limits::{
-    CHURNED_LANE_COST, CHURNED_LANES, FIRST_CREDIT, LANE_COST, LEAST_ALLOWANCE,
-    LEAST_OPERATOR_WAIT, MAX_OPERATOR_WAIT, PATCH_COST, PATCHED_ROWS,
+    CHURNED_LANE_COST, CHURNED_LANES, FIRST_CREDIT, LANE_COST, LEAST_ALLOWANCE, PATCH_COST,
+    PATCHED_ROWS,
 };
 use crate::live::{Following, Operator};
 
 use crate::operators::{Allowance, Finished, Flow, Patches};
 use crate::patcher::Delivery;
+use crate::patience::Patience;
 use crate::pins::Pin;
 use crate::quantum::Quantum;
 
@@ -40,7 +41,7 @@ impl Cells {
         tokio::spawn(self.clone().collect_rent());
         let (mut quantum, mut reached) = (Quantum::new(), self.reach(Position(0)).await);
         // The operators that have been left behind, and may still be.
-        let mut behind = BTreeSet::new();
+        let (mut behind, mut patience) = (BTreeSet::new(), Patience::default());
         let mut lanes = match self.tuning.is_churned {
             true => Lanes::new(CHURNED_LANES, CHURNED_LANE_COST),
             false => Lanes::new(self.shards.cores(), LANE_COST),
@@ -54,7 +55,7 @@ impl Cells {
             reached = match steps {
                 Ok(mut steps) => {
                     steps.insert(0, reached);
-                    self.apply(steps, (&mut behind, &mut lanes), &mut quantum).await
+                    self.apply(steps, (&mut behind, &mut lanes, &mut patience), &mut quantum).await
                 }
                 Err(gap) => {
                     self.live.write().restart(gap.restart.clone());
@@ -76,7 +77,7 @@ impl Cells {
     async fn apply(
         self: &Arc<Self>,
         steps: Vec<Arc<Step>>,
-        (behind, lanes): (&mut BTreeSet<TableId>, &mut Lanes),
+        (behind, lanes, patience): (&mut BTreeSet<TableId>, &mut Lanes, &mut Patience),
         quantum: &mut Quantum,
     ) -> Arc<Step> {
         let last = steps.last().expect("there is the first").outline();
@@ -86,19 +87,20 @@ impl Cells {
         }
         self.prefetch_filter(&following, &steps[1..]);
         self.take_in_hints(&following, &steps);
-        lanes.review(&following, self.metrics.following_cost.get());
+        lanes.review(&following, self.metrics.following_cost.get(), last.entry.time);
+        let (began, end) = (Instant::now(), (last.position, *patience));
         let (mut tasks, mut outcomes) =
             (self.start_runs(&following, &steps, behind, lanes), Vec::new());
         let own = tasks.pop().unwrap_or_default();
         let start = |runs| {
-            let (cells, following, end) = (self.clone(), following.clone(), last.position);
+            let (cells, following) = (self.clone(), following.clone());
             tokio::spawn(async move {
                 cells.follow_lane(&following, runs, end, &mut Quantum::new()).await
             })
         };
         let others = Vec::from_iter(tasks.into_iter().map(start));
 
-        outcomes.push(self.follow_lane(&following, own, last.position, quantum).await);
+        outcomes.push(self.follow_lane(&following, own, end, quantum).await);
         self.patch_tables(&following, &steps[1..], quantum).await;
         for other in others {
             match other.await {
@@ -107,6 +109,9 @@ impl Cells {
                 // The node is stopping.
                 Err(_) => std::future::pending().await,
             }
+        }
+        if steps[1..].iter().any(|step| !step.entry.changes.is_empty()) {
+            patience.note(began.elapsed());
         }
         if steps.len() > 1 {
             self.publish(last.clone());
@@ -129,14 +134,14 @@ impl Cells {
         self: &Arc<Self>,
         following: &Following,
         mut runs: Vec<Run>,
-        end: Position,
+        (end, patience): (Position, Patience),
         quantum: &mut Quantum,
     ) -> Vec<(Run, Option<Arc<Pin>>)> {
         if runs.iter().any(|run| !run.flow.is_done()) && !self.churns(end, 0, 4) {
             let patience = async {
-                sleep(LEAST_OPERATOR_WAIT).await;
-                let _ =
-                    timeout(MAX_OPERATOR_WAIT - LEAST_OPERATOR_WAIT, self.until_awaited()).await;
+                let [least, most] = patience.waits();
+                sleep(least).await;
+                let _ = timeout(most - least, self.until_awaited()).await;
             };
             tokio::select! {
                 biased;

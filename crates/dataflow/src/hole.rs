@@ -7,8 +7,8 @@
 //! position from which the hole has all changes. A slow computation opens its hole first, so it may take any time.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -16,14 +16,15 @@ use parking_lot::{Mutex, MutexGuard};
 use weir_log::Step;
 use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
-use weir_types::{HashMap, Key, Position};
+use weir_types::{Digest, HashMap, Key, Position};
 
+use crate::cache::hash_of;
 use crate::cell::{Cell, CellId, Interest};
 use crate::cells::Cells;
 use crate::head::{Effect, Head, Retention, Version};
 use crate::limits::{
-    LEAST_ALLOWANCE, LEAST_BRIDGE_ALLOWANCE, MAX_BRIDGED_STEPS, MAX_HEAD_BYTES,
-    ONLY_BRIDGE_ALLOWANCE,
+    LEAST_ALLOWANCE, LEAST_BRIDGE_ALLOWANCE, LEAST_SPARED_COST, MAX_BRIDGED_STEPS, MAX_HEAD_BYTES,
+    MISSED_KEYS, ONLY_BRIDGE_ALLOWANCE,
 };
 use crate::live::{Basis, Followed};
 use crate::miss::Had;
@@ -37,6 +38,8 @@ use crate::version::Dependency;
 pub struct Holes {
     count: AtomicUsize,
     open: Mutex<Open>,
+    /// The digests of some keys that have lately changed too soon to become cells.
+    missed: [AtomicU64; MISSED_KEYS],
 }
 
 #[derive(Default)]
@@ -53,6 +56,11 @@ struct Gathered {
 }
 
 impl Holes {
+    /// Notes that a key has missed becoming a cell, and says whether it has lately done so before.
+    fn has_missed_again(&self, Digest(digest): Digest) -> bool {
+        self.missed[digest as usize % MISSED_KEYS].swap(digest, Relaxed) == digest
+    }
+
     pub fn are_closed(&self) -> bool {
         self.count.load(SeqCst) == 0
     }
@@ -106,7 +114,7 @@ pub struct Hole {
 impl Hole {
     fn open(cells: &Arc<Cells>, followed: Arc<Followed>, id: CellId, wanted: usize) -> Hole {
         let interest = Interest::new(followed, &id.key);
-        let Holes { count, open } = &interest.followed.holes;
+        let Holes { count, open, .. } = &interest.followed.holes;
         count.fetch_add(1, SeqCst);
         let number = {
             let open = &mut *open.lock();
@@ -146,6 +154,12 @@ impl Hole {
             self.bridged = (position, patches);
         }
         Some(())
+    }
+
+    /// Whether its key is dear, or is asked for time and again.
+    fn is_worth_computing_again(&self, cost: u64) -> bool {
+        let digest = Digest(hash_of(&self.id));
+        cost >= LEAST_SPARED_COST || self.interest.followed.holes.has_missed_again(digest)
     }
 
     /// Computes its key where it needs no bridge, and makes a cell of that.
@@ -221,7 +235,7 @@ impl Hole {
 
 impl Drop for Hole {
     fn drop(&mut self) {
-        let Holes { count, open } = &self.interest.followed.holes;
+        let Holes { count, open, .. } = &self.interest.followed.holes;
         open.lock().close(&self.id.key, self.number);
         count.fetch_sub(1, SeqCst);
     }
@@ -287,12 +301,7 @@ impl Cells {
     }
 
     /// Whether the follower has looked for every change to a key after `position`, and is sure to have dropped none.
-    fn is_unchanged(
-        &self,
-        followed: &Followed,
-        digest: weir_types::Digest,
-        position: Position,
-    ) -> bool {
+    fn is_unchanged(&self, followed: &Followed, digest: Digest, position: Position) -> bool {
         // An operator that has dropped any of a flow's changes to a key cannot work out its later ones either.
         let settled = followed.operator.as_ref().map_or(position, |operator| {
             position.min(self.now().0).min(operator.frontier.get().unwrap_or_default())
@@ -341,7 +350,9 @@ impl Cells {
             match hole.bridge(at, least + cost).await {
                 Some(()) => hole.fill(prefix, at, cost),
                 // That version is not the one that was fetched.
-                None if is_computed => Box::pin(hole.fill_afresh()).await.and(None),
+                None if is_computed && hole.is_worth_computing_again(cost) => {
+                    Box::pin(hole.fill_afresh()).await.and(None)
+                }
                 None => None,
             }
         });
@@ -390,6 +401,7 @@ impl Cells {
         (from, to): (Position, Position),
         allowance: u64,
     ) -> Option<Vec<Patch>> {
+        (to.0 - from.0 <= allowance).then_some(())?;
         let steps = self.steps(from, to)?;
         let [first, last] = [steps.first()?, steps.last()?].map(|step| &step.state.catalog);
         let is_same = Arc::ptr_eq(first, last)
@@ -398,7 +410,8 @@ impl Cells {
         let mut patches = Vec::new();
         if first.is_virtual(shape.table) {
             let graph = self.live.read().private_graph(shape, first);
-            let allowance = Allowance { cost: allowance, bytes: self.flow_bytes };
+            (graph.least_cost(&steps[1..]) <= allowance).then_some(())?;
+            let allowance = Allowance { cost: allowance.saturating_mul(2), bytes: self.flow_bytes };
             let flow = Flow::new(graph, steps, &[shape.table], allowance);
             let mut run = Run::new(self.clone(), flow, Some(key.digest()));
             run.finish().await;

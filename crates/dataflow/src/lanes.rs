@@ -1,4 +1,4 @@
-//! Divides the operators among threads, when one would take long over a batch of entries.
+//! Divides the operators among threads, when they are too much for half of one.
 //!
 //! Each *lane* is a flow of its own, so lanes share nothing and wait for nothing of each other's. A source that two of
 //! them need is worked out twice. Operators over the same tables therefore go together, as far as an even split allows.
@@ -7,19 +7,20 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use weir_types::{HashMap, TableId};
 
-use crate::limits::PLANNED_BATCHES;
+use crate::limits::{PLANNED_BATCHES, PLANNED_COST};
 use crate::live::Following;
 
 pub struct Lanes {
-    /// There are at most so many, and about one for each so much that a batch costs.
+    /// There are at most so many, and about one for each so much that a millisecond of the log costs.
     threads: usize,
     lane_cost: u64,
     count: usize,
     /// An operator that is absent is in the first.
     by_operator: HashMap<TableId, usize>,
-    /// The batches since they were divided, and what all following had cost by then.
+    /// The batches since they were divided, what all following had cost by then, and the log's time.
     batches: u64,
     cost_before: u64,
+    time_before: i64,
 }
 
 impl Lanes {
@@ -31,6 +32,7 @@ impl Lanes {
             by_operator: HashMap::default(),
             batches: 0,
             cost_before: 0,
+            time_before: 0,
         }
     }
 
@@ -42,19 +44,20 @@ impl Lanes {
         self.by_operator.get(&table).copied().unwrap_or(0)
     }
 
-    /// Counts a batch, by which all following has had this `cost`. Now and then it divides the operators again.
-    pub fn review(&mut self, following: &Following, cost: u64) {
+    /// Counts a batch that ends at a `time`, by which all following has had this `cost`. Now and then it divides the operators again.
+    pub fn review(&mut self, following: &Following, cost: u64, time: i64) {
         self.batches += 1;
-        let worth = (cost - self.cost_before) / self.lane_cost;
-        if self.threads == 1 || self.batches.max(worth) < PLANNED_BATCHES {
+        let spent = cost - self.cost_before;
+        if self.threads == 1 || self.batches < PLANNED_BATCHES && spent < PLANNED_COST {
             return;
         }
         let operators = following.operators.iter();
         let mut costs = Vec::from_iter(
             operators.map(|(&table, (it, _))| (table, it.recent_cost.swap(0, Relaxed))),
         );
-        self.count = ((worth / self.batches) as usize).clamp(1, self.threads);
-        (self.batches, self.cost_before) = (0, cost);
+        let millis = time.abs_diff(self.time_before) / 1000 + 1;
+        self.count = (spent.div_ceil(millis * self.lane_cost) as usize).clamp(1, self.threads);
+        (self.batches, self.cost_before, self.time_before) = (0, cost, time);
         self.by_operator.clear();
         if let Some(graph) = following.graph().filter(|_| self.count > 1) {
             costs.sort_by_cached_key(|&(table, _)| graph.kinship(table));

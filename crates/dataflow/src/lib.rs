@@ -21,6 +21,7 @@ mod metrics;
 mod miss;
 mod operators;
 mod patcher;
+mod patience;
 mod pins;
 mod quantum;
 mod read;

@@ -30,8 +30,7 @@ pub const PREFETCHED_CELLS: usize = 32;
 pub const PREFETCHED_CELL_FUEL: u64 = 96;
 /// How much of a head is prefetched before it is patched.
 pub const PREFETCHED_HEAD_BYTES: usize = 1024;
-/// After it has yielded, patching goes on for one part in this many of the time that it waited, up to so much fuel.
-pub const PATCHING_SHARE: u64 = 4;
+/// After it has yielded, patching goes on for as long as it waited, up to so much fuel.
 pub const MAX_PATCHING_FUEL: u64 = 16 * fuel::SLICE;
 
 /// What testing a changed row against the filter costs, for one shape.
@@ -136,16 +135,20 @@ pub const MAX_HINT_VERSIONS: usize = 8;
 /// An entry that changes more rows of a table than this outdates all hints.
 pub const MAX_MARKED_ROWS: usize = 16 << 10;
 
-/// The operators get another thread for each so much that a batch costs them. The second is for tests.
-pub const LANE_COST: u64 = 3072;
-pub const CHURNED_LANE_COST: u64 = 8;
+/// The operators get another thread for each so much that a millisecond of the log costs them. The second is for tests.
+pub const LANE_COST: u64 = 768;
+pub const CHURNED_LANE_COST: u64 = 1;
 pub const CHURNED_LANES: usize = 3;
-/// They are divided again after so many batches, or after what so many would cost one lane.
-pub const PLANNED_BATCHES: u64 = 16;
+/// They are divided again after so many batches, or once those have cost so much.
+pub const PLANNED_BATCHES: u64 = 32;
+pub const PLANNED_COST: u64 = 256 << 10;
 
-/// How long the other cells wait for an operator before they leave it behind: if someone waits for them, and if not.
-pub const LEAST_OPERATOR_WAIT: Duration = Duration::from_millis(4);
-pub const MAX_OPERATOR_WAIT: Duration = Duration::from_millis(25);
+/// The other cells wait for an operator for as long as so many usual batches take. These are the bounds of that if someone
+/// waits for them, and if not.
+pub const USUAL_BATCHES_WAITED: u32 = 3;
+pub const AWAITED_OPERATOR_WAIT: [Duration; 2] =
+    [Duration::from_millis(4), Duration::from_millis(40)];
+pub const OPERATOR_WAIT: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(100)];
 /// A read waits this long for an operator that is behind, or as long as computing its key would take.
 pub const LEAST_OPERATOR_PATIENCE: Duration = Duration::from_millis(20);
 /// A cell that has cost less than this is computed again, rather than carried to another position.
@@ -154,6 +157,8 @@ pub const LEAST_CARRIED_COST: u64 = 256;
 pub const LEAST_BRIDGE_ALLOWANCE: u64 = 32;
 /// The same for one that has no upquery.
 pub const ONLY_BRIDGE_ALLOWANCE: u64 = 4 << 10;
+/// So many keys of each shape are remembered to have missed becoming cells.
+pub const MISSED_KEYS: usize = 16;
 /// The most new cells of an operator that may be catching up at once.
 pub const MAX_BRIDGES: usize = 64;
 

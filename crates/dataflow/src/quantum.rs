@@ -2,12 +2,12 @@
 //!
 //! A task that yields goes behind every other that is ready. With a fixed quantum, its share of a thread would fall as
 //! clients are added, just as the changes to apply grow. Writers do not wait for one slow worker, so its reads would
-//! fall behind without end. Here the quantum grows with the last wait, which lengthens the others' by a fraction.
+//! fall behind without end. Here the quantum grows with the last wait, so it can have half of a thread.
 
 use tokio::time::Instant;
 use weir_types::fuel;
 
-use crate::limits::{MAX_PATCHING_FUEL, PATCHING_SHARE};
+use crate::limits::MAX_PATCHING_FUEL;
 
 /// The fuel that is left until the next yield.
 pub struct Quantum(u64);
@@ -23,7 +23,7 @@ impl Quantum {
         if self.0 == 0 {
             let began = Instant::now();
             tokio::task::yield_now().await;
-            let earned = began.elapsed().as_nanos() as u64 / PATCHING_SHARE;
+            let earned = began.elapsed().as_nanos() as u64;
             self.0 = earned.clamp(fuel::SLICE, MAX_PATCHING_FUEL);
         }
     }
@@ -38,7 +38,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_longer_it_waits_behind_others_the_less_often_it_yields() {
-        for (wait_in_slices, expected) in [(0, 64), (32, 8), (1000, 4)] {
+        for (wait_in_slices, expected) in [(0, 64), (8, 8), (1000, 4)] {
             let mut work = std::pin::pin!(async {
                 let mut quantum = Quantum::new();
                 for _ in 0..64 {

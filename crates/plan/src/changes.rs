@@ -75,6 +75,11 @@ impl Changes {
         self.0.iter().map(|run| run.table)
     }
 
+    /// Each of those, with how many changes it has.
+    pub fn counts(&self) -> impl Iterator<Item = (TableId, usize)> {
+        self.0.iter().map(|run| (run.table, run.count))
+    }
+
     /// Every change. Its rows share the memory of all their table's.
     pub fn iter(&self) -> impl Iterator<Item = Change> {
         self.0.iter().flat_map(|run| run.sides().map(|(_, sides)| run.change(sides)))

@@ -7,6 +7,7 @@ use std::slice::from_ref;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use weir_log::Step;
 use weir_plan::Catalog;
 use weir_planted::Bug;
 use weir_types::{TableId, prefetch_all};
@@ -15,6 +16,7 @@ use super::gate::{Gate, Tests, union};
 use super::groups;
 use super::nodes::{Kind, Node, Nodes, Sketch};
 use crate::filter::Probe;
+use crate::limits::{CHANGES_PER_COST, ROW_COST, TESTS_PER_COST};
 use crate::shape::Shape;
 
 /// How the changes of one node reach its cells.
@@ -159,6 +161,22 @@ impl Graph {
             }
             self.shapes(number).iter().for_each(|shape| prefetch_all(from_ref(&**shape)));
         }
+    }
+
+    /// About the least that a flow of the entries of some `steps` would cost.
+    pub fn least_cost(&self, steps: &[Arc<Step>]) -> u64 {
+        let tests = |(table, changes): (TableId, usize)| {
+            let number = self.nodes.number_of(table)?;
+            let is_gated = self.outlets[number].iter().all(|(_, tests)| tests.is_some());
+            let each = match (is_gated, self.uses[number].is_consumed) {
+                (true, false) => 1,
+                (true, true) => TESTS_PER_COST / CHANGES_PER_COST,
+                (false, _) => TESTS_PER_COST * ROW_COST,
+            };
+            Some(each * changes as u64)
+        };
+        let counts = steps.iter().flat_map(|step| step.entry.changes.counts());
+        steps.len() as u64 + counts.filter_map(tests).sum::<u64>() / TESTS_PER_COST
     }
 
     /// The tests that gates make of the changed rows of tables: a table, a probe and a column.
