@@ -19,11 +19,33 @@ use crate::Migrations;
 const MAX_LEARNING: usize = 2;
 /// The pause after one has failed, as it does if it is cancelled.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+/// How often a worker looks for lessons that need not wait for those.
+const PREVIEW_EVERY: Duration = Duration::from_secs(1);
 
 impl Migrations {
     /// Starts to learn the lessons of `views`.
     pub fn learn_from(&self, views: &Views) {
         (0..MAX_LEARNING).for_each(|_| _ = self.spawn(self.clone().learn(views.clone())));
+        _ = self.spawn(self.clone().learn_out_of_turn(views.clone()));
+    }
+
+    /// A backfill may take minutes. A lesson that puts nothing on disk, as a ranking's does, does not wait for it.
+    async fn learn_out_of_turn(self, views: Views) {
+        let waits = Error::new(SqlState::OBJECT_IN_USE, "it waits for its turn");
+        loop {
+            let is_full = self.0.learning.load(Relaxed) >= MAX_LEARNING;
+            let Some(lesson) = is_full.then(|| views.preview_lesson()).flatten() else {
+                sleep(PREVIEW_EVERY).await;
+                continue;
+            };
+            let stage = |draft: &mut Draft, _: &Step| {
+                let is_quick = draft.learn(lesson.0, &lesson.1)?
+                    && !draft.work().0.iter().any(|index| draft.catalog().is_on_disk(index));
+                is_quick.then(Vec::new).ok_or_else(|| waits.clone())
+            };
+            // If this fails, the lesson still has its turn.
+            _ = self.run_alone(stage, None, &Guard::default()).await;
+        }
     }
 
     async fn learn(self, views: Views) {

@@ -57,6 +57,7 @@ pub struct Lessons {
 struct Waste {
     fuel: u64,
     is_worth_learning: bool,
+    is_previewed: bool,
 }
 
 impl Lessons {
@@ -99,6 +100,15 @@ impl Lessons {
         }
         self.taken.insert(lesson.clone());
         Some(lesson)
+    }
+
+    /// The most wasteful of the lessons that wait, which is given once and keeps its place.
+    pub fn preview(&mut self) -> Option<Lesson> {
+        let new =
+            self.waiting.iter_mut().filter(|(_, of)| of.is_worth_learning && !of.is_previewed);
+        let (lesson, waste) = new.max_by_key(|(_, waste)| waste.fuel)?;
+        waste.is_previewed = true;
+        Some(lesson.clone())
     }
 
     /// Lets a lesson be taken again, should its read go on being wasteful.

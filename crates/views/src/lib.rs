@@ -235,6 +235,11 @@ impl Views {
         }
     }
 
+    /// A lesson that waits to be taken, and has not been given by this before.
+    pub fn preview_lesson(&self) -> Option<Lesson> {
+        self.0.lessons.lock().preview()
+    }
+
     /// Lets a lesson be taken again, should its read go on being wasteful.
     pub fn release_lesson(&self, lesson: &Lesson) {
         self.0.lessons.lock().release(lesson);
