@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 /// A read that takes less has not been to a disk.
 const SLOW_READ: Duration = Duration::from_micros(100);
-/// How often a thread asks the kernel whether it has been to one.
-const ASK_INTERVAL: Duration = Duration::from_millis(5);
+/// A thread asks the kernel whether it has been to one once its slow reads have taken so long. That costs a fiftieth as much.
+const ASK_AFTER: Duration = Duration::from_millis(2);
 /// A read that takes longer has waited for a file system that keeps no account, or else for a busy processor.
 /// Sending reads to other threads would only make that busier, so it takes two in close succession.
 const STALLED_READ: Duration = Duration::from_millis(10);
@@ -35,8 +35,8 @@ pub struct DiskWatch {
 }
 
 thread_local! {
-    /// When this thread last asked, and how many bytes it had then had from disks.
-    static ASKED: Cell<(Option<Instant>, u64)> = const { Cell::new((None, 0)) };
+    /// The time of this thread's slow reads since it last asked, and how many bytes it had then had from disks.
+    static ASKED: Cell<(Duration, u64)> = const { Cell::new((Duration::ZERO, 0)) };
 }
 
 impl Default for DiskWatch {
@@ -78,10 +78,11 @@ impl DiskWatch {
         let is_second_stall = end - start > STALLED_READ
             && self.micros(start) < self.last_stall.swap(self.micros(end + SUCCESSION), Relaxed);
         let has_read_disk = || {
-            let (asked, before) = ASKED.get();
-            asked.is_none_or(|asked| end - asked >= ASK_INTERVAL) && {
+            let (slow, before) = ASKED.get();
+            ASKED.set((slow + (end - start), before));
+            ASKED.get().0 >= ASK_AFTER && {
                 let bytes = bytes_from_disks().unwrap_or(before);
-                ASKED.set((Some(end), bytes));
+                ASKED.set((Duration::ZERO, bytes));
                 bytes > before
             }
         };
@@ -112,7 +113,7 @@ fn bytes_from_disks() -> Option<u64> {
 fn reads_go_elsewhere_if_many_wait_for_the_disk_or_two_stall() {
     let is_busy_after = |reads: &[(u64, u64, u64)]| {
         let watch = DiskWatch::default();
-        ASKED.set((None, 0));
+        ASKED.set((Duration::ZERO, 0));
         for &(start_micros, end_micros, bytes) in reads {
             let at = |micros| watch.origin + Duration::from_micros(micros);
             watch.note((at(start_micros), at(end_micros)), || Some(bytes));

@@ -252,8 +252,10 @@ impl Shared {
     ) -> Result<Vec<Page>> {
         self.shards_asked.inc_by(questions.len() as u64);
         let inline = match self.local.history.at(at) {
+            // The server begins with the same attempt, and one that is likely to fail is not worth making twice.
             Ok(version)
-                if questions.iter().all(|(lookup, _)| version.holds_target(&lookup.target)) =>
+                if questions.iter().all(|(lookup, _)| version.holds_target(&lookup.target))
+                    && !version.rows.waits_for_disk() =>
             {
                 self.local.answer_inline(&version, priority, &questions, Allowance::UNLIMITED)
             }
