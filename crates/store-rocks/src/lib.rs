@@ -176,7 +176,7 @@ impl Engine for RocksEngine {
     fn parcel(&self) -> Box<dyn Parcel> {
         Box::new(RocksParcel::new(
             (self.generations.clone(), self.level_zero.clone()),
-            self.options.clone(),
+            options::for_parcel(&self.options, self.stored_bytes.load(Ordering::Relaxed)),
             self.sizes.step_bytes,
             self.large_value_bytes,
         ))
@@ -254,6 +254,9 @@ impl Engine for RocksEngine {
         self.level_zero.tighten(&generation);
         self.stored_bytes
             .store(generation.property(properties::LIVE_SST_FILES_SIZE), Ordering::Relaxed);
+        if self.stored_bytes.load(Ordering::Relaxed) >= options::LARGE_STORE_BYTES {
+            generation.has_grown.call_once(|| options::compress_densely(&generation.db));
+        }
         self.generations.hold_room();
     }
 

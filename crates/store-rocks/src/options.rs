@@ -2,7 +2,7 @@
 
 use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, LogLevel, Options,
     SliceTransform, SstPartitionerFactory,
 };
 use rustix::process::{Resource, getrlimit};
@@ -22,6 +22,11 @@ const BASE_FILE_BYTES: u64 = 8 * MIB;
 
 /// A lookup costs the same as with half of this, and the files and their indexes are smaller. See `journal/cold-reads.md`.
 pub const BLOCK_BYTES: u64 = 8 << 10;
+
+/// A store of this size searches harder for matches, since its disk and the kernel's cache are then dearer than the time
+/// to write a file. That takes twice as long, for an eighth fewer bytes, which are read as quickly. See `journal/cold-reads.md`.
+pub const LARGE_STORE_BYTES: u64 = 1024 * MIB;
+const DENSE_LEVEL: i32 = 4;
 
 /// Sizes that are smaller on a small disk, so that a compaction fits in its reserve. See [`crate::tombstones`].
 #[derive(Clone, Copy)]
@@ -61,6 +66,7 @@ pub fn options(memory_bytes: u64, sizes: Sizes) -> Options {
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes as usize, 0));
     table.set_block_size(BLOCK_BYTES as usize);
+    table.set_block_restart_interval(32);
     table.set_bloom_filter(10.0, false);
     // Filters know only first columns. Those of whole keys were four times as large, and did not stay in the cache.
     table.set_whole_key_filtering(false);
@@ -115,6 +121,26 @@ pub fn options(memory_bytes: u64, sizes: Sizes) -> Options {
     options
 }
 
+/// The `usual` options for a parcel's files, in a store of so many bytes.
+pub fn for_parcel(usual: &Options, stored_bytes: u64) -> Options {
+    let mut options = usual.clone();
+    if stored_bytes >= LARGE_STORE_BYTES {
+        options.set_compression_type(DBCompressionType::Lz4hc);
+        // The window, the strategy and the dictionary are RocksDB's defaults.
+        options.set_compression_options(-14, DENSE_LEVEL, 0, 0);
+    }
+    options
+}
+
+/// Has compactions into the last level compress as [parcels](for_parcel) do. It takes effect even if the disk refuses
+/// RocksDB's record of its options.
+pub fn compress_densely(db: &DB) {
+    let _ = db.set_options(&[
+        ("bottommost_compression", "kLZ4HCCompression"),
+        ("bottommost_compression_opts", &format!("{{level={DENSE_LEVEL};enabled=true}}")),
+    ]);
+}
+
 /// A read of a file that is not open is several times dearer. An open one takes some memory, and a
 /// descriptor that a client could have had.
 fn open_files(memory_bytes: u64) -> i32 {
@@ -136,4 +162,32 @@ impl EventListener for Courtesy {
             let _ = rustix::process::setpriority_process(None, NICENESS);
         }
     }
+}
+
+#[test]
+fn a_large_store_writes_smaller_files() {
+    use rand::{Rng, SeedableRng};
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), rand::rngs::StdRng::seed_from_u64(0));
+    let words = (0..20_000).map(|_| format!("word{} ", random.random_range(0..50)));
+    let (text, usual) =
+        (String::from_iter(words), options(64 * MIB, Sizes::new(64 * MIB, 64 * MIB)));
+    let [small, large] = [0, LARGE_STORE_BYTES].map(|stored_bytes| {
+        let (path, options) = (folder.path().join("file"), for_parcel(&usual, stored_bytes));
+        let mut file = rust_rocksdb::SstFileWriter::create(&options);
+        file.open(path).and_then(|()| file.put([1], &text)).and_then(|()| file.finish()).unwrap();
+
+        let db = DB::open(&usual, folder.path().join(stored_bytes.to_string())).unwrap();
+        if stored_bytes > 0 {
+            compress_densely(&db);
+        }
+        db.put([1], &text).unwrap();
+        let mut always = rust_rocksdb::CompactOptions::default();
+        always.set_bottommost_level_compaction(rust_rocksdb::BottommostLevelCompaction::Force);
+        db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &always);
+        [file.file_size(), db.live_files().unwrap()[0].size as u64]
+    });
+    assert!(
+        large.iter().zip(small).all(|(&large, small)| large < small / 10 * 9),
+        "{large:?}, {small:?}"
+    );
 }

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::fs;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
@@ -40,6 +40,8 @@ pub struct Generation {
     pub last_tombstone: AtomicU64,
     /// The one up to which tombstones have been compacted for room, and when that was last tried.
     pub tombstones_compacted: Mutex<(u64, Instant)>,
+    /// Completes when its files have grown large enough to be compressed densely.
+    pub has_grown: Once,
     /// How many files of parcels there have been.
     pub parcel_files: AtomicU64,
     pub(super) faults: Arc<Faults>,
@@ -79,6 +81,7 @@ impl Generation {
             resident: Resident::default(),
             huge_indexes: RwLock::default(),
             disk: DiskWatch::default(),
+            has_grown: Once::new(),
             last_tombstone: db.latest_sequence_number().into(),
             tombstones_compacted: Mutex::new((0, Instant::now())),
             db,
