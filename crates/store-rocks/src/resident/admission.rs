@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicBool, AtomicU16, AtomicUsize};
 
 /// One missed key is remembered for so many bytes of room.
 const ROOM_PER_MISS: usize = 2 << 10;
+/// About how many times as large rows are in chunks as in files.
+const EXPANSION: usize = 2;
 
 /// What a read is to make resident.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,11 +56,11 @@ impl Admission {
 
     /// Whether the rows in use may not all fit, while `bytes` are resident.
     pub fn is_short_of_room(&self, bytes: usize) -> bool {
-        !self.could_hold_most() || bytes >= self.limit_bytes.load(Relaxed) / 2
+        self.stored_bytes.load(Relaxed).max(2 * bytes) >= self.limit_bytes.load(Relaxed)
     }
 
     fn could_hold_most(&self) -> bool {
-        self.stored_bytes.load(Relaxed) <= self.limit_bytes.load(Relaxed)
+        EXPANSION * self.stored_bytes.load(Relaxed) <= self.limit_bytes.load(Relaxed)
     }
 
     fn has_missed_before(&self, key: &[u8], limit: usize) -> bool {
