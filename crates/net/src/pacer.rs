@@ -21,8 +21,9 @@ const USUAL_THREADS: usize = 4;
 const FEW_PEERS: usize = 4;
 /// A node that has been quiet may use the budget of this much time at once.
 const BURST: Duration = Duration::from_millis(20);
-/// The furthest apart that a link keeps its sends. A node with very many busy links goes over its budget instead.
-const MAX_GAP: Duration = Duration::from_millis(12);
+/// The furthest apart that a link keeps its sends. A node with very many busy links goes over its budget instead,
+/// since a read or a hint may take six hops.
+const MAX_GAP: Duration = Duration::from_millis(4);
 
 /// One node's budget of sends.
 pub struct Pacer(Mutex<Budget>);
@@ -99,9 +100,10 @@ mod tests {
             (3, 100_000, 0.9, 16_000),
             (24, 30_000, 0.1, 16_000),
             (24, 400_000, 0.1, 16_000),
-            (49, 30_000, 0.5, 10_500),
-            (49, 10_000, 0.9, 5_000),
-            (49, 400_000, 0.9, 5_000),
+            (24, 30_000, 0.5, 10_500),
+            (15, 10_000, 0.9, 5_000),
+            (15, 400_000, 0.9, 5_000),
+            (49, 400_000, 0.9, 12_250),
         ] {
             let (sends, wait) = play(links, frames, busy);
             assert!(sends.abs_diff(budget) < budget / 20, "{sends}");
