@@ -140,3 +140,47 @@ impl Chooser<'_> {
         self.keeps_to_homes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_cluster::{Adjustment, ClusterState, Command, Replica};
+    use weir_types::{Key, Value};
+
+    use super::*;
+
+    /// Four workers, of which the first three have the only shard.
+    fn placement() -> std::sync::Arc<Placement> {
+        let mut state = ClusterState::default();
+        state.apply_command(&Command::Init { id: 1, voters: vec![], workers: 4 });
+        let join = |n| Adjustment::Join(format!("w{n}:1").into(), String::new());
+        let replica = |n| Replica { worker: WorkerId(n), serving: true, leaving: false, since: 0 };
+        let members = (0..4).flat_map(|n| [join(n), Adjustment::Up(WorkerId(n))]);
+        let shards = Adjustment::Place(vec![(0..3).map(replica).collect()]);
+        let adjustments = members.chain([shards]).collect();
+        state.apply_command(&Command::Adjust { base: 1, adjustments });
+        state.placement
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_key_goes_to_its_home_unless_there_is_memory_to_spare_or_that_is_failing() {
+        let (placement, routing) = (placement(), Routing::default());
+        let keys = Vec::from_iter((0..30).map(|n| Key::of([Value::Int(n)])));
+        let choices = |asker: &str, busy: Option<u32>| {
+            let mut chooser = routing.chooser(&placement, &asker.into());
+            let queued = |worker: WorkerId| usize::from(Some(worker.0) == busy);
+            let choose = |it| chooser.choose((ShardId(0), &it), &[], (false, queued)).unwrap().0;
+            Vec::from_iter(keys.iter().cloned().map(Target::Key).map(choose))
+        };
+        let homes = Vec::from_iter(keys.iter().map(|key| placement.home(key).unwrap().0));
+        assert_eq!(choices("w3:1", None), homes);
+        assert_eq!(choices("w3:1", Some(1)), [1; 30]);
+        routing.is_short_of_memory.store(true, Relaxed);
+        assert_eq!(choices("w3:1", Some(1)), homes);
+        assert_eq!(choices("w2:1", Some(1)), [2; 30]);
+
+        routing.time(WorkerId(0), Priority::Miss).unwrap().stop(false);
+        assert!(homes.contains(&0) && !choices("w3:1", None).contains(&0));
+        routing.time(WorkerId(0), Priority::Miss).unwrap().stop(true);
+        assert_eq!(choices("w3:1", None), homes);
+    }
+}
