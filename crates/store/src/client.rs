@@ -3,16 +3,13 @@
 //! A few rows that are on this worker are read at once, with no waiting and no task. Everything
 //! else becomes a [`Fetch`].
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use weir_cluster::{ClusterState, MigrationId};
 use weir_log::Stream;
 use weir_net::{Endpoint, Host};
@@ -20,21 +17,16 @@ use weir_plan::{Lookup, Prefix, Range, RowOrder, Selection, Target};
 use weir_types::{Error, Position, Result, ShardId};
 
 use crate::fetch::Fetch;
+use crate::keeping::OldPositions;
 use crate::large_pages::{Allowance, LargePages};
-use crate::messages::{Keep, Question};
+use crate::messages::Question;
 use crate::ordered::merge;
 use crate::routing::Routing;
 use crate::server::Server;
 use crate::{Backfills, Page, Priority, Shipment};
 
-/// How often a long scan tells the workers to keep its position.
-const KEEP_INTERVAL: Duration = Duration::from_secs(4);
-/// It first does so when its position has been behind the stream's head for this long, or a second more.
-/// A store keeps every position for at least 10 s, and some readers ask only every 2 s.
-const AGE_SECONDS: usize = 4;
-/// The positions of all its scans are told together, at most this often. An overload makes every read a long one.
-const KEEP_SPACING: Duration = Duration::from_secs(1);
-const MAX_SCANS_TRACKED: usize = 1024;
+/// How often it looks whether the store is short of memory.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// For a range with no key: the rows that each shard is asked for beyond its share, and at most.
 const SPARE_ROWS_PER_SHARD: usize = 3;
 const MAX_ROWS_PER_SHARD: usize = 256;
@@ -50,11 +42,7 @@ pub struct Shared {
     pub large_pages: LargePages,
     backfills: Backfills,
     pub routing: Routing,
-    /// The stream's head of [`AGE_SECONDS`] ago. A position before it has to be kept if it is in use.
-    aged: AtomicU64,
-    /// Such positions, each with when it was last kept. Those that the workers have yet to be told of have no time.
-    scans: Mutex<BTreeMap<Position, Option<Instant>>>,
-    has_untold_scans: Notify,
+    old_positions: Arc<OldPositions>,
     shards_asked: Counter,
     pub next_request: AtomicU64,
     pub remote_requests: Counter,
@@ -72,15 +60,13 @@ impl Shards {
         backfills: Backfills,
     ) -> Self {
         let shared = Arc::new(Shared {
+            old_positions: OldPositions::start(&endpoint, &stream),
             endpoint,
             stream,
             large_pages: LargePages::within(local.memory.limit()),
             local,
             backfills,
             routing: Routing::default(),
-            aged: AtomicU64::new(0),
-            scans: Mutex::default(),
-            has_untold_scans: Notify::new(),
             next_request: host.random().into(),
             shards_asked: host
                 .metric("store_shards_asked", "Lookups made by this worker; each asks one shard"),
@@ -96,7 +82,6 @@ impl Shards {
             ),
         });
         tokio::spawn(shared.clone().review());
-        tokio::spawn(shared.clone().tell_of_scans());
         Self(shared)
     }
 
@@ -171,7 +156,7 @@ impl Shards {
                 continue;
             }
             // Rows are dealt to shards by a hash, so a few from each are nearly always enough.
-            self.0.keep_scanning(at);
+            self.0.old_positions.keep(at);
             let order =
                 RowOrder::of(state.catalog.index(range.index).expect("it is read"), &state.catalog);
             let share = range.rows / usize::from(count);
@@ -220,7 +205,7 @@ impl Shards {
 
     /// Keeps a position readable, if it is called every few seconds.
     pub fn keep(&self, at: Position) {
-        self.0.keep_scanning(at);
+        self.0.old_positions.keep(at);
     }
 
     /// Like [`page`](Self::page), for several lookups in one batch.
@@ -230,7 +215,7 @@ impl Shards {
         lookups: Vec<(Lookup, Option<Bytes>)>,
         priority: Priority,
     ) -> Result<Vec<Page>> {
-        self.0.keep_scanning(at);
+        self.0.old_positions.keep(at);
         self.0.fetch(at, lookups, priority).await
     }
 }
@@ -268,61 +253,12 @@ impl Shared {
         Box::pin(Fetch::new(self, at, priority, questions).run(inline)).await
     }
 
-    /// Moves `aged` along behind the stream, and looks how full the store's memory is, for ever.
     async fn review(self: Arc<Self>) {
-        let mut heads = VecDeque::from([Position(0); AGE_SECONDS]);
         loop {
-            heads.push_back(self.stream.head().position);
-            self.aged.store(heads.pop_front().unwrap_or_default().0, Relaxed);
-            sleep(Duration::from_secs(1)).await;
+            sleep(REVIEW_INTERVAL).await;
             if let Ok(version) = self.local.history.at(self.local.history.applied()) {
                 self.routing.is_short_of_memory.store(version.rows.is_short_of_memory(), Relaxed);
             }
-        }
-    }
-
-    /// A scan visits the workers one after another, so those that it has yet to reach must be told.
-    /// That goes by the age of the position, as their forgetting does, and not by how long it has been in use.
-    fn keep_scanning(&self, at: Position) {
-        if at.0 >= self.aged.load(Relaxed) {
-            return;
-        }
-        let mut scans = self.scans.lock();
-        let is_lasting =
-            |kept: &Option<Instant>| kept.is_none_or(|it| it.elapsed() < KEEP_INTERVAL);
-        if scans.get(&at).is_some_and(is_lasting) {
-            return;
-        }
-        scans.insert(at, None);
-        if scans.len() > MAX_SCANS_TRACKED {
-            scans.retain(|_, kept| kept.is_none_or(|it| it.elapsed() < KEEP_INTERVAL * 4));
-        }
-        // The oldest come first.
-        if scans.len() > MAX_SCANS_TRACKED {
-            scans.pop_last();
-        }
-        self.has_untold_scans.notify_one();
-    }
-
-    /// Tells every worker of the positions that are to be kept, for ever.
-    async fn tell_of_scans(self: Arc<Self>) {
-        loop {
-            self.has_untold_scans.notified().await;
-            let mut untold = Vec::new();
-            for (&at, kept) in self.scans.lock().iter_mut().filter(|(_, kept)| kept.is_none()) {
-                *kept = Some(Instant::now());
-                untold.push(at);
-            }
-            if untold.is_empty() {
-                continue;
-            }
-            let placement = self.stream.head().state.placement.clone();
-            for member in placement.workers.values().filter(|member| member.up) {
-                let (endpoint, address) = (self.endpoint.clone(), member.address.clone());
-                let keep = Keep(untold.clone());
-                tokio::spawn(async move { endpoint.call(&address, keep, KEEP_INTERVAL).await });
-            }
-            sleep(KEEP_SPACING).await;
         }
     }
 }

@@ -17,6 +17,7 @@ mod fetch;
 mod history;
 mod holdings;
 mod inflow;
+mod keeping;
 mod keys;
 mod large_pages;
 mod layout;

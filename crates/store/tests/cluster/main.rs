@@ -158,6 +158,29 @@ fn a_position_that_is_some_seconds_old_is_kept_at_the_first_request() {
 }
 
 #[test]
+fn a_large_cluster_keeps_a_position_by_way_of_two_workers_of_which_one_may_be_dead() {
+    const WORKERS: usize = FANOUT + 1;
+    let mut world = World::with_small_table(WORKERS as u32, 4);
+    let placement = world.on(0, async |node| node.stream.head().state.placement.clone());
+    let number = |&worker| (0..WORKERS).find(|&n| *placement.address(worker) == address(n));
+    let order = Vec::from_iter(placement.up_workers().iter().filter_map(number));
+    let (at, reader) = (world.position(), order[WORKERS - 1]);
+    world.run_for(6 * SECOND);
+    world.crash(order[0].max(order[1]));
+    world.on(reader, async move |node| node.shards.keep(at));
+    world.run_for(29 * SECOND);
+    world.on(reader, async move |node| {
+        let all = |(shard, _)| Lookup {
+            index: BY_ID,
+            target: Target::Shard(shard),
+            selection: Arc::default(),
+        };
+        node.lookup(at, placement.shards().map(all).collect(), Priority::Scan).await.unwrap();
+        assert!(node.has_used("store.keep_everywhere"));
+    });
+}
+
+#[test]
 fn a_position_that_only_a_replica_which_is_down_may_have_is_said_to_be_so() {
     let mut world = World::new(3, 4);
     let idle = world.position();
