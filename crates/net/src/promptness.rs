@@ -13,8 +13,9 @@ use tokio::time::Instant;
 /// A laggard takes twice as long as the median peer, and this much more. It recovers at half of that
 /// excess, so that a few lucky probes do not clear it.
 const MARGIN: Duration = Duration::from_millis(2);
-/// No call counts for longer than this, so that a few heavy ones do not make a laggard.
+/// No call counts for longer than this, or than so many times the median, so that a few heavy ones do not make a laggard.
 const LONGEST: Duration = Duration::from_millis(30);
+const LONGEST_MEDIANS: u32 = 5;
 /// How often a shunned peer is probed, and how often the median is worked out.
 const INTERVAL: Duration = Duration::from_millis(50);
 /// A peer that has not been called for this long is forgotten.
@@ -148,7 +149,7 @@ impl<P: Ord + Clone> Drop for Stopwatch<P> {
         }
         // A refused connection is quick, and says nothing of how long an answer takes.
         if self.was_answered != Some(false) {
-            let took = (now - self.started).min(LONGEST);
+            let took = (now - self.started).min(LONGEST.max(peers.median * LONGEST_MEDIANS));
             pace.usual = (pace.usual * (self.parts - 1) + took) / self.parts;
             let excess = (peers.median + MARGIN) / if pace.lags { 2 } else { 1 };
             pace.lags = pace.usual > peers.median + excess;
@@ -191,6 +192,14 @@ mod tests {
         assert!(laggard == 0 && prompt > 500, "{prompt} and {laggard}");
         calls(&promptness, [1, 1, 1]).await;
         assert_eq!(calls(&promptness, [1, 1, 1]).await, [prompt; 3]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_laggard_is_found_among_peers_that_are_all_far_away() {
+        let promptness = Promptness::default();
+        calls(&promptness, [15, 20, 80]).await;
+        let [prompt, _, laggard] = calls(&promptness, [15, 20, 80]).await;
+        assert!(laggard == 0 && prompt > 500, "{prompt} and {laggard}");
     }
 
     #[tokio::test(start_paused = true)]
