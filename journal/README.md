@@ -52,7 +52,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [following-the-stream](following-the-stream.md): how operators keep the keys of materializations exact, fall behind by themselves, and pay their rent.
 - [stored-tables](stored-tables.md): counts and rankings are hidden tables, changed in the same entry as the write, and what that costs beside two other designs. **Partly superseded:** the planner's rewrites remain; nothing is stored, built or suspended.
 - [hints](hints.md): a write carries the lookups of its followers, who use several threads, and what did not make following cheaper.
-- [keepers](keepers.md): a heavy key is computed once, a cold ranking in one pass, and what followers' lookups cost without hints.
+- [keepers](keepers.md): a heavy key is computed once, and what followers' lookups cost without hints.
+- [cold-keys-at-size](cold-keys-at-size.md): long upqueries go to their data, medium keys are held once, and why the shared pass went.
 - [misses-that-grow](misses-that-grow.md): many-to-many joins and set operations are materialized, and what fans out is built only for long misses.
 - [plans-for-real-views](plans-for-real-views.md): what a corpus of natural SQL showed the planner to lack, and what is built at once or only on evidence.
 - [three-more-applications](three-more-applications.md): the plans, the caches and the waits that failed when whole applications were run under load.

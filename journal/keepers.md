@@ -35,6 +35,8 @@ Nothing is written to disk, so a restart of the whole cluster computes every hea
 
 ## When a pass pays
 
+The pass has [since been replaced](cold-keys-at-size.md).
+
 A pass reads the rows of light keys too, and nobody knows a table's size, or which keys are long. So after four cold keys of one ranking within ten seconds, and again at each doubling, the leader of that
 index scans one shard, on a budget that grows with the count. That sample tells both. The pass is made if the cold long keys have a quarter of the rows, so it wastes at most about three times their own cost.
 The thresholds were chosen by argument.

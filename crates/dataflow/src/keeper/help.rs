@@ -22,7 +22,7 @@ use super::on_own_task;
 use crate::aside::Movable;
 use crate::cells::Cells;
 use crate::miss::Source;
-use crate::upquery::{Helpers, Reduced, Task};
+use crate::upquery::{Helpers, Outcome, Reduced, Task};
 
 /// The portions that a worker may compute at once: of lists, which are short, and of shards. Each kind is taken in order,
 /// so that of many cold keys the first is soon done.
@@ -47,7 +47,7 @@ impl Helpers for Source<'_> {
         dealt.into_iter().collect()
     }
 
-    fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Reduced>> {
+    fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Outcome<Reduced>>> {
         let (cells, step) = (self.cells.clone(), self.step.clone());
         Box::pin(async move {
             let (endpoint, at) = (cells.shards.endpoint(), step.position);
@@ -86,7 +86,7 @@ impl Helpers for Source<'_> {
 }
 
 impl Cells {
-    pub(super) async fn help(self: Arc<Self>, Help { at, task }: Help) -> Option<Reduced> {
+    pub(super) async fn help(self: Arc<Self>, Help { at, task }: Help) -> Option<Outcome<Reduced>> {
         on_own_task(async move { self.reduce(self.step_for_peer(at).await?, task).await }).await
     }
 
@@ -97,7 +97,7 @@ impl Cells {
         self.me(&step.state.placement).map(|_| step)
     }
 
-    fn reduce(self: &Arc<Self>, step: Arc<Step>, task: Task) -> Movable<Option<Reduced>> {
+    fn reduce(self: &Arc<Self>, step: Arc<Step>, task: Task) -> Movable<Option<Outcome<Reduced>>> {
         let cells = self.clone();
         let reduce = async move {
             let (source, mut lease) = (Source::heavy(&cells, &step), cells.budget.lease());
@@ -106,7 +106,7 @@ impl Cells {
             let turn = turns.acquire_owned().await;
             *source.turn.lock() = turn.ok();
             cells.keeper.portions.inc();
-            source.upquerier().reduce(task).await.ok()?
+            source.upquerier().reduce(task).await.ok()
         };
         self.keeper.aside.movable(None, Box::pin(reduce))
     }

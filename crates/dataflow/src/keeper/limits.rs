@@ -10,7 +10,7 @@ pub const CHURNED_LIGHT_COST: u64 = 40;
 pub const BACKUP_FACTOR: u64 = 2;
 /// A head of this size has about as many rows as an upquery would give it.
 pub const FULL_HEAD_BYTES: usize = 96 << 10;
-/// The most keys that are remembered to be heavy.
+/// The most keys that are remembered to be heavy. Then the cheaper half are forgotten.
 pub const MAX_KNOWN_KEYS: usize = 32 << 10;
 
 /// Keys that usually cost this much are recalled from their homes, which hold those that do.
@@ -34,7 +34,7 @@ pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 pub const PING_PATIENCE: Duration = Duration::from_millis(1500);
 pub const PORTION_PATIENCE: Duration = Duration::from_secs(600);
 /// The rows in a portion in tests, and the most bytes that come back for one: usually, and at times.
-pub const CHURNED_PORTION_ROWS: usize = 3;
+pub const CHURNED_PORTION_ROWS: usize = 4;
 pub const CHURNED_REDUCED_BYTES: [usize; 2] = [64 << 10, 1];
 
 /// How long a keeper holds a request before it says that it is still at work, and how long its caller waits.

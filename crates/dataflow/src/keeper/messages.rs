@@ -84,5 +84,5 @@ pub struct Help {
 impl Request for Help {
     const METHOD: &'static str = "keeper.help";
     /// Absent if it could not be had there, for whatever reason.
-    type Reply = Option<Reduced>;
+    type Reply = Option<Outcome<Reduced>>;
 }

@@ -100,7 +100,9 @@ impl Keeper {
     fn note(&self, range: &Range, cost: Option<u64>, taker: Option<WorkerId>) {
         let mut known = self.known.lock();
         if known.len() >= MAX_KNOWN_KEYS {
-            known.clear();
+            let mut costs = Vec::from_iter(known.values().map(|it| it.cost));
+            let median = *costs.select_nth_unstable(MAX_KNOWN_KEYS / 2).1;
+            known.retain(|_, it| it.cost > median);
         }
         let known = known.entry(hash_of(range)).or_default();
         known.cost = cost.unwrap_or(known.cost);

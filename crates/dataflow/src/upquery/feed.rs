@@ -120,6 +120,11 @@ impl Feed {
         }
     }
 
+    /// From now on a portion has at most so many `rows`.
+    pub fn limit_portions(&mut self, rows: usize) {
+        self.max_size.0 = self.max_size.0.min(rows);
+    }
+
     /// Reads some more rows, and adds the portions that those fill to `ready`. Says whether there may be more.
     pub async fn deal(
         &mut self,

@@ -28,8 +28,9 @@ pub const LEAST_SORTED_LOOKUPS: usize = 16;
 /// A list is scattered if it has more rows than this, in all and for each worker. A portion is dearer than a few lookups.
 pub const LEAST_SCATTERED_ROWS: usize = 2048;
 pub const SCATTERED_ROWS_PER_WORKER: usize = 64;
-/// The most rows in a portion, and the bounds on its most bytes.
+/// The most rows in a portion, the fewest in one that is worth halving, and the bounds on its most bytes.
 pub const PORTION_ROWS: usize = 2048;
+pub const LEAST_HALVED_ROWS: usize = 4;
 pub const LEAST_PORTION_BYTES: usize = 4 << 10;
 pub const MAX_PORTION_BYTES: usize = MAX_HEAD_BYTES;
 /// About what a route takes.

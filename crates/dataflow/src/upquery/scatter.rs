@@ -3,7 +3,8 @@
 //!
 //! A route that reads every shard has a portion for each. One that starts from a long list, its *feed*, deals the rows of
 //! that to the workers which hold their partners. Joins distribute over a union of their first input, so the portions add
-//! up to the whole however they are dealt. All are computed at one position, and any that does not come back is computed here.
+//! up to the whole however they are dealt. All are computed at one position. One that does not come back goes to
+//! another worker, one with too many groups is halved, and in the end either is computed here.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -18,14 +19,14 @@ use weir_plan::{Found, Group, Range, Route, Way};
 use weir_planted::Bug;
 use weir_types::{HashMap, Key, PackedRows, Result, ShardId, Value};
 
-use super::Upquerier;
 use super::feed::Feed;
 use super::head::Best;
 use super::limits::{
-    LEAST_REDUCED_BYTES, MAX_REDUCED_BYTES, PORTIONS_PER_WORKER, REDUCED_SHARE, ROUTE_BYTES,
-    SCATTER_SHARE,
+    LEAST_HALVED_ROWS, LEAST_REDUCED_BYTES, MAX_REDUCED_BYTES, PORTIONS_PER_WORKER, REDUCED_SHARE,
+    ROUTE_BYTES, SCATTER_SHARE,
 };
 use super::replay::{Piece, Pieces, Portion, Probe, Replay};
+use super::{Outcome, Upquerier};
 
 /// The workers that an upquery can be scattered over.
 pub trait Helpers: Send + Sync {
@@ -33,7 +34,7 @@ pub trait Helpers: Send + Sync {
     fn deal(&self) -> Vec<(Option<WorkerId>, Vec<ShardId>)>;
 
     /// Has a worker, which may be this one, do a task. Gives nothing if it has not, for whatever reason.
-    fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Reduced>>;
+    fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Outcome<Reduced>>>;
 
     /// The most that a key may cost before it is better asked of its keepers.
     fn max_light_cost(&self) -> u64;
@@ -61,7 +62,6 @@ pub struct Reduced {
     pub(super) rows: PackedRows,
     pub(super) edge: Option<Key>,
     pub(super) seen: usize,
-    cost: u64,
 }
 
 impl Task {
@@ -90,7 +90,7 @@ pub(super) struct Scatter {
     feed: Option<Feed>,
     /// The portions that have yet to be sent, and those that have been. Each is with the number of its worker.
     ready: VecDeque<(usize, Portion)>,
-    sent: JoinSet<(usize, Portion, Option<Reduced>)>,
+    sent: JoinSet<(usize, Portion, Option<Outcome<Reduced>>)>,
     local: Option<Box<dyn Pieces>>,
 }
 
@@ -140,7 +140,7 @@ impl Scatter {
             } else if self.sent.len() < at_once
                 && let Some((nth, portion)) = self.ready.pop_front()
             {
-                let Some(&Some(worker)) = self.workers.get(nth) else {
+                let Some((nth, worker)) = self.stand_in(nth) else {
                     self.compute_here(portion, replay);
                     continue;
                 };
@@ -157,24 +157,51 @@ impl Scatter {
                 }
             } else {
                 let Some(done) = self.sent.join_next().await else { break };
-                let (nth, portion, reduced) = match done {
+                let (nth, portion, outcome) = match done {
                     Ok(done) => done,
                     Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
                     // The node is stopping.
                     Err(_) => std::future::pending().await,
                 };
-                if let Some(reduced) = reduced {
-                    replay.charge(self.probe.owner, reduced.cost);
-                    replay.pace(1 + reduced.rows.len() + reduced.groups.len()).await?;
-                    return Ok(Some(Gathered::Reduced(reduced)));
-                }
-                self.workers[nth] = None;
-                if !Bug::LosePortion.is_planted() {
-                    self.compute_here(portion, replay);
+                match outcome {
+                    Some(Outcome::Done { value, cost }) => {
+                        replay.charge(self.probe.owner, cost);
+                        replay.pace(1 + value.rows.len() + value.groups.len()).await?;
+                        return Ok(Some(Gathered::Reduced(value)));
+                    }
+                    Some(Outcome::Failed) => replay.fail(self.probe.owner),
+                    _ if Bug::LosePortion.is_planted() => {}
+                    Some(Outcome::Heavy) => self.halve(nth, portion),
+                    None => {
+                        self.workers[nth] = None;
+                        self.ready.push_front((nth, portion));
+                    }
                 }
             }
         }
         Ok(None)
+    }
+
+    /// The first worker that has not failed, from number `nth` on, unless that is the number of none.
+    fn stand_in(&self, nth: usize) -> Option<(usize, WorkerId)> {
+        self.workers.get(nth)?;
+        (nth..self.workers.len()).chain(0..nth).find_map(|at| Some((at, self.workers[at]?)))
+    }
+
+    /// Has a portion that makes too many groups sent again in halves. If it cannot be, the rest is computed here.
+    fn halve(&mut self, nth: usize, portion: Portion) {
+        match portion {
+            Portion::Rows(rows) if rows.len() >= LEAST_HALVED_ROWS => {
+                let half = rows.len() / 2;
+                self.feed.iter_mut().for_each(|feed| feed.limit_portions(half));
+                let halves = [rows.iter().take(half).collect(), rows.iter().skip(half).collect()];
+                self.ready.extend(halves.map(|rows| (nth, Portion::Rows(rows))));
+            }
+            whole => {
+                self.workers.fill(None);
+                self.ready.push_front((nth, whole));
+            }
+        }
     }
 
     fn compute_here(&mut self, portion: Portion, replay: &Replay) {
@@ -196,8 +223,8 @@ impl Pieces for Scatter {
 }
 
 impl Upquerier<'_> {
-    /// Does a task. Gives nothing if an expression fails, or its groups are too many to send.
-    pub async fn reduce(&self, task: Task) -> Result<Option<Reduced>> {
+    /// Does a task. It is heavy if its groups are too many to send.
+    pub async fn reduce(&self, task: Task) -> Result<Outcome<Reduced>> {
         let (Task { route, values, portion, head, max_bytes }, mut reduced) =
             (task, Reduced::default());
         let replay = self.upquery().replay(1, None);
@@ -223,12 +250,12 @@ impl Upquerier<'_> {
                     }
                 }
                 if bytes > max_bytes {
-                    return Ok(None);
+                    return Ok(Outcome::Heavy);
                 }
                 lease.resize(bytes)?;
             }
             reduced.groups = groups.into_values().collect();
         }
-        Ok(replay.outcome(0, ()).done().map(|((), cost)| Reduced { cost, ..reduced }))
+        Ok(replay.outcome(0, reduced))
     }
 }
