@@ -27,8 +27,8 @@ pub const CELLS_PATIENCE: Duration = Duration::from_millis(10);
 pub const LEAST_HEDGE_DELAY: Duration = Duration::from_millis(30);
 pub const SUSPICION: Duration = Duration::from_millis(500);
 
-/// How many portions of each kind a worker computes at once, for each of its cores. They also wait for the store.
-pub const PORTIONS_PER_CORE: usize = 2;
+/// How many portions of each kind a worker computes at once, for each of its cores. They also wait for disks and for other workers.
+pub const PORTIONS_PER_CORE: usize = 4;
 /// How often the worker of a portion is pinged, how long it has to answer, and how long it has for the portion.
 pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 pub const PING_PATIENCE: Duration = Duration::from_millis(1500);

@@ -111,10 +111,7 @@ impl Feed {
             least_rows: forced.unwrap_or(least_rows),
             holders,
             portions: shards.iter().map(|_| Packer::default()).collect(),
-            max_size: (
-                forced.unwrap_or(PORTION_ROWS),
-                max_bytes.clamp(LEAST_PORTION_BYTES, MAX_PORTION_BYTES),
-            ),
+            max_size: (PORTION_ROWS, max_bytes.clamp(LEAST_PORTION_BYTES, MAX_PORTION_BYTES)),
             filled: 0,
             lease: budget.lease(),
         }
@@ -167,7 +164,9 @@ impl Feed {
         let worker = holder.unwrap_or(self.filled % self.portions.len());
         let portion = &mut self.portions[worker];
         portion.push(row);
-        if portion.size().0 >= self.max_size.0 || portion.size().1 >= self.max_size.1 {
+        // Where a test has made the first portions tiny, they soon grow.
+        let max_rows = self.max_size.0.min(self.least_rows << (self.filled / 8).min(16));
+        if portion.size().0 >= max_rows || portion.size().1 >= self.max_size.1 {
             ready.push_back((worker, Portion::Rows(std::mem::take(portion).finish())));
             self.filled += 1;
         }

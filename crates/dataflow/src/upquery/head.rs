@@ -259,6 +259,11 @@ impl<'r> Best<'r> {
         Best { edge, max_bytes, ..self }
     }
 
+    /// Whether it is for the first rows of its key.
+    pub fn is_first(&self) -> bool {
+        self.range.bounds.is_none()
+    }
+
     pub fn max_bytes(&self) -> usize {
         self.max_bytes
     }

@@ -87,7 +87,9 @@ impl Lookups {
         }
         let is_written =
             replay.transaction.is_some_and(|it| it.has_written_beneath(route.table.id));
-        let at_once = if access.key.is_empty() { FIRST_SHARDS } else { MAX_LOOKUPS / 4 };
+        let first =
+            (replay.sources.budget.limit() / ROUND_BYTES).clamp(MAX_LOOKUPS / 4, MAX_LOOKUPS);
+        let at_once = if access.key.is_empty() { FIRST_SHARDS } else { first };
         Lookups { route, cached, unread, is_written, at_once, lease: replay.sources.budget.lease() }
     }
 

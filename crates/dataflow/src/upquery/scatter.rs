@@ -39,7 +39,7 @@ pub trait Helpers: Send + Sync {
     /// The most that a key may cost before it is better asked of its keepers.
     fn max_light_cost(&self) -> u64;
 
-    /// If a test wants short lists scattered too: the rows in a portion, and the most bytes that come back for one.
+    /// If a test wants short lists scattered too: the rows in the first portions, and the most bytes that come back for one.
     fn forced_sizes(&self) -> Option<(usize, usize)>;
 }
 
@@ -128,7 +128,9 @@ impl Scatter {
             (replay.helpers.expect("it scatters"), replay.sources.budget.limit());
         let of_groups = (memory / REDUCED_SHARE).clamp(LEAST_REDUCED_BYTES, MAX_REDUCED_BYTES);
         let max_bytes = head.map_or(of_groups, Best::max_bytes);
-        let max_bytes = helpers.forced_sizes().map_or(max_bytes, |(_, bytes)| bytes);
+        // Each page of a long read costs its whole key, so not even a test may make those short.
+        let forced = helpers.forced_sizes().filter(|_| head.is_none_or(Best::is_first));
+        let max_bytes = forced.map_or(max_bytes, |(_, bytes)| bytes);
         let at_once =
             (memory / SCATTER_SHARE / max_bytes).clamp(1, PORTIONS_PER_WORKER * self.workers.len());
         while replay.is_live(self.probe.owner) {
