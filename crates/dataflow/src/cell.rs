@@ -139,7 +139,7 @@ impl Cell {
 
     /// What doing without it would have cost, since it was last asked.
     pub fn take_savings(&self) -> u64 {
-        self.cost() * (u64::from(self.reads.take()) + u64::from(self.head.version.take_service()))
+        self.price() * (u64::from(self.reads.take()) + u64::from(self.head.version.take_service()))
     }
 
     /// Whether it is worth replacing `other`, a cell of the same key.
@@ -176,23 +176,36 @@ impl Cell {
         self.spent.set(self.spent.get().saturating_add(cost as u32));
     }
 
+    /// What fetching it again would cost.
+    fn price(&self) -> u64 {
+        let Followed { shape, operator, .. } = &*self.interest.followed;
+        self.cost()
+            + if shape.columns == 0 && operator.is_none() { MERGED_MISS_COST } else { MISS_COST }
+    }
+
     /// Counts the `cost` of working out some changes to its key. Says whether it is still worth keeping.
     pub fn pays(&self, cost: u64) -> bool {
-        let Followed { shape, operator, .. } = &*self.interest.followed;
-        let is_merged = shape.columns == 0 && operator.is_none();
-        let price = self.cost() + if is_merged { MERGED_MISS_COST } else { MISS_COST };
+        let price = self.price();
         // One large write says little of those to come.
         self.spend(cost.min(price / LEAST_UNREAD_BATCHES));
-        if u64::from(self.spent.get()) > price && self.head.version.take_service() {
-            self.note_read();
+        if u64::from(self.spent.get()) <= price {
+            return true;
         }
-        u64::from(self.spent.get()) <= price
+        let service = self.head.version.take_service();
+        self.reads.set(self.reads.get().saturating_add(service));
+        self.spent.set(0);
+        // Its operator is not to be evicted for what this key has cost, which has now stopped.
+        if let Some(operator) = self.interest.followed.operator.as_ref().filter(|_| service == 0) {
+            operator.credit.fetch_add(self.cost() as i64, Relaxed);
+        }
+        service > 0
     }
 }
 
 impl Drop for Cell {
     fn drop(&mut self) {
         if let Some(operator) = &self.interest.followed.operator {
+            operator.credit.fetch_add(self.take_savings() as i64, Relaxed);
             operator.worth.fetch_sub(self.cost(), Relaxed);
         }
     }

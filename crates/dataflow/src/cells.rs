@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 use tokio::sync::{Notify, watch};
 use weir_log::{Step, Stream};
@@ -28,7 +28,9 @@ use crate::keeper::Keeper;
 use crate::limits::{CELL_FUEL, FLOW_SHARE, LEAST_FLOW_BYTES, MAX_FLOW_BYTES};
 use crate::live::{Followed, Live};
 use crate::metrics::Metrics;
+use crate::patience::Patience;
 use crate::pins::{Pin, Pins};
+use crate::tested::Tested;
 use crate::upcoming::Upcoming;
 use crate::upquery::Upqueries;
 use crate::version::Versions;
@@ -57,6 +59,8 @@ pub struct Cells {
     pub(crate) live: RwLock<Live>,
     pub(crate) upcoming: Upcoming,
     pub(crate) hints: RwLock<Hints>,
+    pub(crate) rehearsal_patience: Mutex<Patience>,
+    pub(crate) tested: RwLock<Tested>,
     pins: Arc<Pins>,
     /// The last step that has been applied in full. Its position and its time can be had without a lock.
     applied: watch::Sender<Arc<Step>>,
@@ -98,6 +102,8 @@ impl Cells {
             filter,
             upcoming: Upcoming::default(),
             hints: RwLock::new(Hints::new(bytes)),
+            rehearsal_patience: Mutex::default(),
+            tested: RwLock::new(Tested::new(bytes)),
             pins: Arc::default(),
             position: head.position.0.into(),
             time: head.entry.time.into(),

@@ -21,8 +21,7 @@ use weir_types::{Position, TableId, prefetch_all};
 use crate::cells::Cells;
 use crate::lanes::Lanes;
 use crate::limits::{
-    CHURNED_LANE_COST, CHURNED_LANES, FIRST_CREDIT, LANE_COST, LEAST_ALLOWANCE, PATCH_COST,
-    PATCHED_ROWS,
+    CHURNED_LANE_COST, CHURNED_LANES, FINE, LANE_COST, LEAST_ALLOWANCE, PATCH_COST, PATCHED_ROWS,
 };
 use crate::live::{Following, Operator};
 
@@ -153,7 +152,7 @@ impl Cells {
         let mut outcomes = Vec::new();
         for mut run in runs {
             let late = (!run.flow.is_done()).then(|| self.leave_behind(following, &mut run));
-            self.conclude(following, run.flow.take_finished(), None, quantum).await;
+            self.conclude(following, &mut run.flow, None, quantum).await;
             if late.is_none() {
                 run.derive_hints();
             }
@@ -220,8 +219,11 @@ impl Cells {
         let in_step = |lane: usize| {
             let is_ours = |table| !behind.contains(&table) && lanes.of(table) == lane;
             let allowance = Allowance { bytes: allowance.bytes / lanes.count(), ..allowance };
-            let flow =
+            let mut flow =
                 Flow::of_affected(graph.clone(), steps.to_vec(), is_ours, Some(&demand), allowance);
+            if flow.is_done() {
+                self.note_tests(&mut flow);
+            }
             (!flow.is_done()).then(|| Run::new(self.clone(), flow, None))
         };
         let start = |(start, operators): (Position, Vec<Arc<Operator>>)| {
@@ -246,6 +248,11 @@ impl Cells {
             1 => vec![runs.collect()],
             _ => runs.map(|run| vec![run]).chain([Vec::new()]).collect(),
         }
+    }
+
+    /// Must be called before any operator of `flow` is taken to have reached its end.
+    fn note_tests(&self, flow: &mut Flow) {
+        flow.take_tests().into_iter().for_each(|tests| self.tested.write().add(tests));
     }
 
     /// Holds the operators that `run` has not finished where it began. Gives a pin of where it ends.
@@ -277,22 +284,24 @@ impl Cells {
             if run.flow.is_done() {
                 run.derive_hints();
             }
-            self.conclude(&following, run.flow.take_finished(), Some(&end), &mut quantum).await;
+            self.conclude(&following, &mut run.flow, Some(&end), &mut quantum).await;
         }
         run.keep_learned();
     }
 
-    /// Patches the cells of some operators. They are then in step with the others, unless they are `late` and have reached
+    /// Patches the cells of the operators that a `flow` has finished. They are then in step with the others, unless they are `late` and have reached
     /// only that position.
     async fn conclude(
         self: &Arc<Self>,
         following: &Following,
-        finished: Vec<Finished>,
+        flow: &mut Flow,
         late: Option<&Arc<Pin>>,
         quantum: &mut Quantum,
     ) {
-        let all =
-            Vec::from_iter(finished.into_iter().map(|it| (&following.operators[&it.table], it)));
+        self.note_tests(flow);
+        let all = Vec::from_iter(
+            flow.take_finished().into_iter().map(|it| (&following.operators[&it.table], it)),
+        );
         for ((operator, shapes), _) in &all {
             prefetch_all(std::slice::from_ref(&**operator));
             prefetch_all(shapes);
@@ -306,7 +315,7 @@ impl Cells {
             operator.recent_cost.fetch_add(cost, Relaxed);
             // One that keeps giving up without having saved anything runs into debt, and so is seldom tried.
             let is_fined = patches.is_none() && !self.tuning.is_churned;
-            self.charge(operator, cost + if is_fined { 2 * FIRST_CREDIT as u64 } else { 0 });
+            self.charge(operator, cost + if is_fined { FINE } else { 0 });
             let Some(patches) = patches else {
                 self.evict(operator);
                 continue;

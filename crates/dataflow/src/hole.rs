@@ -21,16 +21,15 @@ use weir_types::{Digest, HashMap, Key, Position};
 use crate::cache::hash_of;
 use crate::cell::{Cell, CellId, Interest};
 use crate::cells::Cells;
-use crate::head::{Effect, Head, Retention, Version};
+use crate::head::Version;
 use crate::limits::{
     LEAST_ALLOWANCE, LEAST_BRIDGE_ALLOWANCE, LEAST_SPARED_COST, MAX_BRIDGED_STEPS, MAX_HEAD_BYTES,
     MISSED_KEYS, ONLY_BRIDGE_ALLOWANCE,
 };
-use crate::live::{Basis, Followed};
+use crate::live::Followed;
 use crate::miss::Had;
-use crate::operators::{Allowance, Flow, patches_of};
-use crate::run::{Demand, Run};
-use crate::shape::{Part, Patch, Shape};
+
+use crate::shape::{Part, Patch};
 use crate::version::Dependency;
 
 /// The open holes of one shape.
@@ -386,103 +385,8 @@ impl Cells {
         if !is_current(&cell.interest) {
             return Err(Box::new((id, cell)));
         }
-        if let Some(operator) = &cell.interest.followed.operator {
-            operator.credit.fetch_add(cell.cost() as i64, Relaxed);
-        }
+
         section.insert(id, cell);
         Ok(fetched.dependency)
-    }
-
-    /// The changes to one key between two positions, unless they cannot be had, or would cost more than `allowance`.
-    async fn changes_of(
-        self: &Arc<Self>,
-        shape: &Arc<Shape>,
-        key: &Key,
-        (from, to): (Position, Position),
-        allowance: u64,
-    ) -> Option<Vec<Patch>> {
-        (to.0 - from.0 <= allowance).then_some(())?;
-        let steps = self.steps(from, to)?;
-        let [first, last] = [steps.first()?, steps.last()?].map(|step| &step.state.catalog);
-        let is_same = Arc::ptr_eq(first, last)
-            || Basis::of(shape.table, first) == Basis::of(shape.table, last);
-        (is_same && first.index(shape.index).is_some()).then_some(())?;
-        let mut patches = Vec::new();
-        if first.is_virtual(shape.table) {
-            let graph = self.live.read().private_graph(shape, first);
-            (graph.least_cost(&steps[1..]) <= allowance).then_some(())?;
-            let allowance = Allowance { cost: allowance.saturating_mul(2), bytes: self.flow_bytes };
-            let flow = Flow::new(graph, steps, &[shape.table], allowance);
-            let mut run = Run::new(self.clone(), flow, Some(key.digest()));
-            run.finish().await;
-            patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default().all;
-        } else {
-            // A table's changes are in the entries, and take no operator.
-            let demand = Demand::new(self.clone(), Some(key.digest()));
-            for step in &steps[1..] {
-                for rows in step.entry.changes.by_table(&step.state.catalog, |it| it == shape.table)
-                {
-                    let count = if key.is_empty() { rows.numbers().len() } else { 0 };
-                    ((patches.len() + count) as u64 <= allowance).then_some(())?;
-                    patches_of(shape, (rows, rows.numbers()), step.position, &demand, &mut patches);
-                }
-            }
-        }
-        patches.retain(|patch| patch.key == *key);
-        patches.sort_by_key(|patch| patch.at);
-        Some(patches)
-    }
-
-    /// Takes the first rows of `range` from how they were at one position to how they are at another, which may be
-    /// the earlier. Both must be in the stream's window. It may give fewer rows, or fail to tell.
-    pub async fn carry(
-        self: &Arc<Self>,
-        head: (&Range, Prefix),
-        from: Position,
-        to: Position,
-    ) -> Option<Prefix> {
-        self.carry_within(head, (from, to), u64::MAX).await
-    }
-
-    /// Likewise, unless that would cost more than `allowance`.
-    pub(crate) async fn carry_within(
-        self: &Arc<Self>,
-        (range, prefix): (&Range, Prefix),
-        (from, to): (Position, Position),
-        allowance: u64,
-    ) -> Option<Prefix> {
-        if from == to {
-            return Some(prefix);
-        }
-        let catalog = self.stream.at(from.min(to))?.state.catalog.clone();
-        let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
-        let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, &catalog));
-        let mut patches =
-            self.changes_of(&shape, &range.key, (from.min(to), from.max(to)), allowance).await?;
-        if to < from {
-            patches.reverse();
-            patches = Vec::from_iter(
-                patches.into_iter().map(|it| Patch { delta: it.delta.inverse(), ..it }),
-            );
-        }
-        self.patched(&shape, (prefix, range.rows), &patches)
-    }
-
-    /// A head of which so many rows are `wanted`, after some `patches`.
-    pub(crate) fn patched(
-        &self,
-        shape: &Shape,
-        (prefix, wanted): (Prefix, usize),
-        patches: &[Patch],
-    ) -> Option<Prefix> {
-        let at = Position(0);
-        let mut head =
-            Head::new(self.versions.begin(None), prefix, at, wanted).with_reserve(&shape.rank);
-        for together in patches.chunk_by(|a, b| a.at == b.at) {
-            let deltas = together.iter().map(|patch| &patch.delta);
-            (head.apply(shape, deltas, (at..=at, Retention::default())) != Effect::Lost)
-                .then_some(())?;
-        }
-        Some(head.whole().0)
     }
 }

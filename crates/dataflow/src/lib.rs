@@ -5,6 +5,7 @@
 
 mod amend;
 mod aside;
+mod bridge;
 mod cache;
 mod cell;
 mod cells;
@@ -28,6 +29,7 @@ mod read;
 mod rent;
 mod run;
 mod shape;
+mod tested;
 mod upcoming;
 mod upquery;
 mod version;

@@ -75,9 +75,9 @@ pub const ROWS_PER_TASK: usize = 512;
 pub const CHANGES_PER_TASK: usize = PREFETCHED_CELLS;
 /// So many changed rows of a table are tested before a flow begins, so that it need not visit the operators which want none.
 pub const MAX_FORETESTED_ROWS: usize = 64;
-/// A gate makes at most so many tests of a row, and a flow remembers so many that have failed.
+/// A gate makes at most so many tests of a row, and a flow remembers so many in all.
 pub const MAX_GATE_TESTS: usize = 8;
-pub const MAX_NOTED_REFUSALS: usize = 64 << 10;
+pub const MAX_NOTED_TESTS: usize = 128 << 10;
 /// A row whose expressions take more than this is not followed: its keys become holes.
 pub const MAX_FOLLOWED_ROW_FUEL: u64 = fuel::SLICE;
 /// One batch of entries may cost an operator this much more than all its cells did.
@@ -114,11 +114,14 @@ pub const MAX_UPCOMING_BYTES: usize = 8 << 20;
 /// With fewer workers, their own lookups cost less than a rehearsal: see `journal/hints.md`.
 pub const LEAST_HINTED_WORKERS: usize = 6;
 /// A write is rehearsed unless it has more rows or bytes than this. That may cost an operator so much for each few rows,
-/// and hold the write up for so long.
+/// and hold the write up for a time within these bounds.
 pub const MAX_REHEARSED_ROWS: usize = 1024;
 pub const MAX_REHEARSED_BYTES: usize = 256 << 10;
 pub const REHEARSAL_COST: u64 = 1024;
-pub const REHEARSAL_PATIENCE: Duration = Duration::from_millis(20);
+pub const REHEARSAL_WAIT: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(150)];
+/// An operator is left out once so many rehearsals in a row have found no hint by it, but for one position in so many.
+pub const MAX_IDLE_REHEARSALS: u8 = 16;
+pub const FULL_REHEARSAL_ODDS: u64 = 32;
 /// A write's hints take at most so many bytes, and so many more for each of its rows.
 pub const MAX_HINT_BYTES: usize = 2048;
 pub const HINT_BYTES_PER_ROW: usize = 256;
@@ -157,15 +160,30 @@ pub const LEAST_CARRIED_COST: u64 = 256;
 pub const LEAST_BRIDGE_ALLOWANCE: u64 = 32;
 /// The same for one that has no upquery.
 pub const ONLY_BRIDGE_ALLOWANCE: u64 = 4 << 10;
+/// The tests of recent flows take one part in so many of the cache's size, within these bounds.
+pub const TESTED_SHARE: usize = 256;
+pub const LEAST_TESTED_BYTES: usize = 32 << 10;
+pub const MAX_TESTED_BYTES: usize = 16 << 20;
+/// A private flow runs through so many entries that it could skip, rather than end there.
+pub const MAX_SKIPPED_GAP: u64 = 1;
+/// So many flows for one key wait for their lookups together.
+pub const PRIVATE_FLOWS_AT_ONCE: usize = 32;
 /// So many keys of each shape are remembered to have missed becoming cells.
 pub const MISSED_KEYS: usize = 16;
 /// The most new cells of an operator that may be catching up at once.
 pub const MAX_BRIDGES: usize = 64;
 
-/// What a new operator may spend before it has saved anything.
-pub const FIRST_CREDIT: i64 = 16 << 10;
+/// What a new operator may spend before it has saved anything, and the most that it can save up, unless a pass over all
+/// cells costs more.
+pub const FIRST_CREDIT: i64 = 4 << 10;
+pub const MAX_CREDIT: i64 = 1 << 20;
+/// What an operator pays for giving up.
+pub const FINE: u64 = 32 << 10;
+/// The debt of one that has been tried in vain doubles at most so often, and to at most so much.
+pub const MAX_DOUBLINGS: u32 = 5;
+pub const MAX_DOUBLED_DEBT: u64 = 1 << 20;
 /// A pass over all cells is followed by a rest of up to this long for each, and of at least so long.
-pub const RENT_INTERVAL_PER_CELL: Duration = Duration::from_micros(25);
+pub const RENT_INTERVAL_PER_CELL: Duration = Duration::from_micros(50);
 pub const LEAST_RENT_INTERVAL: Duration = Duration::from_millis(100);
 
 const _: () = assert!(MAX_HEAD_BYTES <= MIN_SECTION_BYTES / 2);

@@ -17,7 +17,7 @@ use weir_types::{HashMap, IndexId, Position, TableId};
 
 use crate::filter::{Family, Filter};
 use crate::hole::Holes;
-use crate::limits::{FIRST_CREDIT, MAX_BRIDGES};
+use crate::limits::{FIRST_CREDIT, MAX_BRIDGES, MAX_DOUBLED_DEBT, MAX_DOUBLINGS};
 use crate::operators::{Graph, Nodes, Output};
 use crate::pins::Pin;
 use crate::shape::{Part, Shape};
@@ -91,6 +91,16 @@ impl Basis {
 }
 
 impl Operator {
+    /// Whether one of its keys is being computed slowly, and so has had no time to save anything.
+    pub fn is_awaited(&self) -> bool {
+        Arc::strong_count(&self.awaited) > 1
+    }
+
+    /// What it may still lose.
+    pub fn balance(&self) -> i64 {
+        self.credit.load(Relaxed) + self.worth.load(Relaxed) as i64
+    }
+
     /// Waits until its cells have reached `position`, or it has been evicted.
     pub async fn reach(&self, position: Position) {
         loop {
@@ -137,6 +147,8 @@ pub struct Live {
     pub operators: BTreeMap<TableId, Arc<Operator>>,
     /// For each operator that did not pay for itself, what its upqueries must cost before it is tried again.
     pub debts: HashMap<TableId, u64>,
+    /// How often in a row it has been evicted with one.
+    pub vain_tries: HashMap<TableId, u32>,
     following: Option<Arc<Following>>,
     /// The graph that the follower last went by.
     pub graph: Option<Arc<Graph>>,
@@ -151,13 +163,14 @@ pub struct Live {
 
 impl Live {
     pub fn new(begun: Arc<Step>, filter: Arc<Filter>, versions: Arc<Versions>) -> Live {
-        let (shapes, operators, debts, following, graph, nodes, outputs, private) =
+        let (shapes, operators, debts, vain_tries, following, graph, nodes, outputs, private) =
             Default::default();
         Live {
             begun,
             shapes,
             operators,
             debts,
+            vain_tries,
             following,
             graph,
             nodes,
@@ -233,7 +246,7 @@ impl Live {
         Some(operator)
     }
 
-    /// Makes holes of all the keys of an operator. What it has cost beyond its savings becomes its debt.
+    /// Makes holes of all the keys of an operator. What it has cost beyond its savings and its worth becomes its debt.
     pub fn evict(&mut self, operator: &Arc<Operator>) {
         if self.operators.get(&operator.table).is_none_or(|live| !Arc::ptr_eq(live, operator)) {
             return;
@@ -243,8 +256,11 @@ impl Live {
         operator.frontier.end();
         operator.pin.lock().take();
         operator.moved.notify_waiters();
-        if let debt @ 1.. = -operator.credit.load(Relaxed) {
-            self.debts.insert(operator.table, (debt + FIRST_CREDIT) as u64);
+        if let debt @ 1.. = -operator.balance() {
+            let (debt, tries) =
+                ((debt + FIRST_CREDIT) as u64, self.vain_tries.entry(operator.table).or_default());
+            self.debts.insert(operator.table, (debt << *tries).min(MAX_DOUBLED_DEBT).max(debt));
+            *tries = MAX_DOUBLINGS.min(*tries + 1);
         }
     }
 
@@ -279,6 +295,7 @@ impl Live {
                 idle.iter().for_each(|operator| self.evict(operator));
             }
             self.debts.retain(|&table, _| catalog.table(table).is_some());
+            self.vain_tries.retain(|&table, _| catalog.table(table).is_some());
             self.private.get_mut().clear();
         }
         self.begun = last.outline();

@@ -2,7 +2,8 @@
 //!
 //! An operator that is behind shares no work with the others, and looks up rows at positions for which cells may have no
 //! version. If many were left behind just because the worker is busy, it would become busier still. So the wait goes by
-//! how long a usual batch takes, and only an operator that is slow beside the others is left.
+//! how long a usual batch takes, and only an operator that is slow beside the others is left. A write waits for
+//! its hints in the same way.
 
 use std::time::Duration;
 
@@ -21,10 +22,14 @@ impl Patience {
         self.usual = taken.clamp(self.usual.saturating_sub(step), self.usual + step);
     }
 
-    /// The wait if a read needs the new position, and if none does.
+    /// The wait, within some bounds.
+    pub fn wait(self, [least, most]: [Duration; 2]) -> Duration {
+        (USUAL_BATCHES_WAITED * self.usual).clamp(least, most)
+    }
+
+    /// That for an operator if a read needs the new position, and if none does.
     pub fn waits(self) -> [Duration; 2] {
-        [AWAITED_OPERATOR_WAIT, OPERATOR_WAIT]
-            .map(|[least, most]| (USUAL_BATCHES_WAITED * self.usual).clamp(least, most))
+        [AWAITED_OPERATOR_WAIT, OPERATOR_WAIT].map(|bounds| self.wait(bounds))
     }
 }
 

@@ -1,8 +1,9 @@
 //! State pays for itself: an operator is followed only while that is cheaper than its upqueries would be.
 //!
 //! This is ski rental, both ways. An operator's *credit* is what its cells have saved their readers, less what
-//! following has cost it. One that runs out is evicted, and its upqueries must then cost as much as it had lost
-//! before it is tried again. So neither mistake costs more than about as much as the right choice would have.
+//! following has cost it. It is evicted once it has lost more than computing those cells again would cost, and its upqueries
+//! must then cost as much as it had lost before it is tried again. So neither mistake costs more than about as much as
+//! the right choice would have. That *debt* doubles each time that it has been tried in vain.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use weir_plan::{Prefix, Range, unfit};
 use weir_types::{Result, TableId};
 
 use crate::cells::Cells;
-use crate::limits::{LEAST_RENT_INTERVAL, RENT_INTERVAL_PER_CELL};
+use crate::limits::{FIRST_CREDIT, LEAST_RENT_INTERVAL, MAX_CREDIT, RENT_INTERVAL_PER_CELL};
 use crate::live::Operator;
 use crate::upquery::Outcome;
 
@@ -72,11 +73,15 @@ impl Cells {
     }
 
     /// Counts what following has cost an operator.
-    pub(crate) fn charge(&self, operator: &Operator, cost: u64) {
+    pub(crate) fn charge(&self, operator: &Arc<Operator>, cost: u64) {
         if cost > 0 {
             self.metrics.following_cost.inc_by(cost);
-            if operator.credit.fetch_sub(cost as i64, Relaxed) < cost as i64 {
-                self.rent_due.notify_one();
+            operator.credit.fetch_sub(cost as i64, Relaxed);
+            match operator.worth.load(Relaxed) {
+                _ if operator.balance() >= 0 || operator.is_awaited() => {}
+                // It has no cell that could have saved anything.
+                0 => self.evict(operator),
+                _ => self.rent_due.notify_one(),
             }
         }
     }
@@ -93,9 +98,8 @@ impl Cells {
     pub(crate) async fn collect_rent(self: Arc<Self>) {
         loop {
             self.rent_due.notified().await;
-            let is_due = |operator: &&Arc<Operator>| {
-                operator.credit.load(Relaxed) < 0 && Arc::strong_count(&operator.awaited) == 1
-            };
+            let is_due =
+                |operator: &&Arc<Operator>| operator.balance() < 0 && !operator.is_awaited();
             let due = Vec::from_iter(self.live.read().operators.values().filter(is_due).cloned());
             let mut savings = BTreeMap::from_iter(due.iter().map(|operator| (operator.table, 0)));
             let mut cells = 0;
@@ -105,7 +109,12 @@ impl Cells {
             }
             for operator in due {
                 let saved = savings[&operator.table] as i64;
-                if operator.credit.fetch_add(saved, Relaxed) + saved < 0 {
+                let add =
+                    |credit: i64| Some((credit + saved).min(MAX_CREDIT.max(4 * i64::from(cells))));
+                let _ = operator.credit.fetch_update(Relaxed, Relaxed, add);
+                if operator.credit.load(Relaxed) > FIRST_CREDIT {
+                    self.live.write().vain_tries.remove(&operator.table);
+                } else if operator.balance() < 0 {
                     self.evict(&operator);
                 }
             }
@@ -118,7 +127,7 @@ impl Cells {
         let end = Instant::now() + RENT_INTERVAL_PER_CELL * cells;
         loop {
             sleep(LEAST_RENT_INTERVAL).await;
-            let is_urgent = |it: &Arc<Operator>| it.credit.load(Relaxed) < -i64::from(cells);
+            let is_urgent = |it: &Arc<Operator>| it.balance() < -4 * i64::from(cells);
             if Instant::now() >= end || self.live.read().operators.values().any(is_urgent) {
                 return;
             }

@@ -31,16 +31,16 @@ struct Slot {
     count: AtomicU32,
     /// How many more times its cell is to be spared from eviction, because answers have been served from it.
     reprieves: AtomicU8,
-    /// [`HAS_SERVED`] and [`IS_FLAGGED`].
+    /// [`SERVICES`] and [`IS_FLAGGED`].
     marks: AtomicU8,
     /// The number of its frontier, counted from one, or zero for a table's cell.
     frontier: AtomicU16,
 }
 
-/// An answer has been served from the version since its operator last asked.
-const HAS_SERVED: u8 = 1;
+/// How often answers from the cell have been served at a new position, since it last asked.
+const SERVICES: u8 = 0x1f;
 /// Its end is to be reported.
-const IS_FLAGGED: u8 = 2;
+const IS_FLAGGED: u8 = 0x80;
 
 /// The frontier of an operator that is as far as the other cells, and that of one which has been evicted.
 const IN_STEP: u64 = u64::MAX;
@@ -126,11 +126,14 @@ impl Versions {
     pub fn note_use(&self, dependencies: &[Dependency]) {
         for Dependency { slot, .. } in dependencies {
             // Many threads read a hot slot, so it is written only if it must be.
-            let Slot { reprieves, marks, .. } = &self.slots[*slot as usize];
-            if reprieves.load(Relaxed) < REPRIEVES || marks.load(Relaxed) & HAS_SERVED == 0 {
+            let Slot { reprieves, marks, frontier, .. } = &self.slots[*slot as usize];
+            if reprieves.load(Relaxed) < REPRIEVES {
                 reprieves.store(REPRIEVES, Relaxed);
-                marks.fetch_or(HAS_SERVED, Relaxed);
             }
+            // Only an operator asks how often.
+            let most = if frontier.load(Relaxed) == 0 { 1 } else { SERVICES };
+            let _ =
+                marks.fetch_update(Relaxed, Relaxed, |it| (it & SERVICES < most).then(|| it + 1));
         }
     }
 
@@ -225,10 +228,11 @@ impl Current {
         prefetch_all(std::slice::from_ref(&self.versions.slots[self.dependency.slot as usize]));
     }
 
-    /// Whether it is watched, or an answer has been served from its cell since it was last asked.
-    pub fn take_service(&self) -> bool {
-        let marks = &self.versions.slots[self.dependency.slot as usize].marks;
-        marks.fetch_and(!HAS_SERVED, Relaxed) & (HAS_SERVED | IS_FLAGGED) != 0
+    /// How many fills its cell has saved since it was last asked. A watch counts for one.
+    pub fn take_service(&self) -> u8 {
+        let marks =
+            self.versions.slots[self.dependency.slot as usize].marks.fetch_and(!SERVICES, Relaxed);
+        (marks & SERVICES).max((marks & IS_FLAGGED != 0).into())
     }
 
     /// Ends this version, and begins the next.
@@ -250,7 +254,7 @@ impl Current {
 impl Drop for Current {
     fn drop(&mut self) {
         let next = Dependency { count: self.dependency.count + 1, ..self.dependency };
-        self.versions.end(self.dependency).marks.fetch_and(!HAS_SERVED, Relaxed);
+        self.versions.end(self.dependency).marks.fetch_and(!SERVICES, Relaxed);
         // A slot that has run out of counts is retired.
         if next.count < u32::MAX {
             self.versions.free.lock().push(next);

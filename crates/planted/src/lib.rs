@@ -63,6 +63,8 @@ pub enum Bug {
     IgnoreFallBelowFloor,
     /// A group that is below the floor of a ranking is taken to have had no rows.
     TakeUnlistedGroupAsAbsent,
+    /// A bridge skips the entries whose changes to its key the follower has dropped.
+    ForgetDroppedChanges,
     /// A hint is used although its rows had changed before its write committed.
     TrustStaleHint,
     /// A hint is used although its rows have changed since it came.

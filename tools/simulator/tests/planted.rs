@@ -136,6 +136,7 @@ fn following_wrongly() {
         Bug::TakeNarrowRowAsWhole,
         Bug::IgnoreFallBelowFloor,
         Bug::TakeUnlistedGroupAsAbsent,
+        Bug::ForgetDroppedChanges,
         Bug::TrustStaleHint,
         Bug::KeepOutdatedHint,
         Bug::TakeHeadAsItComes,

@@ -1,13 +1,17 @@
 //! A gateway finds a write's hints by taking it through its operators, as if it were the next entry.
 //!
+//! It goes by the keys that the gateway holds, since any that many workers hold will be among them. Operators that need
+//! the same rows as others are mostly left out.
+//!
 //! Nothing is patched, and nothing rests on the write itself: each hint is a lookup at a real position. So the write
 //! may be of another snapshot, be redone by the leader, or be refused.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use weir_plan::{Catalog, Range};
 use weir_types::{Change, PackedRows, Position};
 
@@ -15,8 +19,8 @@ use super::Hint;
 use super::marks::Scope;
 use crate::cells::Cells;
 use crate::limits::{
-    HINT_BYTES_PER_ROW, LEAST_HINTED_WORKERS, MAX_HINT_BYTES, MAX_REHEARSED_BYTES,
-    MAX_REHEARSED_ROWS, REHEARSAL_COST, REHEARSAL_PATIENCE,
+    FULL_REHEARSAL_ODDS, HINT_BYTES_PER_ROW, LEAST_HINTED_WORKERS, MAX_HINT_BYTES,
+    MAX_REHEARSED_BYTES, MAX_REHEARSED_ROWS, REHEARSAL_COST, REHEARSAL_WAIT,
 };
 use crate::operators::{Allowance, Flow, Question};
 use crate::run::{Demand, Run};
@@ -72,8 +76,9 @@ impl Cells {
         let next = crate::amend::step_after(&step, changes.iter().cloned().collect());
         let demand = Demand::rehearsing(self.clone(), step.position);
         let cost = REHEARSAL_COST * (1 + changes.len() as u64 / 4);
-        let (allowance, is_wanted) =
-            (Allowance { cost, bytes: self.flow_bytes }, |it| graph.takes_lookups(it));
+        let allowance = Allowance { cost, bytes: self.flow_bytes };
+        let is_full = step.position.0.is_multiple_of(FULL_REHEARSAL_ODDS);
+        let is_wanted = |it| if is_full { graph.takes_lookups(it) } else { graph.adds_hints(it) };
         let flow =
             Flow::of_affected(graph.clone(), vec![step, next], is_wanted, Some(&demand), allowance);
         Some(Box::new(Run::with(flow, demand)))
@@ -81,9 +86,15 @@ impl Cells {
 
     async fn rehearse(&self, mut run: Box<Run>) -> Bytes {
         // A write waits only so long for a slow replica. It then goes with the hints that it has.
-        if timeout(REHEARSAL_PATIENCE, run.finish()).await.is_err() {
-            self.metrics.late_hints.inc();
+        if run.finish().now_or_never().is_none() {
+            let (began, wait) =
+                (Instant::now(), self.rehearsal_patience.lock().wait(REHEARSAL_WAIT));
+            if timeout(wait, run.finish()).await.is_err() {
+                self.metrics.late_hints.inc();
+            }
+            self.rehearsal_patience.lock().note(began.elapsed());
         }
+        run.flow.note_idle_outputs();
         let mut used = run.take_rehearsal().0.into_inner();
         let [step, next] = run.flow.steps() else { unreachable!("it has one entry") };
         {

@@ -5,6 +5,7 @@
 //! patches: a cell is exact at every position, and not only at the last.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
 use weir_log::Step;
@@ -23,6 +24,7 @@ use super::work::{Allowance, Work};
 use crate::filter::Probe;
 use crate::limits::MAX_FORETESTED_ROWS;
 use crate::shape::{Patch, Shape};
+use crate::tested;
 
 /// What a flow needs to know of the cells.
 pub trait Kept {
@@ -251,6 +253,16 @@ impl Flow {
         work.cost.max((first > 0).into())
     }
 
+    /// The tests that it has made since it was last asked, if any.
+    pub fn take_tests(&mut self) -> Option<tested::Tests> {
+        let span = (self.steps[0].position, self.steps[self.steps.len() - 1].position);
+        let fingerprints = self.tester.take();
+        fingerprints
+            .as_ref()
+            .is_none_or(|it| !it.is_empty())
+            .then_some(tested::Tests { span, fingerprints })
+    }
+
     /// The questions that it has not asked before.
     pub fn take_questions(&mut self) -> Vec<Question> {
         std::mem::take(&mut self.facts.unasked)
@@ -280,7 +292,26 @@ impl Flow {
         self.finished.drain(..).map(take).collect()
     }
 
-    /// The outputs that have not.
+    /// Notes which of the outputs that have finished were of use to it, as a rehearsal.
+    pub fn note_idle_outputs(&self) {
+        for &number in &self.finished {
+            let idle = &self.graph.nodes.idle_rehearsals[number];
+            let count =
+                if self.has_looked_up(number) { 0 } else { idle.load(Relaxed).saturating_add(1) };
+            if idle.load(Relaxed) != count {
+                idle.store(count, Relaxed);
+            }
+        }
+    }
+
+    /// Whether a node has, or any beneath it that would not have run for its own cells.
+    fn has_looked_up(&self, number: usize) -> bool {
+        let mut sources = self.graph.uses[number].needs.iter().map(|&source| source as usize);
+        self.states[number].has_looked_up
+            || sources.any(|it| !self.states.statuses[it].is_output && self.has_looked_up(it))
+    }
+
+    /// The outputs that have not finished.
     pub fn unfinished(&self) -> impl Iterator<Item = TableId> {
         let open = self.open.iter().filter(|&&number| self.states.statuses[number].is_output);
         open.map(|&number| self.graph.nodes.table(number))

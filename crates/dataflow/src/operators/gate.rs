@@ -10,13 +10,14 @@
 
 use smallvec::SmallVec;
 use weir_plan::ChangedRows;
+use weir_planted::Bug;
 use weir_types::{Digest, Key, Position, Value};
 
 use super::Kept;
 use super::nodes::Sketch;
 use super::work::{Stop, Work, distinct};
 use crate::filter::Probe;
-use crate::limits::{MAX_GATE_TESTS, MAX_NOTED_REFUSALS};
+use crate::limits::{MAX_GATE_TESTS, MAX_NOTED_TESTS};
 
 /// Each shape that a row may reach, with the row's column that its keys begin with.
 pub(super) type Tests = SmallVec<[(Probe, usize); 2]>;
@@ -44,25 +45,28 @@ pub(super) enum Digester {
     Column(usize, usize, Sketch),
 }
 
-/// Makes the tests of one flow, and remembers which have failed.
+/// Makes the tests of one flow, and remembers them.
 pub(super) struct Tester {
     end: Position,
-    /// Hashes of the probes and digests, until there are too many.
-    refused: Vec<u32>,
+    /// The fingerprints of those that have failed and of those that have passed, until there are too many.
+    noted: [Vec<u32>; 2],
+    /// How many of each have been taken.
+    taken: [usize; 2],
 }
 
 impl Tester {
     /// One for a flow with this last position.
     pub fn new(end: Position) -> Tester {
-        Tester { end, refused: Vec::new() }
+        Tester { end, noted: Default::default(), taken: [0; 2] }
     }
 
     /// Whether a key with this `digest` may have a cell.
     #[inline]
     pub fn admits(&mut self, kept: &dyn Kept, probe: Probe, digest: Digest) -> bool {
         let is_held = kept.may_have(probe, digest, self.end);
-        if !is_held && self.refused.len() < MAX_NOTED_REFUSALS {
-            self.refused.push(probe.fingerprint(digest));
+        let noted = &mut self.noted[usize::from(is_held)];
+        if noted.len() < MAX_NOTED_TESTS {
+            noted.push(probe.fingerprint(digest));
         }
         is_held
     }
@@ -78,11 +82,21 @@ impl Tester {
         tests.iter().any(|&(probe, column)| self.admits(kept, probe, rows.digests(column)[nth]))
     }
 
+    /// The fingerprints of its tests since it was last asked, unless they have been too many.
+    pub fn take(&mut self) -> Option<Box<[u32]>> {
+        let ([refused, admitted], [first, second]) = (&self.noted, self.taken);
+        self.taken = [refused.len(), admitted.len()];
+        let first = if Bug::ForgetDroppedChanges.is_planted() { refused.len() } else { first };
+        (!self.taken.contains(&MAX_NOTED_TESTS))
+            .then(|| [&refused[first..], &admitted[second..]].concat().into())
+    }
+
     /// Whether it is sure to have dropped no change to the group with `key`, whose columns the `tests` are of.
     pub fn has_admitted_all(&self, tests: &Tests, key: &Key) -> bool {
-        self.refused.len() < MAX_NOTED_REFUSALS
+        let [refused, _] = &self.noted;
+        refused.len() < MAX_NOTED_TESTS
             && tests.iter().any(|&(probe, column)| {
-                !self.refused.contains(&probe.fingerprint(digest_in(key, column)))
+                !refused.contains(&probe.fingerprint(digest_in(key, column)))
             })
     }
 }

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::slice::from_ref;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
 use weir_log::Step;
@@ -16,7 +17,7 @@ use super::gate::{Gate, Tests, union};
 use super::groups;
 use super::nodes::{Kind, Node, Nodes, Sketch};
 use crate::filter::Probe;
-use crate::limits::{CHANGES_PER_COST, ROW_COST, TESTS_PER_COST};
+use crate::limits::{CHANGES_PER_COST, MAX_IDLE_REHEARSALS, ROW_COST, TESTS_PER_COST};
 use crate::shape::Shape;
 
 /// How the changes of one node reach its cells.
@@ -195,6 +196,14 @@ impl Graph {
     /// Whether following the changes of `table` may take lookups. Most groups of a table take none.
     pub fn takes_lookups(&self, table: TableId) -> bool {
         self.nodes.number_of(table).is_some_and(|number| self.uses[number].takes_lookups)
+    }
+
+    /// Whether rehearsing an operator has lately found a lookup that the others had not.
+    pub fn adds_hints(&self, table: TableId) -> bool {
+        let idle = |number: usize| self.nodes.idle_rehearsals[number].load(Relaxed);
+        self.nodes
+            .number_of(table)
+            .is_some_and(|it| self.uses[it].takes_lookups && idle(it) < MAX_IDLE_REHEARSALS)
     }
 
     #[inline]

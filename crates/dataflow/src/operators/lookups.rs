@@ -23,6 +23,8 @@ pub(super) struct Facts {
     pub bills: HashMap<Question, u64>,
     /// What the task at hand has paid of that.
     pub paid: u64,
+    /// Whether that task has looked anything up.
+    pub has_looked_up: bool,
     pub unasked: Vec<Question>,
     pub is_any_new: bool,
 }
@@ -86,6 +88,7 @@ impl Work<'_> {
     /// Begins the history of a row with what it was before the entries.
     pub(super) fn look_up(&mut self, number: usize, key: &Key) -> Result<&mut History, Stop> {
         let node = self.graph.node(number);
+        self.facts.has_looked_up = true;
         let question = Question::Row(Range::head(node.primary_index, key.clone(), 1));
         let Question::Row(range) = &question else { unreachable!("it has just been made") };
         let is_new = self.facts.known.is_empty() || !self.facts.known.contains_key(&question);
@@ -139,6 +142,7 @@ impl Work<'_> {
         range: Range,
         at: Position,
     ) -> Result<Pages, Stop> {
+        self.facts.has_looked_up = true;
         if let Some(prefix) = self.kept.at_hand(&range, at).filter(|prefix| prefix.is_complete) {
             return Ok([prefix.rows].into());
         }

@@ -1,6 +1,7 @@
 //! What each operator does. That depends only on the catalog, and is worked out once, when it is first needed.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU8;
 use std::sync::{Arc, OnceLock};
 
 use smallvec::SmallVec;
@@ -19,6 +20,8 @@ pub struct Nodes {
     pub catalog: Arc<Catalog>,
     tables: Vec<TableId>,
     nodes: Box<[OnceLock<Box<Node>>]>,
+    /// For each, in how many rehearsals in a row it has needed only rows that an earlier operator had looked up.
+    pub(super) idle_rehearsals: Box<[AtomicU8]>,
 }
 
 pub(super) struct Node {
@@ -72,7 +75,8 @@ impl Nodes {
     pub(super) fn of(catalog: &Arc<Catalog>, tables: impl Iterator<Item = TableId>) -> Nodes {
         let tables = Vec::from_iter(BTreeSet::from_iter(tables));
         let nodes = tables.iter().map(|_| OnceLock::new()).collect();
-        Nodes { catalog: catalog.clone(), tables, nodes }
+        let idle_rehearsals = tables.iter().map(|_| 0.into()).collect();
+        Nodes { catalog: catalog.clone(), tables, nodes, idle_rehearsals }
     }
 
     pub(super) fn count(&self) -> usize {

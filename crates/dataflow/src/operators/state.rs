@@ -73,6 +73,8 @@ pub(super) struct State {
     pub worth: Option<u64>,
     /// What the upqueries for its questions have cost besides.
     pub paid: u64,
+    /// Whether it was the first to need some row or list.
+    pub has_looked_up: bool,
     /// The memory that its tasks have taken.
     pub bytes: usize,
 }

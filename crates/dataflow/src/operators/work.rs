@@ -123,6 +123,7 @@ impl<'a> Work<'a> {
             (state.cost, state.bytes) =
                 (state.cost + self.cost - before, state.bytes + self.bytes - held);
             state.paid += std::mem::take(&mut self.facts.paid);
+            state.has_looked_up |= std::mem::take(&mut self.facts.has_looked_up);
             let Allowance { cost, bytes } = self.allowance;
             let is_full = self.bytes > bytes && state.bytes > bytes / SPARED_FLOW_SHARE;
             // Trying again is no fault of the operator's.
