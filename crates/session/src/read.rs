@@ -205,7 +205,12 @@ impl Session {
     fn accept(&mut self, binding: &Binding, position: Position) -> bool {
         let Some(horizon) = &mut self.horizon else { return false };
         if position > horizon.step.position {
-            horizon.step = self.worker.stream().head().outline();
+            let stream = self.worker.stream();
+            let head = stream.head();
+            // A change of the schema since `position` is nothing to this read.
+            let is_changed = !Arc::ptr_eq(&binding.catalog, &head.state.catalog);
+            horizon.step =
+                is_changed.then(|| stream.at(position)).flatten().unwrap_or(head).outline();
         }
         let step = &horizon.step;
         let known = position <= step.position
@@ -325,12 +330,18 @@ impl Session {
                     Some(answer) => {
                         let position = floor.max(answer.since);
                         self.worker.reach(position).await?;
-                        if !self.accept(&binding, position) {
+                        let is_accepted = self.accept(&binding, position);
+                        if !is_accepted
+                            && (self.batch.is_some()
+                                || binding.followed.is_some()
+                                || replans.next().is_some())
+                        {
                             continue;
                         }
                         let range = (position, answer.upto);
-                        if company != Company::Pipeline
-                            || self.note_view_read((&binding, params), range)
+                        if is_accepted
+                            && (company != Company::Pipeline
+                                || self.note_view_read((&binding, params), range))
                         {
                             return answer.rows.map(|rows| Rows::cached(rows, room));
                         }

@@ -282,3 +282,32 @@ fn a_window_that_cannot_be_moved_does_not_hold_up_the_others() -> Result<()> {
     wait_past_votes(&mut client, -3597.0)?;
     compare(&cluster, 0, 10)
 }
+
+#[test]
+fn a_slow_read_of_a_window_ends_though_the_schema_changes_during_each_fill() -> Result<()> {
+    let (cluster, stop) = (cluster()?, AtomicBool::new(false));
+    let (mut reader, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    reader.batch_execute(
+        "CREATE TABLE marks (id int PRIMARY KEY, at timestamptz);
+         INSERT INTO marks SELECT g, now() FROM generate_series(1, 700) g;
+         CREATE MATERIALIZED VIEW recent AS SELECT id FROM marks WHERE at > now() - interval '1 day';
+         CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n FROM marks WHERE at > now() - interval '1 day'",
+    )?;
+    reader.batch_execute("SET weir.consistency = strict; SET statement_timeout = '5min'")?;
+    let read =
+        "SELECT count(*) + (SELECT n FROM total) FROM recent a, recent b WHERE a.id * b.id > 0";
+    let answer = thread::scope(|scope| {
+        let changer = scope.spawn(|| {
+            let mut rounds = (0..).take_while(|_| !stop.load(Relaxed));
+            rounds.try_for_each(|n| {
+                admin.batch_execute(&format!("CREATE OR REPLACE VIEW other AS SELECT {n} AS n"))
+            })
+        });
+        let answer =
+            (0..3).try_fold(0, |_, _| reader.query_one(read, &[]).map(|row| row.get::<_, i64>(0)));
+        stop.store(true, Relaxed);
+        changer.join().unwrap().and(answer)
+    })?;
+    assert_eq!(answer, 700 * 700 + 700);
+    Ok(())
+}
