@@ -131,7 +131,14 @@ impl PackedRow {
 
     /// The key made of these columns, asking `missing` for those past the end.
     pub fn key_or(&self, columns: &[usize], missing: impl Fn(usize) -> Value) -> Key {
-        Key::of(columns.iter().map(|&column| self.get(column).unwrap_or_else(|| missing(column))))
+        let mut key = Key::EMPTY;
+        for &column in columns {
+            match Self::column_of(self.as_bytes(), column) {
+                Some(value) => key.push_packed(value),
+                None => key.push(&missing(column)),
+            }
+        }
+        key
     }
 }
 

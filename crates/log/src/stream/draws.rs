@@ -84,9 +84,11 @@ impl Shared {
         let slots = Arc::new(Semaphore::new(CALLS_IN_FLIGHT));
         loop {
             let (slot, mut wishes) = (slots.clone().acquire_owned().await, Vec::new());
-            if queue.recv_many(&mut wishes, QUEUED_DRAWS).await == 0 {
-                return;
-            }
+            let Some(first) = queue.recv().await else { return };
+            // Sessions that are ready to run may as well share the message.
+            tokio::task::yield_now().await;
+            wishes.push(first);
+            wishes.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(QUEUED_DRAWS - 1));
             wishes.retain(|wish| !wish.reply.is_closed());
             let shared = self.clone();
             tokio::spawn(async move {

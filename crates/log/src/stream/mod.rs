@@ -265,6 +265,9 @@ impl Stream {
     /// Like [`required`](Self::required), for a bound that outlasts the loss of the log. It waits, without
     /// limit, until that is lost and a [roll call](roll_call) shows that the head has missed no news.
     pub async fn required_without_log(&self, max_staleness: Duration) -> Position {
+        if max_staleness <= SPREAD {
+            return std::future::pending().await;
+        }
         loop {
             if self.proved(SPREAD).is_none()
                 && let Some(writes) = self.proved(max_staleness)

@@ -6,7 +6,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_cluster::Report;
 use weir_net::{Address, CallError};
@@ -22,6 +24,9 @@ const MIN_INTERVAL: Duration = Duration::from_millis(50);
 /// How long, for each level below it, a relay holds its next request back. Its children's reports then
 /// go up in the same round of proofs, and do not grow a round older at every level.
 const GATHERING: Duration = Duration::from_millis(12);
+/// A proof costs several reads' time. So one that is demanded lets the tasks that are ready go first, at most so many
+/// times, for as long as more of them demand it.
+const GATHERING_ROUNDS: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(15);
 /// Submissions pause that long again for every so many of their bytes.
 const RETRY_BYTES: usize = 4 << 20;
@@ -94,6 +99,12 @@ impl Shared {
         loop {
             self.proofs.demanded().await;
             self.urgent_proofs.inc();
+            for _ in 0..GATHERING_ROUNDS {
+                yield_now().await;
+                if self.proofs.demanded().now_or_never().is_none() {
+                    break;
+                }
+            }
             if !self.has_reports_waiting() && self.prove_by_quorum(&mut quorum).await {
                 continue;
             }
@@ -207,6 +218,9 @@ impl Shared {
             let due = last_sent + pace::submit_interval(self.news.lock().meter.share());
             if Instant::now() < due {
                 sleep_until(due).await;
+            } else {
+                // Sessions that are ready to run may as well share the message.
+                yield_now().await;
             }
             last_sent = Instant::now();
             let batch = first.gather(&mut queue).into_iter().map(|t| (t.envelope, t.verdict));

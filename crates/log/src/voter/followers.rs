@@ -1,8 +1,10 @@
 //! Which followers are sent each entry at once.
 //!
 //! A commit needs only a majority, and an append costs its follower a wake-up and an fsync however little it holds. So
-//! the quickest followers that make a majority get each entry at once. The others are *spares*, and get a batch every
-//! [`SPARE_INTERVAL`]. As soon as an entry is late, all get everything at once for a while, so a voter that stalls or
+//! while entries are [spaced](crate::pace) to save time, only the quickest followers that make a majority get each one at
+//! once. The others are *spares*, and get a batch every [`SPARE_INTERVAL`]. Otherwise a commit is sooner if all race for it.
+//!
+//! As soon as an entry is late, all get everything at once for a while, so a voter that stalls or
 //! dies costs one short delay. This decides only when entries are sent, and nothing that Raft counts.
 
 use std::collections::BTreeMap;
@@ -15,6 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::ledger::Ledger;
 use super::storage::Storage;
 use super::types::LogId;
+use crate::pace::MIN_INTERVAL;
 
 const SPARE_INTERVAL: Duration = Duration::from_millis(40);
 /// An entry is late after this many times as long as an append usually takes, but not before [`MIN_LATE`].
@@ -35,6 +38,7 @@ pub struct Followers {
 struct State {
     /// By seat, a moving average of how long an append takes.
     usual: BTreeMap<usize, Duration>,
+    allows_spares: bool,
     alert_until: Option<Instant>,
 }
 
@@ -59,6 +63,11 @@ impl Followers {
     /// The last index that it has told any follower to be committed.
     pub fn told_committed(&self) -> u64 {
         self.told_committed.load(SeqCst)
+    }
+
+    /// Says how far apart the entries now are, at least.
+    pub fn note_interval(&self, interval: Duration) {
+        self.state.lock().allows_spares = interval >= 2 * MIN_INTERVAL;
     }
 
     /// Notes how long an append `took`, or that it failed.
@@ -101,7 +110,8 @@ impl Followers {
         let own = (*state.usual.get(&seat)?, seat);
         let quicker =
             || state.usual.iter().map(|(&seat, &usual)| (usual, seat)).filter(|it| *it < own);
-        let is_calm = state.alert_until.is_none_or(|until| until <= Instant::now());
+        let is_calm =
+            state.allows_spares && state.alert_until.is_none_or(|until| until <= Instant::now());
         let (slowest, _) = quicker().max().filter(|_| is_calm && quicker().count() >= needed)?;
         Some((slowest * LATE_FACTOR).max(MIN_LATE))
     }

@@ -107,6 +107,7 @@ impl<'a> Sequencer<'a> {
                 ticket = queues.commands.recv(), if has_room => vec![ticket?],
                 ticket = queues.writes.recv(), if first.is_none() => { first = Some(ticket?); continue }
                 () = ready(()), if is_waiting && is_due && is_admitted => {
+                    self.leadership.member.followers.note_interval(interval);
                     (held, is_awaited) = (first.take()?.gather(&mut queues.writes), false);
                     continue;
                 }

@@ -108,10 +108,11 @@ fn a_worker_that_is_cut_off_with_a_deposed_leader_reads_nothing_stale() {
 
 #[test]
 fn a_disk_that_hangs_hardly_delays_a_write_whichever_voter_has_it() {
-    let mut cluster = Cluster::running(37, 3, 4);
+    // For so many workers the entries are spaced, so one follower is a spare.
+    let mut cluster = Cluster::running(37, 3, 18);
     let longest_write = |cluster: &mut Cluster| {
         cluster.record().start_measuring();
-        cluster.run_for(2 * SECOND);
+        cluster.run_for(SECOND);
         cluster.record().longest_write
     };
     for voter in cluster.voters() {
