@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::future::join_all;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use weir_cluster::{Controller, Room, Roster, Status, Submission, SubmissionId};
 use weir_commit::Rooms;
@@ -96,8 +96,6 @@ pub struct Leadership {
     placed: Mutex<(u64, Instant)>,
     pub admission: Mutex<Admission>,
     pub blocks: Blocks,
-    /// Tells of a queued commit that holds locks.
-    pub holder_queued: Notify,
     intake: Intake,
     max_unwritten_bytes: u64,
     /// The count of this voter's bytes at which most disks have only their reserve left.
@@ -131,7 +129,6 @@ impl Leadership {
             placed: Mutex::new((0, Instant::now())),
             admission: Mutex::default(),
             blocks: Blocks::default(),
-            holder_queued: Notify::new(),
             intake: Intake::new(intake_bytes),
             max_unwritten_bytes: intake_bytes as u64,
             last_byte,
@@ -232,9 +229,6 @@ impl Leadership {
 
     pub async fn submit(&self, request: Submit) -> Vec<Option<Verdict>> {
         let Some(_stay) = self.intake.admit(&request) else { return Vec::new() };
-        if request.0.iter().any(|envelope| envelope.releases_locks) {
-            self.holder_queued.notify_one();
-        }
         request
             .answer(|envelope| if envelope.has_commands { &self.commands } else { &self.writes })
             .await

@@ -16,6 +16,7 @@ mod leadership;
 mod ledger;
 mod loans;
 mod lock_polls;
+mod next_entry;
 mod peers;
 mod raise;
 mod record;

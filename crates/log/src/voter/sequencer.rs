@@ -5,7 +5,7 @@
 //! in, and a proposal is void anywhere but at the position that it was checked for. After any
 //! surprise the sequencer drops its tickets, which their workers send again, and starts afresh.
 
-use std::{future::ready, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use openraft::impls::ProgressResponder;
@@ -17,9 +17,9 @@ use weir_types::Position;
 
 use super::leadership::Leadership;
 use super::lock_polls::{LockPolls, LockTicket};
+use super::next_entry::NextEntry;
 use super::types::LogId;
 use crate::encoded::{Encoded, process};
-use crate::pace::MIN_INTERVAL;
 use crate::protocol::{Refusal, Ticket, Verdict};
 
 const ENTRIES_IN_FLIGHT: usize = 8;
@@ -42,8 +42,8 @@ pub struct Queues {
 pub struct Sequencer<'a> {
     leadership: &'a Leadership,
     checker: Arc<Mutex<Checker>>,
-    /// Each gives out the verdicts of one entry, or `None` if it did not commit in its place.
-    in_flight: FuturesOrdered<BoxFuture<'static, Option<()>>>,
+    /// Each gives out the verdicts of one entry and counts them, or gives `None` if it did not commit in its place.
+    in_flight: FuturesOrdered<BoxFuture<'static, Option<usize>>>,
     last_proposed: Instant,
     polls: LockPolls,
 }
@@ -80,18 +80,9 @@ impl<'a> Sequencer<'a> {
         self.in_flight.next().await??;
         // Writes that wait for the disks. Other entries go on, since they may be what makes room.
         let mut held = Vec::new();
-        // The first write of the next entry. No timer runs until there is one.
-        let mut first: Option<Ticket> = None;
-        let (mut last_paced, mut is_awaited) = (Instant::now(), false);
+        let (mut next, mut last_paced) = (NextEntry::default(), Instant::now());
         loop {
             let policy = self.leadership.policy();
-            // A contested row takes one transaction for each entry.
-            let interval =
-                if is_awaited { MIN_INTERVAL } else { policy.interval.max(MIN_INTERVAL) };
-            let next_due = self.last_proposed + interval;
-            // A timer cannot wait less than the least interval, which would slow a lone client.
-            let is_idle = self.in_flight.is_empty() && interval == MIN_INTERVAL;
-            let is_due = is_idle || Instant::now() >= next_due;
             let has_room = self.in_flight.len() < ENTRIES_IN_FLIGHT;
             if has_room && !held.is_empty() && self.leadership.can_store(&held) {
                 self.propose(std::mem::take(&mut held), policy.floor).await?;
@@ -100,20 +91,25 @@ impl<'a> Sequencer<'a> {
             let is_admitted = held.is_empty()
                 && !policy.slow_writers
                 && self.leadership.admission.lock().has_room(Instant::now());
-            let is_waiting = first.is_some() && has_room;
+            let due = next.due(policy.interval, (self.last_proposed, self.in_flight.is_empty()));
             let tickets = tokio::select! {
                 biased;
-                Some(settled) = self.in_flight.next() => { settled?; continue }
-                ticket = queues.commands.recv(), if has_room => vec![ticket?],
-                ticket = queues.writes.recv(), if first.is_none() => { first = Some(ticket?); continue }
-                () = ready(()), if is_waiting && is_due && is_admitted => {
-                    self.leadership.member.followers.note_interval(interval);
-                    (held, is_awaited) = (first.take()?.gather(&mut queues.writes), false);
+                Some(verdicts) = self.in_flight.next() => {
+                    next.expect(verdicts?, Instant::now());
                     continue;
                 }
-                () = sleep_until(next_due), if is_waiting && !is_due => continue,
-                () = self.leadership.holder_queued.notified(), if is_waiting && !is_due => {
-                    is_awaited |= self.checker.lock().has_lock_waiters();
+                ticket = queues.commands.recv(), if has_room => vec![ticket?],
+                ticket = queues.writes.recv(), if !next.is_full() => {
+                    let has_lock_waiters = self.checker.lock().has_lock_waiters();
+                    next.add(ticket?, has_lock_waiters);
+                    while !next.is_full() && let Ok(ticket) = queues.writes.try_recv() {
+                        next.add(ticket, has_lock_waiters);
+                    }
+                    continue;
+                }
+                () = until(due), if has_room && is_admitted => {
+                    self.leadership.member.followers.note_interval(next.interval(policy.interval));
+                    held = next.take();
                     continue;
                 }
                 () = sleep_until(self.last_proposed + IDLE_INTERVAL), if has_room => Vec::new(),
@@ -161,13 +157,23 @@ impl<'a> Sequencer<'a> {
         let committed = send(self.leadership, proposal).await?;
         let settle = async move {
             committed.await.filter(|id| id.index == position.0)?;
+            let count = verdicts.len();
             for (sender, verdict) in senders.into_iter().zip(verdicts) {
                 verdict.map(|verdict| sender.send(verdict));
             }
-            Some(())
+            Some(count)
         };
         self.in_flight.push_back(settle.boxed());
         Some(())
+    }
+}
+
+/// Waits until `due`. A timer would wait for its next tick, even if that has passed.
+async fn until(due: Option<Instant>) {
+    match due {
+        Some(due) if due <= Instant::now() => {}
+        Some(due) => sleep_until(due).await,
+        None => std::future::pending().await,
     }
 }
 
