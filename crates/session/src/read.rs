@@ -273,7 +273,7 @@ impl Session {
             true => self.prove_latest().await?,
             false => self.prove_freshness(locking).await?,
         };
-        let (mut replans, mut upstream) = (0..MAX_REPLANS, None);
+        let (mut replans, mut upstream) = (0, None);
         // Each turn but the last follows a change of the catalog, or a wait for an upstream.
         loop {
             let floor = self.floor_for(fresh).max(upstream.unwrap_or_default());
@@ -313,13 +313,11 @@ impl Session {
                 }
                 _ => None,
             };
-            if let Some((read, given, floor)) = asked {
+            if let Some((read, given, floor)) = asked.filter(|_| replans <= MAX_REPLANS) {
                 let (outcome, room) = self.ask_with_room(read, &given, floor).await;
                 // Were each reader to compute it alone, a migration would multiply the work of a costly key.
-                if outcome == Err(ReadError::Outdated)
-                    && self.batch.is_none()
-                    && replans.next().is_some()
-                {
+                if outcome == Err(ReadError::Outdated) && self.batch.is_none() {
+                    replans += 1;
                     continue;
                 }
                 match answer_of(outcome)? {
@@ -330,18 +328,13 @@ impl Session {
                     Some(answer) => {
                         let position = floor.max(answer.since);
                         self.worker.reach(position).await?;
-                        let is_accepted = self.accept(&binding, position);
-                        if !is_accepted
-                            && (self.batch.is_some()
-                                || binding.followed.is_some()
-                                || replans.next().is_some())
-                        {
+                        if !self.accept(&binding, position) {
+                            replans += 1;
                             continue;
                         }
                         let range = (position, answer.upto);
-                        if is_accepted
-                            && (company != Company::Pipeline
-                                || self.note_view_read((&binding, params), range))
+                        if company != Company::Pipeline
+                            || self.note_view_read((&binding, params), range)
                         {
                             return answer.rows.map(|rows| Rows::cached(rows, room));
                         }
