@@ -145,3 +145,16 @@ On `22a265a` it found the prepared `COPY TO` with old columns twice in its first
 `57P03` and `40003` now need a starved machine, and `0A000` must be one of three known refusals.
 
 It makes no faults, and has no views of `now()`, binary parameters or `PREPARE` in SQL.
+
+## The first hour with locks
+
+At `b917819`, three clusters played 1,107 histories from seed 31000000, half of them at `READ COMMITTED`: 110,681 statements, and 24,577 commits of which 11,549 changed the schema. That took 52 minutes of processor.
+No reply had a wrong row. 27 histories were undecided, and 18 failed:
+
+| | What | Outcome |
+|--:|---|---|
+| 1 | `40001` for a staged `COPY` after an update of no rows | [Fixed](bugs/new-weak-locks-outlived-their-statements.md) |
+| 5 | `LOCK ... NOWAIT` refused | Of the three that were read, two were that file's other bug. One had been shortened until the lock's holder was serializable, and PostgreSQL is not given such a block's locks. That is now undecided |
+| 6 | `ON CONFLICT DO NOTHING` skipped a row, where PostgreSQL waits for a transaction that is changing it | A documented difference, now undecided |
+| 5 | `TRUNCATE` of a referenced table failed at once, where PostgreSQL waits first | Allowed, like other errors that precede a wait |
+| 1 | A transaction lost its locks, while the machine's load average was over 100 | It passed when played again. A worker that stalls for 8 s gives up its locks, which is the likely cause |
