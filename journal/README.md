@@ -106,6 +106,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [many-writes](many-writes.md): where 50,000 writes a second spent their time, and how far apart entries should be.
 - [a-pool-reads-its-writes](a-pool-reads-its-writes.md): why `weir.consistency` is `auto`, and what that costs.
 - [the-cost-of-an-entry](the-cost-of-an-entry.md): wake-ups and messages, not bytes, set the cost of a write; plans that are kept.
+- [filling-an-entry](filling-an-entry.md): an entry waits for the clients of the last; a spare follower; writing over zeros.
+- [proofs-in-one-round-trip](proofs-in-one-round-trip.md): a worker counts the majority itself, which makes strict reads three times as fast.
 - [trips-of-a-transaction](trips-of-a-transaction.md): refreshing without the leader, and a grant in place of a proof.
 - [hot-rows](hot-rows.md): writers of one row wait in line, and share a commit.
 - [precedence](precedence.md): a transaction that keeps losing holds its rivals back. **Superseded** by the next.
