@@ -6,7 +6,7 @@ and full disks take root.
 import argparse, collections, logging, multiprocessing, os, random, re, shutil, signal, sys, tempfile, threading, time, traceback
 
 sys.dont_write_bytecode = True
-import aimed, check, clients, listeners, locks, overlaps, record, schema, selftest, trials
+import aimed, check, clients, listeners, locks, objects, overlaps, record, schema, selftest, trials
 from cluster import Cluster, isolate, run
 from disks import Disk
 from faults import GIVE_UP_AFTER, Faults, metric
@@ -18,7 +18,7 @@ from releases import Archivist
 from restores import Restore
 from scenes import Scene
 
-TRIALS = trials.CLIENTS + overlaps.CLIENTS + locks.CLIENTS + listeners.CLIENTS
+TRIALS = trials.CLIENTS + overlaps.CLIENTS + locks.CLIENTS + objects.CLIENTS + listeners.CLIENTS
 KINDS = {"reads": [*clients.Reader.FORMS], "views": [*list(schema.VIEWS)[1:], "versioned"],
          "writes": [*clients.Writer.WRITES, *clients.SlowWriter.WRITES, *clients.Loader.WRITES],
          "changes": [*clients.Writer.CHANGES], "races": [*clients.Racer.RACES],
@@ -97,6 +97,7 @@ class Audit:
         time.sleep(check.SETTLING)  # From here on, no refusal is excused.
         with self.cluster.connect() as connection:
             faults.wait("migrations", lambda: not run(connection, "SELECT * FROM weir_migrations"))
+            faults.wait("temporary tables", lambda: not run(connection, schema.TEMPORARY))
             self.record.add("counter", value=run(connection, "SET weir.consistency = 'strict'", "SELECT n FROM counters")[0][0])
         self.record.add("keeping", **{name: sum(metric(worker, f"weir_{name}_total") for worker in self.cluster.workers) for name in check.KEEPING})
         self.record.add("forwarding", reads=sum(metric(worker, "weir_view_reads_hosted_total") for worker in self.cluster.workers))

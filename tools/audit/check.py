@@ -16,7 +16,7 @@ STALLS = {  # With no fault: the form of a request, the seconds that it may take
     "increment": (5, 38), "simple-write": (30, 38), "with-write": (30, 38), "text-read": (4.5, 34), "prepared-read": (4.5, 34)}
 MOST_WRONG = 8  # A wrong read costs a whole search. So each process then skips two seconds of reads, and stops after so many.
 KEEPING = ["view_keys_computed", "view_cells_patched", "operator_cost"]  # Unless these metrics move, no kept key has been checked.
-WAITS = {"old answers": 22, "unreadiness": 23, "health": 24, "clients": 24, "service": 26, "termination": 28, "drain": 28,
+WAITS = {"temporary tables": 88, "old answers": 22, "unreadiness": 23, "health": 24, "clients": 24, "service": 26, "termination": 28, "drain": 28,
          "replacement": 29, "a migration": 37, "migrations": 37, "old answers in a block": 22,
          "service after a write that does not fit": 6, "a shorter log": 41, "service beside a storm": 42, "replicas in three zones": 59,
          "a split": 85, "a new worker": 28, "a drained worker to leave": 28}

@@ -10,7 +10,7 @@ from record import PATIENCE, summary
 NEVER_RESTORED = ["SELECT id FROM lines WHERE id >= (SELECT nextval('lines_id_seq'))",
                   "SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM pg_roles WHERE rolname = 'guest')",
                   f"SELECT 1 WHERE current_setting('weir.give_up_after') <> '{GIVE_UP_AFTER}s'",
-                  "SELECT 1 FROM pg_class WHERE relname = 'weir_unfinished_restore'"]
+                  "SELECT 1 FROM pg_class WHERE relname = 'weir_unfinished_restore'", schema.TEMPORARY]
 
 
 class Restore:
