@@ -42,6 +42,8 @@ fn whichever_rows_a_limit_keeps_are_the_same_wherever_they_are_read() {
 /// Races can change what a seed plays, so a failure here may not recur. The script that it prints will.
 fn keeps_its_promises(view_memory: &str, seeds: Range<u64>) {
     let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), view_memory).unwrap();
+    // A new kind would change all that these seeds play.
+    tester.without = ["merge", "domains", "alter domain", "gin"].map(String::from).into();
     let mut tally = history::Tally::default();
     seeds.for_each(|seed| tally.add(tester.play(seed, Level::Serializable).unwrap()));
     println!("{tally}");
@@ -221,4 +223,24 @@ fn a_replacement_leaves_no_history_undecided_for_an_open_writer() {
          audit on 2\n\
          a: COMMIT",
     );
+}
+
+#[test]
+fn a_merge_meets_a_domain_and_a_gin_index() {
+    let merge = "MERGE INTO t0 USING (SELECT 1 AS y) source ON id = y WHEN MATCHED THEN UPDATE SET i1 = 4 \
+                 WHEN NOT MATCHED THEN INSERT (id) VALUES (y)";
+    let script = format!(
+        "a: CREATE DOMAIN d0 AS int\n\
+         a: CREATE EXTENSION btree_gin\n\
+         a: CREATE TABLE t0 (id int PRIMARY KEY, i1 d0)\n\
+         a: CREATE INDEX x0 ON t0 USING gin (i1)\n\
+         a: ALTER DOMAIN d0 SET DEFAULT 1\n\
+         b: [prepared] {merge}\n\
+         a: ALTER DOMAIN d0 ADD CONSTRAINT e0 CHECK (VALUE <> 4)\n\
+         b: [prepared] {merge}\n\
+         a: ALTER DOMAIN d0 DROP CONSTRAINT e0\n\
+         b: [prepared] {merge}"
+    );
+    let tally = replay(&script);
+    assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
 }

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `t`, `v`, `m`, `z` | a table, a plain view, a materialized view, a sequence |
 //! | `x`, `k`, `c` | an index of a table, an index of a view, a constraint |
+//! | `d`, `e` | a domain, a constraint of that |
 //! | `i` and `id`, `n`, `s` | a column of integers, of numerics, of text |
 //! | `w`, `q` | a column that is filled by `now()`, or by a sequence |
 

@@ -79,6 +79,8 @@ pub struct Tester {
     pub ignored: Vec<String>,
     /// One in so many of the steps that could change something is followed by an audit. At first it is 1.
     pub audit_odds: usize,
+    /// The kinds of statement and the features that histories leave out, by the generator's names for them.
+    pub without: Vec<String>,
     /// `None` after a history that may have left it unusable.
     cluster: Option<(Cluster, LoadWatch)>,
     oracle: Oracle,
@@ -93,6 +95,7 @@ impl Tester {
             view_memory,
             ignored: Vec::new(),
             audit_odds: 1,
+            without: Vec::new(),
             cluster: None,
             oracle: Oracle::start()?,
         })
@@ -100,8 +103,9 @@ impl Tester {
 
     /// Plays and judges the history of `seed`. An error means that the test itself could not run.
     pub fn play(&mut self, seed: u64, level: Level) -> Result<Tally> {
-        let audit_odds = self.audit_odds;
-        let mut tally = self.judge(|player| generate::history(player, seed, level, audit_odds))?;
+        let (audit_odds, without) = (self.audit_odds, self.without.clone());
+        let mut tally =
+            self.judge(|player| generate::history(player, seed, level, audit_odds, &without))?;
         tally.failures.iter_mut().for_each(|failure| failure.seed = Some(seed));
         Ok(tally)
     }

@@ -69,5 +69,10 @@ CREATE FUNCTION oracle.digest() RETURNS text LANGUAGE sql AS $$
                 query_to_xml(format('SELECT * FROM %s ORDER BY id', relname), true, false, '')::text
             END), '' ORDER BY relname)
          FROM pg_class c WHERE relnamespace = 'public'::regnamespace),
+        (SELECT concat(typnotnull, typdefault,
+            (SELECT array_agg(conname || pg_get_constraintdef(oid) ORDER BY conname)
+             FROM pg_constraint WHERE contypid = t.oid))
+         FROM pg_type t WHERE typname = 'd0'),
+        (SELECT count(*) FROM pg_extension),
         (SELECT array_agg(rolname ORDER BY rolname) FROM pg_roles)))
 $$;

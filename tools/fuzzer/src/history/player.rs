@@ -211,7 +211,8 @@ impl Player {
             let kind = super::catalog::kind_of(name);
             self.admins[0].must(&format!("DROP {kind} IF EXISTS {name} CASCADE"))?;
         }
-        Ok(())
+        self.admins[0].must("DROP DOMAIN IF EXISTS d0")?;
+        self.admins[0].must("DROP EXTENSION IF EXISTS btree_gin").map(drop)
     }
 
     pub fn into_results(mut self) -> (Script, Record, Tally) {

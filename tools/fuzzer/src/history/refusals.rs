@@ -22,7 +22,8 @@ const TIMEOUTS: [&str; 7] = [
     "snapshot too old",
 ];
 /// What histories ask that `docs/sql.md` lists as not supported.
-const UNSUPPORTED: [&str; 2] = [
+const UNSUPPORTED: [&str; 3] = [
+    "SET DEFAULT to the default of a domain",
     "a statement after a COPY, UPDATE or DELETE too large for memory",
     "a change that rewrites a table",
 ];

@@ -120,7 +120,7 @@ impl Kind {
             "RELEASE" => Kind::Release,
             "SELECT" | "DECLARE" | "FETCH" => Kind::Read,
             "COPY" if !is_load(sql) => Kind::Read,
-            "INSERT" | "UPDATE" | "DELETE" | "WITH" | "COPY" | "TRUNCATE" => Kind::Write,
+            "INSERT" | "UPDATE" | "DELETE" | "MERGE" | "WITH" | "COPY" | "TRUNCATE" => Kind::Write,
             "CREATE" | "ALTER" | "DROP" | "GRANT" | "REVOKE" | "COMMENT" => Kind::Ddl,
             _ => Kind::Other,
         }

@@ -19,6 +19,7 @@ pub fn run(flags: &Flags) -> Result<bool> {
     flags.on_each_cluster(|view_memory| {
         let mut tester = Tester::start(&flags.weir, view_memory)?;
         tester.ignored.clone_from(&flags.ignore);
+        tester.without.clone_from(&flags.without);
         tester.audit_odds = flags.audit_odds.get();
         loop {
             let number = begun.fetch_add(1, Ordering::Relaxed);

@@ -54,6 +54,9 @@ struct Flags {
     /// Leave out the failures of histories whose kind contains this text, such as `40001`.
     #[arg(long)]
     ignore: Vec<String>,
+    /// Leave these kinds of statement and features out of histories, such as `truncate,alter domain,gin`.
+    #[arg(long, value_delimiter = ',')]
+    without: Vec<String>,
     /// Audit after only one in so many steps. That is faster, and leaves more keys cold.
     #[arg(long, default_value = "1")]
     audit_odds: NonZeroUsize,

@@ -77,8 +77,34 @@ impl<'a> Statements<'a> {
             ("comment", 1, |s| {
                 Some(format!("COMMENT ON TABLE {} IS '{}'", s.table()?.name, s.id()))
             }),
+            ("alter domain", 4, Self::alter_domain),
             ("role", 2, Self::change_roles),
         ])
+    }
+
+    /// The one domain, if this history has it.
+    pub fn create_domain(&self) -> Option<String> {
+        self.habit("domains", 3).then(|| "CREATE DOMAIN d0 AS int".into())
+    }
+
+    /// What gives `gin` the operator classes of plain types, if this history has such indexes.
+    pub fn create_extension(&self) -> Option<String> {
+        self.habit("gin", 4).then(|| "CREATE EXTENSION btree_gin".into())
+    }
+
+    /// It is never `NOT NULL`, which PostgreSQL's `COPY` overlooks in a column that it leaves out.
+    fn alter_domain(&self) -> Option<String> {
+        self.create_domain()?;
+        let (dice, name) = (self.dice, self.new_name('e', 3)?);
+        let action = match dice.below(6) {
+            0..3 => format!(
+                "ADD CONSTRAINT {name} CHECK (VALUE {})",
+                dice.pick(&[">= 0", "<> 4", "< 900"])
+            ),
+            3 => format!("DROP CONSTRAINT {name}"),
+            _ => dice.pick(&["SET DEFAULT 1", "SET DEFAULT 2", "DROP DEFAULT"]).into(),
+        };
+        Some(format!("ALTER DOMAIN d0 {action}"))
     }
 
     /// A change that waits for every transaction which has used its table, in both databases.
@@ -169,6 +195,7 @@ impl<'a> Statements<'a> {
             b'n' => &["numeric(5, 1)"],
             b'w' => &["timestamptz"],
             b'q' => &["bigint"],
+            _ if self.create_domain().is_some() => &["int", "d0", "d0", "smallint"],
             _ => &["int", "int", "int", "smallint"],
         };
         let default =
@@ -362,8 +389,10 @@ impl<'a> Statements<'a> {
             if self.dice.one_in(4) { ("UNIQUE ", "ins") } else { ("", "inswq") };
         let partial = self.condition(table, "").filter(|_| self.dice.one_in(6));
         let partial = partial.map(|condition| format!(" WHERE {condition}")).unwrap_or_default();
+        let may_be_gin = unique.is_empty() && self.create_extension().is_some();
+        let method = if may_be_gin { self.maybe(2, " USING gin") } else { "" };
         Some(format!(
-            "CREATE {unique}INDEX {name} ON {} ({}){partial}",
+            "CREATE {unique}INDEX {name} ON {}{method} ({}){partial}",
             table.name,
             self.key(table, letters)?
         ))

@@ -102,7 +102,13 @@ struct Generator<'a> {
 }
 
 /// One in `audit_odds` of the steps that could change something is followed by an audit.
-pub fn history(player: &mut Player, seed: u64, level: Level, audit_odds: usize) -> Result<()> {
+pub fn history(
+    player: &mut Player,
+    seed: u64,
+    level: Level,
+    audit_odds: usize,
+    without: &[String],
+) -> Result<()> {
     let dice = &Dice::new(seed);
     let mut sessions = (0..dice.within(2..=GUEST)).collect_vec();
     let is_serializable = level == Level::Serializable;
@@ -129,7 +135,7 @@ pub fn history(player: &mut Player, seed: u64, level: Level, audit_odds: usize) 
         player,
         dice,
         profile,
-        habits: Habits::default(),
+        habits: Habits::without(without),
         focus: RefCell::default(),
         catalog: Catalog::default(),
         blocks: vec![Block::default(); SESSIONS.len()],
@@ -155,6 +161,8 @@ impl Generator<'_> {
 
     fn set_up(&mut self) -> Result<()> {
         let dice = self.dice;
+        self.prepare(|statements| statements.create_domain())?;
+        self.prepare(|statements| statements.create_extension())?;
         for _ in 0..dice.pick(&[1, 2, 2, 2, 3]) {
             self.prepare(|statements| statements.create_table())?;
             let rows = self.profile.large_rows.unwrap_or_else(|| dice.pick(&[0, 4, 6, 8, 8]));

@@ -88,6 +88,7 @@ impl<'a> Statements<'a> {
         self.choose(&[
             ("insert", 8, |s| Some(s.insert(s.table()?) + s.maybe(6, " RETURNING *"))),
             ("upsert", 4, Self::upsert),
+            ("merge", 4, Self::merge),
             ("insert a query", 1, Self::insert_query),
             ("update one", 5, |s| s.update_one(s.table()?, &s.id())),
             ("update many", 2, Self::update_many),
@@ -227,6 +228,44 @@ impl<'a> Statements<'a> {
         Some(format!(
             "{insert} ON CONFLICT ({target}) DO {}",
             self.dice.pick(&["NOTHING", &update, &update])
+        ))
+    }
+
+    fn merge(&self) -> Option<String> {
+        let (from, table) = (self.relation("tvm")?, self.table()?);
+        let column = self.column(table, "ins")?;
+        let update = format!("UPDATE SET {} = {}", column.name, self.new_value(column));
+        let actions = self.dice.shuffled([update.as_str(), "DELETE"]);
+        let (head, condition) =
+            (format!("MERGE INTO {} USING", table.name), self.condition(table, "")?);
+        let (first, second) = (
+            format!("WHEN MATCHED AND {condition} THEN {}", actions[0]),
+            format!("WHEN MATCHED THEN {}", actions[1]),
+        );
+        let either = self.dice.pick(&[&first, &second]).clone();
+        if self.dice.one_in(4) {
+            let source = format!(
+                "SELECT DISTINCT {} AS y FROM {}{}",
+                self.integer(from)?,
+                from.name,
+                self.filter(from, "")
+            );
+            return Some(format!(
+                "{head} ({source}) source ON {} = y {either}",
+                self.integer(table)?
+            ));
+        }
+        // With two actions on several rows, their order would matter.
+        let is_one_row = self.catalog.primary_key(table).len() == 1;
+        let matched =
+            if is_one_row && self.dice.one_in(2) { format!("{first} {second}") } else { either };
+        let columns = self.given(table);
+        let value = |it: &&Column| if it.name == "id" { "y".into() } else { self.new_value(it) };
+        Some(format!(
+            "{head} (SELECT {} AS y) source ON id = y {matched} WHEN NOT MATCHED THEN INSERT ({}) VALUES ({})",
+            self.id(),
+            names(&columns),
+            columns.iter().map(value).join(", ")
         ))
     }
 

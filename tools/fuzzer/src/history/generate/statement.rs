@@ -19,10 +19,21 @@ pub const IDS: usize = 10;
 pub type Choice<'a> = (&'static str, usize, fn(&Statements<'a>) -> Option<String>);
 
 /// What a history chooses once, when it is first needed, and then keeps to.
-#[derive(Default)]
 pub struct Habits {
     /// What the usual weight of each kind of statement is multiplied by, or whether a feature is used.
     factors: RefCell<BTreeMap<&'static str, usize>>,
+    /// The kinds and features that it never uses. They take no throw of the dice.
+    left_out: Vec<String>,
+}
+
+impl Habits {
+    pub fn without(names: &[String]) -> Habits {
+        Habits { factors: RefCell::default(), left_out: names.to_vec() }
+    }
+
+    fn allows(&self, name: &str) -> bool {
+        self.left_out.iter().all(|it| it != name)
+    }
 }
 
 /// What was used or seen last, the latest first.
@@ -98,7 +109,8 @@ impl<'a> Statements<'a> {
     /// Whether this history uses a feature, as one in `odds` does.
     pub fn habit(&self, name: &'static str, odds: usize) -> bool {
         let mut factors = self.habits.factors.borrow_mut();
-        *factors.entry(name).or_insert_with(|| self.dice.one_in(odds).into()) > 0
+        self.habits.allows(name)
+            && *factors.entry(name).or_insert_with(|| self.dice.one_in(odds).into()) > 0
     }
 
     fn weighted(&self, weights: &[usize]) -> Option<usize> {
@@ -111,6 +123,7 @@ impl<'a> Statements<'a> {
     }
 
     pub fn choose(&self, choices: &[Choice<'a>]) -> Option<String> {
+        let choices = choices.iter().copied().filter(|it| self.habits.allows(it.0)).collect_vec();
         let weight = |&(name, usual, _): &Choice| {
             let mut factors = self.habits.factors.borrow_mut();
             usual * *factors.entry(name).or_insert_with(|| self.dice.pick(&[0, 0, 1, 1, 1, 5]))
