@@ -134,7 +134,15 @@ impl Session {
     /// Has the open transaction drop the tables that it made with `ON COMMIT DROP`.
     pub(crate) async fn drop_tables_at_commit(&mut self) -> Result<()> {
         let catalog = self.catalog();
-        let doomed = catalog.tables().filter(|table| table.drops_at_commit);
+        // A schema that was discarded before its commit has such tables until it is swept.
+        let path = self.path();
+        let own = path
+            .temporary
+            .as_ref()
+            .and_then(|name| catalog.namespaces().named(Some(path.database), name));
+        let doomed = catalog.tables().filter(|table| {
+            table.drops_at_commit && own.is_some_and(|own| own.id == table.belongs.schema)
+        });
         let names =
             Vec::from_iter(doomed.map(|table| format!("pg_temp.{}", quote_ident(&table.name))));
         if !names.is_empty() {

@@ -226,7 +226,10 @@ pub enum ChainKind {
     /// The `RETURNING` of the one write.
     Returning,
     /// The rows that a `MERGE` acts on, of which the client is told only the count.
-    Merge,
+    Merge {
+        /// How many clauses write. Those are the first steps that return nothing.
+        writes: usize,
+    },
 }
 
 /// A function that only a session can call.
@@ -347,7 +350,7 @@ impl Statement {
             Statement::Query { query, .. } | Statement::LockRows(LockingQuery { query, .. }) => {
                 Some(&query.columns)
             }
-            Statement::Chain { kind: ChainKind::Merge, .. } => None,
+            Statement::Chain { kind: ChainKind::Merge { .. }, .. } => None,
             Statement::Chain { steps, main, .. } => steps[*main].columns(),
             Statement::Perform { columns, .. } => Some(columns),
             Statement::Insert(Insert { returning, .. })

@@ -13,10 +13,10 @@ use weir_exec::{Materializations, Page, RowStream, Snapshot, Sources, Transactio
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{Amendment, Catalog, Lookup, ObjectId, Prefix, Range, Read, Relations, Target};
-use weir_sql::Statement;
+use weir_sql::{ChainKind, Statement};
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{IndexId, Lease, Position, Result, Row, SequenceId};
+use weir_types::{Error, IndexId, Lease, Position, Result, Row, SequenceId, SqlState};
 
 use crate::Gateway;
 use crate::grant::MemoryGrant;
@@ -216,8 +216,8 @@ impl Workspace {
         let transaction = &mut self.transaction;
         transaction.keep_plans_in(binding.plans.clone());
         let written = match (statement, input) {
-            (Statement::Chain { steps, main, .. }, _) => {
-                Box::pin(run_chain(transaction, steps, *main, context)).await?
+            (Statement::Chain { steps, main, kind }, _) => {
+                Box::pin(run_chain(transaction, steps, (*main, *kind), context)).await?
             }
             (Statement::CopyIn(copy), Input::Rows(_, lines)) => {
                 transaction.copy(copy, lines, context).await?
@@ -338,7 +338,9 @@ pub struct Observed {
 /// That is what they had `shown`, with its own changes. If those build on the changes of others, they show all.
 fn shown_for(catalog: &Catalog, moved: &Catalog, shown: &Catalog) -> Arc<Catalog> {
     let own = written(moved, catalog);
-    if !Footprint::can_follow(&own, &difference(moved, shown), moved) {
+    if !Footprint::can_follow(&own, &difference(moved, shown), moved)
+        || Footprint::of(&own, moved).needs_newer_columns(moved, shown)
+    {
         return Arc::new(catalog.clone());
     }
     let mut shown = shown.clone();
@@ -363,11 +365,11 @@ async fn run_write(
 async fn run_chain(
     transaction: &mut Transaction,
     steps: &[Statement],
-    main: usize,
+    (main, kind): (usize, ChainKind),
     context: &Context<'_>,
 ) -> Result<Written> {
     let (mut chain, mut params) = (transaction.chain(), context.params.to_vec());
-    let mut outcome = Written::default();
+    let (mut outcome, mut counts) = (Written::default(), Vec::new());
     for (number, step) in steps.iter().enumerate() {
         let context = &Context::new(&params, context.now);
         let written = match step {
@@ -376,9 +378,16 @@ async fn run_chain(
             write => run_write(&mut chain, write, context).await?,
         };
         params.extend(weir_exec::arrays_of(&written.rows, step.columns().map_or(0, <[_]>::len)));
+        counts.extend(step.columns().is_none().then_some(written.count));
         if number == main {
             outcome = written;
         }
+    }
+    // A chain passes over the rows that it has written already, but a `MERGE` has counted them.
+    if matches!(kind, ChainKind::Merge { writes } if counts[..writes].iter().sum::<u64>() < outcome.count)
+    {
+        let message = "MERGE command cannot affect a row that its WITH clause has written";
+        return Err(Error::new(SqlState::CARDINALITY_VIOLATION, message));
     }
     chain.end(context).await.map(|()| outcome)
 }

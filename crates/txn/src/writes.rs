@@ -584,7 +584,7 @@ pub fn verb(statement: &Statement) -> &'static str {
         Statement::Insert(_) => "INSERT 0",
         Statement::Update(_) => "UPDATE",
         Statement::Delete(_) => "DELETE",
-        Statement::Chain { kind: weir_sql::ChainKind::Merge, .. } => "MERGE",
+        Statement::Chain { kind: weir_sql::ChainKind::Merge { .. }, .. } => "MERGE",
         Statement::Chain { steps, kind: weir_sql::ChainKind::Returning, .. } => {
             verb(steps.iter().find(|step| step.writes()).expect("it has a write"))
         }

@@ -52,7 +52,9 @@ impl Binder<'_> {
         self.is_outermost = true;
         let main = self.with(&merge.with_clause, |binder| binder.merge_steps(merge))?;
         let (steps, main) = self.scheduled(main);
-        Ok(Statement::Chain { steps, main, kind: ChainKind::Merge })
+        let acts = |clause: &&MergeWhenClause| clause.command_type() != CmdType::CmdNothing;
+        let writes = clauses_of(merge)?.into_iter().filter(acts).count();
+        Ok(Statement::Chain { steps, main, kind: ChainKind::Merge { writes } })
     }
 
     /// Adds all the steps but the main one, which it gives.

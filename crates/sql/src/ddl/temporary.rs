@@ -1,6 +1,6 @@
 //! Temporary relations, which are ordinary ones in a schema that only one session can name.
 //!
-//! No lasting table or view may depend on one, so dropping that schema takes nothing from anybody else.
+//! No lasting table, view or function may depend on one, so dropping that schema takes nothing from anybody else.
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{OnCommitAction, RangeVar};
@@ -103,6 +103,11 @@ impl Editor {
                 Object::View(view) if !is_own && view.uses.iter().any(|&it| is_temporary(it)) => {
                     return Err(Error::unsupported("a lasting view of a temporary relation")
                         .with_hint("Use CREATE TEMPORARY VIEW."));
+                }
+                Object::Routine(_) if object.mentions().into_iter().any(is_temporary) => {
+                    return Err(Error::unsupported(
+                        "a function that depends on a temporary relation",
+                    ));
                 }
                 Object::View(view) if !view.materialized => {}
                 Object::Table(_) | Object::Index(_) | Object::Sequence(_) => {}

@@ -145,6 +145,14 @@ impl Footprint {
             && self.renames.is_disjoint(&other.whole_rows)
     }
 
+    /// Whether it needs a table that has more columns in `base` than in an `older` catalog. A definition knows them all.
+    pub fn needs_newer_columns(&self, base: &Catalog, older: &Catalog) -> bool {
+        let width = |catalog: &Catalog, id| catalog.table(id).map(|table| table.columns.len());
+        self.needs
+            .iter()
+            .any(|&id| matches!(id, ObjectId::Table(id) if width(base, id) > width(older, id)))
+    }
+
     /// Whether it has all that `other` has. Needs of objects that `base` lacks do not count.
     pub fn covers(&self, other: &Footprint, base: &Catalog) -> bool {
         self.claims.is_superset(&other.claims)

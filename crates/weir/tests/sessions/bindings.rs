@@ -501,3 +501,15 @@ fn a_query_of_constants_follows_the_schema_and_the_state_of_its_session() {
     let rename = "ALTER TYPE mood RENAME VALUE 'calm' TO 'still'";
     thrice(rename, "SELECT 'calm'::mood", "ERROR 22P02; ready I");
 }
+
+#[test]
+fn a_block_that_has_seen_the_schema_is_shown_its_index_of_a_table_that_has_since_grown() {
+    let (_cluster, mut admin, mut client) = start();
+    client.must("BEGIN");
+    client.must("SELECT count(*) FROM pg_indexes");
+    client.must("CREATE TABLE other (id int)");
+    admin.must("ALTER TABLE t ADD more int");
+    client.must("CREATE INDEX few ON t (n) WHERE id = 1");
+    let shown = client.ask("SELECT indexdef FROM pg_indexes WHERE indexname = 'few'");
+    assert!(shown.contains("WHERE (id = 1)"), "{shown}");
+}

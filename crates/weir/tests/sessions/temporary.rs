@@ -46,6 +46,9 @@ fn temporary_relations_behave_as_in_postgres() {
         TABLE u
         CREATE TEMP TABLE u (id int) ON COMMIT DROP
         CREATE TEMP TABLE u ON COMMIT DROP AS TABLE t; SELECT sum(id) FROM u
+        BEGIN; CREATE TEMP TABLE t (id int) ON COMMIT DROP; DISCARD TEMP; CREATE TEMP TABLE t AS SELECT 7; COMMIT; TABLE t
+        >BEGIN; CREATE TABLE lasting (id int); COMMIT; TABLE t
+        DISCARD TEMP
         SELECT id INTO TEMP u FROM t
         CREATE ROLE guest; SET ROLE guest
         CREATE TEMP TABLE w (id int) ON COMMIT DROP; INSERT INTO w VALUES (1)
@@ -61,6 +64,9 @@ fn temporary_relations_behave_as_in_postgres() {
         let [ours, theirs] = servers.each_mut().map(|it| it[session].ask(sql));
         assert_eq!(ours, theirs, "{line}");
     }
+    // Any session could call it, and so read the table.
+    let refusal = servers[0][1].ask("CREATE FUNCTION peek() RETURNS int RETURN (TABLE pg_temp.t)");
+    assert!(refusal.contains("0A000"), "{refusal}");
 }
 
 #[test]

@@ -37,7 +37,9 @@ impl Mirrors {
 
     /// Mirrors `sql` if it is a query, and otherwise checks all that are mirrored.
     pub fn follow(&mut self, sql: &str) {
-        if !["SELECT", "WITH", "VALUES", "("].iter().any(|start| sql.starts_with(start)) {
+        if !["SELECT", "WITH", "VALUES", "("].iter().any(|start| sql.starts_with(start))
+            || sql.contains("MERGE INTO")
+        {
             (0..self.kept.len()).for_each(|number| self.check(number, sql));
         } else if !sql.ends_with("-- once") && self.kept.iter().all(|mirror| mirror.query != sql) {
             match self.create(sql) {
