@@ -144,9 +144,11 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [what-a-migration-costs-readers](what-a-migration-costs-readers.md): binding again, compactions, and a cold worker.
 - [replies-together](replies-together.md): a short hit is answered in place, and a crowd of connections sends together.
 - [resident-code](resident-code.md): code that was never run took a third of the smallest node.
+- [carrying-a-binding](carrying-a-binding.md): the catalog notes what the binder reads, so most statements outlast a migration.
+- [a-flat-profile](a-flat-profile.md): why the held rate is below the peak, and what was tried on a read with no large item.
 - [huge-pages](huge-pages.md): a node takes them only while it has room to spare.
 - [a-core-for-each-thread](a-core-for-each-thread.md): workers that know nothing of each other share out a machine's cores.
-- [guided-builds](guided-builds.md): how a profile reaches the compiler, and why that is not the default yet.
+- [guided-builds](guided-builds.md): how a profile reaches the compiler, and the tests.
 - [a-slow-worker](a-slow-worker.md): passing over a peer that is far slower than the rest. **Partly superseded:** it now applies only to lookups in the store.
 - [faults-on-200-workers](faults-on-200-workers.md): two faults of the driver, and too few cores.
 - [noticing-a-cut-off-worker](noticing-a-cut-off-worker.md): each worker probes the next in a ring. **Partly superseded:** such a worker is now marked down, unless half of the workers say the same.

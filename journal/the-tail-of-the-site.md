@@ -33,4 +33,8 @@ A read was refused only after it had waited a second in a long queue. A connecti
 - **A queue that stands.** Once over 1,024 reads of one view have waited for half a second, reads that are behind another of their connection are refused at once while the queue is over 5 ms old (`views/src/storm.rs`). Chosen.
 
 The price is that more than four full pipelines on one cold view of one worker count as a storm, even if their clients would have waited.
-It has been tested against a model of the queue. The one storm that was run began on a cluster that was already overloaded, and its refusals had a p99 of 1 s, so **the goal of 20 ms has not been shown.**
+It has been tested against a model of the queue. The one storm that was run began on a cluster that was already overloaded, and its refusals had a p99 of 1 s, so **the goal of 20 ms had not been shown.**
+
+A second storm, at three times the 35,000 fills a second of six cores, had refusals with a p99 of 268 ms, and fills with a median of 222. **The age of a queue's first read is the wrong signal.** Whenever the queue had emptied, every pipeline sent its
+whole window at once. Thousands of reads were let in before the first was 5 ms old, and the refusals behind them had to wait for their replies. The model had missed it because its reads came evenly.
+A newcomer is now refused if the queue is longer than was served in 5 ms of late.

@@ -23,7 +23,7 @@ and its threads spent half as much again on upqueries as the others'. In this ru
 **The two changes did not save that window.** Reads on the long path took 43 ms in all where they had taken 329, but binding took as long as before, and the same trial gave 29, 22; 53, 102, 137; 162, 222, 293.
 In both runs the worst seconds were those in which compactions took about a core, as the backfill ended and after it. Their low priority seems not to be enough on full cores. Pacing them as a backfill is paced has not been tried.
 
-*Carrying a binding over without the binder* was not built. The binder reads the catalog in some twenty files, for names, types, `regclass` and introspection, and a read that we failed to list would give a wrong answer.
+*Carrying a binding over without the binder* was not built. The binder reads the catalog in some twenty files, for names, types, `regclass` and introspection, and a read that we failed to list would give a wrong answer. [It has been built since.](carrying-a-binding.md)
 
 ## Where a read's time goes at this scale
 
