@@ -34,4 +34,10 @@ A profile that was about thirty commits old, from a training with writes and lar
 
 `panic = "abort"` cannot be had, since a panic of the planner is caught and fails only its statement. Fat link-time optimization has not been tried.
 
-**It is not the default.** `make test` builds without link-time optimization, and so the tests have not run on a guided build.
+## As the default
+
+`.cargo/config.toml` now names the script. With another compiler than the profile's, or without link-time optimization, it changes nothing.
+
+- **The tests.** Linking forty test programs as a whole would take longer than running them. A second run of some tests on the real build would cover only those. So `make test` builds the binary as users do, and every test that starts nodes starts that one. Cargo builds RocksDB once more for it.
+- **What the training seldom ran** is no longer made small at the price of speed (`-pgso=false`), since other applications run other paths. That was not timed.
+- **The profile is 8 MB,** so it should be trained for a release, and not for each change.

@@ -1,0 +1,49 @@
+# A read with no large item
+
+**Problem.** At scale 5 on 8 cores the hard site held 50,000 to 62,000 reads a second, about 60% of its peak, at 101 to 117 µs a read. The goals are 100,000 and 55.
+
+The figures here are single runs on a machine with one to ten times more work than cores, without link-time optimization. One binary gave from 64 to 149 µs a read there, so counts and shares decided.
+
+## Where the time is
+
+Of 123 µs, upqueries had 28, fills 17, following 16, protocol and session 14, clients' sockets 10, and messages between nodes 8. No function of ours had 1% by itself, and all atomic instructions together had 7%.
+On these machines a load that misses the 1 MiB of a core's own cache takes 150 ns, and a line takes 240 ns to pass between two cores. So a read costs about as many lines as it touches.
+
+Timing each fill showed that 46% found all their cells, in 20 µs. The rest took 97 µs to get two cells each, and so had 85% of the time. A read makes 1.4 to 1.9 lookups in the store. **Cheaper warm fills cannot gain much on this site.**
+
+## Why the held rate is below the peak
+
+A profile by half seconds and by thread, of a trial at 75,000 a second, showed four things.
+
+- **After the crash, six threads are 85 to 95% busy while two cores idle.** Each worker has two threads, so no more than three quarters of the peak can be held.
+- Before it, all eight cores are 92% busy, and compactions take 0.6 of one for 7 s after the migration.
+- Each new catalog [held up every worker](carrying-a-binding.md).
+- Some tasks kept a thread for over 2 ms. In 4 s on four workers, following did so 439 times, upqueries 67 times, and page faults 58 times.
+
+## What was changed
+
+| Change | By itself |
+|---|---|
+| Bindings are [carried](carrying-a-binding.md) | not timed |
+| A cheap fill may overdraw a round, while its view has no queue. A turn cost about as much as such a fill, and sent the replies before it in a packet of their own | Before, 40% of the time of fills that ran in place came after a turn. After, at most 1,235 of some 35,000 fills waited for one |
+| While a large heap grows, the thread that watches memory touches the next 16 MiB first. The first touch of a huge page took 5 ms, probably because the host had yet to back it, and some were under a cache's lock | Page faults on serving threads went from 1.7% of all time to about 0.2%, and none held one for 2 ms. The time itself has only moved |
+| Short integers and strings are printed with no branch on their length. A statement's parts, and more of a connection's, are prefetched together | Printing went from 1.1% of all time to 0.9%. The prefetches were not timed |
+| Rows that were looked up by `IN ($1, ...)` are not tested against that list again | That test was 8% of a read of twenty keys, and grew with the square of the list |
+
+With all of these, and the changes to following and to the store that were made meanwhile, that trial's p99 went from 133 ms to 16, and its p99.9 from 199 to 36.
+
+## What did not help
+
+- **Huge pages for the code,** tried again with two workers of each kind in one cluster, and then swapped. They took 3 to 6% more time.
+- **Letting peers' messages overtake clients.** A cold fill makes several round trips, and each waits behind all ready connections at both ends. So we gave connections 2 or 3 tasks a thread in place of 64, and read the sockets every 7 or 9 tasks in place of 61.
+  In a closed loop p99 was 25 and 34 ms, against 32 and 23. At 72,000 a second it was about 11 either way. The wait seems to be behind the long tasks above, and not behind connections.
+- **Recalling no keys from their homes, and forwarding no reads,** switched in turn within one run at 55,000 a second. The better trial of each had a p99 of 19 to 21 ms, so the noise hid any difference.
+
+## Not built
+
+- *Keeping a hot answer as it is sent.* Integers and strings are now cheap to print. It would still help pages of floats and numerics, whose printing is a third of a hit.
+- *Keeping a connection on one thread.* About 3 µs of a lone read go to fetching its connection's state from another core. It would take a scheduler of our own.
+
+## What is left
+
+Near the held rate, the slowest reads are cold fills with several round trips. Of some 75,000 reads at one worker, 16,500 waited for a fill, for 3 ms on average, and 1,000 of those for over 8 ms. Three views that add up many lists had a third of these.
