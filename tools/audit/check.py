@@ -274,9 +274,15 @@ class Checker:
         if any("now" in sources(sql) for sql, _ in answers):  # Rows fall due only at whole seconds.
             seconds = range(int(read.get("began", sent) - read["bound"] - CLOCK_LAG - older_clock), int(answered) + 1)
             clocks = sorted(seconds, key=lambda second: abs(second + 0.7 - sent))
+        # Where there are many times, as for a watch that was cut off, each cut is first tried with those of its last step.
         return any(all(any(self.model.answer(sql, cut, edition, clock, read) == rows for clock in times) for sql, rows in answers)
+                   for is_quick in [True] * (one_clock and len(clocks) > 10) + [False]
                    for cut in self.cuts(least, greatest, start - older_rows, answered, likeliest, own)
-                   for edition in editions for times in ([[clock] for clock in clocks] if one_clock else [clocks]))
+                   for edition in editions for times in ([[clock] for clock in clocks] if one_clock else [clocks])
+                   if not is_quick or 0 <= self.time_of(cut) - times[0] < CLOCK_LAG)
+
+    def time_of(self, cut):
+        return max((self.begun[writer][step - 1] for writer, step in enumerate(cut) if step), default=0)
 
     def judge(self, read):
         """None if a read is right; or else the promise that it breaks, and how."""

@@ -25,7 +25,8 @@ impl<'a> Statements<'a> {
 
     /// A new query with the same columns, or one more. Those of a materialized view may also move or go.
     pub fn replace_view(&self) -> Option<String> {
-        let view = self.relation("vm")?;
+        // In PostgreSQL a plain view's column keeps its domain, and so cannot be replaced by one without.
+        let view = self.relation(if self.create_domain().is_some() { "m" } else { "vm" })?;
         let mut columns = view.columns("i").iter().map(|column| column.name.clone()).collect_vec();
         let unused = COLUMNS.into_iter().filter(|name| !columns.iter().any(|used| used == name));
         columns.extend(self.dice.any(unused).filter(|_| self.dice.one_in(3)).map(String::from));
