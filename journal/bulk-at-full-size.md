@@ -46,3 +46,24 @@ The receiver went from 37 MB for a second of its processor to 93. Beside a write
 
 That is about 40% of the rate, against a goal of 60%. A read took 175 µs of processor, where it took 52. It read 8 KB from the disk on average, hits included, for a list of 2 KB. The guess is that filters and
 indexes of files do not stay in so small a cache. Nothing was changed. A first run showed no difference at all, because `pgbench`'s own Zipf generator was the limit.
+[Later work](cold-reads.md#the-disk) showed that guess to be mostly wrong.
+
+## Beside clients
+
+In the full run a backfill made 560,000 rows a second beside a light load, and ten times that without it. Its share was of one thread, however many a worker had. And a convoy goes at its slowest worker's pace:
+with a few hundred reads in a window, chance alone makes over 1% of them late somewhere among fifty workers, at nearly any time. That second cause was argued, and not measured.
+
+The share is now of all threads but one, and lateness must pass what chance explains. Besides, a backfill's scan no longer makes rows resident, piles are not copied as they grow, and the smallest page has more rows.
+`scripts/bulk` with four threads, each build twice and alternately, with all of those together:
+
+| | Seconds, before | After | Rows for a second of processor, before | After | Longest write beside it, ms, before | After |
+|---|---|---|---|---|---|---|
+| `COPY` | 11.0; 11.8 | 8.8; 9.2 | 119,000; 115,000 | 140,000; 116,000 | 18; 16 | 25; 38 |
+| One index | 11.7; 11.7 | 5.4; 5.4 | 177,000; 179,000 | 260,000; 224,000 | 16; 11 | 36; 15 |
+
+With two threads, where the share is as it was, one index went from 183,000 to 219,000, and a worker's peak from 436 MiB to 290. Compaction, of staged chunks and of the parcel, is over a third of a `COPY`.
+
+A lost worker's shards each go to another worker, and a shard has one page on its way, so its copy was bound to the round trip. A page now has up to 2 MB, and not 256 KB. That has not been measured over a real network.
+To go by the last report of the disk's room, and not measure it for each page, spared a hop. It was undone, since a copy then went on for a moment after its disk had filled.
+
+The one large shard of the full run had the `NULL` key of an index on `comments (parent_id)`, which is two fifths of all comments, and held their bodies. A key's rows are still never divided, and shards are placed by count and not by size.

@@ -76,3 +76,17 @@ above did not.
 A wrong guess was that a row's own cost could be cut. Compression, the largest part, is about a sixth of it, and the rest is spread thinly.
 What counts is how often a row is written again: on the site that was four times after its flush, and is now about two. Less would take
 backfills that sort all their rows first, and loads that are staged outside the tree. Neither was built, and no store of over 600 MB was tried.
+
+## After a load
+
+With parcels, compaction is still a sixth to a third of loading the site. The event log showed why. A file that a compaction has made can span the keys where a later parcel belongs, and that parcel must then lie above it.
+Those in level 0 are merged with each other several times while they wait. Each of these was one run of `lanternpost load --views 300 --one-migration` on one worker, on a busy machine, and none was kept.
+
+| Seconds of compaction | Scale 20 | Scale 15 |
+|---|--:|--:|
+| As it is | 31 | 9 |
+| While a load is staged, a first level of 512 MiB that takes eight files at once (`5eedd993`) | 45 | |
+| Compactions of at most 50 MB | | 14 |
+| Files cut at every index | | 10 |
+
+The first was meant to spare the staged chunks, and did nothing for `COPY` either. It left no level between 0 and the last, so parcels had nowhere to lie apart, and the last level was rewritten again and again.

@@ -1,5 +1,7 @@
 # Resident chunks
 
+**Partly superseded:** [cold-reads](cold-reads.md) changed what is loaded, and when reads leave a serving thread.
+
 ## The problem
 
 With no stored tables, every miss and every follower leans on the store's reads. A cold row took 10 µs and a cold list 46, counting 64 rows

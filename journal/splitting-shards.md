@@ -19,7 +19,8 @@ Only the last was built. The others were argued.
 - **Readers know nothing.** A snapshot is wrapped so that it shows the store as it will be. Scans, backfills, copies and rewrites all read through that, and cursors mean the same on a replica that has divided and on one that has not.
 - **A division is a copy from oneself,** through the same [inflow](sorted-files.md) and by the same argument.
 - **Inheritance is by index.** An index that is declared after the split has no parent, so backfills needed no change.
-- **No split while a migration runs.** Loads and checks count by shard. A cluster that is never without a migration would never split.
+- **No split while a migration runs.** Loads and checks count by shard. A cluster that was never without one never split. So a minute after a split falls due, new migrations and `COPY`s are held back in rounds that double, up to eight minutes.
+  To queue them behind the running ones was simpler, but one backfill of hours would then stop every `COPY`. The rounds' timing is tested by itself, and not yet in a cluster.
 - **A load waits for its indexes to be divided.** To write its parcel twice would have needed a second order of keys, and a parent could have gone between the inspection and the commit.
 
 ## What had to change elsewhere

@@ -318,7 +318,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [uncommitted-tail-of-an-old-disk](new-uncommitted-tail-of-an-old-disk.md): Two workers of one epoch could exchange rows of two histories
 - [unsound-stores-need-an-operator](new-unsound-stores-need-an-operator.md) (**partly fixed**): Damaged stores with no room wait for an operator
 - [update-evades-a-unique-index](new-update-evades-a-unique-index.md): An `UPDATE` could give two rows one key of a unique index, or lose one of them
-- [used-up-reserve-stays-full](new-used-up-reserve-stays-full.md) (**open**): A replica that has used up its reserve can stay full after a `DELETE`
+- [used-up-reserve-stays-full](new-used-up-reserve-stays-full.md): A replica that has used up its reserve can stay full after a `DELETE`
 - [using-compares-in-the-common-type](new-using-compares-in-the-common-type.md): A join with `USING` matched other rows than the same join with `ON`
 - [waiting-commit-loses-with-the-leader](new-waiting-commit-loses-with-the-leader.md): A commit that was waiting for a migration lost its rows when the leader changed
 - [waiting-migration-ends-with-its-worker](new-waiting-migration-ends-with-its-worker.md): A migration that is waiting for open writers was undone if its worker dies

@@ -17,6 +17,9 @@ Nor can the bad rows be mended in place: RocksDB drops a file only by a compacti
 That does not prove that no safe fix exists. One has not been tried: the first store could delete the shards that both peers can read, compact them away, and use their room.
 It would not help a peer that is damaged in every shard, nor where those shards share a file with the damage.
 
+In the worst case none does. Let each store have rows that the other cannot read, and no room for one more row. Neither can gain a row before it has given up some files. If each of its files has a row that the other cannot read, that row is then on one disk.
+Short of that case a second way is untried: to cover the bad keys with a range deletion, which scans seek past, and write them again from a peer. That store could then be read through, and the other could go first. It needs the extent of the damage, which RocksDB does not give.
+
 **Test.** In `crates/store/tests/cluster/damage.rs`: `two_damaged_stores_with_little_room_are_mended_from_the_third`, `damaged_stores_with_no_room_leave_two_copies_of_each_row_throughout`,
 `a_crash_during_a_rewrite_in_part_leaves_two_copies_of_each_row` and `a_store_is_not_rewritten_in_part_if_a_peer_is_lost_meanwhile`.
 Expected to fail: `two_damaged_stores_with_no_room_are_mended_from_the_third`, whose disks have room for no shard at all, and `two_stores_with_no_room_that_are_damaged_in_every_shard_are_mended`.
