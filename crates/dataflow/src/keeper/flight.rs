@@ -88,6 +88,7 @@ impl Cells {
         let purpose = seek.purpose;
         loop {
             if let Some(head) = self.head_from(seek).await {
+                self.keeper.backed_up.inc_by((purpose == Purpose::BackUp).into());
                 return if purpose == Purpose::BackUp { Reply::Absent } else { Reply::Head(head) };
             }
             let flight = match purpose {

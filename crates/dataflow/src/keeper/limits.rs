@@ -13,7 +13,8 @@ pub const FULL_HEAD_BYTES: usize = 96 << 10;
 /// The most keys that are remembered to be heavy. Then the cheaper half are forgotten.
 pub const MAX_KNOWN_KEYS: usize = 32 << 10;
 
-/// Keys that usually cost this much are recalled from their homes, which hold those that do.
+/// Keys that usually cost this much are recalled from their homes, which hold those that do. It takes more where many
+/// shards are local.
 pub const LEAST_MEDIUM_COST: u64 = 64;
 /// What a recall costs both workers, and what doing without a copy of a heavy key is taken to, since its keepers may lose it.
 pub const RECALL_COST: u64 = 192;

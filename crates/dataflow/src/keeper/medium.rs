@@ -58,8 +58,10 @@ impl Cells {
         let is_worth_it = match self.tuning.is_churned {
             true => self.churns(step.position, range.key.digest().0, 2),
             false => {
-                placement.up_workers().len() > placement.replication()
-                    && upquerier.usual_cost(range) >= LEAST_MEDIUM_COST
+                // This is the chance that a lookup is remote, and also that the home is better placed.
+                let workers = placement.up_workers().len().max(1) as u64;
+                let remote = workers.saturating_sub(placement.replication() as u64);
+                upquerier.usual_cost(range) * remote.pow(2) >= LEAST_MEDIUM_COST * workers.pow(2)
             }
         };
         (is_worth_it && range.bounds.is_none()).then_some(())?;
