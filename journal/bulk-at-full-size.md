@@ -67,3 +67,5 @@ A lost worker's shards each go to another worker, and a shard has one page on it
 To go by the last report of the disk's room, and not measure it for each page, spared a hop. It was undone, since a copy then went on for a moment after its disk had filled.
 
 The one large shard of the full run had the `NULL` key of an index on `comments (parent_id)`, which is two fifths of all comments, and held their bodies. A key's rows are still never divided, and shards are placed by count and not by size.
+
+In one run of `scripts/bulk`, while the machine's load was over 300, a write to another table waited 55 s during the three indexes. It did not recur, and the cause is not known. A guess is that compactions, which have a low priority, were starved until RocksDB stopped writes.

@@ -20,7 +20,8 @@ Only the last was built. The others were argued.
 - **A division is a copy from oneself,** through the same [inflow](sorted-files.md) and by the same argument.
 - **Inheritance is by index.** An index that is declared after the split has no parent, so backfills needed no change.
 - **No split while a migration runs.** Loads and checks count by shard. A cluster that was never without one never split. So a minute after a split falls due, new migrations and `COPY`s are held back in rounds that double, up to eight minutes.
-  To queue them behind the running ones was simpler, but one backfill of hours would then stop every `COPY`. The rounds' timing is tested by itself, and not yet in a cluster.
+  To queue them behind the running ones was simpler, but one backfill of hours would then stop every `COPY`. Only the rounds' timing has a test. In one run by hand, 3 workers became 17 beside three clients whose staged `COPY`s always overlapped.
+  The shards split 69 s after that fell due, no row was lost, and the longest `CREATE INDEX` of a small table took 29 s, on a very busy machine.
 - **A load waits for its indexes to be divided.** To write its parcel twice would have needed a second order of keys, and a parent could have gone between the inspection and the commit.
 
 ## What had to change elsewhere
