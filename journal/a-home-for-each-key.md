@@ -53,9 +53,30 @@ These are of the first version (`7df10913`), which had no teams, and in which an
 
 Having the other two replicas forward to the first, at four times the price, lowered fills from 0.57 to 0.52 and remote requests from 1.65 to 1.52. It was kept.
 
+## A higher price
+
+At 50 workers only 37% of reads hit. A statement of one cell had a price of nothing, since one lookup is no dearer than one forward. That left out two things: the home may have the answer, and a cell must be followed once it is held.
+Nor was any statement forwarded until 32 of its keys had been bought, at each gateway.
+
+These are counts for one read, on 16 workers at 8,000 reads a second, 50 s from cold. The rate is fixed, so all are equally warm. Each is one run of `390457ad` with the constants changed.
+
+| | Hits | Fills | Forwarded | Lookup requests | Patches | Operators' cost | Caches, MB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| As it was | 0.40 | 0.61 | 0.52 | 1.02 | 0.91 | 33.8 | 601 |
+| Every key is forwarded at least once | 0.47 | 0.54 | 0.72 | 0.87 | 0.84 | 32.3 | 495 |
+| The same, with teams for views that are 2.4 to 4 times as busy | 0.48 | 0.53 | 0.74 | 0.87 | 0.78 | 31.4 | 509 |
+| **At least four times, and three times the price of a cell** | 0.55 | 0.46 | 0.85 | 0.75 | 0.75 | 30.3 | 477 |
+
+The last has a quarter fewer fills for 4% more requests. The formula that was kept is close to it at 16 workers, and to the old one at four. Larger teams gained too little to risk uneven load.
+
+Lookups had gone to the three replicas in turn, so each kept every warm key in memory. They now go to the key's home. That makes more requests, so it is strict only once the store is short of memory.
+One hedge had also sent a worker's keys elsewhere for a second, and the full run had 19 hedges a second among 49 peers. Now only silence does. **Neither was measured by itself:** the local sites fit in memory.
+
 ## Not done
 
+- **Copies of hot answers in place of cells.** A copy is true at one position, and entries are 10 ms apart, so it pays only for a key with over 100 reads a second at one gateway. Serving at an older position, in coarser steps, would lengthen its life.
+  But every cold cell would then have to be brought through all the entries since, and bridging was already half of following. This was argued, and not built.
 - **Routing in the client still wins** on one machine, where no link is busy enough to batch. It has no hop, and does not copy warm keys whose answers change between one gateway's reads of them.
 - Four times the workers and cores, for 3.4 times the rate, was not measured, and nor were 200 workers: the cores were not to be had.
-- Small tables are not whole on each worker. Their rows become cells once read, and the remote requests were of rented upqueries.
+- Small tables are not whole on each worker. Their rows become cells once read, and a later count by index found most lookups to be of votes, accounts, stories and comments.
 - A restarted worker is eased in as a home, but fetches nothing ahead of its reads. What the easing gains was not measured.

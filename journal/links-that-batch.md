@@ -39,3 +39,33 @@ These were found by reading, after an overload of over 100 workers had outlasted
 | Probes | 20 a second for each peer that is passed over | a budget like that of hedges |
 | Retries | every 50 ms | a quarter of the time waited, up to 400 ms |
 | `store.keep` | a message to every worker for each old position in use, of which an overload makes hundreds | at most one a second to each worker, with all the positions |
+
+## At 50 workers nothing batched
+
+[The full run](on-separate-machines.md) sent 15 packets for each read. We suspected hedges, keep-alives and bare acknowledgements. The counters say otherwise. These are for one worker and one second, with 500 reads:
+
+| Lookup requests | Their replies | Forwarded reads, and replies | The log | Keepers | `store.keep` | Hedges | All sends | Packets |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2,610 | 2,570 | 640 | 140 | 55 | 55 | 19 | 5,650 | 7,700 |
+
+So each was far within its budget of 16,000, and its links did not wait. A packet cost about 54 µs outside the process, at each end, so the budget would have been reached only with half of the machine gone.
+
+| Option | |
+|---|---|
+| A smaller fixed budget | An idle node would wait for no gain |
+| Relays in a grid of 7 by 7 | On paper, two hops of 2 ms against one of 5, and twice the network's tail |
+| Replies at once, with the waiting requests aboard | On paper, 4.5 ms of waiting for a round trip against 5 |
+| Each worker asks only a third of the others, who have all shards between them | A third of the packets, but every replica again keeps every key in memory, and it needs a placement in fixed triples |
+| **A budget that falls to 5,000 as the threads get busy** | Latency is spent only when processor time is short |
+
+The longest wait was first 12 ms (`390457ad`), which holds 49 links to that budget. It is now 4 ms, since a hint then had 20 ms for up to six hops.
+On 12 real workers, one had made only 735 sends a second, of 11 messages each, and we blamed the pacer. But its threads never parked in that profile: a saturated runtime batches by itself.
+**The smaller budget has no measured gain by itself.** No local worker that shares its core reaches it.
+
+## What a request costs
+
+A lookup request had three boxed futures, two timers and about a dozen locks, and each message hashed two pairs of strings to find its counters. Now a connection has one timer for all its calls, and a call for many lookups has one for all its hedges.
+On 20 workers that shared six cores, the store's client, its routing and the counters fell from 7.3% of all time to about 4.2%, in one profile each. Equal runs on that machine differed by half in absolute time.
+What is left is flat: half of the messages' time is the kernel's, and no other function has much over 1%.
+
+A wrong limit turned up by reading. No call counted for more than 30 ms, so where the median round trip is over 14 ms no peer could be a laggard, however saturated. The limit now follows the median. Its gain was not measured.
