@@ -55,6 +55,8 @@ use crate::store::Replica;
 /// How long a worker holds back its account of a backfill, in the hope of finishing.
 const SURVEY_HOLD: Duration = Duration::from_millis(700);
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(1500);
+/// With more workers, the others are asked only once the one that asks has finished.
+const MAX_ALWAYS_SURVEYED: usize = 64;
 
 /// A worker's part in backfills. Clones share everything.
 #[derive(Clone)]
@@ -176,6 +178,18 @@ impl Backfills {
                 endpoint.call(placement.address(worker), Survey { index, since }, SURVEY_TIMEOUT);
             (worker, call.await.unwrap_or_default())
         };
+        // Hundreds of indexes times hundreds of workers are too many questions, while this worker's own answer would do.
+        if let Some(me) = placement.worker_at(endpoint.address())
+            && placement.workers.len() > MAX_ALWAYS_SURVEYED
+            && let Account { complete, rows, is_able: true } =
+                self.clone().account(Survey { index, since }).await
+            && placement.shards_of(me).any(|shard| {
+                !complete.contains(&shard) && placement.live_replicas(shard).any(|it| it == me)
+            })
+        {
+            let (rows, expected_rows) = rows.unwrap_or_default();
+            return Backfill { rows, expected_rows, ..Backfill::default() };
+        }
         let accounts: BTreeMap<_, _> =
             join_all(placement.up_workers().iter().map(ask)).await.into_iter().collect();
         let done = placement.shards().all(|(shard, _)| {

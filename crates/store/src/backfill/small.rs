@@ -42,7 +42,7 @@ const TABLES_AT_ONCE: usize = 6;
 const MAX_KEPT_BYTES: usize = 8 * MAX_BYTES;
 const KEPT_FOR: Duration = Duration::from_secs(10);
 
-/// The sizes and times above count once for each so many workers, and at most so often.
+/// The sizes above count once for each so many workers, and at most so often. The times grow by the square of that.
 const WORKERS_PER_SCALE: usize = 64;
 const MAX_SCALE: usize = 4;
 
@@ -105,7 +105,7 @@ impl SmallTables {
             _ => 0,
         };
         let mut kept = self.kept.lock();
-        let new = || (Instant::now() + KEPT_FOR * scale, Arc::default());
+        let new = || (Instant::now() + KEPT_FOR * scale.pow(2), Arc::default());
         let slot = kept.entry(request).or_insert_with(new).1.clone();
         while kept.values().map(bytes).sum::<usize>() > MAX_KEPT_BYTES * scale as usize {
             let oldest = kept.iter().filter(|(_, it)| bytes(it) > 0).min_by_key(|(_, it)| it.0);
@@ -182,13 +182,13 @@ impl Backfills {
         };
         let get = async || match above.map(|it| placement.address(it)) {
             Some(above) => {
-                let table = endpoint.call(above, request.clone(), PATIENCE * scale).await;
+                let table = endpoint.call(above, request.clone(), PATIENCE * scale.pow(2)).await;
                 table.ok().flatten().ok_or(())
             }
             None => self.gather(&placement, &request).await.ok_or(()),
         };
         let slot = self.0.small_tables.slot(request.clone(), scale);
-        timeout(PATIENCE * scale, slot.get_or_try_init(get)).await.ok()?.ok().cloned()
+        timeout(PATIENCE * scale.pow(2), slot.get_or_try_init(get)).await.ok()?.ok().cloned()
     }
 
     async fn gather(&self, placement: &Placement, request: &GetTable) -> Option<Table> {
@@ -200,12 +200,22 @@ impl Backfills {
         let scale = scale(placement);
         let ask = |(home, shards): (Address, _)| {
             let (endpoint, request) = (self.0.replica.endpoint.clone(), request.clone());
-            async move { endpoint.call(&home, Glean(request, shards), CALL_TIMEOUT * scale).await }
+            // Among hundreds, one or another would fail each time.
+            async move {
+                let glean = Glean(request, shards);
+                for _ in 0..scale {
+                    let part = endpoint.send(&home, &glean, CALL_TIMEOUT * scale.pow(2)).await;
+                    if let Ok(part @ Some(_)) = part {
+                        return part;
+                    }
+                }
+                None
+            }
         };
         let mut parts = stream::iter(sources).map(ask).buffer_unordered(CALLS_AT_ONCE);
         let (mut all, mut bytes) = (Vec::new(), 0);
         while let Some(part) = parts.next().await {
-            let Table::Small(pages) = part.ok()?? else { return Some(Table::Large) };
+            let Table::Small(pages) = part? else { return Some(Table::Large) };
             bytes += bytes_of(&pages);
             if bytes > MAX_BYTES * scale as usize {
                 return Some(Table::Large);
