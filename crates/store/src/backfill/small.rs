@@ -105,8 +105,11 @@ impl SmallTables {
             _ => 0,
         };
         let mut kept = self.kept.lock();
-        let new = || (Instant::now() + KEPT_FOR * scale.pow(2), Arc::default());
-        let slot = kept.entry(request).or_insert_with(new).1.clone();
+        if let Some((_, slot)) = kept.get(&request) {
+            return slot.clone();
+        }
+        let slot = Arc::<OnceCell<Table>>::default();
+        kept.insert(request, (Instant::now() + KEPT_FOR * scale.pow(2), slot.clone()));
         while kept.values().map(bytes).sum::<usize>() > MAX_KEPT_BYTES * scale as usize {
             let oldest = kept.iter().filter(|(_, it)| bytes(it) > 0).min_by_key(|(_, it)| it.0);
             let oldest = oldest.expect("some table has bytes").0.clone();

@@ -35,8 +35,9 @@ const MAX_WAIT_OF_SHARD: Duration = Duration::from_secs(5);
 /// What is gathered takes its room on the disk twice, and may have this part of what is free. All inflows together may have the next.
 const DISK_SHARE: u64 = 8;
 const DISK_SHARE_OF_ALL: u64 = 4;
-/// How often the progress of a backfill is noted, which takes a look at every shard.
-const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the progress of a backfill is noted: at most, and for each shard of each pass, since that looks at them all.
+const REPORT_INTERVAL: (Duration, Duration) =
+    (Duration::from_millis(100), Duration::from_millis(1));
 /// About what it takes to remember a key.
 const HASH_BYTES: usize = 32;
 
@@ -216,7 +217,9 @@ impl Inflow {
         match &self.purpose {
             Purpose::Backfill(passes) => {
                 if Instant::now() >= gathered.next_report {
-                    gathered.next_report = Instant::now() + REPORT_INTERVAL;
+                    let shards = replica.stream.head().state.placement.shard_count();
+                    let interval = REPORT_INTERVAL.1 * shards.into() * passes.len() as u32;
+                    gathered.next_report = Instant::now() + interval.max(REPORT_INTERVAL.0);
                     writer.expect(passes, &gathered.cursors);
                 }
                 let wanted = passes.iter().find_map(|&pass| writer.intake().shards(pass));
