@@ -309,5 +309,8 @@ fn a_slow_read_of_a_window_ends_though_the_schema_changes_during_each_fill() -> 
         changer.join().unwrap().and(answer)
     })?;
     assert_eq!(answer, 700 * 700 + 700);
+    // One for each read, and perhaps a few that a learned index has cut short.
+    let fills = cluster.workers[0].metrics()?.get("weir_view_misses_total")?;
+    assert!(fills <= 9.0, "{fills} fills");
     Ok(())
 }
