@@ -24,4 +24,4 @@ These are three runs of 2 s of a development build.
 | 1 client | 630; 609; 2,546 | 178; 314; 561 |
 | 32 clients | 6,253; 6,989; 3,179 | 1,916; 1,519; 2,893 |
 
-**Left.** A proof is two round trips, since the leader asks a majority. The [lease](ordered-sequences.md) would save one, but `strict` would then rest on clocks.
+**Since then** a proof has come to take [one round trip](proofs-in-one-round-trip.md), not two.

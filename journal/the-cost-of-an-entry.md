@@ -65,6 +65,8 @@ A long interval saves about a tenth. But a client that waits for each write lose
 
 ## Wrong guesses, and what was not built
 
+Zeroing ahead and batches for one follower [have since been built](filling-an-entry.md).
+
 - **The catalog's maps** were thought to cost 77 µs. They are 0.7% of a worker, so they stay.
 - **Hashing tokens at the gateway** would save little. On the hard site the leader's check takes 9 µs for a write, and each voter's history 5. Half of the latter is inserting into tables that are too large for the caches,
   and under a fifth is making keys. Indexes that start with the same columns could share their tokens.

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**How it showed.** In two of the first 200 fresh seeds of the simulator (3100052 and 3100087, at `b917819`), a read of a window went unanswered for 30 s after the last fault.
+**How it showed.** In two of 236 fresh seeds of the simulator (3100052 and 3100087, at `b917819`), a read of a window went unanswered for 30 s after the last fault.
 
 **Cause.** A read that goes by the log's clock may wait for a later entry, so its position is after the step whose catalog it was bound to. The session checked that catalog against the stream's head,
 once the fill had ended. If any migration had been published meanwhile, it threw the answer away and began again, without limit.
