@@ -216,7 +216,7 @@ impl Migrations {
             let mut draft = Draft::new(&step);
             // Finding what a view needs takes many plans.
             let notices = guard.run_aside(|| stage(&mut draft, &step)).await?;
-            let mut attempt = self.attempt(&draft, None, wait, race).await?;
+            let attempt = self.attempt(&draft, None, wait, race).await?;
             drop(turn);
             let mut is_left_to_cluster = matches!(attempt, Attempt::Blocked(_))
                 && awaits_load(&draft)
@@ -244,10 +244,17 @@ impl Migrations {
                     pid: wait.locks.pid(),
                     ..Migration::default()
                 });
-                let notice = Phases { edits: Vec::new(), migration }.declaration(&draft);
-                let mut race = Race::new(contention, guard);
-                let declared = race.run(self, notice, self.empty_submission(step.position)).await?;
-                attempt = declared.map_or(attempt, Attempt::Declared);
+                // The round of its locks has given other changes time to overtake it. It has no edits, so any base will do.
+                for _ in 0..MAX_ATTEMPTS {
+                    let step = self.latest().await?;
+                    let (base, migration) = (Draft::new(&step), migration.clone());
+                    let notice = Phases { edits: Vec::new(), migration }.declaration(&base);
+                    let (mut race, empty) =
+                        (Race::new(contention, guard), self.empty_submission(step.position));
+                    if let Some(at) = race.run(self, notice, empty).await? {
+                        return Ok((Attempt::Declared(at), base, notices));
+                    }
+                }
             }
             match attempt {
                 Attempt::Blocked(id) => wait.for_migration(&draft, id, guard).await?,

@@ -633,6 +633,27 @@ fn a_statement_that_is_waiting_outlives_any_worker() -> Result<()> {
 }
 
 #[test]
+fn so_does_one_that_other_changes_overtook_as_it_began_to_wait() -> Result<()> {
+    let mut cluster = cluster()?;
+    let (mut writer, mut watcher) = (connect(&cluster, 2)?, connect(&cluster, 2)?);
+    watcher.batch_execute(ORDERS)?;
+    writer.batch_execute(&format!("BEGIN; {INSERT}"))?;
+    let (mut admin, mut count) = (connect(&cluster, 1)?, 0);
+    let statement = thread::spawn(move || code(admin.batch_execute(NEW_TABLE[0])));
+    wait_for("it to wait", || {
+        count += 1;
+        watcher.batch_execute(&format!("CREATE SEQUENCE s{count}"))?;
+        ensure!(number(&mut watcher, WAITING)? > 0, "it is not declared");
+        Ok(())
+    })?;
+    cluster.workers[1].kill()?;
+    assert_ne!(statement.join().unwrap(), "ok");
+    assert_eq!(codes(&mut writer, "COMMIT"), "ok");
+    assert_eq!(wait_for("the change", || Ok(watcher.query("TABLE old", &[])?))?.len(), 2);
+    Ok(())
+}
+
+#[test]
 fn a_publication_that_waits_heeds_the_lock_timeout() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
