@@ -163,6 +163,14 @@ mod tests {
     }
 
     #[test]
+    fn a_lesson_is_previewed_once_and_keeps_its_place() {
+        let mut lessons = Lessons::default();
+        lessons.note(&lesson(1), 1, 1);
+        assert!(lessons.preview().is_some() && lessons.preview().is_none());
+        assert!(lessons.take().is_some());
+    }
+
+    #[test]
     fn a_lesson_is_not_given_again_until_it_is_released() {
         let mut lessons = Lessons::default();
         assert!(lessons.note(&lesson(1), 1, 1) && lessons.take().is_some());
