@@ -283,7 +283,7 @@ impl<'a> Review<'a> {
 }
 
 /// The tests that `step` itself applies.
-fn tests_of(step: &Step) -> &[Expr] {
+pub(crate) fn tests_of(step: &Step) -> &[Expr] {
     match step {
         Step::Filter { tests, .. } => tests,
         Step::Pushdown(pushdown) => &pushdown.tests,

@@ -24,6 +24,7 @@ mod planned;
 mod planner;
 mod reads;
 mod recheck;
+mod sample;
 mod scope;
 mod slices;
 mod snapshot;

@@ -89,6 +89,20 @@ pub const TINY_PAGE_BYTES: usize = 256;
 /// The most rows that are held back from a reader while a materialization might still prove unfit.
 pub const MAX_HELD_BACK_BYTES: usize = 8 << 20;
 
+/// The most tables of a query that are sampled, and so the most sources of a block that samples put in order.
+pub const MAX_SAMPLED_TABLES: usize = 12;
+/// Guesses will do unless a shard of some table has so many rows.
+pub const LEAST_SAMPLED_ROWS: u64 = 48;
+/// The most rows in a sample, the most shards that they come from, and about the most bytes of a page of the store's.
+pub const MAX_SAMPLE_ROWS: usize = 1024;
+pub const MAX_SAMPLED_SHARDS: usize = 64;
+pub const SAMPLED_PAGE_BYTES: usize = 512 << 10;
+/// The most further pages of a shard whose rows are counted.
+pub const MAX_COUNTED_PAGES: usize = 3;
+/// How many orders of each length are extended, and how many estimates one statement may make.
+pub const MAX_ORDERS_KEPT: usize = 48;
+pub const MAX_ESTIMATES: usize = 20_000;
+
 /// Comparing ways to join can take exponential time, so it stops after this many operators.
 pub const MAX_OPERATORS_TRIED: usize = 5_000;
 /// An operator with `n` times so many tests counts as `n * n` more.
@@ -110,6 +124,8 @@ pub const MAX_ORDER_COLUMNS: usize = 4;
 /// A read is wasteful if it takes so many rows, and this many for each that it has reason to take.
 pub const MIN_WASTEFUL_ROWS: usize = 128;
 pub const WASTE_FACTOR: usize = 4;
+/// A query that was expected to stop early has not, if it has read so many rows.
+pub const LONG_WALK_ROWS: usize = 32 << 10;
 /// The largest pattern of a read that is learned.
 pub const MAX_PATTERN_NODES: usize = 128;
 /// An aggregate is moved below each join in two ways, so the search doubles with every one.

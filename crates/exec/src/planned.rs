@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::channel::mpsc;
 use futures::{FutureExt, SinkExt, StreamExt, stream};
@@ -16,10 +17,12 @@ use weir_types::{
 use crate::basis::Basis;
 use crate::cursor::{Evaluation, Run, Tuple};
 use crate::limits::{
-    CHEAP_FUEL, MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, UNCHARGED_BYTES, WASTE_FACTOR,
+    CHEAP_FUEL, LONG_WALK_ROWS, MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, UNCHARGED_BYTES,
+    WASTE_FACTOR,
 };
 use crate::planner::query::{QueryPlans, materializations_read, tables_of};
 use crate::planner::{Compiled, Constant, Planner, bound, check_argument, foresee};
+use crate::sample::Samples;
 use crate::scope::{Scope, Shared};
 use crate::step::Step;
 use crate::{RowStream, Snapshot};
@@ -195,6 +198,17 @@ impl Program {
         })
     }
 
+    /// Notes that a run has `read` so many rows. A query of tables that walks one, in the hope of soon finding enough with
+    /// partners, is planned by samples from then on if that was far.
+    pub fn note_run(&self, read: usize) {
+        if read >= LONG_WALK_ROWS
+            && let Some(plans) = &self.plans
+            && plans.general.joins_whole_tables(true)
+        {
+            plans.has_walked_far.store(true, Relaxed);
+        }
+    }
+
     /// Whether a run that has `read` so many rows, to give those that it `kept`, calls for a better plan.
     pub fn is_wasteful(&self, read: usize, kept: usize) -> bool {
         read >= MIN_WASTEFUL_ROWS && read >= WASTE_FACTOR * kept * self.reads_per_row
@@ -345,21 +359,39 @@ impl Scope {
         order: &[weir_expr::SortKey],
         context: &Context<'_>,
     ) -> Result<Planned> {
-        let compile = |computes_constants| {
-            foresee(plan)?;
-            let bound = fuel::for_row(|| bound(plan, context));
-            let mut planner = Planner::new(&self.catalog, Some(self));
-            planner.computes_constants = computes_constants;
-            planner.compile(bound, order).map(Arc::new)
-        };
-        let (mut compiled, mut lease) = self.shared.compute(|| compile(true)).await?;
+        let (mut compiled, mut lease, _) = self.compile((plan, order), context, true).await?;
         let mut planned = self.instance(compiled, plan.width(), context).await;
         // A view's constant that fails, as `now() + interval '300000 years'` does, may be one that no row reaches.
         if planned.is_err() {
-            (compiled, lease) = self.shared.compute(|| compile(false)).await?;
+            (compiled, lease, _) = self.compile((plan, order), context, false).await?;
             planned = self.instance(compiled, plan.width(), context).await;
         }
         Ok(Planned { _folded: Some(lease), ..planned? })
+    }
+
+    /// Plans by guesses, and then again by samples if those could help. Also says whether it did.
+    pub(crate) async fn compile(
+        &self,
+        (plan, order): (&Plan, &[weir_expr::SortKey]),
+        context: &Context<'_>,
+        computes_constants: bool,
+    ) -> Result<(Arc<Compiled>, Lease, bool)> {
+        let compile = |samples: Option<&Samples>| {
+            foresee(plan)?;
+            let bound = fuel::for_row(|| bound(plan, context));
+            let mut planner = Planner::new(&self.catalog, Some(self));
+            (planner.computes_constants, planner.samples) = (computes_constants, samples);
+            Ok((Arc::new(planner.compile(bound, order)?), planner.is_keyed))
+        };
+        let ((guessed, is_keyed), lease) = self.shared.compute(|| compile(None)).await?;
+        if guessed.joins_whole_tables(is_keyed)
+            && let Some(samples) = Box::pin(self.sample(&guessed.step)).await?
+        {
+            drop((guessed, lease));
+            let ((compiled, _), lease) = self.shared.compute(|| compile(Some(&samples))).await?;
+            return Ok((compiled, lease, true));
+        }
+        Ok((guessed, lease, false))
     }
 
     pub(crate) async fn instance(

@@ -148,6 +148,17 @@ impl Transaction {
         Ok(planned.with_width(query.columns.len()))
     }
 
+    /// How it would run `plan`, if that depends on samples of its tables.
+    pub async fn explain_by_samples(
+        &self,
+        plan: (&weir_plan::Plan, &[weir_expr::SortKey]),
+        context: &Context<'_>,
+    ) -> Option<crate::Explanation> {
+        let (compiled, _lease, is_sampled) =
+            self.source().compile(plan, context, true).await.ok()?;
+        is_sampled.then(|| crate::Explanation::of_steps(&compiled, self.catalog()))
+    }
+
     /// Says where the next write keeps its plans.
     pub fn keep_plans_in(&mut self, plans: Option<Arc<PlanCache>>) {
         self.plans = plans;

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::sync::Arc;
 
-use weir_exec::{Explanation, Program, QueryPlan, describe_index, describe_stored};
+use weir_exec::{Explanation, Program, QueryPlan, Transaction, describe_index, describe_stored};
+use weir_expr::Context;
 use weir_log::Step;
-use weir_plan::{Catalog, OutputColumn, Reader, View};
+use weir_plan::{OutputColumn, Reader, View};
 use weir_sql::Statement;
 use weir_sql::ddl::Ddl;
 use weir_txn::interrupt::Guard;
@@ -22,10 +23,10 @@ pub(crate) fn columns() -> Vec<OutputColumn> {
     vec![OutputColumn::new("QUERY PLAN", Type::Text)]
 }
 
-/// A statement is explained on the `catalog` that it was bound to, and DDL on the latest.
+/// A statement is explained on the catalog of `transaction`, to which it was bound, and DDL on the latest.
 pub(crate) async fn explain(
     (statement, params): (&Statement, &[Value]),
-    catalog: &Arc<Catalog>,
+    transaction: &Transaction,
     worker: &Worker,
     guard: &Guard,
 ) -> Result<String> {
@@ -35,11 +36,11 @@ pub(crate) async fn explain(
         Statement::Chain { steps, .. } => {
             let mut text = String::new();
             for step in steps {
-                text += &describe((step, None), catalog).await?;
+                text += &describe((step, None), transaction, worker.now()).await?;
             }
             text
         }
-        _ => describe((statement, Some(params)), catalog).await?,
+        _ => describe((statement, Some(params)), transaction, worker.now()).await?,
     })
 }
 
@@ -79,8 +80,10 @@ fn dry_run(ddl: &Ddl, head: &Arc<Step>) -> Result<String> {
 
 async fn describe(
     (statement, params): (&Statement, Option<&[Value]>),
-    catalog: &Arc<Catalog>,
+    transaction: &Transaction,
+    now: i64,
 ) -> Result<String> {
+    let catalog = transaction.catalog();
     let plan = plan_of(statement).ok_or_else(|| Error::unsupported("EXPLAIN of this statement"))?;
     let read = aside::if_long(|| ViewQuery::of(query_of(statement)?, catalog)).await;
     let (mut text, mut stored, mut upqueries) = (String::new(), Vec::new(), BTreeSet::new());
@@ -128,7 +131,16 @@ async fn describe(
     };
     let mut caveats = Vec::new();
     if !is_complete {
-        let explanation = aside::if_long(|| Explanation::of(plan, order, catalog)).await?;
+        let sampled = match params.filter(|_| read.is_none() || of_tables.is_some()) {
+            Some(params) => {
+                transaction.explain_by_samples((plan, order), &Context::new(params, now)).await
+            }
+            None => None,
+        };
+        let explanation = match sampled {
+            Some(sampled) => sampled,
+            None => aside::if_long(|| Explanation::of(plan, order, catalog)).await?,
+        };
         section(&mut text, &heading, explanation.named_steps);
         if let Some(program) = of_tables {
             section(&mut text, &format!("No view serves it: {}", why_unserved(program)), "");

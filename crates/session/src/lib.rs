@@ -423,8 +423,9 @@ impl Session {
             Some(query) => self.analyze(query, &binding.params, params).await?,
             None => String::new(),
         };
-        let guard = &self.guard;
-        let text = explain::explain((subject, params), &binding.catalog, &self.worker, guard);
+        let (guard, mut scratch) = (&self.guard, self.scratch());
+        scratch.transaction.set_catalog(binding.catalog.clone());
+        let text = explain::explain((subject, params), &scratch.transaction, &self.worker, guard);
         Ok(explain::rows(&(guard.run(text).await? + &actual)))
     }
 

@@ -483,7 +483,7 @@ impl Session {
     }
 
     /// A workspace for a query that reads no table.
-    fn scratch(&self) -> Workspace {
+    pub(super) fn scratch(&self) -> Workspace {
         self.workspace(self.worker.stream().head(), Purpose::Reading)
     }
 

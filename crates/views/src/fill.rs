@@ -129,6 +129,7 @@ impl Drop for Review<'_> {
         }
         drop(used);
         self.query.fills.add(rows);
+        self.query.program.note_run(rows);
         let spent = parts.metrics.fuel.inc_by(fuel) + fuel;
         let is_eager = parts.config.keeping == Keeping::Learning;
         let rows = if is_eager { u32::MAX as usize } else { rows };

@@ -220,6 +220,7 @@ impl Views {
     /// Waits between two slices of a long computation, which is for `reader` or else a one-off query.
     /// However many of those there are, other tasks get to run after each slice.
     pub async fn pause(&self, reader: Option<ReaderId>) {
+        self.0.metrics.slices.inc();
         if let Some(turn) = self.0.scheduler.ask(Work::Slice(reader), fuel::SLICE) {
             let _ = turn.signal.await;
         }

@@ -14,6 +14,7 @@ pub struct Metrics {
     pub misses: Counter,
     pub shed: Counter,
     pub fuel: Counter,
+    pub slices: Counter,
     pub wasted_fuel: Counter,
     pub evictions: Counter,
     pub bytes: Gauge,
@@ -30,6 +31,10 @@ impl Metrics {
             misses: host.metric("view_misses", "Answers computed"),
             shed: host.metric("view_reads_shed", "Misses refused because their view had too many"),
             fuel: host.metric("view_fill_fuel", "About the nanoseconds of all fills"),
+            slices: host.metric(
+                "statement_slices",
+                "Times that a statement has worked for about a millisecond",
+            ),
             wasted_fuel: host.metric(
                 "view_wasted_fuel",
                 "About the nanoseconds of the fills that read far more rows than they gave",

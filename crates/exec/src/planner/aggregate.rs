@@ -112,7 +112,8 @@ impl Planner<'_> {
             if planned.ordered < want.order.len() {
                 return Ok(None);
             }
-            let (cost, count) = (planned.effort(&want), Some(Expr::literal(1_i64)));
+            let (cost, count) =
+                (self.cost_within_limit(&planned, &want), Some(Expr::literal(1_i64)));
             let limit = Box::new(Limit { count, ..Limit::default() });
             firsts.push(Planned {
                 cost,

@@ -13,7 +13,7 @@ use weir_plan::{Catalog, JoinKind, Plan};
 use weir_types::{Error, HashSet, Result, SqlState};
 
 use super::check_constants;
-use super::facts::{as_equality, as_pin, equality, nodes, where_true};
+use super::facts::{as_equality, as_pin, equality, nodes, shared_equalities, where_true};
 use crate::limits::{MAX_BLOCK_JOINS, MAX_BLOCK_TESTS, MAX_INLINED_NODES};
 
 /// A set of sources, with a bit for each.
@@ -187,6 +187,11 @@ impl<'p> Block<'p> {
         let earlier = earlier.map(|test| &test.expr).collect_vec();
         check_constants(earlier.iter().copied().chain([&condition]))?;
         let mut leakproof = condition.into_conjuncts();
+        // Each branch of an `OR` may repeat the equality on which two sources are joined.
+        let shared = leakproof.iter().flat_map(shared_equalities);
+        let shared =
+            shared.filter(|it| self.sources_of(it).count_ones() > 1).cloned().collect_vec();
+        leakproof.extend(shared);
         let mut risky = Expr::keep_leakproof(&mut leakproof);
         // What may become a key is spared that, or many tests in a view would make its reads scan.
         let pinned = |test: &Expr| as_pin(test).map(|pin| pin.column);

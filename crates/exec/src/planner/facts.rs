@@ -8,6 +8,7 @@ use weir_expr::{Comparison, Expr, SortKey};
 pub(super) use weir_plan::is_unique;
 use weir_plan::{Catalog, Column, Derivation, JoinKind, Plan, TableFunction, TableFunctionKind};
 
+use crate::limits::MAX_VARIANTS;
 use crate::step::Bounds;
 
 /// A column that must have a known value.
@@ -79,6 +80,16 @@ pub(super) fn as_equality(test: &Expr) -> Option<(&Expr, &Expr, bool)> {
         Expr::NotDistinct(a, b) => Some((a, b, true)),
         _ => None,
     }
+}
+
+/// The equalities of two columns that all branches of `test` have, if it is an `OR`.
+pub(super) fn shared_equalities(test: &Expr) -> Vec<&Expr> {
+    let Expr::Or(branches) = test else { return Vec::new() };
+    let mut shared = branches.first().map(Expr::conjuncts).unwrap_or_default();
+    shared.retain(|it| matches!(as_equality(it), Some((Expr::Column(_), Expr::Column(_), _))));
+    shared.truncate(MAX_VARIANTS);
+    shared.retain(|it| branches[1..].iter().all(|branch| branch.conjuncts().contains(it)));
+    shared
 }
 
 pub(super) fn equality(a: Expr, b: Expr, null_safe: bool) -> Expr {

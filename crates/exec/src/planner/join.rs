@@ -12,9 +12,12 @@ use weir_plan::{JoinKey, JoinKind, Plan, is_system_table};
 use weir_types::{Result, fuel};
 
 use super::block::{Block, Sources};
-use super::estimate::{CATEGORY_ROWS, FILTER_SHARE, KEY_ROWS, LIST_ROWS, MOST, Planned, Want};
+use super::estimate::{
+    CATEGORY_ROWS, FILTER_SHARE, KEY_ROWS, LIST_ROWS, MOST, Planned, TABLE_ROWS, Want,
+};
 use super::facts::{as_equality, equality, is_unique, lists};
-use super::seek::{listing, scans_all};
+use super::sampled::JoinOrder;
+use super::seek::{listing, scans_all, searches, whole_reads};
 use super::{Planner, sorted};
 use crate::limits::{MAX_STARTS_TRIED, PLANNED_NODE_FUEL};
 use crate::step::{HashKey, Join, Limit, Method, Seek, Step};
@@ -83,13 +86,24 @@ struct Task<'t, 'p> {
     keys: Vec<usize>,
     /// Whether a source that might fail must wait for all those that were written before it.
     is_lazy: bool,
+    order: Option<&'t JoinOrder>,
 }
 
 impl Planner<'_> {
     /// The best way to join the sources of `block`.
     pub(super) fn arrange(&mut self, block: &Block, want: &Want) -> Result<Planned> {
+        self.arrange_in(block, want, None)
+    }
+
+    /// Likewise, unless an `order` has been chosen.
+    pub(super) fn arrange_in(
+        &mut self,
+        block: &Block,
+        want: &Want,
+        order: Option<&JoinOrder>,
+    ) -> Result<Planned> {
         let keys = block.order.iter().positions(|(expr, _)| !block.is_fixed(expr)).collect();
-        let task = Task { block, want, used: block.columns_used(), keys, is_lazy: false };
+        let task = Task { block, want, used: block.columns_used(), keys, is_lazy: false, order };
         if block.sources.len() == 1 {
             return Ok(self.join_all(&task, &[0], Some(0))?.0);
         }
@@ -97,14 +111,18 @@ impl Planner<'_> {
         let mut joined: Sources = 0;
         let is_eager = visits.iter().any(|visit| {
             joined |= 1 << visit.source;
-            visit.is_value && might_fail_early(block, visit.source, joined)
+            // A subquery that a scan starts from is run even if nothing would have asked for it.
+            let starts_scan = joined.is_power_of_two()
+                && (!self.reads_views || self.is_query)
+                && whole_reads(&best.step) > 0;
+            (visit.is_value || starts_scan) && might_fail_early(block, visit.source, joined)
         });
         // Nothing is built for a fallback, and what is volatile cannot be run again.
         let is_repeatable = || !block.sources.iter().any(|source| self.is_volatile(&source.plan));
         if !is_eager || self.advisor.is_some() || !is_repeatable() {
             return Ok(best);
         }
-        let (lazy, _) = self.join_all(&Task { is_lazy: true, ..task }, &[], None)?;
+        let (lazy, _) = self.join_all(&Task { is_lazy: true, order: None, ..task }, &[], None)?;
         let order = want.order.iter().copied().take(best.ordered).collect();
         let lazy = Box::new(sorted(lazy, Limit { order, ..Limit::default() }).step);
         Ok(best.wrap(|eager| Step::Fallback { eager, lazy }))
@@ -112,6 +130,9 @@ impl Planner<'_> {
 
     fn cheapest(&mut self, task: &Task) -> Result<(Planned, Vec<Visit>)> {
         let Task { block, want, .. } = *task;
+        if let Some(order) = task.order {
+            return self.join_all(task, &order.sources, None);
+        }
         let (mut best, mut visits) = self.join_all(task, &[], None)?;
         let inner = block.sources.iter().positions(|source| source.kind == JoinKind::Inner);
         // When no source is keyed, what matters is which can then be looked up from which. So it does when a list
@@ -179,7 +200,7 @@ impl Planner<'_> {
                     continue;
                 }
                 let candidate = self.candidate(task, &joined, nth, false)?;
-                let weight = |candidate: &Candidate| candidate.cost + candidate.rows;
+                let weight = |it: &Candidate| (it.is_product(), it.cost + it.rows);
                 best = best.filter(|best| weight(best) <= weight(&candidate)).or(Some(candidate));
                 if self.tries_left == 0 {
                     break;
@@ -247,12 +268,10 @@ impl Planner<'_> {
         let reads_all =
             source.kind.keeps_right() || !arguments.is_empty() && scans_all(&probe.step);
         let each = if reads_all { probe.cost } else { probe.effort(&want) };
-        let rows = left_rows
-            * match source.kind {
-                JoinKind::Inner => probe.rows,
-                JoinKind::Left => probe.rows.max(1.0),
-                JoinKind::Semi | JoinKind::Anti => FILTER_SHARE,
-            };
+        let is_search =
+            !is_left_single && !arguments.is_empty() && searches(&probe.step, first_param);
+        let each = if is_search { each.max(TABLE_ROWS) } else { each };
+
         let is_lookup = probe.is_single && source.kind.keeps_right() && !due.filters;
         let is_value = probe.is_single && arguments.is_empty() && block.prerequisites(nth) == 0;
         let mut candidate = Candidate {
@@ -260,7 +279,7 @@ impl Planner<'_> {
             method: Method::Probe(arguments.iter().copied().map(Expr::Column).collect()),
             residual: due.linking_risky.clone(),
             then: [&due.then[..], &due.then_risky].concat(),
-            rows: rows.min(MOST),
+            rows: (left_rows * rows_for_each(source.kind, probe.rows)).min(MOST),
             cost: (left_rows * each).min(MOST),
             right: probe,
             layout,
@@ -276,8 +295,12 @@ impl Planner<'_> {
                 Method::Merge(arguments.into_iter().map(Expr::Column).collect(), order);
             return Ok(candidate);
         }
+        let is_hashed = task.order.map(|order| order.hashed >> nth & 1 == 1);
         let is_settled = self.tries_left == 0 && !prefers_whole;
-        if is_keyed && (each <= 2.0 && left_rows < CATEGORY_ROWS || is_settled) {
+        let is_keyed = is_keyed && is_hashed != Some(true);
+        if is_keyed
+            && (each <= 2.0 && left_rows < CATEGORY_ROWS || is_settled || is_hashed.is_some())
+        {
             return Ok(candidate);
         }
         if !arguments.is_empty() {
@@ -386,6 +409,12 @@ impl Task<'_, '_> {
 }
 
 impl Candidate {
+    /// Whether it pairs each left row with all of a table's.
+    fn is_product(&self) -> bool {
+        matches!(&self.method, Method::Hash(keys, None) if keys.is_empty())
+            && self.right.rows >= CATEGORY_ROWS
+    }
+
     /// As much of the wanted order as its right side gives, whose first column is the block's column `start`.
     fn order(&self, want: &Want, start: usize) -> Vec<SortKey> {
         let placed = |key: &SortKey| {
@@ -421,6 +450,7 @@ impl Candidate {
         let is_narrow = !keys.is_empty() || seek.as_ref().is_some_and(Seek::is_narrow);
         let pairs = if is_narrow { left_rows } else { left_rows * self.right.rows };
         self.cost = (2.0 * self.right.cost + pairs).min(MOST);
+        self.rows = if is_narrow { self.rows.min(left_rows * KEY_ROWS) } else { self.rows };
         self.method = Method::Hash(keys, seek.map(Box::new));
     }
 }
@@ -563,6 +593,15 @@ fn localized(expr: &Expr, layout: &[usize]) -> Expr {
 fn might_fail_early(block: &Block, nth: usize, joined: Sources) -> bool {
     !joined & ((1 << nth) - 1) != 0
         && block.sources[nth].plan.operators().flat_map(Plan::exprs).any(Expr::can_fail)
+}
+
+/// How many rows a join gives for a left row that has so many `partners`.
+fn rows_for_each(kind: JoinKind, partners: f64) -> f64 {
+    match kind {
+        JoinKind::Inner => partners,
+        JoinKind::Left => partners.max(1.0),
+        JoinKind::Semi | JoinKind::Anti => FILTER_SHARE,
+    }
 }
 
 /// The sources up to `leader`, without the lookups that can be left until after it.

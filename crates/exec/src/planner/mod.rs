@@ -2,8 +2,8 @@
 //!
 //! Two things are carried down from the top: the *tests* that rows must pass, which tell a table which
 //! key to read, and the order in which the first few rows are [wanted](Want), which tells it which index
-//! to walk. A query then reads about what it returns. There are no statistics, only [guesses](estimate),
-//! and a wrong guess can only cost time.
+//! to walk. A query then reads about what it returns. That goes by [guesses](estimate), and only a
+//! query that joins whole tables by [samples](sampled). To be wrong about either can only cost time.
 //!
 //! A test is carried down only if it cannot fail. Any other stays above all that it was written above,
 //! so no error can tell of a row that a view hides. For the same reason, a view that is joined to something
@@ -26,6 +26,7 @@ mod pattern;
 mod prefix;
 pub(crate) mod query;
 mod recursion;
+mod sampled;
 mod seek;
 mod simplify;
 mod top;
@@ -36,7 +37,7 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_expr::{Context, Expr, SortKey};
-use weir_plan::{Catalog, Index, Plan, Table, TableFunctionKind, is_system_table};
+use weir_plan::{Catalog, Index, JoinKind, Plan, Table, TableFunctionKind, is_system_table};
 use weir_types::{Error, HashMap, Result, SqlState, TableId, Value, fuel, panics};
 
 use self::advice::Advisor;
@@ -46,9 +47,10 @@ use self::block::Block;
 use self::estimate::{FILTER_SHARE, KEY_ROWS, LIST_ROWS, Planned, Want};
 pub use self::pattern::pattern_of;
 use crate::limits::{
-    MAX_AGGREGATES_TRIED, MAX_ARGUMENT_FUEL, MAX_OPERATORS_TRIED, MAX_SENT_BYTES,
+    MAX_AGGREGATES_TRIED, MAX_ARGUMENT_FUEL, MAX_ESTIMATES, MAX_OPERATORS_TRIED, MAX_SENT_BYTES,
     MAX_TEST_CONSTANTS, PLANNED_NODE_FUEL, PLANNED_OPERATOR_FUEL, TESTS_PER_TRY,
 };
+use crate::sample::Samples;
 use crate::scope::Scope;
 use crate::step::{Limit, Sort, Step};
 
@@ -66,7 +68,7 @@ pub(crate) struct Planner<'a> {
     /// The expressions of such a one whose constants must stay, since a materialization has them.
     kept: Vec<Expr>,
     /// Whether the cost of what was last compiled is thought not to grow with the size of a table.
-    is_keyed: bool,
+    pub is_keyed: bool,
     /// Whether those may be windows of time. Only a cached answer can go by their clock.
     uses_windows: bool,
     has_volatile: bool,
@@ -84,6 +86,9 @@ pub(crate) struct Planner<'a> {
     working_tables: Vec<(usize, usize)>,
     tries_left: usize,
     aggregates_left: usize,
+    /// Present if its tables have been sampled.
+    pub samples: Option<&'a Samples>,
+    estimates_left: usize,
 }
 
 /// A value that is computed before a statement runs, and becomes one more parameter.
@@ -103,6 +108,21 @@ pub(crate) struct Compiled {
     /// How many of the statement's parameters come before the constants.
     pub params: usize,
     pub constants: Vec<Constant>,
+}
+
+impl Compiled {
+    /// Whether it joins something to all the rows of a table, so that samples might lead to a better plan. One that
+    /// `is_keyed` expects to stop after a few of those, and will unless their partners are tested.
+    pub fn joins_whole_tables(&self, is_keyed: bool) -> bool {
+        let may_be_long = |step: &Step| {
+            let Step::Join(join) = step else { return false };
+            let is_tested = !(join.kind.keeps_right() && join.residual.is_empty())
+                || join.right.all().any(|step| matches!(step, Step::Filter { .. }));
+            (!is_keyed || is_tested && join.kind != JoinKind::Left)
+                && step.inputs().iter().all(|it| !it.accesses().is_empty())
+        };
+        seek::whole_reads(&self.step) > 0 && self.step.all().any(may_be_long)
+    }
 }
 
 impl<'a> Planner<'a> {
@@ -127,6 +147,8 @@ impl<'a> Planner<'a> {
             working_tables: Vec::new(),
             tries_left: MAX_OPERATORS_TRIED,
             aggregates_left: MAX_AGGREGATES_TRIED,
+            samples: None,
+            estimates_left: MAX_ESTIMATES,
         }
     }
 
@@ -336,6 +358,15 @@ impl<'a> Planner<'a> {
     /// Likewise for what only a read whose usual miss is very long is given, since one write can change many keys of it.
     fn may_fan_out(&self) -> bool {
         self.advisor.as_ref().is_none_or(|advisor| advisor.is_thorough && advisor.may_fan_out)
+    }
+
+    /// The cost of the rows of `planned` that a limit takes. If that is run for each row of a join, and must search a table
+    /// for them, it is that of all.
+    fn cost_within_limit(&self, planned: &Planned, want: &Want) -> f64 {
+        let first = self.first_constant + self.constants.len();
+        let is_search =
+            self.params > first && !planned.is_keyed() && seek::searches(&planned.step, first);
+        if is_search { planned.cost } else { planned.effort(want) }
     }
 
     fn is_volatile(&self, plan: &Plan) -> bool {

@@ -89,7 +89,8 @@ impl Planner<'_> {
             planned = planned.wrap(|step| sorted_early(*step));
         }
         if let Some(count) = count {
-            planned.cost = planned.effort(&Want { rows: Some(count + skipped), ..wanted });
+            planned.cost =
+                self.cost_within_limit(&planned, &Want { rows: Some(count + skipped), ..wanted });
             planned.rows = planned.rows.min(count);
         }
         planned.is_single |= limit.count == Some(Expr::literal(1_i64)) && !limit.with_ties;

@@ -11,12 +11,14 @@ use weir_types::Result;
 use super::block::{Block, Test, members};
 use super::estimate::{PAGE_ROWS, Planned, Want};
 use super::facts::{equality, lists, where_true};
+use super::seek::whole_reads;
 use super::{Planner, union};
 use crate::limits::{MAX_BLOCK_JOINS, MAX_BRANCHES, MAX_VARIANTS};
 
 impl Planner<'_> {
     pub(super) fn best_variant(&mut self, mut block: Block, want: &Want) -> Result<Planned> {
         let mut best = self.arrange(&block, want)?;
+        let mut sampled = self.samples.map(|_| block.clone());
         for _ in 0..MAX_VARIANTS {
             let mut chosen = None;
             if best.is_single && best.is_keyed()
@@ -27,13 +29,22 @@ impl Planner<'_> {
             }
             let is_sorted = want.rows.is_some() && best.ordered < want.order.len();
             let ranked = is_sorted.then(|| self.with_materialized_firsts(&block)).flatten();
+            let listed = from_lists(&block)?;
+            let lists = listed.len();
             let variants = [
-                from_lists(&block)?,
+                listed,
                 from_subqueries(&block),
                 self.with_rankings(ranked.as_ref().unwrap_or(&block), want, &best)?,
             ];
-            for variant in variants.into_iter().flatten().take(MAX_VARIANTS) {
+            for (nth, variant) in variants.into_iter().flatten().take(MAX_VARIANTS).enumerate() {
                 let mut planned = self.arrange(&variant, want)?;
+                // A list that leads to no index would only multiply the rows.
+                if nth < lists
+                    && !planned.is_keyed()
+                    && whole_reads(&planned.step) >= whole_reads(&best.step).max(1)
+                {
+                    continue;
+                }
                 // The rows are the same, and the least guess has seen every key.
                 best.rows = best.rows.min(planned.rows);
                 planned.rows = best.rows;
@@ -52,15 +63,21 @@ impl Planner<'_> {
             }
             let branches = branches.into_iter().map(|test| with_test(&block, replaced, test));
             let Some(branches) = branches.collect::<Option<Vec<_>>>() else { continue };
-            let planned = branches.iter().map(|branch| self.arrange(branch, want));
+            let planned = branches.iter().map(|branch| {
+                let guessed = self.arrange(branch, want)?;
+                self.by_samples([branch, branch], want, guessed)
+            });
             let planned = planned.collect::<Result<_>>()?;
             let planned = union(planned, want);
             best.rows = best.rows.min(planned.rows);
             if planned.effort(want) < 0.5 * best.effort(want) {
-                best = planned;
+                (best, sampled) = (planned, None);
             }
         }
-        Ok(best)
+        match sampled {
+            Some(written) => self.by_samples([&written, &block], want, best),
+            None => Ok(best),
+        }
     }
 }
 
@@ -117,7 +134,7 @@ fn from_lists<'p>(block: &Block<'p>) -> Result<Vec<Block<'p>>> {
 }
 
 /// For a test like `author IN (SELECT ...)`, the block with an inner join to that subquery's distinct values.
-fn from_subqueries<'p>(block: &Block<'p>) -> Vec<Block<'p>> {
+pub(super) fn from_subqueries<'p>(block: &Block<'p>) -> Vec<Block<'p>> {
     let variant = |nth: usize| {
         let (source, matched) = (&block.sources[nth], block.matched_columns(nth)?);
         let place =

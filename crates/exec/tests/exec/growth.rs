@@ -1,6 +1,7 @@
 //! Statements whose work must grow with their rows, and not with the pairs of them.
 
 use weir_types::fuel::Meter;
+use weir_types::{Key, Value};
 
 use crate::database::Database;
 
@@ -41,6 +42,11 @@ fn four_times_the_rows_take_about_four_times_the_work() {
         "teams t LEFT JOIN games g ON t.id IN (home, away)",
         "teams t LEFT JOIN games ON day >= t.id AND day < t.id + 2",
         "games JOIN teams t ON code BETWEEN home AND home + 1",
+        "games, teams WHERE code = home AND day > 9 OR code = home AND teams.id < 9",
+        "teams WHERE id = 1 OR code IN (SELECT home + 1 FROM games)",
+        "teams WHERE (code, code) NOT IN (SELECT home, away FROM games)",
+        "teams WHERE code IN (SELECT home + 1 FROM games WHERE day > 9 UNION ALL SELECT away FROM games)",
+        "games g JOIN teams t ON (t.id = home OR code = g.id) AND code % 2 IN (0, 1)",
         "(SELECT max(code) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) m FROM teams) x WHERE m > 0",
         "(SELECT sum(code) OVER (ORDER BY id RANGE UNBOUNDED PRECEDING EXCLUDE TIES) m FROM teams) x WHERE m > 0",
     ] {
@@ -76,5 +82,25 @@ fn calls_over_one_window_read_the_table_once() {
 #[test]
 fn a_bound_that_no_pair_reaches_fails_nothing() {
     let sql = "SELECT g.id FROM teams t LEFT JOIN games g ON t.id > 1 AND day < 6 / (t.id - 1)";
-    assert_eq!(work(&mut database(9), sql)[0], 18);
+    // Each table is read once, and its first shard once more as a sample.
+    let is_sampled = |id: &i64| Key::of([Value::Int(*id)]).shard(4).0 == 0;
+    assert_eq!(work(&mut database(9), sql)[0], 2 * (9 + (1..=9).filter(is_sampled).count() as u64));
+}
+
+#[test]
+fn a_join_starts_from_the_table_that_samples_show_to_give_few_rows() {
+    let mut database = Database::after(
+        "CREATE TABLE clients (id int PRIMARY KEY, name text);
+         CREATE TABLE sales (id int PRIMARY KEY, client int REFERENCES clients);
+         INSERT INTO clients SELECT i, 'client ' || i FROM generate_series(1, 300) i;
+         INSERT INTO sales SELECT i, i % 300 + 1 FROM generate_series(1, 9000) i",
+    );
+    let joined = "FROM sales s JOIN clients c ON c.id = client";
+    for sql in [
+        format!("SELECT count(*) {joined} WHERE name LIKE '% 77'"),
+        format!("SELECT s.id {joined} WHERE name = 'client 77' ORDER BY s.id DESC LIMIT 50"),
+    ] {
+        let [rows, _] = work(&mut database, &sql);
+        assert!(rows < 1500, "{sql}: {rows}");
+    }
 }

@@ -214,7 +214,9 @@ impl Binder<'_> {
         if kind == JoinKind::Semi {
             return self.apply(&mut site, kind, plan.filter(test));
         }
-        if test.as_equality().is_none() {
+        let is_unkeyed =
+            |part: &&Expr| part.as_equality().is_some() && self.may_be_null(&site, &plan, part);
+        if test.as_equality().is_none() && !test.conjuncts().iter().all(is_unkeyed) {
             let undecided = test.conjuncts().into_iter().map(|part| {
                 match self.may_be_null(&site, &plan, part) {
                     true => Expr::Coalesce(vec![part.clone(), Expr::TRUE]),
@@ -257,7 +259,7 @@ impl Binder<'_> {
         }
         let plan = self.budget.repeat(plan)?;
         let Some((operand, value)) = test.as_equality() else {
-            return self.exists(site, plan.filter(test.clone().is_null()));
+            return self.unknown_for_rows(site, plan, test);
         };
         let values = Aggregate::new(AggregateFunction::Count, vec![value.clone()]);
         let counts = plan.aggregate(Vec::new(), vec![Aggregate::count_rows(), values]);
@@ -270,6 +272,23 @@ impl Binder<'_> {
         site.level.replace(&mut operand, &|index| Expr::Column(site.columns[index]));
         let (any_row, any_null) = (Expr::Column(width - 2), Expr::Column(width - 1));
         Ok(Expr::or([any_null, Expr::and([any_row, operand.is_null()])]))
+    }
+
+    /// Likewise if it is no single equality. Two rows can be of unknown equality only if one has a NULL, and few do.
+    fn unknown_for_rows(&mut self, site: &mut Site, plan: Plan, test: &Expr) -> Result<Expr> {
+        let unknown = test.clone().is_null();
+        let sides = test.conjuncts().into_iter().map(Expr::as_equality);
+        let Some((operands, values)): Option<(Vec<_>, Vec<_>)> = sides.collect() else {
+            return self.exists(site, plan.filter(unknown));
+        };
+        let [ours, theirs] = [operands, values].map(|row| {
+            Expr::and([Expr::or(row.into_iter().map(|it| it.clone().is_null())), unknown.clone()])
+        });
+        let copy = self.budget.repeat(&plan)?;
+        Ok(Expr::or([
+            self.exists(site, copy.filter(theirs))?,
+            self.exists(site, plan.filter(ours))?,
+        ]))
     }
 
     fn may_be_null(&self, site: &Site, plan: &Plan, test: &Expr) -> bool {

@@ -66,7 +66,11 @@ impl Domain<'_> {
                 Plan::Union(rows.collect::<Result<_>>()?)
             }
             Plan::Filter { input, predicate } => {
-                self.push_into(*input)?.filter(self.expr(&predicate))
+                let input = match self.lone_guard(&input) {
+                    Some(column) => self.by_guard(*input, column)?,
+                    None => self.push_into(*input)?,
+                };
+                input.filter(self.expr(&predicate))
             }
             Plan::Project { input, exprs } => {
                 self.push_into(*input)?.project(self.projection(&exprs))
@@ -107,6 +111,29 @@ impl Domain<'_> {
                 self.push_into(*input)?.top_k(Top { partition, order, ..top })
             }
         })
+    }
+
+    /// The one column of several that `plan` takes, if that is a condition, such as whether the subquery is reached at all.
+    fn lone_guard(&self, plan: &Plan) -> Option<usize> {
+        let [index] = self.level.used_by(plan)[..] else { return None };
+        let is_guarded = |node: &Expr| matches!(node, Expr::Case { branches, .. } if branches.iter().any(|it| it.0 == self.level.value(index)));
+        let is_fit = self.width > 1
+            && self.recursions.is_empty()
+            && plan.operators().flat_map(Plan::exprs).any(|expr| expr.contains(&is_guarded))
+            && !plan.operators().flat_map(Plan::exprs).any(Expr::is_volatile);
+        self.values.binary_search(&index).ok().filter(|_| is_fit)
+    }
+
+    /// Like [`push_into`](Self::push_into), but computes `plan` only once for each value of that `column`.
+    fn by_guard(&mut self, plan: Plan, column: usize) -> Result<Plan> {
+        let (level, values, rows) =
+            (self.level, &self.values[column..=column], distinct(self.rows()?.select([column])));
+        let plan =
+            Domain { level, values, width: 1, rows, budget: self.budget, recursions: Vec::new() }
+                .push_into(plan)?;
+        let own = Vec::from_iter(1..plan.width());
+        let on = vec![JoinKey { left: column, right: 0, null_safe: true }];
+        Ok(self.rows()?.join(JoinKind::Inner, plan, on, None).select(self.prefixed(&own)))
     }
 
     /// Whether the rows of `plan` can differ from one row of the domain to another.

@@ -14,6 +14,7 @@ mod wanted;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use itertools::Itertools;
 use weir_expr::{Context, Expr};
@@ -33,6 +34,8 @@ pub(crate) struct QueryPlans {
     pub general: Arc<Compiled>,
     /// Those whose cost does not grow with a table, the best first. The last may be the general one.
     pub keyed: Vec<Guarded>,
+    /// Whether the general one has proved to cost as much as a scan after all.
+    pub has_walked_far: AtomicBool,
 }
 
 /// A plan that is right if each of some constants has a certain value.
@@ -80,7 +83,7 @@ impl QueryPlans {
         let mut keyed =
             useful.into_iter().map(|(.., plan)| plan).take(MAX_QUERY_PLANS).collect_vec();
         keyed.extend(is_keyed.then(|| Guarded { guards: Vec::new(), compiled: general.clone() }));
-        Ok(QueryPlans { query: query.clone(), general, keyed })
+        Ok(QueryPlans { query: query.clone(), general, keyed, has_walked_far: false.into() })
     }
 
     /// The plan for these parameters, unless all would scan. The query is then better planned with their values.
@@ -90,7 +93,10 @@ impl QueryPlans {
             _ => fuel::attempt(fuel::SLICE, || constant.eval(&[], &Context::new(params, 0)))
                 .is_some_and(|value| value.as_ref() == Ok(wanted)),
         };
-        self.keyed.iter().find(|plan| plan.guards.iter().all(holds)).map(|plan| &plan.compiled)
+        let Guarded { compiled, .. } =
+            self.keyed.iter().find(|plan| plan.guards.iter().all(holds))?;
+        let scans = Arc::ptr_eq(compiled, &self.general) && self.has_walked_far.load(Relaxed);
+        (!scans).then_some(compiled)
     }
 }
 
