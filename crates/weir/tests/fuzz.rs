@@ -244,3 +244,11 @@ fn a_merge_meets_a_domain_and_a_gin_index() {
     let tally = replay(&script);
     assert!(tally.failures.is_empty() && tally.undecided.is_empty(), "{tally}");
 }
+
+#[test]
+fn joins_and_subqueries_that_are_linear_in_postgres_are_so_in_weir() {
+    let mut pair = Pair::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
+    let round = weir_fuzzer::growth::play(&mut pair, 0).unwrap();
+    assert!(round.failures.is_empty(), "{}", round.failures.join("\n\n"));
+    assert!(round.compared >= 20, "{}", round.compared);
+}

@@ -1,8 +1,8 @@
 //! A differential fuzzer: random schemas, views, keys and writes, put to a real Weir cluster and to
 //! a real PostgreSQL, in which each materialized view is a plain one.
 //!
-//! There are three tests. That of [`history`] has many connections, and changes the schema under them.
-//! That of [`choices`] asks what has several right answers.
+//! There are four tests. That of [`history`] has many connections, and changes the schema under them.
+//! That of [`choices`] asks what has several right answers, and that of [`growth`] how work grows with the rows.
 //! The rest of this crate is the test of views, which has one writer and tries the whole language.
 //!
 //! A seed makes one *round*: three tables, a few dozen views over them and over each other, and
@@ -24,6 +24,7 @@
 pub mod choices;
 mod dice;
 mod expression;
+pub mod growth;
 pub mod history;
 mod pair;
 mod query;

@@ -1,21 +1,25 @@
-//! Runs the tests of histories, of views and of choices, and fails if Weir ever differs from PostgreSQL.
+//! Runs the tests of histories, of views, of choices and of growth, and fails if Weir ever differs from PostgreSQL.
 
 mod choices;
+mod growth;
 mod histories;
 mod views;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
+use weir_fuzzer::Pair;
 use weir_fuzzer::history::Level;
 
 /// Compares random histories and random views on real Weir clusters with PostgreSQL.
 #[derive(Parser)]
 struct Flags {
-    /// Run only this test.
+    /// Run only this test. That of growth, which still finds slow plans, runs only if it is named.
     test: Option<Test>,
     /// Start no history after this many minutes.
     #[arg(long, default_value_t = 10.0)]
@@ -32,6 +36,9 @@ struct Flags {
     /// Stop after this many rounds of choices.
     #[arg(long, default_value_t = 400)]
     choices: u64,
+    /// Stop after this many rounds of queries at two sizes.
+    #[arg(long, default_value_t = 40)]
+    growth: u64,
     /// The first seed. To play only that one, add `--clusters 1 --histories 1 --views 1`.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -70,9 +77,32 @@ enum Test {
     Histories,
     Views,
     Choices,
+    Growth,
 }
 
 impl Flags {
+    /// Plays so many `rounds`, prints the script of each failure, and says how many those were.
+    fn play_rounds(
+        &self,
+        rounds: u64,
+        play: impl Fn(&mut Pair, u64) -> Result<Vec<String>> + Sync,
+    ) -> Result<usize> {
+        let (begun, failures) = (AtomicU64::new(0), AtomicUsize::new(0));
+        self.on_each_cluster(|view_memory| {
+            let mut pair = Pair::start(&self.weir, view_memory)?;
+            while let round = begun.fetch_add(1, Relaxed)
+                && round < rounds
+                && failures.load(Relaxed) < self.max_differences
+            {
+                let scripts = play(&mut pair, self.seed + round)?;
+                scripts.iter().for_each(|script| println!("{script}\n"));
+                failures.fetch_add(scripts.len(), Relaxed);
+            }
+            Ok(())
+        })?;
+        Ok(failures.into_inner())
+    }
+
     /// Runs `work` on a thread for each cluster, and gives it that cluster's `--view-memory`.
     fn on_each_cluster(&self, work: impl Fn(&str) -> Result<()> + Sync) -> Result<()> {
         std::thread::scope(|scope| {
@@ -92,7 +122,8 @@ fn main() -> Result<ExitCode> {
             let histories = skips(Test::Histories) || histories::run(&flags)?;
             let views = skips(Test::Views) || views::run(&flags)?;
             let choices = skips(Test::Choices) || choices::run(&flags)?;
-            histories && views && choices
+            let growth = flags.test != Some(Test::Growth) || growth::run(&flags)?;
+            histories && views && choices && growth
         }
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
