@@ -41,3 +41,10 @@ The site ran for 10 s at 15,000 reads a second with 50,000 accounts. Upqueries c
 - **Merging siblings.** Following is spread thinly: the dearest materialization took 12%. By those counts, merging the rankings of stories by votes would save about 5% of following, and merging sibling groups under 1%.
 - **Narrower indexes.** Going from 16.7 KB an account to 15 means leaving long texts out of indexes, at a lookup for each row of a page. That was argued, not tried.
 - **A `min` or a `max` from a ranking's ends,** and **no materialization for keys that are always light,** were not tried.
+
+## Lookups of a cold miss
+
+A ranking's read no longer looks up again the rows that the ranking holds, and a join's sides whose keys are known are asked for in the first round.
+Weighted by the share of reads, at 100,000 accounts, a cold miss went only from 44.4 lookups to 42.2. Most are those of rankings by a count, which need one for each ranked row.
+
+A lesson that puts nothing on disk no longer waits behind the two that are building indexes. On twelve workers a ranking had still not been learned after warming. That cause was read from the code, and not reproduced.

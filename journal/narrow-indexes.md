@@ -34,3 +34,11 @@ In an earlier run, one worker's 1.9 million live entries were written as one fil
 The setting stays. Larger blocks make each cold read decompress four times as much, and LZ4HC triples the cost of writing a file, while processor time is scarcer than disk.
 Zstandard was not tried. Seven indexes that hold long texts are 43% of the uncompressed bytes. To look long texts up by the primary key
 would reach 15 KB, at a round trip more for each miss.
+
+## Only the columns that are read
+
+An index used to hold every column that any plan through it might want, including the plan for when a materialization fails. It now holds those that the usual plans read.
+The hard site's files at 100,000 accounts went from 625 MB to 561 MB. The number of secondary indexes stayed at 114.
+Two lists lost a covering index: a cold miss of `domain_stories` went from 11 lookups to 28, and the hottest key of `tag_jobs` from 2 to 36.
+
+**Not built:** an index that leaves out NULL keys. The NULL key of `comments (parent_id)` holds every top comment, in one shard.

@@ -1,0 +1,45 @@
+# Sampling for joins
+
+## The problem
+
+The planner's guesses tell a lookup from a list, and a list from a table. That is enough for a view with a key. Between two whole tables they say nothing.
+`scripts/shop` has 39 queries that nothing had been tuned to: TPC-H's shapes, and what admin pages send. The worst took 600 times as long as in PostgreSQL.
+
+## The choice
+
+Stored statistics need a job, a place in the catalog and a rule for when they are stale. They were not built. Rows are dealt to shards by a hash, so a few shards are a fair sample,
+and can be read when the query is planned. Its own tests then run on real rows, so correlated tests and `LIKE` need no model. Only a query that scans takes samples.
+
+| ms, on three workers | Guesses | Samples | PostgreSQL |
+|---|--:|--:|--:|
+| three deep | 1,106 | 19 | 2 |
+| by a partner | 239 | 10 | 1 |
+| local volume | 910 | 52 | 35 |
+| only one late | 383 | 38 | 51 |
+| returns | 263 | 70 | 42 |
+| profit | 1,554 | 654 | 395 |
+
+Each is the best of at most three, on a busy machine. The build with samples also had the cursors that were later dropped, so `profit` may be slower now. `scripts/large-queries` runs the same queries.
+Samples first made two queries with an `OR` across tables slower, and one timed out. They now count what such an `OR` implies of each table.
+
+## Quadratic plans
+
+`make fuzz ARGS=growth` counts the work of random joins at two sizes. At first 22 of 436 that are linear in PostgreSQL were quadratic. These changes left 13 of 869, and no answer differed:
+
+- An equality that every branch of an `OR` has is a key of the join.
+- A probe that must search a table is costed as a scan, even under a limit.
+- A product is joined last, and a list becomes a join only if that spares a scan.
+- A row's `NOT IN` is hashed, and only rows with NULLs are compared in pairs.
+
+Three causes are known among the rest. Groups by an expression are estimated as one row. A range join under an `OR` seeks on the wrong side. A constant on an indexed column is guessed to find 100 rows, however few values the column has.
+
+## Tried and dropped
+
+Builds alternated, twice each.
+
+| ms | Before | After | Why it was dropped |
+|---|--:|--:|---|
+| 100,000 groups in arrays, with short keys inside the table | 1,760, 1,884 | 953, 825 | With it, the memory test's hot keys were evicted by four oversized aggregates. Chunks in place of doubling did not mend that, nor did freeing groups as they are given |
+| A hash join that probes a batch in such a table | 791, 902 | 980, 954 | No gain |
+
+The first is worth another try. Single runs an hour apart had shown no gain at all, so only alternating runs can be trusted on a busy machine.
