@@ -48,3 +48,5 @@ A ranking's read no longer looks up again the rows that the ranking holds, and a
 Weighted by the share of reads, at 100,000 accounts, a cold miss went only from 44.4 lookups to 42.2. Most are those of rankings by a count, which need one for each ranked row.
 
 A lesson that puts nothing on disk no longer waits behind the two that are building indexes. On twelve workers a ranking had still not been learned after warming. That cause was read from the code, and not reproduced.
+
+`scripts/growth --scales 0.5 5` now lists one view, `moderator_overruled`, whose warm miss takes 4.7 times the fuel. It counts fuel and not time, and passes over misses under 40,000, so at larger sizes others may show.

@@ -39,7 +39,7 @@ Builds alternated, twice each.
 
 | ms | Before | After | Why it was dropped |
 |---|--:|--:|---|
-| 100,000 groups in arrays, with short keys inside the table | 1,760, 1,884 | 953, 825 | With it, the memory test's hot keys were evicted by four oversized aggregates. Chunks in place of doubling did not mend that, nor did freeing groups as they are given |
+| 100,000 groups in arrays, with short keys inside the table | 1,760, 1,884 | 953, 825 | It was wrongly blamed for a failure of the memory test, which then failed without it too. It was not restored, since that test had never passed with it |
 | A hash join that probes a batch in such a table | 791, 902 | 980, 954 | No gain |
 
 The first is worth another try. Single runs an hour apart had shown no gain at all, so only alternating runs can be trusted on a busy machine.
