@@ -134,12 +134,16 @@ impl Head {
     /// that it has reached.
     pub fn find(&mut self, primary: &Key, at: Position) -> Option<PackedRows> {
         let since = self.reserve.as_ref().map_or(self.since, |it| self.since.max(it.since));
-        let has_all = self.depth() == usize::MAX || Bug::TakeUnlistedGroupAsAbsent.is_planted();
-        (has_all && since <= at).then_some(())?;
+        (self.depth() == usize::MAX && since <= at).then_some(())?;
         let length = primary.columns().count();
         let reserved = self.reserve.as_mut().and_then(|reserve| reserve.find(primary, length));
         let shown = || self.prefix.rows.iter().find(|row| leading_key(row, length) == *primary);
-        Some(reserved.or_else(shown).into_iter().collect())
+        Some(
+            reserved
+                .or_else(|| shown().filter(|_| !Bug::OverlookListedGroup.is_planted()))
+                .into_iter()
+                .collect(),
+        )
     }
 
     /// The place of the last row that it has, unless it has all.

@@ -55,14 +55,10 @@ pub enum Bug {
     GatePartnerByAnyKey,
     /// Groups drop the changes that their own cells do not want, although an operator above them does.
     GateGroupsByOwnCells,
-    /// A group that has been looked up becomes a cell, although some of its changes were dropped.
-    LearnGroupBehindGate,
-    /// A row from a narrow index is taken to have all its columns.
-    TakeNarrowRowAsWhole,
     /// A row that falls below the floor of a ranking stays in it.
     IgnoreFallBelowFloor,
-    /// A group that is below the floor of a ranking is taken to have had no rows.
-    TakeUnlistedGroupAsAbsent,
+    /// A group that is among the first of a ranking is taken to have had no rows.
+    OverlookListedGroup,
     /// A bridge skips the entries whose changes to its key the follower has dropped.
     ForgetDroppedChanges,
     /// A hint is used although its rows had changed before its write committed.

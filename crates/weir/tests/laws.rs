@@ -257,6 +257,38 @@ fn the_move_of_a_window_costs_the_rows_that_leave_it() -> Result<()> {
     })
 }
 
+/// A window costs something for each entry, even if nothing beneath it is written.
+#[test]
+fn a_window_that_nobody_reads_stops_being_followed() -> Result<()> {
+    for posts in SIZES {
+        let mut site = Site::start(posts)?;
+        site.run(
+            "ALTER TABLE posts ADD due timestamptz DEFAULT '2100-01-01';
+             CREATE TABLE tags (post int, tag int, PRIMARY KEY (post, tag));
+             INSERT INTO tags SELECT id, topic FROM posts;
+             CREATE MATERIALIZED VIEW open WITH (key = 'tag') AS
+               SELECT tag, count(*) AS n FROM tags JOIN posts ON id = post WHERE due > now() GROUP BY tag",
+        )?;
+        let read = |site: &mut Site| {
+            ensure!(site.value("SELECT n FROM open WHERE tag = 0")? == (posts / 7).to_string());
+            Ok(())
+        };
+        let postpone = |site: &mut Site| {
+            site.run("UPDATE posts SET due = due + interval '1 day' WHERE id <= 500")
+        };
+        read(&mut site)?;
+        // An operator that is behind has its cost counted late.
+        weir_harness::wait_for("writes that cost the window nothing", || {
+            let [cost] = site.cost([FOLLOWED], |site| (0..5).try_for_each(|_| postpone(site)))?;
+            let evicted = site.cluster.metrics()?.get("weir_operators_evicted_total")?;
+            ensure!(cost == 0 && evicted > 0.0, "they cost {cost}, with {evicted} evicted");
+            Ok(())
+        })?;
+        read(&mut site)?;
+    }
+    Ok(())
+}
+
 /// Every worker holds the front page, and so needs the count of each post that gets a vote.
 #[test]
 fn the_lookups_for_a_write_are_made_once_however_many_workers_follow_it() -> Result<()> {

@@ -84,9 +84,7 @@ impl Link {
             let index = indexes.rev().max_by_key(|index| lead(index).len())?;
             let key = Some(lead(index)).filter(is_enough)?;
             let columns = index.columns[..key.len()].to_vec();
-            let lacks = |it: &usize| {
-                !nodes.catalog.holds(index, *it) && !Bug::TakeNarrowRowAsWhole.is_planted()
-            };
+            let lacks = |it: &usize| !nodes.catalog.holds(index, *it);
             let held = matches!(node.kind, Kind::Table)
                 .then(|| Columns::without(node.picker.columns.iter().copied().filter(lacks)));
             let list = List { index: index.id, sketch: node.sketch(&columns), columns, held };

@@ -54,6 +54,7 @@ const VIEWS: &[&str] = &[
      WHERE due > now() GROUP BY story",
     "SELECT u.region AS k, coalesce(n, 0) AS a, u.id AS b FROM authors u LEFT JOIN
      (SELECT author, count(*) AS n FROM votes v JOIN stories s ON s.id = story GROUP BY 1) m ON author = u.id",
+    "SELECT 0 AS k, sum(weight) AS a, id % 50 AS b FROM votes GROUP BY 3",
 ];
 
 /// Half of the stories that are written are among the keys that are read.

@@ -288,6 +288,8 @@ fn shown(prefix: &Prefix, is_groups: bool) -> Vec<Vec<Value>> {
     let values = |row| {
         let mut values = Vec::from_iter(PackedRow::values_of(row));
         values.truncate(values.len() - usize::from(is_groups));
+        // A narrow row may end at its last column.
+        while values.pop_if(|value| value.is_null()).is_some() {}
         values
     };
     prefix.rows.iter().map(values).collect()

@@ -167,7 +167,8 @@ fn of_pairs(first: u32, fails: bool) -> Vec<Derivation> {
     ]
 }
 
-/// The tables and the materializations, each with an index that starts with each column.
+/// The tables and the materializations, each with an index that starts with each column. Most of those of
+/// the tables are narrow.
 pub fn catalog(fails: bool) -> Arc<Catalog> {
     let mut all = Vec::from_iter(TABLES.map(|(id, primary, width)| (id, primary, width, None)));
     let mut derivations = derivations(fails);
@@ -188,6 +189,7 @@ pub fn catalog(fails: bool) -> Arc<Catalog> {
         let index = |nth: usize, columns| Index::new(IndexId(100 * id.0 + nth as u32), id, columns);
         let has_state = derivation.as_ref().is_some_and(|it| it.as_groups().is_some());
         let columns = vec![Column::new("", Type::Unknown); width + usize::from(has_state)];
+        let is_table = derivation.is_none();
         let table = Table::new(id, format!("t{id}"), columns, index(0, Vec::new()).id);
         edits.extend([
             Table { derivation, ..table }.into(),
@@ -197,7 +199,8 @@ pub fn catalog(fails: bool) -> Arc<Catalog> {
             let next = (column + 1 + width / 2) % width;
             let columns = if next == column { vec![column] } else { vec![column, next] };
             let reordered = Vec::from_iter(columns.get(1).map(|&it| SortKey::descending(it)));
-            edits.push(Index { reordered, ready: true, ..index(1 + column, columns) }.into());
+            let held = (is_table && id != VOTES).then(Default::default);
+            edits.push(Index { reordered, held, ready: true, ..index(1 + column, columns) }.into());
         }
     }
     catalog.apply(&edits);
@@ -284,7 +287,12 @@ impl Database {
     pub fn read(&self, range: &Range, catalog: &Catalog) -> Prefix {
         let index = catalog.index(range.index).unwrap();
         let (order, (start, end)) = (RowOrder::of(index, catalog), range.span());
-        let rows = self.tables[&index.table].values().map(|row| PackedRow::pack(row));
+        let rows = self.tables[&index.table].values().map(|row| {
+            let held = |(column, value): (usize, &Value)| {
+                if catalog.holds(index, column) { value.clone() } else { Value::Null }
+            };
+            PackedRow::pack(&Vec::from_iter(row.iter().enumerate().map(held)))
+        });
         let mut rows = Vec::from_iter(rows.map(|row| (order.key(row.as_bytes()), row)));
         rows.retain(|(key, _)| (&start..&end).contains(&key));
         rows.sort_by(|a, b| if range.reverse { b.cmp(a) } else { a.cmp(b) });
