@@ -9,7 +9,7 @@ On six real machines with 4.8M accounts, where few rows are cells, a write cost 
 | Derive each entry once, and send the patches or the lookups after it | A second stream, and operators would always be an entry behind. Patches were 575 bytes a write when tables were stored. Argued. |
 | The gateway follows fixed chains of lookups | Cheaper than a rehearsal, but a second account of what each operator needs. Argued. |
 | The gateway rehearses the write, for the keys that it holds itself | Built first. The one worker that holds a cold key still waits for its lookups. |
-| **It rehearses as if every key were held** | Built. |
+| **It rehearses as if every key were held** | Built, and [later undone](the-cost-of-following.md). |
 | Give each rarely read view a few workers, so that the rest follow none of its operators | It cuts the rest of the cost too, and is part of [routing](../docs/routing.md). |
 
 ## The design
