@@ -1,4 +1,4 @@
-//! An answer is cached only where it is read, and a client can read each key where its rows are.
+//! An answer is cached only where it is read or stored, and a client can read each key where its rows are.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +8,7 @@ use weir_harness::{Cluster, Metrics, Node, Options, wait_for};
 
 const WORKERS: usize = 9;
 const REMOTE_REQUESTS: &str = "weir_store_remote_requests_total";
+const FORWARDED: &str = "weir_view_reads_forwarded_total";
 const MISSES: &str = "weir_view_misses_total";
 
 /// A cluster with a new view, and a connection to each worker.
@@ -68,19 +69,37 @@ fn a_client_that_follows_the_published_map_reads_from_local_replicas() {
     assert!(stories().all(|id| homes.of(id) == later.of(id) || homes.of(id) == Some(dead)));
 }
 
+/// Repeats `reads` until each is a hit at the worker that it is sent to.
+fn until_all_hit(cluster: &Cluster, mut reads: impl FnMut()) {
+    let counts = || [MISSES, FORWARDED].map(|metric| each(cluster, metric));
+    let round = || {
+        let before = counts();
+        reads();
+        anyhow::ensure!(counts() == before);
+        Ok(())
+    };
+    wait_for("every read to hit", round).unwrap();
+}
+
 #[test]
-fn a_view_that_is_read_at_one_worker_is_cached_only_there() {
+fn keys_that_are_read_at_one_worker_are_cached_only_there_and_at_their_replicas() {
     let (cluster, mut clients) = start();
-    stories().chain(stories()).for_each(|story| read(&mut clients[0], story));
+    let homes = Homes::read(&mut clients[0]).unwrap();
+    let ids = Vec::from_iter(clients.iter_mut().map(|client| Homes::worker_of(client).unwrap()));
+    let replicas = stories().map(|id| homes.replicas(id)).find(|it| !it.contains(&ids[0])).unwrap();
+    let theirs = Vec::from_iter(stories().filter(|&id| homes.replicas(id) == replicas));
+    until_all_hit(&cluster, || theirs.iter().for_each(|&story| read(&mut clients[0], story)));
     let misses = each(&cluster, MISSES);
-    assert!(misses[0] == 1000 && misses[1..] == [0; WORKERS - 1], "{misses:?}");
+    assert!(misses[0] >= theirs.len() as u64, "{misses:?}");
+    assert!((1..WORKERS).all(|n| misses[n] == 0 || replicas.contains(&ids[n])), "{misses:?}");
 }
 
 #[test]
 fn a_hot_key_is_held_wherever_it_is_read() {
     let (cluster, mut clients) = start();
-    for client in &mut clients {
-        (0..200).for_each(|_| read(client, 1));
-    }
-    assert_eq!(each(&cluster, MISSES), [1; WORKERS]);
+    let mut reads = || clients.iter_mut().for_each(|it| (0..200).for_each(|_| read(it, 1)));
+    until_all_hit(&cluster, &mut reads);
+    let [misses, forwarded] = [MISSES, FORWARDED].map(|metric| each(&cluster, metric));
+    assert!(misses.iter().all(|&misses| misses > 0), "{misses:?}");
+    assert!(forwarded.iter().all(|&forwarded| forwarded < 15), "{forwarded:?}");
 }

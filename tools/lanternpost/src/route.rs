@@ -72,6 +72,11 @@ impl Homes {
         self.replicas_of(&key).iter().copied().max_by_key(lot)
     }
 
+    /// The workers that have the rows of those keys.
+    pub fn replicas(&self, id: u64) -> &[i32] {
+        self.replicas_of(&encode(id))
+    }
+
     fn replicas_of(&self, key: &[u8]) -> &[i32] {
         &self.replicas[(xxh3_64(key) % self.replicas.len() as u64) as usize]
     }
