@@ -102,3 +102,10 @@ The three runs took about 460 core-hours.
 
 **What we would do next,** in order: keep a medium key at its keeper, so that 50 workers do not each compute it by a hundred lookups; merge a pass's indexes and share it between rankings; split one long key over workers; and write heavy keys to disk.
 The model that predicted 69% hits assumed warm caches. At this rate those would take hours to fill: after twenty minutes a worker had under 1 GB of answers and cells, beside 5.6 GB of rows from the disk.
+
+## Run 4: twelve workers, after upqueries went to their data
+
+**The questions,** which one machine cannot answer, since it lacks the disk for 9.6M accounts and has no dear packets:
+
+1. With the full size's data for each worker, and only a quarter of the shards at hand, do heavy keys now warm in about a minute, and which views still take seconds?
+2. Where does a read's time go now? How much disk does a worker need, and would the full data fit 25 machines?
