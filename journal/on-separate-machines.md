@@ -109,3 +109,21 @@ The model that predicted 69% hits assumed warm caches. At this rate those would 
 
 1. With the full size's data for each worker, and only a quarter of the shards at hand, do heavy keys now warm in about a minute, and which views still take seconds?
 2. Where does a read's time go now? How much disk does a worker need, and would the full data fit 25 machines?
+
+It had twelve workers of 4 cores, one voter and two machines for the load, with the server of `00d14e98`. It took 24 core-hours.
+
+The rows took 172 s and the views 265 s. With narrower indexes a worker had 11.1 to 12.4 GB. So 25 machines would each need 23 GB of their 24, and the full run cannot use that shape.
+`lanternpost warm` took two minutes, and 16 views had a read of over 10 s. The cluster was nearly idle for most of that, since those keys were still computed by one task each.
+
+| In order | Reads/s offered | Connections × depth | Read p50; p99, ms | A worker's cores | Its sends a second |
+|---|--:|--:|--:|--:|--:|
+| Cold, 50 s | 10,000 | 5,000 × 1 | 2,245; over 10,000 | 1.7 | 6,700 |
+| Again, 30 s | 10,000 | 5,000 × 1 | 9; 188 | 1.6 | 3,000 |
+| 60 s | 24,000 | 1,000 × 8 | 12; 692, or 105 to 180 before one stall | 1.8 | 2,800 |
+| 60 s, with a standing queue | 42,000 | 480 × 32 | 5,702; 8,290 | 1.8 to 2.6 | 735 |
+
+Latencies are of one of the load's two parts, in which no answer was wrong or stale. The last two columns are of the few workers that we looked at.
+
+- **At 42,000 the cluster waited, with cores to spare.** A busy worker's links had slowed to a send each 15 ms. Two hints in five then came late, followers made 13 times as many lookups, and following took 440 µs a write.
+- Upqueries and keepers were still half of the time, at about 16 lookups in the store for each fill.
+- Only a tenth of a worker's memory was in huge pages.
