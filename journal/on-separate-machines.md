@@ -127,3 +127,7 @@ Latencies are of one of the load's two parts, in which no answer was wrong or st
 - **At 42,000 the cluster waited, with cores to spare.** A busy worker's links had slowed to a send each 15 ms. Two hints in five then came late, followers made 13 times as many lookups, and following took 440 µs a write.
 - Upqueries and keepers were still half of the time, at about 16 lookups in the store for each fill.
 - Only a tenth of a worker's memory was in huge pages.
+
+## Run 5: the full run again
+
+**The questions:** run 4 served four times as much for each worker as run 3. Does that hold with 40M accounts, where a worker has a thirteenth of the shards? Can clients now pipeline, and do all three events fit in one run?
