@@ -78,7 +78,7 @@ impl Controller {
         self.reports.insert(report, now);
     }
 
-    /// Takes in the largest submission that a voter says it can hold.
+    /// Takes in the largest commit request that a voter says it can hold.
     pub fn observe_voter(&mut self, voter: Address, capacity_bytes: u64) {
         self.voter_capacities.insert(voter, capacity_bytes);
     }

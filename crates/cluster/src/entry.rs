@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use weir_format::Version;
 use weir_net::Address;
 use weir_plan::{
-    Amendment, Catalog, Changes, Edit, LockStrength, NamespaceId, Read, Relations, SubscriptionId,
+    Catalog, Changes, Edit, LockStrength, NamespaceId, Read, Redo, Relations, SubscriptionId,
 };
 use weir_types::{Change, Error, IndexId, Key, PackedRow, Position, SequenceId, TableId};
 
@@ -21,15 +21,15 @@ use crate::{
 pub struct Entry {
     /// Microseconds since the Unix epoch. It decreases along the log only where the cluster's clock is set back.
     pub time: i64,
-    /// Changes to the cluster's state. A submission with any that [must come alone](Command::comes_alone) has an entry to itself.
+    /// Changes to the cluster's state. A commit request with any that [must come alone](Command::comes_alone) has an entry to itself.
     pub commands: Vec<Command>,
     /// The changes of the accepted transactions.
     pub changes: Changes,
     /// Their hints, one after another.
     #[serde(with = "weir_types::shared")]
     pub hints: Bytes,
-    /// The submissions that took effect here.
-    pub ids: Vec<SubmissionId>,
+    /// The commit requests that took effect here.
+    pub ids: Vec<CommitRequestId>,
     /// What those have sent by `NOTIFY`, in order.
     pub notifications: Vec<Notification>,
 }
@@ -66,12 +66,12 @@ impl Entry {
     }
 }
 
-/// Names a submission, so that a retry takes effect once.
+/// Names a commit request, so that a retry takes effect once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SubmissionId {
+pub struct CommitRequestId {
     /// Drawn at random by each life of each node.
     pub origin: u64,
-    /// Counts the origin's submissions.
+    /// Counts the origin's commit requests.
     pub sequence: u64,
 }
 
@@ -81,16 +81,16 @@ pub struct LockOwner {
     /// The session's pid, or 0.
     pub pid: i32,
     /// No other owner has it.
-    pub id: SubmissionId,
+    pub id: CommitRequestId,
 }
 
 impl LockOwner {
     /// One that sorts before all others.
     pub const MIN: LockOwner =
-        LockOwner { pid: i32::MIN, id: SubmissionId { origin: 0, sequence: 0 } };
+        LockOwner { pid: i32::MIN, id: CommitRequestId { origin: 0, sequence: 0 } };
 }
 
-/// The locks that a submission comes with.
+/// The locks that a commit request comes with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockHolder {
     /// Whose they are. They are not in its way.
@@ -105,9 +105,9 @@ pub struct LockHolder {
 
 /// A request to append to the log. One with nothing but reads only validates them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Submission {
+pub struct CommitRequest {
     /// The same on every retry.
-    pub id: SubmissionId,
+    pub id: CommitRequestId,
     /// The position at which the reads were made.
     pub snapshot: Position,
     /// What must not have changed since the snapshot.
@@ -130,7 +130,7 @@ pub struct Submission {
     #[serde(with = "weir_types::shared")]
     pub hints: Bytes,
     /// The rows whose changes the leader may redo, if they are all that has changed.
-    pub amendments: Vec<Amendment>,
+    pub redos: Vec<Redo>,
     /// What it read at earlier snapshots, each with its position. That must not have changed either.
     pub earlier_reads: Vec<(Position, Vec<Read>)>,
     /// The indexes that must still exist. A bulk load replaces those of its table, and takes no row locks.
@@ -142,9 +142,9 @@ pub struct Submission {
     pub holder: Option<LockHolder>,
 }
 
-impl Submission {
-    /// A submission that reads and does nothing yet.
-    pub fn new(id: SubmissionId, snapshot: Position) -> Self {
+impl CommitRequest {
+    /// A commit request that reads and does nothing yet.
+    pub fn new(id: CommitRequestId, snapshot: Position) -> Self {
         Self {
             id,
             snapshot,
@@ -156,7 +156,7 @@ impl Submission {
             changes: vec![],
             notifications: vec![],
             hints: Bytes::new(),
-            amendments: vec![],
+            redos: vec![],
             earlier_reads: vec![],
             indexes: vec![],
             unchanged: vec![],
@@ -196,7 +196,7 @@ impl Submission {
     /// Whether it leaves every row and the cluster's state as they are, whatever the leader makes of it.
     pub fn only_validates(&self) -> bool {
         // Every field is named, so that a new one cannot be overlooked here.
-        let Submission {
+        let CommitRequest {
             id: _,
             snapshot: _,
             reads: _,
@@ -207,17 +207,14 @@ impl Submission {
             changes,
             notifications,
             hints: _,
-            amendments,
+            redos,
             earlier_reads: _,
             indexes: _,
             unchanged: _,
             holder: _,
         } = self;
         // An update that changed nothing at its snapshot may change the newer row that it is redone on.
-        commands.is_empty()
-            && changes.is_empty()
-            && amendments.is_empty()
-            && notifications.is_empty()
+        commands.is_empty() && changes.is_empty() && redos.is_empty() && notifications.is_empty()
     }
 }
 
@@ -302,7 +299,7 @@ pub enum Command {
     /// Sets the strong locks that a transaction holds and waits for.
     Lock(LockRequest),
     /// Ends them. A commit that has this is refused if they have been taken from it.
-    Unlock(SubmissionId),
+    Unlock(CommitRequestId),
     /// Begins a term, with this entry. Nobody submits it: each voter puts it in a leader's first entry.
     Lead(Stamp),
     /// Changes a subscription to a PostgreSQL server.
@@ -310,8 +307,8 @@ pub enum Command {
 }
 
 impl Command {
-    /// Whether its submission needs an entry to itself, ahead of all writes. A subscription's advance does not: no
-    /// other submission can tell that it happened, and its rows must wait for slow workers as any others do.
+    /// Whether its commit request needs an entry to itself, ahead of all writes. A subscription's advance does not: no
+    /// other commit request can tell that it happened, and its rows must wait for slow workers as any others do.
     pub fn comes_alone(&self) -> bool {
         use SubscriptionCommand::InTerm;
         !matches!(self, Command::Subscription(_, InTerm(_, ApplierCommand::Advance { .. })))

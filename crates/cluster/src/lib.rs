@@ -24,7 +24,9 @@ mod tree;
 
 pub use controller::Controller;
 pub use course::Course;
-pub use entry::{Command, Entry, LockHolder, LockOwner, Notification, Submission, SubmissionId};
+pub use entry::{
+    Command, CommitRequest, CommitRequestId, Entry, LockHolder, LockOwner, Notification,
+};
 pub use lineage::{Lineage, Stamp, Term};
 pub use locks::{LockRequest, StrongLocks};
 pub use migration::{

@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 use weir_net::Address;
 use weir_plan::Relations;
 
-use crate::{MigrationId, SubmissionId};
+use crate::{CommitRequestId, MigrationId};
 
 /// The strong locks that one transaction holds or waits for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockRequest {
     /// The transaction.
-    pub owner: SubmissionId,
+    pub owner: CommitRequestId,
     /// Rises with each of its requests, so that a delayed one cannot replace a later one.
     pub turn: u64,
     /// The worker that runs it.
@@ -48,12 +48,12 @@ impl StrongLocks {
     }
 
     /// The request of `owner`.
-    pub fn of(&self, owner: SubmissionId) -> Option<&LockRequest> {
+    pub fn of(&self, owner: CommitRequestId) -> Option<&LockRequest> {
         self.0.iter().find(|request| request.owner == owner)
     }
 
     /// The requests of all but `owner`.
-    pub fn others(&self, owner: SubmissionId) -> impl Iterator<Item = &LockRequest> {
+    pub fn others(&self, owner: CommitRequestId) -> impl Iterator<Item = &LockRequest> {
         self.0.iter().filter(move |request| request.owner != owner)
     }
 
@@ -74,7 +74,7 @@ impl StrongLocks {
         }
     }
 
-    pub(crate) fn remove(&mut self, owner: SubmissionId) {
+    pub(crate) fn remove(&mut self, owner: CommitRequestId) {
         self.0.retain(|request| request.owner != owner);
     }
 }

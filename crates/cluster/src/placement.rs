@@ -121,7 +121,7 @@ pub struct Placement {
     tree: Arc<Tree>,
     by_address: Arc<BTreeMap<Address, WorkerId>>,
     next_worker: u32,
-    /// The largest submission that each worker and voter can hold, as it last said.
+    /// The largest commit request that each worker and voter can hold, as it last said.
     pub(crate) capacities: Arc<BTreeMap<Address, u64>>,
 }
 
@@ -259,7 +259,7 @@ impl Placement {
             .with_hint("Drop or truncate a table, grow the disks, or add workers."))
     }
 
-    /// The node with the least memory, and the largest submission that it can hold. Every node takes in
+    /// The node with the least memory, and the largest commit request that it can hold. Every node takes in
     /// every entry, so one that is down still counts: it will have to when it returns.
     pub fn least_capacity(&self) -> Option<(&Address, u64)> {
         self.capacities.iter().map(|(node, &bytes)| (node, bytes)).min_by_key(|&(_, bytes)| bytes)

@@ -35,7 +35,7 @@ pub struct Report {
     pub disk_stalled: bool,
     /// A way of reading a view whose reads keep failing there.
     pub failing_reader: Option<ReaderId>,
-    /// The largest submission that its memory can hold: see [`Placement::least_capacity`].
+    /// The largest commit request that its memory can hold: see [`Placement::least_capacity`].
     pub capacity_bytes: u64,
     /// Whether other workers answer it.
     pub connectivity: Connectivity,

@@ -1,7 +1,7 @@
 //! Subscriptions to PostgreSQL servers: how far each has come, and who may take it further.
 //!
-//! An applier first claims a subscription's next *term*. Every later submission of its own has a command that names that
-//! term, and the leader refuses the whole submission, rows included, unless the term is still the latest. So two
+//! An applier first claims a subscription's next *term*. Every later commit request of its own has a command that names that
+//! term, and the leader refuses the whole commit request, rows included, unless the term is still the latest. So two
 //! appliers never both commit. Rows share an entry with the position that they lead to, so no crash loses or repeats any.
 
 use std::collections::BTreeMap;
@@ -163,11 +163,11 @@ pub enum SubscriptionCommand {
 /// What only the applier of the latest term may do.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ApplierCommand {
-    /// Nothing, but it fences the rest of its submission.
+    /// Nothing, but it fences the rest of its commit request.
     Fence,
     /// Starts afresh, from a new slot that begins at this position. All of its tables must be among those listed.
     Restart(Arc<ReplicationSlot>, Lsn, Arc<UnreadableTables>),
-    /// Says where the rows of its submission lead.
+    /// Says where the rows of its commit request lead.
     Advance {
         /// Must be the subscription's position.
         from: UpstreamPosition,

@@ -1,9 +1,9 @@
-//! Turns batches of submissions into entries, for one unbroken run of one leader.
+//! Turns batches of commit requests into entries, for one unbroken run of one leader.
 //!
 //! A checker assumes that everything it proposed commits, each at the position that it chose. So
 //! its verdicts may be given out only once their entry has committed there. Refusals wait too, and
 //! are written in the log beside the entry: they are then backed by a majority, and a delayed copy
-//! of a refused submission is refused again by any later leader.
+//! of a refused commit request is refused again by any later leader.
 
 mod locking;
 
@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::{ClusterState, Command, Entry, Roster, Submission, SubmissionId};
+use weir_cluster::{ClusterState, Command, CommitRequest, CommitRequestId, Entry, Roster};
 use weir_plan::{Index, LockMode, ObjectId, Read};
 use weir_planted::Bug;
 use weir_types::{Change, IndexId, Key, Position, TableId};
@@ -33,8 +33,8 @@ pub struct Proposal {
     pub position: Position,
     /// The entry, as the log stores it.
     pub entry: Encoded,
-    /// The submissions that had no effect, with the reasons.
-    pub refused: Vec<(SubmissionId, Refusal)>,
+    /// The commit requests that had no effect, with the reasons.
+    pub refused: Vec<(CommitRequestId, Refusal)>,
     /// The last position that the workers can do without.
     pub floor: Position,
     /// The voters from here on, if the entry changes them.
@@ -49,7 +49,7 @@ impl fmt::Display for Proposal {
     }
 }
 
-/// The leader's judge of submissions, for one term.
+/// The leader's judge of commit requests, for one term.
 pub struct Checker {
     /// The state and position after the last proposal.
     state: Arc<ClusterState>,
@@ -73,7 +73,7 @@ struct Batch<'a> {
     span: Span,
     /// The indexes that were dropped within the memory of the history.
     dropped: Vec<Arc<Index>>,
-    refused: Vec<(SubmissionId, Refusal)>,
+    refused: Vec<(CommitRequestId, Refusal)>,
 }
 
 impl Checker {
@@ -169,9 +169,9 @@ impl Batch<'_> {
         }
         let verdict = match envelope.is_withdrawn {
             true => Err(Refusal::withdrawn()),
-            false => {
-                self.admit(envelope.submission.decode()?, envelope.born).map(|()| self.span.last)
-            }
+            false => self
+                .admit(envelope.commit_request.decode()?, envelope.born)
+                .map(|()| self.span.last),
         };
         match &verdict {
             Ok(_) => self.entry.ids.push(id),
@@ -182,64 +182,64 @@ impl Batch<'_> {
         Some(verdict)
     }
 
-    /// Adds a submission to the entry, or leaves everything as it was.
-    fn admit(&mut self, mut submission: Submission, born: Position) -> Result<(), Refusal> {
-        self.check_own_locks(&mut submission)?;
+    /// Adds a commit request to the entry, or leaves everything as it was.
+    fn admit(&mut self, mut commit_request: CommitRequest, born: Position) -> Result<(), Refusal> {
+        self.check_own_locks(&mut commit_request)?;
         let mut conflict =
-            self.conflict(&submission).filter(|_| !Bug::SkipConflictCheck.is_planted());
+            self.conflict(&commit_request).filter(|_| !Bug::SkipConflictCheck.is_planted());
         if conflict.is_some()
             && let Some(amended) =
-                self.checker.latest.amend(&submission, &self.checker.state.catalog)
+                self.checker.latest.amend(&commit_request, &self.checker.state.catalog)
             && self.conflict(&amended).is_none()
         {
-            (submission.changes, conflict) = (amended.changes, None);
+            (commit_request.changes, conflict) = (amended.changes, None);
         }
         if let Some(at) = conflict {
             return Err(Refusal::Conflict { at });
         }
-        self.check_others_locks(&submission, born)?;
+        self.check_others_locks(&commit_request, born)?;
         let Checker { state, position, space, .. } = &mut *self.checker;
         let mut state = state.clone();
         // Rows that abort a migration need only that it is never published.
-        if !submission.changes.is_empty() {
-            submission.commands.retain(|command| {
+        if !commit_request.changes.is_empty() {
+            commit_request.commands.retain(|command| {
                 !matches!(command, Command::Abort(id, _)
                     if !state.migrations.contains_key(id) && state.abort_reason(*id).is_some())
             });
         }
-        for command in &submission.commands {
+        for command in &commit_request.commands {
             state.check(command).map_err(Refusal::Rejected)?;
             Arc::make_mut(&mut state).apply_command(command);
         }
-        space.admit(&submission, &state, (born, *position))?;
-        self.release_locks(&submission);
-        self.span.migrate(&submission.commands, &state);
+        space.admit(&commit_request, &state, (born, *position))?;
+        self.release_locks(&commit_request);
+        self.span.migrate(&commit_request.commands, &state);
         // No one else dropped a table that is missing here, or there would have been a conflict.
-        submission.changes.retain(|change| state.catalog.table(change.table).is_some());
+        commit_request.changes.retain(|change| state.catalog.table(change.table).is_some());
         self.span.edit(&self.checker.state.catalog, &state.catalog);
         self.dropped.extend(self.span.dropped.iter().cloned());
         let indexes = (&*state.catalog, &self.dropped[..]);
-        self.span.write(&submission.changes, indexes, self.history.max_tokens());
+        self.span.write(&commit_request.changes, indexes, self.history.max_tokens());
         // A new catalog may give a table other columns, or other rows.
         if state.catalog.version() != self.checker.state.catalog.version() {
             self.checker.latest = LatestRows::default();
         }
-        self.checker.latest.record(&submission.changes, &state.catalog);
+        self.checker.latest.record(&commit_request.changes, &state.catalog);
         self.checker.state = state;
-        self.entry.commands.append(&mut submission.commands);
-        self.entry.notifications.append(&mut submission.notifications);
-        self.changes.append(&mut submission.changes);
-        self.hints.extend_from_slice(&submission.hints);
+        self.entry.commands.append(&mut commit_request.commands);
+        self.entry.notifications.append(&mut commit_request.notifications);
+        self.changes.append(&mut commit_request.changes);
+        self.hints.extend_from_slice(&commit_request.hints);
         Ok(())
     }
 
-    /// The last write after the snapshot to anything that the submission depends on. That includes
+    /// The last write after the snapshot to anything that the commit request depends on. That includes
     /// the definition of every table that it writes, and as a rule of those that it reads.
-    fn conflict(&self, submission: &Submission) -> Option<Position> {
-        let (snapshot, catalog) = (submission.snapshot, &self.checker.state.catalog);
-        if submission.reads.is_empty()
-            && submission.changes.is_empty()
-            && submission.relations.is_empty()
+    fn conflict(&self, commit_request: &CommitRequest) -> Option<Position> {
+        let (snapshot, catalog) = (commit_request.snapshot, &self.checker.state.catalog);
+        if commit_request.reads.is_empty()
+            && commit_request.changes.is_empty()
+            && commit_request.relations.is_empty()
         {
             return None;
         }
@@ -247,7 +247,7 @@ impl Batch<'_> {
             return Some(self.history.writes_known_after());
         }
         let spans = || self.after(snapshot);
-        // An object that is missing was dropped since, unless it is the submission's own creation.
+        // An object that is missing was dropped since, unless it is the commit request's own creation.
         let missing = || spans().map(|span| span.catalog).max();
         let schema = |table: TableId| match catalog.table(table) {
             Some(_) => spans().find_map(|span| span.schemas.get(&table).copied()),
@@ -255,16 +255,17 @@ impl Batch<'_> {
         };
         let any_row = |table: TableId| spans().find_map(|span| span.tables.get(&table).copied());
 
-        let mut tables: Vec<TableId> = submission.changes.iter().map(|c| c.table).collect();
-        let mut last = self.change_of_relations(submission);
+        let mut tables: Vec<TableId> = commit_request.changes.iter().map(|c| c.table).collect();
+        let mut last = self.change_of_relations(commit_request);
         let mut depend = |table: TableId, written: Option<Position>| {
             tables.extend(
-                (!submission.reads_any_schema || catalog.table(table).is_none()).then_some(table),
+                (!commit_request.reads_any_schema || catalog.table(table).is_none())
+                    .then_some(table),
             );
-            last = last.max(written.filter(|&at| at > submission.read_at(table)));
+            last = last.max(written.filter(|&at| at > commit_request.read_at(table)));
         };
         let mut steps = Steps::default();
-        for read in &submission.reads {
+        for read in &commit_request.reads {
             match read {
                 Read::Schema(table) => depend(*table, None),
                 Read::Table(table) => depend(*table, any_row(*table)),
@@ -283,7 +284,7 @@ impl Batch<'_> {
                                     catalog,
                                     index,
                                     range,
-                                    since: submission.read_at(index.table),
+                                    since: commit_request.read_at(index.table),
                                 };
                                 written =
                                     written.and_then(|at| self.written_in(&search, at, &mut steps));
@@ -312,11 +313,11 @@ impl Batch<'_> {
         Some(writes.last_write(search, steps)?.min(at))
     }
 
-    /// Where one of the submission's relations was last changed or dropped, or is locked against it. Workers
+    /// Where one of the commit request's relations was last changed or dropped, or is locked against it. Workers
     /// wait for locks, so this stops only a transaction whose worker was passed over for its silence.
-    fn change_of_relations(&self, submission: &Submission) -> Option<Position> {
-        let (Submission { relations, snapshot, commands, .. }, state) =
-            (submission, &self.checker.state);
+    fn change_of_relations(&self, commit_request: &CommitRequest) -> Option<Position> {
+        let (CommitRequest { relations, snapshot, commands, .. }, state) =
+            (commit_request, &self.checker.state);
         let mut locks = state.locks.all().iter();
         if locks.any(|it| {
             relations.conflicts_with(&it.held) && !commands.contains(&Command::Unlock(it.owner))

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::sync::Arc;
 
-use weir_cluster::{ClusterState, Entry, SubmissionId};
+use weir_cluster::{ClusterState, CommitRequestId, Entry};
 use weir_plan::Catalog;
 use weir_plan::Index;
 use weir_types::{IndexId, Position, TableId};
@@ -68,7 +68,7 @@ impl History {
     pub fn record(
         &mut self,
         entry: &Entry,
-        refused: &[(SubmissionId, Refusal)],
+        refused: &[(CommitRequestId, Refusal)],
         step_micros: i64,
         before: &Catalog,
         state: &ClusterState,

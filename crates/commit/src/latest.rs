@@ -1,9 +1,9 @@
-//! The latest versions of the rows that changed last, on which the leader redoes an amendment that a rival has outrun.
+//! The latest versions of the rows that changed last, on which the leader redoes a redo that a rival has outrun.
 //!
 //! A checker sees every change after its start, so a row that is here is that row as of the end of
 //! the log. One that is not here costs its writer a conflict, and is here after the retry.
 
-use weir_cluster::Submission;
+use weir_cluster::CommitRequest;
 use weir_plan::{Catalog, Read};
 use weir_types::{Change, HashMap, HashSet, PackedRow};
 
@@ -41,7 +41,7 @@ impl LatestRows {
                 self.young.remove(&token);
                 continue;
             }
-            // A copy, since the row may share the memory of its whole submission.
+            // A copy, since the row may share the memory of its whole commit request.
             let copy = |row: &PackedRow| PackedRow::from_bytes(row.as_bytes().to_vec());
             self.young.insert(token, change.after.as_ref().map(copy));
             self.young_bytes += bytes;
@@ -56,18 +56,22 @@ impl LatestRows {
         self.young.get(&token).or_else(|| self.old.get(&token))
     }
 
-    /// The submission with its amendments redone on the rows that are here, which it then no longer
+    /// The commit request with its redos redone on the rows that are here, which it then no longer
     /// counts as having read. `None` if there are none, or one would end differently.
-    pub fn amend(&self, submission: &Submission, catalog: &Catalog) -> Option<Submission> {
+    pub fn amend(
+        &self,
+        commit_request: &CommitRequest,
+        catalog: &Catalog,
+    ) -> Option<CommitRequest> {
         let (mut redone, mut changes, mut reads) = (HashSet::default(), Vec::new(), Vec::new());
-        for amendment in &submission.amendments {
-            let table = catalog.table(amendment.table)?;
-            let token = Token::new(table.primary, amendment.key.as_bytes());
+        for redo in &commit_request.redos {
+            let table = catalog.table(redo.table)?;
+            let token = Token::new(table.primary, redo.key.as_bytes());
             let Some(Some(before)) = self.get(token) else {
                 continue;
             };
             (before.width() == table.published_width()).then_some(())?;
-            let after = table.pack(&amendment.redo(table, &table.unpack(before.as_bytes()))?);
+            let after = table.pack(&redo.redo(table, &table.unpack(before.as_bytes()))?);
             if after != *before {
                 changes.push(Change {
                     table: table.id,
@@ -82,21 +86,23 @@ impl LatestRows {
             return None;
         }
         let stands = |token: Option<Token>| token.is_none_or(|token| !redone.contains(&token));
-        let others = submission.changes.iter().filter(|change| stands(token_of(change, catalog)));
+        let others =
+            commit_request.changes.iter().filter(|change| stands(token_of(change, catalog)));
         changes.extend(others.cloned());
-        let others = submission.reads.iter().filter(|read| match read {
+        let others = commit_request.reads.iter().filter(|read| match read {
             Read::Key(index, key) => stands(Some(Token::new(*index, key.as_bytes()))),
             Read::Table(_) | Read::Schema(_) | Read::Presence(..) | Read::Range(..) => true,
         });
         reads.extend(others.cloned());
-        let (relations, commands) = (submission.relations.clone(), submission.commands.clone());
-        let empty = Submission::new(submission.id, submission.snapshot);
-        Some(Submission {
+        let (relations, commands) =
+            (commit_request.relations.clone(), commit_request.commands.clone());
+        let empty = CommitRequest::new(commit_request.id, commit_request.snapshot);
+        Some(CommitRequest {
             reads,
             changes,
             relations,
             commands,
-            confirmed: submission.confirmed.clone(),
+            confirmed: commit_request.confirmed.clone(),
             ..empty
         })
     }

@@ -10,13 +10,13 @@ use std::collections::{BTreeSet, VecDeque};
 use weir_plan::{Catalog, Changes, Index, KeyRange, RowOrder};
 use weir_types::{Change, HashMap, IndexId, Key, Position};
 
-/// How many entries may be searched, and rows sorted, for one submission. Each takes about 0.1 µs.
+/// How many entries may be searched, and rows sorted, for one commit request. Each takes about 0.1 µs.
 const MAX_STEPS: usize = 1 << 15;
 /// About what an entry takes besides its rows, and what a key takes in a tree.
 const ENTRY_BYTES: usize = 512;
 const KEY_BYTES: usize = 2 * size_of::<Key>();
 
-/// The work that one submission's ranges may still take.
+/// The work that one commit request's ranges may still take.
 pub struct Steps(usize);
 
 impl Default for Steps {

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use weir_cluster::{ClusterState, Placement, Replica, Room, Submission, WorkerId};
+use weir_cluster::{ClusterState, CommitRequest, Placement, Replica, Room, WorkerId};
 use weir_plan::Catalog;
 use weir_types::{Change, Error, PackedRow, Position, SqlState};
 
@@ -79,14 +79,14 @@ impl Space {
         self.surely_fits = of_shards.min().unwrap_or(u64::MAX);
     }
 
-    /// Counts a submission that is to take effect at `position`, with `state` after it, unless it does not fit.
+    /// Counts a commit request that is to take effect at `position`, with `state` after it, unless it does not fit.
     pub fn admit(
         &mut self,
-        submission: &Submission,
+        commit_request: &CommitRequest,
         state: &ClusterState,
         (born, position): (Position, Position),
     ) -> Result<(), Refusal> {
-        let changes = || submission.changes.iter();
+        let changes = || commit_request.changes.iter();
         let mut bytes: u64 = changes().map(|change| rough_size(change, &state.catalog)).sum();
         if bytes == 0 {
             return Ok(());
@@ -94,7 +94,7 @@ impl Space {
         if self.admitted + bytes > self.surely_fits {
             let needs = needs(changes(), state);
             let is_overdue = position.0 > born.max(self.start).0 + MAX_DEFERRED_ENTRIES;
-            self.check(&needs, submission.needs_room(), is_overdue, &state.placement)?;
+            self.check(&needs, commit_request.needs_room(), is_overdue, &state.placement)?;
             bytes = needs.into_values().max().unwrap_or(0);
         }
         self.admitted += bytes;

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::{Backfill, ClusterState, Command, SubmissionId};
+use weir_cluster::{Backfill, ClusterState, Command, CommitRequestId};
 use weir_plan::{Catalog, Constraint, Index, LockMode, ObjectId, Read, Relations, Table};
 use weir_planted::Bug;
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
@@ -94,7 +94,7 @@ pub struct Span {
     pub dropped: Vec<Arc<Index>>,
     /// For each of `tables`, unless they have been shed.
     pub tokens: HashMap<TableId, HashMap<Token, Position>>,
-    pub verdicts: HashMap<SubmissionId, Verdict>,
+    pub verdicts: HashMap<CommitRequestId, Verdict>,
 }
 
 impl Span {

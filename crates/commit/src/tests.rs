@@ -10,13 +10,13 @@ mod space;
 use std::sync::Arc;
 
 use weir_cluster::{
-    Adjustment, Backfill, ClusterState, Command, Entry, Migration, MigrationId, Submission,
-    SubmissionId,
+    Adjustment, Backfill, ClusterState, Command, CommitRequest, CommitRequestId, Entry, Migration,
+    MigrationId,
 };
 use weir_expr::Expr;
 use weir_plan::{
-    Amendment, Column, Constraint, Edit, ForeignKey, Index, Object, ObjectId, Read,
-    ReferentialAction, Revision, Table,
+    Column, Constraint, Edit, ForeignKey, Index, Object, ObjectId, Read, Redo, ReferentialAction,
+    Revision, Table,
 };
 use weir_types::{
     Change, Error, IndexId, Key, PackedRow, Position, SqlState, TableId, Type, Value,
@@ -98,7 +98,7 @@ struct Log {
     last_entry: Entry,
     /// Every committed change, in order.
     changes: Vec<Change>,
-    submissions: u64,
+    commit_requests: u64,
 }
 
 impl Log {
@@ -111,7 +111,7 @@ impl Log {
             uncommitted: Vec::new(),
             last_entry: Entry::default(),
             changes: Vec::new(),
-            submissions: 0,
+            commit_requests: 0,
         };
         log.command(Command::Init { id: 1, voters: vec![], workers: 1 });
         log.command(Command::Adjust {
@@ -129,13 +129,13 @@ impl Log {
     }
 
     /// A transaction on the present snapshot.
-    fn begin(&mut self, reads: Vec<Read>, changes: Vec<Change>) -> Submission {
-        self.submissions += 1;
-        let id = SubmissionId { origin: 1, sequence: self.submissions };
-        Submission { reads, changes, ..Submission::new(id, self.history.last()) }
+    fn begin(&mut self, reads: Vec<Read>, changes: Vec<Change>) -> CommitRequest {
+        self.commit_requests += 1;
+        let id = CommitRequestId { origin: 1, sequence: self.commit_requests };
+        CommitRequest { reads, changes, ..CommitRequest::new(id, self.history.last()) }
     }
 
-    fn propose(&mut self, batch: &[&Submission]) -> Vec<Verdict> {
+    fn propose(&mut self, batch: &[&CommitRequest]) -> Vec<Verdict> {
         let envelopes: Vec<_> = batch.iter().map(|s| Envelope::new(s, s.snapshot)).collect();
         let (proposal, verdicts) =
             self.checker.propose(&self.history, &envelopes, self.time, Position(0));
@@ -158,20 +158,21 @@ impl Log {
         }
     }
 
-    fn submit(&mut self, submission: &Submission) -> Verdict {
-        let verdict = self.propose(&[submission]).remove(0);
+    fn submit(&mut self, commit_request: &CommitRequest) -> Verdict {
+        let verdict = self.propose(&[commit_request]).remove(0);
         self.commit();
         verdict
     }
 
     fn write(&mut self, changes: Vec<Change>) -> Position {
-        let submission = self.begin(vec![], changes);
-        self.submit(&submission).unwrap()
+        let commit_request = self.begin(vec![], changes);
+        self.submit(&commit_request).unwrap()
     }
 
     fn command(&mut self, command: Command) -> Position {
-        let submission = Submission { commands: vec![command], ..self.begin(vec![], vec![]) };
-        self.submit(&submission).unwrap()
+        let commit_request =
+            CommitRequest { commands: vec![command], ..self.begin(vec![], vec![]) };
+        self.submit(&commit_request).unwrap()
     }
 
     fn declare(&mut self, edits: Vec<Edit>) -> Position {
@@ -298,11 +299,11 @@ fn a_new_leader_keeps_what_was_committed_and_forgets_the_rest() {
 }
 
 #[test]
-fn a_late_copy_of_a_refused_submission_is_refused_again() {
+fn a_late_copy_of_a_refused_commit_request_is_refused_again() {
     let mut log = Log::new(PLENTY);
     let base = log.state.catalog.version() + 1;
     let commands = vec![Command::Declare { base, edits: vec![], migration: None }];
-    let premature = Submission { commands, ..log.begin(vec![], vec![]) };
+    let premature = CommitRequest { commands, ..log.begin(vec![], vec![]) };
     let refusal = log.submit(&premature).unwrap_err();
     log.declare(vec![]);
     log.fail_over();
@@ -310,7 +311,7 @@ fn a_late_copy_of_a_refused_submission_is_refused_again() {
 }
 
 #[test]
-fn a_submission_older_than_the_verdicts_is_never_rerun() {
+fn a_commit_request_older_than_the_verdicts_is_never_rerun() {
     let mut log = Log::new(PLENTY);
     let write = log.begin(vec![], vec![insert(VOTES, [1, 0, 0])]);
     let verdict = log.submit(&write);
@@ -327,7 +328,7 @@ fn a_long_transaction_conflicts_only_if_its_tables_were_written() {
     let old = [PRIMARY, OTHER_PRIMARY].map(|index| log.begin(vec![key(index, &[1])], vec![]));
     let at = log.write(vec![insert(VOTES, [1, 0, 0])]);
     log.idle(70);
-    let envelopes = old.map(|submission| Envelope::new(&submission, log.history.last()));
+    let envelopes = old.map(|commit_request| Envelope::new(&commit_request, log.history.last()));
     let (proposal, verdicts) = log.checker.propose(&log.history, &envelopes, 0, Position(0));
     assert_eq!(verdicts, [Some(Err(Refusal::Conflict { at })), Some(Ok(proposal.position))]);
 }
@@ -431,7 +432,7 @@ fn a_read_through_a_dropped_index_meets_just_the_writes_to_its_key() {
 
     // Once its keys are no longer recorded, any write to the table may have been to this one.
     log.idle(70);
-    let slow = Submission { snapshot: log.history.last(), ..slow };
+    let slow = CommitRequest { snapshot: log.history.last(), ..slow };
     let at = log.write(vec![insert(VOTES, [1, 5, 0])]);
     assert_eq!(log.submit(&slow), Err(Refusal::Conflict { at }));
 }
@@ -451,7 +452,7 @@ fn an_index_that_was_dropped_long_ago_fails_no_reader_of_a_quiet_table() {
 fn reads_can_be_confirmed_across_a_new_column_but_not_across_a_truncation() {
     let mut log = Log::new(PLENTY);
     let mut validation =
-        |read| Submission { reads_any_schema: true, ..log.begin(vec![read], vec![]) };
+        |read| CommitRequest { reads_any_schema: true, ..log.begin(vec![read], vec![]) };
     let [early, by_key, by_lost_key, whole] =
         [key(PRIMARY, &[1]), key(PRIMARY, &[1]), key(BY_STORY, &[1]), Read::Table(VOTES)]
             .map(&mut validation);
@@ -475,7 +476,7 @@ fn a_transaction_may_fill_the_table_that_it_creates() {
     let (id, base) = (TableId(20_019), log.state.catalog.version());
     let edits = vec![table(id, NEW_INDEX).into(), index(NEW_INDEX, id, &[0], true)];
     let commands = vec![Command::Declare { base, edits, migration: None }];
-    let create = Submission { commands, ..log.begin(vec![], vec![insert(id, [1, 0, 0])]) };
+    let create = CommitRequest { commands, ..log.begin(vec![], vec![insert(id, [1, 0, 0])]) };
     assert!(log.submit(&create).is_ok());
     assert_eq!(Vec::from_iter(log.last_entry.changes.iter()), create.changes);
 }
@@ -497,7 +498,7 @@ fn a_writer_that_looked_in_an_incomplete_unique_index_cannot_commit_once_it_is_c
 #[test]
 fn a_withdrawal_is_a_verdict_unless_it_comes_too_late() {
     let mut log = Log::new(1 << 20);
-    let withdraw = |log: &mut Log, it: &Submission| {
+    let withdraw = |log: &mut Log, it: &CommitRequest| {
         let envelope = Envelope { is_withdrawn: true, ..Envelope::new(it, it.snapshot) };
         let (proposal, mut verdicts) =
             log.checker.propose(&log.history, &[envelope], log.time, Position(0));
@@ -514,7 +515,7 @@ fn a_withdrawal_is_a_verdict_unless_it_comes_too_late() {
 }
 
 #[test]
-fn an_amendment_is_redone_only_on_a_row_that_is_known_to_be_the_latest() {
+fn an_redo_is_redone_only_on_a_row_that_is_known_to_be_the_latest() {
     let update = |from: i64, to: Option<i64>| Change {
         table: OTHER,
         before: Some(row([1, 0, from])),
@@ -523,9 +524,9 @@ fn an_amendment_is_redone_only_on_a_row_that_is_known_to_be_the_latest() {
     let increment = |log: &mut Log, from: i64| {
         let assignments = Some(vec![(2, Expr::Column(2).plus(Expr::literal(1_i64)))]);
         let revisions = vec![Revision { filter: Expr::TRUE, assignments }];
-        let amendments = vec![Amendment { table: OTHER, key: Key::of([Value::Int(1)]), revisions }];
+        let redos = vec![Redo { table: OTHER, key: Key::of([Value::Int(1)]), revisions }];
         let reads = vec![key(OTHER_PRIMARY, &[1]), key(PRIMARY, &[7, 7])];
-        Submission { amendments, ..log.begin(reads, vec![update(from, Some(from + 1))]) }
+        CommitRequest { redos, ..log.begin(reads, vec![update(from, Some(from + 1))]) }
     };
     let is_conflict = |verdict| matches!(verdict, Err(Refusal::Conflict { .. }));
     let mut log = Log::new(PLENTY);
@@ -562,7 +563,7 @@ fn rows_that_abort_a_migration_commit_unless_it_has_been_published() {
         let id = MigrationId::declared_on(base);
         log.command(if is_published { Command::Publish(id) } else { abort(id) });
         let rows = vec![insert(VOTES, [is_published.into(), 1, 1])];
-        let commit = Submission { commands: vec![abort(id)], ..log.begin(vec![], rows) };
+        let commit = CommitRequest { commands: vec![abort(id)], ..log.begin(vec![], rows) };
         assert_eq!(log.submit(&commit).is_err(), is_published);
     }
 }

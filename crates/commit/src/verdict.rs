@@ -1,13 +1,13 @@
 //! A request to commit as it travels, and the leader's answer to it.
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::{Command, Stamp, Submission, SubmissionId};
+use weir_cluster::{Command, CommitRequest, CommitRequestId, Stamp};
 use weir_types::{Error, Position, SqlState};
 
 use crate::encoded::Encoded;
 use crate::locks::Lock;
 
-/// Why a submission has no position.
+/// Why a commit request has no position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     /// Something that it read has changed. It had no effect.
@@ -22,7 +22,7 @@ pub enum Refusal {
     /// It may have taken effect, or may yet.
     Unknown,
     /// It has no verdict yet, because of a read lock or a new leader's grace, or since the room on the disks is in doubt. A
-    /// [`Stream`](crate::Stream) never gives this out, but sends the submission again.
+    /// [`Stream`](crate::Stream) never gives this out, but sends the commit request again.
     Deferred,
     /// It would change rows that others have locked. It had no effect, and must wait for these locks.
     Locked(Vec<Lock>),
@@ -31,7 +31,7 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    /// That of a submission which its sender has withdrawn.
+    /// That of a commit request which its sender has withdrawn.
     pub fn withdrawn() -> Refusal {
         Refusal::Rejected(Error::new(SqlState::QUERY_CANCELED, "the write was withdrawn"))
     }
@@ -66,14 +66,14 @@ impl From<Refusal> for Error {
     }
 }
 
-/// What became of a submission.
+/// What became of a commit request.
 pub type Verdict = Result<Position, Refusal>;
 
-/// A submission, with what must be known about it without decoding it.
+/// A commit request, with what must be known about it without decoding it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Envelope {
     /// The same for every copy that is sent.
-    pub id: SubmissionId,
+    pub id: CommitRequestId,
     /// A position committed before the first copy was sent.
     pub born: Position,
     /// Any verdict on it comes later than this. It moves on from `born` with each deferral, so that
@@ -88,16 +88,16 @@ pub struct Envelope {
     pub is_withdrawn: bool,
     /// Whether it ends a transaction that has locks.
     pub releases_locks: bool,
-    /// The [`Submission`].
-    pub submission: Encoded,
+    /// The [`CommitRequest`].
+    pub commit_request: Encoded,
 }
 
 impl Envelope {
-    /// Encodes a submission that is first sent after `born` was committed.
-    pub fn new(submission: &Submission, born: Position) -> Self {
-        let has_commands = submission.commands.iter().any(Command::comes_alone);
-        let releases_locks = submission.holder.is_some_and(|it| it.has_locks && it.ends);
-        let (id, submission) = (submission.id, Encoded::of(submission));
+    /// Encodes a commit request that is first sent after `born` was committed.
+    pub fn new(commit_request: &CommitRequest, born: Position) -> Self {
+        let has_commands = commit_request.commands.iter().any(Command::comes_alone);
+        let releases_locks = commit_request.holder.is_some_and(|it| it.has_locks && it.ends);
+        let (id, commit_request) = (commit_request.id, Encoded::of(commit_request));
         Self {
             id,
             born,
@@ -106,7 +106,7 @@ impl Envelope {
             has_commands,
             is_withdrawn: false,
             releases_locks,
-            submission,
+            commit_request,
         }
     }
 }

@@ -18,7 +18,7 @@ use weir_plan::{Prefix, Range};
 use weir_store::Shards;
 use weir_types::{Budget, FixedState, Position, fuel};
 
-use crate::aside::AsideThreads;
+use crate::blocking::BlockingPool;
 use crate::cache::Cache;
 use crate::cell::{Cell, CellId};
 use crate::filter::Filter;
@@ -87,7 +87,7 @@ impl Cells {
         host: &Host,
         (stream, shards): (Stream, Shards),
         (bytes, budget): (usize, Budget),
-        aside: Arc<AsideThreads>,
+        blocking: Arc<BlockingPool>,
         tuning: Tuning,
     ) -> Cells {
         let (head, filter) = (stream.head().outline(), Arc::new(Filter::new(bytes)));
@@ -98,7 +98,7 @@ impl Cells {
             versions,
             metrics: Metrics::register(host),
             upqueries: Upqueries::default(),
-            keeper: Keeper::new(host, shards.cores(), aside),
+            keeper: Keeper::new(host, shards.cores(), blocking),
             filter,
             upcoming: Upcoming::default(),
             hints: RwLock::new(Hints::new(bytes)),

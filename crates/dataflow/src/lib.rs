@@ -4,7 +4,7 @@
 //! that pay for themselves, and every other key is a hole, which a read fills by an upquery.
 
 mod amend;
-mod aside;
+mod blocking;
 mod bridge;
 mod cache;
 mod cell;
@@ -34,7 +34,7 @@ mod upcoming;
 mod upquery;
 mod version;
 
-pub use crate::aside::{AsideThreads, Movable};
+pub use crate::blocking::{BlockingPool, Movable};
 pub use crate::cache::{Cache, Weigh};
 pub use crate::cells::{Cells, Tuning};
 pub use crate::head::Version;

@@ -3,7 +3,7 @@
 //! An expression cannot wait, but a sequence may have to ask the log. So whoever is about to
 //! evaluate expressions over some rows first stocks every value that they could draw.
 //!
-//! A row that proves too costly is evaluated again, aside. What it took the first time is put back, and it
+//! A row that proves too costly is evaluated again, on the blocking pool. What it took the first time is put back, and it
 //! takes the same again. Otherwise a sequence would skip, and chance would favour the cheap outcomes.
 //! A batch whose client has seen some of its replies also takes the same again, from a [`Recording`].
 //! So does an autocommit `INSERT` that is run again, or its ids would have gaps that its client has done nothing to cause.

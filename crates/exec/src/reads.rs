@@ -3,7 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_plan::{Amendment, Catalog, Index, KeyRange, Read, Revision};
+use weir_plan::{Catalog, Index, KeyRange, Read, Redo, Revision};
 use weir_types::{Budget, IndexId, Key, Lease, TableId};
 
 /// Past this many keys, a query's reads are recorded as reads of whole tables.
@@ -155,7 +155,7 @@ impl Reads {
     }
 
     /// The rows that nothing but their revisions can have seen or changed.
-    pub fn amendments(&self, catalog: &Catalog) -> Vec<Amendment> {
+    pub fn redos(&self, catalog: &Catalog) -> Vec<Redo> {
         if self.revisions.is_empty() {
             return Vec::new();
         }
@@ -172,14 +172,14 @@ impl Reads {
             }
         }));
         let revisions = self.revisions.clone().into_iter();
-        let amendment = |((table, key), revisions): ((TableId, Key), Vec<Revision>)| {
+        let redo = |((table, key), revisions): ((TableId, Key), Vec<Revision>)| {
             let reads = self.count(catalog.table(table)?.primary, &key) as usize;
-            (reads == revisions.len() && !searched.contains(&table)).then_some(Amendment {
+            (reads == revisions.len() && !searched.contains(&table)).then_some(Redo {
                 table,
                 key,
                 revisions,
             })
         };
-        revisions.filter_map(amendment).collect()
+        revisions.filter_map(redo).collect()
     }
 }

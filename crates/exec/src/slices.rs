@@ -2,12 +2,12 @@
 //!
 //! A slice ends when it has spent its [fuel](weir_types::fuel), however few rows that took. Other
 //! tasks run between slices, and that is also where a statement can be cancelled. Within one, large
-//! values are built on the statement's budget. A row that needs more than a slice is computed [aside].
+//! values are built on the statement's budget. A row that needs more than a slice is computed [on the blocking pool](blocking).
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_types::fuel::{self, Meter};
-use weir_types::{Lease, Result, aside};
+use weir_types::{Lease, Result, blocking};
 
 use crate::limits::BATCH_ROWS;
 use crate::scope::Shared;
@@ -33,26 +33,26 @@ impl Shared {
         }
     }
 
-    /// Like [`metered`](Self::metered), but `work` is done again aside if it proves long. It must change nothing.
+    /// Like [`metered`](Self::metered), but `work` is done again on the blocking pool if it proves long. It must change nothing.
     pub async fn compute<T>(&self, mut work: impl FnMut() -> Result<T>) -> Result<(T, Lease)> {
         if let Some(outcome) =
             self.attempt(|| fuel::attempt(fuel::SLICE, || self.metered(&mut work)))
         {
             return outcome;
         }
-        aside::run(|| self.metered(work)).await
+        blocking::run(|| self.metered(work)).await
     }
 
     /// Does `work` for each item, in as many slices as that takes.
     ///
-    /// An item that proves costly is begun again, aside. So `work` must change nothing until it has evaluated
+    /// An item that proves costly is begun again, on the blocking pool. So `work` must change nothing until it has evaluated
     /// all its expressions. If it overlooks their errors, `fuel::spend(0)` must confirm that none was cut short.
     pub async fn for_each<T: Copy>(
         &self,
         items: impl IntoIterator<Item = T>,
         mut work: impl FnMut(T) -> Result<()>,
     ) -> Result<()> {
-        let (mut items, mut is_aside) = (items.into_iter().peekable(), false);
+        let (mut items, mut is_blocking) = (items.into_iter().peekable(), false);
         while items.peek().is_some() {
             self.yield_if_due().await;
             // It says whether it has stopped at a costly item.
@@ -62,7 +62,7 @@ impl Shared {
                     && let Some(&item) = items.peek()
                 {
                     fuel::count(ROW_FUEL);
-                    let outcome = match is_aside {
+                    let outcome = match is_blocking {
                         true => Some(work(item)),
                         false => self.attempt(|| fuel::attempt_change(fuel::SLICE, || work(item))),
                     };
@@ -72,8 +72,8 @@ impl Shared {
                 }
                 Ok(false)
             };
-            (is_aside, _) = match is_aside {
-                true => aside::run(|| self.metered(slice)).await?,
+            (is_blocking, _) = match is_blocking {
+                true => blocking::run(|| self.metered(slice)).await?,
                 false => self.metered(slice)?,
             };
         }

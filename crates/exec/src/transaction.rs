@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use weir_expr::Context;
-use weir_plan::{Amendment, Catalog, Query, Read, Sequence, SequenceState};
+use weir_plan::{Catalog, Query, Read, Redo, Sequence, SequenceState};
 use weir_types::{Change, Lease, Result, Row, SequenceId, TableId, Value};
 
 use crate::deferral::{Modes, Suspects};
@@ -357,10 +357,10 @@ impl Transaction {
     }
 
     /// The rows that the log may update afresh if they have changed.
-    pub fn amendments(&self) -> Vec<Amendment> {
+    pub fn redos(&self) -> Vec<Redo> {
         let Scope { shared, catalog, .. } = &self.scope;
         match Arc::ptr_eq(catalog, &shared.stored) {
-            true => shared.reads.lock().amendments(catalog),
+            true => shared.reads.lock().redos(catalog),
             false => Vec::new(),
         }
     }

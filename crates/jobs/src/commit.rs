@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep};
-use weir_cluster::{Command, Migration, MigrationId, Submission, Waiting, WaitingStatement};
+use weir_cluster::{Command, CommitRequest, Migration, MigrationId, Waiting, WaitingStatement};
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, LockMode, Relations};
 use weir_sql::ddl::check_size;
@@ -66,20 +66,20 @@ impl<'a> Race<'a> {
         Race { began: Instant::now(), contention, guard }
     }
 
-    /// Submits `command` ahead of all else in `submission`. Gives the position where they took effect,
+    /// Submits `command` ahead of all else in `commit_request`. Gives the position where they took effect,
     /// or `None` if they lost and had none.
     pub async fn run(
         &mut self,
         migrations: &Migrations,
         command: Command,
-        mut submission: Submission,
+        mut commit_request: CommitRequest,
     ) -> Result<Option<Position>> {
         // This is the last point at which a statement that is stopped is sure to have no effect.
         self.guard.check()?;
-        submission.commands.insert(0, command);
+        commit_request.commands.insert(0, command);
         let (stream, run) = (&migrations.0.stream, (self.began.elapsed(), Retry::Ours));
-        let submit = |submission| stream.submit_until(submission, self.guard.stopped());
-        match self.contention.contend(submission, run, (stream, self.guard), submit).await {
+        let submit = |commit_request| stream.submit_until(commit_request, self.guard.stopped());
+        match self.contention.contend(commit_request, run, (stream, self.guard), submit).await {
             Ok(position) => Ok(Some(position)),
             Err(Refusal::Conflict { .. }) => Ok(None),
             Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {
@@ -215,7 +215,7 @@ impl Migrations {
             let step = self.latest().await?;
             let mut draft = Draft::new(&step);
             // Finding what a view needs takes many plans.
-            let notices = guard.run_aside(|| stage(&mut draft, &step)).await?;
+            let notices = guard.run_blocking(|| stage(&mut draft, &step)).await?;
             let attempt = self.attempt(&draft, None, wait, race).await?;
             drop(turn);
             let mut is_left_to_cluster = matches!(attempt, Attempt::Blocked(_))
@@ -250,7 +250,7 @@ impl Migrations {
                     let (base, migration) = (Draft::new(&step), migration.clone());
                     let notice = Phases { edits: Vec::new(), migration }.declaration(&base);
                     let (mut race, empty) =
-                        (Race::new(contention, guard), self.empty_submission(step.position));
+                        (Race::new(contention, guard), self.empty_commit_request(step.position));
                     if let Some(at) = race.run(self, notice, empty).await? {
                         return Ok((Attempt::Declared(at), base, notices));
                     }
@@ -397,33 +397,33 @@ impl Migrations {
         }
         let origin = draft.origin().position;
         let has_used_schema = transaction.as_ref().is_some_and(|it| it.has_used_schema());
-        let mut submission = match transaction {
-            Some(transaction) => submission_of(transaction, None).await?,
-            None => self.empty_submission(origin),
+        let mut commit_request = match transaction {
+            Some(transaction) => commit_request_of(transaction, None).await?,
+            None => self.empty_commit_request(origin),
         };
         match (wait.predecessor(), &mut phases.migration) {
-            (Some(id), None) => submission.commands.push(Command::Publish(id)),
+            (Some(id), None) => commit_request.commands.push(Command::Publish(id)),
             (id, Some(migration)) => (migration.succeeds, migration.pid) = (id, wait.locks.pid()),
             (None, None) => {}
         }
-        let has_effects = !submission.changes.is_empty()
-            || !submission.commands.is_empty()
-            || !submission.notifications.is_empty();
+        let has_effects = !commit_request.changes.is_empty()
+            || !commit_request.commands.is_empty()
+            || !commit_request.notifications.is_empty();
         let is_held = phases.migration.is_some()
-            && (has_effects || has_used_schema || !submission.reads.is_empty());
-        submission.commands.extend(wait.locks.unlock());
+            && (has_effects || has_used_schema || !commit_request.reads.is_empty());
+        commit_request.commands.extend(wait.locks.unlock());
         let attempt = match &mut phases.migration {
             None if phases.edits.is_empty() && !has_effects => Some(Attempt::Done(origin)),
             Some(migration) if is_held => {
                 migration.holder = Some(self.0.endpoint.address().clone());
                 let hold = Hold::new(self, draft.migration_id());
                 let declared =
-                    race.run(self, phases.declaration(draft), self.empty_submission(origin));
+                    race.run(self, phases.declaration(draft), self.empty_commit_request(origin));
                 declared.await.map_err(harmless)?.map(|position| Attempt::Held(position, hold))
             }
             migration => {
                 let ending = if migration.is_some() { Attempt::Declared } else { Attempt::Done };
-                race.run(self, phases.declaration(draft), submission).await?.map(ending)
+                race.run(self, phases.declaration(draft), commit_request).await?.map(ending)
             }
         };
         Ok(attempt.unwrap_or(Attempt::Overtaken))
@@ -467,13 +467,13 @@ impl Migrations {
                 continue;
             }
             transaction.refresh(&step, hold.catalog_at(&step)?).await?;
-            let mut submission = submission_of(transaction, Some(hold.id)).await?;
-            submission.commands.extend(wait.locks.unlock());
+            let mut commit_request = commit_request_of(transaction, Some(hold.id)).await?;
+            commit_request.commands.extend(wait.locks.unlock());
             // An empty declaration has it refused unless the catalog is still the one that was checked.
             let base = step.state.catalog.version();
-            submission.commands.insert(0, Command::Publish(hold.id));
+            commit_request.commands.insert(0, Command::Publish(hold.id));
             let unchanged = Command::Declare { base, edits: Vec::new(), migration: None };
-            if let Some(position) = race.run(self, unchanged, submission).await? {
+            if let Some(position) = race.run(self, unchanged, commit_request).await? {
                 return Ok(position);
             }
         }
@@ -484,15 +484,15 @@ impl Migrations {
     pub(crate) async fn race(
         &self,
         command: Command,
-        submission: Submission,
+        commit_request: CommitRequest,
     ) -> Result<Option<Position>> {
         Race::new(&mut Contention::default(), &Guard::default())
-            .run(self, command, submission)
+            .run(self, command, commit_request)
             .await
     }
 
-    pub(crate) fn empty_submission(&self, snapshot: Position) -> Submission {
-        Submission::new(self.0.stream.next_id(), snapshot)
+    pub(crate) fn empty_commit_request(&self, snapshot: Position) -> CommitRequest {
+        CommitRequest::new(self.0.stream.next_id(), snapshot)
     }
 
     /// A position at which the migration declared at `declared` has been published.
@@ -552,18 +552,18 @@ impl Migrations {
 
 /// The reads and writes of a transaction that changes the schema, with its draws from the sequences
 /// that it made.
-async fn submission_of(
+async fn commit_request_of(
     transaction: &mut Committing,
     own: Option<MigrationId>,
-) -> Result<Submission> {
-    let mut submission = transaction.prepare(own).await?;
+) -> Result<CommitRequest> {
+    let mut commit_request = transaction.prepare(own).await?;
     let draws = transaction.transaction().private_draws().into_iter();
     let restart = |(sequence, state)| Command::Restart { sequence, state };
-    submission.commands.extend(draws.map(restart));
-    submission
+    commit_request.commands.extend(draws.map(restart));
+    commit_request
         .commands
         .extend(transaction.draft().into_iter().flat_map(Draft::fills).map(Command::Publish));
-    Ok(submission)
+    Ok(commit_request)
 }
 
 /// Keeps a migration from being taken for abandoned.

@@ -1,6 +1,6 @@
 //! The end of a migration: checking old rows, and publishing or aborting.
 
-use weir_cluster::{Command, MigrationId, Submission, abridged};
+use weir_cluster::{Command, CommitRequest, MigrationId, abridged};
 use weir_txn::follow::concurrent_change;
 use weir_txn::interrupt::Guard;
 use weir_txn::relation_locks::RelationLocks;
@@ -30,8 +30,8 @@ impl Migrations {
             }
         };
         let commands = [end].into_iter().chain(wait.locks.unlock()).collect();
-        let empty = self.empty_submission(self.0.stream.head().position);
-        self.0.stream.submit(Submission { commands, ..empty }).await?;
+        let empty = self.empty_commit_request(self.0.stream.head().position);
+        self.0.stream.submit(CommitRequest { commands, ..empty }).await?;
         wait.end().await;
         Ok(())
     }

@@ -1,14 +1,14 @@
 //! Which jobs a worker is to be doing, as a function of the cluster's state alone.
 //!
 //! No job is handed over. When the state gives it to another worker, one stops and the other starts
-//! from what the log says. If both run for a moment, the log refuses the loser's submission.
+//! from what the log says. If both run for a moment, the log refuses the loser's commit request.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_cluster::{ClusterState, Command, MigrationId, SubmissionId};
+use weir_cluster::{ClusterState, Command, CommitRequestId, MigrationId};
 use weir_net::Address;
 use weir_txn::follow::{concurrent_change, cut_off};
 use weir_txn::relation_locks::{LEASE, LockTable};
@@ -34,9 +34,9 @@ enum Job {
     /// Aborts a load whose worker stays down.
     GiveUp(MigrationId),
     /// Takes from a request for locks, at this turn, what its transaction has given up.
-    Correct(SubmissionId, u64),
+    Correct(CommitRequestId, u64),
     /// Ends the locks of a transaction whose worker is down.
-    Expire(SubmissionId),
+    Expire(CommitRequestId),
     /// Frees the indexes that overlapping changes each left to the other, and those that a learned read
     /// has replaced, in this catalog version.
     Sweep(u64),
@@ -98,7 +98,7 @@ impl Migrations {
         }
     }
 
-    async fn correct_locks(&self, owner: SubmissionId) -> Result<()> {
+    async fn correct_locks(&self, owner: CommitRequestId) -> Result<()> {
         let (head, table) = (self.0.stream.head(), self.0.gateway.lock_table());
         match head.state.locks.of(owner).and_then(|request| table.correction(request)) {
             Some(command) => self.submit(command).await,
@@ -107,7 +107,7 @@ impl Migrations {
     }
 
     /// A migration can take its locks again, so writers need not wait for the lease of its worker.
-    async fn expire_locks(&self, owner: SubmissionId) -> Result<()> {
+    async fn expire_locks(&self, owner: CommitRequestId) -> Result<()> {
         if self.0.stream.head().state.locks.of(owner).is_some_and(|request| request.is_explicit) {
             sleep(LEASE).await;
         }

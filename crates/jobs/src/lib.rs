@@ -30,7 +30,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
-use weir_cluster::{Command, MigrationId, Submission, abridged};
+use weir_cluster::{Command, CommitRequest, MigrationId, abridged};
 use weir_log::{Step, Stream};
 use weir_net::Endpoint;
 use weir_store::Shards;
@@ -42,7 +42,7 @@ use weir_txn::outcome::after_effect;
 use weir_txn::relation_locks::RelationLocks;
 use weir_txn::schema::draft::{Draft, Request};
 use weir_types::{Error, Notice, Position, Result, SqlState};
-use weir_views::AsideThreads;
+use weir_views::BlockingPool;
 
 pub use self::fill::{Filled, Filling};
 pub use self::load::Load;
@@ -62,7 +62,7 @@ struct Parts {
     grants: MemoryGrants,
     /// The most memory that this worker has for parsing one statement.
     parsing_bytes: usize,
-    aside: Arc<AsideThreads>,
+    blocking: Arc<BlockingPool>,
     /// Only one declaration can succeed on each version of the catalog, so a worker's take turns.
     turn: tokio::sync::Mutex<()>,
     /// The migrations that this worker's open transactions will publish.
@@ -84,7 +84,7 @@ impl Migrations {
             shards: gateway.shards().clone(),
             grants: shares.migrations.clone(),
             parsing_bytes: shares.trees.capacity(),
-            aside: gateway.aside().clone(),
+            blocking: gateway.blocking_pool().clone(),
             turn,
             held,
             learning,
@@ -161,7 +161,9 @@ impl Migrations {
         request.authorize(&step.state.catalog)?;
         let doomed = match step.state.migrations.is_empty() {
             true => Vec::new(),
-            false => guard.run_aside(|| Ok(Draft::new(&step).cancelled_by(&request.ddl))).await?,
+            false => {
+                guard.run_blocking(|| Ok(Draft::new(&step).cancelled_by(&request.ddl))).await?
+            }
         };
         Ok((
             if doomed.is_empty() { request } else { Request { ddl, statement: None, ..request } },
@@ -211,8 +213,8 @@ impl Migrations {
 
     /// Submits a command that depends on no rows.
     async fn submit(&self, command: Command) -> Result<()> {
-        let empty = self.empty_submission(self.0.stream.head().position);
-        self.0.stream.submit(Submission { commands: vec![command], ..empty }).await?;
+        let empty = self.empty_commit_request(self.0.stream.head().position);
+        self.0.stream.submit(CommitRequest { commands: vec![command], ..empty }).await?;
         Ok(())
     }
 
@@ -221,7 +223,7 @@ impl Migrations {
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> JoinHandle<T> {
-        tokio::spawn(self.0.aside.movable(None, Box::pin(work)))
+        tokio::spawn(self.0.blocking.movable(None, Box::pin(work)))
     }
 
     /// Runs `work` to its end even if the caller stops waiting.

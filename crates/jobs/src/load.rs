@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_cluster::{Absorption, Command, Loaded, Migration, MigrationId, Submission};
+use weir_cluster::{Absorption, Command, CommitRequest, Loaded, Migration, MigrationId};
 use weir_exec::{Lease, duplicate, orphan};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
@@ -58,9 +58,9 @@ pub struct Load {
 }
 
 impl Migrations {
-    fn validation(&self, observed: &Observed) -> Submission {
-        let empty = self.empty_submission(observed.snapshot);
-        Submission { reads: observed.reads.clone(), reads_any_schema: true, ..empty }
+    fn validation(&self, observed: &Observed) -> CommitRequest {
+        let empty = self.empty_commit_request(observed.snapshot);
+        CommitRequest { reads: observed.reads.clone(), reads_any_schema: true, ..empty }
     }
 
     /// Moves the snapshot up to the committed `position`, if the reads hold there and the relations are unchanged.
@@ -388,14 +388,17 @@ impl Load {
             let renewal = Phases { edits: edits.clone(), migration: None }.declaration(&draft);
             let commands = [renewal, absorption].into_iter().chain(locks.unlock()).collect();
             let relations = self.observed.relations.clone();
-            let mut submission =
-                Submission { commands, relations, ..migrations.validation(&self.observed) };
-            submission
+            let mut commit_request =
+                CommitRequest { commands, relations, ..migrations.validation(&self.observed) };
+            commit_request
                 .reads
                 .extend(self.checked_against(draft.base()).into_iter().map(Read::Table));
-            submission.notifications.clone_from(&self.observed.notifications);
+            commit_request.notifications.clone_from(&self.observed.notifications);
             let run = started.elapsed();
-            match self.worker.contend(submission, (run, Retry::Ours), &mut contention, guard).await
+            match self
+                .worker
+                .contend(commit_request, (run, Retry::Ours), &mut contention, guard)
+                .await
             {
                 Ok(position) => return Ok(position),
                 Err(Refusal::Conflict { .. }) => {}

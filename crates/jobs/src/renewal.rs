@@ -53,11 +53,12 @@ impl Migrations {
         } else if draft.origin().state.catalog.version() != step.state.catalog.version() {
             return Ok(None);
         }
-        let mut submission = self.empty_submission(step.position);
-        submission.commands.extend(locks.unlock());
+        let mut commit_request = self.empty_commit_request(step.position);
+        commit_request.commands.extend(locks.unlock());
         let declaration = Phases { edits, migration: None }.declaration(&draft);
-        let emptied =
-            Race::new(&mut Contention::default(), guard).run(self, declaration, submission).await?;
+        let emptied = Race::new(&mut Contention::default(), guard)
+            .run(self, declaration, commit_request)
+            .await?;
         if let Some(at) = emptied {
             self.announce(at).await?;
         }

@@ -111,7 +111,7 @@ impl Migrations {
     ) -> Result<(Draft, Vec<Notice>)> {
         loop {
             let mut next = draft.clone();
-            let notices = guard.run_aside(|| next.stage(&request.ddl, now)).await?;
+            let notices = guard.run_blocking(|| next.stage(&request.ddl, now)).await?;
             if next.has_reserved_its_ids() {
                 next.remember(request.clone(), draft.catalog());
                 return Ok((next, notices));
@@ -185,7 +185,7 @@ impl Migrations {
                 edits: vec![Edit::Take(ids.skip(count))],
                 migration: None,
             };
-            let taken = race.run(self, take, self.empty_submission(step.position)).await;
+            let taken = race.run(self, take, self.empty_commit_request(step.position)).await;
             if taken.map_err(harmless)?.is_some() {
                 return Ok(ids);
             }

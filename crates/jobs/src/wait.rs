@@ -156,7 +156,7 @@ impl Notice {
             });
             let base = step.state.catalog.version();
             let declaration = Command::Declare { base, edits: Vec::new(), migration };
-            migrations.race(declaration, migrations.empty_submission(step.position)).await?;
+            migrations.race(declaration, migrations.empty_commit_request(step.position)).await?;
         }
         Ok(())
     }
@@ -176,7 +176,7 @@ impl Notice {
         let base = step.state.catalog.version();
         let hold = Hold::new(migrations, MigrationId::declared_on(base));
         let declaration = Command::Declare { base, edits: Vec::new(), migration };
-        let declared = migrations.race(declaration, migrations.empty_submission(step.position));
+        let declared = migrations.race(declaration, migrations.empty_commit_request(step.position));
         if let Some(position) = declared.await.map_err(harmless)? {
             migrations.reach(position).await.map_err(harmless)?;
             (self.hold, self.stops_loads) = (Some(hold), stops_loads);

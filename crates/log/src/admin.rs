@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::{Command, Roster, Status, Submission, SubmissionId};
+use weir_cluster::{Command, CommitRequest, CommitRequestId, Roster, Status};
 use weir_net::{Address, CallError, Endpoint};
 use weir_types::{Error, Position, Result, SqlState};
 
@@ -392,15 +392,17 @@ pub async fn force_recovery(endpoint: &Endpoint, voter: &Address) -> Result<()> 
 }
 
 async fn command(endpoint: &Endpoint, voters: &[Address], command: Command) -> Result<()> {
-    let id = SubmissionId { origin: endpoint.host().random(), sequence: 0 };
-    let submission = Submission { commands: vec![command], ..Submission::new(id, Position(0)) };
+    let id = CommitRequestId { origin: endpoint.host().random(), sequence: 0 };
+    let commit_request =
+        CommitRequest { commands: vec![command], ..CommitRequest::new(id, Position(0)) };
     let (deadline, mut sent, mut unreachable) = (Instant::now() + PATIENCE, None, None);
     while Instant::now() < deadline {
         let (present, answers) = inquire_of_present(endpoint, voters).await;
         unreachable = unreachable_leader(&present, &answers);
         let answering = answers.iter().flatten().map(|standing| &standing.address);
         if let Some((leader, status)) = find_leader(endpoint, answering).await {
-            let envelope = sent.get_or_insert_with(|| Envelope::new(&submission, status.position));
+            let envelope =
+                sent.get_or_insert_with(|| Envelope::new(&commit_request, status.position));
             let reply = endpoint.call(&leader, Submit(vec![envelope.clone()]), CALL_TIMEOUT).await;
             if let Some(verdict) = reply.unwrap_or_default().pop().flatten() {
                 return verdict.map(|_| ()).map_err(Error::from);

@@ -1,9 +1,9 @@
 //! The one log that orders everything, and the stream that carries it to every worker.
 //!
-//! A few [`Voter`]s keep the log with Raft. Their leader checks each submission for conflicts
+//! A few [`Voter`]s keep the log with Raft. Their leader checks each commit request for conflicts
 //! before it proposes it, so the log holds only transactions that took effect. Each worker has a
 //! [`Stream`]: committed entries and proofs of freshness come down a tree of workers, and
-//! submissions and reports are merged on their way up it.
+//! commit requests and reports are merged on their way up it.
 //!
 //! This crate knows rows only as keys that may conflict. It knows no SQL, shard or view.
 
@@ -28,7 +28,8 @@ pub use disk::{FileDisk, LogDisk, SimulatedDisk, create_durable_directory};
 pub use draws::{BlockSize, Drawn};
 pub use protocol::{Parting, Refusal};
 pub use size::{
-    MAX_SUBMISSION_BYTES, SubmissionSize, check_decoded_row_size, check_row_size, is_too_large,
+    CommitRequestSize, MAX_COMMIT_REQUEST_BYTES, check_decoded_row_size, check_row_size,
+    is_too_large,
 };
 pub use stream::{Follower, Gap, LockLease, OnLoss, Step, Stream, StreamConfig};
 pub use voter::Voter;

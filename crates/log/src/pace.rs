@@ -29,7 +29,7 @@ pub fn interval(workers: u32, busy: f32) -> Duration {
     for_load(busy).max(for_size).clamp(MIN_INTERVAL, MAX_INTERVAL)
 }
 
-/// The least time between two batches of submissions from a worker that is so busy. More than two for each entry would
+/// The least time between two batches of commit requests from a worker that is so busy. More than two for each entry would
 /// cost messages, and hasten hardly any.
 pub fn submit_interval(busy: f32) -> Duration {
     Some(for_load(busy) / 2).filter(|it| *it >= MIN_INTERVAL).unwrap_or_default()

@@ -162,7 +162,7 @@ pub struct CompareHead {
     pub members: usize,
     pub shards: usize,
     /// Whether it has been told so already.
-    pub has_parted: bool,
+    pub has_diverged: bool,
 }
 
 /// How a worker's entries differ from the log's.
@@ -220,7 +220,7 @@ impl Request for Roll {
     type Reply = Option<Present>;
 }
 
-/// Asks for the verdicts on some submissions. For any that is missing, the caller must ask again.
+/// Asks for the verdicts on some commit requests. For any that is missing, the caller must ask again.
 #[derive(Serialize, Deserialize)]
 pub struct Submit(pub Vec<Envelope>);
 
@@ -250,7 +250,7 @@ impl Request for CallLocks {
     type Reply = LockAnswer;
 }
 
-/// A submission in a queue. Dropping it tells whoever sent it to ask again.
+/// A commit request in a queue. Dropping it tells whoever sent it to ask again.
 pub struct Ticket {
     pub envelope: Envelope,
     pub verdict: oneshot::Sender<Verdict>,
@@ -269,12 +269,12 @@ impl Ticket {
 
     /// Makes a batch of this ticket and those that are waiting behind it.
     pub fn gather(self, queue: &mut mpsc::Receiver<Self>) -> Vec<Self> {
-        let mut bytes = self.envelope.submission.size();
+        let mut bytes = self.envelope.commit_request.size();
         let mut batch = vec![self];
         while bytes < BATCH_BYTES
             && let Ok(ticket) = queue.try_recv()
         {
-            bytes += ticket.envelope.submission.size();
+            bytes += ticket.envelope.commit_request.size();
             batch.push(ticket);
         }
         batch
@@ -282,7 +282,7 @@ impl Ticket {
 }
 
 impl Submit {
-    /// Answers the request by putting each submission in the queue chosen for it.
+    /// Answers the request by putting each commit request in the queue chosen for it.
     pub async fn answer<'a>(
         self,
         queue_for: impl Fn(&Envelope) -> &'a mpsc::Sender<Ticket>,

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use weir_cluster::{Command, Progress, Submission};
-use weir_log::{FileDisk, MAX_SUBMISSION_BYTES, Refusal, Stream, StreamConfig, Voter};
+use weir_cluster::{Command, CommitRequest, Progress};
+use weir_log::{FileDisk, MAX_COMMIT_REQUEST_BYTES, Refusal, Stream, StreamConfig, Voter};
 use weir_net::{Address, Endpoint, Host};
 use weir_plan::{Column, Index, Read, Table};
 use weir_types::{Change, IndexId, Key, PackedRow, SqlState, TableId, Type, Value};
@@ -89,18 +89,18 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         migration: None,
     }];
     let create =
-        Submission { commands, ..Submission::new(stream.next_id(), stream.head().position) };
+        CommitRequest { commands, ..CommitRequest::new(stream.next_id(), stream.head().position) };
     stream.wait_for(stream.submit(create).await.unwrap()).await;
     stream
 }
 
-fn insert(stream: &Stream, ids: std::ops::Range<i64>, body_bytes: usize) -> Submission {
+fn insert(stream: &Stream, ids: std::ops::Range<i64>, body_bytes: usize) -> CommitRequest {
     let body = Value::Text("x".repeat(body_bytes).as_str().into());
     let row = |id| Some(PackedRow::pack(&[Value::Int(id), body.clone()]));
     let changes =
         ids.clone().map(|id| Change { table: TABLE, before: None, after: row(id) }).collect();
     let reads = ids.map(|id| Read::Key(PRIMARY, Key::of([Value::Int(id)]))).collect();
-    Submission { reads, changes, ..Submission::new(stream.next_id(), stream.head().position) }
+    CommitRequest { reads, changes, ..CommitRequest::new(stream.next_id(), stream.head().position) }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -109,7 +109,8 @@ async fn a_transaction_may_come_close_to_the_size_limit_but_not_pass_it() {
     let stream = cluster(directory.path()).await;
     let mut verdicts = Vec::new();
     for rows in [1025, 1000] {
-        verdicts.push(stream.submit(insert(&stream, 0..rows, MAX_SUBMISSION_BYTES / 1024)).await);
+        verdicts
+            .push(stream.submit(insert(&stream, 0..rows, MAX_COMMIT_REQUEST_BYTES / 1024)).await);
     }
     let [Err(Refusal::Rejected(error)), Ok(position)] = &verdicts[..] else {
         panic!("{verdicts:?}")
@@ -133,9 +134,9 @@ async fn measure_commits() {
             tokio::spawn(async move {
                 let (mut next, mut latencies) = (run << 56 | client << 32, Vec::new());
                 while began.elapsed() < RUN {
-                    let (submission, sent) =
+                    let (commit_request, sent) =
                         (insert(&stream, next..next + rows, 64), Instant::now());
-                    stream.submit(submission).await.unwrap();
+                    stream.submit(commit_request).await.unwrap();
                     latencies.push(sent.elapsed());
                     next += rows;
                 }

@@ -3,7 +3,6 @@
 //! This is the vocabulary that the binder, the dataflow, the executor and the store share. It knows
 //! nothing of SQL text, and nothing of how a plan is run.
 
-mod amendment;
 mod barrier;
 mod catalog;
 mod changes;
@@ -27,6 +26,7 @@ mod pairs;
 mod plan;
 mod range;
 mod recursion;
+mod redo;
 mod relations;
 mod role;
 mod route;
@@ -38,7 +38,6 @@ mod table_function;
 mod unique;
 mod write;
 
-pub use amendment::{Amendment, Revision};
 pub use catalog::{Catalog, Consulted, Edit, Ids, Object, ObjectId, SystemRead, is_system_table};
 pub use changes::{ChangedRows, Changes};
 pub use collector::Collector;
@@ -64,6 +63,7 @@ pub use pairs::{PairSide, Pairs};
 pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
 pub use range::{Heads, KeyRange, Prefix, Range, RowOrder};
 pub use recursion::Recursion;
+pub use redo::{Redo, Revision};
 pub use relations::{LockMode, Relations};
 pub use role::{Privilege, Role, RoleId, Roles};
 pub use route::{

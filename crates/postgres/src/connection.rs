@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use weir_session::{Outcome, Registration, Session, Worker, pace};
-use weir_types::{CACHE_LINE, Error, Lease, Result, SqlState, aside, prefetch};
+use weir_types::{CACHE_LINE, Error, Lease, Result, SqlState, blocking, prefetch};
 
 use crate::ending::{is_termination, terminated};
 use crate::extended::{Header, Unconfirmed};
@@ -161,7 +161,7 @@ impl Connection {
             let result = match Message::decode(&frame) {
                 Ok(Message::Terminate) => return Ok(()),
                 _ if self.skipping && frame[0] != b'S' => continue,
-                Ok(message) => aside::once_long(pin!(self.handle(message, &frame))).await,
+                Ok(message) => blocking::once_long(pin!(self.handle(message, &frame))).await,
                 Err(error) => Err(error),
             };
             pace(0).await;

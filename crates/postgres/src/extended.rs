@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use weir_session::{Format, Formats, Outcome, Params, Portal, Prepared, Rows, Session};
 use weir_types::datetime::Zone;
-use weir_types::{Error, Result, Type, Value, aside, fuel, utf8};
+use weir_types::{Error, Result, Type, Value, blocking, fuel, utf8};
 
 use crate::backend::Signal;
 use crate::connection::Connection;
@@ -103,7 +103,7 @@ impl Connection {
             // An array or a number can be far larger than its text. Few are, and the rest need no lease.
             None => {
                 let decode = || fuel::for_row(|| decode(bind, statement, zone));
-                aside::run(|| fuel::on_lease(budget, decode)).await?.0
+                blocking::run(|| fuel::on_lease(budget, decode)).await?.0
             }
         }
     }

@@ -61,8 +61,8 @@ pub async fn serve(listener: Box<dyn Listener>, worker: Worker, max_connections:
                 let pending = unproven.admit().await;
                 let (worker, open, crowd) = (worker.clone(), open.clone(), tasks.crowd.clone());
                 open.inc();
-                let aside = worker.aside().clone();
-                tasks.spawn(Box::pin(aside.movable(
+                let blocking = worker.blocking_pool().clone();
+                tasks.spawn(Box::pin(blocking.movable(
                     None,
                     Box::pin(async move {
                         let wire = Wire::new(socket, worker.buffer_budget().lease());

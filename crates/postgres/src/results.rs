@@ -1,7 +1,7 @@
 //! Sends what has come of a statement: its tag or its rows, as fast as the client takes them.
 
 use weir_session::{Outcome, Rows};
-use weir_types::{Result, aside};
+use weir_types::{Result, blocking};
 
 use crate::backend::Signal;
 use crate::connection::Connection;
@@ -109,7 +109,7 @@ impl Connection {
                 let row = restyled.as_deref().unwrap_or(row);
                 let fuel = delivery.admit(row, columns, &mut self.session).await?;
                 let zone = self.session.zone();
-                aside::if_over(fuel, || output.row(row, columns, formats, zone)).await;
+                blocking::if_over(fuel, || output.row(row, columns, formats, zone)).await;
                 count += 1;
             } else if rows.is_finished() {
                 output.complete(rows.tag(count as u64));

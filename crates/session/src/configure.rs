@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use weir_cluster::{Command, Setting, Submission};
+use weir_cluster::{Command, CommitRequest, Setting};
 use weir_log::Step;
 use weir_plan::{Object, OutputColumn, Read, SearchPath};
 use weir_sql::ddl::{fence_of, restore_object, superseded};
@@ -200,28 +200,28 @@ impl Session {
             }
             _ => return Err(Error::unsupported(format_args!("ALTER SYSTEM for {name}"))),
         };
-        let submission = self.command(Command::Set(setting)).await?;
+        let commit_request = self.command(Command::Set(setting)).await?;
         let stream = self.worker.stream();
-        stream.everywhere(stream.submit(submission).await?).await?;
+        stream.everywhere(stream.submit(commit_request).await?).await?;
         self.horizon = None;
         Ok(())
     }
 
-    /// A submission of `command` alone. If the session works for a run of a restore, the log refuses
+    /// A commit request of `command` alone. If the session works for a run of a restore, the log refuses
     /// it unless that run is still the current one.
-    pub(super) async fn command(&mut self, command: Command) -> Result<Submission> {
+    pub(super) async fn command(&mut self, command: Command) -> Result<CommitRequest> {
         let stream = self.worker.stream();
-        let mut submission = Submission::new(stream.next_id(), stream.head().position);
-        submission.commands.push(command);
+        let mut commit_request = CommitRequest::new(stream.next_id(), stream.head().position);
+        commit_request.commands.push(command);
         if let Some(run) = self.settings.current.get(RESTORE_RUN).filter(|run| !run.is_empty()) {
             let step = self.guard.run(self.worker.latest()).await?;
             let fence = run.parse().ok().map(fence_of);
             let fence = fence.and_then(|name| restore_object(&step.state.catalog, &name));
             let Some(Object::Table(fence)) = fence else { return Err(superseded()) };
-            submission.reads.push(Read::Schema(fence.id));
-            submission.snapshot = step.position;
+            commit_request.reads.push(Read::Schema(fence.id));
+            commit_request.snapshot = step.position;
         }
-        Ok(submission)
+        Ok(commit_request)
     }
 
     pub(super) fn set_default_modes(&mut self, modes: TransactionModes) -> Result<()> {

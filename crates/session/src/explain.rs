@@ -14,7 +14,7 @@ use weir_txn::interrupt::Guard;
 use weir_txn::outcome::{Rows, Tag};
 use weir_txn::schema::draft::Draft;
 use weir_txn::statement::{plan_of, query_of};
-use weir_types::{Error, Result, Row, Type, Value, aside};
+use weir_types::{Error, Result, Row, Type, Value, blocking};
 use weir_views::ViewQuery;
 
 use crate::Worker;
@@ -32,7 +32,7 @@ pub(crate) async fn explain(
 ) -> Result<String> {
     let head = worker.stream().head();
     Ok(match statement {
-        Statement::Ddl(ddl) => guard.run_aside(|| dry_run(ddl, &head)).await?,
+        Statement::Ddl(ddl) => guard.run_blocking(|| dry_run(ddl, &head)).await?,
         Statement::Chain { steps, .. } => {
             let mut text = String::new();
             for step in steps {
@@ -85,7 +85,7 @@ async fn describe(
 ) -> Result<String> {
     let catalog = transaction.catalog();
     let plan = plan_of(statement).ok_or_else(|| Error::unsupported("EXPLAIN of this statement"))?;
-    let read = aside::if_long(|| ViewQuery::of(query_of(statement)?, catalog)).await;
+    let read = blocking::if_long(|| ViewQuery::of(query_of(statement)?, catalog)).await;
     let (mut text, mut stored, mut upqueries) = (String::new(), Vec::new(), BTreeSet::new());
     let of_tables = read.as_ref().map(|read| &read.program).filter(|it| it.is_of_tables());
     let mut is_complete = false;

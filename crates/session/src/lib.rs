@@ -58,7 +58,7 @@ use weir_txn::schema::draft::Request;
 pub use weir_txn::sessions::Registration;
 pub use weir_txn::statement::{Prepared, Repetition, Script, Source};
 use weir_txn::writes;
-use weir_types::{Error, HashMap, Notice, Position, Result, SqlState, aside, fuel};
+use weir_types::{Error, HashMap, Notice, Position, Result, SqlState, blocking, fuel};
 use weir_views::Sampler;
 pub use worker::Worker;
 
@@ -521,7 +521,7 @@ impl Session {
         }
         let context = Context::new(input.params(), self.now());
         let (budget, compute) = (self.budget(), || weir_expr::evaluate(&arguments, &[], &context));
-        let (params, mut lease) = aside::if_long(|| fuel::on_lease(budget, compute)).await?;
+        let (params, mut lease) = blocking::if_long(|| fuel::on_lease(budget, compute)).await?;
         let params = params?;
         lease.resize(params.heap_size())?;
         let input = Input::Params(params[..].into());

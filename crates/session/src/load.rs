@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use weir_jobs::Load;
-use weir_log::{SubmissionSize, check_decoded_row_size};
+use weir_log::{CommitRequestSize, check_decoded_row_size};
 use weir_plan::CopyIn;
 use weir_txn::activity::LockWait;
 use weir_txn::outcome::{Outcome, Tag};
@@ -102,7 +102,7 @@ impl Session {
         let columns = catalog.table(copy.table).map_or(0, |table| table.columns.len());
         let defaults = columns.saturating_sub(copy.fields.len()) * DEFAULT_BYTES;
         let (bytes, rows) = (2 * gathered.wire_bytes + gathered.rows * defaults, gathered.rows);
-        let size = SubmissionSize { bytes, rows, reads: rows * lookups };
+        let size = CommitRequestSize { bytes, rows, reads: rows * lookups };
         // Only a load can restore a row that is longer than a write may make it now.
         let is_large = size.check(&head.state.placement).is_err()
             || copy.format.compact

@@ -14,7 +14,7 @@ use weir_txn::footprint::COLUMN_BYTES;
 use weir_txn::running::Progress;
 use weir_txn::statement::{Binding, Prepared, Script, Source, too_many_prepared};
 use weir_types::datetime::Zone;
-use weir_types::{Error, HashMap, Result, SqlState, Type, Value, aside, fuel};
+use weir_types::{Error, HashMap, Result, SqlState, Type, Value, blocking, fuel};
 
 use super::Session;
 use super::configure::show_columns;
@@ -122,7 +122,7 @@ impl Session {
             fuel::foresee(text.len() as u64 * BYTE_FUEL)?;
             weir_sql::parse(text)
         };
-        let mut parsed = aside::if_long(parse).await?;
+        let mut parsed = blocking::if_long(parse).await?;
         if parsed.is_empty() {
             parsed.push(Parsed::default());
         }
@@ -476,7 +476,7 @@ impl Session {
             fuel::foresee(source.parsed.text().len() as u64 * BYTE_FUEL)?;
             source.bind(catalog.clone(), since, &settings)
         };
-        let mut binding = aside::if_long(bind).await?;
+        let mut binding = blocking::if_long(bind).await?;
         let is_cached = self.worker.scripts().admits(source, binding.bytes);
         if !is_cached && binding.bytes > source.bytes {
             let lease = self.worker.session_budget().charge(binding.bytes);

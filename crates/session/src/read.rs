@@ -26,7 +26,7 @@ use weir_txn::memory::Admission;
 use weir_txn::outcome::Rows;
 use weir_txn::statement::{Binding, Prepared, plan_of};
 use weir_txn::workspace::{Purpose, Workspace};
-use weir_types::{Position, Result, Value, aside};
+use weir_types::{Position, Result, Value, blocking};
 use weir_views::{Answer, ReadError, ViewQuery};
 
 use super::{Company, Session};
@@ -105,7 +105,7 @@ impl Session {
         let catalog = self.horizon.as_ref().expect("it was found").catalog();
         // Nothing yields on this path, and a pipeline may have hundreds of different statements.
         if Arc::ptr_eq(&bound.catalog, catalog)
-            || aside::is_slice_spent()
+            || blocking::is_slice_spent()
             || !Arc::ptr_eq(catalog, &self.catalog())
         {
             return bound;

@@ -63,7 +63,7 @@ impl Claims {
     pub fn start(gateway: &Gateway, migrations: &Migrations) -> Arc<Claims> {
         let claims = Arc::<Claims>::default();
         let task = Box::pin(sweep(Arc::downgrade(&claims), gateway.clone(), migrations.clone()));
-        tokio::spawn(gateway.aside().movable(None, task));
+        tokio::spawn(gateway.blocking_pool().movable(None, task));
         claims
     }
 

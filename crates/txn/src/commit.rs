@@ -13,10 +13,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_cluster::{Command, MigrationId, Notification, Submission, abridged};
+use weir_cluster::{Command, CommitRequest, MigrationId, Notification, abridged};
 use weir_exec::{Recheck, Transaction};
 use weir_log::{Refusal, Step};
-use weir_plan::{Amendment, Catalog, Constraint, Read};
+use weir_plan::{Catalog, Constraint, Read, Redo};
 use weir_types::{Error, Position, Result, SqlState};
 
 use crate::contention::{Contention, Retry};
@@ -55,7 +55,7 @@ struct Pending {
 #[expect(clippy::large_enum_variant, reason = "nearly every write is ready")]
 pub enum Readiness {
     /// It can, as this.
-    Ready(Submission),
+    Ready(CommitRequest),
     /// Its rows break a constraint that this migration is adding.
     Awaits(MigrationId),
 }
@@ -71,7 +71,7 @@ impl Committing {
         Committing { notifications, ..self }
     }
 
-    /// A record of refusals whose submissions come with the transaction's locks.
+    /// A record of refusals whose commit requests come with the transaction's locks.
     pub fn contention(&self) -> Contention {
         self.workspace.locker.clone().map_or_else(Contention::default, Contention::new)
     }
@@ -120,7 +120,7 @@ impl Committing {
         let mut lost_snapshots = 0..MAX_LOST_SNAPSHOTS;
         loop {
             let started = Instant::now();
-            let mut submission = match guard.run(self.prepare(None)).await {
+            let mut commit_request = match guard.run(self.prepare(None)).await {
                 Err(error)
                     if error.code == SqlState::SNAPSHOT_TOO_OLD
                         && lost_snapshots.next().is_some() =>
@@ -132,14 +132,14 @@ impl Committing {
                 prepared => prepared?,
             };
             locks.check_held()?;
-            submission.commands.extend(locks.unlock());
-            submission.reads_any_schema = true;
+            commit_request.commands.extend(locks.unlock());
+            commit_request.reads_any_schema = true;
             // If it has lost though its statements' reads hold, only the commit is repeated, and that here.
             let (run, retry) = match std::mem::take(&mut is_first) {
                 true => (run, self.retry),
                 false => (started.elapsed(), Retry::Ours),
             };
-            match worker.contend(submission, (run, retry), contention, guard).await {
+            match worker.contend(commit_request, (run, retry), contention, guard).await {
                 Err(Refusal::Conflict { .. })
                     if self.may_be_outdated() && attempts.next().is_some() => {}
                 // It has lost its locks, or a migration that it would have failed has ended.
@@ -167,12 +167,12 @@ impl Committing {
     pub async fn refresh(&mut self, step: &Arc<Step>, catalog: Arc<Catalog>) -> Result<()> {
         let is_plain = self.draft.is_none();
         let validation = Validation { tables: &[], may_redo: &|_| is_plain };
-        let amendments = self.workspace.validate(step, &validation).await?;
+        let redos = self.workspace.validate(step, &validation).await?;
         if let Some((draft, guard)) = self.draft.as_deref() {
             let check = || draft.check_unshown(step);
-            if draft.has_skipped() { Box::pin(guard.run_aside(check)).await? } else { check()? }
+            if draft.has_skipped() { Box::pin(guard.run_blocking(check)).await? } else { check()? }
         }
-        self.workspace.move_to(step.clone(), catalog, amendments).await
+        self.workspace.move_to(step.clone(), catalog, redos).await
     }
 
     /// What the log is to be sent for an autocommit statement, unless that must wait for a migration.
@@ -180,14 +180,14 @@ impl Committing {
         let pending = self.meet_pending(None).await?;
         match pending.broken.keys().next() {
             Some(&id) => Ok(Readiness::Awaits(id)),
-            None => self.submission(pending).map(Readiness::Ready),
+            None => self.commit_request(pending).map(Readiness::Ready),
         }
     }
 
     /// What the log is to be sent for a transaction. It has met the constraints of its `own` migration already.
-    pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<Submission> {
+    pub async fn prepare(&mut self, own: Option<MigrationId>) -> Result<CommitRequest> {
         let pending = self.meet_pending(own).await?;
-        self.submission(pending)
+        self.commit_request(pending)
     }
 
     async fn meet_pending(&self, own: Option<MigrationId>) -> Result<Pending> {
@@ -202,27 +202,25 @@ impl Committing {
         Ok(pending)
     }
 
-    fn submission(&self, Pending { mut reads, broken }: Pending) -> Result<Submission> {
+    fn commit_request(&self, Pending { mut reads, broken }: Pending) -> Result<CommitRequest> {
         let state = self.workspace.step().state.clone();
-        let mut submission = self.workspace.submission();
-        submission.notifications.clone_from(&self.notifications);
+        let mut commit_request = self.workspace.commit_request();
+        commit_request.notifications.clone_from(&self.notifications);
         // Only its own catalog has the tables and columns that it makes.
         let catalog = self.transaction().catalog();
-        check_rows(&submission.changes, catalog, &state.placement)?;
-        check_restorable(&submission.changes, catalog, &state.placement)?;
-        let read_by_statements = submission.reads.len();
-        submission.reads.append(&mut reads);
-        submission.commands.extend(broken.into_iter().map(|(id, why)| Command::Abort(id, why)));
+        check_rows(&commit_request.changes, catalog, &state.placement)?;
+        check_restorable(&commit_request.changes, catalog, &state.placement)?;
+        let read_by_statements = commit_request.reads.len();
+        commit_request.reads.append(&mut reads);
+        commit_request.commands.extend(broken.into_iter().map(|(id, why)| Command::Abort(id, why)));
         // The leader would redo an update without regard to a constraint that is not published.
-        let is_free = |amendment: &Amendment| {
-            !state.pending_constraints().any(|(_, c)| may_break(amendment, c))
-        };
-        submission.amendments.retain(is_free);
-        // The leader drops every read of a row that it redoes, and an amendment answers only for those of
+        let is_free = |redo: &Redo| !state.pending_constraints().any(|(_, c)| may_break(redo, c));
+        commit_request.redos.retain(is_free);
+        // The leader drops every read of a row that it redoes, and a redo answers only for those of
         // its own statements. A row that a recheck went by must not change.
-        let read_since = &submission.reads[read_by_statements..];
-        submission.amendments.retain(|amendment| !is_read(amendment, read_since, &state.catalog));
-        Ok(submission)
+        let read_since = &commit_request.reads[read_by_statements..];
+        commit_request.redos.retain(|redo| !is_read(redo, read_since, &state.catalog));
+        Ok(commit_request)
     }
 
     async fn recheck(&self, constraint: &Constraint) -> Result<Recheck> {
@@ -234,16 +232,16 @@ impl Committing {
     }
 }
 
-fn may_break(amendment: &Amendment, constraint: &Constraint) -> bool {
-    let mut assignments = amendment.revisions.iter().flat_map(|r| r.assignments.iter().flatten());
-    amendment.table == constraint.table()
+fn may_break(redo: &Redo, constraint: &Constraint) -> bool {
+    let mut assignments = redo.revisions.iter().flat_map(|r| r.assignments.iter().flatten());
+    redo.table == constraint.table()
         && assignments.any(|(column, _)| constraint.columns().contains(column))
 }
 
-/// Whether one of `reads` names the row of `amendment`.
-fn is_read(amendment: &Amendment, reads: &[Read], catalog: &Catalog) -> bool {
-    let primary = catalog.table(amendment.table).map(|table| table.primary);
-    reads.iter().any(|read| {
-        matches!(read, Read::Key(index, key) if Some(*index) == primary && *key == amendment.key)
-    })
+/// Whether one of `reads` names the row of `redo`.
+fn is_read(redo: &Redo, reads: &[Read], catalog: &Catalog) -> bool {
+    let primary = catalog.table(redo.table).map(|table| table.primary);
+    reads.iter().any(
+        |read| matches!(read, Read::Key(index, key) if Some(*index) == primary && *key == redo.key),
+    )
 }

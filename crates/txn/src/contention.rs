@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use weir_cluster::Submission;
+use weir_cluster::CommitRequest;
 use weir_log::locks::{Lock, Purpose, Resource};
 use weir_log::{Refusal, Stream};
 use weir_plan::{Catalog, LockStrength, ObjectId, Privilege, Read, RoleId};
@@ -81,7 +81,7 @@ struct Record {
 }
 
 impl Contention {
-    /// That of a writer whose submissions come with the locks of `locker`.
+    /// That of a writer whose commit requests come with the locks of `locker`.
     pub fn new(locker: Locker) -> Contention {
         Contention { locker: Some(locker), ..Contention::default() }
     }
@@ -96,7 +96,7 @@ impl Contention {
         self.record.read_locks.is_some()
     }
 
-    /// Whether its submissions must come from itself, and not along with those of others.
+    /// Whether its commit requests must come from itself, and not along with those of others.
     pub fn has_locks(&self) -> bool {
         self.has_read_locks() || self.locker.as_ref().is_some_and(Locker::has_locks)
     }
@@ -138,12 +138,12 @@ impl Contention {
     /// Like [`submit`](Self::submit), but if it finds rows locked, it waits for them and calls that a conflict.
     pub async fn contend<F: Future<Output = Result<Position, Refusal>>>(
         &mut self,
-        submission: Submission,
+        commit_request: CommitRequest,
         run: (Duration, Retry),
         (stream, guard): (&Stream, &Guard),
-        submit: impl FnOnce(Submission) -> F,
+        submit: impl FnOnce(CommitRequest) -> F,
     ) -> Result<Position, Refusal> {
-        match self.submit(submission, run, (stream, guard), submit).await {
+        match self.submit(commit_request, run, (stream, guard), submit).await {
             Err(Refusal::Locked(locks)) => {
                 let at = Box::pin(self.wait_for(locks, run.0, (stream, guard))).await;
                 Err(at.map_or_else(Refusal::Rejected, |at| Refusal::Conflict { at }))
@@ -156,16 +156,18 @@ impl Contention {
     /// `stream` is fit for running it again.
     pub async fn submit<F: Future<Output = Result<Position, Refusal>>>(
         &mut self,
-        mut submission: Submission,
+        mut commit_request: CommitRequest,
         (run, retry): (Duration, Retry),
         (stream, guard): (&Stream, &Guard),
-        submit: impl FnOnce(Submission) -> F,
+        submit: impl FnOnce(CommitRequest) -> F,
     ) -> Result<Position, Refusal> {
-        let ticket = self.locker.as_ref().map(|locker| locker.ticket(!submission.is_interim()));
-        submission.holder = ticket.as_ref().and_then(|ticket| ticket.holder).or(submission.holder);
-        let declares = submission.base().is_some();
-        let reads = self.is_due(&submission, (run, retry)).then(|| submission.reads.clone());
-        let verdict = submit(submission).await;
+        let ticket = self.locker.as_ref().map(|locker| locker.ticket(!commit_request.is_interim()));
+        commit_request.holder =
+            ticket.as_ref().and_then(|ticket| ticket.holder).or(commit_request.holder);
+        let declares = commit_request.base().is_some();
+        let reads =
+            self.is_due(&commit_request, (run, retry)).then(|| commit_request.reads.clone());
+        let verdict = submit(commit_request).await;
         let at = match &verdict {
             Err(Refusal::Locked(_)) => return verdict,
             Err(Refusal::Conflict { at }) => *at,
@@ -224,9 +226,9 @@ impl Contention {
         Ok(locker.floor())
     }
 
-    /// Whether it is to take read locks if `submission` loses.
-    fn is_due(&mut self, submission: &Submission, (run, retry): (Duration, Retry)) -> bool {
-        let is_wide = || submission.base().is_some() || are_wide(&submission.reads);
+    /// Whether it is to take read locks if `commit_request` loses.
+    fn is_due(&mut self, commit_request: &CommitRequest, (run, retry): (Duration, Retry)) -> bool {
+        let is_wide = || commit_request.base().is_some() || are_wide(&commit_request.reads);
         let losses = self.record.losses;
         let is_due = match retry {
             Retry::Ours if losses >= NARROW_LOSSES || run * (losses + 1) > MAX_WASTED => true,

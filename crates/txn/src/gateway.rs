@@ -6,13 +6,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use weir_cluster::Submission;
+use weir_cluster::CommitRequest;
 use weir_log::{Refusal, Step, Stream, StreamConfig};
 use weir_net::{Address, Endpoint, Host};
 use weir_plan::Catalog;
 use weir_store::{Engine, EngineError, Shards, Store};
 use weir_types::{Budget, Error, Memory, Position, Result, Row, SqlState};
-use weir_views::{AsideThreads, Views};
+use weir_views::{BlockingPool, Views};
 
 use crate::contention::{Contention, Retry};
 use crate::interrupt::Guard;
@@ -26,7 +26,7 @@ use crate::statement::ScriptCache;
 use crate::traffic::Traffic;
 use crate::writes::Claims;
 
-/// How many more threads work aside than serve clients. Even on a small worker, a few costly statements
+/// How many more threads work on the blocking pool than serve clients. Even on a small worker, a few costly statements
 /// then leave one for a commit that is merely large.
 const SPARE_THREADS: usize = 3;
 
@@ -80,7 +80,7 @@ struct Parts {
     stream: Stream,
     shards: Shards,
     views: Views,
-    aside: Arc<AsideThreads>,
+    blocking: Arc<BlockingPool>,
     system: Box<dyn SystemTables>,
     lock_table: LockTable,
     sequences: Sequences,
@@ -130,14 +130,14 @@ impl Gateway {
         );
         let (pins, keeper) = (Pins::default(), shards.clone());
         tokio::spawn(pins.clone().renew(move |position| keeper.keep(position)));
-        let aside = AsideThreads::new(&host, threads + SPARE_THREADS);
+        let blocking = BlockingPool::new(&host, threads + SPARE_THREADS);
         let serving = weir_views::Config {
             view_memory: view_memory_bytes as usize,
             pool: shares.pool.clone(),
             cell_bytes: row_cache_bytes as usize,
             keeping,
             threads,
-            aside: aside.clone(),
+            blocking: blocking.clone(),
             fills: shares.fills.clone(),
         };
         let views = Views::start(&host, stream.clone(), shards.clone(), serving);
@@ -161,7 +161,7 @@ impl Gateway {
             stream,
             shards,
             views,
-            aside,
+            blocking,
         }));
         relation_locks::serve(&gateway);
         Ok(gateway)
@@ -208,8 +208,8 @@ impl Gateway {
     }
 
     /// The threads for work that is long and cannot pause.
-    pub fn aside(&self) -> &Arc<AsideThreads> {
-        &self.0.aside
+    pub fn blocking_pool(&self) -> &Arc<BlockingPool> {
+        &self.0.blocking
     }
 
     /// Its views.
@@ -386,40 +386,40 @@ impl Gateway {
     /// is fit for running it again. `guard` can stop it while it waits for a rival's locks.
     pub async fn contend(
         &self,
-        submission: Submission,
+        commit_request: CommitRequest,
         (run, retry): (Duration, Retry),
         contention: &mut Contention,
         guard: &Guard,
     ) -> Result<Position, Refusal> {
-        let submit = |submission| self.submit_until(submission, guard.stopped());
-        contention.contend(submission, (run, retry), (self.stream(), guard), submit).await
+        let submit = |commit_request| self.submit_until(commit_request, guard.stopped());
+        contention.contend(commit_request, (run, retry), (self.stream(), guard), submit).await
     }
 
-    /// Takes a submission to the log. It is in doubt after a loss of contact, unless it could have no effect.
-    pub async fn submit(&self, submission: Submission) -> Result<Position, Refusal> {
-        self.submit_until(submission, std::future::pending()).await
+    /// Takes a commit request to the log. It is in doubt after a loss of contact, unless it could have no effect.
+    pub async fn submit(&self, commit_request: CommitRequest) -> Result<Position, Refusal> {
+        self.submit_until(commit_request, std::future::pending()).await
     }
 
-    /// Like [`submit`](Self::submit), but withdraws the submission if `stop` comes first.
+    /// Like [`submit`](Self::submit), but withdraws the commit request if `stop` comes first.
     pub async fn submit_until(
         &self,
-        mut submission: Submission,
+        mut commit_request: CommitRequest,
         stop: impl Future<Output = Error>,
     ) -> Result<Position, Refusal> {
-        if self.should_reread(&submission) {
-            Box::pin(self.reread(&mut submission, &self.stream().head().outline())).await;
+        if self.should_reread(&commit_request) {
+            Box::pin(self.reread(&mut commit_request, &self.stream().head().outline())).await;
         }
-        if submission.commands.is_empty() {
-            submission.hints =
-                self.views().hints_for(&submission.changes, submission.snapshot).await;
+        if commit_request.commands.is_empty() {
+            commit_request.hints =
+                self.views().hints_for(&commit_request.changes, commit_request.snapshot).await;
         }
-        self.send(submission, stop).await
+        self.send(commit_request, stop).await
     }
 
     /// Asks the log whether the reads of `validation` hold at the committed `step`, and have held ever since.
     pub(crate) async fn validate_at(
         &self,
-        mut validation: Submission,
+        mut validation: CommitRequest,
         step: &Step,
     ) -> Result<Position, Refusal> {
         // That a row is as it was at the head does not show that it was so at `step`.
@@ -431,13 +431,13 @@ impl Gateway {
 
     async fn send(
         &self,
-        submission: Submission,
+        commit_request: CommitRequest,
         stop: impl Future<Output = Error>,
     ) -> Result<Position, Refusal> {
-        let changes_nothing = submission.only_validates();
+        let changes_nothing = commit_request.only_validates();
         // Backfills and loads are not to yield to each other's steps.
-        let sent = submission.commands.is_empty().then(Instant::now);
-        let verdict = self.stream().submit_until(submission, stop).await;
+        let sent = commit_request.commands.is_empty().then(Instant::now);
+        let verdict = self.stream().submit_until(commit_request, stop).await;
         sent.inspect(|sent| self.traffic().commits.record(sent.elapsed()));
         match verdict {
             Err(Refusal::Unknown) if changes_nothing => Err(Refusal::Unavailable),

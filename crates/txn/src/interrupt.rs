@@ -13,7 +13,7 @@ use futures::task::AtomicWaker;
 use pin_project_lite::pin_project;
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use weir_types::{Error, Result, SqlState, aside, fuel};
+use weir_types::{Error, Result, SqlState, blocking, fuel};
 
 use crate::activity::Activity;
 
@@ -157,10 +157,10 @@ impl Guard {
         })
     }
 
-    /// Does `work`, which cannot pause, [aside]. It is [ended](fuel::until) if the statement should stop.
-    pub async fn run_aside<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    /// Does `work`, which cannot pause, [on the blocking pool](blocking). It is [ended](fuel::until) if the statement should stop.
+    pub async fn run_blocking<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let guard = self.clone();
-        self.run(aside::run(|| fuel::until(move || guard.check(), work))).await
+        self.run(blocking::run(|| fuel::until(move || guard.check(), work))).await
     }
 
     /// Awaits `work`, or drops it if the statement should stop.
@@ -200,7 +200,7 @@ pub fn canceled(cause: &str) -> Error {
 }
 
 #[tokio::test]
-async fn work_aside_learns_of_a_cancel_request_while_it_runs() {
+async fn work_on_the_blocking_pool_learns_of_a_cancel_request_while_it_runs() {
     let guard = Guard::default();
     let work = || {
         assert!(fuel::check_stop().is_ok());
@@ -208,5 +208,5 @@ async fn work_aside_learns_of_a_cancel_request_while_it_runs() {
         assert!(fuel::check_stop().is_err());
         Ok(())
     };
-    assert_eq!(guard.run_aside(work).await.unwrap_err().code, SqlState::QUERY_CANCELED);
+    assert_eq!(guard.run_blocking(work).await.unwrap_err().code, SqlState::QUERY_CANCELED);
 }

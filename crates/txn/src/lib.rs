@@ -40,13 +40,13 @@ pub mod workspace;
 pub mod writes;
 
 pub use gateway::{Config, Gateway, SystemTables};
-use weir_types::{aside, fuel};
+use weir_types::{blocking, fuel};
 
 /// Counts `fuel` for work that is about to be done, and first lets others run if the task has spent a slice.
-/// If that makes its statement [long](aside::once_long), the work is done aside.
+/// If that makes its statement [long](blocking::once_long), the work is done on the blocking pool.
 pub async fn pace(fuel: u64) {
     fuel::count(fuel);
-    if aside::is_slice_spent() {
+    if blocking::is_slice_spent() {
         tokio::task::yield_now().await;
     }
 }

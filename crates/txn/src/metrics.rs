@@ -60,7 +60,7 @@ pub struct Metrics {
     /// Waits for a lock on a relation, or for a migration of one.
     pub relation_lock_waits: Counter,
     pub(crate) combined_writes: Counter,
-    /// Submissions refused because their reads were stale.
+    /// Commit requests refused because their reads were stale.
     pub conflicts: Counter,
     /// Statements that were run again because rows which they locked had changed.
     pub statements_repeated: Counter,
@@ -95,7 +95,7 @@ impl Metrics {
                 "Statements run again because rows that they locked had changed",
             ),
             conflicts: host
-                .metric("conflicts", "Submissions refused because their reads were stale"),
+                .metric("conflicts", "Commit requests refused because their reads were stale"),
             history: Mutex::default(),
             errors: host.metric("errors", "Errors that clients were given"),
             refusals: host.metric("refusals", "Statements refused with 57P03"),

@@ -3,7 +3,7 @@
 //! The transaction then cannot be told from one that began at the later snapshot. The term is CockroachDB's.
 
 use weir_log::{Refusal, Step};
-use weir_plan::{Amendment, Read, Relations};
+use weir_plan::{Read, Redo, Relations};
 use weir_types::{Result, TableId};
 
 use crate::follow::concurrent_change;
@@ -19,7 +19,7 @@ pub struct Validation<'a> {
     /// Tables in which no row may have changed.
     pub tables: &'a [TableId],
     /// Whether a simple update may be redone on a newer row, instead of being validated.
-    pub may_redo: &'a (dyn Fn(&Amendment) -> bool + Sync),
+    pub may_redo: &'a (dyn Fn(&Redo) -> bool + Sync),
 }
 
 impl Workspace {
@@ -38,7 +38,7 @@ impl Workspace {
 
     /// Fails with `40001` unless the transaction would have done and seen the same at the committed `step`.
     /// Gives the updates that [`move_to`](Self::move_to) must redo there.
-    pub async fn validate(&self, step: &Step, also: &Validation<'_>) -> Result<Vec<Amendment>> {
+    pub async fn validate(&self, step: &Step, also: &Validation<'_>) -> Result<Vec<Redo>> {
         // Its rows are locked, so its updates need not be kept fit for being redone.
         if also.tables.is_empty()
             && self.locker.as_ref().is_some_and(Locker::is_in_transaction)
@@ -47,12 +47,12 @@ impl Workspace {
             return Ok(Vec::new());
         }
         self.check_relations(step)?;
-        let mut amendments = self.transaction.amendments_valid_in(&step.state.catalog);
-        amendments.retain(|it| (also.may_redo)(it) && !also.tables.contains(&it.table));
-        let mut validation = self.validation_besides(&amendments);
+        let mut redos = self.transaction.redos_valid_in(&step.state.catalog);
+        redos.retain(|it| (also.may_redo)(it) && !also.tables.contains(&it.table));
+        let mut validation = self.validation_besides(&redos);
         validation.reads.extend(also.tables.iter().copied().map(Read::Table));
         if validation.reads.is_empty() {
-            return Ok(amendments);
+            return Ok(redos);
         }
         let verdict = self.worker().validate_at(validation, step).await;
         // A client that tried again at once could get a snapshot from before its rival.
@@ -60,6 +60,6 @@ impl Workspace {
             self.overwritten.get_or_init(|| at);
             self.worker().catch_up(at).await;
         }
-        verdict.map(|_| amendments).map_err(Into::into)
+        verdict.map(|_| redos).map_err(Into::into)
     }
 }

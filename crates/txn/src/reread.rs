@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
-use weir_cluster::Submission;
+use weir_cluster::CommitRequest;
 use weir_log::Step;
 use weir_plan::{Prefix, Range, Read, RowOrder};
 use weir_store::Priority;
@@ -26,22 +26,22 @@ const LISTS_AT_ONCE: usize = 64;
 const PAGE_ROWS: usize = 256;
 
 impl Gateway {
-    /// Whether `submission` is so old that the leader may have forgotten the writes since.
-    pub(crate) fn should_reread(&self, submission: &Submission) -> bool {
-        let (stream, snapshot) = (self.stream(), submission.snapshot);
+    /// Whether `commit_request` is so old that the leader may have forgotten the writes since.
+    pub(crate) fn should_reread(&self, commit_request: &CommitRequest) -> bool {
+        let (stream, snapshot) = (self.stream(), commit_request.snapshot);
         let is_recent = |step: &Step| {
             stream.head().entry.time.abs_diff(step.entry.time) < REMEMBERED.as_micros() as u64
         };
-        (1..=MAX_READS).contains(&submission.reads.len())
+        (1..=MAX_READS).contains(&commit_request.reads.len())
             && !stream.at(snapshot).is_some_and(|step| is_recent(&step))
             && snapshot < stream.committed_before(REMEMBERED)
     }
 
-    /// Marks the tables as [confirmed](Submission::confirmed) in which all that was read is at `head` as it was.
-    pub(crate) async fn reread(&self, submission: &mut Submission, head: &Step) {
+    /// Marks the tables as [confirmed](CommitRequest::confirmed) in which all that was read is at `head` as it was.
+    pub(crate) async fn reread(&self, commit_request: &mut CommitRequest, head: &Step) {
         let deadline = Instant::now() + MAX_TIME;
         let mut tables = BTreeMap::<TableId, Vec<&Read>>::new();
-        for read in &submission.reads {
+        for read in &commit_request.reads {
             let table = match read {
                 Read::Schema(_) => continue,
                 Read::Table(table) => *table,
@@ -54,9 +54,9 @@ impl Gateway {
             tables.entry(table).or_default().push(read);
         }
         for (table, reads) in tables {
-            let comparison = self.compare(&reads, submission.snapshot, head);
+            let comparison = self.compare(&reads, commit_request.snapshot, head);
             if let Ok(Some(())) = timeout_at(deadline, comparison).await {
-                submission.confirmed.insert(table, head.position);
+                commit_request.confirmed.insert(table, head.position);
             }
         }
     }

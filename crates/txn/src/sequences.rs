@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use weir_cluster::Submission;
+use weir_cluster::CommitRequest;
 use weir_log::{BlockSize, Drawn};
 use weir_types::{HashMap, Result, SequenceId};
 
@@ -46,9 +46,9 @@ impl Gateway {
     }
 
     /// Submits a [restart](weir_cluster::Command::Restart), and returns once nobody uses an older block.
-    pub async fn restart_sequence(&self, submission: Submission) -> Result<()> {
+    pub async fn restart_sequence(&self, commit_request: CommitRequest) -> Result<()> {
         let stream = self.stream();
-        let position = self.submit(submission).await?;
+        let position = self.submit(commit_request).await?;
         stream.everywhere(position).await
     }
 

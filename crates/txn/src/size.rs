@@ -1,7 +1,7 @@
-//! Whether every node could take in a submission in its memory.
+//! Whether every node could take in a commit request in its memory.
 
 use weir_cluster::Placement;
-use weir_log::{SubmissionSize, check_decoded_row_size, check_row_size};
+use weir_log::{CommitRequestSize, check_decoded_row_size, check_row_size};
 use weir_plan::{Catalog, Table};
 use weir_types::{Change, Error, PackedRow, Result, Row, Type, Value};
 
@@ -100,7 +100,7 @@ pub fn check_staged(
     }
     // Each column also has a tag and a length.
     let bytes = bytes + 8 * row.len();
-    SubmissionSize { bytes, rows: 1, reads: 0 }.check(placement).map_err(|error| {
+    CommitRequestSize { bytes, rows: 1, reads: 0 }.check(placement).map_err(|error| {
         Error::new(error.code, "a row is too large for a transaction to delete")
             .with_detail(error.detail.clone().unwrap_or_default())
             .with_hint("Use shorter values, or raise the smallest --memory.")

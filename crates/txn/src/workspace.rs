@@ -8,11 +8,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use weir_cluster::Submission;
+use weir_cluster::CommitRequest;
 use weir_exec::{Materializations, Page, RowStream, Snapshot, Sources, Transaction, Written};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{Amendment, Catalog, Lookup, ObjectId, Prefix, Range, Read, Relations, Target};
+use weir_plan::{Catalog, Lookup, ObjectId, Prefix, Range, Read, Redo, Relations, Target};
 use weir_sql::{ChainKind, Statement};
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
@@ -46,7 +46,7 @@ pub struct Workspace {
     snapshot: Arc<StoreAt>,
     /// What its statements have used.
     relations: Mutex<Relations>,
-    /// Whose locks its submissions come with.
+    /// Whose locks its commit requests come with.
     pub locker: Option<Locker>,
     locked: Locked,
     /// Where a write to its reads was found, which keeps it at its snapshot.
@@ -74,12 +74,12 @@ impl Workspace {
     }
 
     /// Moves on to `catalog`, and to a later `step`, up to which nothing that was read has changed but
-    /// the rows of `amendments`. After an error the transaction must not commit.
+    /// the rows of `redos`. After an error the transaction must not commit.
     pub async fn move_to(
         &mut self,
         step: Arc<Step>,
         catalog: Arc<Catalog>,
-        amendments: Vec<Amendment>,
+        redos: Vec<Redo>,
     ) -> Result<()> {
         let at = step.position;
         let (StoreAt { worker, purpose, grant, .. }, stored) =
@@ -92,7 +92,7 @@ impl Workspace {
             self.snapshot.stand_in.get_or_init(|| (catalog.clone(), shown));
         }
         self.transaction.move_to(self.snapshot.clone(), stored, catalog);
-        match self.transaction.redo(amendments).await? {
+        match self.transaction.redo(redos).await? {
             true => Ok(()),
             false => Err(Refusal::Conflict { at }.into()),
         }
@@ -280,40 +280,39 @@ impl Workspace {
     }
 
     /// Asks the log only whether the rows that have been read so far are still current.
-    pub fn validation(&self) -> Submission {
+    pub fn validation(&self) -> CommitRequest {
         let reads = self.transaction.reads();
         let holder = self.locker.as_ref().and_then(|locker| locker.ticket(false).holder);
-        Submission { reads, reads_any_schema: true, holder, ..self.snapshot.submission() }
+        CommitRequest { reads, reads_any_schema: true, holder, ..self.snapshot.commit_request() }
     }
 
-    /// The same, but for the rows of `amendments`, which can be redone if they have changed.
-    pub fn validation_besides(&self, amendments: &[Amendment]) -> Submission {
+    /// The same, but for the rows of `redos`, which can be redone if they have changed.
+    pub fn validation_besides(&self, redos: &[Redo]) -> CommitRequest {
         let (mut validation, catalog) = (self.validation(), &self.step().state.catalog);
-        let read =
-            |it: &Amendment| Some(Read::Key(catalog.table(it.table)?.primary, it.key.clone()));
-        let amended = BTreeSet::from_iter(amendments.iter().filter_map(read));
+        let read = |it: &Redo| Some(Read::Key(catalog.table(it.table)?.primary, it.key.clone()));
+        let amended = BTreeSet::from_iter(redos.iter().filter_map(read));
         validation.reads.retain(|read| !amended.contains(read));
         validation
     }
 
     /// Asks the log to commit the writes.
-    pub fn submission(&self) -> Submission {
-        let amendments = self.transaction.amendments();
+    pub fn commit_request(&self) -> CommitRequest {
+        let redos = self.transaction.redos();
         let (reads, changes) = self.transaction.finish();
         let relations = self.relations();
         let (earlier_reads, indexes) = (
             self.locked.reads.iter().map(|(_, reads)| reads.clone()).collect(),
             self.locked.indexes.iter().copied().collect(),
         );
-        Submission {
+        CommitRequest {
             reads,
             changes,
-            amendments,
+            redos,
             relations,
             earlier_reads,
             indexes,
             unchanged: self.transaction.locks_without_changes(),
-            ..self.snapshot.submission()
+            ..self.snapshot.commit_request()
         }
     }
 }
@@ -427,8 +426,8 @@ impl StoreAt {
         })
     }
 
-    fn submission(&self) -> Submission {
-        Submission::new(self.worker.stream().next_id(), self.step.position)
+    fn commit_request(&self) -> CommitRequest {
+        CommitRequest::new(self.worker.stream().next_id(), self.step.position)
     }
 
     fn sources(&self) -> Sources<'_> {

@@ -20,7 +20,7 @@ use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::{MigrationId, Submission};
+use weir_cluster::{CommitRequest, MigrationId};
 use weir_log::locks::Lock;
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, RoleId};
@@ -219,17 +219,17 @@ impl Claims {
 /// Some jobs, run in order on one snapshot.
 struct Attempt {
     catalog: Arc<Catalog>,
-    submission: Submission,
+    commit_request: CommitRequest,
     /// How long it took.
     run: Duration,
-    /// For each job, its verdict if the log accepts the submission, less the position.
+    /// For each job, its verdict if the log accepts the commit request, less the position.
     verdicts: Vec<Verdict>,
 }
 
 impl Attempt {
     /// The rows that it changes, unless they are many.
     fn rows(&self) -> Vec<RowId> {
-        let changes = &self.submission.changes;
+        let changes = &self.commit_request.changes;
         let id = |change: &weir_types::Change| {
             let key = &self.catalog.primary_key(self.catalog.table(change.table)?).columns;
             Some((change.table, change.before.as_ref().or(change.after.as_ref())?.key(key)))
@@ -261,7 +261,7 @@ impl Gateway {
                     Ok(attempt) => attempt,
                     Err(error) => return Verdict::failed(error),
                 };
-            let will_be_redone = !attempt.submission.amendments.is_empty()
+            let will_be_redone = !attempt.commit_request.redos.is_empty()
                 && contention.count() < LOSSES_BEFORE_A_LINE;
             // A job with locks stays out of lines. To the log a line is a rival, and would be held back.
             let rows = if will_be_redone || job.goes_alone || contention.has_locks() {
@@ -341,7 +341,7 @@ impl Gateway {
             }
         }
         let serve = Box::pin(self.clone().serve_line(rows, line, committed));
-        tokio::spawn(self.aside().movable(None, serve));
+        tokio::spawn(self.blocking_pool().movable(None, serve));
     }
 
     async fn serve_line(
@@ -500,15 +500,15 @@ impl Gateway {
         let position = workspace.step().position;
         let prepared =
             match Committing::new(workspace, self.now(), Retry::Ours).prepare_alone().await {
-                Ok(Readiness::Ready(submission)) => Ok(submission),
+                Ok(Readiness::Ready(commit_request)) => Ok(commit_request),
                 Ok(Readiness::Awaits(id)) => Err(Verdict::Awaits(id)),
                 Err(error) if error.code == SqlState::PROGRAM_LIMIT_EXCEEDED => {
                     Err(Verdict::failed(error))
                 }
                 Err(error) => return Err(error),
             };
-        let submission = match prepared {
-            Ok(submission) => submission,
+        let commit_request = match prepared {
+            Ok(commit_request) => commit_request,
             // Only the job that breaks the constraint is to wait, or the limit to fail, so it is sought by halves.
             Err(_) if verdicts.len() > 1 => {
                 let (half, head) = (&jobs[..verdicts.len() / 2], self.stream().head());
@@ -516,10 +516,10 @@ impl Gateway {
             }
             Err(verdict) => {
                 verdicts = vec![verdict];
-                Submission::new(self.stream().next_id(), position)
+                CommitRequest::new(self.stream().next_id(), position)
             }
         };
-        Ok(Attempt { catalog, submission, run: started.elapsed(), verdicts })
+        Ok(Attempt { catalog, commit_request, run: started.elapsed(), verdicts })
     }
 
     /// Takes an attempt to the log. Returns a verdict for each job, or `None` after a conflict.
@@ -530,7 +530,7 @@ impl Gateway {
         contention: &mut Contention,
         (guard, stop): (&Guard, impl Future<Output = Error>),
     ) -> Option<Vec<Verdict>> {
-        let Attempt { submission, run, verdicts, .. } = attempt;
+        let Attempt { commit_request, run, verdicts, .. } = attempt;
         let is_moot = |verdict: &Verdict| match verdict {
             Verdict::Settled { result: Err(error), .. } => {
                 matches!(error.code, SqlState::QUERY_CANCELED | SqlState::OUT_OF_MEMORY)
@@ -542,8 +542,10 @@ impl Gateway {
         let outcome = if moot {
             Ok(Position::default())
         } else {
-            let submit = |submission| self.submit_until(submission, stop);
-            contention.submit(submission, (run, Retry::Ours), (self.stream(), guard), submit).await
+            let submit = |commit_request| self.submit_until(commit_request, stop);
+            contention
+                .submit(commit_request, (run, Retry::Ours), (self.stream(), guard), submit)
+                .await
         };
         if let Err(Refusal::Conflict { .. }) = outcome {
             return None;

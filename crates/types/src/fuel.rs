@@ -7,7 +7,7 @@
 //! - One row may spend [`ROW`]. Its evaluation cannot pause, so beyond that it fails with `54000`.
 //! - A loop over rows reads a [`Meter`], and ends its batch or its page when that says so.
 //! - A shortcut that must not wait is an [`attempt`], and leaves costly work to the general path.
-//!   Work that cannot pause is also attempted first, and is done [aside](crate::aside) if it proves long.
+//!   Work that cannot pause is also attempted first, and is done [on the blocking pool](crate::blocking) if it proves long.
 //! - Work that cannot pause and has no bound, such as a change of the schema, runs [`until`] its statement is stopped.
 //! - Large values are built [on a lease](on_lease), where a statement can be refused memory.
 //!
@@ -23,7 +23,7 @@ use crate::{Budget, Error, Lease, Result, SqlState};
 pub const ROW: u64 = 1 << 29;
 /// What a task spends before it lets others run.
 pub const SLICE: u64 = 1 << 20;
-/// What a statement spends before it goes on [aside](crate::aside::once_long).
+/// What a statement spends before it goes on [in the blocking pool](crate::blocking::once_long).
 pub const LONG: u64 = 1 << 23;
 /// What work that cannot pause, such as a page of the store, spends before it stops at the next row.
 pub const PAGE: u64 = 1 << 24;

@@ -4,7 +4,7 @@
 //! needed again only where values meet a client.
 
 pub mod array;
-pub mod aside;
+pub mod blocking;
 mod charset;
 pub mod datetime;
 mod decode;

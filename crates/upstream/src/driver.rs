@@ -49,7 +49,7 @@ impl Upstreams {
                     let (sender, waiters) = mpsc::channel(MAX_WAITERS);
                     self.0.appliers.lock().insert(id, sender);
                     let task = Box::pin(self.clone().persist(id, is_ending, waiters));
-                    tokio::spawn(self.0.gateway.aside().movable(None, task))
+                    tokio::spawn(self.0.gateway.blocking_pool().movable(None, task))
                 });
             }
         }

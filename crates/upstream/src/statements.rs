@@ -74,8 +74,9 @@ impl Upstreams {
         };
         gateway.stream().everywhere(step.position).await?;
         // It has succeeded, whatever becomes of its notices.
-        notices
-            .extend(guard.run_aside(|| describe(&step, id, &definition)).await.unwrap_or_default());
+        notices.extend(
+            guard.run_blocking(|| describe(&step, id, &definition)).await.unwrap_or_default(),
+        );
         Ok((step.position, notices))
     }
 

@@ -1,12 +1,12 @@
 //! The right to write a subscription's tables. The log refuses whatever is submitted here once a later term has begun.
 //!
-//! After a submission whose outcome is unknown, the term must be given up. The next claim settles what became of it.
+//! After a commit request whose outcome is unknown, the term must be given up. The next claim settles what became of it.
 
 use std::sync::Arc;
 
 use tokio::task::JoinSet;
 use weir_cluster::{
-    ApplierCommand, Command, Submission, SubscriptionCommand, SubscriptionDefinition,
+    ApplierCommand, Command, CommitRequest, SubscriptionCommand, SubscriptionDefinition,
 };
 use weir_jobs::Migrations;
 use weir_log::{Refusal, Step};
@@ -49,9 +49,9 @@ pub async fn submit(
     command: SubscriptionCommand,
 ) -> Result<Position> {
     let stream = gateway.stream();
-    let empty = Submission::new(stream.next_id(), stream.head().position);
+    let empty = CommitRequest::new(stream.next_id(), stream.head().position);
     Ok(stream
-        .submit(Submission { commands: vec![Command::Subscription(id, command)], ..empty })
+        .submit(CommitRequest { commands: vec![Command::Subscription(id, command)], ..empty })
         .await?)
 }
 
@@ -99,15 +99,15 @@ impl Term {
         tasks: &mut JoinSet<T>,
         task: impl Future<Output = T> + Send + 'static,
     ) {
-        tasks.spawn(self.gateway.aside().movable(None, Box::pin(task)));
+        tasks.spawn(self.gateway.blocking_pool().movable(None, Box::pin(task)));
     }
 
-    fn submission(&self, command: ApplierCommand, snapshot: Position) -> Submission {
+    fn commit_request(&self, command: ApplierCommand, snapshot: Position) -> CommitRequest {
         let command =
             Command::Subscription(self.id, SubscriptionCommand::InTerm(self.number, command));
-        Submission {
+        CommitRequest {
             commands: vec![command],
-            ..Submission::new(self.gateway.stream().next_id(), snapshot)
+            ..CommitRequest::new(self.gateway.stream().next_id(), snapshot)
         }
     }
 
@@ -129,7 +129,7 @@ impl Term {
             runs.map(|run| (ObjectId::Table(run[0].table), LockMode::RowExclusive)).collect();
         self.gateway
             .stream()
-            .submit(Submission { changes, relations, ..self.submission(command, snapshot) })
+            .submit(CommitRequest { changes, relations, ..self.commit_request(command, snapshot) })
             .await
     }
 
@@ -148,7 +148,7 @@ impl Term {
             self.check(&step)?;
             let mut editor = Editor::new(&step, &self.definition);
             let stage = || Ok((edit(&mut editor)?, editor.phases(&self.gateway)?));
-            let (outcome, phases) = Guard::default().run_aside(stage).await?;
+            let (outcome, phases) = Guard::default().run_blocking(stage).await?;
             let (draft, is_migration) = (editor.draft(), phases.migration.is_some());
             let blocker = Footprint::blocker(draft, &phases);
             if phases.result().is_empty() {
@@ -159,9 +159,9 @@ impl Term {
                 follow::outlast(stream, id).await?;
                 continue;
             }
-            let mut submission = self.submission(ApplierCommand::Fence, step.position);
-            submission.commands.push(phases.declaration(draft));
-            match stream.submit(submission).await.map_err(Error::from) {
+            let mut commit_request = self.commit_request(ApplierCommand::Fence, step.position);
+            commit_request.commands.push(phases.declaration(draft));
+            match stream.submit(commit_request).await.map_err(Error::from) {
                 Ok(position) => drop(follow::reach(stream, position).await?),
                 Err(lost) if lost.code == SqlState::SERIALIZATION_FAILURE => continue,
                 Err(error) => return Err(error),

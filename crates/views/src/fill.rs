@@ -19,7 +19,7 @@ use weir_log::Step;
 use weir_plan::{Heads, Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, aside};
+use weir_types::{IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, blocking};
 
 use crate::answers::{Cached, Name};
 use crate::lessons::Lesson;
@@ -385,7 +385,7 @@ impl Views {
                 false => poll.map(Some),
             }
         });
-        let Some(rows) = aside::once_long(pin!(metered)).await else {
+        let Some(rows) = blocking::once_long(pin!(metered)).await else {
             return (Ok(None), Used { is_overtaken: true, ..Used::default() });
         };
         review.kept = match &rows {

@@ -33,7 +33,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
-pub use weir_dataflow::{AsideThreads, Movable};
+pub use weir_dataflow::{BlockingPool, Movable};
 use weir_dataflow::{Cache, Cells, ENTRY_BYTES, Weigh};
 use weir_log::{Step, Stream};
 use weir_net::Host;
@@ -74,7 +74,7 @@ pub struct Config {
     /// How many threads run the worker's tasks.
     pub threads: usize,
     /// Where fills compute their costly rows.
-    pub aside: Arc<AsideThreads>,
+    pub blocking: Arc<BlockingPool>,
     /// For the rows of answers that are being computed.
     pub fills: Budget,
 }
@@ -149,7 +149,7 @@ impl Views {
                 host,
                 (stream, shards.clone()),
                 (config.cell_bytes + config.view_memory, config.fills.clone()),
-                config.aside.clone(),
+                config.blocking.clone(),
                 config.keeping.tuning(),
             )),
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),

@@ -302,7 +302,7 @@ impl Views {
             return Err(Obstacle::Turn(turn));
         }
         let fill = self.clone().fill(query.clone(), params.into(), name, ceiling).boxed();
-        let mut fill = self.0.config.aside.movable(Some(query.reader), fill);
+        let mut fill = self.0.config.blocking.movable(Some(query.reader), fill);
         // If it must wait, its task polls it again.
         if let Poll::Ready(outcome) = fill.poll_unpin(&mut Context::from_waker(Waker::noop())) {
             return Ok(outcome.map_err(|error| query.after_failure(error, params)));

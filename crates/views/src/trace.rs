@@ -22,7 +22,7 @@ impl Views {
     ) -> Result<Traced, ReadError> {
         let (views, own, params, step) = (self.clone(), query.clone(), params.into(), step.clone());
         let fill = async move { views.answer_at(&own, params, &step, false).await }.boxed();
-        let cached = self.0.config.aside.movable(Some(query.reader), fill).await?;
+        let cached = self.0.config.blocking.movable(Some(query.reader), fill).await?;
         let dependencies = (!cached.is_outdated).then_some(cached.dependencies);
         dependencies.iter().for_each(|used| self.versions().note_use(used));
         Ok((cached.rows.ok_or(ReadError::TooLarge)?, dependencies))

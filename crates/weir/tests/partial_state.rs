@@ -204,7 +204,7 @@ fn a_page_asks_for_its_viewers_marks_as_one_list() {
 
 /// Law 12.
 #[test]
-fn a_row_that_cannot_be_computed_in_a_slice_is_computed_aside() {
+fn a_row_that_cannot_be_computed_in_a_slice_is_computed_on_the_blocking_pool() {
     let (cluster, mut client) = start(options());
     client
         .batch_execute(
@@ -224,9 +224,9 @@ fn a_row_that_cannot_be_computed_in_a_slice_is_computed_aside() {
 
 /// Law 12.
 #[test]
-fn whatever_is_long_and_cannot_pause_is_done_aside_and_nothing_else_is() {
+fn whatever_is_long_and_cannot_pause_is_done_on_the_blocking_pool_and_nothing_else_is() {
     let (cluster, mut client) = start(options());
-    let mut goes_aside =
+    let mut goes_blocking =
         |work: &dyn Fn(&mut Client)| cost(&cluster, [SET_ASIDE], || work(&mut client)) > [0];
     let doubled = |n| format!(", t{n} AS (SELECT * FROM t{0} UNION ALL SELECT * FROM t{0})", n - 1);
     let doubling =
@@ -243,22 +243,22 @@ fn whatever_is_long_and_cannot_pause_is_done_aside_and_nothing_else_is() {
         (&format!("SELECT 1{}", " ".repeat(5000)), true),
         ("CREATE TABLE notes (id int PRIMARY KEY)", true),
     ] {
-        assert_eq!(goes_aside(&|client| client.batch_execute(sql).unwrap()), is_long, "{sql}");
+        assert_eq!(goes_blocking(&|client| client.batch_execute(sql).unwrap()), is_long, "{sql}");
     }
     for (count, is_long) in [(100, false), (40_000, true)] {
         let text = "a".repeat(count);
         let select =
             |client: &mut Client| _ = client.query("SELECT $1::text IS NULL", &[&text]).unwrap();
-        assert_eq!(goes_aside(&select), is_long);
+        assert_eq!(goes_blocking(&select), is_long);
     }
-    assert!(goes_aside(&|client| {
+    assert!(goes_blocking(&|client| {
         let mut copy = client.copy_in("COPY notes FROM STDIN").unwrap();
         copy.write_all(format!("{}1\n", "0".repeat(40_000)).as_bytes()).unwrap();
         copy.finish().unwrap();
     }));
     // A large transaction can be made of small statements.
     for end in ["ROLLBACK", "COMMIT"] {
-        assert!(!goes_aside(&|client| {
+        assert!(!goes_blocking(&|client| {
             client.batch_execute("BEGIN").unwrap();
             for part in 1..100 {
                 let sql = format!(
@@ -267,8 +267,10 @@ fn whatever_is_long_and_cannot_pause_is_done_aside_and_nothing_else_is() {
                 client.batch_execute(&sql).unwrap();
             }
         }));
-        assert!(goes_aside(&|client| client.batch_execute("SELECT * FROM notes LIMIT 1").unwrap()));
-        assert!(goes_aside(&|client| client.batch_execute(end).unwrap()), "{end}");
+        assert!(goes_blocking(&|client| client
+            .batch_execute("SELECT * FROM notes LIMIT 1")
+            .unwrap()));
+        assert!(goes_blocking(&|client| client.batch_execute(end).unwrap()), "{end}");
     }
 }
 

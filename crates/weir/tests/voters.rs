@@ -85,7 +85,7 @@ fn a_forced_recovery_loses_nothing_of_intact_disks_and_lets_the_lost_voter_be_re
 #[test]
 fn a_worker_with_rows_that_the_log_has_lost_sets_them_aside_and_starts_over() {
     let mut cluster = cluster_with_a_table();
-    let mut parted = cluster.workers.pop().unwrap();
+    let mut diverged = cluster.workers.pop().unwrap();
     let old = |node: &Node| node.dir().with_extension("old");
     for node in cluster.voters.iter_mut().chain(&mut cluster.workers) {
         node.kill().unwrap();
@@ -103,7 +103,7 @@ fn a_worker_with_rows_that_the_log_has_lost_sets_them_aside_and_starts_over() {
     })
     .unwrap();
 
-    parted.kill().unwrap();
+    diverged.kill().unwrap();
     for node in cluster.voters.iter_mut().chain(&mut cluster.workers) {
         node.kill().unwrap();
         fs::remove_dir_all(node.dir()).unwrap();
@@ -111,8 +111,8 @@ fn a_worker_with_rows_that_the_log_has_lost_sets_them_aside_and_starts_over() {
     }
     cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
     write(&cluster, 1);
-    parted.start().unwrap();
-    cluster.workers.push(parted);
+    diverged.start().unwrap();
+    cluster.workers.push(diverged);
     cluster.wait_healthy().unwrap();
     write(&cluster, 1);
     let mut kept = fs::read_dir(cluster.workers[2].dir()).unwrap().flatten();

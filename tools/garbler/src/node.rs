@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::{ClusterState, Entry, Submission};
+use weir_cluster::{ClusterState, CommitRequest, Entry};
 use weir_format::Versioned;
 use weir_net::{Address, Endpoint, GREETING, Method, Request};
 use weir_types::decode;
@@ -120,7 +120,7 @@ impl Target for Node {
             Form::Reply => within_memory(in_proportion, || _ = (method.is_reply)(body)),
             Form::Cargo => within_memory(in_proportion, || {
                 _ = decode::<Versioned<Entry>>(body);
-                _ = decode::<Versioned<Submission>>(body);
+                _ = decode::<Versioned<CommitRequest>>(body);
                 _ = decode::<Versioned<ClusterState>>(body);
             }),
             Form::ToMembers => within_memory(MAX_BYTES_PER_INPUT, || {

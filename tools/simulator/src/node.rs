@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use tokio::task::JoinHandle;
-use weir_cluster::{Command, Setting, Submission};
+use weir_cluster::{Command, CommitRequest, Setting};
 use weir_log::{SimulatedDisk, Voter};
 use weir_net::{Endpoint, Host};
 use weir_store::{Engine, MemoryEngine};
@@ -117,8 +117,8 @@ impl Node {
         let stream = self.worker()?.stream().clone();
         Some(self.life.as_ref()?.process.spawn(async move {
             let commands = settings.into_iter().map(Command::Set).collect();
-            let empty = Submission::new(stream.next_id(), stream.head().position);
-            stream.submit(Submission { commands, ..empty }).await.map_err(Error::from)?;
+            let empty = CommitRequest::new(stream.next_id(), stream.head().position);
+            stream.submit(CommitRequest { commands, ..empty }).await.map_err(Error::from)?;
             Ok(())
         }))
     }
@@ -136,8 +136,10 @@ impl Node {
                     base,
                     adjustments: vec![weir_cluster::Adjustment::Split],
                 }];
-                let split =
-                    Submission { commands, ..Submission::new(stream.next_id(), head.position) };
+                let split = CommitRequest {
+                    commands,
+                    ..CommitRequest::new(stream.next_id(), head.position)
+                };
                 if count >= most || stream.submit(split).await.is_ok() {
                     return;
                 }

@@ -51,26 +51,27 @@ pub fn rolled_back_log(world: &mut World) -> Result<String> {
     await_equal_replicas(world).map(|()| "nothing was lost".to_owned())
 }
 
-pub fn parted_worker(world: &mut World) -> Result<String> {
-    let parted = Name::Worker(3);
+pub fn diverged_worker(world: &mut World) -> Result<String> {
+    let diverged = Name::Worker(3);
     execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1h'")?;
-    let old = back_up(world, world.nodes.keys().copied().filter(|&name| name != parted).collect());
+    let old =
+        back_up(world, world.nodes.keys().copied().filter(|&name| name != diverged).collect());
     insert(world, 1)?;
     world.run_for(FLUSHING);
-    world.node(parted).kill();
+    world.node(diverged).kill();
     restore(world, old);
     world.run_for(5000);
     insert(world, 2)?;
     world.run_for(FLUSHING);
 
     // At first it reaches only the workers, one of which has every reason to copy from it.
-    let links = world.voters().into_iter().flat_map(|voter| [(voter, parted), (parted, voter)]);
+    let links = world.voters().into_iter().flat_map(|voter| [(voter, diverged), (diverged, voter)]);
     let links = Vec::from_iter(links);
     links.iter().for_each(|&link| world.network.cut(link));
-    world.start(parted);
+    world.start(diverged);
     restore(world, vec![(Name::Worker(2), Disk::empty(Name::Worker(2), 0))]);
     world.run_for(FLUSHING);
-    let stream = world.nodes[&parted].worker().context("it has started")?.stream().clone();
+    let stream = world.nodes[&diverged].worker().context("it has started")?.stream().clone();
     let head = stream.head().position;
     ensure!(stream.is_cut_off(), "workers of the new epoch still answer it");
     (0..3).try_for_each(|worker| execute(world, worker, &has_only(&[2])))?;
@@ -84,13 +85,13 @@ pub fn parted_worker(world: &mut World) -> Result<String> {
     ensure!(parting.head == head && parting.may_start_over, "{parting:?}");
     let problems = world.status_since(0).context("there is no status")?.problems;
     ensure!(problems.iter().any(|it| it.contains("the log has lost")), "{problems:?}");
-    let metrics = world.nodes[&parted].metrics();
+    let metrics = world.nodes[&diverged].metrics();
     ensure!(metrics.contains("store_rebuilds_total 0"), "it has emptied its store");
 
     // What `weir node` does then.
     drop(stream);
-    restore(world, vec![(parted, Disk::empty(parted, 0))]);
+    restore(world, vec![(diverged, Disk::empty(diverged, 0))]);
     await_health(world)?;
     execute(world, 3, &has_only(&[2]))?;
-    await_equal_replicas(world).map(|()| format!("it had parted by position {head}"))
+    await_equal_replicas(world).map(|()| format!("it had diverged by position {head}"))
 }

@@ -104,7 +104,7 @@ pub enum Scene {
     ChangeAfterLostExcuse,
     /// The schema can be changed through the last worker of all, or through the first that starts again.
     ChangeThroughLastWorker,
-    /// Whatever sides the nodes are parted into, one after another, no worker serves a view that has been replaced.
+    /// Whatever sides the nodes are diverged into, one after another, no worker serves a view that has been replaced.
     ChangesAcrossPartitions,
     /// A read that uses the time sees what has expired by its own writes, and never goes back in time.
     TimeFloor,
@@ -130,7 +130,7 @@ pub enum Scene {
     /// Every voter comes back on an old disk, and the log goes on from the workers.
     RolledBackLog,
     /// A worker returns with rows that the log has lost, after the log has grown past it.
-    PartedWorker,
+    DivergedWorker,
     /// A leader that nobody can connect to gives way to another.
     DeafLeader,
 }
@@ -212,7 +212,7 @@ impl Scene {
             Scene::EveryWayToAnswer => every_way_to_answer(world),
             Scene::Following => following::following(world),
             Scene::RolledBackLog => crate::rollback::rolled_back_log(world),
-            Scene::PartedWorker => crate::rollback::parted_worker(world),
+            Scene::DivergedWorker => crate::rollback::diverged_worker(world),
             Scene::DeafLeader => deaf_leader(world),
         }
     }

@@ -72,7 +72,7 @@ fn every_scene_passes() {
         "every-way-to-answer",
         "following",
         "rolled-back-log",
-        "parted-worker",
+        "diverged-worker",
         "deaf-leader",
     ] {
         simulate(&["0..2", "--scene", scene]);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_cluster::{LockHolder, LockOwner, Stamp, Submission, SubmissionId};
+use weir_cluster::{CommitRequest, CommitRequestId, LockHolder, LockOwner, Stamp};
 use weir_net::Address;
 use weir_plan::{Catalog, KeyLock, LockStrength, Read};
 use weir_planted::Bug;
@@ -25,7 +25,7 @@ impl Checker {
     }
 
     /// What to tell the `worker` with this `lease` now.
-    pub fn reply(&self, history: &History, worker: &Address, lease: SubmissionId) -> LockReply {
+    pub fn reply(&self, history: &History, worker: &Address, lease: CommitRequestId) -> LockReply {
         self.locks.reply(worker, lease, self.committed(history))
     }
 
@@ -62,8 +62,8 @@ impl LogView for Batch<'_> {
     }
 
     fn changed(&self, reads: &[Read], snapshot: Position) -> Option<Position> {
-        let nobody = SubmissionId { origin: 0, sequence: 0 };
-        let mut validation = Submission::new(nobody, snapshot);
+        let nobody = CommitRequestId { origin: 0, sequence: 0 };
+        let mut validation = CommitRequest::new(nobody, snapshot);
         (validation.reads, validation.reads_any_schema) = (reads.to_vec(), true);
         // If it does not know what was written, it does not know when either.
         let is_known = snapshot >= self.history.writes_known_after();
@@ -93,18 +93,21 @@ impl Batch<'_> {
         result
     }
 
-    /// The owner whose locks `submission` may use.
-    fn owner_of(&self, submission: &Submission) -> Option<LockOwner> {
-        let LockHolder { owner, transaction, .. } = submission.holder?;
+    /// The owner whose locks `commit_request` may use.
+    fn owner_of(&self, commit_request: &CommitRequest) -> Option<LockOwner> {
+        let LockHolder { owner, transaction, .. } = commit_request.holder?;
         self.checker.locks.table.is_in(owner, transaction).then_some(owner)
     }
 
-    /// Fails unless `submission` has the locks that it relies on, and its reads of earlier snapshots still hold.
+    /// Fails unless `commit_request` has the locks that it relies on, and its reads of earlier snapshots still hold.
     /// Takes out the reads that those locks vouch for, which the history may have forgotten.
-    pub(super) fn check_own_locks(&self, submission: &mut Submission) -> Result<(), Refusal> {
+    pub(super) fn check_own_locks(
+        &self,
+        commit_request: &mut CommitRequest,
+    ) -> Result<(), Refusal> {
         let locks = &self.checker.locks;
-        let fence = submission.holder.filter(|holder| holder.has_locks);
-        let writes = !submission.changes.is_empty() || !submission.amendments.is_empty();
+        let fence = commit_request.holder.filter(|holder| holder.has_locks);
+        let writes = !commit_request.changes.is_empty() || !commit_request.redos.is_empty();
         if locks.is_in_grace() && (writes || fence.is_some()) {
             return Err(Refusal::Deferred);
         }
@@ -113,7 +116,7 @@ impl Batch<'_> {
         {
             return Err(Refusal::lost_locks());
         }
-        let Submission { earlier_reads, reads, snapshot, indexes, .. } = submission;
+        let CommitRequest { earlier_reads, reads, snapshot, indexes, .. } = commit_request;
         let catalog = &self.checker.state.catalog;
         let doomed = |at| Refusal::Doomed(Refusal::Conflict { at }.into());
         if indexes.iter().any(|&index| catalog.index(index).is_none()) {
@@ -137,17 +140,17 @@ impl Batch<'_> {
         Ok(())
     }
 
-    /// Fails if `submission`, which was first sent after `born`, would change what another has locked.
+    /// Fails if `commit_request`, which was first sent after `born`, would change what another has locked.
     pub(super) fn check_others_locks(
         &self,
-        submission: &Submission,
+        commit_request: &CommitRequest,
         born: Position,
     ) -> Result<(), Refusal> {
         let table = &self.checker.locks.table;
         if table.len() == 0 {
             return Ok(());
         }
-        let (owner, mut held, mut is_read) = (self.owner_of(submission), Vec::new(), false);
+        let (owner, mut held, mut is_read) = (self.owner_of(commit_request), Vec::new(), false);
         let mut probe = |lock: Lock, is_lockable: bool| {
             match table.obstacle(lock, owner, born) {
                 Some(Obstacle::Held) if is_lockable => held.push(lock),
@@ -156,11 +159,11 @@ impl Batch<'_> {
             }
             held.len() < MAX_NAMED_LOCKS
         };
-        if submission.base().is_some() {
+        if commit_request.base().is_some() {
             probe(write_lock(Resource::Catalog), false);
         }
-        let mut runs = submission.changes.chunk_by(|a, b| a.table == b.table);
-        let mut unchanged = submission.unchanged.iter().filter_map(|(index, key, strength)| {
+        let mut runs = commit_request.changes.chunk_by(|a, b| a.table == b.table);
+        let mut unchanged = commit_request.unchanged.iter().filter_map(|(index, key, strength)| {
             let resource = Resource::key(self.checker.state.catalog.index(*index)?, key);
             Some(Lock { resource, strength: *strength, purpose: Purpose::Write })
         });
@@ -201,10 +204,10 @@ impl Batch<'_> {
         })
     }
 
-    /// Releases the locks of an accepted `submission`, if it ends their transaction.
-    pub(super) fn release_locks(&mut self, submission: &Submission) {
-        let ends = submission.holder.is_some_and(|holder| holder.ends);
-        if let Some(owner) = self.owner_of(submission).filter(|_| ends) {
+    /// Releases the locks of an accepted `commit_request`, if it ends their transaction.
+    pub(super) fn release_locks(&mut self, commit_request: &CommitRequest) {
+        let ends = commit_request.holder.is_some_and(|holder| holder.ends);
+        if let Some(owner) = self.owner_of(commit_request).filter(|_| ends) {
             self.checker.locks.commit(owner);
         }
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_cluster::{LockOwner, Stamp, SubmissionId};
+use weir_cluster::{CommitRequestId, LockOwner, Stamp};
 use weir_net::Address;
 use weir_plan::Read;
 use weir_types::Position;
@@ -19,7 +19,7 @@ pub struct LockCall {
     /// Who calls.
     pub worker: Address,
     /// Names its lease.
-    pub lease: SubmissionId,
+    pub lease: CommitRequestId,
     /// Whether it begins that lease, and so gives up any earlier one.
     pub opens: bool,
     /// How many operations of the lease came before these.

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 
-use weir_cluster::{LockOwner, Stamp, SubmissionId};
+use weir_cluster::{CommitRequestId, LockOwner, Stamp};
 use weir_net::Address;
 use weir_plan::{LockStrength, Read};
 use weir_planted::Bug;
@@ -70,7 +70,7 @@ struct Grace {
 }
 
 struct Lease {
-    id: SubmissionId,
+    id: CommitRequestId,
     opened: Stamp,
     renewed: i64,
     /// How many operations it has had.
@@ -164,7 +164,7 @@ impl LockService {
     }
 
     /// What to tell `worker` now.
-    pub fn reply(&self, worker: &Address, lease: SubmissionId, stamp: Stamp) -> LockReply {
+    pub fn reply(&self, worker: &Address, lease: CommitRequestId, stamp: Stamp) -> LockReply {
         let renewal = self.leases.get(worker).filter(|it| it.id == lease).map(|lease| Renewal {
             opened: lease.opened,
             first: lease.first,

@@ -35,7 +35,7 @@ struct Script {
 const ROWS: std::ops::Range<i64> = 0..10;
 
 fn owner(name: char) -> LockOwner {
-    LockOwner { pid: name as i32, id: SubmissionId { origin: name as u64, sequence: 0 } }
+    LockOwner { pid: name as i32, id: CommitRequestId { origin: name as u64, sequence: 0 } }
 }
 
 fn name(pid: i32) -> char {
@@ -65,7 +65,7 @@ impl Script {
     fn call(&mut self, who: char, actions: Vec<Action>) -> String {
         let client = self.clients.get_mut(&who).unwrap();
         let (worker, transaction) = (Address::from(who.to_string()), client.transaction);
-        let lease = SubmissionId { origin: who as u64, sequence: client.lease };
+        let lease = CommitRequestId { origin: who as u64, sequence: client.lease };
         let operation = |action| Operation { owner: owner(who), transaction, action };
         let operations = Vec::from_iter(actions.into_iter().map(operation));
         let Client { sent, received, .. } = *client;
@@ -156,14 +156,14 @@ impl Script {
             after: (!deletes).then(|| row([id, 0, 1])),
         };
         let reads = rows.iter().map(|&row| key(OTHER_PRIMARY, &[row])).collect();
-        let mut submission = self.log.begin(reads, rows.iter().map(change).collect());
+        let mut commit_request = self.log.begin(reads, rows.iter().map(change).collect());
         let client = self.clients.get_mut(&who).unwrap();
         let has_locks = client.held.iter().any(|held| !held.lock.purpose.is_brief());
         let (owner, transaction) = (owner(who), client.transaction);
-        submission.holder = Some(LockHolder { owner, transaction, has_locks, ends: true });
-        submission.snapshot = client.snapshot.unwrap_or(submission.snapshot);
+        commit_request.holder = Some(LockHolder { owner, transaction, has_locks, ends: true });
+        commit_request.snapshot = client.snapshot.unwrap_or(commit_request.snapshot);
         let Log { checker, history, time, uncommitted, .. } = &mut self.log;
-        let envelope = Envelope::new(&submission, history.last());
+        let envelope = Envelope::new(&commit_request, history.last());
         let (proposal, mut verdicts) = checker.propose(history, [envelope], *time, Position(0));
         uncommitted.push(proposal);
         self.log.commit();

@@ -6,7 +6,7 @@ use super::*;
 
 /// A transaction that has found a parent by one of the unique indexes of `OTHER`.
 struct Child {
-    submission: Submission,
+    commit_request: CommitRequest,
     column: usize,
     value: i64,
     is_orphan: bool,
@@ -85,15 +85,21 @@ impl Family {
         let column = self.below(2);
         let value = parent[column];
         let read = Read::Presence(self.indexes[column], Key::of([Value::Int(value)]));
-        let mut submission = self.log.begin(vec![read], vec![]);
-        submission.reads_any_schema = self.below(2) == 0;
-        self.children.push(Child { submission, column, value, is_orphan: false, may_lose: false });
+        let mut commit_request = self.log.begin(vec![read], vec![]);
+        commit_request.reads_any_schema = self.below(2) == 0;
+        self.children.push(Child {
+            commit_request,
+            column,
+            value,
+            is_orphan: false,
+            may_lose: false,
+        });
     }
 
     fn end_child(&mut self) {
         let (at, Self { log, children, .. }) = (self.below(self.children.len()), self);
         let child = children.swap_remove(at);
-        let envelope = Envelope::new(&child.submission, log.history.last());
+        let envelope = Envelope::new(&child.commit_request, log.history.last());
         let (proposal, verdicts) =
             log.checker.propose(&log.history, &[envelope], log.time, Position(0));
         log.uncommitted.push(proposal);

@@ -90,9 +90,9 @@ fn a_write_into_a_range_is_met_after_later_ones_have_pushed_its_rows_out() {
     assert_eq!(log.submit(&reader), Err(Refusal::Conflict { at }));
 }
 
-/// The verdict on a submission that is first sent now, however old its snapshot.
-fn submit_now(log: &mut Log, submission: &Submission) -> Verdict {
-    let envelope = Envelope::new(submission, log.history.last());
+/// The verdict on a commit request that is first sent now, however old its snapshot.
+fn submit_now(log: &mut Log, commit_request: &CommitRequest) -> Verdict {
+    let envelope = Envelope::new(commit_request, log.history.last());
     let (proposal, mut verdicts) =
         log.checker.propose(&log.history, [envelope], log.time, Position(0));
     log.uncommitted.push(proposal);

@@ -47,7 +47,7 @@ fn only_those_who_would_defeat_its_holder_wait_for_a_read_lock() {
     let holder = log.read_lock(log.rows_at(BY_STORY, &[7]), LockStrength::Share);
     assert!(log.submit(&older).is_ok());
 
-    let again = Submission { holder, ..log.begin(vec![key(BY_STORY, &[7])], vec![]) };
+    let again = CommitRequest { holder, ..log.begin(vec![key(BY_STORY, &[7])], vec![]) };
     let rival = log.begin(vec![], vec![insert(VOTES, [2, 7, 0])]);
     assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
     log.write(vec![insert(VOTES, [2, 8, 0])]);
@@ -74,7 +74,7 @@ fn a_read_lock_on_a_table_holds_back_all_its_writes() {
     let declare = Command::Declare { base, edits: vec![], migration: None };
     for (rows, commands) in [(1, vec![]), (2000, vec![]), (1, vec![declare])] {
         let changes = (0..rows).map(|n| insert(VOTES, [n, n, 0])).collect();
-        let rival = Submission { commands, ..log.begin(vec![], changes) };
+        let rival = CommitRequest { commands, ..log.begin(vec![], changes) };
         assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
     }
     log.write(vec![insert(OTHER, [1, 0, 0])]);
@@ -88,7 +88,7 @@ fn a_change_that_has_locked_the_catalog_goes_next() {
     let [rival, again] = [None, holder].map(|holder| {
         let base = log.state.catalog.version();
         let commands = vec![Command::Declare { base, edits: vec![], migration: None }];
-        Submission { commands, holder, ..log.begin(vec![], vec![]) }
+        CommitRequest { commands, holder, ..log.begin(vec![], vec![]) }
     });
     assert_eq!(log.submit(&rival), Err(Refusal::Deferred));
     log.write(vec![insert(VOTES, [1, 7, 0])]);
@@ -100,7 +100,7 @@ fn a_change_that_has_locked_the_catalog_goes_next() {
 fn of_two_with_read_locks_the_first_goes_first() {
     let mut log = Log::new(PLENTY);
     let holders = [(); 2].map(|()| log.read_lock(Resource::table(VOTES), LockStrength::Share));
-    let [first, second] = holders.map(|holder| Submission {
+    let [first, second] = holders.map(|holder| CommitRequest {
         holder,
         ..log.begin(vec![Read::Table(VOTES)], vec![insert(VOTES, [1, 1, 0])])
     });

@@ -10,12 +10,12 @@ fn votes(mode: LockMode) -> Relations {
 }
 
 /// Adds one to a row of another table, having used `votes` in `mode` without reading any row of it.
-fn increment(log: &mut Log, mode: LockMode) -> Submission {
+fn increment(log: &mut Log, mode: LockMode) -> CommitRequest {
     let assignments = Some(vec![(2, Expr::Column(2).plus(Expr::literal(1_i64)))]);
     let revisions = vec![Revision { filter: Expr::TRUE, assignments }];
-    let amendments = vec![Amendment { table: OTHER, key: Key::of([Value::Int(1)]), revisions }];
+    let redos = vec![Redo { table: OTHER, key: Key::of([Value::Int(1)]), revisions }];
     let begun = log.begin(vec![key(OTHER_PRIMARY, &[1])], vec![set_to(1)]);
-    Submission { amendments, relations: votes(mode), reads_any_schema: true, ..begun }
+    CommitRequest { redos, relations: votes(mode), reads_any_schema: true, ..begun }
 }
 
 fn set_to(weight: i64) -> Change {
@@ -37,14 +37,14 @@ fn a_change_refuses_those_who_could_tell_even_if_they_are_redone_or_it_was_long_
         for (is_redone, seconds) in [(false, 0), (true, 0), (false, 80)] {
             let mut log = Log::new(PLENTY);
             log.write(vec![insert(OTHER, [1, 0, 0])]);
-            let submission = increment(&mut log, mode);
+            let commit_request = increment(&mut log, mode);
             log.declare(edits.clone());
             if is_redone {
                 log.write(vec![set_to(5)]);
             }
             log.idle(seconds);
             let case = format!("{edits:?}, {mode:?}, {is_redone}, {seconds} s");
-            let envelope = Envelope::new(&submission, log.history.last());
+            let envelope = Envelope::new(&commit_request, log.history.last());
             let (_, verdicts) =
                 log.checker.propose(&log.history, [envelope], log.time, Position(0));
             match &verdicts[0] {
@@ -58,7 +58,7 @@ fn a_change_refuses_those_who_could_tell_even_if_they_are_redone_or_it_was_long_
 #[test]
 fn a_lock_admits_only_the_commit_of_its_owner_and_only_while_it_lasts() {
     let mut log = Log::new(PLENTY);
-    let owner = SubmissionId { origin: 7, sequence: 1 };
+    let owner = CommitRequestId { origin: 7, sequence: 1 };
     let drain = LockRequest {
         owner,
         turn: 1,
@@ -74,7 +74,7 @@ fn a_lock_admits_only_the_commit_of_its_owner_and_only_while_it_lasts() {
     log.command(Command::Lock(LockRequest { turn: 2, held, wanted, is_draining: false, ..drain }));
     let mut commit = |mode, commands| {
         let begun = log.begin(vec![], vec![]);
-        log.submit(&Submission { relations: votes(mode), commands, ..begun }).is_ok()
+        log.submit(&CommitRequest { relations: votes(mode), commands, ..begun }).is_ok()
     };
     assert!(commit(LockMode::AccessShare, vec![]) && !commit(LockMode::RowExclusive, vec![]));
     assert!(commit(LockMode::RowExclusive, vec![Command::Unlock(owner)]));

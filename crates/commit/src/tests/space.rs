@@ -33,8 +33,8 @@ impl Log {
 
     /// What becomes of these changes.
     fn outcome(&mut self, changes: Vec<Change>) -> &'static str {
-        let submission = self.begin(vec![], changes);
-        match self.submit(&submission) {
+        let commit_request = self.begin(vec![], changes);
+        match self.submit(&commit_request) {
             Ok(_) => "accepted",
             Err(Refusal::Deferred) => "deferred",
             Err(Refusal::Rejected(error)) if error.code == weir_types::SqlState::DISK_FULL => {

@@ -161,7 +161,7 @@ impl Cells {
             cells.keeper.flights.by_key.lock().remove(&id);
             flown.outcome.send_replace(Some(outcome.unwrap_or(Reply::Absent)));
         };
-        tokio::spawn(self.keeper.aside.movable(None, Box::pin(fly)));
+        tokio::spawn(self.keeper.blocking.movable(None, Box::pin(fly)));
         Some(flight)
     }
 

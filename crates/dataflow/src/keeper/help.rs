@@ -19,7 +19,7 @@ use super::limits::{
 };
 use super::messages::Help;
 use super::on_own_task;
-use crate::aside::Movable;
+use crate::blocking::Movable;
 use crate::cells::Cells;
 use crate::miss::Source;
 use crate::upquery::{Helpers, Outcome, Reduced, Task};
@@ -108,6 +108,6 @@ impl Cells {
             cells.keeper.portions.inc();
             source.upquerier().reduce(task).await.ok()
         };
-        self.keeper.aside.movable(None, Box::pin(reduce))
+        self.keeper.blocking.movable(None, Box::pin(reduce))
     }
 }

@@ -17,7 +17,7 @@ use weir_log::Step;
 use weir_net::Hedging;
 use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
-use weir_types::{HashMap, Position, Result, aside};
+use weir_types::{HashMap, Position, Result, blocking};
 
 use super::limits::{
     BACKUP_FACTOR, CALL_PATIENCE, CELLS_PATIENCE, LEAST_HEDGE_DELAY, LEAST_MEDIUM_COST,
@@ -194,7 +194,7 @@ impl Cells {
         if !missing.is_empty() {
             let cold = Vec::from_iter(missing.iter().map(|&at| ranges[at].clone()));
             let computed =
-                on_own_task(unless_aside(self.clone().compute_and_hold(step, cold))).await?;
+                on_own_task(unless_blocking(self.clone().compute_and_hold(step, cold))).await?;
             missing.into_iter().zip(computed).for_each(|(at, outcome)| outcomes[at] = outcome);
         }
         Some(outcomes)
@@ -224,8 +224,8 @@ impl Cells {
 }
 
 /// Gives `work` up if it meets a costly row. That is left to the asker, whose view takes turns at the threads for those.
-async fn unless_aside<T>(work: impl Future<Output = Option<T>>) -> Option<T> {
-    let (mut work, mut requests) = (Box::pin(work), aside::Requests::default());
+async fn unless_blocking<T>(work: impl Future<Output = Option<T>>) -> Option<T> {
+    let (mut work, mut requests) = (Box::pin(work), blocking::Requests::default());
     poll_fn(|context| match requests.poll(|| work.as_mut().poll(context)) {
         Poll::Pending if !requests.is_empty() => Poll::Ready(None),
         poll => poll,

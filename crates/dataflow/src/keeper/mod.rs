@@ -33,7 +33,7 @@ use self::help::Turns;
 use self::limits::{CHURNED_LIGHT_COST, MAX_KNOWN_KEYS, MAX_LIGHT_COST};
 use self::medium::Recalls;
 use self::messages::{Reply, Seek};
-use crate::aside::AsideThreads;
+use crate::blocking::BlockingPool;
 use crate::cells::Cells;
 use crate::miss::Source;
 use crate::upquery::Upquerier;
@@ -46,7 +46,7 @@ pub struct Keeper {
     recalls: Recalls,
     helping: Turns,
     /// For the costly rows of heavy keys.
-    aside: Arc<AsideThreads>,
+    blocking: Arc<BlockingPool>,
     /// Taken after each slice of a heavy computation, so that all of those together have one slice in a round of tasks.
     turn: tokio::sync::Mutex<()>,
     computed: Counter,
@@ -66,14 +66,14 @@ struct Known {
 }
 
 impl Keeper {
-    pub fn new(host: &Host, cores: usize, aside: Arc<AsideThreads>) -> Keeper {
+    pub fn new(host: &Host, cores: usize, blocking: Arc<BlockingPool>) -> Keeper {
         let counter = |name, help| host.metric(name, help);
         Keeper {
             known: Mutex::default(),
             flights: Flights::default(),
             recalls: Recalls::default(),
             helping: Turns::new(cores),
-            aside,
+            blocking,
             portions: counter(
                 "upquery_portions",
                 "Portions of long upqueries that it has computed",

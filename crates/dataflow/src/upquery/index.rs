@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use weir_exec::Uncommitted;
 use weir_plan::{Access, Derivation, Found, Lookup, Range, Route, Selection, Target, Way};
-use weir_types::{Key, Lease, Result, Row, ShardId, aside};
+use weir_types::{Key, Lease, Result, Row, ShardId, blocking};
 
 use super::limits::{FIRST_SHARDS, LEAST_SORTED_LOOKUPS, LOOKUP_COST, MAX_LOOKUPS, ROUND_BYTES};
 use super::replay::{Lane, Piece, Pieces, Portion, Probe, Replay, pinned, select, selection_of};
@@ -154,7 +154,7 @@ impl Pieces for Lookups {
     async fn next(&mut self, replay: &Replay) -> Result<Option<Vec<Piece>>> {
         let mut pieces = Vec::new();
         for (lookup, rows) in std::mem::take(&mut self.cached) {
-            let found = aside::if_long(|| self.select(&lookup, &rows, true, replay)).await;
+            let found = blocking::if_long(|| self.select(&lookup, &rows, true, replay)).await;
             pieces.push(self.piece(&lookup, found, replay));
             replay.pace(1 + rows.len()).await?;
         }
@@ -188,8 +188,8 @@ impl Pieces for Lookups {
             lookup.resume = page.resume;
             let (mut found, has_ended) = (page.found, lookup.resume.is_none());
             if self.is_written && found.errors.is_empty() {
-                found =
-                    aside::if_long(|| self.select(&lookup, &found.rows, has_ended, replay)).await;
+                found = blocking::if_long(|| self.select(&lookup, &found.rows, has_ended, replay))
+                    .await;
             }
             pieces.push(self.piece(&lookup, found, replay));
             if !has_ended {

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use futures::future::try_join_all;
 use weir_expr::{Context, evaluate_into};
 use weir_plan::{Derivation, Joining, Route, StoredJoin, Way};
-use weir_types::{HashMap, Key, Lease, Result, Row, Value, aside, fuel};
+use weir_types::{HashMap, Key, Lease, Result, Row, Value, blocking, fuel};
 
 use super::limits::BATCH_ROWS;
 use super::replay::{Pieces, Probe, Replay, Rows};
@@ -147,7 +147,7 @@ impl Rows for Join {
             })?;
             Ok(columns.iter().chain(&*computed).cloned().collect())
         };
-        let finished: Vec<Result<Row>> = aside::if_long(|| {
+        let finished: Vec<Result<Row>> = blocking::if_long(|| {
             let mut computed = Vec::new();
             batch.values.chunks(batch.width).map(|row| finish(row, &mut computed)).collect()
         })

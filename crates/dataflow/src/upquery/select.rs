@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use weir_expr::Expr;
 use weir_plan::{Found, Range, Route, Selection, Way};
 use weir_planted::Bug;
-use weir_types::{Key, PackedRow, Result, Row, SqlState, aside};
+use weir_types::{Key, PackedRow, Result, Row, SqlState, blocking};
 
 use super::Outcome;
 use super::replay::{
@@ -147,7 +147,7 @@ impl Pieces for Selecting {
             return Ok(None);
         }
         let (computed, this) = (computed.unwrap_or_default(), &*self);
-        let selected = aside::if_long(|| {
+        let selected = blocking::if_long(|| {
             let cached = cached.iter().map(|(probe, owner, row)| {
                 (*probe, *owner, select(&this.selection, std::iter::once(row)))
             });

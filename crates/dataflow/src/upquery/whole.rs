@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use weir_exec::Page;
 use weir_plan::{Anchor, Found, Lookup, Range, Table, Target, Way, unfit};
-use weir_types::{Key, Result, Row, ShardId, Value, aside};
+use weir_types::{Key, Result, Row, ShardId, Value, blocking};
 
 use super::Upquery;
 use super::limits::MAX_WHOLE_ROWS;
@@ -62,7 +62,7 @@ impl Upquery<'_> {
         }
         let mut pages = Vec::new();
         for ((lookup, _), (rows, resume)) in lookups.iter().copied().zip(shares) {
-            let found = aside::if_long(|| select(&lookup.selection, rows.iter())).await;
+            let found = blocking::if_long(|| select(&lookup.selection, rows.iter())).await;
             pages.push(Page { found, resume, scanned: rows.len() as u64 });
         }
         Ok(pages)

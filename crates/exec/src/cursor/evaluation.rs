@@ -1,13 +1,13 @@
 //! Drives a tree of cursors: runs it for a slice of fuel, makes the requests that it left, and repeats.
 //!
 //! A row's expressions cannot pause. If they need more than a slice, the cursor keeps the row and says that it is
-//! pending. The next slice is then run [aside], where no row is too costly.
+//! pending. The next slice is then run [on the blocking pool](blocking), where no row is too costly.
 //!
 //! Whenever it waits, one lease covers all that its cursors hold, whether that came from the store or from a cache,
 //! which may drop it meanwhile. That is measured between slices, so a fill that ends in its first pays nothing.
 
 use weir_types::fuel::{self, Meter};
-use weir_types::{Budget, Lease, Result, Row, aside};
+use weir_types::{Budget, Lease, Result, Row, blocking};
 
 use super::batch::{Batch, Field, Tuple};
 use super::siblings::Siblings;
@@ -103,10 +103,11 @@ impl<'a> Evaluation<'a> {
         if self.run.has_requests() || self.run.is_spent_already() {
             Box::pin(self.wait()).await?;
         }
-        let (budget, is_aside) = (self.run.budget, self.run.is_stuck.take());
-        self.run.is_aside = is_aside;
+        let (budget, is_blocking) = (self.run.budget, self.run.is_stuck.take());
+        self.run.is_blocking = is_blocking;
         let slice = || fuel::on_lease(budget, || self.slice(take));
-        let (outcome, _) = if is_aside { Box::pin(aside::run(slice)).await? } else { slice()? };
+        let (outcome, _) =
+            if is_blocking { Box::pin(blocking::run(slice)).await? } else { slice()? };
         outcome?;
         if self.has_ended() {
             self.held = None;
@@ -126,7 +127,7 @@ impl<'a> Evaluation<'a> {
             let bytes = self.run.make_requests().await?;
             self.grow(bytes)?;
         }
-        // A slice that is run aside must be a whole one, or it could end before it came to the costly row.
+        // A slice that is run on the blocking pool must be a whole one, or it could end before it came to the costly row.
         if self.run.spent >= fuel::SLICE || self.run.is_stuck.get() {
             self.run.snapshot.pause().await?;
             self.run.spent = 0;

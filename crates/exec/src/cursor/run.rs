@@ -45,8 +45,8 @@ pub(crate) struct Run<'a> {
     /// The fuel of this slice: what was spent before its last round of requests, and since.
     pub(super) spent: u64,
     pub(super) meter: Meter,
-    /// Whether this slice is being run aside, and whether the next must be.
-    pub(super) is_aside: bool,
+    /// Whether this slice is being run on the blocking pool, and whether the next must be.
+    pub(super) is_blocking: bool,
     pub(super) is_stuck: Cell<bool>,
     /// Whether a row is waiting for a [call](crate::lock_calls).
     pub(super) is_calling: Cell<bool>,
@@ -79,7 +79,7 @@ impl<'a> Run<'a> {
             now,
             spent: 0,
             meter: Meter::start(),
-            is_aside: false,
+            is_blocking: false,
             is_stuck: Cell::new(false),
             is_calling: Cell::new(false),
             is_volatile: false,
@@ -180,7 +180,7 @@ impl<'a> Run<'a> {
     #[inline]
     pub fn compute<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
         self.scope.inspect(|scope| scope.shared.keep_taken());
-        let outcome = match self.is_aside {
+        let outcome = match self.is_blocking {
             true => Some(fuel::for_row(work)),
             false => fuel::attempt(fuel::SLICE, work),
         };

@@ -1,12 +1,11 @@
-//! Tells which statements are [amendments](weir_plan::Amendment): those that change one row, named by
+//! Tells which statements are [redos](weir_plan::Redo): those that change one row, named by
 //! its primary key, in a way that depends on nothing else in it than their own expressions do.
 
 use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{
-    Amendment, Catalog, ConflictAction, Insert, JoinKind, Lookup, Plan, Revision, Table, Target,
-    Update,
+    Catalog, ConflictAction, Insert, JoinKind, Lookup, Plan, Redo, Revision, Table, Target, Update,
 };
 use weir_types::{Key, Result, Row, fuel};
 
@@ -14,7 +13,7 @@ use crate::Transaction;
 use crate::overlay::Version;
 use crate::scope::Scope;
 
-/// A statement that is about to run, and will be an amendment if it reads its row just once.
+/// A statement that is about to run, and will be a redo if it reads its row just once.
 pub(super) struct Candidate {
     key: Key,
     /// How often the key had been read before.
@@ -60,7 +59,7 @@ impl Candidate {
         Some(Self { has_other_conditions: traced.has_other_conditions, ..candidate })
     }
 
-    /// For an `INSERT` of the one row `proposed`. It is an amendment only if it finds the key taken.
+    /// For an `INSERT` of the one row `proposed`. It is a redo only if it finds the key taken.
     pub fn upsert(
         scope: &Scope,
         table: &Table,
@@ -128,39 +127,36 @@ fn is_constrained(table: &Table, column: usize, catalog: &Catalog) -> bool {
             .any(|(own, expr)| own == column || expr.columns().contains(&column))
 }
 
-fn assigned(amendment: &Amendment) -> impl Iterator<Item = &(usize, Expr)> {
-    amendment.revisions.iter().flat_map(|revision| revision.assignments.iter().flatten())
+fn assigned(redo: &Redo) -> impl Iterator<Item = &(usize, Expr)> {
+    redo.revisions.iter().flat_map(|revision| revision.assignments.iter().flatten())
 }
 
 impl Transaction {
-    /// Those of its [amendments](Self::amendments) whose expressions mean the same in the later `catalog`.
-    pub fn amendments_valid_in(&self, catalog: &Catalog) -> Vec<Amendment> {
-        let is_valid = |amendment: &Amendment| {
-            let tables =
-                self.scope.catalog.table(amendment.table).zip(catalog.table(amendment.table));
+    /// Those of its [redos](Self::redos) whose expressions mean the same in the later `catalog`.
+    pub fn redos_valid_in(&self, catalog: &Catalog) -> Vec<Redo> {
+        let is_valid = |redo: &Redo| {
+            let tables = self.scope.catalog.table(redo.table).zip(catalog.table(redo.table));
             let Some((old, new)) = tables else { return false };
-            let filters = amendment.revisions.iter().map(|revision| &revision.filter);
-            let exprs = filters.chain(assigned(amendment).map(|(_, expr)| expr));
-            let mut columns =
-                exprs.flat_map(Expr::columns).chain(assigned(amendment).map(|it| it.0));
+            let filters = redo.revisions.iter().map(|revision| &revision.filter);
+            let exprs = filters.chain(assigned(redo).map(|(_, expr)| expr));
+            let mut columns = exprs.flat_map(Expr::columns).chain(assigned(redo).map(|it| it.0));
             // Of one that matched nothing, it is not known whether it needs the row to be there.
-            self.scope.overlay.get(&(amendment.table, amendment.key.clone())).is_some()
+            self.scope.overlay.get(&(redo.table, redo.key.clone())).is_some()
                 && old.primary == new.primary
                 && columns
                     .all(|c| !new.columns[c].dropped && old.columns[c].ty == new.columns[c].ty)
         };
-        self.amendments().into_iter().filter(is_valid).collect()
+        self.redos().into_iter().filter(is_valid).collect()
     }
 
-    /// After a [move](Self::move_to), redoes `amendments` on the rows of the new snapshot. Says whether each
+    /// After a [move](Self::move_to), redoes `redos` on the rows of the new snapshot. Says whether each
     /// statement ends as its client was told. Unless this returns `true`, the transaction must not commit.
     /// No savepoint may lie between two revisions of one row.
-    pub async fn redo(&mut self, amendments: Vec<Amendment>) -> Result<bool> {
-        for amendment in amendments {
-            let (catalog, id) =
-                (self.scope.catalog.clone(), (amendment.table, amendment.key.clone()));
-            let table = catalog.table(amendment.table).expect("the amendment is valid");
-            let (index, target) = (table.primary, Target::Key(amendment.key.clone()));
+    pub async fn redo(&mut self, redos: Vec<Redo>) -> Result<bool> {
+        for redo in redos {
+            let (catalog, id) = (self.scope.catalog.clone(), (redo.table, redo.key.clone()));
+            let table = catalog.table(redo.table).expect("the redo is valid");
+            let (index, target) = (table.primary, Target::Key(redo.key.clone()));
             let lookups = vec![Lookup { index, target, selection: Default::default() }];
             let (mut pages, mut found) = (self.scope.shared.pager(lookups), None);
             while let Some(page) = pages.next().await? {
@@ -171,14 +167,14 @@ impl Transaction {
             self.scope.fit(&mut row, table);
             let version = self.scope.overlay.get(&id).expect("it has written the row");
             if version.before.as_ref() != Some(&row) {
-                let Some(after) = amendment.redo(table, &row) else { return Ok(false) };
+                let Some(after) = redo.redo(table, &row) else { return Ok(false) };
                 self.lease.grow(row.heap_size() + after.heap_size())?;
                 // It is no new write, so a rollback to an earlier savepoint undoes it and one to a later does not.
                 let redone = Version { before: Some(row), after: Some(after), ..version.clone() };
                 Arc::make_mut(&mut self.scope.overlay).set(&catalog, id, Some(redone));
             }
-            if !assigned(&amendment).any(|&(column, _)| is_constrained(table, column, &catalog)) {
-                let Amendment { table, key, revisions } = amendment;
+            if !assigned(&redo).any(|&(column, _)| is_constrained(table, column, &catalog)) {
+                let Redo { table, key, revisions } = redo;
                 let mut reads = self.scope.shared.reads.lock();
                 revisions
                     .into_iter()

@@ -7,7 +7,7 @@ use weir_expr::Context;
 use weir_sql::Statement;
 use weir_types::SqlState;
 
-use crate::aside::block_on;
+use crate::blocking::block_on;
 use crate::database::{Database, bind};
 
 fn stories() -> Database {

@@ -11,7 +11,7 @@ use weir_sql::ddl::unused;
 use weir_sql::{Environment, Statement};
 use weir_types::{Result, Row};
 
-use crate::aside::block_on;
+use crate::blocking::block_on;
 
 struct NoSettings;
 

@@ -13,7 +13,7 @@ use weir_expr::Context;
 use weir_plan::{Lookup, Prefix, Range};
 use weir_types::{HashMap, Result};
 
-use crate::aside::block_on;
+use crate::blocking::block_on;
 use crate::database::Database;
 use crate::learned::query;
 

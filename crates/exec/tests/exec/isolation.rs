@@ -183,7 +183,7 @@ const COUNTERS: &str = "
     INSERT INTO counter VALUES (1, 0, 0, 1);
     INSERT INTO flag VALUES (1)";
 
-/// Each with whether it is an amendment when it is alone.
+/// Each with whether it is a redo when it is alone.
 const UPDATES: [(&str, bool); 17] = [
     ("UPDATE counter SET n = n + 1 WHERE id = 1", true),
     ("UPDATE counter SET n = n + 12, m = n WHERE 1 = id", true),
@@ -211,15 +211,15 @@ const UPDATES: [(&str, bool); 17] = [
 ];
 
 #[test]
-fn an_amendment_that_is_redone_gives_what_running_it_again_would() {
+fn an_redo_that_is_redone_gives_what_running_it_again_would() {
     let run = |database: &Database, statements: &[&str]| {
         let mut open = database.begin();
         let outcomes = Vec::from_iter(statements.iter().map(|sql| format!("{:?}", open.run(sql))));
-        (outcomes, open.transaction.amendments(), open.transaction.finish().1)
+        (outcomes, open.transaction.redos(), open.transaction.finish().1)
     };
     let start = Database::after(COUNTERS);
-    for (sql, is_amendment) in UPDATES {
-        assert_eq!(run(&start, &[sql]).1.len(), usize::from(is_amendment), "{sql}");
+    for (sql, is_redo) in UPDATES {
+        assert_eq!(run(&start, &[sql]).1.len(), usize::from(is_redo), "{sql}");
     }
     let (mut redone, mut refused) = (0, 0);
     for (theirs, _) in UPDATES {
@@ -229,9 +229,9 @@ fn an_amendment_that_is_redone_gives_what_running_it_again_would() {
         later.snapshot.apply(&rival);
         let table = later.snapshot.catalog().table(*table).unwrap();
         for ((first, _), (second, _)) in itertools::iproduct!(UPDATES, UPDATES) {
-            let (outcomes, amendments, _) = run(&start, &[first, second]);
-            let Some(amendment) = amendments.first() else { continue };
-            let Some(amended) = amendment.redo(table, &row.unpack()) else {
+            let (outcomes, redos, _) = run(&start, &[first, second]);
+            let Some(redo) = redos.first() else { continue };
+            let Some(amended) = redo.redo(table, &row.unpack()) else {
                 refused += 1;
                 continue;
             };

@@ -1,6 +1,6 @@
 //! The executor and the DDL under it, driven by SQL over a database in memory.
 
-mod aside;
+mod blocking;
 mod carried;
 mod corpus;
 mod costs;

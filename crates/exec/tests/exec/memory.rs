@@ -12,7 +12,7 @@ use weir_plan::{Catalog, Lookup, Prefix, Range};
 use weir_sql::Statement;
 use weir_types::{Result, Row, SequenceId};
 
-use crate::aside::block_on;
+use crate::blocking::block_on;
 use crate::database::{Database, bind};
 
 /// What a query may hold on no lease, in all.

@@ -324,7 +324,7 @@ async fn declare(
             migration,
         };
         if let Some(position) =
-            race.run(migrations, command, migrations.empty_submission(step.position)).await?
+            race.run(migrations, command, migrations.empty_commit_request(step.position)).await?
         {
             return migrations.reach(position).await.map(|_| hold);
         }

@@ -51,7 +51,7 @@ impl Shared {
     pub(super) async fn level_with_peers(self: Arc<Self>) {
         loop {
             sleep(LEVELLING_PAUSE).await;
-            if self.proofs.any_within(IN_TOUCH) || self.has_parted() {
+            if self.proofs.any_within(IN_TOUCH) || self.has_diverged() {
                 continue;
             }
             self.window.make_room().await;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Instant;
-use weir_cluster::{LockOwner, Stamp, SubmissionId};
+use weir_cluster::{CommitRequestId, LockOwner, Stamp};
 use weir_commit::locks::{
     Action, Held, LockCall, LockReply, OnConflict, Operation, Outcome, Release, Renewal, Request,
 };
@@ -137,7 +137,7 @@ impl LockLease {
         state.unconfirmed.get_or_insert_with(Instant::now);
         Some(LockCall {
             worker: worker.clone(),
-            lease: SubmissionId { origin, sequence: state.number },
+            lease: CommitRequestId { origin, sequence: state.number },
             opens: state.opened.is_none(),
             sent: state.sent,
             operations: if is_poll { Vec::new() } else { state.outgoing.clone() },

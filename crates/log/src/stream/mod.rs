@@ -26,8 +26,8 @@ use route::Route;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::{
-    ClusterState, Command, Connectivity, Placement, Progress, Report, Room, Stamp, Submission,
-    SubmissionId,
+    ClusterState, Command, CommitRequest, CommitRequestId, Connectivity, Placement, Progress,
+    Report, Room, Stamp,
 };
 use weir_net::{Address, Endpoint, Host};
 use weir_types::{Error, Position, Result, SqlState};
@@ -42,11 +42,11 @@ use crate::pace::Meter;
 use crate::protocol::{
     Beat, Confirm, Confirmed, Envelope, Fetch, Fetched, Parting, Refusal, Submit, Ticket, Verdict,
 };
-use crate::size::{SubmissionSize, capacity_of};
+use crate::size::{CommitRequestSize, capacity_of};
 use crate::voter::intake::Intake;
 
-const QUEUED_SUBMISSIONS: usize = 4096;
-/// One part in this many of the memory is for the large submissions of the workers below, and as much for large
+const QUEUED_COMMIT_REQUESTS: usize = 4096;
+/// One part in this many of the memory is for the large commit requests of the workers below, and as much for large
 /// requests that are still arriving.
 const RELAYING_DIVISOR: u64 = 16;
 
@@ -59,13 +59,13 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// How long to wait for a leader before calling an outcome unknown.
 const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(10);
 
-/// The pause before a deferred submission is sent again, which doubles each time.
+/// The pause before a deferred commit request is sent again, which doubles each time.
 const MIN_DEFERRAL: Duration = Duration::from_millis(2);
 const MAX_DEFERRAL: Duration = Duration::from_millis(50);
 const SPREAD_POLL: Duration = Duration::from_millis(3);
 const ROLL_CALL_RETRY: Duration = Duration::from_millis(50);
 
-/// About what a row adds to a submission, to tell beforehand whether encoding it will take long.
+/// About what a row adds to a commit request, to tell beforehand whether encoding it will take long.
 const TYPICAL_ROW_BYTES: usize = 128;
 
 /// How a worker joins the log.
@@ -77,7 +77,7 @@ pub struct StreamConfig {
     pub zone: String,
     /// The memory for recent entries. One large entry can exceed it.
     pub window_bytes: usize,
-    /// All the memory that the worker has to work with. The smallest node's bounds every submission.
+    /// All the memory that the worker has to work with. The smallest node's bounds every commit request.
     pub memory_bytes: u64,
 }
 
@@ -106,7 +106,7 @@ struct Shared {
     parent: watch::Sender<Option<Address>>,
     complaints: Mutex<BTreeMap<Address, String>>,
     news: Mutex<News>,
-    submissions: mpsc::Sender<Ticket>,
+    commit_requests: mpsc::Sender<Ticket>,
     draws: mpsc::Sender<draws::Wish>,
     locks: LockLease,
     origin: u64,
@@ -140,7 +140,7 @@ impl Stream {
     ) -> Self {
         let (position, time, state) = from.unwrap_or_default();
         let (address, incarnation) = (endpoint.address().clone(), host.wall_clock_micros());
-        let (submissions, queue) = mpsc::channel(QUEUED_SUBMISSIONS);
+        let (commit_requests, queue) = mpsc::channel(QUEUED_COMMIT_REQUESTS);
         let (draws, wishes) = mpsc::channel(draws::QUEUED_DRAWS);
         let route = Mutex::new(Route::new(address.clone(), config.voters));
         let (zone, progress) = (config.zone, Progress::default());
@@ -178,7 +178,7 @@ impl Stream {
                 last_sent: None,
                 from_below: BTreeMap::new(),
             }),
-            submissions,
+            commit_requests,
             draws,
             locks: LockLease::default(),
             origin: host.random(),
@@ -205,7 +205,7 @@ impl Stream {
         tokio::spawn(shared.clone().fetch_entries());
         tokio::spawn(shared.clone().level_with_peers());
         tokio::spawn(shared.clone().probe_periodically());
-        tokio::spawn(shared.clone().forward_submissions(queue));
+        tokio::spawn(shared.clone().forward_commit_requests(queue));
         Self(shared)
     }
 
@@ -416,7 +416,7 @@ impl Stream {
         *self.0.parting.borrow()
     }
 
-    /// Waits until this worker has parted from the log, and may start over. Gives its last position.
+    /// Waits until this worker has diverged from the log, and may start over. Gives its last position.
     pub async fn until_superseded(&self) -> Position {
         let mut parting = self.0.parting.subscribe();
         let parting = parting.wait_for(|parting| parting.is_some_and(|it| it.may_start_over)).await;
@@ -441,23 +441,23 @@ impl Stream {
         &self.0.locks
     }
 
-    /// An id that no other submission has.
-    pub fn next_id(&self) -> SubmissionId {
+    /// An id that no other commit request has.
+    pub fn next_id(&self) -> CommitRequestId {
         let sequence = self.0.sequence.fetch_add(1, Ordering::Relaxed);
-        SubmissionId { origin: self.0.origin, sequence }
+        CommitRequestId { origin: self.0.origin, sequence }
     }
 
-    /// Appends `submission` to the log at most once, through any change of leader, and gives its
+    /// Appends `commit_request` to the log at most once, through any change of leader, and gives its
     /// position. It waits for as long as there is a leader, however loaded.
-    pub async fn submit(&self, submission: Submission) -> Result<Position, Refusal> {
-        self.submit_until(submission, std::future::pending()).await
+    pub async fn submit(&self, commit_request: CommitRequest) -> Result<Position, Refusal> {
+        self.submit_until(commit_request, std::future::pending()).await
     }
 
-    /// Like [`submit`](Self::submit), but if `stop` ends while the submission waits to be sent, or another's read lock holds it
+    /// Like [`submit`](Self::submit), but if `stop` ends while the commit request waits to be sent, or another's read lock holds it
     /// back, it is withdrawn. It is then rejected with that error, unless it has taken effect after all.
     pub async fn submit_until(
         &self,
-        submission: Submission,
+        commit_request: CommitRequest,
         stop: impl Future<Output = Error>,
     ) -> Result<Position, Refusal> {
         let (shared, mut stop) = (&self.0, std::pin::pin!(stop));
@@ -469,7 +469,7 @@ impl Stream {
             let head = self.head().stamp();
             let born = head.position.max(proved.unwrap_or_default());
             // It is better refused now than left in doubt afterwards.
-            if submission.commands.iter().any(is_news) {
+            if commit_request.commands.iter().any(is_news) {
                 let introduced = timeout(PATIENCE, Box::pin(shared.await_introduction(born))).await;
                 let has_log = || shared.proofs.any_within(IN_TOUCH) && self.head().position >= born;
                 introduced
@@ -482,11 +482,12 @@ impl Stream {
             ready = ready => ready?,
             error = &mut stop => return Err(Refusal::Rejected(error)),
         };
-        let bytes = submission.changes.len() * TYPICAL_ROW_BYTES;
-        let size = SubmissionSize::counting(&submission);
-        let envelope = process(&shared.host, bytes, move || Envelope::new(&submission, born)).await;
+        let bytes = commit_request.changes.len() * TYPICAL_ROW_BYTES;
+        let size = CommitRequestSize::counting(&commit_request);
+        let envelope =
+            process(&shared.host, bytes, move || Envelope::new(&commit_request, born)).await;
         let envelope = Envelope { head: Some(head), ..envelope };
-        let size = SubmissionSize { bytes: envelope.submission.size(), ..size };
+        let size = CommitRequestSize { bytes: envelope.commit_request.size(), ..size };
         size.check(&self.head().state.placement).map_err(Refusal::Rejected)?;
         tokio::select! {
             biased;
@@ -505,7 +506,7 @@ impl Shared {
         let (mut pause, mut stop, mut reason) = (MIN_DEFERRAL, std::pin::pin!(stop), None);
         loop {
             let sent_after = self.window.head().position;
-            match Ticket::take(envelope.clone(), &self.submissions).await.await {
+            match Ticket::take(envelope.clone(), &self.commit_requests).await.await {
                 Ok(Err(Refusal::Deferred)) => {
                     envelope.unjudged = envelope.unjudged.max(sent_after);
                     match reason {
@@ -519,7 +520,7 @@ impl Shared {
                     return Err(reason.map_or(refusal, Refusal::Rejected));
                 }
                 Ok(verdict) => return verdict,
-                Err(_) if self.submissions.is_closed() => return Err(Refusal::Unknown),
+                Err(_) if self.commit_requests.is_closed() => return Err(Refusal::Unknown),
                 Err(_) => {}
             }
         }
@@ -534,7 +535,7 @@ impl Shared {
 
     async fn entries_after(&self, after: Stamp, deadline: Instant) -> (Fetched, Stamp) {
         let _ = timeout_at(deadline, self.window.wait_for(after.position.next())).await;
-        if self.has_parted() { (Fetched::Forgotten, after) } else { self.window.relay(after) }
+        if self.has_diverged() { (Fetched::Forgotten, after) } else { self.window.relay(after) }
     }
 
     fn serve_children(self: &Arc<Self>, room_bytes: u64) {
@@ -563,7 +564,7 @@ impl Shared {
             }
         });
         let (queue, intake) =
-            (self.submissions.clone(), Arc::new(Intake::new(room_bytes as usize)));
+            (self.commit_requests.clone(), Arc::new(Intake::new(room_bytes as usize)));
         self.endpoint.serve(move |request: Submit| {
             let (queue, intake) = (queue.clone(), intake.clone());
             async move {

@@ -1,7 +1,7 @@
 //! How a worker that gets no proofs compares its history with the voters'.
 //!
 //! It may be ahead of a log that has gone back, and then a voter that [recovers](crate::voter) starts from its
-//! head. Or the log may have gone on without its last entries. Then it has *parted*: it is in an epoch that
+//! head. Or the log may have gone on without its last entries. Then it has *diverged*: it is in an epoch that
 //! has ended, so no proof counts for it and no worker of the present epoch deals with it. That keeps it
 //! harmless before it knows. Once the leader has told it, it also stops passing its entries on.
 
@@ -19,7 +19,7 @@ const COMPARE_INTERVAL: Duration = Duration::from_millis(100);
 const COMPARE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Shared {
-    pub(super) fn has_parted(&self) -> bool {
+    pub(super) fn has_diverged(&self) -> bool {
         self.parting.borrow().is_some()
     }
 
@@ -58,7 +58,7 @@ impl Shared {
             progress,
             members: head.state.placement.workers.len(),
             shards: head.state.placement.shards().count(),
-            has_parted: self.has_parted(),
+            has_diverged: self.has_diverged(),
         }
     }
 

@@ -79,7 +79,7 @@ impl Shared {
     fn present(&self) -> Option<Present> {
         let (first_proof, head) = ((*self.first_proof.lock())?, self.window.head());
         let present = Present { position: head.position, placement: head.state.placement.version };
-        (head.position >= first_proof && !self.has_parted()).then_some(present)
+        (head.position >= first_proof && !self.has_diverged()).then_some(present)
     }
 
     async fn ask_every_member(&self) -> Option<Position> {

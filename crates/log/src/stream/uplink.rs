@@ -1,7 +1,7 @@
-//! What goes up the tree: requests for proofs with reports aboard, and submissions.
+//! What goes up the tree: requests for proofs with reports aboard, and commit requests.
 //!
 //! The periodic request for a proof doubles as the failure detector. The *parent* is whoever last
-//! answered one with a proof; entries are fetched from it and submissions sent to it. So a node is
+//! answered one with a proof; entries are fetched from it and commit requests sent to it. So a node is
 //! left only once a better one is found, and a hiccup abandons no long transfer.
 
 use std::{sync::Arc, time::Duration};
@@ -28,7 +28,7 @@ const GATHERING: Duration = Duration::from_millis(12);
 /// times, for as long as more of them demand it.
 const GATHERING_ROUNDS: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(15);
-/// Submissions pause that long again for every so many of their bytes.
+/// Commit requests pause that long again for every so many of their bytes.
 const RETRY_BYTES: usize = 4 << 20;
 
 /// Bounds on the time allowed for a reply to travel, on top of [`HOLD`].
@@ -39,7 +39,7 @@ const MAX_SLACK: Duration = Duration::from_secs(2);
 /// does not send the whole tree to the voters.
 pub(super) const STARVING: Duration = Duration::from_millis(650);
 
-/// With this many calls awaiting verdicts, further submissions gather into a batch.
+/// With this many calls awaiting verdicts, further commit requests gather into a batch.
 const SUBMITS_IN_FLIGHT: usize = 8;
 /// They gather for this long at most. An entry's verdicts end several calls together, so waiting for
 /// one to end would add most of a commit at each level of the tree.
@@ -199,8 +199,11 @@ impl Shared {
         }
     }
 
-    /// Sends submissions on, once each. Only the worker that made one sends it again.
-    pub(super) async fn forward_submissions(self: Arc<Self>, mut queue: mpsc::Receiver<Ticket>) {
+    /// Sends commit requests on, once each. Only the worker that made one sends it again.
+    pub(super) async fn forward_commit_requests(
+        self: Arc<Self>,
+        mut queue: mpsc::Receiver<Ticket>,
+    ) {
         let [slots, spares] =
             [SUBMITS_IN_FLIGHT, SPARE_SUBMITS].map(|n| Arc::new(Semaphore::new(n)));
         let mut last_sent = Instant::now();
@@ -225,7 +228,8 @@ impl Shared {
             last_sent = Instant::now();
             let batch = first.gather(&mut queue).into_iter().map(|t| (t.envelope, t.verdict));
             let (envelopes, senders): (Vec<_>, Vec<_>) = batch.unzip();
-            let bytes: usize = envelopes.iter().map(|envelope| envelope.submission.size()).sum();
+            let bytes: usize =
+                envelopes.iter().map(|envelope| envelope.commit_request.size()).sum();
             let shared = self.clone();
             tokio::spawn(async move {
                 let endpoint = &shared.endpoint;

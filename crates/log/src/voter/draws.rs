@@ -9,7 +9,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
-use weir_cluster::{Command, Submission, SubmissionId};
+use weir_cluster::{Command, CommitRequest, CommitRequestId};
 use weir_types::SequenceId;
 
 use super::leadership::Leadership;
@@ -113,12 +113,16 @@ impl Leadership {
             if planned.is_empty() {
                 continue;
             }
-            let id = SubmissionId { origin: self.host.random(), sequence: 0 };
-            let mut submission = Submission::new(id, applied.position());
-            submission.commands.extend(planned.iter().map(|(sequence, Drawn { numbers, .. })| {
-                Command::Reserve { sequence: *sequence, from: numbers.start, to: numbers.end }
-            }));
-            let envelope = Envelope::new(&submission, submission.snapshot);
+            let id = CommitRequestId { origin: self.host.random(), sequence: 0 };
+            let mut commit_request = CommitRequest::new(id, applied.position());
+            commit_request.commands.extend(planned.iter().map(
+                |(sequence, Drawn { numbers, .. })| Command::Reserve {
+                    sequence: *sequence,
+                    from: numbers.start,
+                    to: numbers.end,
+                },
+            ));
+            let envelope = Envelope::new(&commit_request, commit_request.snapshot);
             if let [Some(Ok(_))] = self.submit(Submit(vec![envelope])).await[..] {
                 let mut blocks = blocks.lock();
                 for (sequence, reserved) in planned {

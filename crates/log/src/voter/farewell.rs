@@ -136,7 +136,7 @@ impl Shared {
         });
         self.serve(|witness, Survey { voter, life }| async move {
             let token = witness.tokens.lock().claim(&voter, life, Moment::now(&witness.host));
-            (witness.standing(), token.filter(|_| !witness.has_parted()))
+            (witness.standing(), token.filter(|_| !witness.has_diverged()))
         });
     }
 

@@ -1,4 +1,4 @@
-//! Bounds the bytes of submissions that wait at the leader, or at a node on their way there, however many workers send them.
+//! Bounds the bytes of commit requests that wait at the leader, or at a node on their way there, however many workers send them.
 //!
 //! A request that finds no room gets no verdicts, so its worker keeps it and sends it again. Any request
 //! is let in while there is room at all, or a large one would wait for ever behind the small.
@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::protocol::{BATCH_BYTES, Envelope, Submit};
 
-/// About what a submission takes in a queue, besides its encoding.
+/// About what a commit request takes in a queue, besides its encoding.
 const TICKET_BYTES: usize = 256;
 /// Commands may be what cures an overload, so requests with some have this many times the room.
 const ROOM_FOR_COMMANDS: usize = 2;
@@ -26,7 +26,7 @@ impl Intake {
     }
 
     pub fn admit(&self, Submit(envelopes): &Submit) -> Option<Stay<'_>> {
-        let size = |envelope: &Envelope| envelope.submission.size() + TICKET_BYTES;
+        let size = |envelope: &Envelope| envelope.commit_request.size() + TICKET_BYTES;
         let bytes = envelopes.iter().map(size).sum();
         let has_commands = envelopes.iter().any(|envelope| envelope.has_commands);
         let limit = self.limit_bytes * if has_commands { ROOM_FOR_COMMANDS } else { 1 };
@@ -37,7 +37,8 @@ impl Intake {
     /// For a node that only passes requests on. It counts none but the large, so that one of those which has
     /// long to wait holds up no small writes here.
     pub fn admit_relayed(&self, request: &Submit) -> Option<Stay<'_>> {
-        let is_large = request.0.iter().any(|envelope| envelope.submission.size() > BATCH_BYTES);
+        let is_large =
+            request.0.iter().any(|envelope| envelope.commit_request.size() > BATCH_BYTES);
         if is_large { self.admit(request) } else { Some(Stay(self, 0)) }
     }
 }
@@ -50,10 +51,10 @@ impl Drop for Stay<'_> {
 
 #[test]
 fn a_full_intake_turns_writes_away_until_one_leaves() {
-    use weir_cluster::{Submission, SubmissionId};
+    use weir_cluster::{CommitRequest, CommitRequestId};
     use weir_types::Position;
     let request = |count, has_commands| {
-        let empty = Submission::new(SubmissionId { origin: 1, sequence: 1 }, Position(0));
+        let empty = CommitRequest::new(CommitRequestId { origin: 1, sequence: 1 }, Position(0));
         Submit(vec![Envelope { has_commands, ..Envelope::new(&empty, Position(0)) }; count])
     };
     let intake = Intake::new(10 * TICKET_BYTES);

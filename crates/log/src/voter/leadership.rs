@@ -9,7 +9,7 @@ use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
-use weir_cluster::{Controller, Room, Roster, Status, Submission, SubmissionId};
+use weir_cluster::{CommitRequest, CommitRequestId, Controller, Room, Roster, Status};
 use weir_commit::Rooms;
 use weir_commit::locks::LockReply;
 use weir_net::{Address, Endpoint, Host};
@@ -38,7 +38,7 @@ const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
 const CLOCK_INTERVAL: Duration = Duration::from_millis(250);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-const QUEUED_SUBMISSIONS: usize = 16_384;
+const QUEUED_COMMIT_REQUESTS: usize = 16_384;
 /// A worker has two under way at most.
 const QUEUED_LOCK_CALLS: usize = 2048;
 
@@ -53,7 +53,7 @@ const _: () = assert!(LEASE.as_millis() >= 2 * PROOF_INTERVAL.as_millis(), "it i
 /// A worker silent for this long no longer sets the pace of writes.
 const REPORTING: Duration = Duration::from_millis(500);
 
-/// A worker that has parted is a problem of the cluster's for this long after it last spoke.
+/// A worker that has diverged is a problem of the cluster's for this long after it last spoke.
 const PARTING_SHOWN: Duration = Duration::from_secs(2);
 
 /// A worker's last word.
@@ -91,7 +91,7 @@ pub struct Leadership {
     rooms: Mutex<Rooms>,
     heard: Mutex<BTreeMap<Address, Heard>>,
     /// The workers that have entries which the log has lost: how far each has come, and when it said so.
-    parted: Mutex<BTreeMap<Address, (Position, Instant)>>,
+    diverged: Mutex<BTreeMap<Address, (Position, Instant)>>,
     /// The placement's version, and a time by which that was committed.
     placed: Mutex<(u64, Instant)>,
     pub admission: Mutex<Admission>,
@@ -105,8 +105,8 @@ pub struct Leadership {
 
 impl Leadership {
     pub fn new(id: LeaderId, host: Host, member: Member, intake_bytes: usize) -> (Self, Queues) {
-        let (commands, queued_commands) = mpsc::channel(QUEUED_SUBMISSIONS);
-        let (writes, queued_writes) = mpsc::channel(QUEUED_SUBMISSIONS);
+        let (commands, queued_commands) = mpsc::channel(QUEUED_COMMIT_REQUESTS);
+        let (writes, queued_writes) = mpsc::channel(QUEUED_COMMIT_REQUESTS);
         let (locks, queued_locks) = mpsc::channel(QUEUED_LOCK_CALLS);
         let voters = member.ledger.applied().voters.seats().len();
         let room = member.storage.room().unwrap_or(u64::MAX);
@@ -125,7 +125,7 @@ impl Leadership {
             policy: Mutex::default(),
             rooms: Mutex::default(),
             heard: Mutex::default(),
-            parted: Mutex::default(),
+            diverged: Mutex::default(),
             placed: Mutex::new((0, Instant::now())),
             admission: Mutex::default(),
             blocks: Blocks::default(),
@@ -214,7 +214,7 @@ impl Leadership {
 
     /// Whether most disks have room for these writes, and this voter's is keeping up.
     pub fn can_store(&self, tickets: &[Ticket]) -> bool {
-        let bytes: usize = tickets.iter().map(|ticket| ticket.envelope.submission.size()).sum();
+        let bytes: usize = tickets.iter().map(|ticket| ticket.envelope.commit_request.size()).sum();
         let (queued, unwritten) = self.member.storage.bytes_queued();
         let fits = queued + bytes as u64 <= self.last_byte.load(Relaxed);
         self.is_waiting_for_room.store(!fits, Relaxed);
@@ -298,9 +298,9 @@ impl Leadership {
         let mut shards = placement.shards().map(|(_, replicas)| replicas);
         let may_start_over = placement.is_placed()
             && shards.all(|replicas| replicas.iter().any(|r| r.serving && reports(r.worker)));
-        let mut parted = self.parted.lock();
-        parted.retain(|_, (_, at)| at.elapsed() < PARTING_SHOWN);
-        if parted.insert(address.clone(), (head.position, Instant::now())).is_none() {
+        let mut diverged = self.diverged.lock();
+        diverged.retain(|_, (_, at)| at.elapsed() < PARTING_SHOWN);
+        if diverged.insert(address.clone(), (head.position, Instant::now())).is_none() {
             tracing::error!("{}", describe_parting(&address, head.position));
         }
         Some(Parting { head: head.position, may_start_over })
@@ -318,7 +318,7 @@ impl Leadership {
         if self.is_waiting_for_room.load(Relaxed) {
             status.add_problem("writes are waiting for room on the voters' disks");
         }
-        for (worker, (head, at)) in &*self.parted.lock() {
+        for (worker, (head, at)) in &*self.diverged.lock() {
             if at.elapsed() < PARTING_SHOWN {
                 status.add_problem(describe_parting(worker, *head));
             }
@@ -394,10 +394,10 @@ impl Leadership {
             self.take_pace();
             self.take_rooms();
             // The verdict is of no interest: a command is given again until it shows in the state.
-            if let Some(submission) = self.tick()
+            if let Some(commit_request) = self.tick()
                 && self.proofs.any_within(IN_TOUCH)
             {
-                let envelope = Envelope::new(&submission, submission.snapshot);
+                let envelope = Envelope::new(&commit_request, commit_request.snapshot);
                 drop(Ticket::take(envelope, &self.commands).await);
             }
         }
@@ -410,7 +410,7 @@ impl Leadership {
     }
 
     /// Renews the policy, and gives what the controller wants appended.
-    fn tick(&self) -> Option<Submission> {
+    fn tick(&self) -> Option<CommitRequest> {
         let applied = self.member.ledger.applied();
         let (state, now) = (&applied.state, self.elected.elapsed());
         if applied.id.leader_id != self.id {
@@ -430,8 +430,8 @@ impl Leadership {
         *self.policy.lock() = policy;
         self.member.metrics.slowing_writers.set(policy.slow_writers.into());
         let commands = vec![command?];
-        let id = SubmissionId { origin: self.host.random(), sequence: 0 };
-        Some(Submission { commands, ..Submission::new(id, applied.position()) })
+        let id = CommitRequestId { origin: self.host.random(), sequence: 0 };
+        Some(CommitRequest { commands, ..CommitRequest::new(id, applied.position()) })
     }
 }
 

@@ -26,7 +26,7 @@ use crate::protocol::Fetched;
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The newest checkpoints never become the base. So the log reaches back further than a submission
+/// The newest checkpoints never become the base. So the log reaches back further than a commit request
 /// is retried in an outage, and a voter that restarts still knows every verdict that matters.
 const CHECKPOINTS_KEPT: usize = 4;
 const MAX_CHECKPOINTS: usize = 64;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use weir_cluster::SubmissionId;
+use weir_cluster::CommitRequestId;
 use weir_commit::locks::{LockCall, LockReply};
 use weir_commit::{Checker, History};
 use weir_net::Address;
@@ -23,7 +23,7 @@ pub struct LockTicket {
 pub struct LockPolls(BTreeMap<Address, Poll>);
 
 struct Poll {
-    lease: SubmissionId,
+    lease: CommitRequestId,
     due: Instant,
     reply: oneshot::Sender<LockReply>,
 }

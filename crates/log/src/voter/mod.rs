@@ -68,7 +68,7 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The history of the conflict check gets one part in this many of the node's memory.
 const HISTORY_DIVISOR: u64 = 5;
-/// And this part is for submissions that wait for their verdicts, and as much for entries that wait for the disk.
+/// And this part is for commit requests that wait for their verdicts, and as much for entries that wait for the disk.
 const INTAKE_DIVISOR: u64 = 8;
 /// And this part for large requests that are still arriving.
 const ARRIVING_DIVISOR: u64 = 8;
@@ -85,15 +85,15 @@ struct Shared {
     /// The voters that it was started with.
     listed: Arc<Roster>,
     storage: Storage,
-    /// The largest submission that it can hold.
+    /// The largest commit request that it can hold.
     capacity_bytes: u64,
-    /// For the submissions that it passes on to the leader.
+    /// For the commit requests that it passes on to the leader.
     relayed: Intake,
     /// Why recovery has not ended yet.
     obstacle: Mutex<String>,
     forced: AtomicBool,
     /// Whether it has committed entries that the log has gone on without.
-    parted: AtomicBool,
+    diverged: AtomicBool,
     heads: Mutex<Heads>,
     founding: Mutex<()>,
     /// Those of the voters whose witness it is.
@@ -135,7 +135,7 @@ struct Metrics {
     leading: Gauge,
     slowing_writers: Gauge,
     entries: Counter,
-    submissions: Counter,
+    commit_requests: Counter,
     conflicts: Counter,
 }
 
@@ -148,8 +148,9 @@ impl Metrics {
             leading: host.metric("log_leading", "1 while this voter leads"),
             slowing_writers: host.metric("log_slowing_writers", "1 while writes wait for workers"),
             entries: host.metric("log_entries", "Entries proposed by this voter"),
-            submissions: host.metric("log_submissions", "Submissions checked by this voter"),
-            conflicts: host.metric("log_conflicts", "Submissions refused for a conflict"),
+            commit_requests: host
+                .metric("log_submissions", "Commit requests checked by this voter"),
+            conflicts: host.metric("log_conflicts", "Commit requests refused for a conflict"),
         }
     }
 }
@@ -186,7 +187,7 @@ impl Voter {
             relayed: Intake::new((memory_bytes / INTAKE_DIVISOR) as usize),
             obstacle: Mutex::new("it has just started".into()),
             forced: AtomicBool::new(false),
-            parted: AtomicBool::new(false),
+            diverged: AtomicBool::new(false),
             heads,
             founding: Mutex::new(()),
             tokens: Mutex::default(),
@@ -294,7 +295,7 @@ impl Shared {
 
     /// Its parts, while it takes part.
     fn member(&self) -> Option<&Member> {
-        self.member.get().filter(|_| !self.has_parted())
+        self.member.get().filter(|_| !self.has_diverged())
     }
 
     /// The latest term that it has voted in or followed, while it takes part. That shows here before it is acted on.
@@ -303,8 +304,8 @@ impl Shared {
         Some(types::term(self.storage.contents().vote?.leader_id))
     }
 
-    fn has_parted(&self) -> bool {
-        self.parted.load(Ordering::Relaxed)
+    fn has_diverged(&self) -> bool {
+        self.diverged.load(Ordering::Relaxed)
     }
 
     /// The voters by its own log, or else as it was started.

@@ -32,7 +32,7 @@ impl NextEntry {
     }
 
     pub fn add(&mut self, ticket: Ticket, has_lock_waiters: bool) {
-        self.bytes += ticket.envelope.submission.size();
+        self.bytes += ticket.envelope.commit_request.size();
         self.is_urgent |= has_lock_waiters && ticket.envelope.releases_locks;
         self.tickets.push(ticket);
         self.expected =
@@ -75,12 +75,12 @@ impl NextEntry {
 
 #[test]
 fn an_entry_waits_for_the_clients_of_the_last_unless_it_is_urgent() {
-    use weir_cluster::{Submission, SubmissionId};
+    use weir_cluster::{CommitRequest, CommitRequestId};
     use weir_types::Position;
 
     use crate::protocol::Envelope;
     let ticket = |releases_locks| {
-        let empty = Submission::new(SubmissionId { origin: 1, sequence: 1 }, Position(0));
+        let empty = CommitRequest::new(CommitRequestId { origin: 1, sequence: 1 }, Position(0));
         let envelope = Envelope { releases_locks, ..Envelope::new(&empty, Position(0)) };
         Ticket { envelope, verdict: tokio::sync::oneshot::channel().0 }
     };

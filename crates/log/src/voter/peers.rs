@@ -69,7 +69,7 @@ struct Install(Vote, Checkpoint);
 #[derive(Serialize, Deserialize)]
 struct HandOver(TransferLeaderRequest<Types>);
 
-/// Asks what a voter's wall clock shows. It also says how large a submission it can hold.
+/// Asks what a voter's wall clock shows. It also says how large a commit request it can hold.
 #[derive(Serialize, Deserialize)]
 pub struct TellTime;
 
@@ -116,7 +116,7 @@ impl Shared {
             if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await }.ok()
         });
         self.serve(|voter, Install(vote, base)| async move {
-            let member = voter.member_unless_parted(vote, [base.id])?;
+            let member = voter.member_unless_diverged(vote, [base.id])?;
             member.raft.install_full_snapshot(vote, base.into_snapshot()).await.ok()
         });
         self.serve(|voter, HandOver(request)| async move {
@@ -130,7 +130,7 @@ impl Shared {
     async fn append(&self, request: AppendEntriesRequest<Types>) -> Option<Appended> {
         let leader = request.vote.leader_id.node_id;
         let ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|e| e.log_id));
-        let member = self.member_unless_parted(request.vote, ids)?;
+        let member = self.member_unless_diverged(request.vote, ids)?;
         let appended = member.raft.append_entries(request).await.ok()?;
         if appended.is_ok() {
             *self.leader_heard.lock() = Some((leader, Instant::now()));

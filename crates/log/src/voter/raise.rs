@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_cluster::{ClusterState, Command, Submission, SubmissionId};
+use weir_cluster::{ClusterState, Command, CommitRequest, CommitRequestId};
 use weir_format::Version;
 use weir_net::{Address, Endpoint, NewestFormat};
 
@@ -30,11 +30,12 @@ impl Leadership {
                 // The first workers have yet to join.
                 Ok(_) if !state.placement.is_placed() => {}
                 Ok(to) => {
-                    let id = SubmissionId { origin: self.host.random(), sequence: 0 };
+                    let id = CommitRequestId { origin: self.host.random(), sequence: 0 };
                     let commands = vec![Command::RaiseFormat { base: state.placement.version, to }];
-                    let submission = Submission { commands, ..Submission::new(id, position) };
+                    let commit_request =
+                        CommitRequest { commands, ..CommitRequest::new(id, position) };
                     // The next round sees the outcome.
-                    self.submit(Submit(vec![Envelope::new(&submission, position)])).await;
+                    self.submit(Submit(vec![Envelope::new(&commit_request, position)])).await;
                 }
                 Err(node) if holdout.as_ref() == Some(&node) => {}
                 Err(node) => {

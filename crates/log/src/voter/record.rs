@@ -40,7 +40,7 @@ impl Record {
             (Pieces::encode(vec![0; PREFIX_BYTES], &Versioned::of(self)), crc32fast::Hasher::new());
         bytes.after(PREFIX_BYTES).for_each(|stretch| checksum.update(stretch));
         let length =
-            u32::try_from(bytes.len() - PREFIX_BYTES).expect("a submission's size is limited");
+            u32::try_from(bytes.len() - PREFIX_BYTES).expect("a commit request's size is limited");
         let words = [length, checksum.finalize()].map(u32::to_le_bytes);
         bytes.head()[..PREFIX_BYTES].copy_from_slice(words.as_flattened());
         bytes

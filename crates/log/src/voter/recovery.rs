@@ -105,7 +105,7 @@ impl Shared {
             return seat;
         }
         let (started, life) = (Instant::now(), self.host.random());
-        while !self.has_parted() {
+        while !self.has_diverged() {
             match self.try_to_recover(life, started).await {
                 Ok(seat) => {
                     if self.storage.contents().farewell.is_some() {
@@ -113,7 +113,7 @@ impl Shared {
                     }
                     return seat;
                 }
-                Err(obstacle) if self.has_parted() || *self.obstacle.lock() == obstacle => {}
+                Err(obstacle) if self.has_diverged() || *self.obstacle.lock() == obstacle => {}
                 Err(obstacle) => {
                     tracing::info!("this voter takes no part yet: {obstacle}");
                     *self.obstacle.lock() = obstacle;
@@ -293,7 +293,7 @@ impl Shared {
     }
 
     async fn copy_out(&self, CopyLog { after, target }: CopyLog) -> Option<Copied> {
-        let has_target = || !self.has_parted() && self.storage.contents().covers(target);
+        let has_target = || !self.has_diverged() && self.storage.contents().covers(target);
         has_target().then_some(())?;
         let nearest = || after.and_then(|after| self.storage.contents().at_most(after));
         let Some(id) = nearest() else {

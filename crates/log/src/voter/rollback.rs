@@ -16,9 +16,9 @@
 //! **It begins an epoch** (see [`Lineage`](weir_cluster::Lineage)), by voting for itself in a term far ahead.
 //! To Raft that is a candidate that failed, which is always safe. Every majority then includes a voter that has
 //! done so, and so whatever is written from now on can be told from what an absent worker or voter may have.
-//! Such a node has *parted*. It takes no part, and its disk is left as it is.
+//! Such a node has *diverged*. It takes no part, and its disk is left as it is.
 //!
-//! **It does not choose between epochs by the clock.** A parted node may seem ahead because clocks were once. So a head
+//! **It does not choose between epochs by the clock.** A diverged node may seem ahead because clocks were once. So a head
 //! is taken only if it has been through the epochs of this log and of every worker that speaks. Otherwise the operator chooses.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -117,7 +117,7 @@ impl Heads {
     ) -> Result<Start, String> {
         self.forget_silent(now);
         let listened = self.heard_since.map_or(Duration::ZERO, |since| now - since);
-        let heads = || self.latest.values().map(|(head, _)| head).filter(|head| !head.has_parted);
+        let heads = || self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
         let shards = heads().map(|head| head.shards).fold(placement.shards().count(), usize::max);
         if shards == 0 && !self.was_blank && self.has_just_started(now) {
             return Err("its log has no shards yet, but the workers may know better".into());
@@ -166,7 +166,8 @@ impl Heads {
     /// Checks that `lineage` is later than a log that ends at `last`, and than every worker, whatever clocks have said.
     fn check_descent(&mut self, lineage: &Lineage, last: Stamp) -> Result<(), String> {
         let is_apart = |stamp: Stamp| !lineage.has_epoch(stamp.term.epoch());
-        let mut heads = self.latest.values().map(|(head, _)| head).filter(|head| !head.has_parted);
+        let mut heads =
+            self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
         let worker =
             heads.find(|head| is_apart(head.head)).map(|head| format!("worker {}", head.address));
         let rival = is_apart(last).then(|| "its log".into()).or(worker);
@@ -283,9 +284,9 @@ impl Shared {
         Some(placement)
     }
 
-    /// This voter's parts, unless a message shows that it has parted: `ids` are in the log of a later
+    /// This voter's parts, unless a message shows that it has diverged: `ids` are in the log of a later
     /// leader than any that it has applied, which would have all that is committed. Raft takes that for granted.
-    pub(super) fn member_unless_parted(
+    pub(super) fn member_unless_diverged(
         &self,
         leader: Vote,
         ids: impl IntoIterator<Item = LogId>,
@@ -306,7 +307,7 @@ impl Shared {
         let obstacle =
             format!("it has entries that the log has lost and gone on without: {remedy}");
         tracing::error!("this voter takes no part: {obstacle}");
-        self.parted.store(true, Ordering::Relaxed);
+        self.diverged.store(true, Ordering::Relaxed);
         self.obstacle.lock().clone_from(&obstacle);
         obstacle
     }
@@ -341,7 +342,7 @@ mod tests {
                     progress,
                     members: 4,
                     shards: 2,
-                    has_parted: false,
+                    has_diverged: false,
                 };
                 heads.hear(word, now);
             }
@@ -360,7 +361,7 @@ mod tests {
         let mut heads = Heads::new(now, true);
         let (address, head, progress) = (Address::from("w0"), at(0), Progress::default());
         heads.hear(
-            CompareHead { address, head, progress, members: 0, shards: 0, has_parted: false },
+            CompareHead { address, head, progress, members: 0, shards: 0, has_diverged: false },
             now,
         );
         assert!(heads.allow_founding(1, now) && !heads.allow_founding(3, now));

@@ -1,4 +1,4 @@
-//! The leader's loop that turns queued submissions into entries, and entries into verdicts.
+//! The leader's loop that turns queued commit requests into entries, and entries into verdicts.
 //!
 //! Several entries are in flight at once, each checked on top of the last. Two fences keep a
 //! checker from outliving what it assumes: Raft takes a proposal only in the term that it was made
@@ -30,7 +30,7 @@ const PACE_INTERVAL: Duration = Duration::from_millis(10);
 /// Keeps time moving for views, and shows the workers that the stream is alive.
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The submissions that wait for the sequencer.
+/// The commit requests that wait for the sequencer.
 pub struct Queues {
     /// Each gets an entry to itself, and none waits for slow workers: it may be what cures them.
     pub commands: mpsc::Receiver<Ticket>,
@@ -133,7 +133,7 @@ impl<'a> Sequencer<'a> {
         self.last_proposed = Instant::now();
         let (envelopes, senders): (Vec<_>, Vec<oneshot::Sender<Verdict>>) =
             tickets.into_iter().map(|ticket| (ticket.envelope, ticket.verdict)).unzip();
-        let bytes = envelopes.iter().map(|envelope| envelope.submission.size()).sum();
+        let bytes = envelopes.iter().map(|envelope| envelope.commit_request.size()).sum();
         let (checker, history) = (self.checker.clone(), member.ledger.history().await);
         let now = self.leadership.now();
         checker.lock().observe(self.leadership.rooms());
@@ -148,7 +148,7 @@ impl<'a> Sequencer<'a> {
         let conflicts =
             proposal.refused.iter().filter(|(_, r)| matches!(r, Refusal::Conflict { .. }));
         metrics.conflicts.inc_by(conflicts.count() as u64);
-        metrics.submissions.inc_by(verdicts.len() as u64);
+        metrics.commit_requests.inc_by(verdicts.len() as u64);
         metrics.entries.inc();
 
         let position = proposal.position;

@@ -118,8 +118,8 @@ impl Shared {
         let (disk_stall, disk_room) = (self.storage.stall(), self.storage.room());
         let cannot_relay =
             self.relay_failed.lock().is_some_and(|at| at.elapsed() < RELAY_FAILURE_LASTS);
-        // Nobody may copy a log that has parted.
-        let (contents, is_sound) = (self.storage.contents(), !self.has_parted());
+        // Nobody may copy a log that has diverged.
+        let (contents, is_sound) = (self.storage.contents(), !self.has_diverged());
         Standing {
             address: self.endpoint.address().clone(),
             voters: contents.voters().unwrap_or(&self.listed).clone(),

@@ -36,14 +36,14 @@ use super::record::{HEADER, Record, damaged};
 use super::types::{Checkpoint, LogId, RaftEntry, Types, Vote};
 use crate::LogDisk;
 use crate::protocol::BATCH_BYTES;
-use crate::size::MAX_SUBMISSION_BYTES;
+use crate::size::MAX_COMMIT_REQUEST_BYTES;
 
 const CACHE_BYTES: usize = 8 << 20;
 const CACHE_ENTRIES: usize = 8192;
 
 /// A leader can commit without its own disk. Once this much waits for it, Raft stalls instead,
 /// and another voter takes over.
-const MAX_UNWRITTEN_BYTES: usize = 3 * MAX_SUBMISSION_BYTES;
+const MAX_UNWRITTEN_BYTES: usize = 3 * MAX_COMMIT_REQUEST_BYTES;
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(500);
 
 /// The reserve is one part in this many of the disk, up to a limit. An idle log takes hours to use that up.

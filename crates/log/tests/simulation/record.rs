@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, sync::Arc, time::Duration};
 
-use weir_cluster::{ClusterState, SubmissionId};
+use weir_cluster::{ClusterState, CommitRequestId};
 use weir_log::{Refusal, Step};
 use weir_types::{PackedRow, Position, Value};
 
@@ -13,10 +13,10 @@ use crate::cluster::name;
 pub struct Record {
     /// The one stream, from position 1.
     steps: Vec<Arc<Step>>,
-    applied: BTreeMap<SubmissionId, Position>,
+    applied: BTreeMap<CommitRequestId, Position>,
     /// Each version of each counter.
     rows: BTreeMap<(i64, Position), PackedRow>,
-    verdicts: Vec<(SubmissionId, Result<Position, Refusal>)>,
+    verdicts: Vec<(CommitRequestId, Result<Position, Refusal>)>,
     /// When a position was first acknowledged or received anywhere. Both ascend.
     seen: Vec<(Duration, Position)>,
     /// What each worker would find on its disk.
@@ -105,7 +105,7 @@ impl Record {
             .map(|(_, row)| row.clone())
     }
 
-    pub fn verdict(&mut self, id: SubmissionId, verdict: Result<Position, Refusal>) {
+    pub fn verdict(&mut self, id: CommitRequestId, verdict: Result<Position, Refusal>) {
         match verdict {
             Ok(position) => {
                 self.acknowledged += 1;

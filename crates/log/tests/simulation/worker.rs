@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use tokio::time::sleep;
-use weir_cluster::{Command, Progress, Setting, Submission};
+use weir_cluster::{Command, CommitRequest, Progress, Setting};
 use weir_log::{Refusal, Step, Stream, StreamConfig};
 use weir_net::{Address, Endpoint, Host};
 use weir_plan::{Column, Edit, Index, Read, Table};
@@ -93,16 +93,16 @@ impl Worker {
         loop {
             sleep(Duration::from_millis(1 + self.host.random() % 100)).await;
             let head = self.stream.head();
-            let mut submission = Submission::new(self.stream.next_id(), head.position);
+            let mut commit_request = CommitRequest::new(self.stream.next_id(), head.position);
             if head.state.catalog.table(TABLE).is_none() {
                 let patience = Command::Set(Setting::GiveUpAfter(Duration::from_secs(10)));
-                submission.commands =
+                commit_request.commands =
                     vec![Command::Declare { base: 0, edits: schema(), migration: None }, patience];
-                if let Ok(position) = self.stream.submit(submission).await {
+                if let Ok(position) = self.stream.submit(commit_request).await {
                     self.check_spread(position).await;
                 }
             } else if head.position <= self.record.borrow().received() {
-                self.increment(submission).await;
+                self.increment(commit_request).await;
             }
         }
     }
@@ -114,19 +114,19 @@ impl Worker {
         assert!(self.record.borrow().saved.values().all(|(saved, ..)| *saved >= position));
     }
 
-    async fn increment(&self, mut submission: Submission) {
+    async fn increment(&self, mut commit_request: CommitRequest) {
         let counter = (self.host.random() % COUNTERS) as i64;
-        let before = self.record.borrow().row(counter, submission.snapshot);
+        let before = self.record.borrow().row(counter, commit_request.snapshot);
         let count = before.as_ref().map_or(0, |row| column(row, 1));
         let mut row = vec![Value::Int(counter), Value::Int(count + 1)];
         row.extend(self.record.borrow().padding.clone());
         let after = Some(PackedRow::pack(&row));
-        submission.reads.push(Read::Key(PRIMARY, Key::of([Value::Int(counter)])));
-        submission.changes.push(Change { table: TABLE, before, after });
-        let (id, snapshot, sent) = (submission.id, submission.snapshot, now());
+        commit_request.reads.push(Read::Key(PRIMARY, Key::of([Value::Int(counter)])));
+        commit_request.changes.push(Change { table: TABLE, before, after });
+        let (id, snapshot, sent) = (commit_request.id, commit_request.snapshot, now());
         let earlier = self.record.borrow().highest_seen();
 
-        let verdict = self.stream.submit(submission).await;
+        let verdict = self.stream.submit(commit_request).await;
         let mut record = self.record.borrow_mut();
         match verdict {
             Ok(position) => {

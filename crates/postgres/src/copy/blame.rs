@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::CopyIn;
-use weir_types::{Error, Row, SqlState, Value, aside};
+use weir_types::{Error, Row, SqlState, Value, blocking};
 
 /// How much of a line or a field an error shows.
 const SHOWN_BYTES: usize = 100;
@@ -44,7 +44,7 @@ impl Batch {
         if error.table.as_ref() != Some(&copy.bound.name) {
             return error;
         }
-        match aside::run(|| self.culprit(copy, &error)).await {
+        match blocking::run(|| self.culprit(copy, &error)).await {
             Some(place) => at_line(error, &copy.bound.name, self.lines[place]),
             None => error,
         }

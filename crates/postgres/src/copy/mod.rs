@@ -9,7 +9,7 @@ mod fields;
 use pgwire::messages::copy::{CopyInResponse, CopyOutResponse};
 use weir_plan::{CopyEncoding, CopyFormat, CopyIn};
 use weir_session::{CopyOut, Copying, Lease, Load, Tag, pace};
-use weir_types::{Error, Result, Row, SqlState, aside, compact_row};
+use weir_types::{Error, Result, Row, SqlState, blocking, compact_row};
 
 pub(crate) use self::blame::Batch;
 use self::decode::Decoder;
@@ -78,7 +78,7 @@ impl Connection {
             match Message::decode(&frame)? {
                 Message::CopyData(data) => {
                     let fuel = data.len() as u64 * BYTE_FUEL;
-                    let mut pushed = aside::if_over(fuel, || decoder.push(data)).await;
+                    let mut pushed = blocking::if_over(fuel, || decoder.push(data)).await;
                     loop {
                         match (pushed, &mut load) {
                             // A load cannot be run again, so it waits. A restore must take whatever was written.
@@ -91,7 +91,7 @@ impl Connection {
                             (Ok(()), _) if decoder.is_paused() => self.session.check_guard()?,
                             (Ok(()), _) => break,
                         }
-                        pushed = aside::run(|| decoder.push(&[])).await;
+                        pushed = blocking::run(|| decoder.push(&[])).await;
                     }
                     pace(0).await;
                     let gathered = decoder.gathered();
@@ -152,7 +152,7 @@ impl Connection {
                 let encode = || {
                     encoder.send(&mut self.wire.output, |encoder, line| encoder.row(values, line))
                 };
-                aside::if_over(fuel, encode).await?;
+                blocking::if_over(fuel, encode).await?;
                 count += 1;
             } else {
                 delivery.leave_room();

@@ -9,7 +9,7 @@ use weir_sql::{Environment, Statement};
 use weir_txn::followed::FollowedTables;
 use weir_txn::statement::{Binding, Source};
 use weir_types::datetime::Zone;
-use weir_types::{Budget, Error, Lease, Result, Type, Value, aside};
+use weir_types::{Budget, Error, Lease, Result, Type, Value, blocking};
 use weir_views::ViewQuery;
 
 use super::delta::Encoder;
@@ -107,7 +107,7 @@ impl Shape {
         let (mut planned, catalog) = (self.planned.lock().await, &step.state.catalog);
         if !Arc::ptr_eq(planned.query.program.catalog(), catalog) {
             let bind = || self.source.bind(catalog.clone(), step.position, &self.settings);
-            let binding = Arc::new(aside::if_long(bind).await?);
+            let binding = Arc::new(blocking::if_long(bind).await?);
             binding.needs.check(binding.path().role, catalog)?;
             let mut next = Planned::of(&binding, &self.zone)?;
             next.number = planned.number + u32::from(!next.continues(&planned));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_cluster::{Notification, Submission};
+use weir_cluster::{CommitRequest, Notification};
 use weir_exec::Due;
 use weir_log::Refusal;
 use weir_txn::commit::Committing;
@@ -91,9 +91,9 @@ impl Session {
     /// Ends a transaction that has only taken locks or notified. Its client may have acted on those locks, and must learn if they were lost.
     async fn commit_without_data(&mut self, notifications: Vec<Notification>) -> Result<Position> {
         let stream = self.worker.stream();
-        let empty = Submission {
+        let empty = CommitRequest {
             notifications,
-            ..Submission::new(stream.next_id(), stream.head().position)
+            ..CommitRequest::new(stream.next_id(), stream.head().position)
         };
         let run = (Duration::ZERO, Retry::Clients);
         Ok(self.worker.contend(empty, run, &mut self.locks.contention, &self.guard).await?)

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use weir_exec::{Part, is_too_many_rows};
 use weir_expr::Context;
 use weir_jobs::Load;
-use weir_log::SubmissionSize;
+use weir_log::CommitRequestSize;
 use weir_plan::{LockMode, ObjectId, Plan, Read, Relations};
 use weir_sql::Statement;
 use weir_txn::activity::LockWait;
@@ -47,7 +47,7 @@ fn is_too_large(error: &Error) -> bool {
         || weir_log::is_too_large(error)
 }
 
-/// About how large a submission of these is.
+/// About how large a commit request of these is.
 fn submitted_bytes(changes: &[Change], reads: &[Read]) -> usize {
     const ITEM_BYTES: usize = 16;
     let rows = changes.iter().flat_map(|change| [&change.before, &change.after]).flatten();
@@ -115,7 +115,7 @@ impl Session {
             Ok(Outcome::Done(tag)) if tag.count >= Some(MIN_MEASURED_ROWS) => {
                 let (reads, changes) = self.data().workspace.transaction.finish();
                 let bytes = submitted_bytes(&changes, &reads);
-                let size = SubmissionSize { bytes, rows: changes.len(), reads: reads.len() };
+                let size = CommitRequestSize { bytes, rows: changes.len(), reads: reads.len() };
                 let Err(error) = size.check(&self.worker.stream().head().state.placement) else {
                     return outcome;
                 };

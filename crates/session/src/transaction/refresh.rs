@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_log::Step;
-use weir_plan::{Amendment, Catalog, ObjectId};
+use weir_plan::{Catalog, ObjectId, Redo};
 use weir_txn::follow::concurrent_change;
 use weir_txn::refresh::Validation;
 use weir_txn::schema::draft::Draft;
@@ -46,7 +46,7 @@ impl Session {
         let open = self.transaction.as_mut().expect("a transaction is open");
         let draft = open.data.as_ref().and_then(|data| data.draft.as_ref());
         let drafts = match draft.is_some_and(Draft::has_skipped) {
-            true => self.guard.run_aside(|| open.drafts_at(&step)).await?,
+            true => self.guard.run_blocking(|| open.drafts_at(&step)).await?,
             false => open.drafts_at(&step)?,
         };
 
@@ -58,15 +58,15 @@ impl Session {
         whole.retain(|&table| data.workspace.step().state.catalog.table(table).is_some());
         // A rollback could bring back a version of the row that was made from the older one.
         let (is_plain, has_savepoints) = (data.draft.is_none(), !open.savepoints.is_empty());
-        let may_redo = |it: &Amendment| is_plain && (!has_savepoints || it.revisions.len() == 1);
+        let may_redo = |it: &Redo| is_plain && (!has_savepoints || it.revisions.len() == 1);
         let validation = Validation { tables: &Vec::from_iter(whole), may_redo: &may_redo };
-        let amendments = data.workspace.validate(&step, &validation).await?;
+        let redos = data.workspace.validate(&step, &validation).await?;
 
         self.floor = self.floor.max(step.position);
         open.adopt(&step, drafts);
         let data = self.data();
         data.is_torn = true;
-        data.workspace.move_to(step.clone(), catalog_of(&data.draft, &step), amendments).await?;
+        data.workspace.move_to(step.clone(), catalog_of(&data.draft, &step), redos).await?;
         if let Some(draft) = data.draft.as_ref().filter(|_| repeats_checks) {
             data.provisional.repeat(draft, &data.workspace.transaction, now).await?;
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_cluster::{Command, Migration, MigrationId, Submission};
+use weir_cluster::{Command, CommitRequest, Migration, MigrationId};
 use weir_log::Refusal;
 use weir_plan::{Column, Edit, Index, Lookup, ObjectId, Table, Target};
 use weir_types::{Change, IndexId, Key, PackedRow, Position, Row, TableId, Type, Value};
@@ -185,7 +185,7 @@ impl Writer {
             }
         }
         if !changes.is_empty() {
-            self.submit(|submission| submission.changes = changes).await;
+            self.submit(|commit_request| commit_request.changes = changes).await;
         }
     }
 
@@ -195,12 +195,15 @@ impl Writer {
         base
     }
 
-    async fn submit(&mut self, fill: impl FnOnce(&mut Submission)) {
+    async fn submit(&mut self, fill: impl FnOnce(&mut CommitRequest)) {
         let stream = &self.node.stream;
-        let mut submission = Submission::new(stream.next_id(), self.position);
-        fill(&mut submission);
+        let mut commit_request = CommitRequest::new(stream.next_id(), self.position);
+        fill(&mut commit_request);
         self.position = loop {
-            match stream.submit(Submission { id: stream.next_id(), ..submission.clone() }).await {
+            match stream
+                .submit(CommitRequest { id: stream.next_id(), ..commit_request.clone() })
+                .await
+            {
                 Err(Refusal::Unavailable) => {}
                 outcome => break outcome.unwrap(),
             }

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
-use weir_cluster::{Adjustment, Command, Setting, Status, Submission};
+use weir_cluster::{Adjustment, Command, CommitRequest, Setting, Status};
 use weir_log::{SimulatedDisk, Stream, StreamConfig, Voter};
 use weir_net::{Address, Endpoint, Host, sim};
 use weir_plan::{Found, Lookup, Target};
@@ -199,8 +199,8 @@ impl World {
 
     pub fn command(&mut self, command: Command) {
         self.on(0, async move |node| {
-            let blank = Submission::new(node.stream.next_id(), node.stream.head().position);
-            node.stream.submit(Submission { commands: vec![command], ..blank }).await.unwrap();
+            let blank = CommitRequest::new(node.stream.next_id(), node.stream.head().position);
+            node.stream.submit(CommitRequest { commands: vec![command], ..blank }).await.unwrap();
         });
     }
 
@@ -214,8 +214,8 @@ impl World {
                     base: placement().version,
                     adjustments: vec![Adjustment::Split],
                 };
-                let blank = Submission::new(node.stream.next_id(), node.stream.head().position);
-                let _ = node.stream.submit(Submission { commands: vec![split], ..blank }).await;
+                let blank = CommitRequest::new(node.stream.next_id(), node.stream.head().position);
+                let _ = node.stream.submit(CommitRequest { commands: vec![split], ..blank }).await;
             }
         });
     }

@@ -85,7 +85,7 @@ pub struct LockMark(u64);
 
 /// What a commit that is under way must remember.
 pub struct Ticket {
-    /// What its submission is to carry.
+    /// What its commit request is to carry.
     pub holder: Option<LockHolder>,
     lease: u64,
 }
@@ -158,7 +158,7 @@ impl Locker {
         if self.0.state.lock().is_lost() { Err(Refusal::lost_locks().into()) } else { Ok(()) }
     }
 
-    /// What a submission must say of its locks. If it `ends` the transaction and is accepted,
+    /// What a commit request must say of its locks. If it `ends` the transaction and is accepted,
     /// [`committed`](Self::committed) must follow.
     pub fn ticket(&self, ends: bool) -> Ticket {
         let state = self.0.state.lock();

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::time::sleep;
-use weir_cluster::{StrongLocks, SubmissionId};
+use weir_cluster::{CommitRequestId, StrongLocks};
 use weir_types::{Error, Position, SqlState};
 
 use super::DEADLOCK_TIMEOUT;
@@ -15,7 +15,7 @@ use super::table::{Awaited, Holder, ListHolders, holders};
 use crate::Gateway;
 
 /// Ends when the transaction `id`, which is waiting, must give way in a deadlock.
-pub(super) async fn until_victim(gateway: &Gateway, id: SubmissionId) -> Error {
+pub(super) async fn until_victim(gateway: &Gateway, id: CommitRequestId) -> Error {
     loop {
         sleep(DEADLOCK_TIMEOUT).await;
         if must_yield(gateway, id).await {
@@ -33,7 +33,7 @@ pub(crate) async fn until_session_is_victim(gateway: &Gateway, pid: i32) -> Erro
 }
 
 /// Whether the transaction `id`, which is waiting, is the one that must give way in a deadlock.
-pub(super) async fn must_yield(gateway: &Gateway, id: SubmissionId) -> bool {
+pub(super) async fn must_yield(gateway: &Gateway, id: CommitRequestId) -> bool {
     let locks = || gateway.stream().head().state.locks.clone();
     if locks().of(id).is_none() {
         return false;
@@ -67,10 +67,10 @@ pub(super) fn detected() -> Error {
 /// Who gives way, if `start` is in a cycle. First comes a migration that the cluster can run again, then a
 /// transaction's migration, and only then a client's own lock. Among equals it is the youngest.
 pub(super) fn victim(
-    start: SubmissionId,
+    start: CommitRequestId,
     waiters: &[Holder],
     locks: &StrongLocks,
-) -> Option<SubmissionId> {
+) -> Option<CommitRequestId> {
     let ahead = reachable(start, waiters, |from, to| waits_for(from, to, locks));
     let behind = reachable(start, waiters, |to, from| waits_for(from, to, locks));
     let in_cycle = |id| ahead.contains(id) && behind.contains(id);
@@ -82,10 +82,10 @@ pub(super) fn victim(
 
 /// The waiters to which a path of at least one edge leads from `start`.
 fn reachable(
-    start: SubmissionId,
+    start: CommitRequestId,
     waiters: &[Holder],
     has_edge: impl Fn(&Holder, &Holder) -> bool,
-) -> BTreeSet<SubmissionId> {
+) -> BTreeSet<CommitRequestId> {
     let mut unvisited = Vec::from_iter(waiters.iter().find(|waiter| waiter.id == start));
     let mut reached = BTreeSet::new();
     while let Some(from) = unvisited.pop() {

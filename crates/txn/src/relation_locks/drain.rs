@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use weir_cluster::{Command, LockRequest, Submission, WorkerId};
+use weir_cluster::{Command, CommitRequest, LockRequest, WorkerId};
 use weir_log::{Refusal, Step};
 use weir_net::CallError;
 use weir_plan::{LockMode, Relations};
@@ -203,10 +203,10 @@ impl Drain<'_> {
     async fn post(&mut self, round: &Round) -> Result<Option<Position>> {
         self.locks.check_held()?;
         let RelationLocks { gateway, id, publishes, .. } = &*self.locks;
-        let (stream, submission_id) = (gateway.stream(), gateway.stream().next_id());
+        let (stream, commit_request_id) = (gateway.stream(), gateway.stream().next_id());
         let request = round.shape(LockRequest {
             owner: *id,
-            turn: submission_id.sequence << 16,
+            turn: commit_request_id.sequence << 16,
             worker: gateway.endpoint().address().clone(),
             held: self.locks.strong().clone(),
             wanted: self.wanted.clone(),
@@ -214,8 +214,9 @@ impl Drain<'_> {
             is_explicit: self.is_explicit,
             publishes: *publishes,
         });
-        let empty = Submission::new(submission_id, stream.head().position);
-        match stream.submit(Submission { commands: vec![Command::Lock(request)], ..empty }).await {
+        let empty = CommitRequest::new(commit_request_id, stream.head().position);
+        match stream.submit(CommitRequest { commands: vec![Command::Lock(request)], ..empty }).await
+        {
             Ok(position) => follow::reach(stream, position).await.map(|_| Some(position)),
             Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {
                 follow::latest(stream).await.map(|_| None)

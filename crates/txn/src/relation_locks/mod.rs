@@ -18,7 +18,7 @@ mod tests;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use weir_cluster::{Command, MigrationId, SubmissionId};
+use weir_cluster::{Command, CommitRequestId, MigrationId};
 use weir_plan::{LockMode, ObjectId, Relations};
 use weir_types::{Error, Result, SqlState, TableId};
 
@@ -42,7 +42,7 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct RelationLocks {
     gateway: Gateway,
     pid: i32,
-    id: SubmissionId,
+    id: CommitRequestId,
     /// Whether the worker's table has an entry for `id`.
     is_listed: bool,
     weak: Relations,
@@ -50,7 +50,7 @@ pub struct RelationLocks {
     /// The running migration that it is about to publish.
     publishes: Option<MigrationId>,
     /// The last transaction that held locks.
-    previous: Option<SubmissionId>,
+    previous: Option<CommitRequestId>,
 }
 
 /// The strong locks that a transaction has been granted.
@@ -91,7 +91,7 @@ impl RelationLocks {
     }
 
     /// What others know the transaction by. It changes with each [release](Self::release).
-    pub fn id(&self) -> SubmissionId {
+    pub fn id(&self) -> CommitRequestId {
         self.id
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use weir_cluster::{
-    Command, LockRequest, MigrationId, Placement, StrongLocks, SubmissionId, WorkerId,
+    Command, CommitRequestId, LockRequest, MigrationId, Placement, StrongLocks, WorkerId,
 };
 use weir_net::Request;
 use weir_plan::Relations;
@@ -28,7 +28,7 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holder {
     /// The transaction.
-    pub id: SubmissionId,
+    pub id: CommitRequestId,
     /// What clients know its session by.
     pub pid: i32,
     /// Its worker's head when it took its first lock.
@@ -57,7 +57,7 @@ pub enum Awaited {
 /// The transactions of one worker that hold locks on relations.
 #[derive(Default)]
 pub struct LockTable {
-    holders: Mutex<HashMap<SubmissionId, Holder>>,
+    holders: Mutex<HashMap<CommitRequestId, Holder>>,
     weak_released: Notify,
     strong_released: Notify,
     /// When this worker first saw each of the others marked down.
@@ -65,10 +65,10 @@ pub struct LockTable {
 }
 
 /// Shows a transaction as waiting until it is dropped.
-pub(super) struct Waiting<'a>(&'a LockTable, SubmissionId, Option<Awaited>);
+pub(super) struct Waiting<'a>(&'a LockTable, CommitRequestId, Option<Awaited>);
 
 /// Lists a transaction that has no lock on a relation yet, until it is dropped. Others may be waiting for its advisory locks.
-pub(super) struct Visit<'a>(&'a LockTable, SubmissionId);
+pub(super) struct Visit<'a>(&'a LockTable, CommitRequestId);
 
 impl Drop for Visit<'_> {
     fn drop(&mut self) {
@@ -88,7 +88,7 @@ impl Drop for Waiting<'_> {
 
 /// Whether the transaction `id`, which has `held`, may take the weak locks `wanted`.
 pub(super) fn may_share(
-    (id, held): (SubmissionId, &Relations),
+    (id, held): (CommitRequestId, &Relations),
     wanted: &Relations,
     locks: &StrongLocks,
 ) -> bool {
@@ -100,7 +100,7 @@ pub(super) fn may_share(
 }
 
 impl Holder {
-    pub(super) fn new((id, pid): (SubmissionId, i32), began: Position) -> Holder {
+    pub(super) fn new((id, pid): (CommitRequestId, i32), began: Position) -> Holder {
         let (weak, strong, awaited) = Default::default();
         Holder { id, pid, began, weak, strong, awaited }
     }
@@ -109,7 +109,7 @@ impl Holder {
 impl LockTable {
     pub(super) fn try_share(
         &self,
-        (id, pid): (SubmissionId, i32),
+        (id, pid): (CommitRequestId, i32),
         wanted: &Relations,
         head: impl FnOnce() -> (Position, Arc<StrongLocks>),
     ) -> bool {
@@ -124,30 +124,30 @@ impl LockTable {
         is_granted
     }
 
-    pub(super) fn list(&self, (id, pid): (SubmissionId, i32), head: Position) {
+    pub(super) fn list(&self, (id, pid): (CommitRequestId, i32), head: Position) {
         self.holders.lock().entry(id).or_insert_with(|| Holder::new((id, pid), head));
     }
 
-    pub(super) fn visit(&self, (id, pid): (SubmissionId, i32), head: Position) -> Visit<'_> {
+    pub(super) fn visit(&self, (id, pid): (CommitRequestId, i32), head: Position) -> Visit<'_> {
         self.list((id, pid), head);
         Visit(self, id)
     }
 
-    pub(super) fn wait(&self, id: SubmissionId, awaited: Awaited) -> Waiting<'_> {
+    pub(super) fn wait(&self, id: CommitRequestId, awaited: Awaited) -> Waiting<'_> {
         Waiting(self, id, self.edit(id, |holder| holder.awaited.replace(awaited)).flatten())
     }
 
-    pub(super) fn set_weak(&self, id: SubmissionId, weak: &Relations) {
+    pub(super) fn set_weak(&self, id: CommitRequestId, weak: &Relations) {
         self.edit(id, |holder| holder.weak.clone_from(weak));
         self.weak_released.notify_waiters();
     }
 
-    pub(super) fn set_strong(&self, id: SubmissionId, strong: &Relations) {
+    pub(super) fn set_strong(&self, id: CommitRequestId, strong: &Relations) {
         self.edit(id, |holder| holder.strong.clone_from(strong));
         self.strong_released.notify_one();
     }
 
-    pub(super) fn remove(&self, id: SubmissionId) {
+    pub(super) fn remove(&self, id: CommitRequestId) {
         let holder = self.holders.lock().remove(&id).expect("it was listed");
         self.weak_released.notify_waiters();
         if !holder.strong.is_empty() {
@@ -156,12 +156,12 @@ impl LockTable {
     }
 
     /// The transaction of the session `pid`, if it has strong locks.
-    pub(super) fn strong_holder(&self, pid: i32) -> Option<SubmissionId> {
+    pub(super) fn strong_holder(&self, pid: i32) -> Option<CommitRequestId> {
         let holders = self.holders.lock();
         holders.values().find(|it| it.pid == pid && !it.strong.is_empty()).map(|it| it.id)
     }
 
-    fn edit<T>(&self, id: SubmissionId, edit: impl FnOnce(&mut Holder) -> T) -> Option<T> {
+    fn edit<T>(&self, id: CommitRequestId, edit: impl FnOnce(&mut Holder) -> T) -> Option<T> {
         self.holders.lock().get_mut(&id).map(edit)
     }
 
@@ -221,7 +221,7 @@ impl LockTable {
 /// Asks a worker to reply as soon as none of its transactions is in the way of a strong lock.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct AwaitDrained {
-    pub owner: SubmissionId,
+    pub owner: CommitRequestId,
     pub wanted: Relations,
     /// The position that the worker must have reached first.
     pub after: Position,

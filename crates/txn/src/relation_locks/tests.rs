@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::time::Duration;
 
-use weir_cluster::{ClusterState, Command, LockRequest, SubmissionId, WorkerId};
+use weir_cluster::{ClusterState, Command, CommitRequestId, LockRequest, WorkerId};
 use weir_plan::{LockMode, ObjectId, Relations};
 use weir_types::{Position, TableId};
 
@@ -22,8 +22,8 @@ struct Script {
     drains: BTreeMap<String, Round>,
 }
 
-fn id_of(name: &str) -> SubmissionId {
-    SubmissionId { origin: name[1..].parse().unwrap(), sequence: name.as_bytes()[0].into() }
+fn id_of(name: &str) -> CommitRequestId {
+    CommitRequestId { origin: name[1..].parse().unwrap(), sequence: name.as_bytes()[0].into() }
 }
 
 fn tables(command: &goldenscript::Command, mode: LockMode) -> Relations {

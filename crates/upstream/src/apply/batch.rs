@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use weir_cluster::{Lsn, UpstreamPosition};
-use weir_log::{Step, SubmissionSize};
+use weir_log::{CommitRequestSize, Step};
 use weir_store::Priority;
 use weir_txn::size::check_changed_rows;
 use weir_txn::{Gateway, pace};
@@ -88,7 +88,7 @@ impl<'a> Batch<'a> {
             }
             bytes += overlay.bytes;
             let (mut changes, size) =
-                (overlay.into_changes(), SubmissionSize { bytes, rows: 0, reads: 0 });
+                (overlay.into_changes(), CommitRequestSize { bytes, rows: 0, reads: 0 });
             match check_changed_rows(&changes, &state.catalog, &state.placement) {
                 // An update has its row twice.
                 Ok(()) if size.check(&state.placement).is_err() => {

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use parking_lot::RwLock;
 use tokio::time::timeout;
 use weir_plan::{Catalog, Query};
-use weir_types::{HashMap, aside};
+use weir_types::{HashMap, blocking};
 
 use super::limits::*;
 use super::messages::{ForwardedRead, HostedAnswer, Unhosted};
@@ -89,8 +89,8 @@ impl Views {
         };
         let planned = match (carried, query) {
             (None, Some(query)) => {
-                let plan = aside::if_long(move || ViewQuery::of(&query, &catalog));
-                self.0.config.aside.movable(None, plan.boxed()).await
+                let plan = blocking::if_long(move || ViewQuery::of(&query, &catalog));
+                self.0.config.blocking.movable(None, plan.boxed()).await
             }
             (None, None) => return Err(Unhosted::Unplanned),
             (carried, _) => carried,

@@ -24,12 +24,12 @@ fn ids_rise_without_gaps_and_take_few_entries_of_the_log() {
         let reply = pool[id % 2].ask("INSERT INTO t DEFAULT VALUES RETURNING id");
         assert_eq!(reply, format!("({id}); INSERT 0 1; ready I"));
     }
-    let submissions =
+    let commit_requests =
         || cluster.voters[0].metrics().unwrap().get("weir_log_submissions_total").unwrap();
-    let before = submissions();
+    let before = commit_requests();
     let drawn = crowd(&cluster, 8, |client| (0..250).map(|_| next(client).to_string()).collect());
     assert_eq!(BTreeSet::from_iter(drawn), (1..=2000).map(|n| n.to_string()).collect());
-    assert!(submissions() - before < 100.0, "{}", submissions() - before);
+    assert!(commit_requests() - before < 100.0, "{}", commit_requests() - before);
     pool[0].must("SELECT setval('s', 7)");
     assert_eq!([next(&mut pool[1]), next(&mut pool[0])], [8, 9]);
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use weir_plan::{Catalog, NamespaceId};
 use weir_txn::Gateway;
 use weir_txn::queries::Costs;
-use weir_types::{Row, Value, aside};
+use weir_types::{Row, Value, blocking};
 
 use super::suggestion::suggest;
 use super::tables::round;
@@ -34,7 +34,7 @@ impl Question for ListQueries {
             let suggestion = match example.filter(|_| shapes.len() < MAX_SUGGESTIONS) {
                 Some(example) => {
                     weir_txn::pace(weir_types::fuel::SLICE).await;
-                    aside::if_long(|| suggest(&example, &costs, &head)).await
+                    blocking::if_long(|| suggest(&example, &costs, &head)).await
                 }
                 None => None,
             };

@@ -20,7 +20,7 @@ const REVISION_FUEL: u64 = 1 << 16;
 
 /// All that a transaction did to one row, and all that it learned of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Amendment {
+pub struct Redo {
     /// The row's table.
     pub table: TableId,
     /// Its primary key.
@@ -63,7 +63,7 @@ fn is_cheap(expr: &Expr) -> bool {
     is_cheap && nodes <= MAX_NODES
 }
 
-impl Amendment {
+impl Redo {
     /// What `row` becomes, provided that each statement ends as its client was told.
     pub fn redo(&self, table: &Table, row: &[Value]) -> Option<Row> {
         fuel::attempt(REVISION_FUEL * self.revisions.len() as u64, || self.revise(table, row))?

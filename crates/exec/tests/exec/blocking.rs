@@ -4,13 +4,13 @@ use std::cell::Cell;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
-use weir_types::aside::Requests;
+use weir_types::blocking::Requests;
 use weir_types::fuel::{self, Meter};
 
 use crate::database::Database;
 
 thread_local! {
-    /// The most fuel that one poll has spent in place, and how many polls have been made aside.
+    /// The most fuel that one poll has spent in place, and how many polls have been made on the blocking pool.
     static POLLS: Cell<(u64, usize)> = const { Cell::new((0, 0)) };
 }
 
@@ -18,13 +18,13 @@ thread_local! {
 pub fn block_on<T>(task: impl Future<Output = T>) -> T {
     let (mut task, context) = (pin!(task), &mut Context::from_waker(Waker::noop()));
     loop {
-        let (mut requests, meter, (longest, aside)) =
+        let (mut requests, meter, (longest, blocking)) =
             (Requests::default(), Meter::start(), POLLS.get());
         let mut outcome = requests.poll(|| task.as_mut().poll(context));
-        POLLS.set((longest.max(meter.spent()), aside + usize::from(!requests.is_empty())));
-        assert!(aside < 10_000, "it goes aside and gets no further");
+        POLLS.set((longest.max(meter.spent()), blocking + usize::from(!requests.is_empty())));
+        assert!(blocking < 10_000, "it goes to the blocking pool and gets no further");
         if outcome.is_pending() && !requests.is_empty() {
-            outcome = requests.poll_aside(|| task.as_mut().poll(context));
+            outcome = requests.poll_blocking(|| task.as_mut().poll(context));
         }
         if let Poll::Ready(result) = outcome {
             return result;
@@ -32,13 +32,13 @@ pub fn block_on<T>(task: impl Future<Output = T>) -> T {
     }
 }
 
-/// What `sql` gives, and how often it went aside. It must not hold its thread for more than a few slices.
+/// What `sql` gives, and how often it went to the blocking pool. It must not hold its thread for more than a few slices.
 fn run(database: &mut Database, sql: &str) -> (Vec<String>, usize) {
     POLLS.take();
     let lines = database.run(sql).unwrap_or_else(|error| vec![error.message.to_string()]);
-    let (longest, aside) = POLLS.take();
+    let (longest, blocking) = POLLS.take();
     assert!(longest < 4 * fuel::SLICE, "{longest} at a stretch for {sql}");
-    (lines, aside)
+    (lines, blocking)
 }
 
 /// Writes each `{x}` as an expression that equals `x`. For an odd `x` it builds a text of `bytes`, twice.
@@ -70,7 +70,7 @@ fn database(bytes: usize) -> Database {
 }
 
 #[test]
-fn a_costly_row_is_computed_aside_wherever_it_is() {
+fn a_costly_row_is_computed_on_the_blocking_pool_wherever_it_is() {
     const BYTES: usize = 5 << 20;
     let (mut cheap, mut costly) = (database(0), database(BYTES));
     for sql in [
@@ -97,11 +97,11 @@ fn a_costly_row_is_computed_aside_wherever_it_is() {
         "INSERT INTO flagged VALUES (1, 1, 3)",
         "UPDATE flagged SET flag = 2 RETURNING n",
     ] {
-        let (expected, aside) = run(&mut cheap, &spell(sql, 0));
-        assert_eq!(aside, 0, "{sql}");
-        let (lines, aside) = run(&mut costly, &spell(sql, BYTES));
+        let (expected, blocking) = run(&mut cheap, &spell(sql, 0));
+        assert_eq!(blocking, 0, "{sql}");
+        let (lines, blocking) = run(&mut costly, &spell(sql, BYTES));
         assert_eq!(lines, expected, "{sql}");
-        assert!(aside > 0, "{sql}");
+        assert!(blocking > 0, "{sql}");
     }
     run(&mut costly, "INSERT INTO summed VALUES (1, 7), (2, 7), (3, 7)");
     // It is a replica that adds these up.
@@ -110,7 +110,7 @@ fn a_costly_row_is_computed_aside_wherever_it_is() {
 
 /// Each attempt ends with its slice all but spent, which must not end the next one too.
 #[test]
-fn a_scan_of_many_own_rows_begins_aside() {
+fn a_scan_of_many_own_rows_begins_on_the_blocking_pool() {
     let mut open = database(0).begin();
     open.run("INSERT INTO t SELECT n, 5 FROM generate_series(5, 10000) n").unwrap();
     for sql in ["SELECT 1 FROM t LIMIT 1", "SELECT 1 FROM t WHERE g = 5 ORDER BY id LIMIT 1"] {
@@ -129,7 +129,7 @@ fn chance_does_not_favour_cheap_rows() {
 }
 
 #[test]
-fn a_statement_with_many_ways_to_run_is_planned_aside() {
+fn a_statement_with_many_ways_to_run_is_planned_on_the_blocking_pool() {
     let joins = |count| {
         let join = |n| format!(" JOIN t t{n} ON t{n}.id = t{}.g", n - 1);
         format!("SELECT 1 FROM t t0{}", String::from_iter((1..=count).map(join)))

@@ -24,7 +24,7 @@ enum Place {
     Fixed,
     /// On a thread that serves clients, which it has had since this meter was started.
     Serving(Meter),
-    Aside(Meter),
+    Blocking(Meter),
 }
 
 thread_local! {
@@ -33,7 +33,7 @@ thread_local! {
     static REQUESTS: RefCell<Vec<Weak<Waker>>> = const { RefCell::new(Vec::new()) };
 }
 
-/// Does `work` in place if it takes at most a slice of fuel, and otherwise does it again, aside.
+/// Does `work` in place if it takes at most a slice of fuel, and otherwise does it again, on the blocking pool.
 pub async fn if_long<T>(mut work: impl FnMut() -> T) -> T {
     if let Some(result) = fuel::attempt(fuel::SLICE, &mut work) {
         return result;
@@ -41,13 +41,13 @@ pub async fn if_long<T>(mut work: impl FnMut() -> T) -> T {
     run(work).await
 }
 
-/// Does `work` aside if it is expected to take more than a slice of `fuel`. It is done only once.
+/// Does `work` on the blocking pool if it is expected to take more than a slice of `fuel`. It is done only once.
 pub async fn if_over<T>(fuel: u64, work: impl FnOnce() -> T) -> T {
     fuel::count(fuel);
     if fuel > fuel::SLICE { run(work).await } else { work() }
 }
 
-/// Does `work` aside.
+/// Does `work` on the blocking pool.
 pub async fn run<T>(work: impl FnOnce() -> T) -> T {
     let mut request = None;
     poll_fn(|context| {
@@ -68,7 +68,7 @@ pub async fn run<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Awaits `statement`, in place until it has spent [`fuel::LONG`], and from then on aside. By that time it may hold
+/// Awaits `statement`, in place until it has spent [`fuel::LONG`], and from then on in the blocking pool. By that time it may hold
 /// so much that to grow a hash table, pack its rows or free them takes long, and none of those can pause.
 pub async fn once_long<F: Future>(mut statement: Pin<&mut F>) -> F::Output {
     let mut spent = 0;
@@ -95,7 +95,7 @@ pub async fn once_long<F: Future>(mut statement: Pin<&mut F>) -> F::Output {
     }
 }
 
-/// Whether a statement that is run aside has been woken, and else whom to tell.
+/// Whether a statement that is run on the blocking pool has been woken, and else whom to tell.
 #[derive(Default)]
 struct Alarm(Mutex<(bool, Option<Waker>)>);
 
@@ -117,10 +117,10 @@ impl Wake for Alarm {
 
 /// Whether the running task has spent a slice of fuel since it last let others run.
 pub fn is_slice_spent() -> bool {
-    matches!(PLACE.get(), Place::Serving(meter) | Place::Aside(meter) if meter.spent() >= fuel::SLICE)
+    matches!(PLACE.get(), Place::Serving(meter) | Place::Blocking(meter) if meter.spent() >= fuel::SLICE)
 }
 
-/// The parts of one task that are waiting to be polled aside. A request lapses when its future is dropped.
+/// The parts of one task that are waiting to be polled on the blocking pool. A request lapses when its future is dropped.
 #[derive(Default)]
 pub struct Requests(Vec<Weak<Waker>>);
 
@@ -145,10 +145,10 @@ impl Requests {
     }
 
     /// Polls the task on a thread that it may keep for long.
-    pub fn poll_aside<T>(self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+    pub fn poll_blocking<T>(self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
         // A set of futures polls only those that have been woken.
         self.0.iter().filter_map(Weak::upgrade).for_each(|waker| waker.wake_by_ref());
-        let _restore = Restore(PLACE.replace(Place::Aside(Meter::start())));
+        let _restore = Restore(PLACE.replace(Place::Blocking(Meter::start())));
         poll()
     }
 }

@@ -1,4 +1,4 @@
-//! The threads on which work is done [aside](weir_types::aside), and the tasks that can move to them.
+//! The threads of [the blocking pool](weir_types::blocking), and the tasks that can move to them.
 //!
 //! They serve no client, so a piece of work may keep one for as long as a row takes. Their number is fixed.
 
@@ -13,23 +13,23 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_net::{Host, ThreadGroup};
-use weir_types::aside::Requests;
+use weir_types::blocking::Requests;
 use weir_types::{HashMap, ReaderId};
 
 /// A worker's threads for work that is long and cannot pause.
-pub struct AsideThreads {
+pub struct BlockingPool {
     /// One for each thread.
     permits: Arc<Semaphore>,
-    /// For each view with work aside, the lock that is held by the one of its tasks that is next for a thread.
+    /// For each view with work on the blocking pool, the lock that is held by the one of its tasks that is next for a thread.
     next: Mutex<HashMap<Option<ReaderId>, Weak<tokio::sync::Mutex<()>>>>,
     set_aside: Counter,
     group: ThreadGroup,
 }
 
-impl AsideThreads {
+impl BlockingPool {
     /// At most `count` of the host's threads for blocking work.
-    pub fn new(host: &Host, count: usize) -> Arc<AsideThreads> {
-        Arc::new(AsideThreads {
+    pub fn new(host: &Host, count: usize) -> Arc<BlockingPool> {
+        Arc::new(BlockingPool {
             permits: Arc::new(Semaphore::new(count)),
             next: Mutex::default(),
             set_aside: host
@@ -38,7 +38,7 @@ impl AsideThreads {
         })
     }
 
-    /// Lets `task` do things aside, for a `view` or for none. Every task that plans or runs statements needs this.
+    /// Lets `task` do things on the blocking pool, for a `view` or for none. Every task that plans or runs statements needs this.
     pub fn movable<T>(
         self: &Arc<Self>,
         view: Option<ReaderId>,
@@ -68,9 +68,9 @@ impl AsideThreads {
     }
 }
 
-/// A task that is polled on another thread whenever it asks to do something [aside](weir_types::aside).
+/// A task that is polled on another thread whenever it asks to do something [on the blocking pool](weir_types::blocking).
 pub struct Movable<T> {
-    threads: Arc<AsideThreads>,
+    threads: Arc<BlockingPool>,
     /// The view that it works for, if any.
     view: Option<ReaderId>,
     state: State<T>,
@@ -80,7 +80,7 @@ enum State<T> {
     /// It is polled in place. While it has requests, it also waits for a thread.
     Here(BoxFuture<'static, T>, Requests, Option<BoxFuture<'static, OwnedSemaphorePermit>>),
     /// It will come back from the other thread.
-    Aside(BoxFuture<'static, (Poll<T>, BoxFuture<'static, T>)>),
+    Blocking(BoxFuture<'static, (Poll<T>, BoxFuture<'static, T>)>),
     Ended,
 }
 
@@ -106,11 +106,11 @@ impl<T: Send + 'static> Future for Movable<T> {
                     let (group, waker) = (threads.group.clone(), context.waker().clone());
                     let work = move || {
                         let (_permit, context) = (permit, &mut Context::from_waker(&waker));
-                        (requests.poll_aside(|| task.poll_unpin(context)), task)
+                        (requests.poll_blocking(|| task.poll_unpin(context)), task)
                     };
-                    *state = State::Aside(Box::pin(async move { group.run(work).await }));
+                    *state = State::Blocking(Box::pin(async move { group.run(work).await }));
                 }
-                State::Aside(step) => match ready!(step.poll_unpin(context)) {
+                State::Blocking(step) => match ready!(step.poll_unpin(context)) {
                     (Poll::Ready(result), _) => return Poll::Ready(result),
                     // It may have been woken meanwhile, so it is polled again.
                     (Poll::Pending, task) => *state = State::Here(task, Requests::default(), None),
@@ -124,7 +124,7 @@ impl<T: Send + 'static> Future for Movable<T> {
 #[cfg(test)]
 mod tests {
     use tokio::sync::oneshot;
-    use weir_types::{aside, fuel};
+    use weir_types::{blocking, fuel};
 
     use super::*;
 
@@ -133,13 +133,13 @@ mod tests {
 
     /// Law 12.
     #[tokio::test]
-    async fn views_take_turns_aside() {
+    async fn views_take_turns_blocking() {
         let (threads, order) =
-            (AsideThreads::new(&Host::real(), 1), Arc::new(Mutex::new(Vec::new())));
+            (BlockingPool::new(&Host::real(), 1), Arc::new(Mutex::new(Vec::new())));
         let all_threads = threads.permits.clone().acquire_owned().await;
         let fill = |view| {
             let order = order.clone();
-            threads.movable(Some(view), aside::run(move || order.lock().push(view)).boxed())
+            threads.movable(Some(view), blocking::run(move || order.lock().push(view)).boxed())
         };
         let mut fills = futures::future::join_all([BUSY, BUSY, BUSY, QUIET].map(fill));
         assert!(futures::poll!(&mut fills).is_pending());
@@ -149,10 +149,10 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn only_the_work_is_done_aside_even_from_within_a_set_of_futures() {
+    async fn only_the_work_is_done_on_the_blocking_pool_even_from_within_a_set_of_futures() {
         let (threads, thread) =
-            (AsideThreads::new(&Host::real(), 1), || std::thread::current().id());
-        let work = move |_| async move { (aside::run(thread).await, thread()) };
+            (BlockingPool::new(&Host::real(), 1), || std::thread::current().id());
+        let work = move |_| async move { (blocking::run(thread).await, thread()) };
         let task = futures::future::join_all((0..100).map(work));
         for (during, after) in threads.movable(None, task.boxed()).await {
             assert!(during != thread() && after == thread());
@@ -160,9 +160,9 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_long_statement_goes_on_aside_and_has_no_thread_while_it_waits() {
+    async fn a_long_statement_goes_on_in_the_blocking_pool_and_has_no_thread_while_it_waits() {
         let (threads, thread) =
-            (AsideThreads::new(&Host::real(), 1), || std::thread::current().id());
+            (BlockingPool::new(&Host::real(), 1), || std::thread::current().id());
         let ((ask, asked), (answer, answered)) = (oneshot::channel(), oneshot::channel());
         let statement = async move {
             let first = thread();
@@ -172,7 +172,7 @@ mod tests {
             answered.await.unwrap();
             [first, thread()]
         };
-        let task = async { aside::once_long(std::pin::pin!(statement)).await };
+        let task = async { blocking::once_long(std::pin::pin!(statement)).await };
         let task = tokio::spawn(threads.movable(None, task.boxed()));
         asked.await.unwrap();
         drop(threads.permits.acquire().await);
@@ -184,11 +184,11 @@ mod tests {
     #[tokio::test]
     async fn a_task_that_waits_for_a_thread_can_give_up() {
         let (threads, (cancel, cancelled)) =
-            (AsideThreads::new(&Host::real(), 1), oneshot::channel());
+            (BlockingPool::new(&Host::real(), 1), oneshot::channel());
         let all_threads = threads.permits.clone().acquire_owned().await;
         let task = async move {
             tokio::select! {
-                () = aside::run(|| unreachable!()) => {}
+                () = blocking::run(|| unreachable!()) => {}
                 _ = cancelled => {}
             }
             std::future::pending::<()>().await;
