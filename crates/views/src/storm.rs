@@ -76,11 +76,16 @@ mod tests {
     /// Offers a view that fills 50 reads in each millisecond so many as `offered` says for each. Gives the number
     /// refused, and the longest queue at any time in the last second.
     fn play(offered: impl Fn(u64) -> usize) -> (usize, usize) {
+        play_within(usize::MAX, offered)
+    }
+
+    /// The same for clients who together have at most `window` reads unanswered.
+    fn play_within(window: usize, offered: impl Fn(u64) -> usize) -> (usize, usize) {
         const FILLED: usize = 50;
         let (began, mut storm) = (Instant::now(), Storm::default());
         let (mut waiters, mut refused, mut longest) = (0, 0, 0);
         for ms in 0..4000 {
-            for _ in 0..offered(ms) {
+            for _ in 0..offered(ms).min(window - waiters) {
                 match storm.refuses(began + Duration::from_millis(ms), waiters) {
                     true => refused += 1,
                     false => waiters += 1,
@@ -106,7 +111,8 @@ mod tests {
 
     #[test]
     fn in_a_storm_a_whole_window_of_reads_makes_no_long_queue() {
-        let (_, longest) = play(|ms| if ms % 4 == 0 { 4 * LONG_QUEUE } else { 0 });
+        let window = 4 * LONG_QUEUE;
+        let (_, longest) = play_within(window, |ms| if ms % 4 == 0 { window } else { 0 });
         assert!((200..=300).contains(&longest), "{longest}");
     }
 
