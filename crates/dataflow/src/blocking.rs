@@ -133,7 +133,7 @@ mod tests {
 
     /// Law 12.
     #[tokio::test]
-    async fn views_take_turns_blocking() {
+    async fn views_take_turns_in_the_pool() {
         let (threads, order) =
             (BlockingPool::new(&Host::real(), 1), Arc::new(Mutex::new(Vec::new())));
         let all_threads = threads.permits.clone().acquire_owned().await;

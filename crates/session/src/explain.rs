@@ -139,7 +139,7 @@ async fn describe(
         };
         let explanation = match sampled {
             Some(sampled) => sampled,
-            None => aside::if_long(|| Explanation::of(plan, order, catalog)).await?,
+            None => blocking::if_long(|| Explanation::of(plan, order, catalog)).await?,
         };
         section(&mut text, &heading, explanation.named_steps);
         if let Some(program) = of_tables {

@@ -226,7 +226,7 @@ fn a_row_that_cannot_be_computed_in_a_slice_is_computed_on_the_blocking_pool() {
 #[test]
 fn whatever_is_long_and_cannot_pause_is_done_on_the_blocking_pool_and_nothing_else_is() {
     let (cluster, mut client) = start(options());
-    let mut goes_blocking =
+    let mut uses_the_pool =
         |work: &dyn Fn(&mut Client)| cost(&cluster, [SET_ASIDE], || work(&mut client)) > [0];
     let doubled = |n| format!(", t{n} AS (SELECT * FROM t{0} UNION ALL SELECT * FROM t{0})", n - 1);
     let doubling =
@@ -243,22 +243,22 @@ fn whatever_is_long_and_cannot_pause_is_done_on_the_blocking_pool_and_nothing_el
         (&format!("SELECT 1{}", " ".repeat(5000)), true),
         ("CREATE TABLE notes (id int PRIMARY KEY)", true),
     ] {
-        assert_eq!(goes_blocking(&|client| client.batch_execute(sql).unwrap()), is_long, "{sql}");
+        assert_eq!(uses_the_pool(&|client| client.batch_execute(sql).unwrap()), is_long, "{sql}");
     }
     for (count, is_long) in [(100, false), (40_000, true)] {
         let text = "a".repeat(count);
         let select =
             |client: &mut Client| _ = client.query("SELECT $1::text IS NULL", &[&text]).unwrap();
-        assert_eq!(goes_blocking(&select), is_long);
+        assert_eq!(uses_the_pool(&select), is_long);
     }
-    assert!(goes_blocking(&|client| {
+    assert!(uses_the_pool(&|client| {
         let mut copy = client.copy_in("COPY notes FROM STDIN").unwrap();
         copy.write_all(format!("{}1\n", "0".repeat(40_000)).as_bytes()).unwrap();
         copy.finish().unwrap();
     }));
     // A large transaction can be made of small statements.
     for end in ["ROLLBACK", "COMMIT"] {
-        assert!(!goes_blocking(&|client| {
+        assert!(!uses_the_pool(&|client| {
             client.batch_execute("BEGIN").unwrap();
             for part in 1..100 {
                 let sql = format!(
@@ -267,10 +267,10 @@ fn whatever_is_long_and_cannot_pause_is_done_on_the_blocking_pool_and_nothing_el
                 client.batch_execute(&sql).unwrap();
             }
         }));
-        assert!(goes_blocking(&|client| client
+        assert!(uses_the_pool(&|client| client
             .batch_execute("SELECT * FROM notes LIMIT 1")
             .unwrap()));
-        assert!(goes_blocking(&|client| client.batch_execute(end).unwrap()), "{end}");
+        assert!(uses_the_pool(&|client| client.batch_execute(end).unwrap()), "{end}");
     }
 }
 

@@ -194,7 +194,7 @@ impl Cells {
         if !missing.is_empty() {
             let cold = Vec::from_iter(missing.iter().map(|&at| ranges[at].clone()));
             let computed =
-                on_own_task(unless_blocking(self.clone().compute_and_hold(step, cold))).await?;
+                on_own_task(unless_it_blocks(self.clone().compute_and_hold(step, cold))).await?;
             missing.into_iter().zip(computed).for_each(|(at, outcome)| outcomes[at] = outcome);
         }
         Some(outcomes)
@@ -224,7 +224,7 @@ impl Cells {
 }
 
 /// Gives `work` up if it meets a costly row. That is left to the asker, whose view takes turns at the threads for those.
-async fn unless_blocking<T>(work: impl Future<Output = Option<T>>) -> Option<T> {
+async fn unless_it_blocks<T>(work: impl Future<Output = Option<T>>) -> Option<T> {
     let (mut work, mut requests) = (Box::pin(work), blocking::Requests::default());
     poll_fn(|context| match requests.poll(|| work.as_mut().poll(context)) {
         Poll::Pending if !requests.is_empty() => Poll::Ready(None),
