@@ -123,8 +123,8 @@ class Application(Crowd):
         "UPDATE {{p}} SET id = {b}, code = {b} WHERE id = {a}",
         "INSERT INTO {{c}} (parent, seat) VALUES ({a}, {b})",
         "INSERT INTO {{c}} (parent, seat) VALUES ({a}, {b}) ON CONFLICT (seat) DO UPDATE SET parent = excluded.parent",
-        "MERGE INTO {{c}} USING (SELECT) s ON seat = {b} WHEN MATCHED THEN UPDATE SET parent = {a} "
-        "WHEN NOT MATCHED THEN INSERT (parent, seat) VALUES ({a}, {b})",
+        ("MERGE INTO {{c}} USING (SELECT) s ON seat = {b} WHEN MATCHED THEN UPDATE SET parent = {a} "
+        "WHEN NOT MATCHED THEN INSERT (parent, seat) VALUES ({a}, {b})"),
         "UPDATE {{c}} SET seat = {a} WHERE seat = {b}",
         "DELETE FROM {{c}} WHERE parent = {a}",
     ]
