@@ -121,10 +121,11 @@ impl<'a> Side<'a> {
     }
 
     /// Finds the partners of the candidates among `rows` that are `open`, and tells `lack` of those that it cannot
-    /// put in place.
+    /// put in place. If it `has_asked` already, it does not look in the cache, which would count that as a second use.
     fn look_up(
         &self,
         (out, rows, open): (&mut Batch, Rows, &[u16]),
+        has_asked: bool,
         run: &mut Run,
         mut lack: impl FnMut(usize, Partner),
     ) {
@@ -164,7 +165,7 @@ impl<'a> Side<'a> {
             keys.truncate(left);
         }
         let (keys, owners, mut next) = (&keys[..], &owners[..], 0);
-        run.lend(scan, keys, &mut |nth, head| {
+        run.lend(scan, if has_asked { &[] } else { keys }, &mut |nth, head| {
             for missed in std::mem::replace(&mut next, nth + 1)..nth {
                 lack(owners[missed].into(), Partner::Unasked(keys[missed].clone()));
             }
@@ -217,7 +218,8 @@ impl<'a> Lookup<'a> {
         }
         for (number, side) in self.sides.iter().enumerate() {
             let earlier = lacks.len();
-            side.look_up((out, rows, &open), run, |candidate, partner| {
+            let has_asked = self.waiting.as_ref().is_some_and(|it| it.has_asked_early(number));
+            side.look_up((out, rows, &open), has_asked, run, |candidate, partner| {
                 lacks.push(Lack { candidate, side: number, partner });
             });
             // A later side is spared the candidates that this one has ruled out.

@@ -67,6 +67,11 @@ impl Waiting {
         }
     }
 
+    /// Whether the partner of a `side` has been asked for, and has yet to be given to its candidates.
+    pub fn has_asked_early(&self, side: usize) -> bool {
+        self.early.iter().any(|(asked, _)| *asked == side)
+    }
+
     /// Has some candidates wait. Their `lacks` number them from zero.
     pub fn add(&mut self, (out, rows): (&Batch, Rows), mut lacks: Vec<Lack>) {
         let first = self.gone + self.candidates.len();
