@@ -1,6 +1,6 @@
 # Auditing subscriptions, watches, functions and splits
 
-An independent audit read each new mechanism, and tried its suspicions on a real cluster with PostgreSQL as the control. [The promises](../docs/promises.md#the-latest-audit) have its runs and what it found.
+An independent audit read each new mechanism, and tried its suspicions on a real cluster with PostgreSQL as the control. [Past audits](past-audits.md#after-subscriptions-and-watches) has its runs and what it found.
 
 ## What found the bugs
 

@@ -1,6 +1,6 @@
 # Past audits and fault runs
 
-What was run, and what it found, up to release 0.1 (`b762a0f`), when views still had stored tables and transactions took no locks, and [once since](#after-views-were-rebuilt). The numbers are those of
+What was run, and what it found, up to release 0.1 (`b762a0f`), when views still had stored tables and transactions took no locks, and [twice since](#after-views-were-rebuilt). The numbers are those of
 [the list of promises](../tools/audit/promises.md), which has the latest runs. The text is as it was then, so "latest" and "open" mean at that time.
 
 ## Each promise
@@ -448,3 +448,33 @@ An independent audit ran these on a saturated machine, with nodes of 512 MiB and
 | 22, 24 | A worker that fails with the voters; a voter's crash while another is away | Known issues |
 
 [Another file](auditing-partial-state.md) has what else was tried.
+
+## After subscriptions and watches
+
+An independent audit ran these on a saturated machine, with nodes of 512 MiB, and `--without scenes lasting`. **No write was lost or doubled, and no recorded read or notification was wrong or stale.**
+
+| Commit | Seed | Workers | Flags | Faults | Reads | Writes | Trials | Promises broken |
+|---|---|--:|---|--:|--:|--:|--:|---|
+| `7df1091` | 1201 | 7 | `--view-memory 2MiB`; no watches or subscription | 35 | 28,474 | 11,674 | 9,065 | 30, by a bug since fixed and by a mistake of the checker |
+| just before `b7b5082` | 1202 | 5 | `--keeping forwarded`; no subscription | 23 | 18,429 | 7,668 | 2,702 | 35. Also 30 and 77, by limits of watches that were not yet stated |
+| `4611fe4` | 1203 | 5 | `--keeping learning` | 33 | 23,828 | 9,297 | 4,237 | 24, 30, 35, 45 |
+| just before `0bf05bc` | 1204 | 6 to 18 | `--first outgrow`; no subscription | 16 | 13,577 | 6,234 | 2,301 | none |
+| `b41087c` | 1205 | 7 | | 57 | 25,725 | 11,443 | 13,491 | 21, by a mistake of the checker |
+| just after `a4fd7f9` | 1206 | 7 | `--keeping churned --threads 2` | 44 | 17,299 | 8,895 | 8,886 | none |
+| `05deece` | 1207 | 6 to 18 | `--keeping forwarded --first outgrow` | 29 | 17,356 | 8,238 | 6,495 | 35 |
+
+The simulator passed 141 fresh seeds of 141, of which 31 were at `05deece`. The fuzzer found no difference in over 1,300 views. It failed two of 88 histories, in both of which Weir was right, and left two undecided.
+
+| Promise | What was seen, mostly by reading | State |
+|---|---|---|
+| 45 | **A backup could not be restored** if it had a function, or a row that had broken a disabled foreign key | Fixed by `94f1041` |
+| 44 | No backup could be taken while a followed table was being written | Fixed by `0bf05bc` |
+| 81 | **A followed table lacked rows** after an unlogged load, and kept old text after a change within a type | Fixed by `a1606c4` |
+| 82, 77 | A cutover silently left out tables that Weir had not made. A watch's first answer lacked the upstream's last commits | Fixed by `a1606c4` |
+| 16 | **Wrong answers:** a volatile function did not see its statement's rows, and one that ignored an aggregate lost the grouping | Fixed by `94f1041` |
+| 24, 30 | A migration at the upstream stopped a table that was being copied | Fixed by `1ba62da` |
+| 79 | **Wrong rows** after the upstream came back on an old disk | [Fixed](bugs/new-upstream-on-an-old-disk.md) |
+| 35 | Three blocks that read and wrote got `40001` for a change of the schema | Probably [conflicts on rows with the wrong message](bugs/new-weak-locks-outlived-their-statements.md), which is fixed |
+| 37 | In an earlier audit, with a voter's `fsync` at 300 ms and a dozen clients sending DDL, a small migration took over 30 s | Open; not seen again |
+
+[Another file](auditing-subscriptions-and-watches.md) has what else was tried.
