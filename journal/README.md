@@ -27,7 +27,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [a-home-for-each-key](a-home-for-each-key.md): a gateway rents a cold key from its home, at its own position, and a few workers follow each seldom-read join.
 - [many-workers-on-one-machine](many-workers-on-one-machine.md): five runs of 200 and 1,000 workers, of which one served, and four costs that grew with the square.
 - [the-first-design-at-scale](the-first-design-at-scale.md): runs on 200 and 1,000 workers before partial state, real and simulated. **Superseded.**
-- [on-separate-machines](on-separate-machines.md): every run of the hard site on 6 and on 50 machines, and what each broke.
+- [on-separate-machines](on-separate-machines.md): every run of the hard site on 6 to 50 machines, and what each broke.
 - [referrals](referrals.md): when all workers turn to the leader, it passes most of them on to each other.
 - [formats-and-upgrades](formats-and-upgrades.md): backups are read by name, old folders go through the old binary, and each value is written in the oldest format that holds it.
 - [suspicions-in-the-cluster](suspicions-in-the-cluster.md): what else an audit suspected of the log, the store and the commands, and what was found.

@@ -74,7 +74,7 @@ Two things spoiled the rest. Two of the load's parts began too late for the tria
 **The questions:** what rate does the full site hold with hints, homes and the mended convoys, and what do a backfill, a cold view, a lost worker and a lost leader do to it?
 Hints changed the log's format, so this needs a new loading. That began on further machines while run 2 was still answering its second and third questions.
 
-The shape was that of run 2. [docs/scale.md](../docs/scale.md) has the commits, the plots and each node's usage. The rows took 247 s, with two `COPY`s for each worker where run 2 had three, and the views 639 s.
+The shape was that of run 2. The rows took 247 s, with two `COPY`s for each worker where run 2 had three, and the views 639 s.
 Three workers again had over 6 GB more than the rest. So that their disks would not fill, we moved 6.4 GB of each one's files to its second volume, behind symbolic links, and restarted it.
 
 | In order | Reads/s offered; answered | Writes/s | Read p50; p99, ms | Write p99, ms | Not answered in 10 s |
@@ -102,6 +102,37 @@ The three runs took about 460 core-hours.
 
 **What we would do next,** in order: keep a medium key at its keeper, so that 50 workers do not each compute it by a hundred lookups; merge a pass's indexes and share it between rankings; split one long key over workers; and write heavy keys to disk.
 The model that predicted 69% hits assumed warm caches. At this rate those would take hours to fill: after twenty minutes a worker had under 1 GB of answers and cells, beside 5.6 GB of rows from the disk.
+
+### Its figures
+
+50 workers of 4 cores and `--memory 10GiB`, three voters of 4 cores, and six machines of 8 cores for the load. They were virtual machines whose traffic passes through a tunnel that uses their own cores, and whose processors differ by up to a factor of two.
+15,000 connections carried reads, with no pipelining. These are single runs, of `f5a785ec` with `2c08217d`, `dc51fc7c` and `5a7f892e`, built without link-time optimization.
+
+| | Goal | Measured |
+|---|---|---|
+| Loading the rows, and creating the views | 30 minutes | 247 s and 639 s |
+| From the first read until the large rankings answer | | **7 minutes** |
+| Reads and writes a second | 2,000,000 and 50,000 | **25,000 and 625,** for 640 s. Twice that queued for seconds |
+| Read p99 | 44 ms: twice the bare round trip's 17, plus 10 | **106 ms.** The median was 11 ms, and write p99 230 ms |
+| Reads with no answer in 10 s | none | **0.02%,** nearly all of 27 views whose largest keys take minutes |
+| Wrong or stale answers | none | none of 28 million |
+| Writes with almost no reads | 50,000 a second | 49,940 for 20 s, with a p99 of 153 ms. The leader used 0.65 cores |
+| A backfill of the 500M votes | no write fails, and their p99 at most doubles | none failed, and p99 did not rise. It had done 65% when the load ended, after 580 s |
+| A cold view gets 100,000 reads a second, for 30 s | no vote doubled or dropped, and others' p99 at most doubles | none was, and others' p99 rose 1.7 times. 0.1% of the cold reads were not answered |
+| A worker's machine is destroyed | rebuilt in 300 s | No write failed, and read p99 rose 1.9 times. 10 of its 15 shards were rebuilt after 253 s, as the load ended, and all by 340 s |
+| Then the leader is killed | | Writes paused for 0.6 s, and none failed |
+| The final comparison | all equal | 2,746 answers were. At 57 others, the read or its query was too slow or too large |
+
+![Rates and latencies through the backfill](run-3-backfill.svg)
+
+The last three events were in a second run on the same data:
+
+![Rates and latencies through the cold view and the two faults](run-3-faults.svg)
+
+| Mean, and most | The process's cores | The machine's | Resident, GB | Disk, GB | Packets a second, in and out |
+|---|--:|--:|--:|--:|--:|
+| A worker | 1.3; 2.2 | 2.1; 3.1 | 9.7; 10.0 | 18; 27 | 15,200; 20,400 |
+| A voter | 0.14; 0.20 | 0.3; 0.5 | 0.2; 0.3 | under 0.1 | 1,200; 2,900 |
 
 ## Run 4: twelve workers, after upqueries went to their data
 
@@ -131,3 +162,22 @@ Latencies are of one of the load's two parts, in which no answer was wrong or st
 ## Run 5: the full run again
 
 **The questions:** run 4 served four times as much for each worker as run 3. Does that hold with 40M accounts, where a worker has a thirteenth of the shards? Can clients now pipeline, and do all three events fit in one run?
+
+[docs/scale.md](../docs/scale.md) has its shape and its figures. Smaller files let us use 40 machines of 5 cores in place of 50 of 4. The build followed a profile. It took 169 core-hours.
+
+| In order, from one part of the load | Connections × depth | Read p50; p99, ms | Write p99, ms | Not answered in 10 s |
+|---|--:|--:|--:|--:|
+| 15,000 reads/s, cold, 50 s | 9,600 × 2 | 7; 100, and 34 to 39 in the last 20 s | 77 | 0.3% |
+| 40,000, 50 s | the same | 10; 63 | 91 | none |
+| 80,000, 50 s | the same | 24; 237 | 426 | 0.004% |
+| 120,000, of which 108,000 were answered | 8,400 × 8 | 8,585; over 10,000 | 1,458 | 10% |
+| 60,000 with all events, 720 s (five parts) | 9,600 × 2 | 8; 51 | 96 | 0.0005% |
+
+- **The rate for each core did not quite hold.** Twelve workers had answered 875 reads a second for a core with a standing queue, and forty answered 540. Against run 3, lookups for a read fell from 27 to 8, and requests from 5 to 1.8.
+- **Pipelining is not what is missing.** The load may have two reads on a connection, and seldom needed the second.
+- **The overload feeds itself, in a new place.** In one worker's profile, keepers and following were 39% of the time, much of it in private flows that carry a recalled key to its asker's position. Followers' lookups were 9,900 a second there, against a mean of 165 at 60,000.
+  Giving up on such a copy once its bridge needs any lookup is the first thing that we would try.
+- **The backfill took 89 s** where run 3's had not ended after 580. All but a thousandth of it was done after 41 s.
+- The rebuild's last shard took two minutes longer than the others. We did not find out whether it was the large one.
+- In the overload, that worker had only 0.4 GB in huge pages, and 0.6 GB of answers and cells. So memory is not what limits hits: there had been only about 14 million reads of 40M accounts.
+- One machine of the load was taken away during the run, with its record. Its writes are checked only from below by the others.
