@@ -44,6 +44,33 @@ With all of these, and the changes to following and to the store that were made 
 - *Keeping a hot answer as it is sent.* Integers and strings are now cheap to print. It would still help pages of floats and numerics, whose printing is a third of a hit.
 - *Keeping a connection on one thread.* About 3 µs of a lone read go to fetching its connection's state from another core. It would take a scheduler of our own.
 
+## The sum, on a quiet machine
+
+Release 0.1 and `f44ea638` took turns at `scripts/reach site --trials 4`. The later is a [guided build](guided-builds.md), and also has the changes to following, the store and the log. Their shares of the gain were not measured apart.
+
+| | Held, reads/s | Peak | µs a read |
+|---|--:|--:|--:|
+| `b762a0f` | 9,248; 13,304; 5,403 | 27,491; 19,774; 16,060 | 302; 403; 445 |
+| `420eb678`, earlier and by itself | 62,020; 50,061; 57,290 | 92,191; 74,415; 101,274 | 101; 117; 101 |
+| `f44ea638` | 66,894; 114,863; 120,704 | 167,234; 203,050; 150,878 | 56; 49; 54 |
+
+The host took much time from the third run of 0.1. In a storm of three times what six cores could fill, the guided build's refusals had a p99 of 32 ms.
+
+## Beside ReadySet
+
+Noria's `vote` reads an article with its count of votes, and one statement in twenty inserts a vote. There were 100,000 articles, with keys by Zipf's law at 1.08, and `pgbench` sent prepared statements. Each system had two cores: ReadySet (`2db16dae6`, of 29 May 2026,
+with a deep cache and no sampler) with its PostgreSQL 15, and one worker with its voter. ReadySet had link-time optimization and Weir did not. One run of 5 s each, on a busy machine:
+
+| A second, and µs each | Weir | ReadySet |
+|---|--:|--:|
+| `vote`, 64 clients | 60,238; 30 | 28,786; 68 |
+| Only reads | 113,362; 17 | 41,354; 43 |
+| Only reads, 16 clients with 32 before each Sync | 819,540; 2.4 | 53,997; 25 |
+
+**Our first run was unfair,** and gave ReadySet 140 µs a read. It spends long on certificates for each new connection, which we had counted. These figures start four seconds after the clients have connected.
+
 ## What is left
+
+The run that held least lost its trials in their first ten seconds, when the worker that the last trial killed is still cold and the migration runs. With three workers afterwards, p99 was 2 to 10 ms. The cause has not been profiled.
 
 Near the held rate, the slowest reads are cold fills with several round trips. Of some 75,000 reads at one worker, 16,500 waited for a fill, for 3 ms on average, and 1,000 of those for over 8 ms. Three views that add up many lists had a third of these.
