@@ -119,7 +119,7 @@ fn following_wrongly() {
         let output = simulate.env("WEIR_PLANTED_BUG", format!("{bug:?}")).output().unwrap();
         String::from_utf8(output.stderr).unwrap().contains("WrongAnswer: key")
     };
-    for bug in [
+    let bugs = [
         Bug::KeepLostExtreme,
         Bug::KeepKeyThatFailed,
         Bug::KeepRowsThatLeaveWindow,
@@ -142,9 +142,14 @@ fn following_wrongly() {
         Bug::OverlookEdgeOfPortion,
         Bug::TakePartOfHeavyRow,
         Bug::RecallAtAnyPosition,
-    ] {
-        assert!((0..SEEDS).any(|seed| is_seen(bug, seed)), "{bug:?}");
-    }
+    ];
+    let check = |&bug: &Bug| assert!((0..SEEDS).any(|seed| is_seen(bug, seed)), "{bug:?}");
+    let cores = std::thread::available_parallelism().unwrap().get();
+    std::thread::scope(|scope| {
+        for share in bugs.chunks(bugs.len().div_ceil(cores)) {
+            scope.spawn(|| share.iter().for_each(check));
+        }
+    });
 }
 
 /// Here it is the comparison of the workers' cached answers that is on trial.
