@@ -89,7 +89,7 @@ pub fn completion_at_returning_worker(world: &mut World) -> Result<String> {
     raise_bound(world)?;
     let (mut unknown, mut edition) = (0, 1);
     // Some of these pauses fall between its check and its commit request.
-    for lead in (0..40).step_by(2) {
+    for lead in (0..40).step_by(2).chain(39..100) {
         edition += 1;
         let change = sql::execute(world.network.clone(), Name::Worker(3), define(edition));
         let change = world.outside.spawn(change);
