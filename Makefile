@@ -25,21 +25,9 @@ demo: build
 	@scripts/prerequisites psql || echo "The demo runs without psql."
 	@target/release/lanternpost demo $(ARGS)
 
-# Optimizing each of some forty test programs as a whole would take longer than running them. The nodes that they
-# start are of the build that users get.
-IN_PARTS := CARGO_PROFILE_RELEASE_LTO=false
 test:
-	@scripts/prerequisites build lint postgres psql redis strace network browser
-	cargo fmt --all --check
-	scripts/licences
-	scripts/lint-python
-	@$(MAKE) --no-print-directory build
-	cp target/release/weir target/weir-under-test
-	$(IN_PARTS) WEIR=target/weir-under-test scripts/run-tests --release
-	$(IN_PARTS) cargo test --release --locked --workspace --features weir-simulator/planted-bugs --test planted
-	$(IN_PARTS) cargo clippy --release --locked --workspace --all-targets -- -D warnings
-	@$(MAKE) --no-print-directory test-drivers
-	@$(MAKE) --no-print-directory known-bugs
+	@scripts/prerequisites build lint postgres psql redis strace network browser drivers
+	@scripts/test
 
 # The gate for a merge: the linters, and the tests that are cheap, in the dev profile. Under five minutes.
 QUICK_TESTS := --lib --test sql --test exec --test sessions --test backups --test tutorial
