@@ -4,6 +4,9 @@
 //! log that every node computes alike: the catalog, the [`Placement`], migrations and sequences.
 //! The [`Controller`] is the leader's policy: it turns the workers' [`Report`]s into commands.
 //! Nothing here does I/O or reads a clock.
+//!
+//! The controller marks workers down and up, moves and splits shards, records whose disk is full, and says
+//! how much of the log may go and when writers must wait. The fan-out tree enters each zone about once.
 
 mod controller;
 mod course;

@@ -6,6 +6,9 @@
 //!
 //! Every voter keeps a [`History`] of the committed entries, so a new leader has it ready. The
 //! leader's [`Checker`] adds the entries that it has proposed since, and is thrown away with them.
+//!
+//! `locks` has the table of row locks and advisory locks, with its queues, its deadlocks and the workers'
+//! leases.
 
 mod checker;
 mod encoded;

@@ -2,6 +2,11 @@
 //!
 //! A materialization has no rows in the store and no changes in the log. A worker keeps those of its keys
 //! that pay for themselves, and every other key is a hole, which a read fills by an upquery.
+//!
+//! `upquery` computes a batch of keys at one position, with a round trip for each level. `operators` work out
+//! how the held keys change, with no I/O. Both fail by key. `Cells` is the cache of the rows of tables and of
+//! materializations, which the follower brings from one position to the next. `keeper` has a costly key
+//! computed once for the whole cluster.
 
 mod amend;
 mod blocking;

@@ -3,6 +3,12 @@
 //! A [`Transaction`] sees one [`Snapshot`] with its own writes laid over it, and records what it
 //! read, absence included. If none of that has changed when its changes reach the log, it is as if
 //! it had run there. Nothing here knows of sockets, the log or SQL text.
+//!
+//! The planner carries tests and the wanted order down to indexes, and reads materializations where it can.
+//! It keeps no statistics, but a query that joins whole tables samples them first. A query of tables is
+//! planned as if it were a view, and so finds what was made for any. Cursors run the planner's steps in
+//! batches no longer than a limit needs, and leave the filters and sums of a scan to the store. Whatever
+//! holds rows draws on a `Budget`, and whatever computes them pauses when it has spent a slice of fuel.
 
 mod basis;
 mod caveat;

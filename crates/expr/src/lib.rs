@@ -4,6 +4,8 @@
 //! only a row and a [`Context`]. Unless it [is volatile](Expr::is_volatile), the same row and
 //! context give the same value or the same error on every node, which is what lets a view retract
 //! exactly what it once added.
+//!
+//! An `Accumulator` is exact under retraction, merging and splitting.
 
 mod accumulator;
 mod aggregate;

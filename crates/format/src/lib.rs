@@ -9,6 +9,10 @@
 //! 4. Run `scripts/record-formats`.
 //!
 //! `scripts/build-release next` makes such a change to a copy of the sources, for the test of rolling upgrades.
+//!
+//! Each message and record begins with the oldest version that can hold it. A release uses nothing of a new
+//! version until the leader has raised the cluster to it (`log/src/voter/raise.rs`), so two releases can
+//! share a cluster.
 
 pub mod tagged;
 mod version;

@@ -8,6 +8,10 @@
 //! What publishing will do is fixed at the declaration. That is safe because a change waits for any
 //! running migration whose [`Footprint`] it meets, and for no other. It also [waits](wait) for the locks
 //! on the relations that it changes, but takes those only to publish.
+//!
+//! Each worker's jobs are a function of the cluster's state, so none is ever handed over. `TRUNCATE` and a
+//! large `COPY` *renew* a table's indexes, so that its cells, and those of the materializations above it,
+//! start afresh.
 
 mod backfill;
 mod check;

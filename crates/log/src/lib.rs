@@ -6,6 +6,14 @@
 //! commit requests and reports are merged on their way up it.
 //!
 //! This crate knows rows only as keys that may conflict. It knows no SQL, shard or view.
+//!
+//! After every start a voter catches up before it takes part: with the other voters, and with the workers if
+//! most voters have restarted too. The log itself says who holds each voter's seat. A leader that has no
+//! majority, cannot be reached or cannot write gives up.
+//!
+//! The leader keeps the cluster's clock, hands out the values of sequences, and checks the room on the
+//! workers' disks. It admits writes at the pace of most workers and of every shard's majority. A commit
+//! request is applied at most once.
 
 mod admin;
 mod advice;

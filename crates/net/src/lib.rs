@@ -5,6 +5,11 @@
 //! simulator. [`Endpoint`] makes and answers typed calls between nodes on top of it.
 //!
 //! This crate knows no message of any protocol: each crate defines its own [`Request`]s.
+//!
+//! Calls are checksummed and batched, and go under mutual TLS if the host has certificates. A request names
+//! its cluster, node and epoch, and no other answers it. Quick requests between two nodes share one
+//! connection in both directions, and a `Pacer` bounds how often a node sends on those. `Promptness` tells a
+//! caller which peers are failing or slow, and `Hedging` when it may ask another.
 
 mod address;
 mod call;

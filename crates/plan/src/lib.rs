@@ -2,6 +2,10 @@
 //!
 //! This is the vocabulary that the binder, the dataflow, the executor and the store share. It knows
 //! nothing of SQL text, and nothing of how a plan is run.
+//!
+//! A `Plan` has no correlation. A `Derivation` says how a materialization follows from its sources, and a
+//! `Route` how one of its keys is computed. The catalog's maps are persistent, so each version of it takes
+//! memory only for what changed.
 
 mod barrier;
 mod catalog;

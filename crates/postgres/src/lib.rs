@@ -2,6 +2,10 @@
 //!
 //! Each connection is one future. Whatever a client sends, the worst that follows is an error and the
 //! end of that client's connection. What statements mean is for [`weir_session::Session`] to know.
+//!
+//! A read of a view is answered from its messages whole, and each batch of input costs one write. A
+//! connection looks ahead in a pipeline, so that waits overlap. An implicit transaction that conflicts is run
+//! again: replies that were held back are replaced, and those that were sent must come out the same.
 
 // Proving that a connection's future is `Send` goes through every layer of a statement.
 #![recursion_limit = "256"]

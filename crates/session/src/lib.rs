@@ -3,6 +3,9 @@
 //! The caller drives a session one statement at a time, and must [`abort`](Session::abort) it after
 //! any error. A statement that is [alone](Company::Alone) outside a block is a transaction of its
 //! own, and never fails for a conflict.
+//!
+//! A session chooses each read's floor, in position and in time. `listen` has `LISTEN`, `NOTIFY` and watches:
+//! notifications ride in their commit's entry, and all watchers of one answer share a *topic*.
 
 mod activity;
 mod ahead;

@@ -3,6 +3,14 @@
 //! The dialect, the types and the errors are PostgreSQL's. Every part of a statement is either
 //! honoured or refused with `0A000`. No statement, however deep or large, yields a plan too deep to
 //! recurse over.
+//!
+//! PostgreSQL's parser makes a tree. `bind` resolves names and types and lowers it to a `Plan`, with hidden
+//! columns for the order of rows. `decorrelate` turns subqueries into joins. `optimize` prunes columns and
+//! pushes predicates down, into a view only if they cannot fail. `ddl` turns one catalog into the next, and
+//! `system` shows a catalog as `pg_catalog` and `information_schema`.
+//!
+//! The names in a view, a check or a default are resolved once, and kept in its `Definition`, which
+//! `bind/restate.rs` prints in today's names. A `Viewpoint` says what a name means to one session.
 
 mod algebra;
 mod ast;

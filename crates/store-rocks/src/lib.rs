@@ -2,6 +2,10 @@
 //!
 //! Everything is in one column family, whose memtables reach the disk in order and hold whole
 //! batches, so a crash leaves a prefix of the batches.
+//!
+//! The manifest is sealed at each flush, so that damage is never taken for a torn write. The rows that are
+//! being read stay *resident* in front of RocksDB, as packed *chunks* that each write patches, in whatever
+//! memory is spare.
 
 mod ballast;
 mod disk_watch;

@@ -4,6 +4,18 @@
 //! that the placement gives it, and keeps a snapshot of each recent position. [`Shards`] reads any
 //! shard of the cluster, from whichever replica answers. A replica answers only for the shards and
 //! positions that it really holds, whatever the placement says.
+//!
+//! Entries are applied with no fsync, and one that is too large for a batch is written as sorted files. New,
+//! emptied and stale replicas copy from their peers while writes go on, and each pulls the older rows of a
+//! new index for itself. Both end in the *inflow*, which sorts rows outside the engine and ingests them as
+//! files, less the keys that the stream has written since. So does the division of a shard that has split.
+//!
+//! A `Layout` turns a row into an index's entry. A *narrow* index holds only some columns, and a *computed*
+//! one evaluates a filter and expressions. The rows of a bulk load, or of a large `UPDATE` or `DELETE`, are
+//! *staged* at their replicas, and join the table at one entry.
+//!
+//! No copy is destroyed before its replacement exists: a damaged store goes on serving while its *successor*
+//! is filled beside it.
 
 mod admission;
 mod asking;

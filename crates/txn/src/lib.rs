@@ -3,6 +3,10 @@
 //! A [`Workspace`](workspace::Workspace) runs statements on one snapshot, and a [`Gateway`] takes what they
 //! read and wrote to the log. Once something that can take effect has been sent there, the answer is its real
 //! outcome or `40003`. This crate knows nothing of sessions, or of how a migration is carried out.
+//!
+//! `relation_locks` has the worker's weak locks and the drain, and `locks` is the client of the leader's
+//! table. Statements that do not fit in memory together take turns, both to start (`running.rs`) and to hold
+//! rows (`grant.rs`).
 
 pub mod activity;
 pub mod commit;

@@ -2,6 +2,13 @@
 //!
 //! A [`Value`] does not know its [`Type`]. Types are settled when a statement is bound, and are
 //! needed again only where values meet a client.
+//!
+//! A value's `Eq` is identity, so `1.0` is not `1.00`. A `Key` is the opposite: canonical bytes, in SQL's
+//! order. A `PackedRow` is a row for the wire and the disk.
+//!
+//! `Memory` is the pool that work leases from, and the caches have the rest of it. `fuel` counts the work of
+//! expressions, so that a row is refused, and a loop pauses, at the same point on every node. `blocking` is
+//! how work that cannot pause asks for another thread. `decode` reads untrusted bytes on a bounded stack.
 
 pub mod array;
 pub mod blocking;

@@ -7,6 +7,9 @@
 //! **At every position of the log, the readable tables are as one prefix of the upstream's commits left them.**
 //! Whatever cannot be done by one entry is done to a table while it is listed: a copy, a change of its columns, or a very
 //! large transaction. [Readers](reads) wait until it is off the list.
+//!
+//! Each round first *probes* the upstream for the end of its log and a digest of its schema. That gives
+//! freshness, strict reads, and the DDL that the stream lacks.
 
 mod apply;
 mod catalog;

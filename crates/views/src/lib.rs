@@ -9,6 +9,9 @@
 //! Freshness and session guarantees are the caller's choice of floor: nothing here proves either. That
 //! goes for the time too, since an answer goes by [that of its position](ViewQuery::time_at).
 //! All that is here can be dropped at any moment. A key that is cold here may be read at its [home], but no worker depends on another's.
+//!
+//! Both caches evict by S3-FIFO, so a scan spares what is hot. A miss that reads many rows to give a few asks
+//! for the index or the materialization that would spare that.
 
 mod admission;
 mod answers;

@@ -2,6 +2,9 @@
 //!
 //! Flags, folders, signals, threads and HTTP end here. Nothing below this crate knows of them, which is
 //! what lets the simulator run the same node.
+//!
+//! `up` runs a local cluster as separate processes. `migrate`, `backup` and `restore` are clients of the SQL
+//! port. `upgrade` converts the folders of 0.1, through a backup by the old binary.
 
 // Those macros panic if the reader has left: see `output`.
 #![deny(clippy::print_stdout, clippy::print_stderr)]

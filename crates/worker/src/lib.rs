@@ -1,4 +1,7 @@
 //! Puts a worker together: its gateway, its part in migrations, and what it tells of itself.
+//!
+//! That is gathered up the tree only when somebody asks. The dashboard, the `weir_` system views and
+//! `/metrics/cluster` all show one `Survey`.
 
 mod backup;
 mod locks;
