@@ -199,6 +199,7 @@ def main():
     parser.add_argument("--keeping", choices=["churned", "forwarded", "learning"],
                         help="has workers evict at random and take small keys for heavy; forward every miss; or learn from every miss")
     parser.add_argument("--older", nargs="+", default=[], metavar="WEIR", help="older binaries, whose folders, nodes and backups meet this one's")
+    parser.add_argument("--newer", metavar="WEIR", help="a binary of a newer format, to which the nodes are upgraded among the faults")
     parser.add_argument("--self-test", action="store_true", help="damages a good record in many ways, each of which must be caught")
     options = parser.parse_args()
     if options.self_test:

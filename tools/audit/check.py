@@ -19,7 +19,7 @@ KEEPING = ["view_keys_computed", "view_cells_patched", "operator_cost"]  # Unles
 WAITS = {"temporary tables": 88, "old answers": 22, "unreadiness": 23, "health": 24, "clients": 24, "service": 26, "termination": 28, "drain": 28,
          "replacement": 29, "a migration": 37, "migrations": 37, "old answers in a block": 22,
          "service after a write that does not fit": 6, "a shorter log": 41, "service beside a storm": 42, "replicas in three zones": 59,
-         "a split": 85, "a new worker": 28, "a drained worker to leave": 28}
+         "a split": 85, "a raised format": 90, "a new worker": 28, "a drained worker to leave": 28}
 
 
 def overlaps(spans, start, end):
@@ -50,6 +50,13 @@ class Checker:
         """The spans of those that had one of these faults."""
         times = [(fault["at"], fault["at"]) for fault in self.of["fault"] if fault["fault"] in faults]
         return [(event["began"], event["at"] + settling) for event in self.of["episode"] if overlaps(times, event["began"], event["at"])]
+
+    def lacks_needed_room(self, event):
+        """Whether a refusal names the one worker whose disk was filled, in an episode in which its shards came to need it."""
+        ends = [episode["at"] for episode in self.of["episode"]] + [math.inf]
+        spans = [(need["began"], ends[bisect.bisect_left(ends, need["at"])] + SETTLING)
+                 for need in self.of["needed"] if f"on worker {need['address']}," in event["message"]]
+        return overlaps(spans, event["sent"], event["answered"])
 
     def violated(self, promise, event, text):
         who = " ".join(str(event[field]) for field in ("client", "worker", "level", "form") if event.get(field))
@@ -96,7 +103,7 @@ class Checker:
             if code == "0A000" and "cached plan" in event["message"] and (kind == "read" or event["form"] in ("reading-batch", "committed-block")):
                 if overlaps(widenings, event["opened"], span[1]):  # As in PostgreSQL, a prepared read cannot change its types.
                     continue
-            if code == "53100" and kind != "read" and overlaps(roomless, *span):  # As in PostgreSQL, when no majority of a shard has room.
+            if code == "53100" and kind != "read" and (overlaps(roomless, *span) or self.lacks_needed_room(event)):
                 continue
             text = f"{code} {event['message']!r} {event.get('sql', '')}"
             faulty = event.get("excused") or overlaps(troubled, event["opened"] if code in ("lost", "57P01") else span[0], span[1])

@@ -9,9 +9,10 @@ import contextlib, copy, glob, os, random, re, shutil, signal, socket, subproces
 import psycopg
 
 from aimed import Commit, Exile, Flood, Waiter
-from cluster import attempt, eventually, run
+from cluster import attempt, eventually, meanwhile, run
 from disks import flip_bit
 from record import PATIENCE, Hang, alarm, now
+from upgrade import Upgrade
 
 GIVE_UP_AFTER = 8  # Seconds.
 SERVICE = "UPDATE probes SET n = n + 1 WHERE id = 1", "SELECT count(*) FROM stories"
@@ -65,12 +66,13 @@ class Faults:
         kinds = {kind: weight for kind, weight in self.KINDS.items() if self.audit.allows(kind) and self.audit.allows("faults")}
         time.sleep(min(10, until - now()) if kinds else until - now())
         openers = list(self.audit.options.first)  # Each kind opens an episode before any opens a second.
+        upgrade = self.audit.options.newer and Upgrade(self, os.path.abspath(self.audit.options.newer), until)
         while kinds and now() < until:
             openers = openers or self.rng.sample(list(kinds), len(kinds))
             self.audit.calm.clear()
             began = now()
             self.episode([openers.pop(0), *self.rng.choices(list(kinds), kinds.values(), k=self.rng.choice([0, 1, 1, 2, 2]))])
-            healthy = self.wait("health", lambda: self.cluster.status()["healthy"])
+            healthy = self.heals() and (not upgrade or all(self.heals() for _ in upgrade.steps()))
             self.record.add("episode", began=began)
             if not healthy:
                 return False
@@ -79,6 +81,9 @@ class Faults:
         for wait in self.lingering:
             wait()
         return True
+
+    def heals(self):
+        return self.wait("health", lambda: self.cluster.status()["healthy"])
 
     def episode(self, kinds):
         self.damaged = {node: path for node, path in self.damaged.items() if os.path.exists(path)}
@@ -582,9 +587,24 @@ class Faults:
     def full_disk(self):
         if node := self.victim("full-disk"):
             self.audit.disks[node].fill(leaving=self.rng.choice([0, 1 << 20, 8 << 20]))
+            has_room = threading.Event()
+            wait = meanwhile(lambda: self.note_if_needed(node, has_room))
             time.sleep(5)
             yield
             self.audit.disks[node].make_room()
+            yield
+            has_room.set()
+            wait()
+
+    def note_if_needed(self, full, done):
+        """Notes when a shard may first be unable to do without a full worker: two others are down, or one lacks its rows."""
+        before = now()
+        while full.role == "worker" and not done.wait(0.1):
+            asked, members = now(), (self.cluster.status().get("cluster") or {}).get("workers", [])
+            others = [member for member in members if member["address"] != full.listen]
+            if sum(not other["up"] for other in others) >= 2 or any(other["disk_full"] or other["copying"] or other["unsound"] for other in others):
+                return self.record.add("needed", began=before, address=full.listen)
+            before = asked if members else before
 
     def fill_disks(self, name, nodes, leaving):
         self.busy.update(nodes)

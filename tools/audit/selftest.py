@@ -151,6 +151,15 @@ def fail_once(sample, form, code):
     sample.events.append({**sample.find("write", form=form, rivalled=False), "code": code, "message": "planted"})
 
 
+def refuse_for_room(sample, needed, after=0):
+    """A write is refused for lack of room on `a:1`. From so long `after` it, the shards cannot do without the workers that are `needed`."""
+    write = sample.find("write", form="simple-write", rivalled=False)
+    sample.events.append({**write, "code": "53100", "message": "It would take about 1 KiB on worker a:1, which last had room for 0 KiB."})
+    sample.add("fault", fault="full-disk")
+    for address in needed:
+        sample.add("needed", address=address, began=write["answered"] + after, at=write["answered"] + after)
+
+
 DAMAGES = {  # name: (the promise that must be named, the damage)
     "a row is lost for good": (2, lambda s: s.rows("FROM posts", form="final").pop()),
     "an increment is lost": (2, lose_increment),
@@ -177,6 +186,9 @@ DAMAGES = {  # name: (the promise that must be named, the damage)
     "a rival makes a batch unavailable": (21, lambda s: s.events.append({**s.find("write", form="pipelined-write"), "rivalled": True,
                                                                          "code": "57P03", "message": "could not serialize"})),
     "a disk with room is called full": (30, lambda s: fail_once(s, "simple-write", "53100")),
+    "one full replica stops a write": (30, lambda s: refuse_for_room(s, [])),
+    "another disk than the full one stops it": (30, lambda s: refuse_for_room(s, ["b:1"])),
+    "a full replica stops it before it is needed": (30, lambda s: refuse_for_room(s, ["a:1"], after=1)),
     "the log is never cut": (41, lambda s: s.find("wait", what="a shorter log").update(met=False)),
     "a statement hangs": (24, lambda s: fail(s.read(PROGRESS), "hang")),
     "the cluster stays unhealthy": (24, lambda s: s.find("wait", what="health").update(met=False)),
@@ -223,6 +235,9 @@ def run(events):
         print(f"{'caught' if promise in named else 'MISSED'}: {name} (due: {promise}; named: {sorted(named)})")
         missed += [name] * (promise not in named)
     missed += ["a run with no reads"] * (not check.shortfalls(Sample(events).events))
+    refuse_for_room(sample := Sample(events), ["a:1"])
+    if wrong := check.Checker(sample.events).check():
+        return 1, f"FAILED: the checker counted a 53100 that was due: {wrong}"
     if missed:
         return 1, f"FAILED: the checker missed {missed}"
     return 0, f"PASSED: the checker caught all {len(DAMAGES)} kinds of damage"
