@@ -1,6 +1,6 @@
 //! Tells whether reads of files are waiting for the disk, or are being served by the kernel's cache.
 //!
-//! The second kind costs less than a hop to another thread, so a serving thread does it. A read cannot be
+//! The second kind costs less than a hop to another thread, so a serving thread does it. RocksDB cannot be
 //! asked beforehand which it will be, so all go to other threads once the waits of those just before have cost more than their hops would.
 
 use std::cell::Cell;
@@ -18,6 +18,8 @@ const STALLED_READ: Duration = Duration::from_millis(10);
 const SUCCESSION: Duration = Duration::from_millis(50);
 /// How long a wait for the disk is remembered.
 const MEMORY: Duration = Duration::from_secs(1);
+/// Longer than an attempt.
+const MISS_MEMORY: Duration = Duration::from_millis(5);
 /// What it costs to send a read to another thread.
 const HOP_MICROS: u64 = 10;
 /// By how much the waits must have outweighed the hops, and the most that they can. A serving thread is held up
@@ -30,6 +32,7 @@ pub struct DiskWatch {
     busy_until: AtomicU64,
     stalled_until: AtomicU64,
     last_stall: AtomicU64,
+    missed_until: AtomicU64,
     /// The recent waits for the disk, less a hop for each read, in microseconds.
     excess: AtomicU64,
 }
@@ -41,8 +44,8 @@ thread_local! {
 
 impl Default for DiskWatch {
     fn default() -> Self {
-        let (busy_until, stalled_until, last_stall, excess) = Default::default();
-        Self { origin: Instant::now(), busy_until, stalled_until, last_stall, excess }
+        let (busy_until, stalled_until, last_stall, missed_until, excess) = Default::default();
+        Self { origin: Instant::now(), busy_until, stalled_until, last_stall, missed_until, excess }
     }
 }
 
@@ -50,6 +53,17 @@ impl DiskWatch {
     /// Whether reads have lately waited for the disk so much that a serving thread should make none.
     pub fn is_waiting(&self) -> bool {
         self.is_waiting_at(Instant::now())
+    }
+
+    /// Notes that an attempt has given up at a block that the kernel did not have.
+    pub fn note_miss(&self) {
+        self.missed_until.store(self.micros(Instant::now() + MISS_MEMORY), Relaxed);
+    }
+
+    /// Whether an attempt that has just given up may have done so for the disk.
+    pub fn ends_attempts(&self) -> bool {
+        let now = Instant::now();
+        self.micros(now) < self.missed_until.load(Relaxed) || self.is_waiting_at(now)
     }
 
     fn is_waiting_at(&self, now: Instant) -> bool {

@@ -1,7 +1,7 @@
-//! Reads RocksDB as it was at one moment.
+//! Reads the database as it was at one moment: [directly](crate::direct) where that can be done, and otherwise through RocksDB.
 //!
 //! An [attempt](fuel::attempt) is made by a serving thread. It gives up among very many deleted rows, and
-//! at a block that is not in RocksDB's cache while reads are [waiting for the disk](crate::disk_watch).
+//! at a block for which it would [wait for the disk](crate::disk_watch).
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -12,7 +12,9 @@ use rust_rocksdb::{
 use weir_store::engine::{EngineError, Visitor, through_first_column};
 use weir_types::fuel;
 
+use crate::direct::{Outcome, Span};
 use crate::generations::Generation;
+use crate::resident::{Tick, segment_of};
 use crate::{end_of, engine_error};
 
 /// How many of its first rows a backward scan reads forwards: at most, and once they have so many bytes.
@@ -24,25 +26,49 @@ const MAX_SKIPPED_FORWARDS: u64 = 64;
 /// How many deleted rows in a row an [attempt](fuel::attempt) steps over. There may be millions.
 const MAX_SKIPPED_IN_ATTEMPT: u64 = 1024;
 
+/// A scan goes back to direct reads after a key that has just been written, unless the last such was fewer rows ago.
+const LEAST_DIRECT_ROWS: usize = 256;
+
 type Borrowed<'a> = SnapshotWithThreadMode<'a, DB>;
 
 type Iterator<'a> = DBRawIteratorWithThreadMode<'a, DB>;
 
+type Flow = Result<ControlFlow<()>, Failure>;
+
 self_cell::self_cell!(
-    pub struct Files {
+    struct Snapshot {
         owner: Arc<Generation>,
         #[covariant]
         dependent: Borrowed,
     }
 );
 
+pub struct Files {
+    snapshot: Snapshot,
+    pub tick: Option<Tick>,
+}
+
+enum Failure {
+    /// An attempt would have had to wait for the disk.
+    Cold,
+    RocksDb(rust_rocksdb::Error),
+}
+
+impl From<rust_rocksdb::Error> for Failure {
+    fn from(error: rust_rocksdb::Error) -> Self {
+        Failure::RocksDb(error)
+    }
+}
+
 impl Files {
     pub fn of(generation: Arc<Generation>) -> Self {
-        Self::new(generation, |generation| generation.db.snapshot())
+        let take = || Snapshot::new(generation.clone(), |generation| generation.db.snapshot());
+        let (snapshot, tick) = generation.resident.snapshot(take);
+        Files { snapshot, tick }
     }
 
     pub fn generation(&self) -> &Generation {
-        self.borrow_owner()
+        self.snapshot.borrow_owner()
     }
 
     /// The value of `key`, which is also shown to `keep`, unless the read has given up.
@@ -51,58 +77,106 @@ impl Files {
         key: &[u8],
         keep: impl FnOnce(Option<&[u8]>),
     ) -> Result<Option<Vec<u8>>, EngineError> {
-        let get = || self.borrow_dependent().get_opt(key, self.options());
-        let value = self.generation().disk.time(get).inspect(|value| keep(value.as_deref()));
-        value.or_else(|error| end_read(Err(error)).map(|()| None))
+        let mut found = None;
+        let value = match self.directly((key, &[key, &[0]].concat()), false, &mut |_, value| {
+            found = Some(value.to_vec());
+            ControlFlow::Break(())
+        }) {
+            Outcome::Ended(_) => Ok(found),
+            Outcome::Cold => Err(Failure::Cold),
+            Outcome::Left(_) => {
+                let get = || self.snapshot.borrow_dependent().get_opt(key, self.options());
+                self.generation().disk.time(get).map_err(Failure::from)
+            }
+        };
+        let value = value.inspect(|value| keep(value.as_deref()));
+        value.or_else(|failure| end_read(Err(failure)).map(|()| None))
     }
 
     /// Visits the keys that start with `prefix`, from the key `from` on.
     pub fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
-        let mut options = self.options();
-        options.set_iterate_upper_bound(end_of(prefix));
-        if through_first_column(prefix).is_none() {
-            // The bloom filters cannot help a scan of a whole shard, and the cache should not.
-            options.set_total_order_seek(true);
-            options.fill_cache(false);
-        }
-        end_read(self.visit(options, from, visit).status())
+        // The cache should not help a scan of a whole shard.
+        let is_cached = through_first_column(prefix).is_some();
+        end_read(self.visit_forwards((from, &end_of(prefix)), |it| it.fill_cache(is_cached), visit))
     }
 
-    pub fn forwards(
-        &self,
-        (start, end): (&[u8], &[u8]),
-        visit: Visitor,
-    ) -> Result<(), EngineError> {
-        end_read(self.visit(self.between(start, end), start, visit).status())
+    pub fn forwards(&self, span: Span, visit: Visitor) -> Result<(), EngineError> {
+        end_read(self.visit_forwards(span, |_| {}, visit))
     }
 
     /// Like [`forwards`](Self::forwards), for rows that nobody waits for, so it stops at any trouble. Says whether it
     /// has visited them all.
-    pub fn load(&self, (start, end): (&[u8], &[u8]), is_cached: bool, visit: Visitor) -> bool {
-        let mut options = self.between(start, end);
-        options.set_max_skippable_internal_keys(MAX_SKIPPED_IN_ATTEMPT);
-        options.fill_cache(is_cached);
-        let rows = self.visit(options, start, visit);
-        !rows.valid() && rows.status().is_ok()
+    pub fn load(&self, span: Span, is_cached: bool, visit: Visitor) -> bool {
+        let adjust = |options: &mut ReadOptions| {
+            options.set_max_skippable_internal_keys(MAX_SKIPPED_IN_ATTEMPT);
+            options.fill_cache(is_cached);
+        };
+        self.visit_forwards(span, adjust, visit).is_ok_and(|flow| flow.is_continue())
     }
 
-    pub fn backwards(&self, span: (&[u8], &[u8]), visit: Visitor) -> Result<(), EngineError> {
-        end_read(self.visit_backwards(span, visit).map(drop))
+    pub fn backwards(&self, span: Span, visit: Visitor) -> Result<(), EngineError> {
+        end_read(self.visit_backwards(span, visit))
     }
 
     /// Like [`load`](Self::load), from the last key to the first.
-    pub fn load_backwards(&self, span: (&[u8], &[u8]), visit: Visitor) -> bool {
+    pub fn load_backwards(&self, span: Span, visit: Visitor) -> bool {
         self.visit_backwards(span, visit).is_ok_and(|flow| flow.is_continue())
+    }
+
+    fn directly(&self, (start, end): Span, reverse: bool, visit: Visitor) -> Outcome {
+        let Generation { direct, disk, .. } = self.generation();
+        match self.tick {
+            _ if start >= end => Outcome::Ended(ControlFlow::Continue(())),
+            Some(tick) if segment_of(start, end).is_some() => {
+                direct.read(((start, end), reverse), tick, disk, visit)
+            }
+            _ => Outcome::Left(start.to_vec()..end.to_vec()),
+        }
+    }
+
+    /// `adjust` is for the options of whatever RocksDB has to read.
+    fn visit_forwards(
+        &self,
+        (start, end): Span,
+        adjust: impl Fn(&mut ReadOptions),
+        visit: Visitor,
+    ) -> Flow {
+        let mut resume: Option<Vec<u8>> = None;
+        loop {
+            let (from, mut rows) = (resume.as_deref().unwrap_or(start), 0);
+            let mut left = match self.directly((from, end), false, &mut |key, value| {
+                rows += 1;
+                visit(key, value)
+            }) {
+                Outcome::Ended(flow) => return Ok(flow),
+                Outcome::Cold => return Err(Failure::Cold),
+                Outcome::Left(keys) => keys,
+            };
+            if resume.is_some() && rows < LEAST_DIRECT_ROWS {
+                end.clone_into(&mut left.end);
+            }
+            let mut options = self.between(&left.start, &left.end);
+            adjust(&mut options);
+            let rest = self.visit(options, &left.start, visit);
+            if rest.status().map(|()| rest.valid())? {
+                return Ok(ControlFlow::Break(()));
+            }
+            resume = Some(left.end);
+        }
+    }
+
+    fn visit_backwards(&self, span: Span, visit: Visitor) -> Flow {
+        match self.directly(span, true, visit) {
+            Outcome::Ended(flow) => Ok(flow),
+            Outcome::Cold => Err(Failure::Cold),
+            Outcome::Left(keys) => self.iterate_backwards((&keys.start, &keys.end), visit),
+        }
     }
 
     /// RocksDB looks one key ahead, and going backwards it ignores the bound until it has found one. So a
     /// scan that got to its first key could go on through every row of a dropped index. This one reads
     /// its first keys forwards, and never gets there. For a short list that is also the cheaper way.
-    fn visit_backwards(
-        &self,
-        (start, end): (&[u8], &[u8]),
-        visit: Visitor,
-    ) -> Result<ControlFlow<()>, rust_rocksdb::Error> {
+    fn iterate_backwards(&self, (start, end): Span, visit: Visitor) -> Flow {
         let mut options = self.between(start, end);
         options.set_max_skippable_internal_keys(MAX_SKIPPED_FORWARDS);
         let mut bytes = Vec::with_capacity(2 * BYTES_READ_FORWARDS);
@@ -132,7 +206,7 @@ impl Files {
             if through_first_column(start) != through_first_column(end) {
                 options.set_total_order_seek(true);
             }
-            let mut rows = self.borrow_dependent().raw_iterator_opt(options);
+            let mut rows = self.snapshot.borrow_dependent().raw_iterator_opt(options);
             self.generation().disk.time(|| rows.seek_for_prev(end));
             while let Some((key, value)) = rows.item().filter(|(key, _)| Some(*key) > last_read) {
                 if key != end && visit(key, value).is_break() {
@@ -147,7 +221,7 @@ impl Files {
 
     /// Visits the keys from `start` on, and gives the iterator where it has stopped.
     fn visit(&self, options: ReadOptions, start: &[u8], visit: Visitor) -> Iterator<'_> {
-        let mut rows = self.borrow_dependent().raw_iterator_opt(options);
+        let mut rows = self.snapshot.borrow_dependent().raw_iterator_opt(options);
         self.generation().disk.time(|| rows.seek(start));
         while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
             rows.next();
@@ -183,14 +257,15 @@ pub fn is_one_list(start: &[u8], end: &[u8]) -> bool {
 }
 
 /// A read that gave up has missed some rows, so it uses up its attempt's fuel, and whatever was made of it is thrown away.
-fn end_read(status: Result<(), rust_rocksdb::Error>) -> Result<(), EngineError> {
-    match status {
-        Err(error) if error.kind() == ErrorKind::Incomplete && fuel::is_attempt() => {
-            fuel::spend(u64::MAX).expect_err("no attempt has that much");
-            Ok(())
-        }
-        status => status.map_err(engine_error),
+fn end_read(flow: Flow) -> Result<(), EngineError> {
+    let has_given_up =
+        |error: &rust_rocksdb::Error| error.kind() == ErrorKind::Incomplete && fuel::is_attempt();
+    match flow {
+        Ok(_) => {}
+        Err(Failure::RocksDb(error)) if !has_given_up(&error) => return Err(engine_error(error)),
+        Err(_) => drop(fuel::spend(u64::MAX).expect_err("no attempt has that much")),
     }
+    Ok(())
 }
 
 #[cfg(test)]

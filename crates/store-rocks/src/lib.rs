@@ -8,9 +8,11 @@
 //! memory is spare.
 
 mod ballast;
+mod direct;
 mod disk_watch;
 mod files;
 mod generations;
+mod heads;
 mod level_zero;
 mod manifest;
 mod obsolete;
@@ -150,7 +152,7 @@ fn writer_of(batch: &Batch) -> impl Fn(&Generation) -> Result<(), EngineError> {
     let deletes = batch.iter().any(|write| !matches!(write, Write::Put(..)));
     move |generation| {
         let write = || generation.db.write_without_wal(&writes).map_err(engine_error);
-        generation.resident.change((batch, &[]), write)?;
+        generation.change((batch, &[]), write)?;
         if deletes {
             generation.note_tombstones();
         }
@@ -260,6 +262,14 @@ impl Engine for RocksEngine {
             .store(generation.property(properties::LIVE_SST_FILES_SIZE), Ordering::Relaxed);
         if self.stored_bytes.load(Ordering::Relaxed) >= options::LARGE_STORE_BYTES {
             generation.has_grown.call_once(|| options::compress_densely(&generation.db));
+        }
+        match self.generations.is_tight() {
+            true => generation.direct.close(),
+            false => generation.direct.tend(
+                (&generation.db, &generation.directory.path),
+                generation.resident.settled(),
+                self.sizes.direct,
+            ),
         }
         self.generations.hold_room();
     }

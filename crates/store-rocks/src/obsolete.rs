@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rust_rocksdb::{CompactionOptions, LiveFile};
 use weir_store::engine::{Batch, RECORDS, Write};
 
+use crate::direct::share_of_old_versions;
 use crate::tombstones::{LAST_LEVEL, files};
 use crate::{Generation, RocksEngine};
 
@@ -17,6 +18,10 @@ use crate::{Generation, RocksEngine};
 const DELAY: Duration = Duration::from_secs(600);
 /// About how much is rewritten at one call, of which there is one every ten seconds.
 const BYTES_AT_ONCE: usize = 16 << 20;
+/// To look into a file costs less than to rewrite so much.
+const SAMPLE_BYTES: usize = 128 << 10;
+/// A file is rewritten if that frees this share of it.
+const LEAST_WASTE: f64 = 0.03;
 /// A record of this size is a catalog, which is written whole at each change of the schema.
 const LARGE_RECORD_BYTES: usize = 64 << 10;
 
@@ -56,9 +61,8 @@ impl RocksEngine {
             let compact = || {
                 generation.db.compact_files(&CompactionOptions::default(), [&file.name], LAST_LEVEL)
             };
-            if generation.is_unseen(file.largest_seqno) && compact().is_ok() {
-                bytes += file.size;
-            }
+            let is_due = generation.is_unseen(file.largest_seqno) && is_wasteful(generation, &file);
+            bytes += if is_due && compact().is_ok() { file.size } else { SAMPLE_BYTES };
         }
         listed.take_if(|(_, left)| left.is_empty());
     }
@@ -69,6 +73,12 @@ fn suspects(generation: &Generation) -> Vec<LiveFile> {
     let is_mixed =
         |file: &LiveFile| file.smallest_seqno < file.largest_seqno || file.num_deletions > 0;
     files(generation).filter(|file| file.level == LAST_LEVEL && is_mixed(file)).collect()
+}
+
+/// A compaction of ingested files makes a suspect that has no old version at all.
+fn is_wasteful(generation: &Generation, file: &LiveFile) -> bool {
+    let path = generation.directory.path.join(file.name.trim_start_matches('/'));
+    share_of_old_versions(&path, file.size as u64).is_none_or(|share| share >= LEAST_WASTE)
 }
 
 #[test]
@@ -88,4 +98,12 @@ fn only_files_with_old_versions_are_written_again() {
     drop(snapshots);
     assert_eq!(files(&generation).filter(|file| file.level == LAST_LEVEL).count(), 2);
     assert_eq!(Vec::from_iter(suspects(&generation).iter().map(|file| file.num_entries)), [2]);
+    assert!(is_wasteful(&generation, &suspects(&generation)[0]));
+
+    let _old = engine.snapshot();
+    let keys = Vec::from_iter((0..10_000_u16).map(|n| [&[3], &n.to_be_bytes()[..]].concat()));
+    engine.write(&keys.iter().map(|key| Write::Put(key, b"written once")).collect()).unwrap();
+    generation.db.compact_range(None::<&[u8]>, None::<&[u8]>);
+    let once = suspects(&generation).into_iter().find(|file| file.num_entries == 10_000);
+    assert!(!is_wasteful(&generation, &once.unwrap()));
 }

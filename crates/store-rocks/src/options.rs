@@ -9,6 +9,11 @@ use rustix::process::{Resource, getrlimit};
 use weir_store::engine::through_first_column;
 
 use crate::MIB;
+use crate::direct::Limits;
+
+/// RocksDB's format of files, and its name for the part of a key that filters know. [Direct](crate::direct) reads know no others.
+pub const FORMAT_VERSION: u32 = 7;
+pub const FILTERED_PREFIX: &str = "weir.first-column";
 
 /// One being written, one being flushed, and one so that a slow flush does not stop writes.
 pub const MEMTABLES: u64 = 3;
@@ -39,13 +44,26 @@ pub struct Sizes {
     /// The most in a parcel's file, and about the most that a file may overlap when the disk is full. A parcel's file
     /// has its index and filter in memory until it is finished. But too many in level 0 would slow writes.
     pub step_bytes: u64,
+    /// RocksDB's cache of blocks, and what [direct](crate::direct) reads may keep.
+    cache_bytes: u64,
+    pub direct: Limits,
 }
 
 impl Sizes {
     pub fn new(memory_bytes: u64, reserve: u64) -> Self {
+        let more_sorting_bytes = (memory_bytes.saturating_sub(512 * MIB) / 16).min(256 * MIB);
+        let memtable_bytes = memtable_bytes(memory_bytes).min(reserve / 8);
+        let for_reads =
+            memory_bytes.saturating_sub(MEMTABLES * memtable_bytes + more_sorting_bytes);
+        let cache_bytes = (for_reads / 2).max(MIB);
         Self {
-            more_sorting_bytes: (memory_bytes.saturating_sub(512 * MIB) / 16).min(256 * MIB),
-            memtable_bytes: memtable_bytes(memory_bytes).min(reserve / 8),
+            more_sorting_bytes,
+            memtable_bytes,
+            cache_bytes,
+            direct: Limits {
+                bytes: cache_bytes as usize,
+                files: open_files(memory_bytes) as usize,
+            },
             base_level_bytes: BASE_LEVEL_BYTES.min(reserve / 4),
             file_bytes: BASE_FILE_BYTES.min(reserve / 16),
             step_bytes: reserve / 4,
@@ -58,13 +76,12 @@ pub fn memtable_bytes(memory_bytes: u64) -> u64 {
 }
 
 pub fn options(memory_bytes: u64, sizes: Sizes) -> Options {
-    let memtable_bytes = sizes.memtable_bytes;
-    let cache_bytes =
-        memory_bytes.saturating_sub(MEMTABLES * memtable_bytes + sizes.more_sorting_bytes).max(MIB);
+    let Sizes { memtable_bytes, cache_bytes, .. } = sizes;
 
     // Filters and indexes are partitioned and cached, or memory would grow with the data.
     let mut table = BlockBasedOptions::default();
     table.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes as usize, 0));
+    table.set_format_version(FORMAT_VERSION as i32);
     table.set_block_size(BLOCK_BYTES as usize);
     table.set_block_restart_interval(32);
     table.set_bloom_filter(10.0, false);
@@ -84,7 +101,7 @@ pub fn options(memory_bytes: u64, sizes: Sizes) -> Options {
     options.set_avoid_flush_during_shutdown(true);
     options.set_block_based_table_factory(&table);
     options.set_prefix_extractor(SliceTransform::create(
-        "weir.first-column",
+        FILTERED_PREFIX,
         |key| through_first_column(key).unwrap_or(key),
         Some(|key| through_first_column(key).is_some()),
     ));
@@ -142,10 +159,10 @@ pub fn compress_densely(db: &DB) {
 }
 
 /// A read of a file that is not open is several times dearer. An open one takes some memory, and a
-/// descriptor that a client could have had.
+/// descriptor that a client could have had. RocksDB and direct reads may each keep so many.
 fn open_files(memory_bytes: u64) -> i32 {
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (memory_bytes / (128 << 10)).clamp(512, 1 << 16).min(descriptors / 4) as i32
+    (memory_bytes / (128 << 10)).clamp(512, 1 << 16).min(descriptors / 8) as i32
 }
 
 /// Makes compactions give way to the threads that serve clients.

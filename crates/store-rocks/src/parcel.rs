@@ -136,10 +136,10 @@ impl RocksParcel {
             let files = [first, &self.files, &rest.files].concat();
             let add =
                 || generation.db.ingest_external_file_opts(&options, files).map_err(engine_error);
-            generation.resident.change((batch, &self.segments), add)
+            generation.change((batch, &self.segments), add)
         };
         // The files are durable at once, and a crash must leave a prefix of the batches.
-        generation.db.flush().map_err(engine_error)?;
+        generation.flush_memtables()?;
         match add_files(true) {
             // File systems without hard links refuse them with various errors, and RocksDB copies by itself
             // after only two of those. It links before it changes anything, so this repeats nothing.
@@ -218,7 +218,7 @@ impl Parcel for RocksParcel {
     fn prepare(&mut self) -> Result<(), EngineError> {
         self.seal()?;
         // The delivery flushes again, and deals with any failure.
-        let _ = self.generations.current().db.flush();
+        let _ = self.generations.current().flush_memtables();
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use crate::files::{Files, is_one_list};
 use crate::generations::Generation;
 use crate::resident::admission::Extent;
 use crate::resident::chunk::{Builder, CHUNK_BYTES, Chunk, MAX_KEY_BYTES, fits};
-use crate::resident::{Header, Lookup, Resident, Tick, header_of};
+use crate::resident::{Header, Lookup, Resident, Tick, segment_of};
 
 /// How many rows of a list are loaded at first, if no others are to be. It is a little more than a page.
 const HEAD_ROWS: usize = 40;
@@ -31,7 +31,6 @@ thread_local! {
 
 pub struct RocksSnapshot {
     files: Files,
-    tick: Option<Tick>,
 }
 
 /// One read's way through the chunks of a segment.
@@ -49,17 +48,15 @@ struct Walk<'a> {
 
 impl RocksSnapshot {
     pub fn of(generation: Arc<Generation>) -> Self {
-        let (files, tick) = generation.resident.snapshot(|| Files::of(generation.clone()));
-        Self { files, tick }
+        Self { files: Files::of(generation) }
     }
 
     /// For a read from `start` and below `end`, if chunks could have all of that.
     fn walk<'a>(&'a self, start: &[u8], end: &'a [u8]) -> Option<Walk<'a>> {
-        let header = header_of(start)?;
-        (end.starts_with(&header) || end == end_of(&header)).then_some(())?;
+        let header = segment_of(start, end)?;
         let (files, resident) = (&self.files, &self.files.generation().resident);
         let is_scan = !is_one_list(start, end);
-        Some(Walk { files, resident, header, tick: self.tick?, end, is_scan, loads: 0 })
+        Some(Walk { files, resident, header, tick: files.tick?, end, is_scan, loads: 0 })
     }
 
     /// Visits the keys from `start` and below `end`. From where chunks end, `rest` is to go on.
@@ -140,7 +137,7 @@ impl Snapshot for RocksSnapshot {
     }
 
     fn waits_for_disk(&self) -> bool {
-        self.files.generation().disk.is_waiting()
+        self.files.generation().disk.ends_attempts()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Resident chunks change no answer, and spare RocksDB its work.
+//! Resident chunks and direct reads change no answer, and spare RocksDB its work.
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -77,7 +77,7 @@ fn read_at_random(snapshot: &dyn Snapshot, seed: u64) -> Vec<(Vec<u8>, Vec<u8>)>
     found
 }
 
-/// One thread writes, and the others read recent snapshots, load chunks and evict them.
+/// One thread writes, and the others read recent snapshots, load chunks, evict them, and flush.
 #[test]
 fn any_read_of_any_snapshot_is_as_without_chunks() {
     let root = tempfile::tempdir().unwrap();
@@ -93,6 +93,11 @@ fn any_read_of_any_snapshot_is_as_without_chunks() {
         pair.inspect(|pair| {
             assert!(read_at_random(&*pair[0], seed) == read_at_random(&*pair[1], seed))
         });
+        match random.random_range(0..1000) {
+            0 => engine.flush().unwrap(),
+            ..20 => engine.tend(),
+            _ => {}
+        }
         if random.random_bool(0.01) {
             engine.resize_cache([20 << 10, 100 << 10, 1 << 20, 1 << 20][random.random_range(0..4)]);
         }

@@ -39,6 +39,8 @@ const BACKGROUND: Budget = Budget::new(2048, 256 << 10, fuel::PAGE);
 
 /// How many lookups may wait for the disk at once. It takes many to keep an SSD busy.
 const DISK_THREADS: usize = 16;
+/// How often such a lookup is first attempted again.
+const COLD_RETRIES: usize = 2;
 
 pub struct Server {
     pub history: Arc<History>,
@@ -138,15 +140,22 @@ impl Server {
         allowance: Allowance,
     ) -> Answers {
         let version = self.version(at).await?;
-        let answers = self.answer_inline(&version, priority, &questions, allowance);
+        let mut answers = self.answer_inline(&version, priority, &questions, allowance);
+        let is_cold = || are_small(priority, &questions) && version.rows.waits_for_disk();
+        // That has started the disk on the blocks. A busy thread has other work until they are here, and needs no hop.
+        for _ in 0..COLD_RETRIES {
+            if !answers.is_empty() || !is_cold() {
+                break;
+            }
+            tokio::task::yield_now().await;
+            answers = self.answer_inline(&version, priority, &questions, allowance);
+        }
         if !answers.is_empty() {
             return Ok(answers);
         }
         let (threads, budget) = match priority {
             Priority::Backfill => (&self.threads, BACKGROUND),
-            _ if are_small(priority, &questions) && version.rows.waits_for_disk() => {
-                (&self.disk_threads, INLINE)
-            }
+            _ if is_cold() => (&self.disk_threads, INLINE),
             _ => (&self.threads, QUEUED),
         };
         let read = move |server: &Self| {

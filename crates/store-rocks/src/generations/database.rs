@@ -9,14 +9,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use rust_rocksdb::{DB, Options, properties};
-use weir_store::engine::{EngineError, FORMAT, RECORDS, Snapshot};
+use weir_store::engine::{Batch, EngineError, FORMAT, RECORDS, Snapshot};
 use weir_types::HashSet;
 
 use super::directory::Directory;
 use super::faults::{FaultListener, Faults};
+use crate::direct::Direct;
 use crate::disk_watch::DiskWatch;
 use crate::parcel::PARCELS;
-use crate::resident::Resident;
+use crate::resident::{Header, Resident};
 use crate::{MAX_DELETED, RocksSnapshot, engine_error, manifest};
 
 /// How long there are no compactions after one has failed, unless there is room for them sooner. Each would
@@ -29,8 +30,8 @@ const LARGE_VALUE_POLL: Duration = Duration::from_millis(5);
 
 pub struct Generation {
     pub db: DB,
-    /// Every change to the rows of `db` must go through this, from the first snapshot on.
     pub resident: Resident,
+    pub direct: Direct,
     /// The indexes, by the first bytes of their keys, whose rows are too large to be loaded unasked.
     pub huge_indexes: RwLock<HashSet<Box<[u8]>>>,
     pub disk: DiskWatch,
@@ -79,6 +80,7 @@ impl Generation {
         let (deleted, parcel_files, compaction_pause, seal) = Default::default();
         let generation = Arc::new(Self {
             resident: Resident::default(),
+            direct: Direct::default(),
             huge_indexes: RwLock::default(),
             disk: DiskWatch::default(),
             has_grown: Once::new(),
@@ -101,7 +103,24 @@ impl Generation {
 
     /// Makes durable what has been written.
     pub fn flush(&self) -> Result<(), EngineError> {
-        self.db.flush().map_err(engine_error).map(|()| self.seal_manifest())
+        self.flush_memtables().map(|()| self.seal_manifest())
+    }
+
+    pub fn flush_memtables(&self) -> Result<(), EngineError> {
+        self.direct.flush(&self.db, self.resident.settled()).map_err(engine_error)
+    }
+
+    /// Runs `write`, which gives `db` a batch, and a parcel with keys of some segments. Every change to its rows must
+    /// go through this, from the first snapshot on.
+    pub fn change(
+        &self,
+        change: (&Batch, &[Header]),
+        write: impl FnOnce() -> Result<(), EngineError>,
+    ) -> Result<(), EngineError> {
+        self.resident.change(change, |tick| {
+            tick.inspect(|&tick| self.direct.note(change, tick));
+            write()
+        })
     }
 
     /// The rows are durable without a seal, and a full disk must not be kept from the flush that frees it.

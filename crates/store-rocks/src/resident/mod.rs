@@ -43,6 +43,8 @@ pub struct Resident {
     /// How many changes have begun, and how many have ended.
     begun: AtomicU64,
     ended: AtomicU64,
+    /// All changes up to this tick have ended.
+    settled: AtomicU64,
     bytes: AtomicUsize,
     pub admission: Admission,
     /// The segments that may have a history to forget.
@@ -64,11 +66,16 @@ pub fn header_of(key: &[u8]) -> Option<Header> {
     key.first_chunk().copied().filter(|_| key < RECORDS)
 }
 
+/// The header of all the keys from `start` and below `end`, if they are rows of one segment.
+pub fn segment_of(start: &[u8], end: &[u8]) -> Option<Header> {
+    header_of(start).filter(|header| end.starts_with(header) || end == end_of(header))
+}
+
 impl Default for Resident {
     fn default() -> Self {
         let stripes = (0..STRIPES).map(|_| RwLock::default()).collect();
-        let (begun, ended, bytes, admission, patched, hand) = Default::default();
-        Resident { stripes, begun, ended, bytes, admission, patched, hand }
+        let (begun, ended, settled, bytes, admission, patched, hand) = Default::default();
+        Resident { stripes, begun, ended, settled, bytes, admission, patched, hand }
     }
 }
 
@@ -86,20 +93,21 @@ impl Resident {
         (snapshot, Some(ended).filter(|&ended| self.begun.load(SeqCst) == ended))
     }
 
-    /// Runs `write`, which applies `batch` to the database, and changes any keys of the `others` segments.
+    /// Runs `write`, which applies `batch` to the database, and changes any keys of the `others` segments. It is given the
+    /// tick, unless no row changes.
     pub fn change(
         &self,
         (batch, others): (&Batch, &[Header]),
-        write: impl FnOnce() -> Result<(), EngineError>,
+        write: impl FnOnce(Option<Tick>) -> Result<(), EngineError>,
     ) -> Result<(), EngineError> {
         let is_of_rows = |write| match write {
             Write::Put(key, _) | Write::Delete(key) | Write::DeletePrefix(key) => key < RECORDS,
         };
         if others.is_empty() && !batch.iter().any(is_of_rows) {
-            return write();
+            return write(None);
         }
         let tick = self.begun.fetch_add(1, SeqCst) + 1;
-        let outcome = write();
+        let outcome = write(Some(tick));
         let mut dropped = Vec::from_iter(others.iter().map(|header| &header[..]));
         for write in batch.iter() {
             match write {
@@ -112,8 +120,16 @@ impl Resident {
             }
         }
         self.drop_segments(dropped);
-        self.ended.fetch_add(1, SeqCst);
+        let ended = self.ended.fetch_add(1, SeqCst) + 1;
+        if self.begun.load(SeqCst) == ended {
+            self.settled.fetch_max(ended, SeqCst);
+        }
         outcome
+    }
+
+    /// A tick up to which all changes have ended.
+    pub fn settled(&self) -> Tick {
+        self.settled.load(SeqCst)
     }
 
     /// Changes a segment, if it is there, and accounts for its memory.

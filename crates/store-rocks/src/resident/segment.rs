@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::chunk::{Chunk, fits};
-use super::slots::{Head, Slot, Slots, head};
+use super::slots::{Slot, Slots, head};
 use super::{HEADER, Tick};
+use crate::heads::Head;
 
 /// A read gives a chunk this much credit, and each patch takes one: so many cost about as much as loading it again.
 const FULL_CREDIT: u8 = 32;

@@ -9,17 +9,13 @@ use weir_types::prefetch_all;
 
 use super::chunk::Chunk;
 use super::{HEADER, Tick};
+use crate::heads::{Head, count_while, head_of};
 
 const LEAF_SLOTS: usize = 16;
 
-/// The first bytes of a key after its header. These are in the order of the keys.
-pub type Head = u128;
-
+/// That of a key after its header.
 pub fn head(key: &[u8]) -> Head {
-    let (rest, mut head) = (&key[HEADER..], [0; size_of::<Head>()]);
-    let length = rest.len().min(head.len());
-    head[..length].copy_from_slice(&rest[..length]);
-    Head::from_be_bytes(head)
+    head_of(&key[HEADER..])
 }
 
 pub struct Slot {
@@ -63,7 +59,7 @@ impl Slots {
             let order = slot.head.cmp(&head).then_with(|| slot.chunk.rows().start.cmp(key));
             if is_below { order.is_lt() } else { order.is_le() }
         };
-        let mut leaves = self.firsts.partition_point(|&first| first <= head);
+        let mut leaves = count_while(&self.firsts, |first| first <= head);
         if leaves > 0 && self.firsts[leaves - 1] == head {
             let least = self.firsts[..leaves].partition_point(|&first| first < head);
             leaves = least + self.leaves[least..leaves].partition_point(|leaf| precedes(&leaf[0]));

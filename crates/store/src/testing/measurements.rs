@@ -243,7 +243,11 @@ pub fn reading(open: Open) {
     bench.engine.flush().unwrap();
     bench.write(1000, 50, false, || ids.next().unwrap());
     std::thread::sleep(std::time::Duration::from_secs(2));
+    bench.engine.flush().unwrap();
+    bench.engine.tend();
+    bench.write(10, 50, false, || ids.next().unwrap());
     for memory_mib in [0, 32, 512] {
+        bench.engine.tend();
         bench.engine.resize_cache(memory_mib << 20);
         let (version, mut random) = (bench.history.latest().1, StdRng::seed_from_u64(1));
         let head = |index, key: Key, reverse, rows| {
