@@ -91,6 +91,11 @@ pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
         voters: Vec::new(),
         cluster,
     };
+    if status.leader.is_none() && is_of_later_format(endpoint, &voters, &before).await {
+        status.problems.push("this command cannot read the cluster's format".into());
+        status.advice.push("Run the `weir status` of the cluster's own release.".into());
+        return status;
+    }
     let unreachable = unreachable_leader(&voters, &before).filter(|_| status.leader.is_none());
     if status.leader.is_none() && unreachable.is_none() {
         status.problems.push("the log has no leader".into());
@@ -181,6 +186,14 @@ async fn find_leader(
         Some((voter.clone(), endpoint.call(voter, Inspect, CALL_TIMEOUT).await.ok()??))
     });
     join_all(calls).await.into_iter().flatten().max_by_key(|(_, status)| status.position)
+}
+
+/// A leader that cannot be understood must not be taken for none, or an operator might force a recovery.
+async fn is_of_later_format(endpoint: &Endpoint, voters: &[Address], answers: &[Answer]) -> bool {
+    let has_replied = |answer: &Answer| answer.as_ref().err().is_none_or(CallError::is_unreadable);
+    let replying = voters.iter().zip(answers).filter(|(_, answer)| has_replied(answer));
+    let calls = replying.map(|(voter, _)| endpoint.call(voter, Inspect, CALL_TIMEOUT));
+    join_all(calls).await.iter().any(|reply| reply.as_ref().is_err_and(CallError::is_unreadable))
 }
 
 /// A voter that gave no answer, although another has just heard from it as the leader.

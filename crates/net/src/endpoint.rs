@@ -45,6 +45,15 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     }
 }
 
+const UNREADABLE: &str = "the reply was unreadable";
+
+impl CallError {
+    /// Whether a reply came whole, in a format that this build does not know.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, CallError::Lost(reason) if reason.starts_with(UNREADABLE))
+    }
+}
+
 /// Asks any node for the newest version of the formats that its build can read.
 #[derive(Serialize, Deserialize)]
 pub struct NewestFormat;
@@ -296,7 +305,7 @@ impl Endpoint {
         self.0.host.traffic().received::<R>(body.len());
         shared::decode(body)
             .map(|reply: Versioned<_>| reply.value)
-            .map_err(|error| CallError::Lost(format!("the reply was unreadable: {error}")))
+            .map_err(|error| CallError::Lost(format!("{UNREADABLE}: {error}")))
     }
 
     /// Whether a large reply from `peer` is arriving just now, which any other must wait for.

@@ -98,6 +98,11 @@ impl Operator<'_> {
             );
             Ok(())
         })?;
+        wait_for("the old build's status to blame itself", || {
+            let said = String::from_utf8(self.cluster.command("status").output()?.stdout)?;
+            ensure!(said.contains("cannot read the cluster's format"), said);
+            Ok(())
+        })?;
         for index in [1, NODES - 1] {
             let node = self.node(index);
             node.kill()?;
