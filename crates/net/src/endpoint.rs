@@ -25,6 +25,8 @@ use crate::{
 /// The most that large frames add to a call's time. The largest takes this long at about 400 KiB a second.
 pub const MAX_TRANSIT: Duration = Duration::from_secs(600);
 
+const UNREADABLE: &str = "the reply was unreadable";
+
 /// A message that one node sends to another, and the reply that it gets.
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// Names the request on the wire, such as `"store.lookup"`.
@@ -42,15 +44,6 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     /// replies, have one connection to themselves, and leave in batches when a node is busy.
     fn is_quick(&self) -> bool {
         false
-    }
-}
-
-const UNREADABLE: &str = "the reply was unreadable";
-
-impl CallError {
-    /// Whether a reply came whole, in a format that this build does not know.
-    pub fn is_unreadable(&self) -> bool {
-        matches!(self, CallError::Lost(reason) if reason.starts_with(UNREADABLE))
     }
 }
 
@@ -113,6 +106,11 @@ pub enum CallError {
 }
 
 impl CallError {
+    /// Whether a reply came whole, in a format that this build does not know.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, CallError::Lost(reason) if reason.starts_with(UNREADABLE))
+    }
+
     /// Whether the peer may have acted on the request, or may yet.
     pub fn may_have_arrived(&self) -> bool {
         matches!(self, Self::Lost(_) | Self::TimedOut)
