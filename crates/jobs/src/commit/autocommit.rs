@@ -1,0 +1,175 @@
+//! An autocommit statement of DDL. It is bound to the latest catalog, and bound again if another change gets there first.
+//!
+//! One that has to wait is put in the log as text, and the cluster runs it. So it does not end with its worker.
+
+use tokio::time::{Instant, sleep};
+use weir_cluster::{Migration, MigrationId, Waiting, WaitingStatement};
+use weir_log::Step;
+use weir_txn::contention::Contention;
+use weir_txn::follow::{MAX_ATTEMPTS, concurrent_change};
+use weir_txn::interrupt::Guard;
+use weir_txn::relation_locks::{Patience, RelationLocks};
+use weir_txn::schema::draft::{Draft, Request};
+use weir_txn::schema::phases::Phases;
+use weir_types::{Error, Notice, Position, Result, SqlState, fuel};
+
+use super::{Attempt, HEAD_START, Race};
+use crate::Migrations;
+use crate::wait::{Wait, awaits_load, waiting};
+
+impl Migrations {
+    /// Runs a lone statement. Returns once every connection sees the change. If it has to wait, the cluster
+    /// takes it over as `statement`, so that it does not end with this worker.
+    pub(crate) async fn run_alone(
+        &self,
+        stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
+        statement: Option<&WaitingStatement>,
+        guard: &Guard,
+    ) -> Result<(Position, Vec<Notice>)> {
+        loop {
+            let (attempt, draft, notices) =
+                self.declare_alone(&stage, (statement, None), guard).await?;
+            let position = match attempt {
+                Attempt::Done(position) => position,
+                Attempt::Declared(at) => {
+                    match self.outcome(draft.migration_id(), at, guard).await {
+                        // It has stepped back for a transaction that was waiting for it, and now comes after that.
+                        Err(error) if error.code == SqlState::DEADLOCK_DETECTED => {
+                            sleep(HEAD_START).await;
+                            continue;
+                        }
+                        outcome => outcome?,
+                    }
+                }
+                Attempt::Unfilled => {
+                    return Err(Error::unsupported("so long a statement that rewrites a table"));
+                }
+                _ => unreachable!("only a transaction holds its migration"),
+            };
+            self.announce(position).await?;
+            return Ok((position, notices));
+        }
+    }
+
+    /// Runs the statement that is waiting as the migration `id`, which ends with it or goes on as its migration.
+    pub(crate) async fn run_waiting(&self, id: MigrationId) -> Result<()> {
+        let statement_at = |step: &Step| {
+            step.state.migrations.get(&id)?.migration.waits.as_ref()?.statement.clone()
+        };
+        let stage = |draft: &mut Draft, step: &Step| {
+            // Whoever had this job before may have done it. If not by `step`, the log refuses one of the two.
+            let statement = statement_at(step).ok_or_else(concurrent_change)?;
+            let request = Request::of(&statement, &step.state.catalog)?;
+            request.authorize(&step.state.catalog)?;
+            // Its client's timeout or cancel request ends the migration.
+            let stream = self.0.stream.clone();
+            let is_wanted = move || {
+                stream.head().state.migrations.get(&id).map(drop).ok_or_else(concurrent_change)
+            };
+            fuel::until(is_wanted, || draft.stage(&request.ddl, self.0.stream.now()))
+        };
+        let declared = async {
+            let (attempt, draft, _) =
+                self.declare_alone(stage, (None, Some(id)), &Guard::default()).await?;
+            let Attempt::Unfilled = attempt else { return Ok(()) };
+            let statement = statement_at(draft.origin()).ok_or_else(concurrent_change)?;
+            Box::pin(self.run_filling(Request::of(&statement, &draft.origin().state.catalog)?, id))
+                .await
+        };
+        let passing = [
+            SqlState::CANNOT_CONNECT_NOW,
+            SqlState::SERIALIZATION_FAILURE,
+            SqlState::STATEMENT_COMPLETION_UNKNOWN,
+        ];
+        match declared.await {
+            Err(error) if !passing.contains(&error.code) => self.abort(id, error).await.map(drop),
+            declared => declared,
+        }
+    }
+
+    /// Gets a lone statement into the log, as itself or as its `statement`. It may have a `predecessor` there already.
+    async fn declare_alone(
+        &self,
+        stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
+        (statement, predecessor): (Option<&WaitingStatement>, Option<MigrationId>),
+        guard: &Guard,
+    ) -> Result<(Attempt, Draft, Vec<Notice>)> {
+        let mut locks = match predecessor {
+            Some(id) => self.locks_for(id),
+            None => RelationLocks::new(&self.0.gateway, guard.activity.pid()),
+        };
+        let mut wait = Wait::new(self, &mut locks).in_place_of(predecessor);
+        let declared = self.attempt_alone(stage, statement, &mut wait, guard).await;
+        wait.locks.release();
+        wait.end().await;
+        declared
+    }
+
+    /// Makes attempts until one gets into the log.
+    async fn attempt_alone(
+        &self,
+        stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
+        statement: Option<&WaitingStatement>,
+        wait: &mut Wait<'_>,
+        guard: &Guard,
+    ) -> Result<(Attempt, Draft, Vec<Notice>)> {
+        let (contention, mut attempts) = (&mut Contention::default(), 0..MAX_ATTEMPTS);
+        while !attempts.is_empty() {
+            let turn = self.take_turn(contention, guard).await?;
+            let race = Race::new(contention, guard);
+            let step = self.latest().await?;
+            let mut draft = Draft::new(&step);
+            // Finding what a view needs takes many plans.
+            let notices = guard.run_blocking(|| stage(&mut draft, &step)).await?;
+            let attempt = self.attempt(&draft, None, wait, race).await?;
+            drop(turn);
+            let mut is_left_to_cluster = matches!(attempt, Attempt::Blocked(_))
+                && awaits_load(&draft)
+                || draft.fill().is_some();
+            if let Attempt::Blocked(_) | Attempt::Unlocked(_) | Attempt::HeldBack = attempt {
+                // It holds nothing while it waits, so it is in no deadlock.
+                contention.release();
+                wait.locks.release();
+            }
+            if let (Attempt::Unlocked(wanted), Some(_)) = (&attempt, statement) {
+                let locked = wait.locks.lock(wanted, false, Patience::OneRound);
+                match guard.wait(Instant::now(), async { Ok(locked.await) }).await? {
+                    Err(error) if error.code == SqlState::LOCK_NOT_AVAILABLE => {
+                        wait.locks.release();
+                        is_left_to_cluster = true;
+                    }
+                    outcome => outcome?,
+                }
+            }
+            if let Some(statement) = statement.filter(|_| is_left_to_cluster) {
+                let statement = Some(Box::new(statement.clone()));
+                let waits = Waiting { statement, ..waiting(&draft, awaits_load(&draft)) };
+                let migration = Some(Migration {
+                    waits: Some(waits),
+                    pid: wait.locks.pid(),
+                    ..Migration::default()
+                });
+                // The round of its locks has given other changes time to overtake it. It has no edits, so any base will do.
+                for _ in 0..MAX_ATTEMPTS {
+                    let step = self.latest().await?;
+                    let (base, migration) = (Draft::new(&step), migration.clone());
+                    let notice = Phases { edits: Vec::new(), migration }.declaration(&base);
+                    let (mut race, empty) =
+                        (Race::new(contention, guard), self.empty_commit_request(step.position));
+                    if let Some(at) = race.run(self, notice, empty).await? {
+                        return Ok((Attempt::Declared(at), base, notices));
+                    }
+                }
+            }
+            match attempt {
+                Attempt::Blocked(id) => wait.for_migration(&draft, id, guard).await?,
+                Attempt::Unlocked(wanted) => wait.for_locks(&draft, &wanted, guard).await?,
+                Attempt::HeldBack => self.make_way_for_split(guard).await?,
+                Attempt::Overtaken => _ = attempts.next(),
+                Attempt::Unfilled if statement.is_some() => _ = attempts.next(),
+                attempt => return Ok((attempt, draft, notices)),
+            }
+        }
+        Err(concurrent_change())
+    }
+}

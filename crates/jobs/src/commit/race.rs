@@ -1,0 +1,76 @@
+//! The race for the catalog. Only one declaration succeeds on each of its versions, and the others are made again.
+
+use tokio::sync::MutexGuard;
+use tokio::time::Instant;
+use weir_cluster::{Command, CommitRequest};
+use weir_log::Refusal;
+use weir_txn::contention::{Contention, Retry};
+use weir_txn::interrupt::Guard;
+use weir_types::{Position, Result, SqlState};
+
+use crate::Migrations;
+
+/// One try in the race for the catalog, by a change that locks the catalog if it keeps losing.
+pub(crate) struct Race<'a> {
+    began: Instant,
+    contention: &'a mut Contention,
+    guard: &'a Guard,
+}
+
+impl<'a> Race<'a> {
+    pub fn new(contention: &'a mut Contention, guard: &'a Guard) -> Self {
+        Race { began: Instant::now(), contention, guard }
+    }
+
+    /// Submits `command` ahead of all else in `commit_request`. Gives the position where they took effect,
+    /// or `None` if they lost and had none.
+    pub async fn run(
+        &mut self,
+        migrations: &Migrations,
+        command: Command,
+        mut commit_request: CommitRequest,
+    ) -> Result<Option<Position>> {
+        // This is the last point at which a statement that is stopped is sure to have no effect.
+        self.guard.check()?;
+        commit_request.commands.insert(0, command);
+        let (stream, run) = (&migrations.0.stream, (self.began.elapsed(), Retry::Ours));
+        let submit = |commit_request| stream.submit_until(commit_request, self.guard.stopped());
+        match self.contention.contend(commit_request, run, (stream, self.guard), submit).await {
+            Ok(position) => Ok(Some(position)),
+            Err(Refusal::Conflict { .. }) => Ok(None),
+            Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {
+                Ok(None)
+            }
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+}
+
+impl Migrations {
+    /// Waits for this worker's other changes, unless those may be waiting for the one that keeps losing.
+    pub(crate) async fn take_turn(
+        &self,
+        contention: &Contention,
+        guard: &Guard,
+    ) -> Result<Option<MutexGuard<'_, ()>>> {
+        match contention.has_read_locks() {
+            true => guard.check().map(|()| None),
+            false => guard.run(async { Ok(Some(self.0.turn.lock().await)) }).await,
+        }
+    }
+
+    /// A single try in a [`Race`].
+    pub(crate) async fn race(
+        &self,
+        command: Command,
+        commit_request: CommitRequest,
+    ) -> Result<Option<Position>> {
+        Race::new(&mut Contention::default(), &Guard::default())
+            .run(self, command, commit_request)
+            .await
+    }
+
+    pub(crate) fn empty_commit_request(&self, snapshot: Position) -> CommitRequest {
+        CommitRequest::new(self.0.stream.next_id(), snapshot)
+    }
+}
