@@ -123,9 +123,7 @@ impl Migrations {
             let notices = guard.run_blocking(|| stage(&mut draft, &step)).await?;
             let attempt = self.attempt(&draft, None, wait, race).await?;
             drop(turn);
-            let mut is_left_to_cluster = matches!(attempt, Attempt::Blocked(_))
-                && awaits_load(&draft)
-                || draft.fill().is_some();
+            let mut is_left_to_cluster = matches!(attempt, Attempt::Blocked(_) | Attempt::Unfilled);
             if let Attempt::Blocked(_) | Attempt::Unlocked(_) | Attempt::HeldBack = attempt {
                 // It holds nothing while it waits, so it is in no deadlock.
                 contention.release();
@@ -142,32 +140,39 @@ impl Migrations {
                 }
             }
             if let Some(statement) = statement.filter(|_| is_left_to_cluster) {
-                let statement = Some(Box::new(statement.clone()));
-                let waits = Waiting { statement, ..waiting(&draft, awaits_load(&draft)) };
-                let migration = Some(Migration {
-                    waits: Some(waits),
-                    pid: wait.locks.pid(),
-                    ..Migration::default()
-                });
-                // The round of its locks has given other changes time to overtake it. It has no edits, so any base will do.
-                for _ in 0..MAX_ATTEMPTS {
-                    let step = self.latest().await?;
-                    let (base, migration) = (Draft::new(&step), migration.clone());
-                    let notice = Phases { edits: Vec::new(), migration }.declaration(&base);
-                    let (mut race, empty) =
-                        (Race::new(contention, guard), self.empty_commit_request(step.position));
-                    if let Some(at) = race.run(self, notice, empty).await? {
-                        return Ok((Attempt::Declared(at), base, notices));
-                    }
-                }
+                let (at, base) = self.hand_over((statement, &draft), contention, guard).await?;
+                return Ok((Attempt::Declared(at), base, notices));
             }
             match attempt {
                 Attempt::Blocked(id) => wait.for_migration(&draft, id, guard).await?,
                 Attempt::Unlocked(wanted) => wait.for_locks(&draft, &wanted, guard).await?,
                 Attempt::HeldBack => self.make_way_for_split(guard).await?,
                 Attempt::Overtaken => _ = attempts.next(),
-                Attempt::Unfilled if statement.is_some() => _ = attempts.next(),
                 attempt => return Ok((attempt, draft, notices)),
+            }
+        }
+        Err(concurrent_change())
+    }
+
+    /// Leaves the `statement` that made `draft` to the cluster. Gives the position, and an empty draft of the catalog before that.
+    async fn hand_over(
+        &self,
+        (statement, draft): (&WaitingStatement, &Draft),
+        contention: &mut Contention,
+        guard: &Guard,
+    ) -> Result<(Position, Draft)> {
+        let statement = Some(Box::new(statement.clone()));
+        let waits = Some(Waiting { statement, ..waiting(draft, awaits_load(draft)) });
+        let migration =
+            Some(Migration { waits, pid: guard.activity.pid(), ..Migration::default() });
+        // It has no edits, so any version of the catalog will do.
+        for _ in 0..MAX_ATTEMPTS {
+            let step = self.latest().await?;
+            let (base, migration) = (Draft::new(&step), migration.clone());
+            let notice = Phases { edits: Vec::new(), migration }.declaration(&base);
+            let empty = self.empty_commit_request(step.position);
+            if let Some(at) = Race::new(contention, guard).run(self, notice, empty).await? {
+                return Ok((at, base));
             }
         }
         Err(concurrent_change())

@@ -654,6 +654,24 @@ fn so_does_one_that_other_changes_overtook_as_it_began_to_wait() -> Result<()> {
 }
 
 #[test]
+fn so_does_one_that_waits_for_another_migration() -> Result<()> {
+    let mut cluster = cluster()?;
+    let mut watcher = connect(&cluster, 2)?;
+    crate::load(&mut watcher, 20_000)?;
+    let (_, _, index) = crate::stalled(&cluster, "CREATE INDEX i ON t (a)")?;
+    let rename = Migrating::start(&cluster, &["ALTER TABLE t RENAME a TO c"])?;
+    assert_eq!(rename.conduct, "waits");
+    cluster.workers[1].kill()?;
+    assert_ne!(rename.end(), "ok");
+    let unlimited = "ALTER SYSTEM SET weir.max_backfill_rate = 0";
+    wait_for("the setting", || Ok(watcher.batch_execute(unlimited)?))?;
+    assert_eq!(index.join().unwrap(), "ok");
+    let count = "SELECT count(*) FROM t WHERE c = 7";
+    assert_eq!(wait_for("the rename", || number(&mut watcher, count))?, 400);
+    Ok(())
+}
+
+#[test]
 fn a_publication_that_waits_heeds_the_lock_timeout() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
