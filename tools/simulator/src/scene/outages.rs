@@ -87,7 +87,7 @@ pub fn through_returning_worker(world: &mut World) -> Result<String> {
 /// The gateway is done without between sending its change and hearing that it has committed.
 pub fn completion_at_returning_worker(world: &mut World) -> Result<String> {
     raise_bound(world)?;
-    let (mut unknown, mut edition) = (0, 1);
+    let (mut unknown, mut completed, mut edition) = (0, 0, 1);
     // Some of these pauses fall between its check and its commit request.
     for lead in (0..40).step_by(2).chain(39..100) {
         edition += 1;
@@ -103,6 +103,7 @@ pub fn completion_at_returning_worker(world: &mut World) -> Result<String> {
             error.downcast_ref().and_then(tokio_postgres::Error::code) == Some(&in_doubt)
         }));
         if succeeds(outcome, &[SqlState::CANNOT_CONNECT_NOW, in_doubt])? {
+            completed += 1;
             succeeds(execute(world, 0, &read(edition)), &[SqlState::CANNOT_CONNECT_NOW])?;
         }
         keep_with_the_log(world, &[0, 1, 2, 3]);
@@ -110,7 +111,8 @@ pub fn completion_at_returning_worker(world: &mut World) -> Result<String> {
         world.run_for(500);
     }
     ensure!(unknown > 0, "no change was under way when its gateway was cut off");
-    Ok(format!("{unknown} changes were left in doubt"))
+    ensure!(completed > 0, "every cut came before its change was complete");
+    Ok(format!("{unknown} changes were left in doubt, and {completed} completed"))
 }
 
 pub fn after_lost_excuse(world: &mut World) -> Result<String> {
