@@ -36,6 +36,11 @@ impl Refusal {
         Refusal::Rejected(Error::new(SqlState::QUERY_CANCELED, "the write was withdrawn"))
     }
 
+    /// That of a declaration on a version of the catalog that another has ended.
+    pub fn overtaken() -> Refusal {
+        Refusal::Rejected(Error::new(SqlState::SERIALIZATION_FAILURE, "the catalog has changed"))
+    }
+
     /// That of a transaction whose locks the leader no longer has.
     pub fn lost_locks() -> Refusal {
         let error = Error::new(SqlState::SERIALIZATION_FAILURE, "the transaction lost its locks")

@@ -2,7 +2,7 @@
 //!
 //! Running again is enough among equals. But a statement that reads a whole table loses to any write of it, and
 //! under steady traffic would never commit. So one that keeps losing takes [read locks](Purpose::Read). The same
-//! goes for a migration and a load, whether they lose to a row or to a change of the catalog.
+//! goes for a migration and a load, which also lock the catalog, from their first loss on.
 //!
 //! No client may use that to stop others. The locks have a term, and it is short unless the role could write those
 //! tables itself. A statement that is too slow for the term that it may have fails in the end.
@@ -69,6 +69,7 @@ struct Record {
     losses: u32,
     waits: u32,
     needs_row_locks: bool,
+    has_catalog_lock: bool,
     /// How often it has taken read locks, and when the last ones end.
     read_locks: Option<(u32, Instant)>,
     /// The keys that a client's transaction last lost with.
@@ -93,7 +94,7 @@ impl Contention {
 
     /// Whether it has taken read locks.
     pub fn has_read_locks(&self) -> bool {
-        self.record.read_locks.is_some()
+        self.record.read_locks.is_some() || self.record.has_catalog_lock
     }
 
     /// Whether its commit requests must come from itself, and not along with those of others.
@@ -167,6 +168,7 @@ impl Contention {
         let declares = commit_request.base().is_some();
         let reads =
             self.is_due(&commit_request, (run, retry)).then(|| commit_request.reads.clone());
+        let sent = Instant::now();
         let verdict = submit(commit_request).await;
         let at = match &verdict {
             Err(Refusal::Locked(_)) => return verdict,
@@ -185,11 +187,15 @@ impl Contention {
             }
         };
         self.record.losses += 1;
-        if let Some(reads) = reads {
+        let is_overtaken = matches!(verdict, Err(Refusal::Rejected(_)));
+        if let Some(reads) = reads.filter(|reads| !reads.is_empty() || !declares) {
             if retry == Retry::Clients {
                 self.note_keys(&reads, &stream.head().state.catalog);
             }
             let locked = self.lock_reads((&reads, declares), run, (stream, guard));
+            Box::pin(locked).await.map_err(Refusal::Rejected)?;
+        } else if is_overtaken || self.record.has_catalog_lock {
+            let locked = self.lock_catalog((run, sent.elapsed()), (stream, guard));
             Box::pin(locked).await.map_err(Refusal::Rejected)?;
         }
         if retry == Retry::Clients {
@@ -232,7 +238,7 @@ impl Contention {
         let losses = self.record.losses;
         let is_due = match retry {
             Retry::Ours if losses >= NARROW_LOSSES || run * (losses + 1) > MAX_WASTED => true,
-            _ if losses < WIDE_LOSSES => self.has_read_locks(),
+            _ if losses < WIDE_LOSSES => self.record.read_locks.is_some(),
             Retry::Ours | Retry::Clients => is_wide(),
         };
         if is_due && self.is_read_committed && !self.record.needs_row_locks {
@@ -240,6 +246,22 @@ impl Contention {
             return false;
         }
         is_due
+    }
+
+    /// Takes or keeps its place among the changes of the schema, which go in the order of their first losses. The place
+    /// must outlast its next `run`, and a wait for the log like the last one.
+    async fn lock_catalog(
+        &mut self,
+        (run, waited): (Duration, Duration),
+        (stream, guard): (&Stream, &Guard),
+    ) -> Result<()> {
+        self.record.has_catalog_lock = true;
+        let lock = read_lock(Resource::Catalog, LockStrength::Share);
+        let term = 2 * (run + waited.min(SHORT_TERM)) + SHORT_TERM;
+        self.locker(stream)
+            .take_brief((vec![lock], term), Default::default(), guard)
+            .await
+            .map(drop)
     }
 
     /// Locks `reads`, and the catalog if it `declares`, for another run like one that took `run`. Returns when the

@@ -4,6 +4,7 @@ mod commits;
 mod following;
 mod outages;
 mod precedence;
+mod slow_log;
 mod time;
 
 use std::cell::Cell;
@@ -133,6 +134,8 @@ pub enum Scene {
     DivergedWorker,
     /// A leader that nobody can connect to gives way to another.
     DeafLeader,
+    /// With the leader dead, a follower's disk slow and a dozen clients sending DDL, a small migration ends soon.
+    MigrationsOnASlowLog,
 }
 
 impl Scene {
@@ -146,10 +149,10 @@ impl Scene {
 
     fn adjust(self, shape: Shape, seed: u64) -> Shape {
         let shape = Shape {
-            voters: if matches!(self, Scene::ClockJumps) && seed.is_multiple_of(2) {
-                1
-            } else {
-                shape.voters
+            voters: match self {
+                Scene::ClockJumps if seed.is_multiple_of(2) => 1,
+                Scene::MigrationsOnASlowLog => 3,
+                _ => shape.voters,
             },
             // One of three has every shard, so the log can go on with it alone.
             workers: if matches!(self, Scene::ChangeAfterLostExcuse) { 3 } else { 4 },
@@ -214,6 +217,7 @@ impl Scene {
             Scene::RolledBackLog => crate::rollback::rolled_back_log(world),
             Scene::DivergedWorker => crate::rollback::diverged_worker(world),
             Scene::DeafLeader => deaf_leader(world),
+            Scene::MigrationsOnASlowLog => slow_log::migrations(world),
         }
     }
 }

@@ -114,6 +114,11 @@ fn the_copy_of_a_column_waits_for_a_writer_whose_worker_is_marked_down() {
 }
 
 #[test]
+fn a_small_migration_ends_soon_on_a_slow_log_that_many_others_use() {
+    simulate(&["0..2", "--scene", "migrations-on-a-slow-log"]);
+}
+
+#[test]
 fn a_transaction_keeps_its_locks_under_a_new_leader() {
     simulate(&["0..2", "--scene", "locks-across-leaders"]);
 }

@@ -484,6 +484,7 @@ impl Stream {
         };
         let bytes = commit_request.changes.len() * TYPICAL_ROW_BYTES;
         let size = CommitRequestSize::counting(&commit_request);
+        let (id, base) = (commit_request.id, commit_request.base());
         let envelope =
             process(&shared.host, bytes, move || Envelope::new(&commit_request, born)).await;
         let envelope = Envelope { head: Some(head), ..envelope };
@@ -491,6 +492,9 @@ impl Stream {
         size.check(&self.head().state.placement).map_err(Refusal::Rejected)?;
         tokio::select! {
             biased;
+            Some(()) = async { Box::pin(shared.overtaken(id, base?, head.position)).await } => {
+                Err(Refusal::overtaken())
+            }
             verdict = shared.insist(envelope, stop) => verdict,
             () = shared.out_of_touch() => Err(Refusal::Unknown),
         }
@@ -524,6 +528,20 @@ impl Shared {
                 Err(_) => {}
             }
         }
+    }
+
+    /// Gives `Some` once the stream shows that another entry has ended the catalog's version `base`. The declaration `id`,
+    /// which was first sent after `position`, can then never take effect. Its refusal would take one more commit to come.
+    async fn overtaken(&self, id: CommitRequestId, base: u64, position: Position) -> Option<()> {
+        let mut step = self.window.at(position)?;
+        while step.state.catalog.version() <= base {
+            self.window.wait_for(step.position.next()).await;
+            let next = self.window.at(step.position.next())?;
+            // A step from which the window has started over has no entry.
+            self.window.at(step.position)?;
+            step = next;
+        }
+        (!step.entry.ids.contains(&id)).then_some(())
     }
 
     async fn out_of_touch(&self) {

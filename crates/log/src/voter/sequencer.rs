@@ -5,7 +5,7 @@
 //! in, and a proposal is void anywhere but at the position that it was checked for. After any
 //! surprise the sequencer drops its tickets, which their workers send again, and starts afresh.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use openraft::impls::ProgressResponder;
@@ -23,6 +23,8 @@ use crate::encoded::{Encoded, process};
 use crate::protocol::{Refusal, Ticket, Verdict};
 
 const ENTRIES_IN_FLIGHT: usize = 8;
+/// Commands are counted apart. They cannot share an entry, so on a slow log a few migrations would fill every place.
+const COMMANDS_IN_FLIGHT: usize = 32;
 
 /// While writes wait for the workers, this is how often to look whether they still must.
 const PACE_INTERVAL: Duration = Duration::from_millis(10);
@@ -44,6 +46,8 @@ pub struct Sequencer<'a> {
     checker: Arc<Mutex<Checker>>,
     /// Each gives out the verdicts of one entry and counts them, or gives `None` if it did not commit in its place.
     in_flight: FuturesOrdered<BoxFuture<'static, Option<usize>>>,
+    /// Whether each of those is a command's.
+    are_commands: VecDeque<bool>,
     last_proposed: Instant,
     polls: LockPolls,
 }
@@ -68,6 +72,7 @@ impl<'a> Sequencer<'a> {
             leadership,
             checker,
             in_flight: FuturesOrdered::new(),
+            are_commands: VecDeque::new(),
             last_proposed: Instant::now(),
             polls: LockPolls::default(),
         })
@@ -78,12 +83,14 @@ impl<'a> Sequencer<'a> {
         // The time of the last entry may be from before an outage.
         self.propose(Vec::new(), self.leadership.policy().floor).await?;
         self.in_flight.next().await??;
+        self.are_commands.clear();
         // Writes that wait for the disks. Other entries go on, since they may be what makes room.
         let mut held = Vec::new();
         let (mut next, mut last_paced) = (NextEntry::default(), Instant::now());
         loop {
             let policy = self.leadership.policy();
-            let has_room = self.in_flight.len() < ENTRIES_IN_FLIGHT;
+            let commands = self.are_commands.iter().filter(|&&it| it).count();
+            let has_room = self.in_flight.len() - commands < ENTRIES_IN_FLIGHT;
             if has_room && !held.is_empty() && self.leadership.can_store(&held) {
                 self.propose(std::mem::take(&mut held), policy.floor).await?;
                 continue;
@@ -95,10 +102,11 @@ impl<'a> Sequencer<'a> {
             let tickets = tokio::select! {
                 biased;
                 Some(verdicts) = self.in_flight.next() => {
+                    self.are_commands.pop_front();
                     next.expect(verdicts?, Instant::now());
                     continue;
                 }
-                ticket = queues.commands.recv(), if has_room => vec![ticket?],
+                ticket = queues.commands.recv(), if commands < COMMANDS_IN_FLIGHT => vec![ticket?],
                 ticket = queues.writes.recv(), if !next.is_full() => {
                     let has_lock_waiters = self.checker.lock().has_lock_waiters();
                     next.add(ticket?, has_lock_waiters);
@@ -133,6 +141,7 @@ impl<'a> Sequencer<'a> {
         self.last_proposed = Instant::now();
         let (envelopes, senders): (Vec<_>, Vec<oneshot::Sender<Verdict>>) =
             tickets.into_iter().map(|ticket| (ticket.envelope, ticket.verdict)).unzip();
+        self.are_commands.push_back(envelopes.iter().any(|envelope| envelope.has_commands));
         let bytes = envelopes.iter().map(|envelope| envelope.commit_request.size()).sum();
         let (checker, history) = (self.checker.clone(), member.ledger.history().await);
         let now = self.leadership.now();
