@@ -30,7 +30,8 @@
 //!   So will either error of a few statements with two faults: see `oracle::same_error`.
 //!
 //! A history is *undecided*, and judged only up to that point, if PostgreSQL cannot run one of its
-//! statements, as when it will not alter a table whose rows await a deferred check.
+//! statements, as when it will not alter a table whose rows await a deferred check. So is one with a statement
+//! that read its rows before it waited for a lock, if no one place explains both.
 //!
 //! The same seed gives the same steps as long as it gets the same replies, which races can change.
 //! So a failure is reported as a script, made as short as possible, that can be played again.

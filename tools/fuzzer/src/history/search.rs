@@ -22,7 +22,7 @@ use super::oracle::{
 };
 use super::record::{Transaction, is_refused, overlap};
 use super::reply::Reply;
-use super::script::{Kind, is_load};
+use super::script::{Kind, is_load, locks_rows};
 use super::session::Exchange;
 use super::tally::{Failure, Tally, is_ignored};
 
@@ -112,8 +112,11 @@ fn items(transactions: &[Transaction]) -> Vec<Item> {
         let (life, last) = (transaction.life(), transaction.last());
         if transaction.is_block() && transaction.is_read_committed {
             for (at, it) in transaction.statements.iter().enumerate() {
-                let role = if it.is_plain_query() { Role::Query(at) } else { Role::Statement(at) };
-                add(role, it.sent..it.answered);
+                let is_free = it.is_plain_query() && !meets_exclusive_lock(it, transactions);
+                add(
+                    if is_free { Role::Query(at) } else { Role::Statement(at) },
+                    it.sent..it.answered,
+                );
             }
             continue;
         } else if transaction.is_writer() {
@@ -133,6 +136,13 @@ fn items(transactions: &[Transaction]) -> Vec<Item> {
     }
     items.sort_by_key(|item| item.window.end);
     items
+}
+
+/// Whether `query` ran beside a statement that its lock on a relation would hold up, if it were placed first.
+fn meets_exclusive_lock(query: &Exchange, all: &[Transaction]) -> bool {
+    let excludes = |sql: &str| Kind::of(sql) == Kind::Ddl || sql.starts_with("TRUNCATE");
+    let time = query.sent..query.answered;
+    all.iter().any(|it| overlap(&it.life(), &time) && it.texts().any(excludes))
 }
 
 fn is_late_error(all: &[Transaction], transaction: &Transaction, at: usize) -> bool {
@@ -343,19 +353,6 @@ impl Search<'_> {
             *tally.undecided.entry(why.into()).or_default() += 1;
             return;
         }
-        // Such a block is one item, so PostgreSQL never has its locks while another statement runs.
-        let holds_unseen_locks = |other: &Transaction| {
-            other.session != transaction.session
-                && other.is_block()
-                && !other.is_read_committed
-                && !other.is_audit()
-                && overlap(&other.life(), &(ours.sent..ours.answered))
-        };
-        if ours.reply.code() == Some(WOULD_WAIT) && self.transactions.iter().any(holds_unseen_locks)
-        {
-            *tally.undecided.entry("NOWAIT met a serializable block".into()).or_default() += 1;
-            return;
-        }
         // One that has waited read its rows before the holder ended, and got its locks after. No one place has both.
         let ends_meanwhile = |other: &Transaction| {
             other.session != transaction.session
@@ -363,7 +360,17 @@ impl Search<'_> {
                 && other.last().sent < ours.answered
                 && ours.sent < other.last().answered
         };
-        if self.waiters.contains(&self.furthest) && self.transactions.iter().any(ends_meanwhile) {
+        // PostgreSQL locks the parent of a deferred key only at the commit, and Weir at the write. So a statement that
+        // waited for that lock is placed before the commit, and is then in its way.
+        let waits_for_ours = |other: &Transaction| {
+            let spans = |it: &Exchange| it.sent < ours.sent && ours.sent < it.answered;
+            other.is_block() && other.statements.iter().any(|it| spans(it) && locks_rows(&it.sql))
+        };
+        let has_waiter =
+            ours.kind() == Kind::Commit && self.transactions.iter().any(waits_for_ours);
+        if self.waiters.contains(&self.furthest)
+            && (has_waiter || self.transactions.iter().any(ends_meanwhile))
+        {
             *tally.undecided.entry("a statement waited for a lock".into()).or_default() += 1;
             return;
         }

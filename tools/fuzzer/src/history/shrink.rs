@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use itertools::Itertools;
 
-use super::script::{Kind, SESSIONS, Script, Step};
+use super::script::{Kind, SESSIONS, SET_READ_COMMITTED, Script, Step};
 use super::{Failure, Tester};
 
 struct Shrinker<'a> {
@@ -69,7 +69,11 @@ impl Shrinker<'_> {
     /// Takes some steps out of the failure, if it recurs without them and there is time to see.
     fn try_without(&mut self, is_cut: impl Fn(usize, &Step) -> bool) -> Result<bool> {
         let all = &self.failure.script.steps;
-        let kept = all.iter().enumerate().filter(|(at, step)| !is_cut(*at, step));
+        // The judge knows the locks only of transactions at `READ COMMITTED`, so none may lose that level.
+        let is_needed =
+            |step: &Step| matches!(step, Step::Send { sql, .. } if sql == SET_READ_COMMITTED);
+        let kept =
+            all.iter().enumerate().filter(|(at, step)| is_needed(step) || !is_cut(*at, step));
         let steps = kept.map(|(_, step)| step.clone()).collect_vec();
         if steps.len() == all.len() || Instant::now() >= self.deadline {
             return Ok(false);
