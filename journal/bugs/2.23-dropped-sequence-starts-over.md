@@ -10,6 +10,6 @@ it stored duplicates.
 **Fix.** It keeps the 256 that were dropped last. The leader refuses to reserve from, or restart, one that is neither in the catalog nor among those,
 and the draw gets `42P01`.
 
-**Test.** `crates/weir/tests/migrations/commits.rs`: `a_dropped_sequence_never_starts_over`.
+**Test.** `crates/weir/tests/migrations/waits.rs`: `a_sequence_that_is_being_dropped_never_starts_over`.
 
 **Cost.** The cluster's state has another encoding, so the versions of the log, the store and the node protocol are raised.

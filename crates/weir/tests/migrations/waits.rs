@@ -592,6 +592,29 @@ fn behind_a_row(cluster: &Cluster, statements: &'static str) -> Result<JoinHandl
 }
 
 #[test]
+fn a_sequence_that_is_being_dropped_never_starts_over() -> Result<()> {
+    let cluster = cluster()?;
+    let mut writer = connect(&cluster, 0)?;
+    writer.batch_execute(
+        "CREATE SEQUENCE s; CREATE TABLE invoices (id int PRIMARY KEY, n bigint DEFAULT nextval('s'));
+         INSERT INTO invoices (id) VALUES (1)",
+    )?;
+    // More have come and gone than the cluster remembers.
+    for verb in ["CREATE", "DROP"] {
+        writer.batch_execute(&String::from_iter(
+            (0..260).map(|n| format!("{verb} SEQUENCE s{n};")),
+        ))?;
+    }
+    writer.batch_execute("BEGIN; INSERT INTO invoices VALUES (2, -1)")?;
+    let migration = Migrating::start(&cluster, &["DROP SEQUENCE s CASCADE"])?;
+    assert_eq!(migration.conduct, "waits");
+    writer.batch_execute("INSERT INTO invoices (id) VALUES (3); COMMIT")?;
+    assert_eq!(migration.end(), "ok");
+    assert_eq!(rows(&mut writer, "SELECT n FROM invoices ORDER BY id")?, "1 -1 2");
+    Ok(())
+}
+
+#[test]
 fn a_long_default_does_not_make_an_open_write_too_large() -> Result<()> {
     let cluster = cluster()?;
     let mut writer = connect(&cluster, 0)?;
