@@ -12,7 +12,7 @@ Each change bears mainly on one level, so those rates show it nearly by itself. 
 
 | | Before | After |
 |---|--:|--:|
-| **A refresh looks in the stream's window first** (`txn/src/unchanged.rs`). If no change between the two snapshots has a key that was read, the leader is not asked. Any doubt goes to the leader as before, and so does the commit | 1,016 | 1,663 |
+| **A refresh looks in the stream's window first** (`txn/src/recent.rs`). If no change between the two snapshots has a key that was read, the leader is not asked. Any doubt goes to the leader as before, and so does the commit | 1,016 | 1,663 |
 | **At `READ COMMITTED`, a write by key takes its grant for its proof.** It runs on the worker's head, and stands only if it has succeeded and has locked all that it read. Otherwise it runs again after a proof | 950 | 1,797 |
 
 The second is only for statements with no `RETURNING`. A deposed leader can still grant a lock, and though that transaction can never commit, its client would have seen an old row.

@@ -27,6 +27,7 @@ pub mod outcome;
 pub mod pins;
 mod prefetch;
 pub mod queries;
+mod recent;
 pub mod refresh;
 pub mod relation_locks;
 mod reread;
@@ -39,7 +40,6 @@ pub mod statement;
 #[doc(hidden)]
 pub mod testing;
 pub mod traffic;
-mod unchanged;
 pub mod workspace;
 pub mod writes;
 

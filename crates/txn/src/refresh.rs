@@ -8,7 +8,7 @@ use weir_types::{Result, TableId};
 
 use crate::follow::concurrent_change;
 use crate::locks::Locker;
-use crate::unchanged::is_unchanged;
+use crate::recent::is_unchanged;
 use crate::workspace::Workspace;
 
 /// How often a statement or a commit is refreshed because no replica has its snapshot any more.

@@ -25,6 +25,7 @@ use crate::locks::{LockMark, Locker};
 use crate::outcome::{Outcome, Rows, Tag};
 use crate::pins::Pin;
 use crate::prefetch::{Prefetched, Prefetcher};
+use crate::recent::just_written;
 use crate::schema::footprint::Footprint;
 use crate::schema::phases::{difference, written};
 use crate::statement::Binding;
@@ -88,6 +89,8 @@ impl Workspace {
         self.overwritten.take();
         self.snapshot = StoreAt::new(worker, step, *purpose, grant.clone());
         self.snapshot.has_shown_schema.store(shown.is_some(), Ordering::Relaxed);
+        let has_locks = self.locker.as_ref().is_some_and(Locker::is_in_transaction);
+        self.snapshot.follows_a_grant.store(has_locks, Ordering::Relaxed);
         if let Some(shown) = shown {
             self.snapshot.stand_in.get_or_init(|| (catalog.clone(), shown));
         }
@@ -398,6 +401,8 @@ struct StoreAt {
     grant: MemoryGrant,
     prefetched: OnceLock<Prefetched>,
     has_shown_schema: AtomicBool,
+    /// Whether a transaction with locks has moved here. It may be about to read what their last holders have just written.
+    follows_a_grant: AtomicBool,
     /// A catalog that the transaction has moved on to, and the older one that the system tables show in its place.
     stand_in: OnceLock<(Arc<Catalog>, Arc<Catalog>)>,
     pin: Pin,
@@ -420,6 +425,7 @@ impl StoreAt {
             grant,
             prefetched,
             has_shown_schema: AtomicBool::new(false),
+            follows_a_grant: AtomicBool::new(false),
             stand_in: OnceLock::new(),
             pin,
             share: OnceLock::new(),
@@ -477,7 +483,10 @@ impl Snapshot for StoreAt {
     fn at_hand(&self, range: &Range) -> Option<Prefix> {
         self.share.get().is_none().then_some(())?;
         let prefetched = self.prefetched.get().and_then(|rows| rows.answer(range));
-        prefetched.or_else(|| self.worker.views().cell(range, self.step.position))
+        prefetched.or_else(|| self.worker.views().cell(range, self.step.position)).or_else(|| {
+            self.follows_a_grant.load(Ordering::Relaxed).then_some(())?;
+            just_written(range, &self.step, self.worker.stream())
+        })
     }
 
     fn prefetch(&self, heads: weir_plan::Heads) {

@@ -414,3 +414,44 @@ fn a_batch_that_has_been_answered_in_part_keeps_its_rivals_waiting() {
     sessions.play("b: UPDATE t SET n = n + 1 WHERE id = 1 => UPDATE 1");
     assert_eq!(outcome(&sessions.clients[0].exchange(&rest, 1)), "UPDATE 1");
 }
+
+/// PostgreSQL takes that lock only at the commit.
+#[test]
+fn the_parent_of_a_deferred_key_is_locked_from_the_write_on() {
+    on_weir(
+        &[READ_COMMITTED, SERIALIZABLE],
+        "a: DROP TABLE child
+         a: CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES t INITIALLY DEFERRED)
+         a: BEGIN; INSERT INTO child VALUES (1, 1)
+         b: BEGIN; SELECT id FROM t WHERE id = 1 FOR UPDATE  => waits
+         a: COMMIT => COMMIT
+         b: => (1)
+         b: DELETE FROM t WHERE id = 1
+         b: COMMIT => 23503",
+    );
+}
+
+/// It takes the row from the log's last entries, if that is there.
+#[test]
+fn the_next_holder_of_a_key_finds_whatever_the_last_has_left_there() {
+    let script = |(work, outcome): (&str, &str)| {
+        format!(
+            "a: BEGIN; {work}
+             b: BEGIN; SELECT n, name FROM t WHERE id = 1 FOR UPDATE  => waits
+             a: COMMIT
+             b: => {outcome}
+             b: SELECT n FROM t WHERE id = 3 => (0)"
+        )
+    };
+    let delete = "DELETE FROM t WHERE id = 1";
+    let cases = [
+        (
+            "UPDATE t SET n = id + 4 WHERE id < 3; INSERT INTO child VALUES (1, 2), (3, 2)",
+            "(5, one)",
+        ),
+        (delete, "SELECT 0"),
+        ("UPDATE t SET id = 9 WHERE id = 1", "SELECT 0"),
+        (&format!("{delete}; UPDATE t SET id = 1 WHERE id = 2"), "(0, two)"),
+    ];
+    on_weir(&[READ_COMMITTED, SERIALIZABLE], &cases.map(script).join("\n\n"));
+}
