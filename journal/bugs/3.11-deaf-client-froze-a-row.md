@@ -9,5 +9,5 @@ in a row's line heeded neither a cancel nor a timeout.
 
 **Fix.** Work is polled for as long as a flush lasts. A write that is still waiting in a line leaves it when it is stopped.
 
-**Test.** `crates/postgres/src/wire.rs`, `work_goes_on_while_its_client_does_not_read`, and `crates/weir/tests/sessions/harm.rs`,
+**Test.** `crates/postgres/src/wire/tests.rs`, `work_goes_on_while_its_client_does_not_read`, and `crates/weir/tests/sessions/harm.rs`,
 `a_write_that_waits_in_a_rows_line_can_time_out`
