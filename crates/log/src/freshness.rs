@@ -12,8 +12,10 @@
 //! Requests wait at each level for the leader's next round, so one round proves the whole tree and
 //! depth adds nothing but the network's delay to a proof's age.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{collections::VecDeque, time::Duration};
 
+use futures::FutureExt;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use weir_net::Host;
@@ -91,11 +93,12 @@ pub struct Proofs {
     /// Ascending in both uptime and position.
     recent: watch::Sender<VecDeque<Proof>>,
     demand: Notify,
+    demands: AtomicUsize,
 }
 
 impl Proofs {
     pub fn new(host: Host) -> Proofs {
-        Proofs { host, recent: watch::Sender::default(), demand: Notify::new() }
+        Proofs { host, recent: watch::Sender::default(), demand: Notify::new(), demands: 0.into() }
     }
 
     pub fn add(&self, mut proof: Proof) {
@@ -185,7 +188,19 @@ impl Proofs {
 
     /// Asks for a round to begin without waiting for the periodic one.
     pub fn demand(&self) {
+        self.demands.fetch_add(1, Relaxed);
         self.demand.notify_one();
+    }
+
+    /// About how many demands have been made since they were last [taken](Self::take_demands).
+    pub fn demands(&self) -> usize {
+        self.demands.load(Relaxed)
+    }
+
+    /// Notes that a round is about to begin, which meets all the demands so far.
+    pub fn take_demands(&self) {
+        self.demands.store(0, Relaxed);
+        self.demanded().now_or_never();
     }
 
     /// Waits for a demand. All those made during a round are met by the next.

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::Shared;
 use crate::freshness::Moment;
-use crate::protocol::{AskTerm, ReadIndex};
+use crate::protocol::{AskTerm, Confirmed, ReadIndex};
 
 /// A voter that has stalled delays one proof by this much.
 const TIMEOUT: Duration = Duration::from_millis(25);
@@ -32,15 +32,15 @@ pub(super) struct Quorum {
 }
 
 impl Shared {
-    /// Tries to add a proof that is begun now. Says whether it has.
-    pub(super) async fn prove_by_quorum(&self, quorum: &mut Quorum) -> bool {
+    /// Tries for a proof that is begun now. Its requests have been made by the time that it first waits.
+    pub(super) async fn ask_quorum(&self, quorum: &mut Quorum) -> Option<(Moment, Confirmed)> {
         let (state, now) = (self.window.head().state.clone(), Instant::now());
         let (term, voters) = (state.lineage.term(), &state.voters);
-        let Some(leader) = voters.holder(term.seat as usize) else { return false };
+        let leader = voters.holder(term.seat as usize)?;
         if self.parent.borrow().as_ref() != Some(leader)
             || quorum.paused.is_some_and(|(_, until)| now < until)
         {
-            return false;
+            return None;
         }
         let (seats, until) =
             quorum.chosen.take().filter(|it| now < it.1).unwrap_or_else(|| {
@@ -63,11 +63,10 @@ impl Shared {
             self.endpoint.call(leader, ReadIndex { term, roster: voters.version() }, TIMEOUT);
         if let (Ok(Some(proof)), Some(agreed)) = futures::future::join(index, followers).await {
             *quorum = Quorum { chosen: Some((agreed, until)), paused: None };
-            self.accept_proof(sent, &proof);
-            return true;
+            return Some((sent, proof));
         }
         let pause = quorum.paused.map_or(MIN_PAUSE, |(last, _)| (last * 2).min(MAX_PAUSE));
         quorum.paused = Some((pause, Instant::now() + pause));
-        false
+        None
     }
 }

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::future::join;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -25,8 +25,9 @@ const MIN_INTERVAL: Duration = Duration::from_millis(50);
 /// go up in the same round of proofs, and do not grow a round older at every level.
 const GATHERING: Duration = Duration::from_millis(12);
 /// A proof costs several reads' time. So one that is demanded lets the tasks that are ready go first, at most so many
-/// times, for as long as more of them demand it.
+/// times, for as long as more of them demand it, and until so many have.
 const GATHERING_ROUNDS: usize = 4;
+const ENOUGH_DEMANDS: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(15);
 /// Commit requests pause that long again for every so many of their bytes.
 const RETRY_BYTES: usize = 4 << 20;
@@ -95,17 +96,29 @@ impl Shared {
     }
 
     pub(super) async fn confirm_on_demand(self: Arc<Self>) {
-        let mut quorum = Quorum::default();
+        let (mut quorum, mut arrived) = (Quorum::default(), None);
         loop {
-            self.proofs.demanded().await;
-            self.urgent_proofs.inc();
-            for _ in 0..GATHERING_ROUNDS {
-                yield_now().await;
-                if self.proofs.demanded().now_or_never().is_none() {
-                    break;
+            let mut accept = || arrived.take().map(|(sent, proof)| self.accept_proof(sent, &proof));
+            if self.proofs.demands() < ENOUGH_DEMANDS || self.has_reports_waiting() {
+                accept();
+                self.proofs.demanded().await;
+                for _ in 0..GATHERING_ROUNDS {
+                    let before = self.proofs.demands();
+                    yield_now().await;
+                    if !(before + 1..ENOUGH_DEMANDS).contains(&self.proofs.demands()) {
+                        break;
+                    }
                 }
             }
-            if !self.has_reports_waiting() && self.prove_by_quorum(&mut quorum).await {
+            self.proofs.take_demands();
+            self.urgent_proofs.inc();
+            // The requests leave ahead of the reads that the last proof wakes, and travel while those are served.
+            let ask = async {
+                (!self.has_reports_waiting()).then_some(())?;
+                self.ask_quorum(&mut quorum).await
+            };
+            (arrived, _) = join(ask, async { accept() }).await;
+            if arrived.is_some() {
                 continue;
             }
             let call = async |parent| self.confirm(&parent, true, HOLD + MAX_SLACK).await;
