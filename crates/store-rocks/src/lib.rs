@@ -18,6 +18,7 @@ mod manifest;
 mod obsolete;
 mod options;
 mod parcel;
+mod preload;
 mod resident;
 mod scratch;
 mod snapshot;
@@ -43,6 +44,7 @@ use self::level_zero::LevelZero;
 use self::obsolete::Obsolete;
 use self::options::{MEMTABLES, Sizes, memtable_bytes, options};
 use self::parcel::RocksParcel;
+use self::preload::Preload;
 use self::scratch::ScratchFile;
 use self::snapshot::RocksSnapshot;
 use self::warming::{Warming, has_idle_memory};
@@ -80,6 +82,7 @@ pub struct RocksEngine {
     stored_bytes: AtomicU64,
     obsolete: Obsolete,
     warming: Mutex<Warming>,
+    preload: Mutex<Preload>,
     level_zero: Arc<LevelZero>,
 }
 
@@ -94,6 +97,7 @@ impl RocksEngine {
         let flush_bytes = sizes.memtable_bytes + max_batch_bytes as u64;
         let generations = Arc::new(Generations::open(root, options.clone(), flush_bytes)?);
         let large_value_bytes = memtable_bytes(memory_bytes) as usize / 2;
+        let stored_bytes = generations.current().property(properties::LIVE_SST_FILES_SIZE).into();
         Ok(Self {
             options,
             sizes,
@@ -101,9 +105,10 @@ impl RocksEngine {
             max_batch_bytes,
             large_value_bytes,
             cached: Mutex::default(),
-            stored_bytes: AtomicU64::default(),
+            stored_bytes,
             obsolete: Obsolete::default(),
             warming: Mutex::default(),
+            preload: Mutex::default(),
             level_zero: Arc::default(),
         })
     }
@@ -288,7 +293,9 @@ impl Engine for RocksEngine {
     fn warm(&self) -> bool {
         let generation = self.generation();
         let files = || tombstones::files(&generation).map(|file| (file.name, file.size as u64));
-        has_idle_memory() && self.warming.lock().advance(&generation.directory.path, files()) > 0
+        self.preload.lock().advance(&generation)
+            || has_idle_memory()
+                && self.warming.lock().advance(&generation.directory.path, files()) > 0
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot> {

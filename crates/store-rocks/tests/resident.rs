@@ -152,3 +152,29 @@ fn rows_that_have_been_read_are_not_sought_in_rocksdb_even_after_writes() {
     assert_eq!(counts.metric(PerfMetric::UserKeyComparisonCount), 0);
     assert!(engine.resize_cache(10 << 10) <= Some(10 << 10));
 }
+
+#[test]
+fn a_store_that_fits_is_made_resident_as_it_opens_and_a_larger_one_is_not() {
+    let root = tempfile::tempdir().unwrap();
+    let key = |n: u32| [&[0, 0, 1, n as u8 % 3, 0, n as u8 % 2, 4][..], &n.to_be_bytes()].concat();
+    let (engine, mut batch) = (RocksEngine::open(root.path(), MEMORY).unwrap(), Batch::default());
+    (0..50_000).for_each(|number| batch.push(Write::Put(&key(number), &[7; 40])));
+    engine.write(&batch).and_then(|()| engine.flush()).unwrap();
+    drop(engine);
+
+    let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
+    let resident_within = |room| {
+        engine.resize_cache(room);
+        while engine.warm() {}
+        engine.resize_cache(room).unwrap()
+    };
+    assert_eq!(resident_within(64 << 10), 0);
+    assert!(resident_within(16 << 20) > 0);
+    set_perf_stats(PerfStatsLevel::EnableCount);
+    let (snapshot, mut counts) = (engine.snapshot(), PerfContext::default());
+    counts.reset();
+    for number in 0..60_000 {
+        assert_eq!(snapshot.get(&key(number)).unwrap(), (number < 50_000).then(|| vec![7; 40]));
+    }
+    assert_eq!(counts.metric(PerfMetric::UserKeyComparisonCount), 0);
+}

@@ -300,6 +300,8 @@ impl Replica {
 
     /// It takes at most half of the disk's time.
     async fn warm_engine(self: Arc<Self>) {
+        // By then its cache has been given room.
+        sleep(UPKEEP_INTERVAL).await;
         loop {
             let (engine, began) = (self.engine.clone(), Instant::now());
             let has_read = self.host.blocking(move || engine.warm()).await;

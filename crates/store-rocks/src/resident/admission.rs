@@ -54,6 +54,11 @@ impl Admission {
         (bytes < room).then_some(Extent::Around)
     }
 
+    /// Whether rows that nobody has asked for are worth loading.
+    pub fn invites_preloading(&self, bytes: usize) -> bool {
+        self.could_hold_most() && self.of_scan(bytes).is_some()
+    }
+
     /// Whether the rows in use may not all fit, while `bytes` are resident.
     pub fn is_short_of_room(&self, bytes: usize) -> bool {
         self.stored_bytes.load(Relaxed).max(2 * bytes) >= self.limit_bytes.load(Relaxed)

@@ -127,7 +127,7 @@ pub trait Engine: Send + Sync {
     fn resize_cache(&self, _bytes: usize) -> Option<usize> {
         None
     }
-    /// Reads some of the disk into memory that the machine has no other use for, and says whether it did. It may block.
+    /// Reads some of the disk into memory that nothing else has a use for, and says whether it did. It may block.
     fn warm(&self) -> bool {
         false
     }
