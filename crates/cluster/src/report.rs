@@ -35,6 +35,8 @@ pub struct Report {
     pub disk_stalled: bool,
     /// A way of reading a view whose reads keep failing there.
     pub failing_reader: Option<ReaderId>,
+    /// It has just started, and is copying another worker's cache.
+    pub warming: bool,
     /// The largest commit request that its memory can hold: see [`Placement::least_capacity`].
     pub capacity_bytes: u64,
     /// Whether other workers answer it.

@@ -154,6 +154,13 @@ impl Status {
                 member.address
             ));
         }
+        let is_warming =
+            |it: &&Member| reports.recent(&it.address, now).is_some_and(|it| it.warming);
+        for Member { address, .. } in placement.workers.values().filter(is_warming) {
+            status.add_problem(format!(
+                "worker {address} has just started, and is warming its cache"
+            ));
+        }
         status
     }
 

@@ -106,6 +106,11 @@ impl<K: Weigh + Hash + Eq, V: Weigh> Cache<K, V> {
         }
     }
 
+    /// The section with this number, if there are so many.
+    pub fn nth_section(&self, number: usize) -> Option<MutexGuard<'_, Section<K, V>>> {
+        Some(self.sections.get(number)?.0.lock())
+    }
+
     /// Each section in turn.
     pub fn sections(&self) -> impl Iterator<Item = MutexGuard<'_, Section<K, V>>> {
         self.sections.iter().map(|locked| locked.0.lock())

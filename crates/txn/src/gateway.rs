@@ -177,7 +177,10 @@ impl Gateway {
 
     /// Whether clients should be sent here.
     pub fn is_ready(&self) -> bool {
-        self.is_fresh() && !self.stream().is_cut_off() && !self.sessions().is_draining()
+        self.is_fresh()
+            && !self.stream().is_warming()
+            && !self.stream().is_cut_off()
+            && !self.sessions().is_draining()
     }
 
     /// Prepares to stop: passes its lookups and its place in the tree to others, and goes on

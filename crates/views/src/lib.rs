@@ -31,6 +31,7 @@ mod usage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -53,7 +54,8 @@ pub use crate::lessons::Lesson;
 use crate::lessons::Lessons;
 pub use crate::limits::MAX_ANSWER_BYTES;
 use crate::limits::{
-    ANSWERS_SHARE, CACHE_PARTS, MAX_ANSWERS_COUNTED, REGROWTH_DELAY, RESIZE_INTERVAL,
+    ANSWERS_SHARE, CACHE_PARTS, COPIED_CELLS_SHARE, MAX_ANSWERS_COUNTED, REGROWTH_DELAY,
+    RESIZE_INTERVAL,
 };
 use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
@@ -167,7 +169,10 @@ impl Views {
         }));
         tokio::spawn(views.0.cells.clone().follow());
         tokio::spawn(views.clone().serve_as_home());
-        tokio::spawn(views.clone().keep_within_room());
+        let cell_room = Arc::new(AtomicUsize::new(views.0.config.cell_bytes));
+        tokio::spawn(views.clone().keep_within_room(cell_room.clone()));
+        let for_copies = move || cell_room.load(Relaxed) / COPIED_CELLS_SHARE;
+        tokio::spawn(views.0.cells.clone().warm(for_copies));
         views
     }
 
@@ -300,8 +305,8 @@ impl Views {
         all
     }
 
-    /// Gives the caches the room that running statements leave, for ever.
-    async fn keep_within_room(self) {
+    /// Gives the caches the room that running statements leave, for ever. It tells how much the cells have.
+    async fn keep_within_room(self, cell_room: Arc<AtomicUsize>) {
         let Parts { cells, answers, homes, metrics, config, .. } = &*self.0;
         let crowded = Arc::new(Notify::new());
         let waker = crowded.clone();
@@ -318,6 +323,7 @@ impl Views {
             let plan_bytes = homes.bytes();
             let (keys, answer_bytes) = answers.resize(for_answers.saturating_sub(plan_bytes)).await;
             let for_cells = config.cell_bytes + room - for_answers;
+            cell_room.store(for_cells, Relaxed);
             let (cell_count, cell_bytes) = cells.cache.resize(for_cells).await;
             share.report(plan_bytes + answer_bytes + cell_bytes.saturating_sub(config.cell_bytes));
             metrics.keys.set(keys as i64);

@@ -9,6 +9,8 @@ use weir_types::fuel;
 pub const ANSWERS_SHARE: usize = 3;
 /// Together they are sure of this many parts of the room for caches, beside the store's one.
 pub const CACHE_PARTS: usize = 3;
+/// A worker that starts fills at most one part in this many of its room for cells with another's.
+pub const COPIED_CELLS_SHARE: usize = 2;
 /// How often the caches look how much room they have, if nothing tells them sooner.
 pub const RESIZE_INTERVAL: Duration = Duration::from_millis(250);
 /// After they have had to shrink, they do not grow for this long. A growing cache takes whatever comes for

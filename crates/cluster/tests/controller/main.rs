@@ -262,6 +262,7 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
         room: weir_cluster::Room::UNLIMITED,
         disk_stalled: false,
         failing_reader: None,
+        warming: false,
         connectivity: Default::default(),
         progress,
     };

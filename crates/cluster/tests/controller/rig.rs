@@ -163,6 +163,7 @@ impl Rig {
                     capacity_bytes: if worker.is_small { 20 << 20 } else { 64 << 20 },
                     disk_stalled: worker.stalled,
                     failing_reader: None,
+                    warming: false,
                     connectivity: worker.connectivity.clone(),
                     progress,
                 },

@@ -245,6 +245,17 @@ impl<K: Weigh + Hash + Eq, V: Weigh> Section<K, V> {
         })
     }
 
+    /// What each slot has, with whether that has been used lately, but for the first `skipped`. The order is unlike that of
+    /// the hashes, in which the entries would pile up in one part of a smaller table.
+    pub fn shuffled(&self, skipped: usize) -> impl Iterator<Item = Option<(&K, &V, bool)>> {
+        let slot = |nth: usize| &self.slots[nth.wrapping_mul(0x9e37_79b1) & (self.slots.len() - 1)];
+        (skipped..self.slots.len()).map(move |nth| {
+            prefetch(std::ptr::from_ref(slot(nth + 16)).addr());
+            slot(nth + 8).prefetch();
+            slot(nth).entry.as_ref().map(|entry| (&entry.key, &entry.value, entry.uses.get() > 0))
+        })
+    }
+
     /// Gives `key` a value, and evicts others to make room for it. One that could never fit is dropped.
     pub fn insert(&mut self, key: K, value: V) {
         let (hash, weight) = (hash_of(&key) as u32, weight_of(&key, &value));

@@ -38,6 +38,20 @@ pub const PORTION_PATIENCE: Duration = Duration::from_secs(600);
 pub const CHURNED_PORTION_ROWS: usize = 4;
 pub const CHURNED_REDUCED_BYTES: [usize; 2] = [64 << 10, 1];
 
+/// A worker that starts asks so many others for their count of cells, once it knows them, which it looks for so often.
+pub const DONORS_ASKED: usize = 3;
+pub const WARMING_POLL: Duration = Duration::from_millis(50);
+/// With up to so many workers for each replica of a shard, it also copies the cells that have been read only once.
+pub const FEW_WORKERS_PER_REPLICA: usize = 2;
+/// Fewer cells than this take no time that a client or an operator should wait for.
+pub const LEAST_AWAITED_CELLS: u64 = 32 << 10;
+/// How long it waits to reach its donor's position, and for how long it then copies at most.
+pub const CATCH_UP_PATIENCE: Duration = Duration::from_secs(60);
+pub const MAX_WARMING: Duration = Duration::from_secs(10);
+/// One reply has the cells of at most so many slots of the donor's cache, and about so many bytes of rows.
+pub const MAX_DONATED_SLOTS: u32 = 1024;
+pub const MAX_DONATED_BYTES: usize = 128 << 10;
+
 /// How long a keeper holds a request before it says that it is still at work, and how long its caller waits.
 pub const POLL: Duration = Duration::from_millis(200);
 pub const CALL_PATIENCE: Duration = Duration::from_millis(750);

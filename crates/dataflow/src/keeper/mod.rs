@@ -15,6 +15,7 @@ mod help;
 mod limits;
 mod medium;
 mod messages;
+mod warming;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -32,7 +33,7 @@ use self::flight::Flights;
 use self::help::Turns;
 use self::limits::{CHURNED_LIGHT_COST, MAX_KNOWN_KEYS, MAX_LIGHT_COST};
 use self::medium::Recalls;
-use self::messages::{Reply, Seek};
+use self::messages::{CountCells, Reply, Seek};
 use crate::blocking::BlockingPool;
 use crate::cells::Cells;
 use crate::miss::Source;
@@ -55,6 +56,7 @@ pub struct Keeper {
     portions: Counter,
     recalled: Counter,
     recalls_hedged: Counter,
+    donated: Counter,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -80,6 +82,7 @@ impl Keeper {
             ),
             recalled: counter("keys_recalled", "Keys that it has had from their homes"),
             recalls_hedged: counter("recalls_hedged", "Times that a home was slow, or passed over"),
+            donated: counter("view_cells_copied", "Cells that it had from another as it started"),
             turn: tokio::sync::Mutex::default(),
             computed: counter("heavy_keys_computed", "Heavy keys that this worker has computed"),
             copied: counter("heavy_keys_copied", "Heavy keys that it has had from another worker"),
@@ -134,6 +137,12 @@ impl Cells {
         self.shards.endpoint().serve(move |seek| keeper.clone().answer(seek));
         self.shards.endpoint().serve(move |recall| home.clone().answer_recall(recall));
         self.shards.endpoint().serve(move |help| helper.clone().help(help));
+        let (counter, donor) = (self.clone(), self.clone());
+        self.shards.endpoint().serve(move |CountCells| std::future::ready(counter.stock()));
+        self.shards.endpoint().serve(move |donate| {
+            let donor = donor.clone();
+            on_own_task(async move { donor.donate(donate) })
+        });
     }
 
     /// The keepers of a key at `step` that are up in `placement`, the first of them first. One value may be heavy

@@ -153,6 +153,7 @@ impl Stream {
             room: Room::UNLIMITED,
             disk_stalled: false,
             failing_reader: None,
+            warming: false,
             capacity_bytes: capacity_of(config.memory_bytes),
             connectivity: Connectivity::Good,
             progress,
@@ -399,6 +400,16 @@ impl Stream {
     /// Likewise for a way of reading a view whose reads keep failing here.
     pub fn report_failing_reader(&self, reader: Option<weir_types::ReaderId>) {
         self.0.news.lock().own.failing_reader = reader;
+    }
+
+    /// Likewise for its copying another worker's cache, before which it would serve reads slowly.
+    pub fn report_warming(&self, is_warming: bool) {
+        self.0.news.lock().own.warming = is_warming;
+    }
+
+    /// Whether that was last [reported](Self::report_warming).
+    pub fn is_warming(&self) -> bool {
+        self.0.news.lock().own.warming
     }
 
     /// What was last [reported](Self::report_room) of the disk.
