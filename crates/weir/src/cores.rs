@@ -15,11 +15,13 @@ use std::time::Duration;
 use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
 
-/// If this is set, every thread may run on every core.
+/// If this is set, every thread may run on every core, for the usual time.
 const UNPINNED: &str = "WEIR_UNPINNED";
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// A thread that has lost a core to others does without for so many looks.
 const LOOKS_WITHOUT: u32 = 8;
+/// The shortest that Linux allows.
+const SHORT_SLICE: Duration = Duration::from_micros(100);
 
 static SERVING: LazyLock<Mutex<Vec<Serving>>> = LazyLock::new(Mutex::default);
 
@@ -93,6 +95,31 @@ pub fn start() -> std::io::Result<()> {
     std::thread::Builder::new().name("cores".to_owned()).spawn(watch).map(drop)
 }
 
+/// Asks that the calling thread, and those that it starts, get a core soon after they wake, and for less long.
+///
+/// A voter's steps take microseconds, and every commit and strict read waits for some. Linux would let a busy worker end its
+/// slice first. The thread's share of the processor stays the same. Before Linux 6.12 this does nothing.
+pub fn shorten_slices() {
+    if std::env::var_os(UNPINNED).is_none() {
+        set_slice(SHORT_SLICE);
+    }
+}
+
+/// Gives the slice that the calling thread had, unless the system refuses or an operator has chosen another policy.
+#[expect(unsafe_code, reason = "the system has only a C interface for this")]
+fn set_slice(slice: Duration) -> Option<Duration> {
+    // SAFETY: the structure is all integers, and the system touches no more of it than its size.
+    unsafe {
+        let mut old: libc::sched_attr = std::mem::zeroed();
+        let is_known =
+            libc::syscall(libc::SYS_sched_getattr, 0, &raw mut old, size_of_val(&old), 0) == 0;
+        (is_known && old.sched_policy == libc::SCHED_OTHER as u32).then_some(())?;
+        let new = libc::sched_attr { sched_runtime: slice.as_nanos() as u64, ..old };
+        let is_set = libc::syscall(libc::SYS_sched_setattr, 0, &raw const new, 0) == 0;
+        is_set.then(|| Duration::from_nanos(old.sched_runtime))
+    }
+}
+
 impl Serving {
     fn look(&mut self) -> Option<()> {
         let now = Times::of(self.id)?;
@@ -139,6 +166,16 @@ mod tests {
             [false, true].map(|has| Times { ran, waited }.calls_for_core(has))
         });
         assert_eq!(verdicts, [[false, false], [false, true], [true, true], [true, false]]);
+    }
+
+    #[test]
+    fn a_shorter_slice_leaves_the_priority_alone() {
+        let priority = || rustix::process::getpriority_process(Some(gettid())).unwrap();
+        let lowered = rustix::process::nice(3).unwrap();
+        set_slice(SHORT_SLICE);
+        // An older system has no slices to tell of.
+        let told = set_slice(SHORT_SLICE).filter(|slice| !slice.is_zero());
+        assert_eq!((told.unwrap_or(SHORT_SLICE), priority()), (SHORT_SLICE, lowered));
     }
 
     #[test]

@@ -103,6 +103,10 @@ impl Node {
         if memory.is_small() {
             crate::code::map_in_pieces();
         }
+        #[cfg(target_os = "linux")]
+        if self.voters.all()?.contains(&address) {
+            crate::cores::shorten_slices();
+        }
         let folder = lock_folder(&self.dir)?;
         // Its files hold the rows and the passwords' verifiers.
         umask(Mode::RWXG | Mode::RWXO);
