@@ -114,16 +114,11 @@ impl Bench<'_> {
             let until_s = scene.wait(OBSERVED_S).end;
             if pause { node.resume() } else { node.start() }.map(|()| from_s..until_s)
         })?;
-        let limit_ms = 2.0 * record.during(0.0..CALM_S, Group::All).reads.p99_ms();
-        let recovery = |group| match record.recovery_s(time.start, limit_ms, group) {
-            Some(seconds) => format!("{seconds:.1} s"),
-            None => "never".to_owned(),
-        };
         Ok(format!(
-            "{what}: others' errors {} [0]; read p99 back within 2x in {} [5 s], others' in {}; {}",
+            "{what}: others' errors {} [0]; read p99 back within 2x in {} [2 s], others' in {}; {}",
             errors(record),
-            recovery(Group::All),
-            recovery(Group::Rest),
+            recovery(record, time.start, Group::All),
+            recovery(record, time.start, Group::Rest),
             p99s(record, time),
         ))
     }
@@ -141,7 +136,7 @@ impl Bench<'_> {
         })?;
         let line = format!(
             "leader killed: writes paused {} ms [1000]; of {} increments ({} unknown) {} applied \
-             twice, {} lost [0]; reads refused {} [0]; errors {}",
+             twice, {} lost [0]; reads refused {} [0]; errors {}; read p99 back within 2x in {} [2 s]; {}",
             record.longest_write_pause_ms(time.clone()),
             increments.acknowledged,
             increments.unknown,
@@ -149,6 +144,8 @@ impl Bench<'_> {
             increments.lost(),
             record.during(CALM_S..time.end, Group::All).read_retries,
             errors(record),
+            recovery(record, time.start, Group::All),
+            p99s(record, time),
         );
         ensure!(increments.applied_twice() + increments.lost() == 0, "{line}");
         self.cluster.voters[leader].start().map(|()| line)
@@ -258,6 +255,12 @@ impl Bench<'_> {
     }
 }
 
+/// How long after `from_s` the read p99 of a `group` was within twice what it had been.
+fn recovery(record: &Record, from_s: f64, group: Group) -> String {
+    let limit_ms = 2.0 * record.during(0.0..CALM_S, Group::All).reads.p99_ms();
+    record.recovery_s(from_s, limit_ms, group).map_or("never".to_owned(), |it| format!("{it:.1} s"))
+}
+
 /// The bystanders' errors, by kind.
 fn errors(record: &Record) -> String {
     let kinds = record.refusals.iter().map(|(why, count)| format!("{count} {why}"));
@@ -281,7 +284,7 @@ fn replicated(cluster: &Cluster, lost: &str) -> Result<()> {
 }
 
 /// Waits until a load has been flushed and compacted, and so no longer raises what is normal.
-fn wait_settled(cluster: &Cluster) -> Result<()> {
+pub fn wait_settled(cluster: &Cluster) -> Result<()> {
     let loaded = cluster.status()?["cluster"]["position"].as_u64();
     wait_for("the load to be flushed", || {
         let status = &cluster.status()?["cluster"];

@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use lanternpost::{Group, Load, Record, Target, Trial};
-use weir_harness::text_rows;
+use weir_harness::{Cluster, text_rows};
 
+use crate::faults::wait_settled;
 use crate::rig::Rig;
 
 const CALM_S: f64 = 10.0;
@@ -24,8 +25,13 @@ const ROWS_PER_STORY: u64 = 100;
 const WRITE_INTERVAL: Duration = Duration::from_millis(10);
 
 const INDEX: &str = "CREATE INDEX archive_by_story ON archive (story_id)";
+/// A view is computed when it is first read, so that is part of making a whole one.
 const WHOLE_VIEW: &str = "CREATE MATERIALIZED VIEW archive_topics AS
-    SELECT topic_id, count(*) AS visits, sum(seconds) AS seconds FROM archive GROUP BY topic_id";
+    SELECT topic_id, count(*) AS visits, sum(seconds) AS seconds FROM archive GROUP BY topic_id;
+    TABLE archive_topics";
+const RANKING: &str = "CREATE MATERIALIZED VIEW archive_best AS
+    SELECT story_id, seconds FROM archive_stories ORDER BY seconds DESC, story_id LIMIT 20;
+    TABLE archive_best";
 const KEYED_VIEW: &str = "CREATE MATERIALIZED VIEW archive_stories WITH (key = 'story_id') AS
     SELECT story_id, count(*) AS visits, sum(seconds) AS seconds FROM archive GROUP BY story_id";
 /// The view that is read most, with one more column, which changes its operators.
@@ -56,16 +62,21 @@ impl Migrations {
         let cluster = self.rig.start_weir()?;
         let target = Target::weir(&cluster);
         let (mut load, mut lines) = (self.rig.load(target.clone())?, Vec::new());
-        let outcome = self.measure(&target, &mut load, &mut lines);
+        let outcome = self.measure(&cluster, &mut load, &mut lines);
         let verified =
             outcome.and_then(|()| verify_archive(&target)).and_then(|()| self.rig.verify(&load));
         lines.extend(verified.as_ref().inspect_err(|_| cluster.print_logs()).ok().cloned());
         self.rig.conclude(&lines).and(verified.map(drop))
     }
 
-    fn measure(&mut self, target: &Target, load: &mut Load, lines: &mut Vec<String>) -> Result<()> {
+    fn measure(
+        &mut self,
+        cluster: &Cluster,
+        load: &mut Load,
+        lines: &mut Vec<String>,
+    ) -> Result<()> {
         let (rows, workers, cores) = (self.rows, self.rig.workers, self.rig.core_count());
-        let trial = self.sustained_trial(load, lines)?;
+        let target = &Target::weir(cluster);
         lines.push(format!("{rows} rows, {workers} workers, {cores} cores"));
         lines.push(self.load_archive(target)?);
         for (what, sql) in [("index", INDEX), ("whole view", WHOLE_VIEW)] {
@@ -74,6 +85,9 @@ impl Migrations {
         }
         timed(target, "DROP MATERIALIZED VIEW archive_topics; DROP INDEX archive_by_story")?;
 
+        // The archive has left compactions to do, and has taken the caches' room. The search for the peak fills those again.
+        wait_settled(cluster)?;
+        let trial = self.sustained_trial(load, lines)?;
         lines.push(self.rig.describe(&trial));
         let trial =
             Trial { seconds: (CALM_S + self.watch_s + 2.0 * AFTERMATH_S) as usize, ..trial };
@@ -81,6 +95,7 @@ impl Migrations {
             ("index", INDEX),
             ("whole view", WHOLE_VIEW),
             ("keyed view [1 s]", KEYED_VIEW),
+            ("ranking", RANKING),
             ("hot view replaced", REPLACEMENT),
         ] {
             let (seconds, felt) = self.under_load(target, load, &trial, what, sql)?;
@@ -169,10 +184,10 @@ impl Migrations {
     }
 }
 
-/// Runs a statement once, and says how many seconds it took.
+/// Runs some statements, each by itself and only once, and says how many seconds they took.
 fn timed(target: &Target, sql: &str) -> Result<f64> {
     let (mut client, began) = (target.connect()?, Instant::now());
-    client.batch_execute(sql)?;
+    sql.split(';').try_for_each(|statement| client.batch_execute(statement))?;
     Ok(began.elapsed().as_secs_f64())
 }
 
@@ -217,5 +232,10 @@ fn verify_archive(target: &Target) -> Result<()> {
         let scanned = text_rows(&mut client, &format!("SELECT {query} GROUP BY 1 ORDER BY 1"))?;
         ensure!(held == scanned, "{view} has {held:?}, but a scan gives {scanned:?}");
     }
+    let best = "SELECT story_id, seconds FROM archive_best ORDER BY 2 DESC, 1";
+    let ranked =
+        "SELECT story_id, sum(seconds + 0) FROM archive GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20";
+    let (held, ranked) = (text_rows(&mut client, best)?, text_rows(&mut client, ranked)?);
+    ensure!(held == ranked, "archive_best has {held:?}, but a scan gives {ranked:?}");
     Ok(())
 }
