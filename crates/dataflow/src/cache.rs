@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, Hash};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
-use weir_types::{CACHE_LINE, prefetch};
+use weir_types::{CACHE_LINE, prefetch, prefetch_to_write};
 
 use self::section::Section;
 use crate::limits::{MAX_SECTIONS, MIN_SECTION_BYTES};
@@ -91,7 +91,7 @@ impl<K: Weigh + Hash + Eq, V: Weigh> Cache<K, V> {
                 + (hash as u32 as usize & count.saturating_sub(1)) * Section::<K, V>::SLOT_BYTES;
             prefetch(slot);
             prefetch(slot + CACHE_LINE / 2);
-            prefetch(std::ptr::from_ref(&self.sections[number]).addr());
+            prefetch_to_write(std::ptr::from_ref(&self.sections[number]).addr());
         }
         for &hash in hashes {
             let number = self.number_of(hash);

@@ -130,11 +130,14 @@ impl Cell {
         Some(version)
     }
 
+    /// Many threads read a hot cell, so it is written only if it must be.
     #[inline]
     pub fn note_read(&self) {
-        self.spent.set(0);
-        self.spared.set(0);
-        self.reads.set(self.reads.get().saturating_add(1));
+        if (self.spent.get(), self.spared.get(), self.reads.get()) != (0, 0, u8::MAX) {
+            self.spent.set(0);
+            self.spared.set(0);
+            self.reads.set(self.reads.get().saturating_add(1));
+        }
     }
 
     /// What doing without it would have cost, since it was last asked.

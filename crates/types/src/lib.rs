@@ -51,7 +51,7 @@ pub use key::{Digest, Key};
 pub use memory::{Account, Budget, Cache, Headroom, Lease, Memory, Shortfall};
 pub use numeric::{Numeric, Rounding};
 pub use packed::{Change, PackedRow, PackedRows, PackedValue, Packer, RowCodec};
-pub use prefetch::{CACHE_LINE, prefetch, prefetch_all, prefetch_value};
+pub use prefetch::{CACHE_LINE, prefetch, prefetch_all, prefetch_to_write, prefetch_value};
 pub use row::Row;
 pub use ty::{Precision, Type};
 pub use value::{Text, Value, check_size};

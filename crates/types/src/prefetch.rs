@@ -19,6 +19,19 @@ pub fn prefetch(address: usize) {
     }
 }
 
+/// Likewise, for memory that is about to be written, as a lock is. Other cores give up their copies meanwhile.
+#[inline(always)]
+#[expect(unsafe_code, reason = "the standard library has no safe prefetch")]
+pub fn prefetch_to_write(address: usize) {
+    // SAFETY: as in `prefetch`. A processor that lacks the instruction takes it for one that does nothing.
+    unsafe {
+        #[cfg(target_arch = "x86_64")]
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+        #[cfg(target_arch = "aarch64")]
+        std::arch::asm!("prfm pstl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+}
+
 /// Starts to load all of `items`.
 #[inline]
 pub fn prefetch_all<T>(items: &[T]) {
@@ -36,6 +49,7 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
 fn any_address_may_be_prefetched() {
     let bytes = vec![7; 1000];
     [0, 1, 1 << 47, usize::MAX].into_iter().for_each(prefetch);
+    [0, 1, 1 << 47, usize::MAX].into_iter().for_each(prefetch_to_write);
     prefetch_all(&bytes);
     prefetch_all(&bytes[..0]);
     assert_eq!(bytes, [7; 1000]);
