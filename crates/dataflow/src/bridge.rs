@@ -2,6 +2,9 @@
 //!
 //! For a materialization that takes a *private flow*, which patches no cell. It runs only over the entries in which the
 //! follower has [tested](crate::tested) that key.
+//!
+//! The busier a cluster is, the further keys are from where they are wanted. So a key that is cheap to fetch again is never
+//! moved by lookups, which would make others later still.
 
 use std::sync::Arc;
 
@@ -19,16 +22,27 @@ use crate::run::{Demand, Run};
 use crate::shape::{Delta, Part, Patch, Shape};
 use crate::tested::Span;
 
+/// What may be spent on moving a key.
+#[derive(Clone, Copy)]
+pub struct Effort {
+    pub cost: u64,
+    pub may_look_up: bool,
+}
+
+impl Effort {
+    pub const ANY: Effort = Effort { cost: u64::MAX, may_look_up: true };
+}
+
 impl Cells {
-    /// The changes to one key between two positions, unless they cannot be had, or would cost more than `allowance`.
+    /// The changes to one key between two positions, unless they cannot be had with this `effort`.
     pub(crate) async fn changes_of(
         self: &Arc<Self>,
         shape: &Arc<Shape>,
         key: &Key,
         (from, to): (Position, Position),
-        allowance: u64,
+        effort: Effort,
     ) -> Option<Vec<Patch>> {
-        (to.0 - from.0 <= allowance).then_some(())?;
+        (to.0 - from.0 <= effort.cost).then_some(())?;
         let steps = self.steps(from, to)?;
         let [first, last] = [steps.first()?, steps.last()?].map(|step| &step.state.catalog);
         let is_same = Arc::ptr_eq(first, last)
@@ -42,12 +56,12 @@ impl Cells {
             };
             let is_sparse = spans != [(from, to)] && Arc::ptr_eq(first, last);
             let parts = if is_sparse { spans.iter().map(part).collect() } else { vec![&steps[..]] };
-            let mut found = self.flow_privately((shape, key), &parts, allowance).await;
+            let mut found = self.flow_privately((shape, key), &parts, effort).await;
             // The store may have kept only the first position.
             let is_known =
                 |all: &Vec<Patch>| all.iter().all(|it| !matches!(it.delta, Delta::Unknown));
-            if is_sparse && !found.as_ref().is_some_and(is_known) {
-                found = self.flow_privately((shape, key), &[&steps[..]], allowance).await;
+            if is_sparse && effort.may_look_up && !found.as_ref().is_some_and(is_known) {
+                found = self.flow_privately((shape, key), &[&steps[..]], effort).await;
             }
             patches = found?;
         } else {
@@ -57,7 +71,7 @@ impl Cells {
                 for rows in step.entry.changes.by_table(&step.state.catalog, |it| it == shape.table)
                 {
                     let count = if key.is_empty() { rows.numbers().len() } else { 0 };
-                    ((patches.len() + count) as u64 <= allowance).then_some(())?;
+                    ((patches.len() + count) as u64 <= effort.cost).then_some(())?;
                     patches_of(shape, (rows, rows.numbers()), step.position, &demand, &mut patches);
                 }
             }
@@ -85,7 +99,7 @@ impl Cells {
         self: &Arc<Self>,
         (shape, key): (&Arc<Shape>, &Key),
         parts: &[&[Arc<Step>]],
-        allowance: u64,
+        Effort { cost: allowance, may_look_up }: Effort,
     ) -> Option<Vec<Patch>> {
         let Some([first, ..]) = parts.first() else { return Some(Vec::new()) };
         let graph = self.live.read().private_graph(shape, &first.state.catalog);
@@ -103,7 +117,13 @@ impl Cells {
             if nth > 0 {
                 tokio::task::yield_now().await;
             }
-            join_all(Vec::from_iter(some.iter_mut().map(Run::finish))).await;
+            if may_look_up {
+                join_all(Vec::from_iter(some.iter_mut().map(Run::finish))).await;
+                continue;
+            }
+            for run in some {
+                run.finish_with_what_is_at_hand().await.then_some(())?;
+            }
         }
         let mut patches = Vec::new();
         for mut run in runs {
@@ -136,8 +156,9 @@ impl Cells {
         let catalog = self.stream.at(from.min(to))?.state.catalog.clone();
         let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
         let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, &catalog));
+        let effort = Effort { cost: allowance, may_look_up: true };
         let mut patches =
-            self.changes_of(&shape, &range.key, (from.min(to), from.max(to)), allowance).await?;
+            self.changes_of(&shape, &range.key, (from.min(to), from.max(to)), effort).await?;
         if to < from {
             patches.reverse();
             patches = Vec::from_iter(

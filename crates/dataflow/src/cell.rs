@@ -12,8 +12,8 @@ use weir_types::{Digest, IndexId, Key, Position};
 use crate::cache::Weigh;
 use crate::head::{Effect, Head, Retention, Version};
 use crate::limits::{
-    COST_PER_PAST, LEAST_SPARED_COST, LEAST_UNREAD_BATCHES, MAX_PAST_POSITIONS, MERGED_MISS_COST,
-    MISS_COST, PATCH_COST, REPRIEVES,
+    COST_PER_PAST, LEAST_DEAR_COST, LEAST_PAST_BYTES, LEAST_SPARED_COST, LEAST_UNREAD_BATCHES,
+    MAX_PAST_POSITIONS, MERGED_MISS_COST, MISS_COST, PAST_BYTES_PER_COST, PATCH_COST, REPRIEVES,
 };
 use crate::live::Followed;
 use crate::shape::{Part, Patch, Shape};
@@ -151,12 +151,22 @@ impl Cell {
             || other.head.depth() < usize::MAX && self.head.depth() >= other.head.depth()
     }
 
+    /// Whether it is kept, and now has as many rows as were wanted of `other`, a cell of the same key.
+    pub fn does_for(&self, other: &Cell) -> bool {
+        self.interest.followed.is_live()
+            && self.head.lend(Position(u64::MAX), other.head.wanted()).is_some()
+    }
+
     /// Applies those of some `patches` that it lacks, which are in order. Says whether it can still be kept.
     pub fn apply(&mut self, patches: &[Patch], pinned: &[Position]) -> bool {
-        let shape = &self.interest.followed.shape;
-        // No reader needs the versions in between, unless it has pinned one.
-        let is_unseen = |a: &Patch, b: &Patch| !pinned.iter().any(|at| (a.at..b.at).contains(at));
+        let Followed { shape, past_bytes, .. } = &*self.interest.followed;
+        // A reader here needs no version in between, unless it has pinned one. Another worker may ask for a dear key anywhere.
+        let is_dear = self.cost() >= LEAST_DEAR_COST;
+        let is_unseen = |a: &Patch, b: &Patch| {
+            a.at == b.at || !is_dear && !pinned.iter().any(|at| (a.at..b.at).contains(at))
+        };
         let recent = (self.cost() / COST_PER_PAST).min(MAX_PAST_POSITIONS) as usize;
+        let bytes = (self.cost as usize * PAST_BYTES_PER_COST).clamp(LEAST_PAST_BYTES, *past_bytes);
         for together in
             patches[patches.partition_point(|it| it.at <= self.through)..].chunk_by(is_unseen)
         {
@@ -165,7 +175,7 @@ impl Cell {
             match self.head.apply(
                 shape,
                 deltas,
-                (together[0].at..=last.at, Retention { pinned, recent }),
+                (together[0].at..=last.at, Retention { pinned, recent, bytes }),
             ) {
                 Effect::Unseen => self.spend(PATCH_COST / 2),
                 Effect::Changed => self.spend(PATCH_COST),
@@ -237,19 +247,38 @@ mod tests {
     use super::*;
     use crate::head::tests::{change, shape};
 
+    fn empty(cost: u64) -> Cell {
+        let interest = Interest::new(Followed::alone(shape(Part::First)), &Key::EMPTY);
+        let nothing = Prefix { is_complete: true, ..Prefix::default() };
+        Cell::new(interest, (nothing, 2), Position(0), cost)
+    }
+
+    /// The patch that puts a new row first `at` a position.
+    fn insertion(at: i64) -> Patch {
+        Patch { key: Key::EMPTY, at: Position(at as u64), delta: change(at, None, Some(-at)) }
+    }
+
+    #[test]
+    fn a_dear_cell_can_be_read_at_every_position_of_a_long_batch() {
+        let patches = Vec::from_iter((1..=30).map(insertion));
+        let (mut dear, mut cheap, mut stepwise) = (empty(LEAST_DEAR_COST), empty(0), empty(0));
+        assert!(dear.apply(&patches, &[]) && cheap.apply(&patches, &[]));
+        for patch in &patches[..29] {
+            assert!(stepwise.apply(std::slice::from_ref(patch), &[]));
+            let rows = |cell: &Cell| cell.read(patch.at, 2).map(|version| version.prefix);
+            assert!(rows(&dear).is_some() && rows(&dear) == rows(&stepwise));
+            assert!(rows(&cheap).is_none());
+        }
+    }
+
     /// Law 10: what is spent on a cell between two reads is bounded, however many changes come.
     #[test]
     fn a_cell_that_nobody_reads_is_given_up_once_patches_have_cost_what_it_did() {
         for (cost, patches) in
             [0, 5000].map(|it| (it * PATCH_COST, MERGED_MISS_COST / PATCH_COST + it))
         {
-            let interest = Interest::new(Followed::alone(shape(Part::First)), &Key::EMPTY);
-            let nothing = Prefix { is_complete: true, ..Prefix::default() };
-            let mut cell = Cell::new(interest, (nothing, 2), Position(0), cost);
-            let insert = |cell: &mut Cell, at: i64| {
-                let (key, delta) = (Key::EMPTY, change(at, None, Some(-at)));
-                cell.apply(&[Patch { key, at: Position(at as u64), delta }], &[]) && cell.pays(0)
-            };
+            let mut cell = empty(cost);
+            let insert = |cell: &mut Cell, at| cell.apply(&[insertion(at)], &[]) && cell.pays(0);
             assert!(
                 (1..9000)
                     .all(|at| insert(&mut cell, at) && cell.read(Position(at as u64), 2).is_some())

@@ -25,7 +25,9 @@ use crate::filter::Filter;
 use crate::head::Version;
 use crate::hints::Hints;
 use crate::keeper::Keeper;
-use crate::limits::{CELL_FUEL, FLOW_SHARE, LEAST_FLOW_BYTES, MAX_FLOW_BYTES};
+use crate::limits::{
+    CELL_FUEL, CHURNED_DEAR_COST, FLOW_SHARE, LEAST_DEAR_COST, LEAST_FLOW_BYTES, MAX_FLOW_BYTES,
+};
 use crate::live::{Followed, Live};
 use crate::metrics::Metrics;
 use crate::patience::Patience;
@@ -59,7 +61,8 @@ pub struct Cells {
     pub(crate) live: RwLock<Live>,
     pub(crate) upcoming: Upcoming,
     pub(crate) hints: RwLock<Hints>,
-    pub(crate) rehearsal_patience: Mutex<Patience>,
+    /// How long the lookups of flows take, when they take any time.
+    pub(crate) lookup_patience: Mutex<Patience>,
     pub(crate) tested: RwLock<Tested>,
     pins: Arc<Pins>,
     /// The last step that has been applied in full. Its position and its time can be had without a lock.
@@ -94,7 +97,7 @@ impl Cells {
         let versions = Arc::<Versions>::default();
         Cells {
             cache: Cache::new(bytes),
-            live: RwLock::new(Live::new(head.clone(), filter.clone(), versions.clone())),
+            live: RwLock::new(Live::new(head.clone(), filter.clone(), versions.clone(), bytes)),
             versions,
             metrics: Metrics::register(host),
             upqueries: Upqueries::default(),
@@ -102,7 +105,7 @@ impl Cells {
             filter,
             upcoming: Upcoming::default(),
             hints: RwLock::new(Hints::new(bytes)),
-            rehearsal_patience: Mutex::default(),
+            lookup_patience: Mutex::default(),
             tested: RwLock::new(Tested::new(bytes)),
             pins: Arc::default(),
             position: head.position.0.into(),
@@ -215,6 +218,11 @@ impl Cells {
     pub(crate) fn churns(&self, at: Position, what: u64, odds: u64) -> bool {
         self.tuning.is_churned
             && (FixedState::default().hash_one((at, what, odds)) >> 20).is_multiple_of(odds)
+    }
+
+    /// Whether a key that has cost so much is worth lookups, in order to move it to another position.
+    pub(crate) fn is_dear(&self, cost: u64) -> bool {
+        cost >= if self.tuning.is_churned { CHURNED_DEAR_COST } else { LEAST_DEAR_COST }
     }
 
     pub(crate) fn publish(&self, step: Arc<Step>) {

@@ -18,6 +18,7 @@ use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
 use weir_types::{Digest, HashMap, Key, Position};
 
+use crate::bridge::Effort;
 use crate::cache::hash_of;
 use crate::cell::{Cell, CellId, Interest};
 use crate::cells::Cells;
@@ -139,8 +140,8 @@ impl Hole {
         }
     }
 
-    /// Gets the changes after `position` that it has not gathered, unless that would cost more than `allowance`.
-    async fn bridge(&mut self, position: Position, allowance: u64) -> Option<()> {
+    /// Gets the changes after `position` that it has not gathered, if that can be done with this `effort`.
+    async fn bridge(&mut self, position: Position, effort: Effort) -> Option<()> {
         let Interest { followed, digest } = &self.interest;
         if self.cells.is_unchanged(followed, *digest, position) {
             // Whatever the follower has yet to test, it will find this hole for.
@@ -148,8 +149,7 @@ impl Hole {
             self.bridged.0 = self.from;
         } else if position < self.from {
             let (shape, key) = (&followed.shape, &self.id.key);
-            let patches =
-                self.cells.changes_of(shape, key, (position, self.from), allowance).await?;
+            let patches = self.cells.changes_of(shape, key, (position, self.from), effort).await?;
             self.bridged = (position, patches);
         }
         Some(())
@@ -245,7 +245,7 @@ impl Cells {
     pub async fn open(self: &Arc<Self>, range: &Range, step: &Step) -> Option<Hole> {
         let id = CellId::of(range)?;
         let mut hole = Hole::open(self, self.followed(&id, step, u64::MAX)?, id, range.rows);
-        hole.bridge(step.position, u64::MAX).await.map(|()| hole.awaited())
+        hole.bridge(step.position, Effort::ANY).await.map(|()| hole.awaited())
     }
 
     /// Likewise for a computation that will be at the hole's own [start](Hole::start), or later.
@@ -336,9 +336,11 @@ impl Cells {
         let permit = followed.operator.as_ref().map(|it| it.bridges.clone().try_acquire_owned());
         let is_open = || followed.holes.lock().is_some_and(|it| it.by_key.contains_key(&id.key));
         let is_computed = followed.operator.is_some() && id.part != Part::Any;
+        // It may have been fetched only because its cell has no version so old.
+        let has_rival = || self.cache.section(&id).peek(&id).is_some_and(|it| it.does_for(&cell));
         if !is_near && cost < LEAST_ALLOWANCE
             || matches!(permit, Some(Err(_)))
-            || is_computed && is_open()
+            || is_computed && (is_open() || has_rival())
         {
             return Version { dependency: None, ..fetched };
         }
@@ -346,7 +348,8 @@ impl Cells {
         let mut filling: BoxFuture<_> = Box::pin(async move {
             let _permit = permit;
             let least = if is_computed { LEAST_BRIDGE_ALLOWANCE } else { ONLY_BRIDGE_ALLOWANCE };
-            match hole.bridge(at, least + cost).await {
+            let may_look_up = !is_computed || hole.cells.is_dear(cost);
+            match hole.bridge(at, Effort { cost: least + cost, may_look_up }).await {
                 Some(()) => hole.fill(prefix, at, cost),
                 // That version is not the one that was fetched.
                 None if is_computed && hole.is_worth_computing_again(cost) => {

@@ -37,10 +37,14 @@ pub const MAX_PATCHING_FUEL: u64 = 16 * fuel::SLICE;
 pub const FILTER_FUEL: u64 = 16;
 /// How many of a table's changed rows are patched in together.
 pub const PATCHED_ROWS: usize = 2048;
-/// A cell keeps one more of its recent versions for each so much that it has cost, within so many positions and bytes.
+/// A cell keeps one more of its recent versions for each so much that it has cost, within so many positions.
 pub const COST_PER_PAST: u64 = 32;
 pub const MAX_PAST_POSITIONS: u64 = 512;
-pub const MAX_PAST_BYTES: usize = 64 << 10;
+/// They take so many bytes for each unit of its cost, but at most one part in so many of the cache, within these bounds.
+pub const PAST_BYTES_PER_COST: usize = 32;
+pub const PAST_SHARE: usize = 1024;
+pub const LEAST_PAST_BYTES: usize = 64 << 10;
+pub const MAX_PAST_BYTES: usize = 2 << 20;
 /// The most older positions whose versions a cell keeps.
 pub const MAX_PINS: usize = 32;
 /// So many of the last positions are the trail.
@@ -113,12 +117,13 @@ pub const MAX_UPCOMING_BYTES: usize = 8 << 20;
 
 /// With fewer workers, their own lookups cost less than a rehearsal: see `journal/hints.md`.
 pub const LEAST_HINTED_WORKERS: usize = 6;
-/// A write is rehearsed unless it has more rows or bytes than this. That may cost an operator so much for each few rows,
-/// and hold the write up for a time within these bounds.
+/// A write is rehearsed unless it has more rows or bytes than this. That may cost an operator so much for each few rows.
 pub const MAX_REHEARSED_ROWS: usize = 1024;
 pub const MAX_REHEARSED_BYTES: usize = 256 << 10;
 pub const REHEARSAL_COST: u64 = 1024;
-pub const REHEARSAL_WAIT: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(150)];
+/// It holds the write up for as long as so many usual lookups take, within these bounds.
+pub const USUAL_LOOKUPS_WAITED: u32 = 8;
+pub const LOOKUP_WAIT: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(500)];
 /// An operator is left out once so many rehearsals in a row have found no hint by it, but for one position in so many.
 pub const MAX_IDLE_REHEARSALS: u8 = 16;
 pub const FULL_REHEARSAL_ODDS: u64 = 32;
@@ -152,10 +157,13 @@ pub const USUAL_BATCHES_WAITED: u32 = 3;
 pub const AWAITED_OPERATOR_WAIT: [Duration; 2] =
     [Duration::from_millis(4), Duration::from_millis(40)];
 pub const OPERATOR_WAIT: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(100)];
-/// A read waits this long for an operator that is behind, or as long as computing its key would take.
-pub const LEAST_OPERATOR_PATIENCE: Duration = Duration::from_millis(20);
-/// A cell that has cost less than this is computed again, rather than carried to another position.
-pub const LEAST_CARRIED_COST: u64 = 256;
+/// A cell that has cost this much is *dear*: it has a version at every position, and may be moved to another by lookups.
+/// Any other, such as a copy, is fetched again.
+pub const LEAST_DEAR_COST: u64 = 1024;
+/// The same in tests that force the rarer ways on small tables.
+pub const CHURNED_DEAR_COST: u64 = 64;
+/// A group that a flow has looked up, and whose changes it may have dropped, becomes a cell if it has cost this much.
+pub const LEAST_LEARNED_COST: u64 = 256;
 /// Catching a new cell up may cost this much more than computing it. Beyond that it is computed again, at a later position.
 pub const LEAST_BRIDGE_ALLOWANCE: u64 = 32;
 /// The same for one that has no upquery.

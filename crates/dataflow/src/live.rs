@@ -17,7 +17,10 @@ use weir_types::{HashMap, IndexId, Position, TableId};
 
 use crate::filter::{Family, Filter};
 use crate::hole::Holes;
-use crate::limits::{FIRST_CREDIT, MAX_BRIDGES, MAX_DOUBLED_DEBT, MAX_DOUBLINGS};
+use crate::limits::{
+    FIRST_CREDIT, LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DOUBLED_DEBT, MAX_DOUBLINGS, MAX_PAST_BYTES,
+    PAST_SHARE,
+};
 use crate::operators::{Graph, Nodes, Output};
 use crate::pins::Pin;
 use crate::shape::{Part, Shape};
@@ -36,6 +39,8 @@ pub struct Followed {
     pub holes: Holes,
     pub filter: Arc<Filter>,
     pub versions: Arc<Versions>,
+    /// The most that the past versions of one cell may take.
+    pub past_bytes: usize,
     is_dropped: AtomicBool,
 }
 
@@ -45,7 +50,17 @@ impl Followed {
     pub fn alone(shape: Shape) -> Arc<Followed> {
         let (operator, since, holes, versions, is_dropped) = Default::default();
         let (shape, filter) = (Arc::new(shape), Arc::new(Filter::new(0)));
-        Arc::new(Followed { shape, operator, since, holes, filter, versions, is_dropped })
+        let past_bytes = LEAST_PAST_BYTES;
+        Arc::new(Followed {
+            shape,
+            operator,
+            since,
+            holes,
+            filter,
+            versions,
+            past_bytes,
+            is_dropped,
+        })
     }
 
     /// Whether its changes are still looked for.
@@ -159,10 +174,17 @@ pub struct Live {
     private: Mutex<HashMap<ShapeId, Arc<Graph>>>,
     filter: Arc<Filter>,
     versions: Arc<Versions>,
+    past_bytes: usize,
 }
 
 impl Live {
-    pub fn new(begun: Arc<Step>, filter: Arc<Filter>, versions: Arc<Versions>) -> Live {
+    /// Nothing yet, for a cache of so many `bytes`.
+    pub fn new(
+        begun: Arc<Step>,
+        filter: Arc<Filter>,
+        versions: Arc<Versions>,
+        bytes: usize,
+    ) -> Live {
         let (shapes, operators, debts, vain_tries, following, graph, nodes, outputs, private) =
             Default::default();
         Live {
@@ -178,6 +200,7 @@ impl Live {
             private,
             filter,
             versions,
+            past_bytes: (bytes / PAST_SHARE).clamp(LEAST_PAST_BYTES, MAX_PAST_BYTES),
         }
     }
 
@@ -216,6 +239,7 @@ impl Live {
             holes: Holes::default(),
             filter: self.filter.clone(),
             versions: self.versions.clone(),
+            past_bytes: self.past_bytes,
             is_dropped: false.into(),
         });
         self.shapes.insert(id, followed.clone());

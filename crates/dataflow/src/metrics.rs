@@ -9,6 +9,7 @@ pub struct Metrics {
     pub cells_sought: Counter,
     pub cells_patched: Counter,
     pub following_cost: Counter,
+    pub private_cost: Counter,
     pub lookups: Counter,
     pub hints: Counter,
     pub hint_lookups: Counter,
@@ -35,7 +36,14 @@ impl Metrics {
                 "operator_cost",
                 "What following changes has cost operators, in rows",
             ),
-            lookups: counter("operator_lookups", "What operators needed for that, and no cell had"),
+            private_cost: counter(
+                "operator_private_cost",
+                "What moving single keys to other positions has cost, in rows",
+            ),
+            lookups: counter(
+                "operator_lookups",
+                "What operators needed for either, and no cell had",
+            ),
             hints: counter("hints", "Lookups that this worker's writes have carried to all"),
             hint_lookups: counter("hint_lookups", "What it needed for those, and no cell had"),
             late_hints: counter(

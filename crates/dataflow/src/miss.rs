@@ -21,7 +21,7 @@ use weir_types::{Key, Position, Result, TableId, Value};
 use crate::cell::CellId;
 use crate::cells::Cells;
 use crate::head::Version;
-use crate::limits::{COST_FUEL, LEAST_CARRIED_COST, LEAST_OPERATOR_PATIENCE, LOOKUP_COST};
+use crate::limits::{COST_FUEL, LOOKUP_COST, LOOKUP_WAIT};
 use crate::upquery::{Outcome, Upquerier, by_kind};
 
 /// The database at one step, as an upquery reads it. The rows behind a materialization's are not cached.
@@ -136,7 +136,7 @@ impl Cells {
 
     /// The first rows of some ranges of materializations: from cells, by upqueries, or else from [keepers](crate::keeper).
     async fn obtain(self: &Arc<Self>, step: &Arc<Step>, ranges: &[Range]) -> Result<Vec<Had>> {
-        let recalled = self.recall_all(step, ranges).await;
+        let recalled = self.recall_all(step.position, ranges).await;
         let missing = ranges.iter().zip(&recalled).filter(|(_, version)| version.is_none());
         let missing = Vec::from_iter(missing.map(|(range, _)| (range.clone(), range.rows / 2 + 1)));
         let mut computed = self.compute(step, &missing).await?.into_iter();
@@ -223,19 +223,24 @@ impl Cells {
         Ok(self.obtain(step, ranges).await?.into_iter().map(outcome).collect())
     }
 
-    async fn recall_all(self: &Arc<Self>, step: &Step, ranges: &[Range]) -> Vec<Option<Version>> {
+    /// [Recalls](Self::recall) some ranges at once.
+    pub(crate) async fn recall_all(
+        self: &Arc<Self>,
+        at: Position,
+        ranges: &[Range],
+    ) -> Vec<Option<Version>> {
         let is_kept = |range: &Range| {
             CellId::of(range).is_some_and(|id| self.cache.section(&id).peek(&id).is_some())
         };
         if !ranges.iter().any(is_kept) {
             return ranges.iter().map(|_| None).collect();
         }
-        join_all(Vec::from_iter(ranges.iter().map(|range| self.recall(range, step.position)))).await
+        join_all(Vec::from_iter(ranges.iter().map(|range| self.recall(range, at)))).await
     }
 
     /// The first rows of `range` `at` a position, from a cell that does not have them at hand. Its operator may be
     /// behind, the rows may be in its reserve, or it may have changed since.
-    pub(crate) async fn recall(self: &Arc<Self>, range: &Range, at: Position) -> Option<Version> {
+    async fn recall(self: &Arc<Self>, range: &Range, at: Position) -> Option<Version> {
         let id = CellId::of(range)?;
         let (operator, cost) = {
             let section = self.cache.section(&id);
@@ -247,8 +252,10 @@ impl Cells {
         if at > reached {
             self.hasten(at);
         } else {
-            let (_pin, patience) = (self.pin(at), Duration::from_nanos(cost * COST_FUEL));
-            timeout(patience.max(LEAST_OPERATOR_PATIENCE), operator.reach(at)).await.ok()?;
+            if operator.frontier.get()? < at {
+                let _pin = self.pin(at);
+                timeout(self.patience_for(cost), operator.reach(at)).await.ok()?;
+            }
             let mut section = self.cache.section(&id);
             let mut cell = section.get_mut(&id)?;
             cell.head.widen(range.rows);
@@ -256,10 +263,19 @@ impl Cells {
                 return Some(version);
             }
         }
-        let (latest, prefix, _) = self.latest(range).filter(|_| cost >= LEAST_CARRIED_COST)?;
+        self.is_dear(cost).then_some(())?;
+        let (latest, prefix, _) = self.latest(range)?;
         let prefix = Box::pin(self.carry_within((range, prefix), (latest, at), cost)).await?;
         let is_long = prefix.is_complete || prefix.rows.len() > range.rows / 2;
         is_long.then_some(Version { prefix, since: at, dependency: None })
+    }
+
+    /// How long to wait for an operator that is behind, rather than do its work again for a key that has had this `cost`.
+    fn patience_for(&self, cost: u64) -> Duration {
+        match cost > self.max_light_cost() {
+            true => Duration::from_nanos(cost * COST_FUEL).max(LOOKUP_WAIT[1]),
+            false => self.lookup_patience.lock().rather_than_look_up(),
+        }
     }
 }
 

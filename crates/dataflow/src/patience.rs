@@ -2,34 +2,40 @@
 //!
 //! An operator that is behind shares no work with the others, and looks up rows at positions for which cells may have no
 //! version. If many were left behind just because the worker is busy, it would become busier still. So the wait goes by
-//! how long a usual batch takes, and only an operator that is slow beside the others is left. A write waits for
-//! its hints in the same way.
+//! how long a usual batch takes, and only an operator that is slow beside the others is left.
+//!
+//! Likewise a write waits for its hints, and a read for an operator that is behind, by how long a usual lookup takes. Doing
+//! without either takes more lookups.
 
 use std::time::Duration;
 
-use crate::limits::{AWAITED_OPERATOR_WAIT, OPERATOR_WAIT, USUAL_BATCHES_WAITED};
+use crate::limits::{
+    AWAITED_OPERATOR_WAIT, LOOKUP_WAIT, OPERATOR_WAIT, USUAL_BATCHES_WAITED, USUAL_LOOKUPS_WAITED,
+};
 
 #[derive(Clone, Copy, Default)]
 pub struct Patience {
-    /// A running median of the times that batches have taken.
+    /// A running median of the times that batches, or lookups, have taken.
     usual: Duration,
 }
 
 impl Patience {
-    /// Takes in the time of one more batch.
+    /// Takes in the time of one more.
     pub fn note(&mut self, taken: Duration) {
         let step = self.usual / 8 + Duration::from_micros(100);
         self.usual = taken.clamp(self.usual.saturating_sub(step), self.usual + step);
     }
 
-    /// The wait, within some bounds.
-    pub fn wait(self, [least, most]: [Duration; 2]) -> Duration {
-        (USUAL_BATCHES_WAITED * self.usual).clamp(least, most)
+    /// The wait for what would otherwise have to be looked up.
+    pub fn rather_than_look_up(self) -> Duration {
+        (USUAL_LOOKUPS_WAITED * self.usual).clamp(LOOKUP_WAIT[0], LOOKUP_WAIT[1])
     }
 
-    /// That for an operator if a read needs the new position, and if none does.
+    /// The wait for an operator if a read needs the new position, and if none does.
     pub fn waits(self) -> [Duration; 2] {
-        [AWAITED_OPERATOR_WAIT, OPERATOR_WAIT].map(|bounds| self.wait(bounds))
+        let wait =
+            |[least, most]: [Duration; 2]| (USUAL_BATCHES_WAITED * self.usual).clamp(least, most);
+        [AWAITED_OPERATOR_WAIT, OPERATOR_WAIT].map(wait)
     }
 }
 

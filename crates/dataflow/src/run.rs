@@ -1,13 +1,17 @@
 //! Drives a [`Flow`]: makes its lookups, in batches, and lets other tasks run meanwhile.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
+use tokio::time::Instant;
 use weir_log::Step;
 use weir_plan::{Prefix, Range, RowOrder};
 use weir_types::{
@@ -19,7 +23,7 @@ use crate::cells::Cells;
 use crate::filter::Probe;
 use crate::hints::Rehearsal;
 use crate::limits::{
-    FOLLOWING_FUEL, KEPT_LIST_ROWS, LEAST_CARRIED_COST, LEAST_REHEARSED_CELL_COST, LIST_PAGE_ROWS,
+    FOLLOWING_FUEL, KEPT_LIST_ROWS, LEAST_LEARNED_COST, LEAST_REHEARSED_CELL_COST, LIST_PAGE_ROWS,
     LOOKUP_ATTEMPTS, LOOKUP_BATCH, LOOKUP_COST, LOOKUP_PAUSE, MAX_LEARNED_ROWS,
     PRIVATE_LOOKUP_ATTEMPTS, SLICE_COST, SLICES_PER_ROUND,
 };
@@ -162,7 +166,7 @@ impl Run {
 
     /// Does a slice of its work, or waits for an answer. Safe to cancel.
     pub async fn progress(&mut self) {
-        let cost = self.flow.advance(&self.demand, SLICE_COST);
+        let cost = self.advance();
         if self.flow.is_done() {
             return;
         }
@@ -185,6 +189,23 @@ impl Run {
         while !self.flow.is_done() {
             self.progress().await;
         }
+    }
+
+    /// Finishes, unless that would take a lookup. Says whether it has.
+    pub async fn finish_with_what_is_at_hand(&mut self) -> bool {
+        while !self.flow.is_done() && self.flow.take_questions().is_empty() {
+            let cost = self.advance();
+            self.quantum.spend(cost * FOLLOWING_FUEL).await;
+        }
+        self.flow.is_done()
+    }
+
+    fn advance(&mut self) -> u64 {
+        let cost = self.flow.advance(&self.demand, SLICE_COST);
+        if self.demand.is_private() {
+            self.demand.cells.metrics.private_cost.inc_by(cost);
+        }
+        cost
     }
 
     fn ask(&mut self) {
@@ -292,7 +313,7 @@ impl Run {
                 table.filter(|_| is_same).and_then(|it| self.flow.last_row(it, &range.key))
             {
                 cells.keep(range, Prefix { rows, is_complete: true }, last, *cost);
-            } else if is_same && *cost >= LEAST_CARRIED_COST {
+            } else if is_same && *cost >= LEAST_LEARNED_COST {
                 // Some of its changes may have been dropped, so it has to catch up.
                 let prefix = Prefix { rows: first_rows.clone(), is_complete: true };
                 cells.keep(range, prefix, &self.flow.steps()[0], *cost);
@@ -317,7 +338,7 @@ impl Cells {
             if !answers.is_empty() {
                 tokio::task::yield_now().await;
             }
-            match self.facts(&step, kind, batch).await {
+            match self.timed(pin!(self.facts(&step, kind, batch))).await {
                 Ok(facts) => answers.extend(facts),
                 Err(error) if attempts < max_attempts && is_passing(error.code) => {
                     attempts += 1;
@@ -327,6 +348,16 @@ impl Cells {
             }
         }
         questions.into_iter().zip(answers).map(|(it, (fact, cost))| (it, fact, cost)).collect()
+    }
+
+    /// Notes how long a `lookup` takes, if it must wait.
+    async fn timed<T>(&self, mut lookup: Pin<&mut impl Future<Output = T>>) -> T {
+        if let Poll::Ready(outcome) = poll_fn(|it| Poll::Ready(lookup.as_mut().poll(it))).await {
+            return outcome;
+        }
+        let (began, outcome) = (Instant::now(), lookup.await);
+        self.lookup_patience.lock().note(began.elapsed());
+        outcome
     }
 
     async fn facts(

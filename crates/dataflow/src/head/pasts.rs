@@ -8,18 +8,20 @@ use std::collections::VecDeque;
 use weir_plan::Prefix;
 use weir_types::Position;
 
-use crate::limits::{MAX_PAST_BYTES, MAX_PAST_POSITIONS};
+use crate::limits::MAX_PAST_POSITIONS;
 
 pub struct Past {
     pub prefix: Prefix,
     pub positions: std::ops::Range<Position>,
 }
 
-/// Which are to be kept besides the last: those that are true at a `pinned` position, and so many `recent` ones.
+/// Which are to be kept besides the last: those that are true at a `pinned` position, and so many `recent` ones
+/// as fit in `bytes`.
 #[derive(Clone, Copy, Default)]
 pub struct Retention<'a> {
     pub pinned: &'a [Position],
     pub recent: usize,
+    pub bytes: usize,
 }
 
 pub struct Pasts {
@@ -41,7 +43,7 @@ impl Pasts {
     }
 
     /// Adds the version that has just ended.
-    pub fn push(&mut self, past: Past, Retention { pinned, recent }: Retention) {
+    pub fn push(&mut self, past: Past, Retention { pinned, recent, bytes: room }: Retention) {
         let (now, before) = (past.positions.end, std::mem::replace(&mut self.last, past));
         let is_pinned = |past: &Past| pinned.iter().any(|at| past.positions.contains(at));
         let is_old = |past: &Past| past.positions.end.0 + MAX_PAST_POSITIONS < now.0;
@@ -53,7 +55,7 @@ impl Pasts {
         while let Some(past) = self.earlier.get(spared)
             && (is_old(past)
                 || self.earlier.len() - spared > recent
-                || self.bytes - spared_bytes > MAX_PAST_BYTES)
+                || self.bytes - spared_bytes > room)
         {
             let bytes = past.prefix.rows.heap_size();
             if is_pinned(past) {
@@ -79,7 +81,7 @@ impl Pasts {
 fn it_keeps_the_last_the_pinned_and_so_many_recent_versions() {
     let past = |at| Past { prefix: Prefix::default(), positions: Position(at)..Position(at + 1) };
     let (mut pasts, retention) =
-        (Pasts::new(past(0)), Retention { pinned: &[Position(7)], recent: 3 });
+        (Pasts::new(past(0)), Retention { pinned: &[Position(7)], recent: 3, bytes: 1000 });
     let kept =
         |pasts: &Pasts| Vec::from_iter((0..9000).filter(|&at| pasts.at(Position(at)).is_some()));
     (1..100).for_each(|at| pasts.push(past(at), retention));

@@ -122,7 +122,7 @@ fn a_head_keeps_the_version_before_its_last_and_those_that_are_pinned() {
             [change(at, None, Some(0))].iter(),
             (
                 Position(at as u64)..=Position(at as u64),
-                Retention { pinned: &[Position(3)], recent: 0 },
+                Retention { pinned: &[Position(3)], ..Retention::default() },
             ),
         );
     }

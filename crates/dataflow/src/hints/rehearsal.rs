@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use weir_plan::{Catalog, Range};
 use weir_types::{Change, PackedRows, Position};
 
@@ -20,7 +20,7 @@ use super::marks::Scope;
 use crate::cells::Cells;
 use crate::limits::{
     FULL_REHEARSAL_ODDS, HINT_BYTES_PER_ROW, LEAST_HINTED_WORKERS, MAX_HINT_BYTES,
-    MAX_REHEARSED_BYTES, MAX_REHEARSED_ROWS, REHEARSAL_COST, REHEARSAL_WAIT,
+    MAX_REHEARSED_BYTES, MAX_REHEARSED_ROWS, REHEARSAL_COST,
 };
 use crate::operators::{Allowance, Flow, Question};
 use crate::run::{Demand, Run};
@@ -87,12 +87,10 @@ impl Cells {
     async fn rehearse(&self, mut run: Box<Run>) -> Bytes {
         // A write waits only so long for a slow replica. It then goes with the hints that it has.
         if run.finish().now_or_never().is_none() {
-            let (began, wait) =
-                (Instant::now(), self.rehearsal_patience.lock().wait(REHEARSAL_WAIT));
+            let wait = self.lookup_patience.lock().rather_than_look_up();
             if timeout(wait, run.finish()).await.is_err() {
                 self.metrics.late_hints.inc();
             }
-            self.rehearsal_patience.lock().note(began.elapsed());
         }
         run.flow.note_idle_outputs();
         let mut used = run.take_rehearsal().0.into_inner();

@@ -9,6 +9,7 @@
 use std::sync::Arc;
 
 use tokio::time::timeout;
+use weir_cluster::WorkerId;
 use weir_log::Step;
 use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
@@ -20,6 +21,7 @@ use crate::cells::Cells;
 use crate::head::Version;
 use crate::hole::Hole;
 use crate::miss::Had;
+use crate::upquery::Outcome;
 
 impl Cells {
     /// The first rows of a heavy key at `step`, unless an expression fails for it. A cell that has fewer than
@@ -34,15 +36,22 @@ impl Cells {
         let placement = &latest.state.placement;
         let keepers = self.keepers_of(range, step, placement);
         let is_keeper = keepers.iter().take(2).any(|&it| Some(it) == self.me(placement));
+        let mut silent = Vec::new();
         if let Some(&keeper) =
             keepers.first().filter(|_| !is_keeper && least_rows <= range.rows / 2 + 1)
-            && let Some((prefix, cost)) = self.recall_heavy((keeper, placement), at, range).await
         {
-            self.note_cost(range, cost, None);
-            return Ok(Had::Upquery(prefix, cost.min(COPY_COST)));
+            match self.recall_heavy((keeper, placement), at, range).await {
+                Some(Outcome::Done { value, cost }) => {
+                    self.keeper.recalled.inc();
+                    self.note_cost(range, cost, None);
+                    return Ok(Had::Upquery(value, cost.min(COPY_COST)));
+                }
+                Some(Outcome::Heavy | Outcome::Failed) => {}
+                None => silent.push(keeper),
+            }
         }
         let (_pin, hole) = (self.pin(at), self.open(range, step).await);
-        let copied = match self.ask_keepers(range, step, least_rows).await {
+        let copied = match self.ask_keepers(range, step, least_rows, silent).await {
             Reply::Head(head) => {
                 self.move_head(range, &head, at, hole.as_ref()).await.map(|it| (it, head))
             }
@@ -72,14 +81,15 @@ impl Cells {
         })))
     }
 
-    /// Asks each keeper in turn, for as long as it is at work.
+    /// Asks each keeper in turn that has not been `tried`, for as long as it is at work.
     async fn ask_keepers(
         self: &Arc<Self>,
         range: &Range,
         step: &Arc<Step>,
         least_rows: usize,
+        mut tried: Vec<WorkerId>,
     ) -> Reply {
-        let (at, mut tried) = (step.position, Vec::new());
+        let at = step.position;
         loop {
             let head = self.stream.head().outline();
             let placement = &head.state.placement;

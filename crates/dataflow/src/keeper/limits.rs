@@ -22,8 +22,8 @@ pub const COPY_COST: u64 = 512;
 /// The most recalls that a home answers at once, and the most rows that it sends for one, in bytes.
 pub const MAX_RECALLS: usize = 1024;
 pub const MAX_RECALLED_BYTES: usize = 256 << 10;
-/// How long a home waits for its cells to reach the asker's position, before it does without.
-pub const CELLS_PATIENCE: Duration = Duration::from_millis(10);
+/// How long a home waits for its cells to reach the asker's position, before it does without: if it has none of the keys, and if it has.
+pub const CELLS_PATIENCE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(150)];
 /// A recall may take a few round trips, so it is not hedged before this. A home that loses is passed over for so long.
 pub const LEAST_HEDGE_DELAY: Duration = Duration::from_millis(30);
 pub const SUSPICION: Duration = Duration::from_millis(500);

@@ -21,7 +21,7 @@ use weir_types::{HashMap, Position, Result, blocking};
 
 use super::limits::{
     BACKUP_FACTOR, CALL_PATIENCE, CELLS_PATIENCE, LEAST_HEDGE_DELAY, LEAST_MEDIUM_COST,
-    MAX_RECALLED_BYTES, MAX_RECALLS, POLL, RECALL_COST, SUSPICION,
+    MAX_RECALLED_BYTES, MAX_RECALLS, RECALL_COST, SUSPICION,
 };
 use super::messages::Recall;
 use super::on_own_task;
@@ -135,16 +135,17 @@ impl Cells {
         Ok(outcomes)
     }
 
-    /// The head of a heavy key `at` a position, and its cost, if its `keeper` has it and soon says so.
+    /// The outcome of a heavy key `at` a position, unless its `keeper` fails to answer. It is done only if that has a cell of it.
     pub(super) async fn recall_heavy(
         &self,
         (keeper, placement): (WorkerId, &Placement),
         at: Position,
         range: &Range,
-    ) -> Option<(Prefix, u64)> {
-        let recall = Recall { at, ranges: vec![range.clone()], taker: Some(self.me(placement)?) };
-        let reply = self.shards.endpoint().call(placement.address(keeper), recall, POLL).await;
-        reply.ok()?.pop()?.done().inspect(|_| _ = self.keeper.recalled.inc())
+    ) -> Option<Outcome<Prefix>> {
+        let Some(me) = self.me(placement) else { return Some(Outcome::Heavy) };
+        let recall = Recall { at, ranges: vec![range.clone()], taker: Some(me) };
+        let reply = self.shards.endpoint().call(placement.address(keeper), recall, CALL_PATIENCE);
+        Some(reply.await.ok()?.pop().unwrap_or(Outcome::Heavy))
     }
 
     pub(super) async fn answer_recall(self: Arc<Self>, recall: Recall) -> Vec<Outcome<Prefix>> {
@@ -167,17 +168,18 @@ impl Cells {
     ) -> Option<Vec<Outcome<Prefix>>> {
         let step = self.step_for_peer(at).await?;
         ranges.iter().all(|range| self.can_keep(range, &step)).then_some(())?;
-        // The asker may be an operator for which this worker's own are waiting.
-        let _ = timeout(CELLS_PATIENCE, self.reach(at)).await;
-        let (mut outcomes, mut missing) = (Vec::with_capacity(ranges.len()), Vec::new());
-        for range in &ranges {
-            let at = if Bug::RecallAtAnyPosition.is_planted() { self.now().0 } else { at };
+        let cost_of = |range| {
             let id = CellId::of(range).expect("it can be kept");
-            let cost = self.cache.section(&id).peek(&id).map(|cell| cell.cost());
-            let version = match self.get(range, at) {
-                None if cost.is_some() => Box::pin(self.recall(range, at)).await,
-                version => version,
-            };
+            self.cache.section(&id).peek(&id).map(|cell| cell.cost())
+        };
+        let costs = Vec::from_iter(ranges.iter().map(cost_of));
+        // The asker may be an operator for which this worker's own are waiting.
+        let patience = CELLS_PATIENCE[usize::from(costs.iter().any(Option::is_some))];
+        let _ = timeout(patience, self.reach(at)).await;
+        let at = if Bug::RecallAtAnyPosition.is_planted() { self.now().0 } else { at };
+        let versions = self.recall_all(at, &ranges).await;
+        let (mut outcomes, mut missing) = (Vec::with_capacity(ranges.len()), Vec::new());
+        for ((range, version), cost) in ranges.iter().zip(versions).zip(costs) {
             outcomes.push(match version.zip(cost) {
                 Some((Version { prefix, .. }, cost)) => {
                     let cost = cost.max(self.keeper.known(range).cost);
