@@ -267,8 +267,15 @@ mod tests {
             assert!(stepwise.apply(std::slice::from_ref(patch), &[]));
             let rows = |cell: &Cell| cell.read(patch.at, 2).map(|version| version.prefix);
             assert!(rows(&dear).is_some() && rows(&dear) == rows(&stepwise));
-            assert!(rows(&cheap).is_none());
+            assert!(rows(&cheap).is_none(), "a cheap cell has a version at {}", patch.at);
         }
+    }
+
+    #[test]
+    fn a_version_that_is_stretched_over_a_batch_is_caught() {
+        let test = a_dear_cell_can_be_read_at_every_position_of_a_long_batch;
+        let failure = crate::planted::failure(weir_planted::Bug::StretchVersionOverBatch, test);
+        assert!(failure.is_some_and(|it| it.contains("a cheap cell")));
     }
 
     /// Law 10: what is spent on a cell between two reads is bounded, however many changes come.

@@ -20,6 +20,7 @@ pub use self::pasts::Retention;
 use self::pasts::{Past, Pasts};
 use self::reserve::Reserve;
 use crate::limits::{MAX_HEAD_BYTES, PREFETCHED_HEAD_BYTES};
+use crate::planted;
 use crate::shape::{Delta, Part, Shape};
 use crate::version::{Current, Dependency};
 
@@ -134,7 +135,8 @@ impl Head {
     /// that it has reached.
     pub fn find(&mut self, primary: &Key, at: Position) -> Option<PackedRows> {
         let since = self.reserve.as_ref().map_or(self.since, |it| self.since.max(it.since));
-        (self.depth() == usize::MAX && since <= at).then_some(())?;
+        let has_all = self.depth() == usize::MAX || planted::has(Bug::TakeUnlistedGroupAsAbsent);
+        (has_all && since <= at).then_some(())?;
         let length = primary.columns().count();
         let reserved = self.reserve.as_mut().and_then(|reserve| reserve.find(primary, length));
         let shown = || self.prefix.rows.iter().find(|row| leading_key(row, length) == *primary);
@@ -208,7 +210,8 @@ impl Head {
         let Some(prefix) = patched else { return Effect::Unseen };
         let old = std::mem::replace(&mut self.prefix, prefix);
         // Nobody can have read a version that began at the position which is still being applied.
-        let positions = std::mem::replace(&mut self.since, at)..first;
+        let end = if planted::has(Bug::StretchVersionOverBatch) { at } else { first };
+        let positions = std::mem::replace(&mut self.since, at)..end;
         if positions.start < at {
             self.version.advance();
             let past = Past { prefix: old, positions };

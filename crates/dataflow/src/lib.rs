@@ -29,6 +29,7 @@ mod operators;
 mod patcher;
 mod patience;
 mod pins;
+mod planted;
 mod quantum;
 mod read;
 mod rent;

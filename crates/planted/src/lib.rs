@@ -55,6 +55,14 @@ pub enum Bug {
     GatePartnerByAnyKey,
     /// Groups drop the changes that their own cells do not want, although an operator above them does.
     GateGroupsByOwnCells,
+    /// A group becomes a cell although a gate has dropped some of its changes.
+    LearnGroupBehindGate,
+    /// A row that was found in a narrow index is taken to have all columns.
+    TakeNarrowRowAsWhole,
+    /// A group that is below the floor of a ranking is taken to have had no rows.
+    TakeUnlistedGroupAsAbsent,
+    /// A version is taken to have lasted until the last of some changes that were applied as one.
+    StretchVersionOverBatch,
     /// A row that falls below the floor of a ranking stays in it.
     IgnoreFallBelowFloor,
     /// A group that is among the first of a ranking is taken to have had no rows.

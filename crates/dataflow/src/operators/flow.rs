@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use smallvec::SmallVec;
 use weir_log::Step;
 use weir_plan::{Prefix, Range};
+use weir_planted::Bug;
 use weir_types::{
     Digest, IndexId, Key, PackedRows, Packer, Position, TableId, Value, prefetch_all,
 };
@@ -23,7 +24,7 @@ use super::work::{Allowance, Work};
 use crate::filter::Probe;
 use crate::limits::MAX_FORETESTED_ROWS;
 use crate::shape::{Patch, Shape};
-use crate::tested;
+use crate::{planted, tested};
 
 /// What a flow needs to know of the cells.
 pub trait Kept {
@@ -321,7 +322,7 @@ impl Flow {
         let number = self.graph.nodes.number_of(table)?;
         let demand = self.graph.uses[number].gate(0).and(self.graph.demands[number].as_ref());
         let is_whole = demand.is_none_or(|tests| self.tester.has_admitted_all(tests, key));
-        is_whole.then_some(())?;
+        (is_whole || planted::has(Bug::LearnGroupBehindGate)).then_some(())?;
         self.last_of(number, key, self.states[number].rows.get(key)?)
     }
 

@@ -23,6 +23,7 @@ use super::table::Columns;
 use super::work::{Action, Stop, Task, Work};
 use super::{Fact, Question};
 use crate::limits::{CHANGES_PER_COST, CHANGES_PER_TASK, FIRST_LIST_ROWS, LOOKUP_COST};
+use crate::planted;
 
 /// The way from a partner's row to those of an earlier part.
 pub(super) struct Link {
@@ -84,7 +85,9 @@ impl Link {
             let index = indexes.rev().max_by_key(|index| lead(index).len())?;
             let key = Some(lead(index)).filter(is_enough)?;
             let columns = index.columns[..key.len()].to_vec();
-            let lacks = |it: &usize| !nodes.catalog.holds(index, *it);
+            let lacks = |it: &usize| {
+                !nodes.catalog.holds(index, *it) && !planted::has(Bug::TakeNarrowRowAsWhole)
+            };
             let held = matches!(node.kind, Kind::Table)
                 .then(|| Columns::without(node.picker.columns.iter().copied().filter(lacks)));
             let list = List { index: index.id, sketch: node.sketch(&columns), columns, held };

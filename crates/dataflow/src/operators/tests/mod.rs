@@ -12,6 +12,7 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use weir_log::Step;
 use weir_plan::{Catalog, Derivation, Prefix, Range};
+use weir_planted::Bug;
 use weir_types::{
     Change, Digest, IndexId, Key, PackedRow, PackedRows, Position, Row, TableId, Value,
 };
@@ -21,6 +22,7 @@ use super::{Allowance, Fact, Finished, Flow, Graph, Kept, Question};
 use crate::filter::Probe;
 use crate::head::{Effect, Head, Retention};
 use crate::hints::Hints;
+use crate::planted;
 use crate::shape::{Part, Patch, Shape};
 use crate::version::Versions;
 
@@ -327,6 +329,16 @@ fn sum(tallies: impl Iterator<Item = Tally>) -> Tally {
 fn every_kept_key_is_exact_at_every_position() {
     let tally = sum((0..400).map(|seed| play(seed, 0.0)));
     assert!(tally.changed > 10_000 && tally.unknown == 0 && tally.lost == 0, "{tally:?}");
+}
+
+#[test]
+fn that_comparison_catches_planted_bugs() {
+    for bug in
+        [Bug::LearnGroupBehindGate, Bug::TakeNarrowRowAsWhole, Bug::TakeUnlistedGroupAsAbsent]
+    {
+        let failure = planted::failure(bug, every_kept_key_is_exact_at_every_position);
+        assert!(failure.is_some_and(|it| it.contains("left == right")), "{bug:?}");
+    }
 }
 
 #[test]
