@@ -15,7 +15,7 @@ use crate::limits::{
     COST_PER_PAST, LEAST_DEAR_COST, LEAST_PAST_BYTES, LEAST_SPARED_COST, LEAST_UNREAD_BATCHES,
     MAX_PAST_POSITIONS, MERGED_MISS_COST, MISS_COST, PAST_BYTES_PER_COST, PATCH_COST, REPRIEVES,
 };
-use crate::live::Followed;
+use crate::live::{Followed, ShapeId};
 use crate::shape::{Part, Patch, Shape};
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -34,6 +34,10 @@ impl CellId {
 
     pub fn in_shape(shape: &Shape, key: &Key) -> CellId {
         CellId { index: shape.index, key: key.clone(), part: shape.part }
+    }
+
+    pub fn shape(&self) -> ShapeId {
+        (self.index, self.key.columns().count(), self.part)
     }
 
     /// The range of its first `rows`.

@@ -27,12 +27,14 @@ use crate::hints::Hints;
 use crate::keeper::Keeper;
 use crate::limits::{
     CELL_FUEL, CHURNED_DEAR_COST, FLOW_SHARE, LEAST_DEAR_COST, LEAST_FLOW_BYTES, MAX_FLOW_BYTES,
+    MISS_COST,
 };
 use crate::live::{Followed, Live};
 use crate::metrics::Metrics;
 use crate::patience::Patience;
 use crate::pins::{Pin, Pins};
 use crate::tested::Tested;
+use crate::toll::Tolls;
 use crate::upcoming::Upcoming;
 use crate::upquery::Upqueries;
 use crate::version::Versions;
@@ -64,6 +66,7 @@ pub struct Cells {
     /// How long the lookups of flows take, when they take any time.
     pub(crate) lookup_patience: Mutex<Patience>,
     pub(crate) tested: RwLock<Tested>,
+    pub(crate) tolls: Mutex<Tolls>,
     pins: Arc<Pins>,
     /// The last step that has been applied in full. Its position and its time can be had without a lock.
     applied: watch::Sender<Arc<Step>>,
@@ -107,6 +110,7 @@ impl Cells {
             hints: RwLock::new(Hints::new(bytes)),
             lookup_patience: Mutex::default(),
             tested: RwLock::new(Tested::new(bytes)),
+            tolls: Mutex::new(Tolls::new(bytes)),
             pins: Arc::default(),
             position: head.position.0.into(),
             time: head.entry.time.into(),
@@ -197,11 +201,13 @@ impl Cells {
     pub(crate) fn followed(&self, id: &CellId, step: &Step, cost: u64) -> Option<Arc<Followed>> {
         let catalog = &step.state.catalog;
         let index = catalog.index(id.index).filter(|index| index.ready)?;
-        let id = (id.index, id.key.columns().count(), id.part);
-        let known = self.live.read().shape(id);
+        let shape = id.shape();
+        let known = self.live.read().shape(shape);
+        let price = if cost == 0 { 0 } else { cost.saturating_add(MISS_COST) };
+        let pays_toll = || cost > self.max_light_cost() || self.pays_toll(id, step, price);
         // No upquery could tell an answer when the rows of an index on disk change.
-        let is_worth_it = || catalog.is_on_disk(index) || self.pay(index.table, cost);
-        known.or_else(|| is_worth_it().then(|| self.live.write().add(id))?)
+        let is_worth_it = || catalog.is_on_disk(index) || pays_toll() & self.pay(index.table, cost);
+        known.or_else(|| is_worth_it().then(|| self.live.write().add(shape))?)
     }
 
     /// The steps `from` one position `to` another, if the stream's window still has the entries in between.

@@ -86,6 +86,7 @@ impl Cells {
         }
         self.prefetch_filter(&following, &steps[1..]);
         self.take_in_hints(&following, &steps);
+        steps[1..].iter().for_each(|step| self.tolls.lock().take_in(step));
         lanes.review(&following, self.metrics.following_cost.get(), last.entry.time);
         let (began, end) = (Instant::now(), (last.position, *patience));
         let (mut tasks, mut outcomes) =

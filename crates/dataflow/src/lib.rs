@@ -36,6 +36,7 @@ mod rent;
 mod run;
 mod shape;
 mod tested;
+mod toll;
 mod upcoming;
 mod upquery;
 mod version;

@@ -181,6 +181,13 @@ pub const MISSED_KEYS: usize = 16;
 /// The most new cells of an operator that may be catching up at once.
 pub const MAX_BRIDGES: usize = 64;
 
+/// Tolls, and what would have paid them, are remembered for about so long. One of up to so much need not be paid.
+pub const TOLL_MEMORY_SECONDS: u64 = 8;
+pub const FREE_TOLL: u64 = 512;
+/// One key is remembered to have been had for so many bytes of the cache, and at least so many are.
+pub const CACHE_BYTES_PER_SEEN_KEY: usize = 2 << 10;
+pub const LEAST_SEEN_KEYS: usize = 1024;
+
 /// What a new operator may spend before it has saved anything, and the most that it can save up, unless a pass over all
 /// cells costs more.
 pub const FIRST_CREDIT: i64 = 4 << 10;

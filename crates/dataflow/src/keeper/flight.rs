@@ -49,11 +49,12 @@ impl Flight {
 }
 
 impl Flights {
-    fn turns(&self, range: &Range) -> Arc<Semaphore> {
+    /// Those for keys like that of `range`. If none is taken, there will be this `count`.
+    fn turns(&self, range: &Range, count: usize) -> Arc<Semaphore> {
         let (kind, mut all) = ((range.index, range.key.columns().count()), self.turns.lock());
         all.retain(|_, turns| turns.strong_count() > 0);
         all.get(&kind).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let turns = Arc::new(Semaphore::new(COMPUTED_AT_ONCE));
+            let turns = Arc::new(Semaphore::new(count));
             all.insert(kind, Arc::downgrade(&turns));
             turns
         })
@@ -121,8 +122,7 @@ impl Cells {
         if head.at >= *at {
             return Some(head);
         }
-        let shape = (range.index, range.key.columns().count(), CellId::of(range)?.part);
-        let operator = self.live.read().shape(shape)?.operator.clone()?;
+        let operator = self.live.read().shape(CellId::of(range)?.shape())?.operator.clone()?;
         let _ = timeout(OPERATOR_PATIENCE, operator.reach(*at)).await;
         self.head_of(range, *least_rows)
     }
@@ -208,7 +208,13 @@ impl Cells {
 
     /// Computes a key in its turn, makes a cell of it, and has the next keeper copy that.
     async fn compute_and_keep(self: &Arc<Self>, seek: &Seek) -> Option<Reply> {
-        let (range, turns) = (&seek.range, self.keeper.flights.turns(&seek.range));
+        let (range, reached) = (&seek.range, self.reached());
+        // A few keepers lead as many computations as all workers would, since all help with those.
+        let placement = &reached.state.placement;
+        let few = self.keepers_of_operator(range, &reached, placement);
+        let share = few.map_or(1, |few| placement.up_workers().len() / few.len().max(1));
+        let count = COMPUTED_AT_ONCE * share.clamp(1, self.shards.cores());
+        let turns = self.keeper.flights.turns(range, count);
         let _turn = turns.acquire().await.expect("it is never closed");
         if let Some(head) = self.head_of(range, seek.least_rows) {
             return Some(Reply::Head(head));

@@ -3,6 +3,9 @@
 //! The home has the list that the key starts from, so a recall costs no more than the first of those lookups would. It is
 //! answered at exactly the asker's position, and soon: a key that proves heavy is left to a [flight](super::flight). If the
 //! home is slow or declines, the asker computes the key itself.
+//!
+//! Where each key has one asker, which holds it, the home would follow the operator for nothing. So it holds keys only while
+//! those that are recalled again pay their [toll](crate::toll).
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -23,7 +26,7 @@ use super::limits::{
     BACKUP_FACTOR, CALL_PATIENCE, CELLS_PATIENCE, LEAST_HEDGE_DELAY, LEAST_MEDIUM_COST,
     MAX_RECALLED_BYTES, MAX_RECALLS, RECALL_COST, SUSPICION,
 };
-use super::messages::Recall;
+use super::messages::{Recall, Recalled};
 use super::on_own_task;
 use crate::cell::CellId;
 use crate::cells::Cells;
@@ -113,22 +116,26 @@ impl Cells {
                 }
             }
         };
-        let mut outcomes = reply.inspect_err(|_| _ = suspect()).unwrap_or_default();
-        outcomes.truncate(ranges.len());
+        let replies = reply.inspect_err(|_| _ = suspect()).unwrap_or_default();
         hedging.lock().answered(sent.elapsed());
-        self.keeper.recalled.inc_by(outcomes.len() as u64);
-        for (range, outcome) in ranges.iter().zip(&mut outcomes) {
-            upquerier.note_cost(range, outcome);
-            // A copy saves no more than another recall.
+        let priced = |(range, reply): (_, Outcome<Recalled>)| {
+            let is_held = matches!(&reply, Outcome::Done { value, .. } if value.is_held);
+            let outcome = reply.map(|it| it.prefix);
+            upquerier.note_cost(range, &outcome);
             match outcome {
                 // This worker may be one of its keepers, who need its reserve.
-                Outcome::Done { cost, .. } if *cost > BACKUP_FACTOR * self.max_light_cost() => {
-                    *outcome = Outcome::Heavy
+                Outcome::Done { cost, .. } if cost > BACKUP_FACTOR * self.max_light_cost() => {
+                    Outcome::Heavy
                 }
-                Outcome::Done { cost, .. } => *cost = RECALL_COST.min(*cost),
-                Outcome::Heavy | Outcome::Failed => {}
+                // A copy saves no more than another recall.
+                Outcome::Done { value, cost } if is_held => {
+                    Outcome::Done { value, cost: cost.min(RECALL_COST) }
+                }
+                outcome => outcome,
             }
-        }
+        };
+        let mut outcomes = Vec::from_iter(ranges.iter().zip(replies).map(priced));
+        self.keeper.recalled.inc_by(outcomes.len() as u64);
         if outcomes.len() < ranges.len() {
             outcomes.extend(Box::pin(upquerier.heads(&ranges[outcomes.len()..], most)).await?);
         }
@@ -145,15 +152,15 @@ impl Cells {
         let Some(me) = self.me(placement) else { return Some(Outcome::Heavy) };
         let recall = Recall { at, ranges: vec![range.clone()], taker: Some(me) };
         let reply = self.shards.endpoint().call(placement.address(keeper), recall, CALL_PATIENCE);
-        Some(reply.await.ok()?.pop().unwrap_or(Outcome::Heavy))
+        Some(reply.await.ok()?.pop().unwrap_or(Outcome::Heavy).map(|it| it.prefix))
     }
 
-    pub(super) async fn answer_recall(self: Arc<Self>, recall: Recall) -> Vec<Outcome<Prefix>> {
+    pub(super) async fn answer_recall(self: Arc<Self>, recall: Recall) -> Vec<Outcome<Recalled>> {
         let Ok(_place) = self.keeper.recalls.places.try_acquire() else { return Vec::new() };
         let (mut outcomes, mut bytes) = (self.hold(recall).await.unwrap_or_default(), 0);
-        let fits = |outcome: &&Outcome<Prefix>| {
+        let fits = |outcome: &&Outcome<Recalled>| {
             if let Outcome::Done { value, .. } = outcome {
-                bytes += value.rows.heap_size();
+                bytes += value.prefix.rows.heap_size();
             }
             bytes <= MAX_RECALLED_BYTES
         };
@@ -165,7 +172,7 @@ impl Cells {
     async fn hold(
         self: &Arc<Self>,
         Recall { at, ranges, taker }: Recall,
-    ) -> Option<Vec<Outcome<Prefix>>> {
+    ) -> Option<Vec<Outcome<Recalled>>> {
         let step = self.step_for_peer(at).await?;
         ranges.iter().all(|range| self.can_keep(range, &step)).then_some(())?;
         let cost_of = |range| {
@@ -184,7 +191,8 @@ impl Cells {
                 Some((Version { prefix, .. }, cost)) => {
                     let cost = cost.max(self.keeper.known(range).cost);
                     self.note_cost(range, cost, taker);
-                    Outcome::Done { value: prefix, cost }
+                    self.is_worth_holding(range, &step, cost);
+                    Outcome::Done { value: Recalled { prefix, is_held: true }, cost }
                 }
                 None => {
                     let may_be_light = taker.is_none() && !self.is_known_heavy(range);
@@ -206,22 +214,34 @@ impl Cells {
         self: Arc<Self>,
         step: Arc<Step>,
         ranges: Vec<Range>,
-    ) -> Option<Vec<Outcome<Prefix>>> {
+    ) -> Option<Vec<Outcome<Recalled>>> {
         let source = Source::light(&self, &step);
         let outcomes = source.upquerier().heads(&ranges, Some(self.max_light_cost())).await.ok()?;
         let hold = |(range, outcome)| match outcome {
-            Outcome::Done { value, cost }
-                if cost >= LEAST_MEDIUM_COST || self.tuning.is_churned =>
-            {
-                Outcome::Done { value: self.keep(range, value, &step, cost).prefix, cost }
+            Outcome::Done { value, cost } => {
+                let is_worth_it = self.is_worth_holding(range, &step, cost);
+                let prefix =
+                    if is_worth_it { self.keep(range, value, &step, cost).prefix } else { value };
+                let is_held = is_worth_it && self.is_followed(range);
+                Outcome::Done { value: Recalled { prefix, is_held }, cost }
             }
             Outcome::Heavy => {
-                self.keeper.note(range, None, None);
+                self.note_heavy(range);
                 Outcome::Heavy
             }
-            outcome => outcome,
+            Outcome::Failed => Outcome::Failed,
         };
         Some(ranges.iter().zip(outcomes).map(hold).collect())
+    }
+
+    /// Notes that a key with this `cost` has been recalled, and says whether its home should hold it.
+    fn is_worth_holding(&self, range: &Range, step: &Step, cost: u64) -> bool {
+        (cost >= LEAST_MEDIUM_COST || self.tuning.is_churned)
+            && CellId::of(range).is_some_and(|id| self.pays_toll(&id, step, cost))
+    }
+
+    fn is_followed(&self, range: &Range) -> bool {
+        CellId::of(range).is_some_and(|id| self.live.read().shape(id.shape()).is_some())
     }
 }
 

@@ -64,10 +64,17 @@ pub struct Recall {
     pub taker: Option<WorkerId>,
 }
 
+/// The first rows of a key, and whether its home holds it, so that recalling it again would be cheap.
+#[derive(Serialize, Deserialize)]
+pub struct Recalled {
+    pub prefix: Prefix,
+    pub is_held: bool,
+}
+
 impl Request for Recall {
     const METHOD: &'static str = "keeper.recall";
     /// For the first of them, which may be none.
-    type Reply = Vec<Outcome<Prefix>>;
+    type Reply = Vec<Outcome<Recalled>>;
 
     fn is_quick(&self) -> bool {
         true

@@ -180,6 +180,13 @@ impl Graph {
         steps.len() as u64 + counts.filter_map(tests).sum::<u64>() / TESTS_PER_COST
     }
 
+    /// The tables that have a consumer with no gate.
+    pub fn ungated(&self) -> impl Iterator<Item = TableId> {
+        let is_open =
+            |&number: &usize| self.outlets[number].iter().any(|(_, tests)| tests.is_none());
+        (0..self.outlets.len()).filter(is_open).map(|number| self.nodes.table(number))
+    }
+
     /// The tests that gates make of the changed rows of tables: a table, a probe and a column.
     pub fn tests(&self) -> impl Iterator<Item = (TableId, Probe, usize)> {
         self.outlets.iter().enumerate().flat_map(move |(number, outlets)| {
