@@ -88,6 +88,8 @@ pub struct Cell {
     reads: std::cell::Cell<u8>,
     /// How often it has been spared from eviction for its cost, since it was last of use.
     spared: std::cell::Cell<u8>,
+    /// Whether any of its savings have been counted.
+    has_saved: std::cell::Cell<bool>,
 }
 
 impl Cell {
@@ -103,7 +105,7 @@ impl Cell {
         let (mut head, cost) = (Head::new(version, prefix, at, wanted), cost.min(u32::MAX.into()));
         if let Some(operator) = operator {
             head = head.with_reserve(&shape.rank);
-            operator.worth.fetch_add(cost, Relaxed);
+            operator.worth.fetch_add(interest.followed.worth(cost), Relaxed);
         }
         Cell {
             head,
@@ -113,6 +115,7 @@ impl Cell {
             spent: 0.into(),
             reads: 0.into(),
             spared: 0.into(),
+            has_saved: false.into(),
         }
     }
 
@@ -146,7 +149,15 @@ impl Cell {
 
     /// What doing without it would have cost, since it was last asked.
     pub fn take_savings(&self) -> u64 {
-        self.price() * (u64::from(self.reads.take()) + u64::from(self.head.version.take_service()))
+        let reads = u64::from(self.reads.take()) + u64::from(self.head.version.take_service());
+        // Whoever held it instead would have had to compute it once.
+        let (once, is_first) =
+            (self.cost() - self.worth(), reads > 0 && !self.has_saved.replace(true));
+        (self.price() - once) * reads + if is_first { once } else { 0 }
+    }
+
+    fn worth(&self) -> u64 {
+        self.interest.followed.worth(self.cost())
     }
 
     /// Whether it is worth replacing `other`, a cell of the same key.
@@ -213,7 +224,7 @@ impl Cell {
         self.spent.set(0);
         // Its operator is not to be evicted for what this key has cost, which has now stopped.
         if let Some(operator) = self.interest.followed.operator.as_ref().filter(|_| service == 0) {
-            operator.credit.fetch_add(self.cost() as i64, Relaxed);
+            operator.credit.fetch_add(self.worth() as i64, Relaxed);
         }
         service > 0
     }
@@ -223,7 +234,7 @@ impl Drop for Cell {
     fn drop(&mut self) {
         if let Some(operator) = &self.interest.followed.operator {
             operator.credit.fetch_add(self.take_savings() as i64, Relaxed);
-            operator.worth.fetch_sub(self.cost(), Relaxed);
+            operator.worth.fetch_sub(self.worth(), Relaxed);
         }
     }
 }

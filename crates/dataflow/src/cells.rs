@@ -207,7 +207,15 @@ impl Cells {
         let pays_toll = || cost > self.max_light_cost() || self.pays_toll(id, step, price);
         // No upquery could tell an answer when the rows of an index on disk change.
         let is_worth_it = || catalog.is_on_disk(index) || pays_toll() & self.pay(index.table, cost);
-        known.or_else(|| is_worth_it().then(|| self.live.write().add(shape))?)
+        known.or_else(|| {
+            let max_saving = is_worth_it().then(|| self.max_saving(id, step))?;
+            self.live.write().add(shape, max_saving)
+        })
+    }
+
+    /// Whether the follower looks for changes to cells like that with this `id`.
+    pub(crate) fn is_followed(&self, id: &CellId) -> bool {
+        self.live.read().shape(id.shape()).is_some()
     }
 
     /// The steps `from` one position `to` another, if the stream's window still has the entries in between.

@@ -17,6 +17,7 @@ use weir_types::{HashMap, IndexId, Position, TableId};
 
 use crate::filter::{Family, Filter};
 use crate::hole::Holes;
+use crate::keeper::MAX_LIGHT_COST;
 use crate::limits::{
     FIRST_CREDIT, LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DOUBLED_DEBT, MAX_DOUBLINGS, MAX_PAST_BYTES,
     PAST_SHARE,
@@ -41,6 +42,8 @@ pub struct Followed {
     pub versions: Arc<Versions>,
     /// The most that the past versions of one cell may take.
     pub past_bytes: usize,
+    /// The most that one of its light cells saves a read, if another worker would hold the key instead.
+    pub max_saving: u64,
     is_dropped: AtomicBool,
 }
 
@@ -50,7 +53,7 @@ impl Followed {
     pub fn alone(shape: Shape) -> Arc<Followed> {
         let (operator, since, holes, versions, is_dropped) = Default::default();
         let (shape, filter) = (Arc::new(shape), Arc::new(Filter::new(0)));
-        let past_bytes = LEAST_PAST_BYTES;
+        let (past_bytes, max_saving) = (LEAST_PAST_BYTES, u64::MAX);
         Arc::new(Followed {
             shape,
             operator,
@@ -59,8 +62,14 @@ impl Followed {
             filter,
             versions,
             past_bytes,
+            max_saving,
             is_dropped,
         })
+    }
+
+    /// What one of its cells that has had this `cost` is worth to its operator.
+    pub fn worth(&self, cost: u64) -> u64 {
+        if cost > MAX_LIGHT_COST { cost } else { cost.min(self.max_saving) }
     }
 
     /// Whether its changes are still looked for.
@@ -222,7 +231,11 @@ impl Live {
     }
 
     /// Has a shape followed, if it can be. An index that is not ready gains rows without any change.
-    pub fn add(&mut self, id @ (index, columns, part): ShapeId) -> Option<Arc<Followed>> {
+    pub fn add(
+        &mut self,
+        id @ (index, columns, part): ShapeId,
+        max_saving: u64,
+    ) -> Option<Arc<Followed>> {
         if let Some(known) = self.shape(id) {
             return Some(known);
         }
@@ -240,6 +253,7 @@ impl Live {
             filter: self.filter.clone(),
             versions: self.versions.clone(),
             past_bytes: self.past_bytes,
+            max_saving,
             is_dropped: false.into(),
         });
         self.shapes.insert(id, followed.clone());

@@ -67,10 +67,23 @@ impl Tolls {
 
     /// Notes that the key with this `hash` of a `table` has been had, and what that costs without a cell.
     fn note(&mut self, table: TableId, hash: u64, cost: u64) {
-        let place = ((hash >> 32) * self.seen.len() as u64) >> 32;
-        if std::mem::replace(&mut self.seen[place as usize], hash as u16) == hash as u16 {
-            *self.savings.entry(table).or_default() += cost.min(u32::MAX.into());
+        if std::mem::replace(&mut self.seen[self.place_of(hash)], hash as u16) == hash as u16 {
+            self.save(table, cost);
         }
+    }
+
+    fn save(&mut self, table: TableId, cost: u64) {
+        *self.savings.entry(table).or_default() += cost.min(u32::MAX.into());
+    }
+
+    /// Whether the key of a cell has been had lately.
+    pub fn has_seen(&self, id: &CellId) -> bool {
+        let hash = hash_of(id);
+        self.seen[self.place_of(hash)] == hash as u16
+    }
+
+    fn place_of(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.seen.len() as u64) >> 32) as usize
     }
 
     /// Whether following a `table` would have paid, if the changes of some others reach it `ungated`.
@@ -103,14 +116,25 @@ impl Cells {
         let catalog = &step.state.catalog;
         let Some(index) = catalog.index(id.index) else { return false };
         let ungated = self.ungated(index, id.key.is_empty(), catalog);
-        if ungated.is_empty() || self.tuning.is_churned {
-            return ungated.is_empty() || !self.churns(step.position, hash_of(id), 4);
+        if ungated.is_empty() {
+            return true;
         }
         let mut tolls = self.tolls.lock();
         if cost > 0 {
             tolls.note(index.table, hash_of(id), cost);
         }
-        tolls.is_paid(index.table, &ungated)
+        match self.tuning.is_churned {
+            true => !self.churns(step.position, hash_of(id), 4),
+            false => tolls.is_paid(index.table, &ungated),
+        }
+    }
+
+    /// Notes that another worker has had to compute a key at this `cost`, which a cell here may have spared it.
+    pub(crate) fn note_computed_elsewhere(&self, id: &CellId, step: &Step, cost: u64) {
+        let mut tolls = self.tolls.lock();
+        if let Some(index) = step.state.catalog.index(id.index).filter(|_| tolls.has_seen(id)) {
+            tolls.save(index.table, cost);
+        }
     }
 }
 

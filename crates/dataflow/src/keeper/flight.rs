@@ -209,10 +209,10 @@ impl Cells {
     /// Computes a key in its turn, makes a cell of it, and has the next keeper copy that.
     async fn compute_and_keep(self: &Arc<Self>, seek: &Seek) -> Option<Reply> {
         let (range, reached) = (&seek.range, self.reached());
-        // A few keepers lead as many computations as all workers would, since all help with those.
+        // A crew leads as many computations as all workers would, since all help with those.
         let placement = &reached.state.placement;
-        let few = self.keepers_of_operator(range, &reached, placement);
-        let share = few.map_or(1, |few| placement.up_workers().len() / few.len().max(1));
+        let crew = self.crew(&CellId::of(range)?, &reached, placement);
+        let share = crew.map_or(1, |crew| placement.up_workers().len() / crew.len().max(1));
         let count = COMPUTED_AT_ONCE * share.clamp(1, self.shards.cores());
         let turns = self.keeper.flights.turns(range, count);
         let _turn = turns.acquire().await.expect("it is never closed");

@@ -8,9 +8,9 @@ pub const MAX_LIGHT_COST: u64 = 8 << 10;
 pub const CHURNED_LIGHT_COST: u64 = 40;
 /// A key that has cost this many times as much is copied to a second keeper at once.
 pub const BACKUP_FACTOR: u64 = 2;
-/// The heavy keys of an operator that has a toll are kept by so many workers, however many there are.
-pub const KEEPERS_PER_OPERATOR: usize = 5;
-pub const CHURNED_KEEPERS_PER_OPERATOR: usize = 2;
+/// A crew has the root of the number of workers, and at least so many. The second is for tests.
+pub const LEAST_CREW: usize = 3;
+pub const CHURNED_CREW: usize = 2;
 /// A head of this size has about as many rows as an upquery would give it.
 pub const FULL_HEAD_BYTES: usize = 96 << 10;
 /// The most keys that are remembered to be heavy. Then the cheaper half are forgotten.

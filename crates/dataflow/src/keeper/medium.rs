@@ -20,7 +20,7 @@ use weir_log::Step;
 use weir_net::Hedging;
 use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
-use weir_types::{HashMap, Position, Result, blocking};
+use weir_types::{HashMap, Key, Position, Result, blocking};
 
 use super::limits::{
     BACKUP_FACTOR, CALL_PATIENCE, CELLS_PATIENCE, LEAST_HEDGE_DELAY, LEAST_MEDIUM_COST,
@@ -58,6 +58,7 @@ impl Cells {
         upquerier: &Upquerier,
     ) -> Option<WorkerId> {
         let placement = &step.state.placement;
+        let id = CellId::of(range)?;
         let is_worth_it = match self.tuning.is_churned {
             true => self.churns(step.position, range.key.digest().0, 2),
             false => {
@@ -67,17 +68,9 @@ impl Cells {
                 upquerier.usual_cost(range) * remote.pow(2) >= LEAST_MEDIUM_COST * workers.pow(2)
             }
         };
-        (is_worth_it && range.bounds.is_none()).then_some(())?;
-        let (me, mut homes) = (self.me(placement)?, placement.homes(&upquerier.first_key(range)));
-        // Where there are few zones, each has a replica and may be far from the others.
-        let is_near =
-            |worker: &WorkerId| placement.workers[worker].zone == placement.workers[&me].zone;
-        let near = || placement.up_workers().iter().filter(|it| is_near(it)).count();
-        if homes.iter().position(is_near).is_some_and(|nth| nth > 0)
-            && near() * (placement.replication() + 1) > placement.up_workers().len()
-        {
-            homes.retain(is_near);
-        }
+        let me = is_worth_it.then(|| self.me(placement))??;
+        let replicas = || replicas_for(me, &upquerier.first_key(range), placement);
+        let homes = self.crew_for_recall(&id, step).unwrap_or_else(replicas);
         let suspects = &mut *self.keeper.recalls.suspects.lock();
         suspects.retain(|_, until| Instant::now() < *until);
         if homes.first().is_some_and(|home| suspects.contains_key(home)) {
@@ -120,6 +113,11 @@ impl Cells {
         hedging.lock().answered(sent.elapsed());
         let priced = |(range, reply): (_, Outcome<Recalled>)| {
             let is_held = matches!(&reply, Outcome::Done { value, .. } if value.is_held);
+            if let Outcome::Done { value: Recalled { was_held: false, is_held: true, .. }, cost } =
+                reply
+            {
+                CellId::of(range).inspect(|id| self.note_computed_elsewhere(id, step, cost));
+            }
             let outcome = reply.map(|it| it.prefix);
             upquerier.note_cost(range, &outcome);
             match outcome {
@@ -192,7 +190,10 @@ impl Cells {
                     let cost = cost.max(self.keeper.known(range).cost);
                     self.note_cost(range, cost, taker);
                     self.is_worth_holding(range, &step, cost);
-                    Outcome::Done { value: Recalled { prefix, is_held: true }, cost }
+                    Outcome::Done {
+                        value: Recalled { prefix, was_held: true, is_held: true },
+                        cost,
+                    }
                 }
                 None => {
                     let may_be_light = taker.is_none() && !self.is_known_heavy(range);
@@ -222,8 +223,9 @@ impl Cells {
                 let is_worth_it = self.is_worth_holding(range, &step, cost);
                 let prefix =
                     if is_worth_it { self.keep(range, value, &step, cost).prefix } else { value };
-                let is_held = is_worth_it && self.is_followed(range);
-                Outcome::Done { value: Recalled { prefix, is_held }, cost }
+                let is_held =
+                    is_worth_it && CellId::of(range).is_some_and(|id| self.is_followed(&id));
+                Outcome::Done { value: Recalled { prefix, was_held: false, is_held }, cost }
             }
             Outcome::Heavy => {
                 self.note_heavy(range);
@@ -236,13 +238,26 @@ impl Cells {
 
     /// Notes that a key with this `cost` has been recalled, and says whether its home should hold it.
     fn is_worth_holding(&self, range: &Range, step: &Step, cost: u64) -> bool {
-        (cost >= LEAST_MEDIUM_COST || self.tuning.is_churned)
-            && CellId::of(range).is_some_and(|id| self.pays_toll(&id, step, cost))
+        let pays = |id: CellId| {
+            self.pays_toll(&id, step, cost)
+                || self.is_followed(&id) && self.is_in_crew(&id, step) == Some(true)
+        };
+        (cost >= LEAST_MEDIUM_COST || self.tuning.is_churned) && CellId::of(range).is_some_and(pays)
     }
+}
 
-    fn is_followed(&self, range: &Range) -> bool {
-        CellId::of(range).is_some_and(|id| self.live.read().shape(id.shape()).is_some())
+/// The homes that worker `me` has for a `key`, best first.
+fn replicas_for(me: WorkerId, key: &Key, placement: &Placement) -> Vec<WorkerId> {
+    let mut homes = placement.homes(key);
+    // Where there are few zones, each has a replica and may be far from the others.
+    let is_near = |worker: &WorkerId| placement.workers[worker].zone == placement.workers[&me].zone;
+    let near = || placement.up_workers().iter().filter(|it| is_near(it)).count();
+    if homes.iter().position(is_near).is_some_and(|nth| nth > 0)
+        && near() * (placement.replication() + 1) > placement.up_workers().len()
+    {
+        homes.retain(is_near);
     }
+    homes
 }
 
 /// Gives `work` up if it meets a costly row. That is left to the asker, whose view takes turns at the threads for those.

@@ -64,10 +64,12 @@ pub struct Recall {
     pub taker: Option<WorkerId>,
 }
 
-/// The first rows of a key, and whether its home holds it, so that recalling it again would be cheap.
+/// The first rows of a key.
 #[derive(Serialize, Deserialize)]
 pub struct Recalled {
     pub prefix: Prefix,
+    /// Whether its home had a cell of it, and whether it will for the next recall.
+    pub was_held: bool,
     pub is_held: bool,
 }
 

@@ -1,18 +1,16 @@
 //! Keepers: a key that is dear to compute is computed once, for the whole cluster.
 //!
 //! A worker computes a light key itself. One that takes several lookups is [recalled](medium) from its home. One that passes
-//! [`MAX_LIGHT_COST`] is *heavy*, and is [asked](ask) of its *keepers*: the replicas of the list that it starts from. The
+//! [`MAX_LIGHT_COST`] is *heavy*, and is [asked](ask) of its *keepers*: the replicas of the list that it starts from, or some of its operator's [crew]. The
 //! first that answers computes it in one [flight], which outlives its askers, and with the [help] of all workers if it is
 //! long. It keeps the key as a cell of its own, and has the next keeper copy that.
-//!
-//! An operator with a [toll](crate::toll) costs as much for one key as for all. So the keepers of all its keys are among
-//! the same few workers, and no other follows it unless its copies pay for that.
 //!
 //! A head always travels with the position at which it is true, and whoever gets it takes it to the position that it
 //! wants. So workers need not agree on what is heavy, or on who keeps it. A keeper that is lost, behind or mistaken
 //! costs time and nothing else: in the end the asker computes the key itself.
 
 mod ask;
+mod crew;
 mod flight;
 mod help;
 mod limits;
@@ -30,17 +28,16 @@ use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
 use weir_net::Host;
 use weir_plan::Range;
-use weir_types::{FixedState, HashMap, Key, Value};
+use weir_types::{FixedState, HashMap};
 
 use self::flight::Flights;
 use self::help::Turns;
-use self::limits::{
-    CHURNED_KEEPERS_PER_OPERATOR, CHURNED_LIGHT_COST, KEEPERS_PER_OPERATOR, MAX_KNOWN_KEYS,
-    MAX_LIGHT_COST,
-};
+pub use self::limits::MAX_LIGHT_COST;
+use self::limits::{CHURNED_LIGHT_COST, MAX_KNOWN_KEYS};
 use self::medium::Recalls;
 use self::messages::{CountCells, Reply, Seek};
 use crate::blocking::BlockingPool;
+use crate::cell::CellId;
 use crate::cells::Cells;
 use crate::miss::Source;
 use crate::upquery::Upquerier;
@@ -160,30 +157,12 @@ impl Cells {
         placement: &Placement,
     ) -> Vec<WorkerId> {
         let replicas = placement.homes(&Source::light(self, step).upquerier().first_key(range));
-        let mut keepers =
-            self.keepers_of_operator(range, step, placement).unwrap_or_else(|| replicas.clone());
+        let crew = CellId::of(range).and_then(|id| self.crew(&id, step, placement));
+        let mut keepers = crew.unwrap_or_else(|| replicas.clone());
         let rank = |keeper: &WorkerId| FixedState::default().hash_one((hash_of(range), keeper));
         keepers.sort_by_key(|keeper| (!replicas.contains(keeper), rank(keeper)));
         keepers.truncate(placement.replication());
         keepers
-    }
-
-    /// The workers that keep all the heavy keys like that of `range`, if those have a toll and there are more workers.
-    fn keepers_of_operator(
-        &self,
-        range: &Range,
-        step: &Step,
-        placement: &Placement,
-    ) -> Option<Vec<WorkerId>> {
-        let (catalog, is_churned) = (&step.state.catalog, self.tuning.is_churned);
-        let count = if is_churned { CHURNED_KEEPERS_PER_OPERATOR } else { KEEPERS_PER_OPERATOR };
-        let index = catalog.index(range.index).filter(|_| placement.workers.len() > count)?;
-        (!self.ungated(index, range.key.is_empty(), catalog).is_empty()).then_some(())?;
-        let mut workers = placement.up_workers().to_vec();
-        let name = Key::of([Value::Int(index.table.0.into())]);
-        workers.sort_by_cached_key(|worker| worker.affinity(&name));
-        workers.truncate(count);
-        Some(workers)
     }
 
     /// Notes that a key has cost too much to be finished here.

@@ -21,7 +21,13 @@ impl Work<'_> {
         chosen: impl Fn(&Shape) -> bool,
     ) -> Result<(), Stop> {
         let output = self.graph.uses[number].output.as_ref().expect("it has cells");
-        if !self.may_pass(output.gate.as_ref(), (key, around(at)))? {
+        // A ranking of all rows has no gate, but its one key needs no row to be tested.
+        let mut is_wanted = |shape: &Shape| {
+            shape.columns > 0 || self.tester.admits(self.kept, shape.probe, Key::EMPTY.digest())
+        };
+        if !output.shapes.iter().any(|shape| chosen(shape) && is_wanted(shape))
+            || !self.may_pass(output.gate.as_ref(), (key, around(at)))?
+        {
             return Ok(());
         }
         let (sides, is_known) = match self.sides(number, (at, key), &Sketch::Whole) {
