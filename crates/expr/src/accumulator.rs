@@ -134,7 +134,9 @@ impl Accumulator {
         Ok(())
     }
 
-    fn add(&mut self, value: &Value, diff: i64) {
+    /// Adds `diff` copies of the argument of an aggregate that is not [ordered](AggregateFunction::is_ordered).
+    #[inline]
+    pub fn add(&mut self, value: &Value, diff: i64) {
         match &mut self.0 {
             _ if value.is_null() => {}
             State::Count(count) => *count += diff,
@@ -229,6 +231,7 @@ impl Accumulator {
     }
 
     /// The bytes held beyond its own size.
+    #[inline]
     pub fn heap_size(&self) -> usize {
         match &self.0 {
             State::Count(_) | State::Bools { .. } => 0,

@@ -7,30 +7,31 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
 
-use weir_expr::Accumulator;
 use weir_plan::Group;
-use weir_types::{Budget, HashMap, Key, Lease, Result, Row, Value};
+use weir_types::{Budget, Key, Lease, Result, Row, Value, fuel};
 
 use super::batch::Tuple;
+use super::groups::Groups;
 use super::pushdown::{PushdownCursor, Sent};
-use super::{Batch, Cursor, Input, Next, Operands, Run, give, open, prefetch_all};
+use super::{Batch, Cursor, Input, Next, Operands, Run, open};
 use crate::limits::{LEAST_GROUPS_SHARE, PASSED_ROW_FUEL, PULLED_ROWS};
 use crate::step::{Grouping, Step};
 
-pub(super) struct Groups<'a> {
+pub(super) struct Aggregation<'a> {
     grouping: &'a Grouping,
     params: Row,
     /// Absent once it has ended.
     source: Option<Source<'a>>,
     operands: Option<Operands>,
-    groups: Vec<Group>,
-    by_key: HashMap<Key, usize>,
+    /// Whether each aggregate only takes in a column, so that nothing is computed and nothing can fail.
+    is_plain: bool,
+    groups: Groups,
     /// What the groups being gathered have in the columns by which the input is sorted.
     sorted_key: Option<Key>,
     /// How many rows those have taken in.
     gathered: usize,
-    /// Groups that are complete.
-    complete: std::vec::IntoIter<Group>,
+    /// Once they are complete, how many have been given.
+    given: Option<usize>,
     /// How many aggregates have taken in the next row, if it has proved too costly.
     updated: usize,
     lease: Option<Lease>,
@@ -59,37 +60,36 @@ impl<'a> Source<'a> {
     }
 }
 
-impl<'a> Groups<'a> {
+impl<'a> Aggregation<'a> {
     pub fn new(grouping: &'a Grouping, params: &Row, run: &mut Run) -> Self {
-        let source = Some(Source::open(grouping, params, run));
-        let (groups, by_key, sorted_key, complete, gathered, updated, lease) = Default::default();
-        let params = params.clone();
-        Groups {
+        let is_plain = grouping.aggregates.iter().all(|of| {
+            of.filter.is_none()
+                && !of.function.is_ordered()
+                && of.args.iter().all(|it| it.as_column().is_some())
+        });
+        Aggregation {
             grouping,
-            params,
-            source,
+            params: params.clone(),
+            source: Some(Source::open(grouping, params, run)),
             operands: None,
-            groups,
-            by_key,
-            sorted_key,
-            complete,
-            gathered,
-            updated,
-            lease,
+            is_plain,
+            groups: Groups::default(),
+            sorted_key: None,
+            gathered: 0,
+            given: None,
+            updated: 0,
+            lease: None,
             hashes: ALL_HASHES,
             later: Vec::new(),
         }
     }
 
-    fn is_gathered(&self, key: &Key) -> bool {
-        self.hashes == ALL_HASHES || self.hashes.contains(&hash_of(key))
-    }
-
-    /// Leaves groups to later passes until the rest fit. No row may be half taken in.
-    fn split_if_large(&mut self, run: &Run) -> Result<()> {
-        while let Some(lease) = &mut self.lease
-            && self.grouping.may_split
-            && is_large(lease.used(), run.budget)
+    /// Has its lease cover the groups. If it may, it first leaves some to later passes until the rest fit.
+    fn count_memory(&mut self, run: &Run) -> Result<()> {
+        let lease = self.lease.get_or_insert_with(|| run.lease());
+        while self.grouping.may_split
+            && self.updated == 0
+            && is_large(self.groups.heap_size(), lease.used(), run.budget)
             && self.groups.len() > 1
             && self.hashes.start() < self.hashes.end()
         {
@@ -97,114 +97,100 @@ impl<'a> Groups<'a> {
             let middle = start.midpoint(end);
             self.hashes = start..=middle;
             self.later.push(middle + 1..=end);
-            self.by_key.clear();
-            let mut bytes = 0;
-            self.groups.retain(|group| {
-                let key = group.key();
-                let stays = hash_of(&key) <= middle;
-                if stays {
-                    bytes += bytes_of(&key, group);
-                    self.by_key.insert(key, self.by_key.len());
-                }
-                stays
-            });
-            lease.resize(bytes.min(lease.used()))?;
+            self.groups.retain(|key| hash_of(key) <= middle);
         }
-        Ok(())
+        lease.resize(self.groups.heap_size())
     }
 
-    fn grow(&mut self, bytes: usize, run: &Run) -> Result<()> {
-        self.lease.get_or_insert_with(|| run.lease()).grow(bytes)
+    /// The number of the group that has these `columns`, unless that is left to another pass.
+    fn number_of(&mut self, key: Key, columns: impl Iterator<Item = Value>) -> Option<usize> {
+        let is_gathered = self.hashes == ALL_HASHES || self.hashes.contains(&hash_of(&key));
+        is_gathered.then(|| self.groups.add(key, columns, &self.grouping.aggregates))
     }
 
-    fn add(&mut self, key: Key, group: Group, run: &Run) -> Result<usize> {
-        self.grow(bytes_of(&key, &group), run)?;
-        self.by_key.insert(key, self.groups.len());
-        self.groups.push(group);
-        Ok(self.groups.len() - 1)
-    }
-
-    fn merge(&mut self, group: Group, run: &Run) -> Result<()> {
-        let key = group.key();
-        match self.by_key.get(&key) {
-            Some(&at) => self.groups[at].merge(group),
-            None if !self.is_gathered(&key) => {}
-            None => _ = self.add(key, group, run)?,
-        }
-        Ok(())
-    }
-
-    /// Adds a row to its group, and says whether all of that could be [computed](Run::compute).
-    fn update(&mut self, key: Key, row: &[Value], run: &Run) -> Result<bool> {
-        let Grouping { group: by, aggregates, .. } = self.grouping;
-        let at = match self.by_key.get(&key) {
-            Some(&at) => at,
-            None if !self.is_gathered(&key) => return Ok(true),
-            None => self.add(
-                key,
-                Group::insert_only(by.iter().map(|&c| row[c].clone()).collect(), aggregates),
-                run,
-            )?,
+    fn merge(&mut self, group: Group) {
+        let Some(number) = self.number_of(group.key(), group.least_spelling().iter().cloned())
+        else {
+            return;
         };
-        let (group, context) = (&mut self.groups[at], run.context(&self.params));
-        let size =
-            |group: &Group| group.accumulators.iter().map(Accumulator::heap_size).sum::<usize>();
-        let before = size(group);
-        run.compute(|| {
-            for (state, of) in group.accumulators.iter_mut().zip(aggregates).skip(self.updated) {
-                state.update(of, row, 1, &context)?;
-                // It stands, even if the next is cut short.
-                self.updated += 1;
-                run.scope.inspect(|scope| scope.shared.keep_taken());
-            }
-            Ok(())
+        self.groups.update(number, |states| {
+            states.iter_mut().zip(group.accumulators).for_each(|(state, more)| state.merge(more));
+        });
+    }
+
+    /// Adds a row to a group, and says whether all of that could be [computed](Run::compute).
+    #[inline]
+    fn update(&mut self, number: usize, row: Tuple, run: &mut Run) -> Result<bool> {
+        let aggregates = &self.grouping.aggregates;
+        if self.is_plain {
+            self.groups.update(number, |states| {
+                for (state, of) in states.iter_mut().zip(aggregates) {
+                    let column = of.args.first().and_then(|arg| arg.as_column());
+                    let value =
+                        column.map_or(Value::Bool(true), |column| row.get(column).to_value());
+                    fuel::count(PASSED_ROW_FUEL + value.heap_size() as u64);
+                    fuel::exempt(|| state.add(&value, 1));
+                }
+            });
+            return Ok(true);
+        }
+        let operands = self.operands.get_or_insert_with(|| {
+            let exprs = aggregates.iter().flat_map(|of| of.args.iter().chain(&of.filter));
+            Operands::of(exprs, run)
+                .with(aggregates.iter().flat_map(|of| &of.order).map(|by| by.column))
+        });
+        let (updated, params) = (&mut self.updated, &self.params);
+        self.groups.update(number, |states| {
+            run.compute_on(operands, row, |run, row| {
+                let context = run.context(params);
+                for (state, of) in states.iter_mut().zip(aggregates).skip(*updated) {
+                    state.update(of, row, 1, &context)?;
+                    // It stands, even if the next is cut short.
+                    *updated += 1;
+                    run.scope.inspect(|scope| scope.shared.keep_taken());
+                }
+                Ok(())
+            })
         })?;
         let is_done = self.updated == aggregates.len();
-        if is_done {
-            self.updated = 0;
-            group.count_spelling(by, row);
-        }
-        let growth = size(group).saturating_sub(before);
-        if growth > 0 {
-            self.grow(growth, run)?;
-        }
+        self.updated *= usize::from(!is_done);
         Ok(is_done)
     }
 
-    fn complete_all(&mut self) {
-        self.by_key.clear();
-        self.gathered = 0;
-        self.complete = std::mem::take(&mut self.groups).into_iter();
-    }
-
-    /// Takes in a row, unless it belongs after the groups that are being gathered, or must wait. Says whether it did.
-    fn take_row(&mut self, row: Tuple, run: &mut Run) -> Result<bool> {
-        let Grouping { group, aggregates, sorted_by, .. } = self.grouping;
-        if !sorted_by.is_empty() {
-            let key = row.key(sorted_by.iter().copied());
-            if self.sorted_key.take_if(|earlier| *earlier != key).is_some() {
-                self.complete_all();
-                return Ok(false);
+    /// Takes in the rows that `input` has queued, until one belongs after the groups that are being gathered, or must wait.
+    fn take_rows(&mut self, input: &mut Input, run: &mut Run) -> Result<()> {
+        let Grouping { group, sorted_by, .. } = self.grouping;
+        let count = if sorted_by.is_empty() { input.queued() } else { 1 };
+        let keys = Vec::from_iter((0..count).map(|nth| input.get(nth).key(group.iter().copied())));
+        let numbers = self.groups.numbers.get_all(&keys);
+        numbers.iter().flatten().for_each(|&number| self.groups.prefetch(number));
+        for (key, known) in keys.into_iter().zip(numbers) {
+            let row = input.get(0);
+            if !sorted_by.is_empty() {
+                let key = row.key(sorted_by.iter().copied());
+                if self.sorted_key.take_if(|earlier| *earlier != key).is_some() {
+                    self.given = Some(0);
+                    break;
+                }
+                self.sorted_key = Some(key);
             }
-            self.sorted_key = Some(key);
-            self.lease.take_if(|_| self.groups.is_empty());
+            let columns = group.iter().map(|&column| row.get(column).to_value());
+            known.inspect(|&number| self.groups.spell(number, columns.clone()));
+            let number = known.or_else(|| self.number_of(key, columns));
+            if !number.map_or(Ok(true), |number| self.update(number, row, run))? {
+                break;
+            }
+            input.pop();
+            self.gathered += 1;
+            if run.must_yield_after(2 * PASSED_ROW_FUEL) {
+                break;
+            }
         }
-        let operands = self.operands.take().unwrap_or_else(|| {
-            let exprs = aggregates.iter().flat_map(|of| of.args.iter().chain(&of.filter));
-            let sorted_by = aggregates.iter().flat_map(|of| &of.order).map(|by| by.column);
-            Operands::of(exprs, run).with(group.iter().copied().chain(sorted_by))
-        });
-        let key = row.key(group.iter().copied());
-        let is_done = run.with_operands(&operands, row, |run, row| self.update(key, row, run))?;
-        (self.operands, self.gathered) = (Some(operands), self.gathered + 1);
-        Ok(is_done)
+        Ok(())
     }
 
-    /// Takes in one more row or group of `source`.
+    /// Takes in some more rows or groups of `source`.
     fn take_in(&mut self, source: &mut Source, run: &mut Run, most: usize) -> Result<Next<()>> {
-        if self.updated == 0 {
-            self.split_if_large(run)?;
-        }
         match source {
             Source::Rows(input) => {
                 let is_sorted = !self.grouping.sorted_by.is_empty();
@@ -213,19 +199,11 @@ impl<'a> Groups<'a> {
                 } else {
                     PULLED_ROWS
                 };
-                let by = self.grouping.group.iter().copied();
-                let places = input.look_ahead((run, ahead), &self.by_key, by);
-                places.iter().for_each(|&&at| prefetch_all(&self.groups[at..=at]));
-                for group in places.into_iter().map(|&at| &self.groups[at]) {
-                    prefetch_all(&group.columns);
-                    prefetch_all(&group.accumulators);
-                }
-                if self.take_row(super::row!(input.peek(run, ahead)), run)? {
-                    input.pop();
-                }
+                super::row!(input.peek(run, ahead));
+                self.take_rows(input, run)?;
             }
             Source::Partial(input, groups) => match groups.next() {
-                Some(group) => self.merge(group, run)?,
+                Some(group) => self.merge(group),
                 None if !input.sends_groups() => {
                     if let Source::Partial(rows, _) =
                         std::mem::replace(source, Source::Rows(Input::default()))
@@ -240,17 +218,15 @@ impl<'a> Groups<'a> {
                 },
             },
         }
-        Ok(Next::Row(()))
+        self.count_memory(run).map(Next::Row)
     }
 }
 
-/// Whether groups of so many `bytes` have over half of what others, and the size of the process, leave of `budget`.
-fn is_large(bytes: usize, budget: &Budget) -> bool {
-    bytes > budget.limit() / LEAST_GROUPS_SHARE && bytes > budget.available()
-}
-
-fn bytes_of(key: &Key, group: &Group) -> usize {
-    2 * size_of::<(Group, Key, usize)>() + key.heap_size() + group.heap_size()
+/// Whether groups of so many `bytes` have over half of what others, and the size of the process, leave of `budget`. So
+/// many are `leased` already.
+fn is_large(bytes: usize, leased: usize, budget: &Budget) -> bool {
+    bytes > budget.limit() / LEAST_GROUPS_SHARE
+        && 2 * bytes > budget.available().saturating_add(leased)
 }
 
 /// The same in every run, so that a simulation replays, and unrelated to the hash that chooses a shard.
@@ -260,25 +236,29 @@ fn hash_of(key: &Key) -> u64 {
     hasher.finish()
 }
 
-impl Cursor for Groups<'_> {
+impl Cursor for Aggregation<'_> {
     fn next(&mut self, run: &mut Run, out: &mut Batch, most: usize) -> Result<Next> {
         let Grouping { group, aggregates, .. } = self.grouping;
         while !run.must_yield_after(4 * PASSED_ROW_FUEL) {
-            if let Some(group) = self.complete.next() {
-                return group.finish(aggregates).map(|row| give(&row, out));
+            if let Some(given) = self.given.take() {
+                if self.groups.give(given, aggregates, out)? {
+                    self.given = Some(given + 1);
+                    return Ok(Next::Row(1));
+                }
+                (self.groups, self.gathered, self.lease) = Default::default();
             }
             let Some(mut source) = self.source.take() else {
                 let Some(hashes) = self.later.pop() else { return Ok(Next::End) };
-                (self.hashes, self.complete, self.lease) = (hashes, Default::default(), None);
+                self.hashes = hashes;
                 self.source = Some(Source::open(self.grouping, &self.params, run));
                 continue;
             };
             let said = self.take_in(&mut source, run, most)?;
             if let Next::End = said {
-                if group.is_empty() && self.groups.is_empty() {
-                    self.groups.push(Group::insert_only(Row::default(), aggregates));
+                if group.is_empty() {
+                    self.groups.add(Key::EMPTY, std::iter::empty(), aggregates);
                 }
-                self.complete_all();
+                self.given = Some(0);
                 continue;
             }
             self.source = Some(source);

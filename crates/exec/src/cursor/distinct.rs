@@ -3,7 +3,7 @@
 //! That will do only for values that have one spelling. A group shows the least of `1.0` and `1.00`, so it must see them
 //! all first. A row that has such a value is therefore held back to the end.
 
-use weir_types::{HashMap, HashSet, Key, Lease, Result, Row, Value};
+use weir_types::{HashMap, HashSet, Key, Lease, Result, Row};
 
 use super::batch::Datum;
 use super::{Batch, Cursor, Input, Next, Run, give};
@@ -23,9 +23,7 @@ pub(super) struct Distinct<'a> {
 }
 
 fn has_one_spelling(datum: Datum) -> bool {
-    use Value::{Bool, Bytes, Date, Null, Text, Uuid};
-    datum.as_number().is_some()
-        || matches!(datum.to_value(), Null | Bool(_) | Text(_) | Bytes(_) | Uuid(_) | Date(_))
+    datum.as_number().is_some() || super::groups::has_one_spelling(&datum.to_value())
 }
 
 impl<'a> Distinct<'a> {

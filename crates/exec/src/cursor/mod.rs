@@ -18,6 +18,7 @@ mod distinct;
 mod evaluation;
 mod filter;
 mod frame;
+mod groups;
 mod hash_join;
 mod input;
 mod join;
@@ -25,6 +26,7 @@ mod limit;
 mod lookup;
 mod merge;
 mod merge_join;
+mod numbers;
 mod order;
 mod probe;
 mod project;
@@ -105,7 +107,7 @@ fn open<'a>(step: &'a Step, params: &Row, run: &mut Run) -> Input<'a> {
         Step::Aggregate(grouping) if grouping.is_streamed => {
             Box::new(distinct::Distinct::new(open(&grouping.input, params, run), &grouping.group))
         }
-        Step::Aggregate(grouping) => Box::new(aggregate::Groups::new(grouping, params, run)),
+        Step::Aggregate(grouping) => Box::new(aggregate::Aggregation::new(grouping, params, run)),
         Step::Sort(sort) => Box::new(sort::Sorter::new(sort, params, run)),
         Step::Limit { input, limit } => {
             Box::new(limit::Limiter::new(open(input, params, run), limit, own()))
