@@ -242,6 +242,7 @@ impl<'a> Review<'a> {
             Step::Filter { input, .. } | Step::Fallback { eager: input, .. } => {
                 self.has_few(input, columns)
             }
+            Step::Race(race) => self.has_few(&race.plans[0], columns),
             Step::Sort(sort) => self.has_few(&sort.input, columns),
             Step::Union { inputs, .. } => inputs.iter().all(|input| self.has_few(input, columns)),
             Step::Limit { limit, .. } if limit.count.is_some() => {
@@ -305,6 +306,7 @@ impl Step {
             Step::Values(rows) => rows.first().map_or(0, Vec::len),
             Step::Project { exprs, .. } => exprs.len(),
             Step::Filter { input, .. } | Step::Fallback { eager: input, .. } => input.width(),
+            Step::Race(race) => race.plans[0].width(),
             Step::Sort(sort) => sort.input.width(),
             Step::Union { inputs, .. } => inputs.iter().map(Step::width).max().unwrap_or(0),
             Step::Limit { input, limit } => input.width() + usize::from(limit.numbering.is_some()),

@@ -184,6 +184,11 @@ fn describe_step(step: &Step, catalog: &Catalog) -> String {
             pushdown.first.iter().map(limit).join(""),
         ),
         Step::Fallback { .. } => "Try with the subquery's value first".to_owned(),
+        Step::Race(_) => {
+            let reads =
+                |plan: &Step| plan.accesses().iter().map(|it| access(it, catalog)).join(", ");
+            format!("Race against {}", step.alternatives().iter().map(reads).join("; and against "))
+        }
         Step::System(_) => "System table".to_owned(),
         Step::Values(rows) => format!(
             "Values{}",
@@ -230,7 +235,7 @@ fn describe_join(join: &Join, named: impl Fn(&str, usize) -> String) -> String {
             let keys = keys
                 .iter()
                 .map(|key| format!("left {} = right {}", of(&key.left, 0), of(&key.right, 1)));
-            let sought = seek.iter().map(|seek| of(&seek.right, 1));
+            let sought = seek.iter().flat_map(|seek| &seek.right).map(|right| of(right, 1));
             format!("by hashing{}{}", clause("on", keys), clause("and seeking right", sought))
         }
     };

@@ -61,6 +61,21 @@ pub const LOOKAHEAD_BYTES: usize = 2 << 20;
 pub const LEAST_LOOKAHEAD_BYTES: usize = 64 << 10;
 pub const TYPICAL_PROBE_BYTES: usize = 2 << 10;
 
+/// The most plans in a race, and the fuel of one turn.
+pub const MAX_RACED_PLANS: usize = 4;
+pub const RACE_TURN_FUEL: u64 = 16 << 10;
+/// What a plan may spend on each row that it gives, before that counts as waste.
+pub const RACED_ROW_FUEL: u64 = 1 << 10;
+/// The favourite may waste so many times what each of the others does.
+pub const FAVOURITE_SHARE: u64 = 3;
+/// However badly a plan has lost before, it starts once the favourite has wasted this much.
+pub const MAX_HANDICAP_FUEL: u64 = 512 << 10;
+/// A race is decided once the rows that it has given take so many bytes.
+pub const MAX_RACED_BYTES: usize = 256 << 10;
+/// What a lookup in the store counts as there, and a row that the store has scanned.
+pub const STORE_LOOKUP_FUEL: u64 = 1 << 10;
+pub const STORE_ROW_FUEL: u64 = 64;
+
 /// The most rows that are sorted without letting other tasks run.
 pub const SORTED_RUN_ROWS: usize = 4096;
 /// A sort under a large limit looks at one row in so many, to find those that it can drop.
@@ -93,6 +108,8 @@ pub const MAX_HELD_BACK_BYTES: usize = 8 << 20;
 pub const MAX_SAMPLED_TABLES: usize = 12;
 /// Guesses will do unless a shard of some table has so many rows.
 pub const LEAST_SAMPLED_ROWS: u64 = 48;
+/// A column has few values if it has at most so many, each in more rows than a key is guessed to have.
+pub const FEW_VALUES: f64 = 64.0;
 /// The most rows in a sample, the most shards that they come from, and about the most bytes of a page of the store's.
 pub const MAX_SAMPLE_ROWS: usize = 1024;
 pub const MAX_SAMPLED_SHARDS: usize = 64;
@@ -124,8 +141,12 @@ pub const MAX_ORDER_COLUMNS: usize = 4;
 /// A read is wasteful if it takes so many rows, and this many for each that it has reason to take.
 pub const MIN_WASTEFUL_ROWS: usize = 128;
 pub const WASTE_FACTOR: usize = 4;
+/// So is one that takes this many, if it looks each row up for columns that its index lacks.
+pub const MIN_WASTEFUL_LOOKUPS: usize = 16;
 /// A query that was expected to stop early has not, if it has read so many rows.
 pub const LONG_WALK_ROWS: usize = 32 << 10;
+/// A join of tables that was thought to be keyed is planned again, by samples, once it has spent this much.
+pub const MAX_GUESSED_FUEL: u64 = 16 * fuel::SLICE;
 /// The largest pattern of a read that is learned.
 pub const MAX_PATTERN_NODES: usize = 128;
 /// An aggregate is moved below each join in two ways, so the search doubles with every one.

@@ -11,14 +11,15 @@ use sha2::{Digest, Sha256};
 use weir_expr::{Context, Expr};
 use weir_plan::{Catalog, Plan, Query, is_system_table};
 use weir_types::{
-    Budget, Lease, PackedRow, PackedRows, Packer, Result, Row, SqlState, TableId, Value, fuel,
+    Budget, Error, Lease, PackedRow, PackedRows, Packer, Result, Row, SqlState, TableId, Value,
+    fuel,
 };
 
 use crate::basis::Basis;
 use crate::cursor::{Evaluation, Run, Tuple};
 use crate::limits::{
-    CHEAP_FUEL, LONG_WALK_ROWS, MIN_WASTEFUL_ROWS, TYPICAL_ANSWER_BYTES, UNCHARGED_BYTES,
-    WASTE_FACTOR,
+    CHEAP_FUEL, LONG_WALK_ROWS, MAX_GUESSED_FUEL, MIN_WASTEFUL_LOOKUPS, MIN_WASTEFUL_ROWS,
+    TYPICAL_ANSWER_BYTES, UNCHARGED_BYTES, WASTE_FACTOR,
 };
 use crate::planner::query::{QueryPlans, materializations_read, tables_of};
 use crate::planner::{Compiled, Constant, Planner, bound, check_argument, foresee};
@@ -48,6 +49,10 @@ pub struct Program {
     calls_now: bool,
     /// How many rows it must read for each that it gives.
     reads_per_row: usize,
+    /// Whether it looks rows up for columns that an index lacks.
+    lacks_columns: bool,
+    /// Whether it is a query of tables that samples might plan far better.
+    is_guessed: bool,
 }
 
 impl Program {
@@ -90,7 +95,13 @@ impl Program {
         let basis = Arc::new(Basis::of(&query.plan, &compiled.step, catalog));
         let catalog = catalog.clone();
         let calls_now = query.plan.operators().flat_map(Plan::exprs).any(Expr::uses_now);
+        let lacks_columns =
+            compiled.step.all().any(|it| matches!(it, Step::Scan(scan) if scan.is_too_narrow));
+        let is_guessed =
+            plans.iter().any(|plans| plans.keyed.iter().all(|it| it.compiled.joins_lists()));
         Some(Program {
+            lacks_columns,
+            is_guessed,
             footprint: compiled.step.footprint().into(),
             params: compiled.params,
             reads_clock: compiled.constants.iter().any(|constant| constant.is_of_view),
@@ -212,6 +223,7 @@ impl Program {
     /// Whether a run that has `read` so many rows, to give those that it `kept`, calls for a better plan.
     pub fn is_wasteful(&self, read: usize, kept: usize) -> bool {
         read >= MIN_WASTEFUL_ROWS && read >= WASTE_FACTOR * kept * self.reads_per_row
+            || self.lacks_columns && read >= MIN_WASTEFUL_LOOKUPS
     }
 
     /// Its rows on `snapshot`, or `None` if they take more than `max_bytes`, or if the query must be
@@ -223,50 +235,90 @@ impl Program {
         context: &Context<'_>,
     ) -> Result<Option<PackedRows>> {
         self.footprint.iter().copied().for_each(weir_types::prefetch);
-        let planned;
-        let compiled = match (self.compiled_for(context.params), &self.plans) {
-            (None, Some(plans)) => {
-                let shared =
-                    Shared::new(snapshot.clone(), self.catalog.clone(), budget.clone(), false);
-                let Query { plan, order, .. } = &plans.query;
-                let planning = async { Scope::new(shared).plan(plan, order, context).await };
-                planned = Box::new(Box::pin(planning).await?);
-                &planned.compiled
-            }
-            (compiled, _) => compiled.unwrap_or(&self.compiled),
+        let Some(compiled) = self.compiled_for(context.params) else {
+            return Box::pin(self.run_anew(false, &snapshot, (budget, max_bytes), context)).await;
         };
-        let rows = self
-            .run_step((compiled, &compiled.step), &snapshot, (budget, max_bytes), context)
-            .await;
-        match (rows, &compiled.plain) {
-            // Without its windows, nothing would end the answer when they moved.
-            (Err(error), Some(_)) if error.code == SqlState::UNFIT && self.reads_windows => {
-                Ok(None)
+        let patience = if self.is_guessed { MAX_GUESSED_FUEL } else { u64::MAX };
+        let ran = self.run_step(
+            (compiled, &compiled.step, patience),
+            &snapshot,
+            (budget, max_bytes),
+            context,
+        );
+        match ran.await {
+            Ok(Ran::TooLong) => {
+                Box::pin(self.run_anew(true, &snapshot, (budget, max_bytes), context)).await
             }
-            (Err(error), Some(plain)) if error.code == SqlState::UNFIT => {
-                Box::pin(self.run_step((compiled, plain), &snapshot, (budget, max_bytes), context))
-                    .await
+            Ok(Ran::Rows(rows)) => Ok(rows),
+            Err(error) => {
+                Box::pin(self.run_plainly(
+                    (compiled, error),
+                    &snapshot,
+                    (budget, max_bytes),
+                    context,
+                ))
+                .await
             }
-            (rows, _) => rows,
         }
     }
 
+    /// Plans a query of tables for these very parameters, and runs it. It takes samples if guesses `have_failed`.
+    async fn run_anew(
+        &self,
+        have_failed: bool,
+        snapshot: &Arc<dyn Snapshot>,
+        room @ (budget, _): (&Budget, usize),
+        context: &Context<'_>,
+    ) -> Result<Option<PackedRows>> {
+        let scope =
+            Scope::new(Shared::new(snapshot.clone(), self.catalog.clone(), budget.clone(), false));
+        let Query { plan, order, .. } = &self.plans.as_ref().expect("it is of tables").query;
+        let Planned { compiled, .. } =
+            &scope.plan_after(have_failed, (plan, order), context).await?;
+        match self.run_step((compiled, &compiled.step, u64::MAX), snapshot, room, context).await {
+            Ok(ran) => Ok(ran.rows()),
+            Err(error) => self.run_plainly((compiled, error), snapshot, room, context).await,
+        }
+    }
+
+    /// Runs `compiled` without its materializations, if that could spare it this `error`.
+    async fn run_plainly(
+        &self,
+        (compiled, error): (&Compiled, Error),
+        snapshot: &Arc<dyn Snapshot>,
+        room: (&Budget, usize),
+        context: &Context<'_>,
+    ) -> Result<Option<PackedRows>> {
+        match compiled.plain.as_ref().filter(|_| error.code == SqlState::UNFIT) {
+            None => Err(error),
+            // Without its windows, nothing would end the answer when they moved.
+            Some(_) if self.reads_windows => Ok(None),
+            Some(plain) => self
+                .run_step((compiled, plain, u64::MAX), snapshot, room, context)
+                .await
+                .map(Ran::rows),
+        }
+    }
+
+    /// Runs `step`, and gives up once that has cost more fuel than its `patience`.
     async fn run_step(
         &self,
-        (compiled, step): (&Compiled, &Step),
+        (compiled, step, patience): (&Compiled, &Step, u64),
         snapshot: &Arc<dyn Snapshot>,
         (budget, max_bytes): (&Budget, usize),
         context: &Context<'_>,
-    ) -> Result<Option<PackedRows>> {
+    ) -> Result<Ran> {
         // Most constants take next to nothing. One that fails may be one that no row reaches, as in `$1 = '' OR id = $1::int`.
         let (params, mut lease) = match fuel::attempt(CHEAP_FUEL, || compiled.arguments(context)) {
             Some(Ok(params)) => (params, None),
-            Some(Err(_)) => return Ok(None),
+            Some(Err(_)) => return Ok(Ran::Rows(None)),
             None => {
                 let shared =
                     Shared::new(snapshot.clone(), self.catalog.clone(), budget.clone(), false);
                 let costly = async { Scope::new(shared).arguments(compiled, context).await };
-                let Ok((params, lease)) = Box::pin(costly).await else { return Ok(None) };
+                let Ok((params, lease)) = Box::pin(costly).await else {
+                    return Ok(Ran::Rows(None));
+                };
                 (params, Some(lease))
             }
         };
@@ -280,15 +332,30 @@ impl Program {
             evaluation.advance(pack).await?;
             let bytes = packer.size().1;
             if bytes > max_bytes {
-                return Ok(None);
+                return Ok(Ran::Rows(None));
             } else if bytes > UNCHARGED_BYTES {
                 let lease = lease.get_or_insert_with(|| budget.lease());
                 lease.grow(bytes - std::mem::replace(&mut leased, bytes))?;
             }
             if evaluation.has_ended() {
-                return Ok(Some(packer.finish()));
+                return Ok(Ran::Rows(Some(packer.finish())));
+            } else if evaluation.work() > patience {
+                return Ok(Ran::TooLong);
             }
         }
+    }
+}
+
+/// What a run of a step has come to.
+enum Ran {
+    /// As [`Program::run`] gives them.
+    Rows(Option<PackedRows>),
+    TooLong,
+}
+
+impl Ran {
+    fn rows(self) -> Option<PackedRows> {
+        if let Ran::Rows(rows) = self { rows } else { None }
     }
 }
 
@@ -342,6 +409,15 @@ impl Compiled {
     }
 }
 
+/// How a statement is planned again, when the usual way has not done.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Options {
+    /// Whether a constant that might fail is computed only when a row reaches it.
+    defers_constants: bool,
+    /// Whether its tables are sampled even if it seems to scan none.
+    takes_samples: bool,
+}
+
 impl Scope {
     /// The [arguments](Compiled::arguments) of a plan, and a lease for its constants.
     async fn arguments(&self, compiled: &Compiled, context: &Context<'_>) -> Result<(Row, Lease)> {
@@ -359,11 +435,23 @@ impl Scope {
         order: &[weir_expr::SortKey],
         context: &Context<'_>,
     ) -> Result<Planned> {
-        let (mut compiled, mut lease, _) = self.compile((plan, order), context, true).await?;
+        self.plan_after(false, (plan, order), context).await
+    }
+
+    /// Likewise, and by samples if guesses `have_failed`.
+    async fn plan_after(
+        &self,
+        have_failed: bool,
+        query @ (plan, _): (&Plan, &[weir_expr::SortKey]),
+        context: &Context<'_>,
+    ) -> Result<Planned> {
+        let options = Options { takes_samples: have_failed, ..Options::default() };
+        let (mut compiled, mut lease, _) = self.compile(query, context, options).await?;
         let mut planned = self.instance(compiled, plan.width(), context).await;
         // A view's constant that fails, as `now() + interval '300000 years'` does, may be one that no row reaches.
         if planned.is_err() {
-            (compiled, lease, _) = self.compile((plan, order), context, false).await?;
+            let options = Options { defers_constants: true, ..options };
+            (compiled, lease, _) = self.compile(query, context, options).await?;
             planned = self.instance(compiled, plan.width(), context).await;
         }
         Ok(Planned { _folded: Some(lease), ..planned? })
@@ -374,17 +462,17 @@ impl Scope {
         &self,
         (plan, order): (&Plan, &[weir_expr::SortKey]),
         context: &Context<'_>,
-        computes_constants: bool,
+        options: Options,
     ) -> Result<(Arc<Compiled>, Lease, bool)> {
         let compile = |samples: Option<&Samples>| {
             foresee(plan)?;
             let bound = fuel::for_row(|| bound(plan, context));
             let mut planner = Planner::new(&self.catalog, Some(self));
-            (planner.computes_constants, planner.samples) = (computes_constants, samples);
+            (planner.computes_constants, planner.samples) = (!options.defers_constants, samples);
             Ok((Arc::new(planner.compile(bound, order)?), planner.is_keyed))
         };
         let ((guessed, is_keyed), lease) = self.shared.compute(|| compile(None)).await?;
-        if guessed.joins_whole_tables(is_keyed)
+        if (options.takes_samples || guessed.joins_whole_tables(is_keyed))
             && let Some(samples) = Box::pin(self.sample(&guessed.step)).await?
         {
             drop((guessed, lease));

@@ -16,8 +16,8 @@ use weir_types::{
 };
 
 use crate::limits::{
-    CHEAP_FUEL, LEAST_SAMPLED_ROWS, MAX_COUNTED_PAGES, MAX_SAMPLE_ROWS, MAX_SAMPLED_SHARDS,
-    MAX_SAMPLED_TABLES, SAMPLED_PAGE_BYTES,
+    CHEAP_FUEL, FEW_VALUES, LEAST_SAMPLED_ROWS, MAX_COUNTED_PAGES, MAX_SAMPLE_ROWS,
+    MAX_SAMPLED_SHARDS, MAX_SAMPLED_TABLES, SAMPLED_PAGE_BYTES,
 };
 use crate::scope::Scope;
 use crate::step::Step;
@@ -81,6 +81,11 @@ impl Sample {
             let unseen = once * (once - 1.0) / (2.0 * (twice + 1.0));
             (counts.len() as f64 + unseen).min(self.total).max(1.0)
         })
+    }
+
+    /// Whether `column` has so few values that each is in over so many `rows`, and in a good share of all.
+    pub fn has_few_values(&self, column: usize, rows: f64) -> bool {
+        self.values(column) <= FEW_VALUES.min(self.total / rows)
     }
 
     fn value(&self, row: &[u8], column: usize) -> Value {

@@ -3,12 +3,15 @@
 //! A step does not depend on the values of parameters, so it can be run any number of times. The right
 //! side of a join may be run once for each left row. It then sees that row's values as more parameters.
 
+use std::hash::{Hash, Hasher};
+use std::sync::atomic::AtomicU64;
+
 use itertools::Itertools;
 use weir_expr::{Aggregate, Expr, SortKey};
 use weir_plan::{JoinKind, Numbering, Over, RowOrder, TableFunction};
 use weir_types::{CACHE_LINE, IndexId, TableId};
 
-use crate::limits::MAX_PREFETCHED_PLAN_LINES;
+use crate::limits::{MAX_PREFETCHED_PLAN_LINES, MAX_RACED_PLANS, RACE_TURN_FUEL};
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) enum Step {
@@ -61,6 +64,31 @@ pub(crate) enum Step {
         eager: Box<Step>,
         lazy: Box<Step>,
     },
+    Race(Box<Race>),
+}
+
+/// Plans for the same rows in the same order, of which only the data can tell the cheapest.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Race {
+    /// The first is the planner's choice, and the only one whose errors count while it runs.
+    pub plans: Vec<Step>,
+    /// The fuel that one may spend before the others start.
+    pub head_start: u64,
+    pub record: Record,
+}
+
+/// The fuel that each plan of a [`Race`] has lately wasted. It is no part of what the step means, so a copy starts afresh.
+#[derive(Debug, Default)]
+pub(crate) struct Record(pub [AtomicU64; MAX_RACED_PLANS]);
+
+impl Clone for Record {
+    fn clone(&self) -> Self {
+        Record::default()
+    }
+}
+
+impl Hash for Record {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
 }
 
 /// The rows of an index that have certain values in its leading columns.
@@ -93,12 +121,15 @@ pub(crate) struct Scan {
     pub is_single: bool,
     /// Whether the step above is likely to stop before the last row.
     pub is_limited: bool,
+    /// Whether each row is then looked up in the table, for columns that the index lacks.
+    pub is_too_narrow: bool,
 }
 
 /// See [`Scan::ties`].
 pub(crate) type Ties = [Vec<(Expr, bool)>; 2];
 
-/// A column is not NULL, and lies between these values. Each comes with whether the column may equal it.
+/// A column is not NULL, and lies between these values. Each comes with whether the column may equal it. One that cannot
+/// be computed is no bound.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Bounds {
     pub least: Option<(Expr, bool)>,
@@ -155,9 +186,9 @@ pub(crate) enum Method {
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Seek {
     pub kind: SeekKind,
-    /// Values of the left row. Only a range has a second.
-    pub left: [Option<Expr>; 2],
-    pub right: Expr,
+    /// Values of the left row, and of the right. A range has two of the left, one of which may be absent.
+    pub left: Vec<Option<Expr>>,
+    pub right: Vec<Expr>,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
@@ -168,6 +199,8 @@ pub(crate) enum SeekKind {
     InLeft,
     /// The left value is an element of the right array.
     InRight,
+    /// Some left value equals the right one at the same place.
+    AnyPair,
 }
 
 /// A value of the left row that must equal one of the right row.
@@ -266,7 +299,37 @@ impl Step {
         }
     }
 
-    /// Its inputs, left to right, but for one that it only falls back on.
+    /// A race of `plans`, of which there is at least one.
+    pub fn race(mut plans: Vec<Step>) -> Step {
+        if plans.len() == 1 {
+            return plans.remove(0);
+        }
+        plans.truncate(MAX_RACED_PLANS);
+        let head_start = RACE_TURN_FUEL * plans[0].all().filter_map(Step::access).count() as u64;
+        Step::Race(Box::new(Race { plans, head_start, record: Record::default() }))
+    }
+
+    /// The plans of a race, or else itself.
+    pub fn plans(&self) -> &[Step] {
+        if let Step::Race(race) = self { &race.plans } else { std::slice::from_ref(self) }
+    }
+
+    /// The same, with a `change` made to each of its [plans](Self::plans).
+    pub fn map_plans(self, mut change: impl FnMut(Step) -> Step) -> Step {
+        let Step::Race(mut race) = self else { return change(self) };
+        race.plans = race.plans.into_iter().map(change).collect();
+        Step::Race(race)
+    }
+
+    /// The steps that may be run in place of its input.
+    pub fn alternatives(&self) -> &[Step] {
+        match self {
+            Step::Fallback { lazy, .. } => std::slice::from_ref(lazy),
+            _ => &self.plans()[1..],
+        }
+    }
+
+    /// Its inputs, left to right, without their [alternatives](Self::alternatives).
     pub fn inputs(&self) -> Vec<&Step> {
         match self {
             Step::Scan(_)
@@ -281,6 +344,7 @@ impl Step {
             | Step::Window { input, .. }
             | Step::FlatMap { input, .. }
             | Step::Fallback { eager: input, .. } => vec![input],
+            Step::Race(race) => vec![&race.plans[0]],
             Step::Join(join) => vec![&join.left, &join.right],
             Step::Aggregate(grouping) => vec![&grouping.input],
             Step::Sort(sort) => vec![&sort.input],
@@ -298,14 +362,12 @@ impl Step {
         })
     }
 
-    /// All that it could read, even if it has to fall back.
+    /// All that it could read, by any alternative.
     pub fn accesses(&self) -> Vec<&Access> {
         let mut accesses = Vec::new();
         for step in self.all() {
             accesses.extend(step.access());
-            if let Step::Fallback { lazy, .. } = step {
-                accesses.extend(lazy.accesses());
-            }
+            accesses.extend(step.alternatives().iter().flat_map(Step::accesses));
         }
         accesses
     }

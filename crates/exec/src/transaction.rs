@@ -155,7 +155,7 @@ impl Transaction {
         context: &Context<'_>,
     ) -> Option<crate::Explanation> {
         let (compiled, _lease, is_sampled) =
-            self.source().compile(plan, context, true).await.ok()?;
+            self.source().compile(plan, context, Default::default()).await.ok()?;
         is_sampled.then(|| crate::Explanation::of_steps(&compiled, self.catalog()))
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use weir_expr::{Aggregate, Expr, SortKey, with_names};
 
-use crate::{Plan, Top, View};
+use crate::{Plan, Top, View, WindowCall};
 
 /// A way in which a view is read, beyond giving a key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -72,6 +72,14 @@ impl LearnedRead {
                     let all = keys.chain(aggregates.iter().map(Aggregate::to_string));
                     names = all.map(|text| with_names(&text, &names)).collect();
                     (selected, last) = (names.join(", "), "GROUP BY");
+                }
+                Plan::Window { input, over } => {
+                    names.resize(input.width(), String::new());
+                    for call in &over.calls {
+                        let WindowCall::Aggregate(total, _) = call else { continue };
+                        let name = with_names(&format!("{total} OVER ()"), &names);
+                        selected = format!("{selected}, {}", names.push_mut(name));
+                    }
                 }
                 _ => {}
             }

@@ -68,6 +68,11 @@ impl<'a> Evaluation<'a> {
         self.input.has_ended()
     }
 
+    /// The fuel that it has cost so far, here and at the store.
+    pub fn work(&self) -> u64 {
+        self.run.earlier_work
+    }
+
     /// Some more rows, unless there are none.
     pub async fn next_batch(&mut self) -> Result<Option<Vec<Row>>> {
         let (mut rows, mut lease) = (Vec::new(), self.batch.take());
@@ -173,6 +178,7 @@ impl<'a> Evaluation<'a> {
         }
         let spent = self.run.meter.spent();
         self.run.spent += if rows == BATCH_ROWS { fuel::SLICE } else { spent };
+        self.run.earlier_work += spent;
         self.unmeasured += spent as usize;
         Ok(())
     }

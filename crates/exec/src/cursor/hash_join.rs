@@ -1,7 +1,7 @@
 //! A join that reads its right side once, and holds those rows by their keys.
 //!
-//! With a [`Seek`], a row may have several keys, or a left row a range of them. So joins on `= ANY` and on
-//! `BETWEEN` cost their rows and their matches, and not every pair.
+//! With a [`Seek`], a row may have several keys, or a left row a range of them. So joins on `= ANY`, on an `OR` of
+//! equalities and on `BETWEEN` cost their rows and their matches, and not every pair.
 
 use std::collections::BTreeSet;
 use std::mem::replace;
@@ -29,6 +29,8 @@ pub(super) struct HashJoin<'a> {
     partners: Partners,
     /// For the first left row, which stays in its queue meanwhile.
     current: Option<Search>,
+    /// The right rows that it has met, if it may meet one under several keys.
+    met: Option<BTreeSet<(u32, u32)>>,
     seen: usize,
 }
 
@@ -144,7 +146,19 @@ impl Keying<'_> {
             let between = |(start, end)| Keys::Between(Bound::Included(start), end);
             return Ok(start.zip(end).map_or(Keys::One(None), between));
         }
-        let value = left[0].as_ref().filter(|_| is_left).unwrap_or(right).eval(row, context)?;
+        let value_at = |at: usize| {
+            left[at].as_ref().filter(|_| is_left).unwrap_or(&right[at]).eval(row, context)
+        };
+        if *kind == SeekKind::AnyPair {
+            let mut keys = Vec::new();
+            for at in 0..right.len() {
+                if let Some(key) = with(&value_at(at)?) {
+                    keys.push_mut(key).push(&Value::Int(at as i64));
+                }
+            }
+            return Ok(Keys::Several(keys));
+        }
+        let value = value_at(0)?;
         if *kind != if is_left { SeekKind::InLeft } else { SeekKind::InRight } {
             return Ok(Keys::One(with(&value)));
         }
@@ -243,7 +257,8 @@ impl<'a> HashJoin<'a> {
         params: Row,
         run: &mut Run,
     ) -> Self {
-        let of_right = keys.iter().map(|key| &key.right).chain(seek.map(|seek| &seek.right));
+        let of_right =
+            keys.iter().map(|key| &key.right).chain(seek.iter().flat_map(|seek| &seek.right));
         let of_seek = seek.iter().flat_map(|seek| seek.left.iter().flatten());
         let of_left = keys.iter().map(|key| &key.left).chain(of_seek);
         let is_plain = seek.is_none()
@@ -253,7 +268,8 @@ impl<'a> HashJoin<'a> {
         let (right, residual) = (open(&join.right, &params, run), Tests::new(&join.residual, run));
         let (keying, (partners, current, seen)) =
             (Keying { keys, seek, params, operands }, Default::default());
-        HashJoin { join, keying, residual, left, right, partners, current, seen }
+        let met = seek.filter(|seek| seek.kind == SeekKind::AnyPair).map(|_| BTreeSet::new());
+        HashJoin { join, keying, residual, left, right, partners, current, met, seen }
     }
 
     /// Reads the right side, and says whether it has come to the end.
@@ -294,6 +310,7 @@ impl<'a> HashJoin<'a> {
             return Ok(Next::Pending);
         }
         let keys = self.keying.keys_of(self.left.get(0), true, run)?;
+        self.met.iter_mut().for_each(BTreeSet::clear);
         self.current = keys.map(|later| Search { link: None, later, is_matched: false });
         Ok(if self.current.is_some() { Next::Row(()) } else { Next::Pending })
     }
@@ -308,13 +325,18 @@ impl Cursor for HashJoin<'_> {
             }
             let (search, left) = (self.current.as_mut().expect("it was started"), self.left.get(0));
             if let Some(link) = search.link.map(|link| self.partners.links[link as usize]) {
-                let mark = out.mark();
+                let (mark, place) = (out.mark(), (link.batch, link.at));
+                if self.met.as_ref().is_some_and(|met| met.contains(&place)) {
+                    search.link = link.next.map(NonZeroU32::get);
+                    continue;
+                }
                 out.push_tuple(left);
                 out.push_tuple(self.partners.get(link));
                 let joined = out.tuple(mark.fields, out.fields.len() - mark.fields);
                 let passes = self.residual.pass(joined, &self.keying.params, run)?;
                 if let Some(passes) = passes {
                     search.link = link.next.map(NonZeroU32::get);
+                    self.met.iter_mut().for_each(|met| _ = met.insert(place));
                     search.is_matched |= passes;
                     if passes && keeps_right {
                         return Ok(Next::Row(1));

@@ -31,6 +31,7 @@ mod order;
 mod probe;
 mod project;
 mod pushdown;
+mod race;
 mod recursion;
 mod run;
 mod scan;
@@ -133,6 +134,7 @@ fn open<'a>(step: &'a Step, params: &Row, run: &mut Run) -> Input<'a> {
         &Step::WorkingTable { param, width } => {
             Box::new(recursion::WorkingTable::new(params[param].clone(), width))
         }
+        Step::Race(race) => Box::new(race::Racing::new(race, params, run)),
         Step::Fallback { eager, lazy } => {
             Box::new(Fallback { input: open(eager, params, run), lazy: Some(lazy), params: own() })
         }

@@ -30,12 +30,6 @@ impl Numbers {
         self.short.len() + self.long.len()
     }
 
-    #[inline]
-    pub fn get(&self, key: &Key) -> Option<usize> {
-        let number = shortened(key).map_or_else(|| self.long.get(key), |it| self.short.get(&it));
-        number.map(|&number| number as usize)
-    }
-
     /// The number of each of `keys` that has one.
     pub fn get_all(&self, keys: &[Key]) -> Vec<Option<usize>> {
         let shorts = Vec::from_iter(keys.iter().map(shortened));

@@ -19,7 +19,8 @@ use super::{Batch, Cursor, Next, Run, Ticket, give};
 use crate::Page;
 use crate::limits::{
     FIRST_SHARDS, LEAST_ROWS_PER_PARTIAL_GROUP, MANY_PARTIAL_GROUPS, MAX_FIRST_ROWS, MAX_PAGES,
-    MAX_SENT_BYTES, MAX_TINY_PAGES, PASSED_ROW_FUEL, ROUND_BYTES, ROW_FUEL, TINY_PAGE_BYTES,
+    MAX_SENT_BYTES, MAX_TINY_PAGES, PASSED_ROW_FUEL, ROUND_BYTES, ROW_FUEL, STORE_ROW_FUEL,
+    TINY_PAGE_BYTES,
 };
 use crate::step::{Bounds, Edges, Grouping, Pushdown};
 
@@ -193,6 +194,7 @@ impl<'a> PushdownCursor<'a> {
             all.groups.append(&mut found.groups);
             rows_read += scanned as usize;
         }
+        run.earlier_work += STORE_ROW_FUEL * rows_read as u64;
         if all.groups.len() >= MANY_PARTIAL_GROUPS.max(rows_read / LEAST_ROWS_PER_PARTIAL_GROUP)
             && let Some((Lookup { selection, .. }, _)) = unread.front()
         {

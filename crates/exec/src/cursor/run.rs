@@ -15,7 +15,7 @@ use super::batch::{Batch, Tuple};
 use super::siblings::Siblings;
 use crate::limits::{
     LEAST_LOOKAHEAD_BYTES, LEAST_PULLED_BYTES, LOOKAHEAD_BYTES, PULLED_BYTES, PULLED_ROWS,
-    REQUEST_FUEL, ROW_FUEL, TYPICAL_PROBE_BYTES, UNCHARGED_BYTES,
+    REQUEST_FUEL, ROW_FUEL, STORE_LOOKUP_FUEL, TYPICAL_PROBE_BYTES, UNCHARGED_BYTES,
 };
 use crate::scope::Scope;
 use crate::step::{Access, Scan};
@@ -45,6 +45,8 @@ pub(crate) struct Run<'a> {
     /// The fuel of this slice: what was spent before its last round of requests, and since.
     pub(super) spent: u64,
     pub(super) meter: Meter,
+    /// The fuel of all before that meter, and what the store's work counts as.
+    pub(super) earlier_work: u64,
     /// Whether this slice is being run on the blocking pool, and whether the next must be.
     pub(super) is_blocking: bool,
     pub(super) is_stuck: Cell<bool>,
@@ -79,6 +81,7 @@ impl<'a> Run<'a> {
             now,
             spent: 0,
             meter: Meter::start(),
+            earlier_work: 0,
             is_blocking: false,
             is_stuck: Cell::new(false),
             is_calling: Cell::new(false),
@@ -118,6 +121,25 @@ impl<'a> Run<'a> {
     #[inline]
     pub(super) fn is_spent_already(&self) -> bool {
         self.spent >= fuel::SLICE || self.is_stuck.get() || self.is_calling.get()
+    }
+
+    /// All that the evaluation has cost so far, here and at the store. It may be asked only within a slice.
+    pub(super) fn work(&self) -> u64 {
+        self.earlier_work + self.meter.spent()
+    }
+
+    /// Runs `cursors` as if the slice had only so much `fuel` left, and says whether they have spent that.
+    pub(super) fn for_turn<T>(
+        &mut self,
+        fuel: u64,
+        cursors: impl FnOnce(&mut Self) -> T,
+    ) -> (T, bool) {
+        let left = fuel::SLICE.saturating_sub(self.spent + self.meter.spent());
+        let withheld = if self.is_blocking { 0 } else { left.saturating_sub(fuel) };
+        self.spent += withheld;
+        let outcome = (cursors(self), self.is_spent());
+        self.spent -= withheld;
+        outcome
     }
 
     /// Whether a cursor that has given a row should leave it at that.
@@ -260,10 +282,12 @@ impl<'a> Run<'a> {
     }
 
     pub fn request_range(&mut self, range: Range) -> Ticket<Prefix> {
+        self.earlier_work += STORE_LOOKUP_FUEL;
         self.requests().ranges.entry(range).or_default().clone()
     }
 
     pub fn request_pages(&mut self, round: Round) -> Ticket<Vec<Page>> {
+        self.earlier_work += STORE_LOOKUP_FUEL * round.len() as u64;
         self.requests().rounds.push_mut((round, Ticket::default())).1.clone()
     }
 

@@ -14,7 +14,8 @@ use weir_types::{Key, PackedRow, Result, Row, Value, fuel, prefetch_all};
 
 use super::{Batch, Cursor, Next, Run, Ticket, row};
 use crate::limits::{
-    HEAD_GROWTH, MAX_HEAD_ROWS, MAX_PREFETCHED_BYTES, PAGE_ROWS, PASSED_ROW_FUEL, ROW_FUEL,
+    CHEAP_FUEL, HEAD_GROWTH, MAX_HEAD_ROWS, MAX_PREFETCHED_BYTES, PAGE_ROWS, PASSED_ROW_FUEL,
+    ROW_FUEL,
 };
 use crate::scope::Scope;
 use crate::step::{Access, Bounds, Scan, Ties};
@@ -99,7 +100,11 @@ pub(super) fn span_of(
 ) -> Result<Option<(Key, Key)>> {
     let (mut start, mut end) = key.span_of_values();
     for (bound, is_least) in [(&bounds.least, true), (&bounds.most, false)] {
-        let Some(bound) = bound else { continue };
+        let is_computable = |(value, _): &&(Expr, bool)| {
+            !value.can_fail()
+                || fuel::within(CHEAP_FUEL, || value.eval(&[], context).is_ok()) == Some(true)
+        };
+        let Some(bound) = bound.as_ref().filter(is_computable) else { continue };
         let is_start = is_least != columns[0].descending;
         let values = [bound].into_iter().chain(&ties[usize::from(!is_start)]);
         let (mut edge, mut is_included) = (key.clone(), true);

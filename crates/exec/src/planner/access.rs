@@ -1,5 +1,9 @@
 //! Chooses the index by which to read a table, and what to leave to the store.
+//!
+//! Guesses cannot tell `org_id = $1` from `assignee_id = $2`. So indexes that are keyed by different columns are all used, in a
+//! [race](crate::step::Race).
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -12,17 +16,28 @@ use super::estimate::{
     CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, LOOKED_UP_ROW_COST, MATERIALIZED_SHARE,
     MERGED_ROW_COST, PART_OF_KEY_ROWS, Planned, RANGE_ROWS, TABLE_ROWS, Want, effort,
 };
-use super::facts::{Pin, as_pin, bounds, edge_among_ties};
-use super::{Planner, can_send};
+use super::facts::{Pin, as_bound, as_pin, bounds, edge_among_ties};
+use super::{Planner, can_send, sorted};
 use crate::limits::{
     FIRST_ROWS, MAX_HEAD_ROWS, MAX_ORDER_COLUMNS, PLANNED_OPERATOR_FUEL, SPARE_ROWS,
 };
-use crate::step::{Access, Bounds, Edges, Pushdown, Scan, Step};
+use crate::step::{Access, Bounds, Edges, Limit, Pushdown, Scan, Step};
+
+/// What the rows of a source must pass.
+#[derive(Clone, Default)]
+pub(super) struct Tests {
+    pub leakproof: Vec<Expr>,
+    /// These are tried after those.
+    pub risky: Vec<Expr>,
+    /// Comparisons that can fail, and that a join will make. They only bound a scan.
+    pub bounding: Vec<Expr>,
+}
 
 /// What is asked of a table.
 struct Request<'r> {
     table: &'r Table,
     tests: &'r [Expr],
+    bounding: &'r [Expr],
     /// One for each pinned column, with the rows that it leaves. The fewest come first.
     pins: Vec<(Pin, f64)>,
     want: &'r Want,
@@ -47,13 +62,12 @@ struct Fit {
 }
 
 impl Planner<'_> {
-    /// The rows of a table that pass some leakproof tests and then some others. They have at least the
-    /// columns that are `used`, and it says which.
+    /// The rows of a table that pass some tests. They have at least the columns that are `used`, and it says which.
     pub(super) fn access(
         &mut self,
         id: TableId,
-        (mut tests, risky): (Vec<Expr>, Vec<Expr>),
-        mut used: BTreeSet<usize>,
+        Tests { leakproof: mut tests, risky, bounding }: Tests,
+        used: BTreeSet<usize>,
         want: &Want,
     ) -> Result<(Planned, Vec<usize>)> {
         self.count_try(tests.len())?;
@@ -67,10 +81,79 @@ impl Planner<'_> {
         }
         let pins = self.pins(&table, &tests);
         let read = tests.iter().chain(&risky).flat_map(Expr::columns).chain(used.iter().copied());
-        let request = Request { table: &table, tests: &tests, pins, want, read: read.collect() };
+        let request = Request {
+            table: &table,
+            tests: &tests,
+            bounding: &bounding,
+            pins,
+            want,
+            read: read.collect(),
+        };
         let (fit, rows) = self.best_fit(&request);
         let rows = rows * if risky.is_empty() { 1.0 } else { FILTER_SHARE };
+        let Fit { cost, ordered, is_single, .. } = fit;
+        let mut rivals = self.rival_fits(&request, &fit);
+        rivals.retain(|_| !risky.iter().any(Expr::is_volatile));
+        let (step, columns) = self.step_for((&request, &risky), fit, used.clone());
+        let planned = Planned { step, rows, cost, startup: 1.0, ordered, is_single };
+        if rivals.is_empty() {
+            return Ok((planned, columns));
+        }
+        // Each index may leave other columns to be tested.
+        let only_used = |(step, columns): (Step, Vec<usize>)| {
+            let place = |column| Expr::Column(columns.partition_point(|known| known < column));
+            step.project(columns.len(), used.iter().map(place).collect())
+        };
+        let placed = |key: &SortKey| SortKey { column: used.range(..key.column).count(), ..*key };
+        let order = want.order[..ordered].iter().map(placed).collect_vec();
+        let rival = |fit: Fit| {
+            let (ordered, by) = (fit.ordered, Limit { order: order.clone(), ..Limit::default() });
+            let step = only_used(self.step_for((&request, &risky), fit, used.clone()));
+            sorted(Planned { ordered, ..Planned::leaf(step, rows) }, by).step
+        };
+        let rivals = rivals.into_iter().map(rival).collect();
+        let raced =
+            planned.wrap(|step| Step::race([vec![only_used((*step, columns))], rivals].concat()));
+        Ok((raced, Vec::from_iter(used)))
+    }
 
+    /// The other indexes whose keys may have far fewer rows than that of the `best`.
+    fn rival_fits(&self, request: &Request, best: &Fit) -> Vec<Fit> {
+        let is_open = self.advisor.is_none() && request.table.derivation.is_none();
+        if !is_open || best.is_single || best.key == 0 || best.key == request.pins.len() {
+            return Vec::new();
+        }
+        let key_of = |fit: &Fit| {
+            let is_selective = |column: &usize| {
+                request
+                    .pins
+                    .iter()
+                    .any(|(pin, rows)| pin.column == *column && *rows < CATEGORY_ROWS)
+            };
+            BTreeSet::from_iter(fit.index.columns[..fit.key].iter().copied().filter(is_selective))
+        };
+        let indexes = self.catalog.indexes_of(request.table.id).iter();
+        let fits = indexes.filter(|it| self.is_complete(it)).map(|it| self.fit(request, it));
+        let (mut keys, mut rivals) = (vec![key_of(best)], Vec::new());
+        for fit in fits.sorted_by_key(|fit| Reverse((fit.key, fit.ordered, fit.covers))) {
+            let key = key_of(&fit);
+            if !keys.iter().any(|known| key.is_subset(known)) {
+                keys.push(key);
+                rivals.push(fit);
+            }
+        }
+        rivals
+    }
+
+    /// The step that reads by `fit`, and applies the request's tests and then some `risky` ones. Also gives its columns.
+    fn step_for(
+        &self,
+        (request, risky): (&Request, &[Expr]),
+        fit: Fit,
+        mut used: BTreeSet<usize>,
+    ) -> (Step, Vec<usize>) {
+        let (Request { table, want, .. }, id) = (request, request.table.id);
+        let mut tests = request.tests.to_vec();
         let key = fit.index.columns[..fit.key].iter().filter_map(|&column| request.pin(column));
         let key = key.cloned().collect_vec();
         let is_in_key = |pin: Pin| {
@@ -79,7 +162,7 @@ impl Planner<'_> {
             })
         };
         tests.retain(|test| !as_pin(test).is_some_and(is_in_key));
-        tests.extend(risky);
+        tests.extend_from_slice(risky);
         let key = key.into_iter().map(|pin| (pin.value, pin.null_safe)).collect();
         let is_virtual = self.catalog.is_virtual(id);
         let access = Access { table: id, index: fit.index.id, is_virtual, key };
@@ -126,32 +209,36 @@ impl Planner<'_> {
                 first_rows,
                 is_single: fit.is_single,
                 is_limited: want.rows.is_some() && !fit.is_single,
+                is_too_narrow: false,
             }))
         };
         let placed =
             |test: &Expr| test.map_columns(|c| columns.partition_point(|&known| known < c));
         let step = match step {
             Step::Scan(scan) if !fit.covers => {
-                self.through_primary_key(*scan, left, (&table, &fit.index))
+                self.through_primary_key(*scan, left, (table, &fit.index))
             }
             step => step.filter(left.iter().map(placed).collect()),
         };
-        let Fit { cost, ordered, is_single, .. } = fit;
-        Ok((Planned { step, rows, cost, startup: 1.0, ordered, is_single }, columns))
+        (step, columns)
     }
 
     /// A pin for each column that `tests` give a value, with the rows that it leaves. The fewest come first.
     fn pins(&self, table: &Table, tests: &[Expr]) -> Vec<(Pin, f64)> {
+        let sample = self.samples.and_then(|samples| samples.get(&table.id));
         let rows_with = |pin: &Pin| match table.columns[pin.column].ty {
             Type::Bool if self.is_query => FLAG_ROWS,
+            _ if self.distrusted.contains(&(table.id, pin.column)) => FLAG_ROWS,
+            _ if sample.is_some_and(|it| it.has_few_values(pin.column, KEY_ROWS)) => RANGE_ROWS,
             _ => self.rows_with(&pin.value),
         };
         let pins = tests.iter().filter_map(as_pin).map(|pin| (rows_with(&pin), pin));
         let mut pins = pins.collect_vec();
-        // A part of a key leads to a short list if the table is laid out by it, or has another part too.
+        // A part of a key leads to a short list if the table is laid out by it, or has another part too. A rival may hope so.
         let first = self.catalog.primary_key(table).columns[0];
         let parts = pins.iter_mut().filter(|(rows, _)| *rows == PART_OF_KEY_ROWS).collect_vec();
-        if parts.len() > 1 || parts.iter().any(|(_, pin)| pin.column == first) {
+        let is_short = parts.len() > 1 || parts.iter().any(|(_, pin)| pin.column == first);
+        if is_short || !self.distrusted.is_empty() {
             parts.into_iter().for_each(|(rows, _)| *rows = KEY_ROWS);
         }
         let pins =
@@ -275,7 +362,9 @@ impl Request<'_> {
         let has_use = |bounds: &Bounds| {
             bounds.least.is_some() || bounds.most.is_some() || !self.table.columns[column].not_null
         };
-        bounds(self.tests, column).filter(has_use)
+        let others =
+            self.bounding.iter().filter_map(|test| Some(as_bound(test, |it| it == column)?.1));
+        bounds(self.tests, column).into_iter().chain(others).reduce(Bounds::or).filter(has_use)
     }
 
     /// The first column that is not pinned but has a bound.
@@ -284,7 +373,7 @@ impl Request<'_> {
             self.pin(column).is_none()
                 && self.bounds(column).is_some_and(|b| b.least.is_some() || b.most.is_some())
         };
-        self.tests.iter().flat_map(Expr::columns).find(has_edge)
+        self.tests.iter().chain(self.bounding).flat_map(Expr::columns).find(has_edge)
     }
 
     /// How many rows have `pins`, or with none, lie in the range.

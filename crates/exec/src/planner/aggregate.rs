@@ -7,9 +7,9 @@ use weir_plan::{Groups, Plan};
 use weir_types::Result;
 
 use super::estimate::{FILTER_SHARE, Planned, Want};
-use super::facts::{carry, is_fixed, pins};
+use super::facts::{carry, is_fixed, listed_values, pins};
 use super::{Planner, can_send, union};
-use crate::step::{Grouping, Limit, Step};
+use crate::step::{Access, Grouping, Limit, Step};
 
 impl Planner<'_> {
     pub(super) fn aggregate(
@@ -41,39 +41,38 @@ impl Planner<'_> {
         let order = Vec::from_iter(want.order.iter().map_while(of_input).filter(|_| is_lazy));
         let is_reduced = aggregates.iter().all(|a| a.is_linear() && a.exprs().all(can_send));
 
-        let may_try = is_single && self.tries_left > 0;
-        let extremes =
-            if may_try { self.extremes(input, group, aggregates, &below)? } else { None };
+        let extremes = match group {
+            _ if self.tries_left == 0 => None,
+            _ if is_single => self.extremes(input, group, aggregates, &below)?,
+            &[column] if !is_lazy => self.extremes_of_listed(input, column, aggregates, &below)?,
+            _ => None,
+        };
         let rows = want.rows.filter(|_| !order.is_empty());
         let wanted = Want { order, rows, is_reduced };
         let planned = extremes.map_or_else(|| self.plan(input, below, &wanted), Ok)?;
 
         let ordered = planned.ordered.min(wanted.order.len());
-        let is_whole_table = |step: &Step| match step {
-            Step::Pushdown(pushdown) => {
-                pushdown.first.is_none() && self.is_pristine(pushdown.access.table)
-            }
-            _ => false,
-        };
-        let is_partial = is_reduced && is_whole_table(&planned.step);
+        let is_partial =
+            is_reduced && planned.step.plans().iter().all(|it| self.as_reducible(it).is_some());
         let is_free = ordered == 0 && !group.is_empty();
         let may_split = is_free
             && self.reads_views
             && !self.has_volatile
             && planned.step.all().any(|it| it.access().is_some());
-        let grouping = Grouping {
+        let grouping = |step| Grouping {
             is_partial,
             may_split,
             is_streamed: is_free
                 && aggregates.is_empty()
                 && !(is_partial || may_split || self.is_volatile(input)),
-            input: planned.step,
+            input: step,
             group: group.to_vec(),
             aggregates: aggregates.to_vec(),
             sorted_by: wanted.order[..ordered].iter().map(|key| key.column).collect(),
         };
+        let grouped = |step| Step::Aggregate(Box::new(grouping(step)));
         let planned = Planned {
-            step: Step::Aggregate(Box::new(grouping)),
+            step: if is_partial { planned.step.map_plans(grouped) } else { grouped(planned.step) },
             rows: if is_single { 1.0 } else { (planned.rows * FILTER_SHARE).max(1.0) },
             startup: if ordered > 0 { planned.startup + 1.0 } else { planned.cost },
             cost: planned.cost,
@@ -81,6 +80,29 @@ impl Planner<'_> {
             is_single: is_single || planned.is_single,
         };
         Ok(planned.filter(above))
+    }
+
+    /// The [extremes](Self::extremes) of each group by `column`, if a test lists its values.
+    fn extremes_of_listed(
+        &mut self,
+        input: &Plan,
+        column: usize,
+        aggregates: &[Aggregate],
+        tests: &[Expr],
+    ) -> Result<Option<Planned>> {
+        let Some(values) = listed_values(input, tests, column) else { return Ok(None) };
+        let tests =
+            [tests, &[Expr::Column(column).not_distinct(Expr::Param(self.params))]].concat();
+        let each =
+            self.with_params(1, |this| this.extremes(input, &[column], aggregates, &tests))?;
+        let is_by_value =
+            |access: &Access| access.key.iter().any(|(it, _)| *it == Expr::Param(self.params));
+        let is_direct =
+            |each: &Planned| each.step.all().find_map(Step::access).is_some_and(is_by_value);
+        let Some(each) = each.filter(|each| each.is_keyed() && is_direct(each)) else {
+            return Ok(None);
+        };
+        Ok(Some(self.plan(&values, Vec::new(), &Want::default())?.for_each(1, each, input.width())))
     }
 
     /// If the aggregates of one group are all a `min` or a `max`, a row that has each, if indexes can find

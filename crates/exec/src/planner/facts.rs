@@ -138,14 +138,59 @@ pub(super) fn lists(test: &Expr) -> Vec<(usize, Plan)> {
     }
 }
 
+/// A plan that [`lists`] the values which `column` can have in the rows of `plan` that pass `tests`, and perhaps others.
+pub(super) fn listed_values(plan: &Plan, tests: &[Expr], column: usize) -> Option<Plan> {
+    let listed = tests.iter().flat_map(lists).find(|(listed, _)| *listed == column);
+    listed.map(|(_, values)| values).or_else(|| match plan {
+        Plan::Filter { input, predicate } => {
+            listed_values(input, std::slice::from_ref(predicate), column)
+        }
+        Plan::Project { input, exprs } => listed_values(input, &[], exprs[column].as_column()?),
+        Plan::Join { kind, left, right, .. } => match column.checked_sub(left.width()) {
+            None => listed_values(left, &[], column),
+            Some(column) => listed_values(right, &[], column).filter(|_| *kind == JoinKind::Inner),
+        },
+        _ => None,
+    })
+}
+
 /// What `tests` say of the range of `column`, if they say at least that it is not NULL.
 pub(super) fn bounds<'a>(
     tests: impl IntoIterator<Item = &'a Expr>,
     column: usize,
 ) -> Option<Bounds> {
-    let first =
-        |a: Bounds, b: Bounds| Bounds { least: a.least.or(b.least), most: a.most.or(b.most) };
-    tests.into_iter().filter_map(|test| bounds_of_test(test, column)).reduce(first)
+    tests.into_iter().filter_map(|test| bounds_of_test(test, column)).reduce(Bounds::or)
+}
+
+/// The bounds that `test` puts on a column for which `is_own` holds, if it compares that with a value of other columns.
+/// Computing the value may fail.
+pub(super) fn as_bound(test: &Expr, is_own: impl Fn(usize) -> bool) -> Option<(usize, Bounds)> {
+    let Expr::Compare(comparison, a, b) = test else { return None };
+    [(a, *comparison, b), (b, comparison.flipped(), a)].into_iter().find_map(|(own, by, value)| {
+        let is_apart = !value.is_volatile() && !value.columns().into_iter().any(&is_own);
+        let column =
+            own.as_column().filter(|&it| is_own(it) && is_apart && by != Comparison::Ne)?;
+        Some((column, Bounds::of(by, value)))
+    })
+}
+
+impl Bounds {
+    /// Those of a column that compares so with `value`.
+    fn of(comparison: Comparison, value: &Expr) -> Bounds {
+        let edge = |is_included| Some((value.clone(), is_included));
+        let (least, most) = match comparison {
+            Comparison::Eq => (edge(true), edge(true)),
+            Comparison::Ne => (None, None),
+            Comparison::Gt | Comparison::Ge => (edge(comparison == Comparison::Ge), None),
+            Comparison::Lt | Comparison::Le => (None, edge(comparison == Comparison::Le)),
+        };
+        Bounds { least, most }
+    }
+
+    /// Its edges, and those of `other` where it has none.
+    pub(super) fn or(self, other: Bounds) -> Bounds {
+        Bounds { least: self.least.or(other.least), most: self.most.or(other.most) }
+    }
 }
 
 fn bounds_of_test(test: &Expr, column: usize) -> Option<Bounds> {
@@ -175,14 +220,7 @@ fn bounds_of_test(test: &Expr, column: usize) -> Option<Bounds> {
             return rejects.then(Bounds::default);
         }
     };
-    let edge = |is_included| Some((Expr::clone(value), is_included));
-    let (least, most) = match comparison {
-        Comparison::Eq => (edge(true), edge(true)),
-        Comparison::Ne => (None, None),
-        Comparison::Gt | Comparison::Ge => (edge(comparison == Comparison::Ge), None),
-        Comparison::Lt | Comparison::Le => (None, edge(comparison == Comparison::Le)),
-    };
-    Some(Bounds { least, most })
+    Some(Bounds::of(comparison, value))
 }
 
 /// Where the rows that pass `tests` start in `order`, or end, among those that tie with the bound of its first

@@ -31,8 +31,7 @@ impl Uses {
                         it.tests.iter().chain(&it.project).flat_map(Expr::columns),
                     );
                 }
-                Step::Fallback { lazy, .. } => unvisited.push(lazy),
-                _ => {}
+                _ => unvisited.extend(step.alternatives()),
             }
         }
         uses
@@ -156,7 +155,8 @@ impl Planner<'_> {
         let early = early.iter().map(|test| over(&own, test)).collect();
         let join = Join {
             kind: JoinKind::Inner,
-            left: Step::Scan(Box::new(Scan { columns: own, ..scan })).filter(early),
+            left: Step::Scan(Box::new(Scan { columns: own, is_too_narrow: true, ..scan }))
+                .filter(early),
             right: Step::Scan(Box::new(row)),
             right_width: width,
             method: Method::Probe(probe),

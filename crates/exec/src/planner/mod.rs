@@ -26,6 +26,7 @@ mod pattern;
 mod prefix;
 pub(crate) mod query;
 mod recursion;
+mod rivals;
 mod sampled;
 mod seek;
 mod simplify;
@@ -44,7 +45,7 @@ use self::advice::Advisor;
 pub use self::advice::advise;
 pub(crate) use self::advice::{advised, read_of};
 use self::block::Block;
-use self::estimate::{FILTER_SHARE, KEY_ROWS, LIST_ROWS, Planned, Want};
+use self::estimate::{FILTER_SHARE, KEY_ROWS, LIST_ROWS, MOST, Planned, Want};
 pub use self::pattern::pattern_of;
 use crate::limits::{
     MAX_AGGREGATES_TRIED, MAX_ARGUMENT_FUEL, MAX_ESTIMATES, MAX_OPERATORS_TRIED, MAX_SENT_BYTES,
@@ -52,7 +53,7 @@ use crate::limits::{
 };
 use crate::sample::Samples;
 use crate::scope::Scope;
-use crate::step::{Limit, Sort, Step};
+use crate::step::{Join, Limit, Method, Pushdown, Sort, Step};
 
 pub(crate) struct Planner<'a> {
     catalog: Catalog,
@@ -84,6 +85,8 @@ pub(crate) struct Planner<'a> {
     param_rows: BTreeMap<usize, f64>,
     /// The recursions whose steps are being planned, each with the parameter that has its working table.
     working_tables: Vec<(usize, usize)>,
+    /// While a [rival](rivals) is planned, the columns that are taken to have few values, each with its table.
+    distrusted: Vec<(TableId, usize)>,
     tries_left: usize,
     aggregates_left: usize,
     /// Present if its tables have been sampled.
@@ -111,6 +114,18 @@ pub(crate) struct Compiled {
 }
 
 impl Compiled {
+    /// Whether it reads only tables, and a list for each row of a join. Its cost is then the product of two guesses.
+    pub fn joins_lists(&self) -> bool {
+        let is_list = |step: &Step| {
+            step.access().is_some() && !matches!(step, Step::Scan(it) if it.is_single)
+        };
+        let joins_list = |step: &Step| {
+            matches!(step, Step::Join(_))
+                && step.inputs().iter().all(|side| side.all().any(is_list))
+        };
+        self.step.all().any(joins_list) && !self.step.accesses().iter().any(|it| it.is_virtual)
+    }
+
     /// Whether it joins something to all the rows of a table, so that samples might lead to a better plan. One that
     /// `is_keyed` expects to stop after a few of those, and will unless their partners are tested.
     pub fn joins_whole_tables(&self, is_keyed: bool) -> bool {
@@ -145,6 +160,7 @@ impl<'a> Planner<'a> {
             computes_constants: true,
             param_rows: BTreeMap::new(),
             working_tables: Vec::new(),
+            distrusted: Vec::new(),
             tries_left: MAX_OPERATORS_TRIED,
             aggregates_left: MAX_AGGREGATES_TRIED,
             samples: None,
@@ -222,7 +238,7 @@ impl<'a> Planner<'a> {
                 if gates.iter().any(facts::is_never_true) {
                     return Ok(Planned::leaf(Step::Values(Vec::new()), 0.0));
                 }
-                Ok(self.best_variant(block, want)?.wrap(|step| step.only_if(gates, width)))
+                Ok(self.with_rivals(block, want)?.wrap(|step| step.only_if(gates, width)))
             }
             None => self.source(plan, tests, want),
         }
@@ -303,19 +319,34 @@ impl<'a> Planner<'a> {
     }
 
     /// `exprs` of each row, which has `width` columns. The store computes them if that sends less.
-    fn project(&self, mut planned: Planned, width: usize, exprs: Vec<Expr>) -> Planned {
-        if let Step::Pushdown(pushdown) = &mut planned.step
-            && self.is_pristine(pushdown.access.table)
-            && pushdown.first.is_none()
-            && pushdown.project.iter().all(|expr| expr.as_column().is_some())
+    fn project(&self, planned: Planned, width: usize, exprs: Vec<Expr>) -> Planned {
+        let only_copies = |step: &Step| {
+            self.as_reducible(step)
+                .is_some_and(|it| it.project.iter().all(|expr| expr.as_column().is_some()))
+        };
+        let is_sent = planned.step.plans().iter().all(only_copies)
             && exprs.len() <= width.max(1) + 1
-            && exprs.iter().all(can_send)
-        {
-            pushdown.project =
-                exprs.iter().map(|expr| expr.substitute(&pushdown.project)).collect();
-            return planned;
+            && exprs.iter().all(can_send);
+        if !is_sent {
+            return planned.wrap(|input| input.project(width, exprs));
         }
-        planned.wrap(|input| input.project(width, exprs))
+        let send = |mut step| {
+            let Step::Pushdown(pushdown) = &mut step else { unreachable!("all are reducible") };
+            pushdown.project = exprs.iter().map(|it| it.substitute(&pushdown.project)).collect();
+            step
+        };
+        planned.wrap(|step| step.map_plans(send))
+    }
+
+    /// `step`, if the store gives all its rows, and so could do more with them.
+    fn as_reducible<'s>(&self, step: &'s Step) -> Option<&'s Pushdown> {
+        let Step::Pushdown(pushdown) = step else { return None };
+        (pushdown.first.is_none() && self.is_pristine(pushdown.access.table)).then_some(pushdown)
+    }
+
+    /// Whether what is being planned is run once, and not for each row of a join.
+    fn is_run_once(&self) -> bool {
+        self.params == self.first_constant + self.constants.len()
     }
 
     /// Counts one way of planning an operator that has so many `tests`. Each is compared with the others, so
@@ -404,6 +435,24 @@ fn union(mut branches: Vec<Planned>, want: &Want) -> Planned {
 }
 
 impl Planned {
+    /// The rows of `each`, which has `width` columns, for each of these rows, whose `count` columns are its last parameters.
+    fn for_each(self, count: usize, each: Planned, width: usize) -> Planned {
+        let (rows, cost) = (self.rows * each.rows, (self.cost + self.rows * each.cost).min(MOST));
+        let method = Method::Probe((0..count).map(Expr::Column).collect());
+        let (kind, left, right, residual) = (JoinKind::Inner, self.step, each.step, Vec::new());
+        let step =
+            Step::Join(Box::new(Join { kind, left, right, right_width: width, method, residual }));
+        let step = step.project(count + width, (count..count + width).map(Expr::Column).collect());
+        Planned {
+            step,
+            rows,
+            cost,
+            startup: self.startup + each.startup,
+            ordered: self.ordered,
+            is_single: false,
+        }
+    }
+
     fn filter(mut self, tests: Vec<Expr>) -> Planned {
         self.rows *= if tests.is_empty() { 1.0 } else { FILTER_SHARE };
         self.wrap(|input| input.filter(tests))

@@ -41,6 +41,11 @@ impl<'a> Planner<'a> {
                 best = other;
             }
         }
+        if self.rewrite(&mut plan, Self::as_last_rows) {
+            self.tries_left = MAX_OPERATORS_TRIED;
+            let other = self.plan(&plan, Vec::new(), want)?;
+            best = if other.is_keyed() && other.cost < best.cost { other } else { best };
+        }
         Ok(best)
     }
 

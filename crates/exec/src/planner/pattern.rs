@@ -5,7 +5,7 @@
 
 use itertools::Itertools;
 use weir_expr::{Aggregate, Expr, SortKey};
-use weir_plan::{Plan, Top};
+use weir_plan::{Frame, Over, Plan, Top, WindowCall};
 use weir_types::Value;
 
 use super::estimate::PAGE_ROWS;
@@ -37,6 +37,17 @@ fn reduce(plan: &Plan, params: &mut usize) -> Option<(Plan, Vec<Option<usize>>)>
         _ => return None,
     };
     let place = |expr: &Expr| places[expr.as_column()?];
+    // A count without some of the read's tests or joins would be of no use to it.
+    let has_all_rows = || {
+        let is_joined = plan.operators().any(|below| matches!(below, Plan::Join { .. }));
+        count_tests(plan) == count_tests(&input) && !is_joined
+    };
+    let plain_aggregate = |aggregate: &Aggregate| {
+        (aggregate.filter.is_none() && !aggregate.function.is_ordered()).then_some(())?;
+        let args = aggregate.args.iter().map(|arg| place(arg).map(Expr::Column));
+        let args = args.collect::<Option<_>>()?;
+        Some(Aggregate { args, order: Vec::new(), ..aggregate.clone() })
+    };
     match plan {
         Plan::Project { exprs, .. } => Some((input, exprs.iter().map(place).collect())),
         Plan::Filter { predicate, .. } => {
@@ -57,27 +68,43 @@ fn reduce(plan: &Plan, params: &mut usize) -> Option<(Plan, Vec<Option<usize>>)>
             Some((input.top_k(Top { order, limit, ..Top::default() }), places))
         }
         Plan::Aggregate { group, aggregates, .. } => {
-            // A count without some of the read's tests or joins would be of no use to it.
-            let tests = |plan: &Plan| -> usize {
-                let filters = plan.operators().filter(|below| matches!(below, Plan::Filter { .. }));
-                let tests = filters.flat_map(Plan::exprs).flat_map(Expr::conjuncts);
-                tests.filter(|&test| *test != Expr::TRUE).count()
-            };
-            let is_joined = plan.operators().any(|below| matches!(below, Plan::Join { .. }));
-            (tests(plan) == tests(&input) && !is_joined).then_some(())?;
-            let plain = |aggregate: &Aggregate| {
-                (aggregate.filter.is_none() && !aggregate.function.is_ordered()).then_some(())?;
-                let args = aggregate.args.iter().map(|arg| place(arg).map(Expr::Column));
-                let args = args.collect::<Option<_>>()?;
-                Some(Aggregate { args, order: Vec::new(), ..aggregate.clone() })
-            };
+            has_all_rows().then_some(())?;
             let group = group.iter().map(|&column| places[column]).collect::<Option<_>>()?;
             Some(every(
-                input.aggregate(group, aggregates.iter().map(plain).collect::<Option<_>>()?),
+                input.aggregate(
+                    group,
+                    aggregates.iter().map(plain_aggregate).collect::<Option<_>>()?,
+                ),
+            ))
+        }
+        // A page may come with the total, as `count(*) OVER ()`.
+        Plan::Window { over, .. } if over.partition.is_empty() && has_all_rows() => {
+            let total = |call: &WindowCall| match call {
+                WindowCall::Aggregate(aggregate, frame) if *frame == Frame::WHOLE => {
+                    Some(WindowCall::Aggregate(plain_aggregate(aggregate)?, Frame::WHOLE))
+                }
+                _ => None,
+            };
+            let calls = over.calls.iter().map(total).collect::<Option<Vec<_>>>()?;
+            places.extend((input.width()..).take(calls.len()).map(Some));
+            Some((
+                input.window(Over {
+                    partition: Vec::new(),
+                    order: Vec::new(),
+                    peer_keys: 0,
+                    calls,
+                }),
+                places,
             ))
         }
         _ => None,
     }
+}
+
+fn count_tests(plan: &Plan) -> usize {
+    let filters = plan.operators().filter(|below| matches!(below, Plan::Filter { .. }));
+    let tests = filters.flat_map(Plan::exprs).flat_map(Expr::conjuncts);
+    tests.filter(|&test| *test != Expr::TRUE).count()
 }
 
 /// `test`, if it only compares columns with values. Each different value is added to `values`, and

@@ -78,8 +78,7 @@ impl Planner<'_> {
         want: &Want,
         guessed: Planned,
     ) -> Result<Planned> {
-        let is_run_once = self.params == self.first_constant + self.constants.len();
-        let is_open = is_run_once
+        let is_open = self.is_run_once()
             && (2..=MAX_SAMPLED_TABLES).contains(&written.sources.len())
             && self.samples.is_some()
             && whole_reads(&guessed.step) > 0
@@ -300,7 +299,7 @@ impl Estimator<'_, '_> {
             &Plan::Table { id, .. } => return self.table(id, tests, given),
             Plan::Filter { .. } | Plan::Project { .. } | Plan::Join { .. } => {
                 let block = Block::of(plan, tests, &[], &self.planner.catalog).ok()??;
-                let given = given.iter().filter_map(|&column| block.outputs[column].as_column());
+                let given = given.iter().flat_map(|&column| block.outputs[column].columns());
                 let best = self.best(&mut Task::new(&block, given.collect()), None)?;
                 return Some(best.estimate);
             }
@@ -308,11 +307,19 @@ impl Estimator<'_, '_> {
                 (Estimate { rows: rows.len() as f64, cost: 0.0, row_bytes: 0.0 }, rows.len() as f64)
             }
             Plan::Aggregate { input, group, .. } => {
+                let gives_value = given.iter().any(|&column| column >= group.len());
                 let given =
                     given.iter().filter_map(|&column| group.get(column).copied()).collect_vec();
                 let (all, one) =
                     (self.operator(input, &[], &given)?, self.operator(input, &[], group)?);
-                (all, if group.is_empty() { 1.0 } else { all.rows / one.rows.max(1.0) })
+                (
+                    all,
+                    if group.is_empty() || gives_value {
+                        1.0
+                    } else {
+                        all.rows / one.rows.max(1.0)
+                    },
+                )
             }
             Plan::TopK { input, top } => {
                 let all = self.operator(input, &[], &within(&top.partition))?;
@@ -322,11 +329,12 @@ impl Estimator<'_, '_> {
                 };
                 let share = top.limit.as_ref().map_or(1.0, |it| (count(it) / one.rows).min(1.0));
                 // Whether an index gives the first rows is for guesses to say.
-                (share > FILTER_SHARE).then_some((all, all.rows * share))?
+                let kept = self.operator(input, &[], &within(&Vec::from_iter(0..input.width())))?;
+                (share > FILTER_SHARE).then_some((all, kept.rows * share))?
             }
             Plan::Window { input, over } => {
                 let all = self.operator(input, &[], &within(&over.partition))?;
-                (all, all.rows)
+                (all, self.operator(input, &[], &within(&Vec::from_iter(0..input.width())))?.rows)
             }
             Plan::Union(branches) => {
                 let each = branches.iter().map(|branch| self.operator(branch, tests, given));

@@ -6,6 +6,7 @@ use weir_expr::{Comparison, Expr};
 
 use super::block::{Block, Sources};
 use crate::caveat::tests_of;
+use crate::limits::MAX_BRANCHES;
 use crate::step::{Method, Seek, SeekKind, Step};
 
 impl Seek {
@@ -16,8 +17,17 @@ impl Seek {
         let is_left = |expr: &Expr| block.sources_of(expr) & own == 0 && !expr.is_volatile();
         let seek = |kind, left: &Expr, right: &Expr| Seek {
             kind,
-            left: [Some(left.clone()), None],
-            right: right.clone(),
+            left: vec![Some(left.clone())],
+            right: vec![right.clone()],
+        };
+        let pair = |branch: &Expr| {
+            let sides = branch.conjuncts().into_iter().filter_map(|test| match test {
+                Expr::Compare(Comparison::Eq, a, b) => Some([(a, b), (b, a)]),
+                _ => None,
+            });
+            let (left, right) =
+                sides.flatten().find(|(a, b)| is_left(a) && !a.is_constant() && is_right(b))?;
+            (!left.can_fail()).then(|| (Some(Expr::clone(left)), Expr::clone(right)))
         };
         let mut ranges: Vec<Seek> = Vec::new();
         for test in tests.iter().flat_map(Expr::conjuncts) {
@@ -30,6 +40,12 @@ impl Seek {
                     }
                     continue;
                 }
+                Expr::Or(branches)
+                    if branches.len() <= MAX_BRANCHES
+                        && let Some((left, right)) = branches.iter().map(pair).collect() =>
+                {
+                    return Some(Seek { kind: SeekKind::AnyPair, left, right });
+                }
                 Expr::Compare(by, a, b) if is_right(a) && is_left(b) => (a, *by, b),
                 Expr::Compare(by, a, b) if is_right(b) && is_left(a) => (b, by.flipped(), a),
                 _ => continue,
@@ -39,14 +55,15 @@ impl Seek {
                 Comparison::Lt | Comparison::Le => 1,
                 Comparison::Eq | Comparison::Ne => continue,
             };
-            let at = ranges.iter().position(|range| range.right == **right).unwrap_or_else(|| {
-                ranges.push(Seek {
-                    kind: SeekKind::Range,
-                    left: [None, None],
-                    right: Expr::clone(right),
+            let at =
+                ranges.iter().position(|range| range.right[0] == **right).unwrap_or_else(|| {
+                    ranges.push(Seek {
+                        kind: SeekKind::Range,
+                        left: vec![None, None],
+                        right: vec![Expr::clone(right)],
+                    });
+                    ranges.len() - 1
                 });
-                ranges.len() - 1
-            });
             ranges[at].left[edge].get_or_insert_with(|| Expr::clone(left));
         }
         ranges.into_iter().min_by_key(|range| !range.is_narrow())

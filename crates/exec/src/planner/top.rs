@@ -6,10 +6,11 @@ use weir_plan::{JoinKey, JoinKind, Numbering, Plan, Top};
 use weir_types::{Result, Value};
 
 use super::estimate::{LIMITED_LIST_FACTOR, MOST, PAGE_ROWS, Planned, Want};
-use super::facts::{as_pin, bounds, carry, is_fixed, is_unique, pins};
+use super::facts::{as_pin, bounds, carry, is_fixed, is_unique, listed_values, pins};
 use super::materialize::{is_all_materialized, place};
+use super::query::tables_of;
 use super::{Planner, sorted};
-use crate::step::{Join, Limit, Method, Sort, Step};
+use crate::step::{Limit, Method, Sort, Step};
 
 impl Planner<'_> {
     pub(super) fn top(
@@ -106,7 +107,12 @@ impl Planner<'_> {
         let partition = top.partition.iter().map(|&column| place(&mut by, column)).collect();
         let order =
             top.order.iter().map(|key| SortKey { column: place(&mut by, key.column), ..*key });
-        let of_values = Top { partition, order: order.collect(), ..top.clone() };
+        let mut of_values = Top { partition, order: order.collect(), ..top.clone() };
+        // No two values tie, so they can be ranked by counting, if an index can find those of one bucket.
+        let is_derived = |id| self.table(id).is_ok_and(|table| table.derivation.is_some());
+        if !tables_of(input).into_iter().any(is_derived) {
+            of_values.numbering = Some(Numbering::Rank);
+        }
         let values = self.materialized_aggregate(input, &by, &[]).filter(is_all_materialized)?;
         let (tests, _) = carry(tests.to_vec(), |column| by.iter().position(|&it| it == column));
         let numbered = tests.into_iter().fold(values, Plan::filter).top_k(of_values);
@@ -157,17 +163,8 @@ impl Planner<'_> {
         if !each.is_keyed() {
             return Ok(None);
         }
-        let (rows, cost) = (keys.rows * each.rows, keys.cost + keys.rows * each.cost);
-        let right_width = width + usize::from(top.numbering.is_some());
-        let ordered = keys.ordered;
-        let method = Method::Probe((0..count).map(Expr::Column).collect());
-        let (kind, left, right, residual) = (JoinKind::Inner, keys.step, each.step, Vec::new());
-        let step = Step::Join(Box::new(Join { kind, left, right, right_width, method, residual }));
-        let step = step
-            .project(count + right_width, (count..count + right_width).map(Expr::Column).collect());
-        let (rows, cost, startup) =
-            (rows.min(whole.rows), cost.min(MOST), keys.startup + each.startup);
-        Ok(Some(Planned { step, rows, cost, startup, ordered, is_single: false }))
+        let all = keys.for_each(count, each, width + usize::from(top.numbering.is_some()));
+        Ok(Some(Planned { rows: all.rows.min(whole.rows), ..all }))
     }
 
     /// If each partition gives one row, and rows are wanted in the order that chose it, the partitions in
@@ -198,6 +195,11 @@ impl Planner<'_> {
         tests: &[Expr],
         want: &Want,
     ) -> Result<Option<Planned>> {
+        if let &[column] = partition
+            && let Some(values) = listed_values(input, tests, column)
+        {
+            return self.plan(&values, Vec::new(), &Want::default()).map(Some);
+        }
         let is_of_partition = |test: &Expr| test.columns().iter().all(|c| partition.contains(c));
         // If the partition's own columns are tested, those lead to it. Otherwise others must.
         let tested = tests.iter().filter_map(as_pin).filter(|_| !tests.iter().any(is_of_partition));
@@ -296,6 +298,11 @@ impl Limit {
 /// drop no row and keep the order, so they need then look up partners only for the rows within the limit.
 fn sorted_early(step: Step) -> Step {
     let Step::Sort(mut sort) = step else { return step };
+    if let Step::Race(_) = sort.input {
+        let Sort { input, limit, presorted } = *sort;
+        let sort = |input| Step::Sort(Box::new(Sort { input, limit: limit.clone(), presorted }));
+        return input.map_plans(|plan| sorted_early(sort(plan)));
+    }
     let Some(order) = order_beneath(&sort.input, &sort.limit.order) else {
         return Step::Sort(sort);
     };

@@ -1,7 +1,7 @@
 //! Law 9: a read costs its answer, for views as applications write them.
 //!
 //! A file in `corpus/` has a schema with its rows, and then cases, with a blank line between them. A case
-//! makes some views and reads them, alone on two databases of which one has four times the rows.
+//! makes some views and reads them, or queries the tables, alone on two databases of which one has four times the rows.
 //! `VIEW v (key)` is short for making a materialized view.
 //!
 //! A read must cost no more for each byte of its answer on the larger database, and must have no caveat.
@@ -48,7 +48,10 @@ fn measure(database: &mut Database, sql: &str) -> (usize, usize, Explanation) {
         if program.reads_windows() {
             [read, _] = miss(database, sql).1;
         }
-        if !program.is_wasteful(read, lines.len()) || lessons.next().is_none() {
+        if program.is_of_tables()
+            || !program.is_wasteful(read, lines.len())
+            || lessons.next().is_none()
+        {
             break (read, lines);
         }
         learn(database, &query.plan);
@@ -107,4 +110,4 @@ macro_rules! files {
     };
 }
 
-files!(chat, code, forum, shop, music, games, sales);
+files!(chat, code, forum, shop, music, games, sales, tracker, ledger);

@@ -40,6 +40,8 @@ fn four_times_the_rows_take_about_four_times_the_work() {
         "teams t LEFT JOIN games g ON t.id = ANY (sides)",
         "games g JOIN teams t ON t.id IN (home, away)",
         "teams t LEFT JOIN games g ON t.id IN (home, away)",
+        "teams t LEFT JOIN games g ON code = home OR t.id = away",
+        "teams t WHERE code = 1 OR EXISTS (SELECT FROM games WHERE home BETWEEN code AND code + 2)",
         "teams t LEFT JOIN games ON day >= t.id AND day < t.id + 2",
         "games JOIN teams t ON code BETWEEN home AND home + 1",
         "games, teams WHERE code = home AND day > 9 OR code = home AND teams.id < 9",

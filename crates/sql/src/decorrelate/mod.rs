@@ -79,6 +79,15 @@ impl Correlation<'_> {
                 function.args.iter_mut().for_each(|arg| *arg = self.joined(arg, width));
                 Plan::FlatMap { input: Box::new(self.cross(outer, *input)?), function }
             }
+            Plan::Constant { rows, .. } if rows.len() > 1 => {
+                let mut branches = Vec::new();
+                for row in rows {
+                    let values = row.iter().map(|expr| self.joined(expr, width));
+                    let exprs = columns(0..width).into_iter().chain(values).collect();
+                    branches.push(self.budget.repeat(&outer)?.project(exprs));
+                }
+                Plan::Union(branches)
+            }
             Plan::Aggregate { ref input, ref group, ref aggregates }
                 if group.is_empty()
                     && let Some(groups) = lift::groups(self.level, input, group, aggregates) =>

@@ -134,6 +134,23 @@ fn aggregate_side(
         Side::Left => (left, 0..left.width()),
         Side::Right => (right, left.width()..join.width()),
     };
+    // A comparison with the other side's key says the same of this side's, and of padding it is NULL either way.
+    let mut aggregates = aggregates.to_vec();
+    for key in on.iter().filter(|_| side == Side::Right || *kind == JoinKind::Inner) {
+        let mut pair = [key.left, left.width() + key.right];
+        pair.rotate_left(usize::from(side == Side::Right));
+        let [ours, theirs] = pair.map(Expr::Column);
+        let mut exchange = |node: &mut Expr| {
+            let is_own = |side: &Expr| side.as_column().is_some_and(|it| own.contains(&it));
+            if matches!(node, Expr::Compare(_, a, b) if is_own(a) || is_own(b)) {
+                node.children_mut().filter(|it| **it == theirs).for_each(|it| *it = ours.clone());
+            }
+        };
+        aggregates
+            .iter_mut()
+            .flat_map(Aggregate::exprs_mut)
+            .for_each(|it| it.visit_mut(&mut exchange));
+    }
     let reads_own = aggregates.iter().flat_map(Aggregate::columns).all(|c| own.contains(&c));
     if !kind.keeps_right() || on.is_empty() || !reads_own {
         return None;

@@ -58,7 +58,7 @@ impl Planner<'_> {
         if let Some(disjoint) = self.disjoint_branches(input) {
             return self.materialized_aggregate(&disjoint, group, aggregates);
         }
-        if let Plan::Union(branches) = input {
+        if let Some(branches) = branches_of(input) {
             let stages = Stages::of(aggregates)?;
             let is_plain = aggregates.iter().flat_map(Aggregate::exprs).all(is_storable)
                 && Aggregate::are_leakproof(aggregates);
@@ -255,6 +255,19 @@ impl Planner<'_> {
             }
         }
         Some(wanted)
+    }
+}
+
+/// The branches of a union, each with the filters and projections that are above the union in `plan`.
+fn branches_of(plan: &Plan) -> Option<Vec<Plan>> {
+    let each = |input: &Plan, above: &dyn Fn(Plan) -> Plan| {
+        Some(branches_of(input)?.into_iter().map(above).collect())
+    };
+    match plan {
+        Plan::Union(branches) if plan.as_barrier().is_none() => Some(branches.clone()),
+        Plan::Project { input, exprs } => each(input, &|it| it.project(exprs.clone())),
+        Plan::Filter { input, predicate } => each(input, &|it| it.filter(predicate.clone())),
+        _ => None,
     }
 }
 

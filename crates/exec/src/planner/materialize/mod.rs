@@ -11,6 +11,7 @@ mod distinct;
 mod eager;
 mod groups;
 mod joins;
+mod latest;
 mod padding;
 mod pairs;
 mod ranges;
@@ -26,7 +27,7 @@ use weir_plan::{Derivation, Plan, StoredJoin, is_system_table};
 use weir_types::TableId;
 
 pub(super) use self::padding::without_padding;
-pub(super) use self::split::{is_all_materialized, or_of_no_rows};
+pub(super) use self::split::{is_all_materialized, or_of_no_rows, picks_groups};
 use super::Planner;
 use super::facts::{has_params, nodes};
 use crate::limits::{MAX_COPIED_OPERATORS, MAX_MATERIALIZED_NODES};

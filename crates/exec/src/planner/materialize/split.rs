@@ -3,16 +3,17 @@
 use std::borrow::Cow;
 
 use itertools::Itertools;
-use weir_expr::{Aggregate, AggregateFunction, Expr};
+use weir_expr::{Aggregate, AggregateFunction, Comparison, Expr};
 use weir_plan::{Groups, JoinKey, JoinKind, Plan, Top};
 
+use super::eager::Stages;
 use super::groups::through;
 use super::padding::without_padding;
 use super::{columns, place};
 use crate::planner::Planner;
 use crate::planner::block::Block;
 use crate::planner::facts::{
-    as_pin, has_params, is_never_null, is_unique, renumbered, without_nulls,
+    as_pin, carry, has_params, is_never_null, is_unique, renumbered, without_nulls,
 };
 
 impl Planner<'_> {
@@ -193,36 +194,66 @@ impl Planner<'_> {
             Plan::Filter { input, predicate } => (Plan::clone(input), predicate.conjuncts()),
             _ => (input.clone(), Vec::new()),
         };
-        let (mut by, mut pins) = (Vec::new(), Vec::new());
+        let mut of_groups = Vec::new();
         for test in tests {
-            match as_pin(test).filter(|pin| has_params(&pin.value)) {
-                Some(pin) => {
-                    let at = place(&mut by, pin.column);
-                    pins.push(test.map_columns(|_| at));
-                }
+            match has_params(test) {
+                true if picks_groups(test, group) => of_groups.push(test.clone()),
                 // One that can fail must not be tried on the rows of other keys, or on hidden ones.
-                None if has_params(test) || test.can_fail() => return None,
-                None => rows = rows.filter(test.clone()),
+                false if !test.can_fail() => rows = rows.filter(test.clone()),
+                _ => return None,
             }
         }
+        let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
+        let read = read.chain(of_groups.iter().flat_map(Expr::columns)).collect_vec();
+        let rows =
+            without_padding(&rows, &read, &|right, key| is_unique(right, key, &self.catalog));
+        self.of_picked_groups((&rows, group, aggregates), &of_groups)
+    }
+
+    /// An aggregate of the `rows` that pass `tests`, each of which [picks groups](picks_groups). It is read from the groups
+    /// by the tested columns too.
+    pub(in crate::planner) fn of_picked_groups(
+        &mut self,
+        (rows, group, aggregates): (&Plan, &[usize], &[Aggregate]),
+        tests: &[Expr],
+    ) -> Option<Plan> {
+        let (pins, others): (Vec<_>, Vec<_>) =
+            tests.iter().partition(|test| as_pin(test).is_some());
+        let mut by = pins.into_iter().flat_map(Expr::columns).unique().collect_vec();
+        let tested = others.into_iter().flat_map(Expr::columns).collect_vec();
+        let are_merged = tested.iter().any(|it| !by.contains(it) && !group.contains(it));
+        tested.into_iter().for_each(|column| _ = place(&mut by, column));
         let places = group.iter().map(|&column| place(&mut by, column)).collect_vec();
-        let read = by.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
-        let rows = without_padding(&rows, &read.collect_vec(), &|right, key| {
-            is_unique(right, key, &self.catalog)
-        });
+        let (tests, _) = carry(tests.to_vec(), |column| by.iter().position(|&it| it == column));
+        if are_merged {
+            let stages = Stages::of(aggregates)?;
+            let parts =
+                self.materialized_aggregate(rows, &by, &stages.partial)?.filter(Expr::and(tests));
+            let ((merge, finish), values) = (stages.second(group.len()), by.len()..parts.width());
+            let parts = parts.select(places.into_iter().chain(values));
+            return Some(parts.aggregate((0..group.len()).collect(), merge).project(finish));
+        }
         let materialized =
-            self.mostly_materialized(&rows, &by, aggregates)?.filter(Expr::and(pins));
+            self.mostly_materialized(rows, &by, aggregates)?.filter(Expr::and(tests));
         if !group.is_empty() {
             let values = by.len()..materialized.width();
             return Some(materialized.select(places.into_iter().chain(values)));
         }
         let values = aggregates.iter().zip(by.len()..).map(|(of, at)| or_of_no_rows(at, of));
-        Some(
-            Plan::unit()
-                .join(JoinKind::Left, materialized, Vec::new(), None)
-                .project(values.collect()),
-        )
+        let padded = Plan::unit().join(JoinKind::Left, materialized, Vec::new(), None);
+        Some(padded.project(values.collect()))
     }
+}
+
+/// Whether `test` can be put to the groups by its one column, in place of their rows. A range would have about a group for each
+/// row, unless the rows are in a `group` by that column anyway.
+pub(in crate::planner) fn picks_groups(test: &Expr, group: &[usize]) -> bool {
+    let is_range = |node: &Expr| matches!(node, Expr::Compare(by, ..) | Expr::Any(by, ..) if !matches!(by, Comparison::Eq | Comparison::Ne));
+    let Ok(column) = test.columns().into_iter().exactly_one() else { return false };
+    as_pin(test).is_some()
+        || !test.can_fail()
+            && !test.tells_equals_apart()
+            && (group.contains(&column) || !test.contains(&is_range))
 }
 
 pub(in crate::planner) fn is_all_materialized(plan: &Plan) -> bool {

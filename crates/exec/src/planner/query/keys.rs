@@ -8,8 +8,8 @@ use weir_expr::{Aggregate, Expr};
 use weir_plan::{JoinKind, Plan};
 
 use crate::planner::Planner;
-use crate::planner::facts::{as_pin, has_params};
-use crate::planner::materialize::{columns, is_all_materialized, or_of_no_rows, place};
+use crate::planner::facts::has_params;
+use crate::planner::materialize::{columns, is_all_materialized, picks_groups, place};
 
 /// A test of one column against parameters, which has been taken out of a plan.
 #[derive(Clone)]
@@ -50,24 +50,13 @@ impl Planner<'_> {
         let is_grouped = |column: &usize| group.contains(column);
         let places = lifted.iter().map(|it| match it.columns.iter().copied().find(is_grouped) {
             Some(column) => vec![column],
-            // Only one value of a column leaves the groups as they were.
-            None if as_pin(&it.test).is_some() => it.columns.clone(),
+            None if picks_groups(&it.test, &[]) => it.columns.clone(),
             None => Vec::new(),
         });
         let mut choices = places.multi_cartesian_product().take(crate::limits::MAX_VARIANTS);
         let for_all_keys = choices.find_map(|tested| {
-            let mut by = Vec::new();
-            let tests = lifted.iter().zip(tested).map(|(it, column)| it.at(place(&mut by, column)));
-            let tests = Expr::and(tests.collect_vec());
-            let places = group.iter().map(|&column| place(&mut by, column)).collect_vec();
-            let materialized = self.mostly_materialized(&rows, &by, aggregates)?.filter(tests);
-            let values = by.len()..materialized.width();
-            if !group.is_empty() {
-                return Some(materialized.select(places.into_iter().chain(values)));
-            }
-            let values = aggregates.iter().zip(values).map(|(of, at)| or_of_no_rows(at, of));
-            let padded = Plan::unit().join(JoinKind::Left, materialized, Vec::new(), None);
-            Some(padded.project(values.collect()))
+            let tests = lifted.iter().zip(tested).map(|(it, column)| it.at(column));
+            self.of_picked_groups((&rows, group, aggregates), &tests.collect_vec())
         });
         for_all_keys.or(as_written)
     }
