@@ -13,13 +13,13 @@
 //! large `COPY` *renew* a table's indexes, so that its cells, and those of the materializations above it,
 //! start afresh.
 
+mod advice;
 mod backfill;
 mod check;
 mod commit;
 mod conclude;
 mod driver;
 mod fill;
-mod lessons;
 mod load;
 mod pace;
 mod progress;
@@ -71,7 +71,7 @@ struct Parts {
     turn: tokio::sync::Mutex<()>,
     /// The migrations that this worker's open transactions will publish.
     held: Mutex<Vec<MigrationId>>,
-    /// How many lessons are being learned.
+    /// How many reads are being learned.
     learning: AtomicUsize,
     due_split: split::DueSplit,
 }

@@ -21,8 +21,8 @@ use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
 use weir_types::{IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, blocking};
 
+use crate::advice::IndexAdvice;
 use crate::answers::{Cached, Name};
-use crate::lessons::Lesson;
 use crate::limits::{
     FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, LONG_FILL_ROWS, LONG_PAGING_FILL_ROWS,
 };
@@ -89,16 +89,16 @@ struct Review<'a> {
     spent: u64,
     /// How many rows it gave, if it came to that.
     kept: Option<usize>,
-    /// The lesson that it has given before its end.
-    taught: Option<&'a Lesson>,
+    /// The advice that it has given before its end.
+    advised: Option<&'a IndexAdvice>,
 }
 
 impl Review<'_> {
-    /// Has the lesson of a fill that is far from its end learned meanwhile. Says whether that has been done, so that the
+    /// Has the advice of a fill that is far from its end learned meanwhile. Says whether that has been done, so that the
     /// fill had better begin again.
     fn is_overtaken(&mut self) -> bool {
         let (parts, query) = (&self.recorder.views.0, self.query);
-        if let Some((reader, read)) = self.taught {
+        if let Some((reader, read)) = self.advised {
             let head = parts.homes.stream.head();
             let reader = head.state.catalog.reader(*reader).map(|(_, reader)| reader);
             return reader.is_some_and(|it| {
@@ -106,11 +106,11 @@ impl Review<'_> {
             });
         }
         let is_long = self.recorder.used.lock().is_long();
-        let teacher = query.teacher.as_ref().filter(|_| is_long && query.program.reduces());
-        self.taught = teacher.and_then(|teacher| teacher.after_miss(LONG_FILL_ROWS));
+        let history = query.history.as_ref().filter(|_| is_long && query.program.reduces());
+        self.advised = history.and_then(|history| history.after_miss(LONG_FILL_ROWS));
         let (fuel, now) = (LONG_FILL_ROWS as u64 * FETCHED_ROW_FUEL, parts.metrics.fuel.get());
-        if self.taught.is_some_and(|lesson| parts.lessons.lock().note(lesson, fuel, now)) {
-            parts.has_lesson.notify_one();
+        if self.advised.is_some_and(|advice| parts.advice.lock().note(advice, fuel, now)) {
+            parts.has_advice.notify_one();
         }
         false
     }
@@ -133,11 +133,11 @@ impl Drop for Review<'_> {
         let spent = parts.metrics.fuel.inc_by(fuel) + fuel;
         let is_eager = parts.config.keeping == Keeping::Learning;
         let rows = if is_eager { u32::MAX as usize } else { rows };
-        let lesson = self.query.teacher.as_ref().and_then(|teacher| teacher.after_miss(rows));
-        let (lesson, fuel) =
-            if is_eager { (lesson, spent) } else { (lesson.filter(|_| is_wasteful), fuel) };
-        if lesson.is_some_and(|it| parts.lessons.lock().note(it, fuel, spent)) {
-            parts.has_lesson.notify_one();
+        let advice = self.query.history.as_ref().and_then(|history| history.after_miss(rows));
+        let (advice, fuel) =
+            if is_eager { (advice, spent) } else { (advice.filter(|_| is_wasteful), fuel) };
+        if advice.is_some_and(|it| parts.advice.lock().note(it, fuel, spent)) {
+            parts.has_advice.notify_one();
         }
     }
 }
@@ -290,7 +290,7 @@ impl Views {
     }
 
     /// Computes an answer at a step that the cells have reached, and whose catalog is the query's. If it `may_restart`, it
-    /// is outdated once what it has taught has been learned.
+    /// is outdated once what it has advised has been learned.
     pub(crate) async fn answer_at(
         &self,
         query: &ViewQuery,
@@ -373,7 +373,7 @@ impl Views {
         let context = Context::new(&params, now);
         let (step, used) = (step.clone(), Mutex::new(Used::new(keeping.max_dependencies())));
         let recorder = Arc::new(Recorder { views: self.clone(), reader: query.reader, step, used });
-        let mut review = Review { query, recorder: &recorder, spent: 0, kept: None, taught: None };
+        let mut review = Review { query, recorder: &recorder, spent: 0, kept: None, advised: None };
         let most = keeping.max_answer_bytes().min(fills.limit() / 16);
         let mut run = pin!(query.program.run(recorder.clone(), (fills, most), &context));
         // A meter is the thread's, so it is read around each poll.

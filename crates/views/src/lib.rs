@@ -14,12 +14,12 @@
 //! for the index or the materialization that would spare that.
 
 mod admission;
+mod advice;
 mod answers;
 mod failures;
 mod fill;
 mod home;
 mod keeping;
-mod lessons;
 mod limits;
 mod metrics;
 mod query;
@@ -47,11 +47,11 @@ use weir_types::{
     Budget, Error, HashMap, Memory, PackedRows, Position, ReaderId, Result, SqlState, fuel,
 };
 
+use crate::advice::AdviceQueue;
+pub use crate::advice::IndexAdvice;
 use crate::answers::{Cached, Name};
 use crate::home::Homes;
 pub use crate::keeping::Keeping;
-pub use crate::lessons::Lesson;
-use crate::lessons::Lessons;
 pub use crate::limits::MAX_ANSWER_BYTES;
 use crate::limits::{
     ANSWERS_SHARE, CACHE_PARTS, COPIED_CELLS_SHARE, MAX_ANSWERS_COUNTED, REGROWTH_DELAY,
@@ -136,8 +136,8 @@ struct Parts {
     /// The fills that have had to wait.
     flights: Mutex<HashMap<Name, Departure>>,
     scheduler: Arc<Scheduler>,
-    lessons: Mutex<Lessons>,
-    has_lesson: Notify,
+    advice: Mutex<AdviceQueue>,
+    has_advice: Notify,
     failures: failures::Failures,
     shards: Shards,
     metrics: Arc<Metrics>,
@@ -160,8 +160,8 @@ impl Views {
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),
             flights: Mutex::default(),
             scheduler: Scheduler::start(config.threads),
-            lessons: Mutex::default(),
-            has_lesson: Notify::new(),
+            advice: Mutex::default(),
+            has_advice: Notify::new(),
             failures: Default::default(),
             shards,
             metrics,
@@ -235,23 +235,23 @@ impl Views {
     }
 
     /// Waits for a read that is worth providing for, and gives the one that has lately wasted most.
-    pub async fn take_lesson(&self) -> Lesson {
+    pub async fn take_advice(&self) -> IndexAdvice {
         loop {
-            if let Some(lesson) = self.0.lessons.lock().take() {
-                return lesson;
+            if let Some(advice) = self.0.advice.lock().take() {
+                return advice;
             }
-            self.0.has_lesson.notified().await;
+            self.0.has_advice.notified().await;
         }
     }
 
-    /// A lesson that waits to be taken, and has not been given by this before.
-    pub fn preview_lesson(&self) -> Option<Lesson> {
-        self.0.lessons.lock().preview()
+    /// Advice that waits to be taken, and has not been given by this before.
+    pub fn preview_advice(&self) -> Option<IndexAdvice> {
+        self.0.advice.lock().preview()
     }
 
-    /// Lets a lesson be taken again, should its read go on being wasteful.
-    pub fn release_lesson(&self, lesson: &Lesson) {
-        self.0.lessons.lock().release(lesson);
+    /// Lets advice be taken again, should its read go on being wasteful.
+    pub fn release_advice(&self, advice: &IndexAdvice) {
+        self.0.advice.lock().release(advice);
     }
 
     /// About how long fills have spent, in all, on reading far more rows than they gave.

@@ -54,9 +54,9 @@ pub const PRESUMED_SHORT_MISSES: usize = 16;
 pub const LONG_FILL_ROWS: usize = 32 << 10;
 pub const LONG_PAGING_FILL_ROWS: usize = 1024;
 /// What has been wasted counts for half once fills have spent so much more.
-pub const LESSON_HALF_LIFE: u64 = 2000 * fuel::SLICE;
-/// The most lessons that a worker keeps waiting, and the most that it remembers having taken.
-pub const MAX_LESSONS: usize = 1024;
+pub const WASTE_HALF_LIFE: u64 = 2000 * fuel::SLICE;
+/// The most pieces of advice that a worker keeps waiting, and the most that it remembers having taken.
+pub const MAX_QUEUED_ADVICE: usize = 1024;
 
 /// The fuel of a round of fills on one thread. A hit waits for about that long.
 pub const ROUND_FUEL: u64 = fuel::SLICE / 4;

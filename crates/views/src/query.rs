@@ -10,8 +10,8 @@ use weir_plan::{Catalog, Plan, Query, Reader};
 use weir_types::{Key, ReaderId, Value};
 
 use crate::admission::Admission;
+use crate::advice::MissHistory;
 use crate::home::Homing;
-use crate::lessons::Teacher;
 use crate::limits::{FILL_FUEL, UNSERVED_READERS};
 
 /// A query that fills compute. Its answers are cached, unless it [calls `now()`](Program::calls_now). Each read
@@ -24,7 +24,7 @@ pub struct ViewQuery {
     /// What it gives for each column of the first reader's key, if it gives one value for each.
     key: Vec<Expr>,
     /// What that reader could learn from it, should it prove wasteful.
-    pub(crate) teacher: Option<Arc<Teacher>>,
+    pub(crate) history: Option<Arc<MissHistory>>,
     /// About what its fills have spent in their first turns.
     pub(crate) usual_fuel: AtomicU64,
     /// What its fills have done since anybody last [asked](Self::take_fills).
@@ -91,14 +91,14 @@ impl ViewQuery {
             .collect::<Option<_>>()
             .unwrap_or_default();
         let is_of_view = |plan: &Plan| matches!(plan, Plan::View { id, .. } if *id == view);
-        let teacher = pattern_of(&query.plan)
+        let history = pattern_of(&query.plan)
             .filter(|pattern| fit(reader).is_some() && pattern.operators().any(is_of_view))
-            .map(|pattern| Arc::new(Teacher::new(reader, &pattern)));
+            .map(|pattern| Arc::new(MissHistory::new(reader, &pattern)));
         Some(ViewQuery {
             program,
             reader: reader.id,
             key,
-            teacher,
+            history,
             usual_fuel: AtomicU64::new(FILL_FUEL),
             fills: Fills::default(),
             admission: None,
@@ -113,7 +113,7 @@ impl ViewQuery {
         ViewQuery {
             reader: program.serving_reader().map_or(unserved, |(_, reader)| reader.id),
             key: Vec::new(),
-            teacher: None,
+            history: None,
             usual_fuel: AtomicU64::new(FILL_FUEL),
             fills: Fills::default(),
             admission: Some(Admission::of(&program)),
@@ -137,7 +137,7 @@ impl ViewQuery {
             program,
             reader: self.reader,
             key: self.key.clone(),
-            teacher: self.teacher.clone(),
+            history: self.history.clone(),
             usual_fuel: self.usual_fuel.load(Relaxed).into(),
             fills: Fills::default(),
             admission: None,

@@ -38,7 +38,7 @@ fn measure(database: &mut Database, sql: &str) -> (usize, usize, Explanation) {
         panic!("{sql} is no query")
     };
     // A worker learns from a wasteful read, and once more if it is still wasteful after that.
-    let mut lessons = 0..2;
+    let mut rounds = 0..2;
     let (read, lines) = loop {
         let program = Program::of(&query, database.snapshot.catalog()).unwrap();
         database.snapshot.take_cost();
@@ -50,7 +50,7 @@ fn measure(database: &mut Database, sql: &str) -> (usize, usize, Explanation) {
         }
         if program.is_of_tables()
             || !program.is_wasteful(read, lines.len())
-            || lessons.next().is_none()
+            || rounds.next().is_none()
         {
             break (read, lines);
         }

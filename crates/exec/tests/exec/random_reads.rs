@@ -20,7 +20,7 @@ use crate::database::{Database, bind};
 use crate::differential::{chosen_seeds, query_of, rows_of};
 use crate::windows::HOUR;
 
-/// Each read may take two lessons.
+/// Each read may take two pieces of advice.
 const READS_PER_READER: usize = 4;
 
 /// The columns of a table or a view, and its rows, from which values are drawn.
@@ -192,8 +192,8 @@ fn write_out(plan: &mut Plan, rows: &BTreeMap<ViewId, Vec<Row>>) {
 struct Tally {
     views: usize,
     reads: usize,
-    /// The lessons that built something.
-    lessons: usize,
+    /// How often advice built something.
+    advice: usize,
 }
 
 struct Run<'a> {
@@ -313,7 +313,7 @@ impl<'a> Run<'a> {
                     .dice
                     .any((0..sample.columns.len()).filter(|&c| sample.columns[c].1 != Type::Json));
                 let (own, other) = (draw(reader.key.clone()), draw(Vec::from_iter(other)));
-                // One lesson is plain and the next is thorough, unless the first had to be.
+                // The first advice is plain and the next is thorough, unless the first had to be.
                 while self.learn(reader, &sample.sql(&own.1, false)) {
                     [&own, &other]
                         .into_iter()
@@ -333,12 +333,12 @@ impl<'a> Run<'a> {
         self.script.push(format!("-- Learn: {read}"));
         let (catalog, read) = (self.catalog(), &crate::learned::query(&self.database, read).plan);
         let (_, reader) = catalog.reader(reader.id).unwrap();
-        let lesson = pattern_of(read).and_then(|pattern| reader.to_learn(pattern, true));
-        let learned = lesson
-            .and_then(|lesson| weir_sql::ddl::learn(&catalog, reader.id, &lesson, advise).unwrap());
+        let advice = pattern_of(read).and_then(|pattern| reader.to_learn(pattern, true));
+        let learned = advice
+            .and_then(|advice| weir_sql::ddl::learn(&catalog, reader.id, &advice, advise).unwrap());
         let Some(learned) = learned else { return false };
         self.database.snapshot.set_catalog(learned.into());
-        self.tally.lessons += 1;
+        self.tally.advice += 1;
         true
     }
 
@@ -400,7 +400,7 @@ fn for_seeds(usual: std::ops::Range<u64>, setup: impl Fn(&Dice) -> Vec<String>) 
         run.play();
     }
     println!("{tally:?}");
-    assert!(chosen_seeds().is_some() || tally.lessons > tally.views / 4);
+    assert!(chosen_seeds().is_some() || tally.advice > tally.views / 4);
 }
 
 #[test]

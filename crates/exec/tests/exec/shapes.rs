@@ -98,8 +98,8 @@ pub fn learn(site: &mut Database, read: &Plan) {
     let Some(Plan::View { id, .. }) = pattern.operators().last() else { unreachable!() };
     let mut readers = catalog.view(*id).unwrap().readers.iter();
     let reader = readers.find(|reader| reader.key.iter().all(|c| tested.contains(c))).unwrap();
-    let Some(lesson) = reader.to_learn(pattern, true) else { return };
-    let learned = weir_sql::ddl::learn(catalog, reader.id, &lesson, weir_exec::advise).unwrap();
+    let Some(advice) = reader.to_learn(pattern, true) else { return };
+    let learned = weir_sql::ddl::learn(catalog, reader.id, &advice, weir_exec::advise).unwrap();
     learned.into_iter().for_each(|learned| site.snapshot.set_catalog(learned.into()));
 }
 

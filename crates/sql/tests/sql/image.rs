@@ -207,10 +207,10 @@ fn what_a_view_has_learned_is_restored_however_many_reads_that_is() {
     for nth in 0..12 {
         let read = made.bind(&format!("SELECT id FROM v ORDER BY c{nth} LIMIT 5")).unwrap();
         let weir_sql::Statement::Query { query, .. } = read.statement else { unreachable!() };
-        let lesson =
+        let advice =
             reader(&made).to_learn(weir_exec::pattern_of(&query.plan).unwrap(), false).unwrap();
         let learned =
-            weir_sql::ddl::learn(made.catalog(), reader(&made).id, &lesson, weir_exec::advise);
+            weir_sql::ddl::learn(made.catalog(), reader(&made).id, &advice, weir_exec::advise);
         made.set_catalog(learned.unwrap().expect("it needs an index"));
     }
     let image = weir_sql::ddl::image(made.catalog()).unwrap();
