@@ -3,6 +3,8 @@
 //! A *chunk* has entries of one shard of one index, in any order. Each is two lengths, its key from after the index and
 //! the shard, and its value.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -70,6 +72,20 @@ impl<L: Copy + Ord> FromIterator<(ShardId, L, Vec<u8>)> for Chunks<L> {
     }
 }
 
+impl<L: Copy + Ord> Chunks<L> {
+    /// The entries of all `parts`, with one chunk for each shard and label.
+    pub fn joined<'a>(parts: impl Iterator<Item = &'a Self>) -> Self
+    where
+        L: 'a,
+    {
+        let mut piles = BTreeMap::<_, Vec<u8>>::new();
+        for (shard, label, chunk) in parts.flat_map(Self::iter) {
+            piles.entry((shard, label)).or_default().extend_from_slice(chunk);
+        }
+        piles.into_iter().map(|((shard, label), chunk)| (shard, label, chunk)).collect()
+    }
+}
+
 impl<L: Copy> Chunks<L> {
     pub fn iter(&self) -> impl Iterator<Item = (ShardId, L, &[u8])> {
         self.0.iter().map(|((shard, label), chunk)| (*shard, *label, &chunk[..]))
@@ -82,6 +98,11 @@ impl<L: Copy> Chunks<L> {
 
     pub fn bytes(&self) -> usize {
         self.0.iter().map(|(_, chunk)| chunk.len()).sum()
+    }
+
+    /// About the memory that they take.
+    pub fn heap_size(&self) -> usize {
+        2 * size_of_val(&self.0[..]) + self.bytes()
     }
 
     /// Those that are for `shards`, which are in order.

@@ -19,6 +19,10 @@ use crate::split::Inheritance;
 /// The version of the encoding of keys and rows. Each record has a [version](Versioned) of its own.
 const FORMAT: u32 = 18;
 
+/// Lies before the large records, and fills a block of the engine's files. Otherwise a file's last rows would share
+/// their block with the catalog, which every scan that came to them would decompress.
+const SPACER: &[u8] = &[0; 8 << 10];
+
 /// The catalog and the placement are recorded apart from the rest of the state: they are large,
 /// and the rest changes more often.
 #[derive(Clone, Copy)]
@@ -44,6 +48,9 @@ impl Record {
 
     fn write(self, value: &impl Serialize, batch: &mut Batch) {
         let bytes = postcard::to_stdvec(&Versioned::of(value)).expect("records serialize");
+        if bytes.len() > 4 * SPACER.len() {
+            batch.push(Write::Put(&[Self::Holdings.key(), vec![0]].concat(), SPACER));
+        }
         batch.push(Write::Put(&self.key(), &bytes));
     }
 

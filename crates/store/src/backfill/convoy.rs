@@ -32,6 +32,8 @@ const PAGES_PER_CONVOY: usize = 3;
 const MIN_PAGES: usize = 12;
 /// A page grows with the cluster, as far as there is memory. Otherwise a backfill's messages would grow with it.
 const PAGE_BYTES_PER_WORKER: usize = 32 << 10;
+/// A page that has been read keeps the room that it takes, and this much more.
+const LEAST_PAGE_BYTES: usize = 16 << 10;
 /// How long a pull is held before it is told to come again.
 const HOLD: Duration = Duration::from_secs(2);
 /// How long the first wait for the last to take a page before it is asked whether it will, in all and for each worker: between two pages
@@ -170,10 +172,11 @@ impl Convoys {
             }
             let is_full = convoy.pages.len() == PAGES_PER_CONVOY;
             let room = self.room.clone().try_acquire_many_owned(bytes as u32);
-            let Some(_room) = room.ok().filter(|_| !is_full) else {
+            let Some(mut _room) = room.ok().filter(|_| !is_full) else {
                 if Instant::now() >= deadline {
                     // The room may be full of later shards' pages, which wait for this very asker.
                     if convoy.pages.is_empty() && self.has_gone_on_without(&pull) {
+                        convoy.members.remove(&asker);
                         break;
                     }
                     return Err(Declined::Overloaded);
@@ -188,6 +191,7 @@ impl Convoys {
                 continue;
             };
             let rows = self.server.clone().rows_for(pull.clone(), Some(bytes)).await?;
+            drop(_room.split(bytes.saturating_sub(rows.chunks.heap_size() + LEAST_PAGE_BYTES)));
             let (part, awaited) = (rows.only(&pull.shards), convoy.members.clone());
             (convoy.frontier, convoy.advanced) = (rows.resume.clone(), Instant::now());
             convoy.pages.push_back(Kept { from: pull.from.clone(), rows, awaited, _room });

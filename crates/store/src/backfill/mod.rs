@@ -56,7 +56,7 @@ use crate::store::Replica;
 const SURVEY_HOLD: Duration = Duration::from_millis(700);
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// With more workers, the others are asked only once the one that asks has finished.
-const MAX_ALWAYS_SURVEYED: usize = 64;
+const MAX_ALWAYS_SURVEYED: usize = 16;
 
 /// A worker's part in backfills. Clones share everything.
 #[derive(Clone)]

@@ -21,6 +21,10 @@ use crate::read::ReadError;
 /// A page ends here, however few rows it has, unless very many workers share it.
 pub const PAGE_BYTES: usize = 1 << 20;
 
+/// In place of where a shard's chunks start among those of a page.
+const UNSEEN: u32 = u32::MAX;
+const UNWANTED: u32 = u32::MAX - 1;
+
 /// Asks for the next page of `source`, a shard of the table, for some shards of `indexes`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pull {
@@ -93,8 +97,8 @@ impl Version {
             (&keys::shard_prefix(primary.index, self.bucket(pull.source))[..], self.shard_count);
         let mut page =
             Rows { at, baseline: at, scanned: 0, resume: None, chunks: Chunks::default() };
-        let mut piles = vec![vec![Vec::new(); count.into()]; layouts.len()];
-        let wanted = Vec::from_iter((0..count).map(ShardId).map(wanted));
+        // Among thousands of shards, a short page has entries for few.
+        let (mut piles, mut places) = (Vec::new(), vec![UNSEEN; count.into()]);
         let (mut entry, mut buffer, mut bytes) = (Entry::default(), Vec::new(), 0);
         let (max_rows, meter) =
             (pull.max_rows.min(self.rows.rows_per_page() as u64), Meter::start());
@@ -107,21 +111,26 @@ impl Version {
             }
             page.scanned += 1;
             let row = primary.row(key, value, &mut buffer);
-            for (layout, piles) in layouts.iter().zip(&mut piles) {
+            for (nth, layout) in layouts.iter().enumerate() {
                 let shards = layout.locate(row, count, &mut entry).then(|| entry.shards());
-                for shard in shards.into_iter().flatten().filter(|it| wanted[usize::from(it.0)]) {
-                    layout.encode(row, &mut entry);
-                    let key = &entry.key[keys::HEADER..];
-                    chunks::push(&mut piles[usize::from(shard.0)], key, &entry.value);
-                    bytes += key.len() + entry.value.len();
+                for shard in shards.into_iter().flatten() {
+                    let place = &mut places[usize::from(shard.0)];
+                    if *place == UNSEEN {
+                        *place = if wanted(shard) { piles.len() as u32 } else { UNWANTED };
+                        let indexes = pull.indexes.iter().filter(|_| *place != UNWANTED);
+                        piles.extend(indexes.map(|&index| (shard, index, Vec::new())));
+                    }
+                    if *place != UNWANTED {
+                        layout.encode(row, &mut entry);
+                        let key = &entry.key[keys::HEADER..];
+                        chunks::push(&mut piles[*place as usize + nth].2, key, &entry.value);
+                        bytes += key.len() + entry.value.len();
+                    }
                 }
             }
             ControlFlow::Continue(())
         })?;
-        let labelled = pull.indexes.iter().zip(piles).flat_map(|(&index, piles)| {
-            (0..).zip(piles).map(move |(shard, chunk)| (ShardId(shard), index, chunk))
-        });
-        page.chunks = labelled.collect();
+        page.chunks = piles.into_iter().collect();
         Ok(page)
     }
 }

@@ -171,14 +171,14 @@ impl Inflow {
 
     /// Takes a page, and says whether it was of use. It took about `cost` to read.
     pub async fn add(&mut self, page: Page, cost: Duration) -> bool {
-        let is_taken = self.gather(page).await;
+        let is_taken = self.gather(page, &[]).await;
         self.rest.owe(&self.backfills, cost).await;
         self.deliver_if_due().await;
         is_taken
     }
 
-    /// Likewise, but it is not stored before the next delivery.
-    pub async fn gather(&mut self, mut page: Page) -> bool {
+    /// Likewise, but it is not stored before the next delivery. It also has all the rows of the `whole` shards.
+    pub async fn gather(&mut self, mut page: Page, whole: &[ShardId]) -> bool {
         let backfills = self.backfills.clone();
         let replica = backfills.replica();
         let room = if self.gathered.is_none() { replica.space().await.for_rows } else { u64::MAX };
@@ -209,6 +209,7 @@ impl Inflow {
         if !gathered.overtaken.cover(&writer, page.at) {
             return false;
         }
+        whole.iter().for_each(|&shard| gathered.cursors.entry(shard).or_default().resume = None);
         let cursor = gathered.cursors.entry(page.shard).or_default();
         cursor.scanned += page.end.scanned;
         cursor.lacking.append(&mut page.end.lacking);
@@ -236,15 +237,19 @@ impl Inflow {
         }
         let count = writer.shard_count();
         drop(writer);
+        page.chunks.is_empty() || self.sort(page.chunks, count).await
+    }
 
+    /// Gives the sorter some `chunks`, of shards of which there are `count`. Says whether it took them.
+    async fn sort(&mut self, chunks: Chunks<IndexId>, count: u16) -> bool {
+        let backfills = self.backfills.clone();
         let mut gathered = self.gathered.take().expect("it has been begun");
         let add = match self.purpose {
             Purpose::Backfill(_) => Sorter::add,
             Purpose::Copy | Purpose::Division(_) => Sorter::add_in_order,
         };
-        let pile = replica.host.blocking(move || {
-            let mut chunks = page.chunks.iter();
-            let piled = chunks.try_for_each(|(shard, index, it)| {
+        let pile = backfills.replica().host.blocking(move || {
+            let piled = chunks.iter().try_for_each(|(shard, index, it)| {
                 add(&mut gathered.rows, (index, Bucket::of(shard, count)), it)
             });
             piled.map(|()| gathered)
