@@ -63,6 +63,9 @@ const MAX_BACKOFF: Duration = Duration::from_millis(400);
 /// Larger batches are split, so that none is sent again and again as budgets run out.
 const MAX_BATCH: usize = 512;
 
+/// The replicas for up to so many lookups are chosen together. More need most workers anyway.
+const MAX_COVERED: usize = 255;
+
 /// A request that reads so many rows is far more work than sending it is.
 const BULK_ROWS: u64 = 4096;
 
@@ -349,6 +352,10 @@ impl<'a> Fetch<'a> {
         {
             let replica = (worker, placement.address(worker).clone());
             shared.clone().probe(replica, (self.at, self.priority), (lookup.clone(), None));
+        }
+        if self.priority <= Priority::Miss && (2..=MAX_COVERED).contains(&self.ready.len()) {
+            let targets = self.ready.iter().map(|token| &self.items[token.item].lookup.target);
+            targets.for_each(|target| chooser.expect(target.shard(placement.shard_count())));
         }
         let (mut resting, mut last_choice) = (Vec::new(), None);
         for token in self.ready.drain(..) {

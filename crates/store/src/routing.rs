@@ -6,6 +6,7 @@
 //!
 //! A key is asked of its home, so that only one replica of three reads it from the disk and keeps it in memory. While the
 //! stores have memory to spare, it joins the lookups that another replica is being sent instead, which saves a request.
+//! If there is none, it goes to the replica that could take most of the call's other keys, as in the greedy cover of a set.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -24,6 +25,9 @@ use crate::Priority;
 
 /// How long a worker that was slow or failed is asked last.
 const SUSPICION: Duration = Duration::from_secs(1);
+
+/// Workers whose ids are equal modulo this are counted together.
+const COUNTED_WORKERS: usize = 256;
 
 /// What this worker has learned of its peers.
 #[derive(Default)]
@@ -52,6 +56,8 @@ pub struct Chooser<'a> {
     avoided: SmallVec<[WorkerId; 8]>,
     keeps_to_homes: bool,
     choices: usize,
+    /// For each worker, how many of the lookups that are [yet to come](Self::expect) it could answer.
+    could_answer: [u8; COUNTED_WORKERS],
 }
 
 impl Routing {
@@ -65,7 +71,8 @@ impl Routing {
         state.choices = state.choices.wrapping_add(1);
         state.probes.earn(1);
         let keeps_to_homes = self.is_short_of_memory.load(Relaxed);
-        Chooser { placement, me, avoided, keeps_to_homes, choices: state.choices }
+        let could_answer = [0; COUNTED_WORKERS];
+        Chooser { placement, me, avoided, keeps_to_homes, choices: state.choices, could_answer }
     }
 
     /// A replica of `shard` that is being passed over, and is due to be probed.
@@ -103,6 +110,24 @@ impl Routing {
 }
 
 impl Chooser<'_> {
+    /// Notes that a replica of `shard` is about to be chosen.
+    pub fn expect(&mut self, shard: ShardId) {
+        self.count(shard, 1);
+    }
+
+    fn count(&mut self, shard: ShardId, change: i8) {
+        let replicas = self.placement.replicas(shard);
+        if self.keeps_to_homes
+            || self.me.is_some_and(|(me, _)| replicas.iter().any(|it| it.worker == me))
+        {
+            return;
+        }
+        for replica in replicas {
+            let count = &mut self.could_answer[replica.worker.0 as usize % COUNTED_WORKERS];
+            *count = count.saturating_add_signed(change);
+        }
+    }
+
     /// The best replica of `shard` for `target` that is not among `tried`. Work in bulk goes where least is `queued`.
     pub fn choose(
         &mut self,
@@ -116,19 +141,22 @@ impl Chooser<'_> {
             Target::Shard(_) => None,
         };
         self.choices = self.choices.wrapping_add(1);
+        self.count(shard, -1);
         let (replicas, may_join) =
             (self.placement.replicas(shard), key.is_none() || !self.keeps_to_homes);
         let rotated = replicas.iter().cycle().skip(self.choices % replicas.len().max(1));
         let untried = rotated.take(replicas.len()).filter(|r| !tried.contains(&r.worker));
         let best = untried.min_by_key(|replica| {
             let (worker, member) = (replica.worker, &self.placement.workers[&replica.worker]);
+            let is_new = may_join && queued(worker) == 0;
             (
                 !(replica.serving && member.up),
                 self.avoided.contains(&worker),
                 if is_bulk { queued(worker) } else { 0 },
                 self.me.is_none_or(|(me, _)| me != worker),
-                may_join && queued(worker) == 0,
+                is_new,
                 self.me.is_none_or(|(_, zone)| zone != member.zone),
+                Reverse(self.could_answer[worker.0 as usize % COUNTED_WORKERS] * u8::from(is_new)),
                 Reverse(key.map(|key| worker.affinity(key))),
             )
         });
@@ -148,14 +176,13 @@ mod tests {
 
     use super::*;
 
-    /// Four workers, of which the first three have the only shard.
-    fn placement() -> std::sync::Arc<Placement> {
+    fn placed(workers: u32, shards: &[[u32; 3]]) -> std::sync::Arc<Placement> {
         let mut state = ClusterState::default();
-        state.apply_command(&Command::Init { id: 1, voters: vec![], workers: 4 });
+        state.apply_command(&Command::Init { id: 1, voters: vec![], workers });
         let join = |n| Adjustment::Join(format!("w{n}:1").into(), String::new());
         let replica = |n| Replica { worker: WorkerId(n), serving: true, leaving: false, since: 0 };
-        let members = (0..4).flat_map(|n| [join(n), Adjustment::Up(WorkerId(n))]);
-        let shards = Adjustment::Place(vec![(0..3).map(replica).collect()]);
+        let members = (0..workers).flat_map(|n| [join(n), Adjustment::Up(WorkerId(n))]);
+        let shards = Adjustment::Place(shards.iter().map(|it| it.map(replica).into()).collect());
         let adjustments = members.chain([shards]).collect();
         state.apply_command(&Command::Adjust { base: 1, adjustments });
         state.placement
@@ -163,7 +190,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_key_goes_to_its_home_unless_there_is_memory_to_spare_or_that_is_failing() {
-        let (placement, routing) = (placement(), Routing::default());
+        let (placement, routing) = (placed(4, &[[0, 1, 2]]), Routing::default());
         let keys = Vec::from_iter((0..30).map(|n| Key::of([Value::Int(n)])));
         let choices = |asker: &str, busy: Option<u32>| {
             let mut chooser = routing.chooser(&placement, &asker.into());
@@ -182,5 +209,16 @@ mod tests {
         assert!(homes.contains(&0) && !choices("w3:1", None).contains(&0));
         routing.time(WorkerId(0), Priority::Miss).unwrap().stop(true);
         assert_eq!(choices("w3:1", None), homes);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keys_go_to_the_replica_that_they_have_in_common() {
+        let placement = placed(6, &[[0, 1, 2], [2, 3, 4]]);
+        for key in (0..30).map(|n| Target::Key(Key::of([Value::Int(n)]))) {
+            let mut chooser = Routing::default().chooser(&placement, &"w5:1".into());
+            let shards = [0, 1].map(ShardId);
+            shards.into_iter().for_each(|shard| chooser.expect(shard));
+            assert_eq!(chooser.choose((shards[0], &key), &[], (false, |_| 0)), Some(WorkerId(2)));
+        }
     }
 }
