@@ -7,7 +7,8 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::io::AsyncRead;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -53,6 +54,15 @@ impl Connection<'_> {
     pub async fn carry(&self, socket: Box<dyn Socket>) -> CallError {
         let ((reader, writer), caller) = (tokio::io::split(socket), self.caller);
         let max_stall = self.is_serving.then_some(MAX_STALL);
+        // In a set of their own, the timers are not looked at for every frame.
+        let mut watch = FuturesUnordered::from_iter([async {
+            tokio::select! {
+                biased;
+                never = caller.time_out_calls() => never,
+                () = caller.silence() => "the peer fell silent",
+                () = caller.retirement() => "the connection was replaced",
+            }
+        }]);
         caller.close(tokio::select! {
             biased;
             ended = self.receive(reader) => match ended {
@@ -60,9 +70,7 @@ impl Connection<'_> {
                 Err(error) => CallError::Lost(error.to_string()),
             },
             error = caller.outbox.drain(writer, &self.server.traffic, max_stall) => CallError::Lost(error.to_string()),
-            never = caller.time_out_calls() => never,
-            () = caller.silence() => CallError::Lost("the peer fell silent".into()),
-            () = caller.retirement() => CallError::Lost("the connection was replaced".into()),
+            Some(reason) = watch.next() => CallError::Lost(reason.into()),
         })
     }
 

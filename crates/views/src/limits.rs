@@ -82,6 +82,8 @@ pub const STORM_LULL: Duration = Duration::from_millis(250);
 /// Their wait is reckoned from how fast the queue was served in the last such period. A shorter queue than this takes all.
 pub const STORM_DRAIN_PERIOD: Duration = Duration::from_millis(40);
 pub const LEAST_STORM_QUEUE: usize = 32;
+/// Another worker's read is filled at most so many positions behind the cells. Their versions must outlast the fill.
+pub const MAX_GUEST_LAG: u64 = 12;
 /// How long a read waits for the cache to reach its floor.
 pub const MAX_LAG: Duration = Duration::from_secs(5);
 

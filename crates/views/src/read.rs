@@ -21,7 +21,7 @@ use weir_types::{Position, Value};
 use crate::answers::{Name, Verdict};
 use crate::fill::Outcome;
 use crate::home::Route;
-use crate::limits::{MAX_FLIGHTS, MAX_LAG, MAX_UNREAD_REFRESH};
+use crate::limits::{MAX_FLIGHTS, MAX_GUEST_LAG, MAX_LAG, MAX_UNREAD_REFRESH};
 use crate::scheduler::{self, Turn, Work};
 use crate::{ReadError, ViewQuery, Views, refusal};
 
@@ -145,14 +145,16 @@ impl Views {
         outcome.map_err(|error| query.after_failure(error, params))
     }
 
-    /// The answer from this worker's own caches. It is true by the ceiling, unless that has been forgotten.
+    /// The answer from this worker's own caches. It is true by the ceiling, unless that is far behind.
     pub(crate) async fn read_within(
         &self,
         query: &Arc<ViewQuery>,
         params: &[Value],
-        bounds: Bounds,
+        (floor, ceiling): Bounds,
     ) -> Outcome {
-        self.read_here(query, params, || bounds, Claim::Weak).await
+        let is_far = || self.0.cells.now().0.0 > ceiling.0.saturating_add(MAX_GUEST_LAG);
+        let bounds = || (floor, if is_far() { NO_CEILING } else { ceiling });
+        self.read_here(query, params, bounds, Claim::Weak).await
     }
 
     async fn read_here(

@@ -2,13 +2,14 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use weir_planted::Bug;
 use weir_types::{Position, Value};
 
-use super::limits::{COPY_GRACE_MICROS, HOME_PATIENCE};
-use super::messages::{ForwardedRead, HostedAnswer, Unhosted};
+use super::limits::{COPY_GRACE_MICROS, HOME_PATIENCE, WELL_HOME_FACTOR};
+use super::messages::{ForwardedRead, HasReached, HostedAnswer, Unhosted};
 use super::route::Route;
 use crate::answers::Cached;
 use crate::fill::Outcome;
@@ -26,27 +27,45 @@ impl Views {
         let hedging = &homes.hedging[usize::from(route.slot.is_none())];
         let mut reply = pin!(self.ask_home(&route, query, params, floor));
         homes.forwarded.inc();
-        loop {
+        let is_slow = async {
             let delay = hedging.lock().delay();
-            match timeout(delay, &mut reply).await {
-                Ok(Some(answer)) => return Ok(answer),
-                Ok(None) => {
-                    homes.declined.inc();
-                    return Box::pin(here()).await;
+            sleep(delay * 2 / 3).await;
+            Box::pin(self.until_hedge(&route, (sent, delay))).await
+        };
+        tokio::select! {
+            biased;
+            answer = &mut reply => {
+                if let Some(answer) = answer {
+                    return Ok(answer);
                 }
-                Err(_) => {}
+                homes.declined.inc();
+                return Box::pin(here()).await;
             }
-            // The reads of a home that has fallen silent need no budget, since no more are sent to it.
-            let is_silent = route.slot.is_some() && homes.promptness.is_silent(&route.home, delay);
-            if is_silent || hedging.lock().is_due(sent.elapsed()) {
-                break;
-            }
+            () = is_slow => {}
         }
         homes.hedged.inc();
         tokio::select! {
             biased;
             Some(answer) = reply => Ok(answer),
             outcome = Box::pin(here()) => outcome,
+        }
+    }
+
+    /// Waits until a read that was `sent` then is to be computed here too, which is after `delay` at the least.
+    ///
+    /// Most slow reads are costly ones, and would take longer still here. So a home that shows that it is well gets more time.
+    async fn until_hedge(&self, route: &Route, (sent, mut delay): (Instant, Duration)) {
+        let (homes, address) = (&self.0.homes, route.state.placement.address(route.home));
+        let hedging = &homes.hedging[usize::from(route.slot.is_none())];
+        let is_well =
+            self.0.shards.endpoint().call(address, HasReached(route.ceiling()), delay / 2).await
+                == Ok(true);
+        delay = if is_well { (delay * WELL_HOME_FACTOR).min(HOME_PATIENCE / 2) } else { delay };
+        sleep_until(sent + delay).await;
+        // The reads of a home that has fallen silent need no budget, since no more are sent to it.
+        let is_silent = || route.slot.is_some() && homes.promptness.is_silent(&route.home, delay);
+        while !is_silent() && !hedging.lock().is_due(sent.elapsed()) {
+            sleep(delay).await;
         }
     }
 
@@ -90,9 +109,16 @@ impl Views {
             .ok()?;
         homes.hedging[usize::from(route.slot.is_none())].lock().answered(sent.elapsed());
         query.fills.add_all(fills);
+        if since > ceiling {
+            // As a fill here would, it leaves the session at a position that this worker has reached.
+            Box::pin(timeout(HOME_PATIENCE, self.0.cells.reach(since))).await.ok()?;
+            let step = homes.stream.at(since)?;
+            Arc::ptr_eq(&step.state.catalog, &state.catalog).then_some(())?;
+        }
         // This worker may know nothing yet of the positions after that.
+        let ceiling = ceiling.max(since);
         let upto = if is_careless { ceiling } else { upto.min(ceiling) };
-        assert!(since.max(floor) <= upto, "a home answers from the floor to the ceiling");
+        assert!(since.max(floor) <= upto, "a home answers from the floor on");
         let answer = Answer { rows: Ok(rows), since, upto };
         if route.slot.is_none() {
             homing.costs.note_fill(0, reads_all_shards);

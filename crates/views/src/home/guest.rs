@@ -1,5 +1,6 @@
 //! The home's side of a forwarded read. It is served as this worker's own reads are, in the same turns, but it is
-//! never forwarded again, and never answered from after the gateway's position.
+//! never forwarded again. It is answered from after the gateway's position only once the cells no longer have their
+//! versions there. Such a fill would fetch the busiest keys again, and so make the reads behind it later still.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -62,7 +63,6 @@ impl Views {
         }
         let query = self.guest_plan(fingerprint, query, catalog).await?;
         match self.read_within(&query, &params, (floor, ceiling)).await {
-            Ok(Answer { since, .. }) if since > ceiling => Err(Unhosted::NotNow),
             Ok(Answer { rows: Ok(rows), since, upto }) if rows.heap_size() <= MAX_REPLY_BYTES => {
                 let reads_all_shards = query.homing.iter().any(|it| it.costs.reads_all_shards());
                 Ok(HostedAnswer { rows, since, upto, fills: query.take_fills(), reads_all_shards })

@@ -60,6 +60,8 @@ pub const MISSES_PER_FORWARD: u64 = 8;
 
 pub const LEAST_HEDGE_DELAY: Duration = Duration::from_millis(15);
 pub const LEAST_SCAN_HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// A home that is well gets so many times as long.
+pub const WELL_HOME_FACTOR: u32 = 16;
 /// How long a home works for a read. It is not told if that has been cancelled.
 pub const HOME_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a gateway serves its copy of an answer from all shards, to the reads whose floor that meets.

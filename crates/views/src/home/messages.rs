@@ -5,7 +5,7 @@ use weir_net::Request;
 use weir_plan::Query;
 use weir_types::{PackedRows, Position, Value};
 
-/// Asks for an answer that is true somewhere from `floor` to `ceiling`.
+/// Asks for an answer that is true somewhere from `floor` to `ceiling`, or later if the home has left that far behind.
 #[derive(Serialize, Deserialize)]
 pub struct ForwardedRead {
     /// That of its program.
@@ -22,6 +22,19 @@ pub struct ForwardedRead {
 impl Request for ForwardedRead {
     const METHOD: &'static str = "home.read";
     type Reply = Result<HostedAnswer, Unhosted>;
+
+    fn is_quick(&self) -> bool {
+        true
+    }
+}
+
+/// Asks whether a home's cells have reached a position.
+#[derive(Serialize, Deserialize)]
+pub struct HasReached(pub Position);
+
+impl Request for HasReached {
+    const METHOD: &'static str = "home.has_reached";
+    type Reply = bool;
 
     fn is_quick(&self) -> bool {
         true

@@ -18,6 +18,7 @@ mod policy;
 mod route;
 mod teams;
 
+use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -32,6 +33,7 @@ use weir_types::Position;
 
 use self::guest::GuestPlans;
 use self::limits::*;
+use self::messages::HasReached;
 use self::newcomers::Newcomers;
 pub(crate) use self::policy::Homing;
 use self::policy::Tally;
@@ -128,6 +130,8 @@ impl Views {
     pub(crate) async fn serve_as_home(self) {
         let (parts, views) = (&*self.0, self.clone());
         parts.shards.endpoint().serve(move |read| views.clone().host(read));
+        let cells = parts.cells.clone();
+        parts.shards.endpoint().serve(move |HasReached(at)| ready(cells.now().0 >= at));
         let mut last = Progress::default();
         loop {
             last = parts.homes.review(parts, &last);
