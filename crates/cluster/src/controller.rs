@@ -31,6 +31,11 @@ const LAGGING: Duration = Duration::from_millis(700);
 /// A longer pause between ticks means that the leader was stalled, not that the workers were.
 const STALL: Duration = Duration::from_millis(500);
 
+/// Every worker copies and stores the whole placement whenever that changes. In a large cluster that could make more of them
+/// late, and so cause further changes. So those are this far apart for each member beyond so many.
+const SPACING_PER_MEMBER: Duration = Duration::from_millis(1);
+const UNSPACED_MEMBERS: usize = 100;
+
 /// Where the log and the workers stood at one tick.
 #[derive(Clone, Copy, Debug)]
 struct Mark {
@@ -52,6 +57,8 @@ pub struct Controller {
     marks: VecDeque<Mark>,
     /// The placement's version and the lost workers when the layout last needed no change.
     settled: Option<(u64, BTreeSet<WorkerId>)>,
+    /// It adjusts nothing before this.
+    next_adjustment: Duration,
 }
 
 impl Controller {
@@ -64,6 +71,7 @@ impl Controller {
             roll: Roll::default(),
             marks: VecDeque::new(),
             settled: None,
+            next_adjustment: now,
         }
     }
 
@@ -105,6 +113,9 @@ impl Controller {
         if let Some(heir) = state.voters.heir() {
             return Some(Command::Seat(heir.clone()));
         }
+        if now < self.next_adjustment {
+            return None;
+        }
 
         // Each kind of decision waits for the one before to be in the placement that it sees.
         let lost = self.lost(state, now);
@@ -120,8 +131,10 @@ impl Controller {
         if adjustments.is_empty() && self.should_split(state, now) {
             adjustments = vec![Adjustment::Split];
         }
-        (!adjustments.is_empty())
-            .then_some(Command::Adjust { base: placement.version, adjustments })
+        adjustments.first()?;
+        let spaced = placement.workers.len().saturating_sub(UNSPACED_MEMBERS);
+        self.next_adjustment = now + SPACING_PER_MEMBER * spaced as u32;
+        Some(Command::Adjust { base: placement.version, adjustments })
     }
 
     /// The last position that the voters may drop from the log. It can go down as well as up.

@@ -24,6 +24,8 @@ const MAX_GIFTS: usize = 32;
 
 /// Among equally good workers, only so many are compared by the shards that they have in common.
 const FINALISTS: usize = 32;
+/// A new cluster of more workers considers only that many of its emptiest for each replica.
+const MAX_ALL_COMPARED: usize = 128;
 /// Repairs stop at one copy for this many workers, or [`MIN_REPAIRS`] if that is more. So a lost
 /// zone is rebuilt by a few workers at a time, and little is wasted if it comes back.
 const WORKERS_PER_REPAIR: usize = 4;
@@ -64,9 +66,21 @@ impl<'a> Layout<'a> {
         layout.hosts.retain(|_, host| host.up);
         layout.shards = vec![Vec::new(); usize::from(placement.shard_count())];
         let mut chores: BTreeMap<WorkerId, usize> = BTreeMap::new();
+        // By load, and then in an order that differs for each load.
+        let place = |worker, load| (load, lot(worker, load), worker);
+        let mut emptiest = BTreeSet::from_iter(layout.hosts.keys().map(|&it| place(it, 0)));
         for shard in 0..layout.shards.len() {
             for _ in 0..placement.replication() {
-                if let Some(worker) = layout.best_host(shard, |_| true) {
+                // To compare all hosts for each replica would hold the leader of a large cluster up for seconds.
+                let few = if emptiest.len() > MAX_ALL_COMPARED { FINALISTS } else { 0 };
+                let zones = Vec::from_iter(layout.staying(shard).map(|it| layout.hosts[&it].zone));
+                let hosts = emptiest.iter().map(|(.., worker)| (worker, &layout.hosts[worker]));
+                let few = hosts.filter(|(_, host)| !zones.contains(&host.zone)).take(few);
+                let best = layout.best_among(shard, few);
+                if let Some(worker) = best.or_else(|| layout.best_host(shard, |_| true)) {
+                    let load = layout.hosts[&worker].load;
+                    emptiest.remove(&place(worker, load));
+                    emptiest.insert(place(worker, load + 1));
                     layout.add(shard, worker);
                 }
             }
@@ -209,14 +223,21 @@ impl<'a> Layout<'a> {
     }
 
     fn best_host(&self, shard: usize, allowed: impl Fn(&Host) -> bool) -> Option<WorkerId> {
-        let candidates =
-            self.hosts.iter().filter(|(w, host)| allowed(host) && !self.includes(shard, **w));
+        self.best_among(shard, self.hosts.iter().filter(|(_, host)| allowed(host)))
+    }
+
+    fn best_among<'h>(
+        &self,
+        shard: usize,
+        hosts: impl Iterator<Item = (&'h WorkerId, &'h Host)>,
+    ) -> Option<WorkerId> {
+        let candidates = hosts.filter(|(worker, _)| !self.includes(shard, **worker));
         let zones: Vec<_> = self.staying(shard).map(|worker| self.hosts[&worker].zone).collect();
         let cost = |(_, host): &(_, &Host)| {
             (zones.iter().filter(|&&zone| zone == host.zone).count(), host.load, !host.has_room())
         };
         // Ties broken by id would pair the same last few workers in every round.
-        let lot = |worker: &WorkerId| xxh3_64_with_seed(&worker.0.to_le_bytes(), shard as u64);
+        let lot = |worker: &WorkerId| lot(*worker, shard);
         let mut best: Vec<_> = candidates.min_set_by_key(cost).iter().map(|(w, _)| **w).collect();
         if best.len() > FINALISTS {
             best.select_nth_unstable_by_key(FINALISTS, lot);
@@ -289,6 +310,10 @@ impl<'a> Layout<'a> {
     fn overlap(&self, shard: usize, worker: WorkerId) -> usize {
         self.staying(shard).filter_map(|other| self.shared.get(&pair(worker, other))).sum()
     }
+}
+
+fn lot(worker: WorkerId, draw: usize) -> u64 {
+    xxh3_64_with_seed(&worker.0.to_le_bytes(), draw as u64)
 }
 
 fn pair(a: WorkerId, b: WorkerId) -> (WorkerId, WorkerId) {

@@ -141,8 +141,12 @@ impl Placement {
 
     /// Whether the workers that are up have outgrown the shards.
     pub(crate) fn has_too_few_shards(&self) -> bool {
-        let workers = self.staying().filter(|member| member.up).count();
-        self.shards.len() < (workers * MIN_SHARDS_PER_WORKER).min(MAX_SHARDS.into())
+        let are_too_many = |workers: usize| {
+            self.shards.len() < (MIN_SHARDS_PER_WORKER * workers).min(MAX_SHARDS.into())
+        };
+        // The first test follows from the second, and spares a look at every member.
+        are_too_many(self.workers.len())
+            && are_too_many(self.staying().filter(|member| member.up).count())
     }
 
     /// Whether there are too few shards, none of them is moving, and no disk is full.
@@ -200,6 +204,12 @@ impl Placement {
     /// The workers that are up, from the top of the fan-out tree to its bottom.
     pub fn up_workers(&self) -> &[WorkerId] {
         self.tree.top_down()
+    }
+
+    /// The other members.
+    pub fn down_workers(&self) -> impl Iterator<Item = WorkerId> {
+        let down = self.workers.iter().filter(|(_, member)| !member.up).map(|(&worker, _)| worker);
+        down.take(self.workers.len() - self.up_workers().len())
     }
 
     /// The workers that the voters feed.

@@ -100,10 +100,6 @@ impl Node {
         crate::logging::start()?;
         prepare_process();
         #[cfg(target_os = "linux")]
-        if memory.is_small() {
-            crate::code::map_in_pieces();
-        }
-        #[cfg(target_os = "linux")]
         if self.voters.all()?.contains(&address) {
             crate::cores::shorten_slices();
         }

@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 use std::fs::File;
-use std::io::{Read, Seek};
 use std::num::NonZeroUsize;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -14,6 +14,9 @@ use weir_types::Headroom;
 use crate::allocator;
 
 const LEAST_MEMORY: u64 = 128 * MIB;
+/// With no more than this, the program's own code is enough of it to matter.
+#[cfg(target_os = "linux")]
+const SMALL_MEMORY: u64 = 4 * LEAST_MEMORY;
 /// The program itself, its stacks, and what the allocator holds on to.
 /// Leases and caches go by the measured size, so they make up the difference.
 const FIXED_OVERHEAD: u64 = 32 * MIB;
@@ -66,14 +69,6 @@ pub struct Memory {
     pub work: u64,
     /// Of that, the most for a worker's cached answers and further cells.
     pub views: u64,
-}
-
-impl Memory {
-    /// Whether the program's own code is enough of it to matter.
-    #[cfg(target_os = "linux")]
-    pub fn is_small(&self) -> bool {
-        self.total <= 4 * LEAST_MEMORY
-    }
 }
 
 /// `usual`, or less if so many `nodes` would not then fit within `limit`. An eighth of that is left to the kernel,
@@ -140,14 +135,21 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
     let target = (total - BURST_BYTES - total / 16) as isize;
     let margin = (BURST_BYTES / 2 + (total - LEAST_MEMORY) / 32) as isize;
     let slack = (total / 8).min(MAX_SLACK_BYTES) as isize;
-    let mut statm = File::open("/proc/self/statm")?;
+    let statm = File::open("/proc/self/statm")?;
     let spare = slack + (SPARE_BYTES + total / SPARE_SHARE) as isize;
     let (mut had_spare, mut reserve) = (false, allocator::Reserve::default());
+    #[cfg(target_os = "linux")]
+    let code_in_pieces = std::sync::Once::new();
     let mut headroom = move || {
-        let mut headroom = target - resident_bytes(&mut statm)?;
+        let mut headroom = target - resident_bytes(&statm)?;
+        // It is put off while there is no need, since the kernel does it for one process of a program at a time.
+        #[cfg(target_os = "linux")]
+        if total <= SMALL_MEMORY && headroom < slack + 3 * BURST_BYTES as isize {
+            code_in_pieces.call_once(crate::code::map_in_pieces);
+        }
         if headroom < spare {
             allocator::return_free_pages();
-            headroom = target - resident_bytes(&mut statm)?;
+            headroom = target - resident_bytes(&statm)?;
         }
         if std::mem::replace(&mut had_spare, headroom >= spare) != had_spare {
             allocator::allow_huge_pages(had_spare);
@@ -190,9 +192,10 @@ pub fn tidy_thread() {
     }
 }
 
-fn resident_bytes(statm: &mut File) -> Option<isize> {
-    let mut text = String::new();
-    statm.rewind().and_then(|()| statm.read_to_string(&mut text)).ok()?;
+fn resident_bytes(statm: &File) -> Option<isize> {
+    let mut bytes = [0; 128];
+    let length = statm.read_at(&mut bytes, 0).ok()?;
+    let text = str::from_utf8(&bytes[..length]).ok()?;
     let pages: isize = text.split(' ').nth(1)?.parse().ok()?;
     Some(pages * rustix::param::page_size() as isize)
 }

@@ -28,7 +28,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A parent is left if it lacks an entry that was committed this long ago.
 const LAGGING: Duration = Duration::from_millis(300);
 
-const LEVELLING_PAUSE: Duration = Duration::from_millis(100);
 const LEVELLING_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Shared {
@@ -50,20 +49,21 @@ impl Shared {
     /// raised bound go on, but only if a gateway and the shards that it reads agree on one.
     pub(super) async fn level_with_peers(self: Arc<Self>) {
         loop {
-            sleep(LEVELLING_PAUSE).await;
+            sleep(self.starving_interval()).await;
             if self.proofs.any_within(IN_TOUCH) || self.has_diverged() {
                 continue;
             }
             self.window.make_room().await;
             let head = self.window.head();
-            let members = head.state.placement.workers.values();
-            let peers: Vec<_> = members.filter(|m| m.address != *self.endpoint.address()).collect();
-            let Some(chosen) = (self.host.random() as usize).checked_rem(peers.len()) else {
-                continue;
-            };
+            let placement = &head.state.placement;
+            let me = placement.worker_at(self.endpoint.address());
+            let mut peers = placement.workers.keys().filter(|&&worker| Some(worker) != me);
+            let count = placement.workers.len() - usize::from(me.is_some());
+            let chosen = (self.host.random() as usize).checked_rem(count);
+            let Some(&peer) = chosen.and_then(|nth| peers.nth(nth)) else { continue };
             let request = Fetch { after: head.stamp(), follows: false };
             let reply =
-                self.endpoint.call(&peers[chosen].address, request, LEVELLING_TIMEOUT).await;
+                self.endpoint.call(placement.address(peer), request, LEVELLING_TIMEOUT).await;
             if let Ok(Fetched::Entries { entries, .. }) = reply {
                 self.receive(head, entries).await;
             }

@@ -15,12 +15,20 @@ use super::Shared;
 use super::uplink::STARVING;
 use crate::protocol::{CompareHead, CopyHead, Parting};
 
-const COMPARE_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a worker without proofs asks around: at most, for each member, and at least. An overload leaves all workers
+/// without, and they must not add to it. The last is a third of the time for which a recovering voter listens.
+const INTERVAL: [Duration; 3] =
+    [Duration::from_millis(100), Duration::from_millis(1), Duration::from_millis(500)];
 const COMPARE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Shared {
     pub(super) fn has_diverged(&self) -> bool {
         self.parting.borrow().is_some()
+    }
+
+    pub(super) fn starving_interval(&self) -> Duration {
+        let [least, each, most] = INTERVAL;
+        (each * self.window.head().state.placement.workers.len() as u32).clamp(least, most)
     }
 
     pub(super) fn serve_head(&self) {
@@ -34,7 +42,7 @@ impl Shared {
     pub(super) async fn compare_with_voters(self: Arc<Self>) {
         let mut named = BTreeSet::new();
         loop {
-            let due = Instant::now() + COMPARE_INTERVAL;
+            let due = Instant::now() + self.starving_interval();
             if !self.proofs.any_within(STARVING) {
                 let (request, mut voters) = (self.describe_head(), std::mem::take(&mut named));
                 voters.extend(self.route.lock().voters());

@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
-use weir_cluster::{Connectivity, Placement};
+use weir_cluster::{Connectivity, Placement, WorkerId};
 use weir_net::{Address, Request};
 
 use super::Shared;
@@ -50,17 +50,18 @@ impl Shared {
         loop {
             let due = Instant::now() + PROBE_INTERVAL;
             let placement = self.window.head().state.placement.clone();
-            let peers = Vec::from_iter(ring_after(&placement, self.endpoint.address()));
             let me = placement.worker_at(self.endpoint.address());
+            let next = ring_after(&placement, me).next();
+            let others = || Vec::from_iter(ring_after(&placement, me).skip(1));
             // One that is down counts if it would be first, or it would come up again at once.
             let is_first = me.is_some_and(|me| placement.up_workers().iter().all(|&up| me <= up));
             let mut connectivity = Connectivity::Good;
-            if let Some((&next, others)) = peers.split_first() {
+            if let Some(next) = next {
                 let has_next = self.answers(next).await;
-                let is_well = has_next && (!is_first || self.reaches_half(true, others).await);
+                let is_well = has_next && (!is_first || self.reaches_half(true, &others()).await);
                 failures = if is_well { 0 } else { FAILURES.min(failures + 1) };
                 if failures == FAILURES {
-                    connectivity = match !has_next && self.reaches_half(false, others).await {
+                    connectivity = match !has_next && self.reaches_half(false, &others()).await {
                         true => Connectivity::Lost(next.clone()),
                         false => Connectivity::CutOff,
                     };
@@ -109,9 +110,9 @@ impl Shared {
 }
 
 /// The other workers that are up, in the order of their ids, starting after `me`.
-fn ring_after<'a>(placement: &'a Placement, me: &'a Address) -> impl Iterator<Item = &'a Address> {
-    let members = placement.workers.values();
-    let after = members.clone().skip_while(move |member| member.address != *me).skip(1);
-    let before = members.take_while(move |member| member.address != *me);
-    after.chain(before).filter(|member| member.up).map(|member| &member.address)
+fn ring_after(placement: &Placement, me: Option<WorkerId>) -> impl Iterator<Item = &Address> {
+    let start = me.unwrap_or(WorkerId(0));
+    let ring = placement.workers.range(start..).chain(placement.workers.range(..start));
+    let others = ring.filter(move |&(&worker, member)| member.up && Some(worker) != me);
+    others.map(|(_, member)| &member.address)
 }

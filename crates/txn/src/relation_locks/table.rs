@@ -189,7 +189,7 @@ impl LockTable {
     /// Starts the lease of each worker that `placement` newly marks down.
     pub fn observe(&self, placement: &Placement) {
         let mut down_since = self.down_since.lock();
-        let down = placement.workers.keys().copied().filter(|&worker| !placement.is_up(worker));
+        let down = placement.down_workers();
         let since = |worker| down_since.get(&worker).copied().unwrap_or_else(Instant::now);
         *down_since = down.map(|worker| (worker, since(worker))).collect();
     }
