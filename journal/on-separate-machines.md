@@ -181,3 +181,10 @@ Latencies are of one of the load's two parts, in which no answer was wrong or st
 - The rebuild's last shard took two minutes longer than the others. We did not find out whether it was the large one.
 - In the overload, that worker had only 0.4 GB in huge pages, and 0.6 GB of answers and cells. So memory is not what limits hits: there had been only about 14 million reads of 40M accounts.
 - One machine of the load was taken away during the run, with its record. Its writes are checked only from below by the others.
+
+## Run 6: twelve workers, old against new
+
+**The questions,** which one machine cannot answer. Its workers share cores, so a read there costs 2 ms of cold processor caches, and it has neither the disk nor dear packets:
+
+1. Do fewer requests and hedges, and later answers from a busy home, raise the rate that holds? Does an overload still feed itself?
+2. What is largest in a saturated worker's profile afterwards?

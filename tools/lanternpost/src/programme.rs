@@ -39,6 +39,15 @@ pub struct Programme {
     /// How long the storm lasts.
     #[arg(long, default_value_t = 30.0)]
     storm_seconds: f64,
+    /// From this second on, offers more of the usual reads for --overload-seconds. None of those is queued or sent again.
+    #[arg(long, value_name = "SECOND")]
+    overload_at: Option<f64>,
+    /// Their number in a second, over all parts.
+    #[arg(long, default_value_t = 100_000.0)]
+    overload_rate: f64,
+    /// How long the overload lasts.
+    #[arg(long, default_value_t = 10.0)]
+    overload_seconds: f64,
     /// Something that happens, as SECOND:WHAT. With :COMMAND after that, the first part runs the
     /// command; without, it is done from outside and only begins a phase of the report.
     #[arg(long = "event", value_name = "SECOND:WHAT[:COMMAND]")]
@@ -66,7 +75,7 @@ impl FromStr for Cue {
 impl Programme {
     /// Whether nothing is to happen.
     pub fn is_empty(&self) -> bool {
-        self.backfill_at.is_none() && self.events.is_empty()
+        self.backfill_at.is_none() && self.overload_at.is_none() && self.events.is_empty()
     }
 
     /// Removes the view and the index that it will make, if an earlier run has left them.
@@ -84,6 +93,7 @@ impl Programme {
         let (report, ()) = load.play_until(Some(interrupt), trial, |scene| {
             thread::scope(|scope| {
                 scope.spawn(|| self.open_view(scene, leads));
+                scope.spawn(|| self.overload(scene, leads));
                 for cue in self.events.iter().filter(|_| leads) {
                     let act = || cue.command.as_deref().map_or(Ok(()), shell);
                     scope.spawn(move || {
@@ -113,12 +123,27 @@ impl Programme {
         while read().is_err() {
             scene.wait_until(scene.now_s() + POLL_S).then_some(())?;
         }
-        let storm = || {
-            let seconds = self.storm_seconds.min(scene.end_s() - scene.now_s());
-            ensure!(seconds > 0.0, "the trial was over");
-            scene.surge(Surge { rate: self.storm_rate, cold: true }, seconds);
-            Ok(())
-        };
-        if leads { scene.act("storm", storm).ok().map(drop) } else { storm().ok() }
+        let storm = Surge { rate: self.storm_rate, cold: true };
+        surge(scene, leads.then_some("storm"), storm, self.storm_seconds)
+    }
+
+    fn overload(&self, scene: &Scene, leads: bool) -> Option<()> {
+        scene.wait_until(self.overload_at?).then_some(())?;
+        let overload = Surge { rate: self.overload_rate, cold: false };
+        surge(scene, leads.then_some("overload"), overload, self.overload_seconds)
+    }
+}
+
+/// Offers a surge for some seconds, and notes it in the report if it has a `name`.
+fn surge(scene: &Scene, name: Option<&str>, surge: Surge, seconds: f64) -> Option<()> {
+    let offer = || {
+        let seconds = seconds.min(scene.end_s() - scene.now_s());
+        ensure!(seconds > 0.0, "the trial was over");
+        scene.surge(surge, seconds);
+        Ok(())
+    };
+    match name {
+        Some(name) => scene.act(name, offer).ok().map(drop),
+        None => offer().ok(),
     }
 }
