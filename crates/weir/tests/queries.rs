@@ -265,10 +265,24 @@ fn each_shape_is_counted_and_what_is_suggested_for_it_ends_its_scans() {
         assert_eq!(column(&mut client, &ask("suggestion")), [""]);
     }
     (0..5).for_each(|_| client.batch_execute(&counted.replace("{}", "0")).unwrap());
-    let served =
-        "SELECT view || ' ' || hit_ratio FROM weir_queries WHERE query LIKE 'SELECT s.title%'";
+    let served = "SELECT left(view, 13) || ' ' || hit_ratio FROM weir_queries WHERE query LIKE 'SELECT s.title%'";
     // Four runs had no view, one followed its creation, and one that of the indexes.
-    assert_eq!(column(&mut client, served), ["stories_view_1 0.4"]);
+    assert_eq!(column(&mut client, served), ["stories_view_ 0.4"]);
+}
+
+#[test]
+fn all_the_suggestions_of_one_listing_can_be_taken() {
+    let (_cluster, mut client) = start();
+    for aggregate in ["count(v.weight)", "max(v.weight)"] {
+        let joined = "stories s LEFT JOIN votes v ON v.story_id = s.id";
+        let query =
+            format!("SELECT s.title, {aggregate} FROM {joined} WHERE s.id = 1 GROUP BY s.id");
+        client.batch_execute(&query).unwrap();
+    }
+    let views = "SELECT suggestion FROM weir_queries WHERE suggestion LIKE 'CREATE MATERIALIZED%'";
+    let suggestions = column(&mut client, views);
+    assert_eq!(suggestions.len(), 2, "{suggestions:?}");
+    suggestions.iter().for_each(|suggestion| client.batch_execute(suggestion).unwrap());
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Finds the DDL that would make a statement cheap. Nothing is suggested that has not been tried on a draft.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,7 +60,9 @@ fn view_for(
         _ => None,
     })?;
     let stem = &first.name[..first.name.floor_char_boundary(40)];
-    let mut names = (1..).map(|number| format!("{stem}_view_{number}"));
+    // The suggestions for other statements are made at other workers, and must not take the same name.
+    let first_number = weir_types::FixedState::default().hash_one(&example.text) >> 40;
+    let mut names = (first_number..).map(|number| format!("{stem}_view_{number:06x}"));
     let name = names.find(|name| catalog.named(first.belongs.schema, name).is_none())?;
     let headings = Vec::from_iter(query.columns.iter().map(|column| &*column.name));
     let serves = |create: &String| {
