@@ -156,7 +156,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [a-slow-worker](a-slow-worker.md): passing over a peer that is far slower than the rest. **Partly superseded:** it now applies only to lookups in the store.
 - [faults-on-200-workers](faults-on-200-workers.md): two faults of the driver, and too few cores.
 - [noticing-a-cut-off-worker](noticing-a-cut-off-worker.md): each worker probes the next in a ring. **Partly superseded:** such a worker is now marked down, unless half of the workers say the same.
-- [what-a-fault-costs](what-a-fault-costs.md): crashes start no builds, workers come back warm, and copies yield. **Partly superseded:** whole views are not built after a crash, and workers come back cold.
+- [what-a-fault-costs](what-a-fault-costs.md): crashes start no builds, workers come back warm, and copies yield. **Partly superseded:** whole views are not built after a crash, and workers are warmed in another way.
+- [warming-a-worker](warming-a-worker.md): four workers of which one was cold held less than three, so it copies a peer's cells.
 - [a-crash-with-many-whole-views](a-crash-with-many-whole-views.md): an unexplained error, a view that stopped fitting, and builds in turn. **Superseded.**
 
 ## Testing

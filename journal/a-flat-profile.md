@@ -74,3 +74,30 @@ with a deep cache and no sampler) with its PostgreSQL 15, and one worker with it
 The run that held least lost its trials in their first ten seconds, when the worker that the last trial killed is still cold and the migration runs. With three workers afterwards, p99 was 2 to 10 ms. The cause has not been profiled.
 
 Near the held rate, the slowest reads are cold fills with several round trips. Of some 75,000 reads at one worker, 16,500 waited for a fill, for 3 ms on average, and 1,000 of those for over 8 ms. Three views that add up many lists had a third of these.
+
+That worker is now [warmed](warming-a-worker.md).
+
+## The shapes and the fills that miss their goals
+
+`lanternpost shapes --scale 0.3` on six busy cores, without link-time optimization, in one run each. Reads are not pipelined.
+
+| Share of the time | `count` | `ranked-merge` |
+|---|--:|--:|
+| Clients' sockets | 25% | 17% |
+| Protocol and session | 19% | 18% |
+| The runtime | 7% | 6% |
+| Fills, and the store's reads | 16% | 28% |
+| Writes and the log | 18% | 15% |
+
+**The roofline** is the sockets and the writes, which no cheaper read would spare. If all else were free, `count` would go from 2.1 times PostgreSQL's rate to about 5, and `ranked-merge` from 3.4 to about 10, its goal.
+
+With two threads, protocol and session take 12 µs of a lone read. A line passed between two of these virtual cores in about 240 ns, or in 50 for one pair in five. Which pairs those were changed within a second, so a worker cannot choose near cores.
+
+A batch of lookups now asks for its locks' lines with `prefetchw`, and a hot cell is no longer written by each read. **Neither was timed:** the machine's noise was ten times what they can gain.
+On the site no caller had over 0.3% of the time in `memmove` or the allocator, and lookups in the catalog had 1.2% in all.
+
+These ideas are left, and none was built:
+
+- *An `epoll` and a task for each thread's connections, within the one runtime.* It would keep a connection on its core, as [a runtime for each core](hits-on-many-cores.md) did for a third more lone hits, and misses would wake no other thread. It is also the best hope for the lone hit against Redis, and for 10,000 connections.
+- *Fewer shared lines in a fill.* By a count in the code it writes about fourteen: counters, the scheduler, the list of flights, and counts of references.
+- *Refusing a storm's excess sooner.* Replies are in order, so a refusal also waits for the fills ahead of it on its connection. A shorter queue would cut that, at the price of fewer fills.

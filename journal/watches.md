@@ -39,3 +39,8 @@ Times include the vote's commit. The first figure of memory includes the keys' c
 
 - `pg_notify` first took only a query's rows as arguments, as `setval` does. With no triggers, its main use is after a write in `WITH`, so it now opens a transaction first.
 - Watches were written before subscriptions existed, and would have sent the rows of a table that was being copied again. They now wait for it.
+
+## A watch's own memory
+
+The growth of the resident size, once the keys had been read, gave 1,237 bytes a watch with a key each and 63 with twenty to a key. Neither can be trusted: all watches began at once, and they used pages that the loading had freed.
+The script now adds 200,000 in batches of 500, and counts only the second half. That gave 923 bytes, with the watch's copy of its answer, in one run.
