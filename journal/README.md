@@ -25,7 +25,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square. **Partly superseded** by the next two.
 - [links-that-batch](links-that-batch.md): one paced connection for each pair of workers, and budgets for what an overload multiplies.
 - [a-home-for-each-key](a-home-for-each-key.md): a gateway rents a cold key from its home, at its own position, and a few workers follow each seldom-read join.
-- [many-workers-on-one-machine](many-workers-on-one-machine.md): five runs of 200 and 1,000 workers, of which one served, and four costs that grew with the square.
+- [many-workers-on-one-machine](many-workers-on-one-machine.md): runs of 48 to 1,000 workers, and twelve costs that grew with the cluster or fed themselves.
+- [the-cost-of-a-cold-miss](the-cost-of-a-cold-miss.md): what a miss asks of other workers, why little of it can be spared, and when a home is hedged.
 - [the-first-design-at-scale](the-first-design-at-scale.md): runs on 200 and 1,000 workers before partial state, real and simulated. **Superseded.**
 - [on-separate-machines](on-separate-machines.md): every run of the hard site on 6 to 50 machines, and what each broke.
 - [referrals](referrals.md): when all workers turn to the leader, it passes most of them on to each other.

@@ -18,6 +18,7 @@ The obvious design lets the home answer at its own latest position. But a sessio
 one of those is later still. Once a round trip is as long as the time between entries, the work grows with the square of the depth. This was foreseen, and not built.
 
 So the gateway names the position, a read that waits keeps the position at which it began, and cells keep their last 16 positions while many reads are forwarded. This also spares the gateway any wait for its own stream, and any doubt about the catalog.
+A home whose queue outlasts those positions [now answers later](the-cost-of-a-cold-miss.md).
 
 ## Teams
 

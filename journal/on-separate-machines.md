@@ -188,3 +188,31 @@ Latencies are of one of the load's two parts, in which no answer was wrong or st
 
 1. Do fewer requests and hedges, and later answers from a busy home, raise the rate that holds? Does an overload still feed itself?
 2. What is largest in a saturated worker's profile afterwards?
+
+Its shape was that of run 4, and it took 42 core-hours. No build followed a profile. Each began with a restart of all nodes and about a minute of `lanternpost warm`.
+Trials were 25 s long, on 3,000 connections of depth 2. Latencies are of one of the load's two parts, and counts are of eleven workers.
+
+| Build, and trials in order | Reads/s offered | Read p50; p99, ms | Worker's µs for a read | Lookups; requests for a read | Forwards hedged |
+|---|--:|--:|--:|--:|--:|
+| `bc8aa5f5`, with mended backfills | 10,000 | 2,064; over 10,000 | 2,270 | 33; 2.4 | 5.1% |
+| | 24,000 | 3,129; 4,358 | 1,380 | 17; 2.3 | 1.6% |
+| | 36,000 | 9,699; over 10,000 | 1,230 | 16; 2.2 | 1.8% |
+| and `4cbc8831`, `6238d4af`: [the three changes](the-cost-of-a-cold-miss.md) | 10,000 | 24; 9,765 | 2,530 | 43; 2.4 | 3.3% |
+| | 24,000 | 132; 1,122 | 1,200 | 16; 2.0 | 0.2% |
+| | 36,000 | 5,145; 6,717 | 1,070 | 12; 2.0 | 0.2% |
+| | 36,000 | 45; 643 | 830 | 8; 1.6 | 0.2% |
+| and all up to `c38bf133`: direct reads of files, tolls and crews | 10,000 | 12; over 10,000 | 2,140 | 45; 2.5 | 3.1% |
+| | 16,000 | 11; 93 | 1,040 | 15; 1.8 | 0.1% |
+| | 36,000 | 19; 137 | 670 | 10; 1.7 | 0.2% |
+| | 48,000 | 25; 182 | 550 | 6; 1.5 | 0.1% |
+| | 60,000, twice | 28; 297 and 22; 143 | 450 | 6; 1.3 | 0.1% |
+| | 85,000, with a growing queue | 2,490; 3,490 | 440 | 8; 1.2 | 0.1% |
+| | 60,000, three times | 17; 124, 19; 123 and 16; 102 | 420 | 6; 1.1 | |
+
+None of 23 million answers was wrong or stale. **Each row is warmer than the one above it,** and the first build also had to learn its reads, so the table flatters each later build.
+
+- **The overload no longer feeds itself.** At 85,000 the workers answered about 71,000, and a read cost no more than at 60,000.
+- **The slowest machines set the limit.** In that trial one worker answered 5,000 reads a second and another 8,100. Clients' connections do not move.
+- **Four rankings by topic and tag** stalled for the whole first trial of each build. `warm` reads too few of their keys.
+- **The profile is flat.** At 48,000, reading the store was 24% of a worker's time, the rest of upqueries 17%, sessions and their sockets 15%, messages 10%, fills 9%, keepers 8% and following 5%.
+- We suspected that threads which keep to one core wait behind the tunnel's. The second and the fourth trial at 60,000 had them free to move, and fit the trend of the others.

@@ -18,7 +18,7 @@ The resident pages of files, in a worker that has made a table, filled it and re
 | Of 4 KiB | 21 | 16,000 |
 
 The kernel maps nothing past the end of a mapping, and cuts one wherever its flags differ (`weir/src/code.rs`). Each takes about 200 bytes of the kernel's, and a process may have 65,530.
-Only a node of up to 512 MiB does this. The cost is a minor fault for each piece when it is first run, which was not timed.
+Only a node of up to 512 MiB does this, and only [once it nears its limit](many-workers-on-one-machine.md). The cost is a minor fault for each piece when it is first run, which was not timed.
 
 - *Unmapping the code each second* [had gained 2 to 3 MiB](bugs/new-gaps-in-the-heap-pass-memory.md), since it came straight back.
 - *Not counting the pages of files.* They can be reclaimed, but `--memory` promises the resident size. Not built.
