@@ -110,7 +110,9 @@ impl Sorter {
     /// At most `count` sorters of about equal size, which give its entries one after another. It must have given none.
     pub fn split(mut self, count: usize) -> Vec<Sorter> {
         let (each, mut all) = (self.bytes.div_ceil(count as u64).max(1), Vec::<Sorter>::new());
-        for (part, pile) in std::mem::take(&mut self.piles) {
+        let piles = std::mem::take(&mut self.piles).into_iter();
+        for (part, pile) in piles.flat_map(|(part, pile)| pile.cut(each).map(move |it| (part, it)))
+        {
             if all.last().is_none_or(|last| last.bytes + pile.bytes / 2 > each) && all.len() < count
             {
                 all.push(Sorter::new(
@@ -121,7 +123,13 @@ impl Sorter {
             }
             let last = all.last_mut().expect("there is at least one");
             (self.bytes, last.bytes) = (self.bytes - pile.bytes, last.bytes + pile.bytes);
-            last.piles.insert(part, pile);
+            match last.piles.get_mut(&part) {
+                Some(start) => {
+                    start.bytes += pile.bytes;
+                    start.in_order.extend(pile.in_order);
+                }
+                None => drop(last.piles.insert(part, pile)),
+            }
         }
         all
     }
@@ -157,9 +165,9 @@ impl Sorter {
 
     /// Likewise, if they are in order, and after all that the part has been given in this way.
     pub fn add_in_order(&mut self, part: Part, chunk: &[u8]) -> Result<(), EngineError> {
-        if chunk.len() < self.block_bytes()
-            || self.bytes < self.block_bytes() as u64 * UNSPILLED_BLOCKS
-        {
+        let is_little = chunk.len() < self.block_bytes()
+            || self.bytes < self.block_bytes() as u64 * UNSPILLED_BLOCKS;
+        if is_little && self.piles.get(&part).is_none_or(|pile| pile.in_order.is_empty()) {
             return self.add(part, chunk);
         }
         self.count(part, chunk);
@@ -199,6 +207,19 @@ impl Drop for Sorter {
 }
 
 impl Pile {
+    /// Piles of about so many `bytes`, as far as it came in order. One long key can make a pile most of what there is.
+    fn cut(mut self, bytes: u64) -> impl Iterator<Item = Pile> {
+        let (blocks, mut later) = (std::mem::take(&mut self.in_order), Vec::<Pile>::new());
+        self.bytes -= blocks.iter().map(Block::bytes).sum::<u64>();
+        for block in blocks {
+            let last = later.last_mut().unwrap_or(&mut self);
+            let pile = if last.bytes < bytes { last } else { later.push_mut(Pile::default()) };
+            pile.bytes += block.bytes();
+            pile.in_order.push(block);
+        }
+        [self].into_iter().chain(later)
+    }
+
     /// Adds a run of the entries of `chunk`.
     fn spill(&mut self, chunk: &[u8], spill: &mut Spill, bytes: usize) -> Result<(), EngineError> {
         let mut run = RunWriter::new(bytes);
@@ -381,6 +402,25 @@ mod tests {
 
     use super::*;
     use crate::MemoryEngine;
+
+    #[test]
+    fn one_part_that_came_in_order_is_split_too() {
+        let mut sorter = Sorters::new(Arc::new(MemoryEngine::default())).sorter();
+        for number in 0..1000_u16 {
+            let (mut chunk, bytes) = (Vec::new(), usize::from(number % 3) * sorter.block_bytes());
+            chunks::push(&mut chunk, &number.to_be_bytes(), &vec![0; bytes]);
+            sorter.add_in_order((IndexId(1), Bucket(0)), &chunk).unwrap();
+        }
+        let mut numbers = 0..1000_u16;
+        for mut share in sorter.split(4) {
+            let before = numbers.len();
+            while let Some((key, _)) = share.next().unwrap() {
+                assert_eq!(key[keys::HEADER..], numbers.next().unwrap().to_be_bytes());
+            }
+            assert!((240..260).contains(&(before - numbers.len())));
+        }
+        assert!(numbers.is_empty());
+    }
 
     #[test]
     fn any_amount_is_sorted_within_the_memory() {

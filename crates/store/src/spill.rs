@@ -14,6 +14,12 @@ pub struct Block {
     checksum: u32,
 }
 
+impl Block {
+    pub fn bytes(&self) -> u64 {
+        self.length.into()
+    }
+}
+
 pub struct Spill {
     engine: Arc<dyn Engine>,
     /// There is none until a block has been written.

@@ -3,8 +3,8 @@
 //! A parcel takes long to make, and the stream goes on meanwhile. A key that it writes after the parcel has passed
 //! that key is *late*. The parcel then gets another layer, which has those keys as they now are.
 //!
-//! Several threads may each pack some of the shards and indexes. They have no key in common, so each looks after
-//! its own late keys, and in the end their parcels are delivered as one.
+//! Several threads may each pack some of the shards and indexes. Each looks after the late keys of all
+//! that it has a share in, and in the end their parcels are delivered as one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
