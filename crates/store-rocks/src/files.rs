@@ -157,6 +157,7 @@ impl Files {
             }
             let mut options = self.between(&left.start, &left.end);
             adjust(&mut options);
+            let _turn = self.generation().turn_to_iterate();
             let rest = self.visit(options, &left.start, visit);
             if rest.status().map(|()| rest.valid())? {
                 return Ok(ControlFlow::Break(()));
@@ -177,6 +178,7 @@ impl Files {
     /// scan that got to its first key could go on through every row of a dropped index. This one reads
     /// its first keys forwards, and never gets there. For a short list that is also the cheaper way.
     fn iterate_backwards(&self, (start, end): Span, visit: Visitor) -> Flow {
+        let _turn = self.generation().turn_to_iterate();
         let mut options = self.between(start, end);
         options.set_max_skippable_internal_keys(MAX_SKIPPED_FORWARDS);
         let mut bytes = Vec::with_capacity(2 * BYTES_READ_FORWARDS);
@@ -223,6 +225,7 @@ impl Files {
     fn visit(&self, options: ReadOptions, start: &[u8], visit: Visitor) -> Iterator<'_> {
         let mut rows = self.snapshot.borrow_dependent().raw_iterator_opt(options);
         self.generation().disk.time(|| rows.seek(start));
+        self.generation().note_read(rows.value().unwrap_or_default());
         while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
             rows.next();
         }
@@ -275,6 +278,24 @@ mod tests {
 
     use super::*;
     use crate::RocksEngine;
+
+    #[test]
+    fn iterators_take_turns_once_a_very_large_value_has_been_written_or_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || RocksEngine::open(folder.path(), 8 << 20).unwrap();
+        let takes_turns = |engine: &RocksEngine| engine.generation().turn_to_iterate().is_some();
+        let engine = open();
+        for (bytes, is_large) in [(100 << 10, false), (1 << 20, true)] {
+            engine.write(&Batch::from_iter([Write::Put(&[1], &vec![0; bytes])])).unwrap();
+            assert_eq!(takes_turns(&engine), is_large);
+        }
+        engine.flush().unwrap();
+        drop(engine);
+        let engine = open();
+        engine.tend();
+        engine.snapshot().scan(&[1], &[1], &mut |_, _| ControlFlow::Continue(())).unwrap();
+        assert!(takes_turns(&engine));
+    }
 
     #[test]
     fn a_backward_scan_does_not_walk_the_dropped_index_before_it() {

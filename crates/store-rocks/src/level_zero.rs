@@ -1,7 +1,8 @@
-//! Keeps the files of one large parcel from stopping the stream.
+//! Keeps the files of parcels from stopping the stream.
 //!
 //! RocksDB slows and then stops writes by the number of files in level 0, as if each lay over all the others. Those of a
 //! parcel lie side by side, and may be a hundred. So the limits are raised by as many, until they have been compacted.
+//! Work in bulk waits for a backlog to clear, but many small parcels may all have looked before the first was added.
 
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,8 @@ const SLOWING_FILES: usize = 20;
 const STOPPING_FILES: usize = 36;
 /// So few fit between a backlog and those.
 const FEW_FILES: usize = 4;
+/// A delivery also makes a flush, and a file for its batch.
+const MORE_FILES: usize = 2;
 /// By then the parcel has been ingested.
 const LEAST_TIME: Duration = Duration::from_secs(10);
 
@@ -25,9 +28,11 @@ pub struct LevelZero(Mutex<Option<(usize, Instant)>>);
 impl LevelZero {
     /// Makes room for a parcel of so many `files`.
     pub fn admit(&self, files: usize, generation: &Generation) {
-        if files > FEW_FILES {
+        if files > FEW_FILES || waiting(generation) >= BACKLOG_FILES {
             let mut raised = self.0.lock();
-            let more = files + raised.map_or(0, |(more, _)| more.min(waiting(generation) as usize));
+            let more = files
+                + MORE_FILES
+                + raised.map_or(0, |(more, _)| more.min(waiting(generation) as usize));
             *raised = Some((more, Instant::now()));
             set_limits(more, generation);
         }

@@ -263,6 +263,7 @@ impl Engine for RocksEngine {
         self.generations.pace_compactions();
         let generation = self.generation();
         self.level_zero.tighten(&generation);
+        generation.large_value_bytes.store(self.large_value_bytes, Ordering::Relaxed);
         self.stored_bytes
             .store(generation.property(properties::LIVE_SST_FILES_SIZE), Ordering::Relaxed);
         if self.stored_bytes.load(Ordering::Relaxed) >= options::LARGE_STORE_BYTES {

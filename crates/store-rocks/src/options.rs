@@ -55,13 +55,13 @@ impl Sizes {
         let memtable_bytes = memtable_bytes(memory_bytes).min(reserve / 8);
         let for_reads =
             memory_bytes.saturating_sub(MEMTABLES * memtable_bytes + more_sorting_bytes);
-        let cache_bytes = (for_reads / 2).max(MIB);
+        let cache_bytes = (for_reads / 3).max(MIB);
         Self {
             more_sorting_bytes,
             memtable_bytes,
             cache_bytes,
             direct: Limits {
-                bytes: cache_bytes as usize,
+                bytes: 2 * cache_bytes as usize,
                 files: open_files(memory_bytes) as usize,
             },
             base_level_bytes: BASE_LEVEL_BYTES.min(reserve / 4),

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use rust_rocksdb::{IngestExternalFileOptions, Options, SstFileWriter};
+use rust_rocksdb::{FlushOptions, IngestExternalFileOptions, Options, SstFileWriter};
 use weir_store::engine::{Batch, EngineError, Parcel, Write};
 
 use super::level_zero::LevelZero;
@@ -139,7 +139,7 @@ impl RocksParcel {
             generation.change((batch, &self.segments), add)
         };
         // The files are durable at once, and a crash must leave a prefix of the batches.
-        generation.flush_memtables()?;
+        generation.flush_at_once()?;
         match add_files(true) {
             // File systems without hard links refuse them with various errors, and RocksDB copies by itself
             // after only two of those. It links before it changes anything, so this repeats nothing.
@@ -218,7 +218,7 @@ impl Parcel for RocksParcel {
     fn prepare(&mut self) -> Result<(), EngineError> {
         self.seal()?;
         // The delivery flushes again, and deals with any failure.
-        let _ = self.generations.current().flush_memtables();
+        let _ = self.generations.current().flush_memtables(&FlushOptions::default());
         Ok(())
     }
 
@@ -238,5 +238,33 @@ impl Drop for RocksParcel {
     fn drop(&mut self) {
         // A database has its own links or copies of those that it took, and any that stays goes at the next start.
         self.files.iter().for_each(|file| drop(fs::remove_file(file)));
+    }
+}
+
+#[test]
+fn a_delivery_does_not_wait_for_compactions_that_get_no_processor() {
+    use parking_lot::RwLock;
+    use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
+
+    use crate::{MIB, Sizes, options};
+
+    struct Starved(Arc<RwLock<()>>);
+    impl EventListener for Starved {
+        fn on_compaction_begin(&self, _: &CompactionJobInfo) {
+            drop(self.0.read());
+        }
+    }
+    let (folder, gate) = (tempfile::tempdir().unwrap(), Arc::<RwLock<()>>::default());
+    let mut options = options(64 * MIB, Sizes::new(64 * MIB, 1024 * MIB));
+    options.add_event_listener(Starved(gate.clone()));
+    let generations = Generations::open(folder.path().into(), options.clone(), MIB).unwrap();
+    let engine = (Arc::new(generations), Arc::default());
+    let (db, _starved) = (&engine.0.current().db, gate.write());
+    let waiting = || engine.0.current().property(&rust_rocksdb::properties::num_files_at_level(0));
+    while waiting() < 50 {
+        db.put([1], b"by the stream").unwrap();
+        let mut parcel = Box::new(RocksParcel::new(engine.clone(), options.clone(), MIB, 1000));
+        parcel.put(&[1], b"in bulk").unwrap();
+        parcel.deliver(&Batch::default()).unwrap();
     }
 }

@@ -104,10 +104,14 @@ impl Direct {
         }
     }
 
-    /// Flushes `db`, to which all changes up to the tick `settled` have been made.
-    pub fn flush(&self, db: &DB, settled: Tick) -> std::result::Result<(), rust_rocksdb::Error> {
+    /// Runs a `flush` of the database, to which all changes up to the tick `settled` have been made.
+    pub fn flush(
+        &self,
+        settled: Tick,
+        flush: impl FnOnce() -> std::result::Result<(), rust_rocksdb::Error>,
+    ) -> std::result::Result<(), rust_rocksdb::Error> {
         self.recent.cut.fetch_max(settled, Relaxed);
-        db.flush().map(|()| _ = self.flushed.fetch_max(settled, SeqCst))
+        flush().map(|()| _ = self.flushed.fetch_max(settled, SeqCst))
     }
 
     /// Visits a span of one segment, as a snapshot of `tick` has it.

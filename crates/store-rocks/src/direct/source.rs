@@ -90,6 +90,9 @@ impl Source {
     }
 
     fn read(&self, bytes: &mut [u8], offset: u64, ahead: usize, disk: &DiskWatch) -> Result<()> {
+        if ahead == 0 && !fuel::is_attempt() && !disk.is_waiting() {
+            return self.file.read_exact_at(bytes, offset).map_err(|_| Unread::Declined);
+        }
         let read = match kernel::read_from_cache(&self.file, bytes, offset, ahead) {
             Some(true) => Ok(()),
             Some(false) if fuel::is_attempt() => {

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::fs;
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Once};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, RwLock};
-use rust_rocksdb::{DB, Options, properties};
+use parking_lot::{Mutex, ReentrantMutex, ReentrantMutexGuard, RwLock};
+use rust_rocksdb::{DB, FlushOptions, Options, properties};
 use weir_store::engine::{Batch, EngineError, FORMAT, RECORDS, Snapshot};
-use weir_types::HashSet;
+use weir_types::{HashSet, fuel};
 
 use super::directory::Directory;
 use super::faults::{FaultListener, Faults};
@@ -35,6 +35,9 @@ pub struct Generation {
     /// The indexes, by the first bytes of their keys, whose rows are too large to be loaded unasked.
     pub huge_indexes: RwLock<HashSet<Box<[u8]>>>,
     pub disk: DiskWatch,
+    /// See [`turn_to_iterate`](Self::turn_to_iterate).
+    large_values: OnceLock<ReentrantMutex<()>>,
+    pub large_value_bytes: AtomicUsize,
     /// Prefixes that may still take room, oldest first, each with the number of its deletion.
     pub deleted: Mutex<VecDeque<(Vec<u8>, u64)>>,
     /// The number of the last write that deleted anything.
@@ -83,6 +86,8 @@ impl Generation {
             direct: Direct::default(),
             huge_indexes: RwLock::default(),
             disk: DiskWatch::default(),
+            large_values: OnceLock::new(),
+            large_value_bytes: usize::MAX.into(),
             has_grown: Once::new(),
             last_tombstone: db.latest_sequence_number().into(),
             tombstones_compacted: Mutex::new((0, Instant::now())),
@@ -103,11 +108,19 @@ impl Generation {
 
     /// Makes durable what has been written.
     pub fn flush(&self) -> Result<(), EngineError> {
-        self.flush_memtables().map(|()| self.seal_manifest())
+        self.flush_memtables(&FlushOptions::default()).map(|()| self.seal_manifest())
     }
 
-    pub fn flush_memtables(&self) -> Result<(), EngineError> {
-        self.direct.flush(&self.db, self.resident.settled()).map_err(engine_error)
+    /// A flush that the stream is waiting for. Any other first waits until compactions have made room in level 0.
+    pub fn flush_at_once(&self) -> Result<(), EngineError> {
+        let mut options = FlushOptions::default();
+        options.set_allow_write_stall(true);
+        self.flush_memtables(&options)
+    }
+
+    pub fn flush_memtables(&self, options: &FlushOptions) -> Result<(), EngineError> {
+        let flush = || self.db.flush_opt(options);
+        self.direct.flush(self.resident.settled(), flush).map_err(engine_error)
     }
 
     /// Runs `write`, which gives `db` a batch, and a parcel with keys of some segments. Every change to its rows must
@@ -178,6 +191,7 @@ impl Generation {
     /// Waits a while for flushes and compactions to keep up, before a very large value is written. Each of the files
     /// that wait may hold one, and a read or a compaction has a block of each in memory at once.
     pub fn make_way_for_large_value(&self) {
+        self.large_values.get_or_init(Default::default);
         let began = Instant::now();
         while began.elapsed() < LARGE_VALUE_PATIENCE
             && self.compaction_pause.lock().since.is_none()
@@ -185,6 +199,18 @@ impl Generation {
                 || self.property(&properties::num_files_at_level(0)) >= COMPACTED_FILES)
         {
             std::thread::sleep(LARGE_VALUE_POLL);
+        }
+    }
+
+    /// An iterator may hold a very large value of each file. So once any has been written or read, the threads that can wait take turns.
+    pub fn turn_to_iterate(&self) -> Option<ReentrantMutexGuard<'_, ()>> {
+        self.large_values.get().filter(|_| !fuel::is_attempt()).map(ReentrantMutex::lock)
+    }
+
+    #[inline]
+    pub fn note_read(&self, value: &[u8]) {
+        if value.len() > self.large_value_bytes.load(Ordering::Relaxed) {
+            self.large_values.get_or_init(Default::default);
         }
     }
 
