@@ -73,6 +73,7 @@ impl Oracle {
 
     /// A text that changes with any row or definition.
     pub fn digest(&mut self) -> Result<String> {
+        self.client.must("RESET SESSION AUTHORIZATION")?;
         Ok(show(&self.client.must("SELECT oracle.digest()")?.rows()[0]))
     }
 
