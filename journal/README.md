@@ -113,7 +113,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [the-cost-of-an-entry](the-cost-of-an-entry.md): wake-ups and messages, not bytes, set the cost of a write; plans that are kept.
 - [filling-an-entry](filling-an-entry.md): an entry waits for the clients of the last; a spare follower; writing over zeros.
 - [proofs-in-one-round-trip](proofs-in-one-round-trip.md): a worker counts the majority itself, which makes strict reads three times as fast.
-- [trips-of-a-transaction](trips-of-a-transaction.md): refreshing without the leader, and a grant in place of a proof.
+- [trips-of-a-transaction](trips-of-a-transaction.md): refreshing without the leader, a grant in place of a proof, and what is left of a hot row's time.
 - [hot-rows](hot-rows.md): writers of one row wait in line, and share a commit.
 - [precedence](precedence.md): a transaction that keeps losing holds its rivals back. **Superseded** by the next.
 - [row-locks](row-locks.md): one table of locks at the leader, and `READ COMMITTED` as the same machinery with fewer reads.
@@ -123,6 +123,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 
 - [overlapping-schema-changes](overlapping-schema-changes.md): DDL goes on while a migration runs.
 - [migrations-meet-transactions](migrations-meet-transactions.md): pending constraints leave the catalog, and open transactions are carried over. **Mostly superseded** by the next.
+- [the-race-for-the-catalog](the-race-for-the-catalog.md): why a small migration took 40 s on a slow log, and three fixes that work only together.
 - [locks-on-relations](locks-on-relations.md): carrying transactions over a migration never converged, so they wait for each other.
 - [filling-a-new-index](filling-a-new-index.md): moving a table's rows to a new index, under writes and crashes. **Partly superseded** by [sorted files](sorted-files.md).
 - [loads-larger-than-memory](loads-larger-than-memory.md): a `COPY` of any size stays atomic, and goes straight to its shards. **Partly superseded** by [sorted files](sorted-files.md).

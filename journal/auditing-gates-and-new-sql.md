@@ -12,7 +12,7 @@ Random load found two that were older, and that earlier audits had missed. Both 
 - Seed 1303 lost a rename that was waiting when its worker died. Such a statement is handed to the cluster after one round of locks, but on the catalog from before that round. If any other change came between,
   it fell back to waiting on its own worker. The first four attempts to repeat this passed, since they had no other DDL.
 
-A lone statement that waits for another migration still ends with its worker. Its client loses its connection, and nothing is half done. The manual had promised more, and was corrected.
+A lone statement that waits for another migration still ends with its worker. Its client loses its connection, and nothing is half done. The manual had promised more, and was corrected. [It has since been fixed](bugs/new-waiting-migration-ends-with-its-worker.md).
 
 ## The other runs
 
@@ -28,7 +28,7 @@ In 1301, three reads of a key with thousands of rows took over 150 s. Churn allo
 And 69 writes got `53100` while one disk was full and two other workers were cut off. The only replica that was up had no room, which the manual now says is enough. The checker still counts that as a violation.
 
 Seeds 1306 and 1307 each gave up on a small migration during `slow-election`. Four short runs with `--first slow-election --workers 7` asked whether the fix of the rename had caused that. It had not:
-before it, seeds 1308 and 1309 waited 13 s and 39 s, and after it, 1310 and 1311 waited 40 s and 13 s. The limit is 30 s. All clients together had about one change of the schema answered every two seconds. This is open.
+before it, seeds 1308 and 1309 waited 13 s and 39 s, and after it, 1310 and 1311 waited 40 s and 13 s. The limit is 30 s. All clients together had about one change of the schema answered every two seconds. [That has since been fixed](the-race-for-the-catalog.md).
 
 ## What held
 

@@ -158,3 +158,17 @@ No reply had a wrong row. 27 histories were undecided, and 18 failed:
 | 6 | `ON CONFLICT DO NOTHING` skipped a row, where PostgreSQL waits for a transaction that is changing it | A documented difference, now undecided |
 | 5 | `TRUNCATE` of a referenced table failed at once, where PostgreSQL waits first | Allowed, like other errors that precede a wait |
 | 1 | A transaction lost its locks, while the machine's load average was over 100 | It passed when played again. A worker that stalls for 8 s gives up its locks, which is the likely cause |
+
+## The excuses, and three faults of the judge
+
+| Excuse | Verdict |
+|---|---|
+| `NOWAIT` beside a serializable transaction | **Removed.** It excused any `55P03` beside any such transaction. No history that is drawn has both, so the shortening now keeps each session's level instead |
+| `DO NOTHING` skips a row where PostgreSQL waits | Kept. The outcome is that of running before the other transaction. To wait only for writers, as PostgreSQL does, the leader would have to tell them from `FOR UPDATE` |
+| A refused `TRUNCATE` precedes a wait | Kept. PostgreSQL gives the same error after its wait |
+
+| History | What it was |
+|---|---|
+| 1302053 | It comes down to an insert with a deferred key, a `FOR UPDATE` of the whole table, and the insert's `COMMIT`. Weir locks the parent at the insert, so the query waits, and gives the rows from before its wait. PostgreSQL locks it at the commit, which then waits for the query. That is now undecided, like other statements that have waited, and `the_parent_of_a_deferred_key_is_locked_from_the_write_on` tests the lock |
+| 2100201 | The search placed each query as soon as it fitted. But a query locks its table, and then a `TRUNCATE` that really came first could not be placed. This was worked out from the record, since the race did not recur |
+| 2100212 | The oracle took a digest under the guest's role, which stopped the whole run |

@@ -27,3 +27,26 @@ reach its worker. The rest is its own two exchanges with its client.
 - **Not waiting for the last holder's commit.** An update that the leader can redo tells its client only that it matched, and the leader could say so with the grant. That would about halve the time for which a branch is held.
   But every later read of that table would need a refresh first.
 - **Asking for the proof while the statement runs.** It saves time for all statements, and no messages.
+
+## A hot row once more
+
+A trace of all seven processes' system calls, on a busy machine, gave these steps from one holder to the next. They are read from a few turns, without the waits for a core.
+
+| Step | µs |
+|---|--:|
+| The leader checks the commit, grants the lock, and sends the entry | 230 |
+| A follower takes it in, wakes a thread, and writes | 230 |
+| Its `fsync` | 250 to 450 |
+| Its reply, and the leader's applying and sending | 300 |
+| The worker runs the waiting statement again, and replies | 250 to 400 |
+| The client's `UPDATE` and `COMMIT`, and the way to the leader | 400 |
+
+That is about 2 ms, in over a dozen wake-ups one after another. The voters' profile is flat: a fifth is switching threads, and no function of Weir's has over 3%.
+
+- **The next holder takes the row from the stream** (`just_written`, in `txn/src/recent.rs`). It used to ask the store twice, and on four workers a quarter of those lookups went to another worker.
+  By the trace that should save 0.2 ms, and more on a larger cluster. **No gain could be measured** beside the machine's other load: 132, 196 and 133 a second without it, and 184, 143 and 135 with it.
+- **A wrong guess:** that the leader's pass over 31 waiters at each release mattered. It is under 0.4% of the voters' time.
+- **No lock for a new hidden row id** would spare `transfer` one of its four trips. It was written and dropped before it was run: that lock is also what makes an insert wait for a lock on the whole table.
+- **An `fsync` on the follower's own thread** would save two wake-ups. A hung disk would then stop its heartbeats too.
+
+The one large step left is to show the next holder the row before that is durable, which is a dirty read.
