@@ -1,6 +1,7 @@
 //! Savepoints. A rollback to one undoes writes, DDL, settings, notifications and locks. What a serializable transaction
 //! has learned of rows and constraints must stay true, so it keeps its weak locks.
 
+use weir_plan::LockMode;
 use weir_txn::locks::LockMark;
 use weir_txn::relation_locks::Holdings;
 use weir_txn::schema::draft::Draft;
@@ -92,12 +93,23 @@ impl Session {
         let last = self.transaction.as_ref().and_then(|open| open.savepoints.last());
         self.locks.locker.roll_back_to(last.map(|it| it.row_locks).unwrap_or_default());
         let Some(Savepoint { locks, .. }) = last else { return };
+        let (held, is_serializable) =
+            (self.relation_locks.strong().clone(), !self.is_read_committed());
         self.relation_locks.roll_back(locks);
-        if self.is_read_committed() {
-            let released = self.relation_locks.roll_back_weak(locks);
-            if self.executor().is_some() {
-                self.data().workspace.stop_using(&released);
-            }
+        let mut released = held.without(self.relation_locks.strong());
+        if !is_serializable {
+            released.extend(self.relation_locks.roll_back_weak(locks).iter());
+        }
+        if self.executor().is_none() {
+            return;
+        }
+        // Its commit must claim no lock that it has given up. But an undone `TRUNCATE` has still read its table.
+        let undone = self.data().workspace.relations().intersection(&released);
+        self.data().workspace.stop_using(&released);
+        if is_serializable {
+            let read = undone.ids().map(|id| (id, LockMode::AccessShare)).collect();
+            self.relation_locks.try_share(&read);
+            self.data().workspace.uses(&read);
         }
     }
 }

@@ -615,6 +615,36 @@ fn a_sequence_that_is_being_dropped_never_starts_over() -> Result<()> {
 }
 
 #[test]
+fn a_truncate_that_was_rolled_back_lets_no_migration_fail_its_transaction() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 2)?);
+    for (level, conduct) in [("SERIALIZABLE", "waits"), ("READ COMMITTED", "passes")] {
+        admin.batch_execute(ORDERS)?;
+        let undone =
+            format!("BEGIN ISOLATION LEVEL {level}; SAVEPOINT s; TRUNCATE orders; ROLLBACK TO s");
+        writer.batch_execute(&undone)?;
+        admin.batch_execute("BEGIN; ALTER TABLE orders ADD x int")?;
+        assert_eq!(codes(&mut writer, &format!("{INSERT}; COMMIT")), "ok ok", "{level}");
+        admin.batch_execute("COMMIT")?;
+
+        writer.batch_execute(&undone)?;
+        let drop = "DROP TABLE IF EXISTS orders";
+        if conduct == "passes" {
+            admin.batch_execute(drop)?;
+        }
+        let migration = Migrating::start(&cluster, &[drop])?;
+        assert_eq!(migration.conduct, conduct);
+        assert_eq!(
+            codes(&mut writer, "INSERT INTO archive VALUES (1); COMMIT"),
+            "ok ok",
+            "{level}"
+        );
+        assert_eq!(migration.end(), "ok");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_long_default_does_not_make_an_open_write_too_large() -> Result<()> {
     let cluster = cluster()?;
     let mut writer = connect(&cluster, 0)?;
