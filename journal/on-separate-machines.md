@@ -216,3 +216,8 @@ None of 23 million answers was wrong or stale. **Each row is warmer than the one
 - **Four rankings by topic and tag** stalled for the whole first trial of each build. `warm` reads too few of their keys.
 - **The profile is flat.** At 48,000, reading the store was 24% of a worker's time, the rest of upqueries 17%, sessions and their sockets 15%, messages 10%, fills 9%, keepers 8% and following 5%.
 - We suspected that threads which keep to one core wait behind the tunnel's. The second and the fourth trial at 60,000 had them free to move, and fit the trend of the others.
+
+## Runs 7 and 8: the full run a third time, and 200 workers of one thread
+
+**The questions:** run 6 served three times as much for each core as run 4, and no longer collapsed. Does that hold with 40M accounts, through all three events?
+And what do the same 200 cores serve of the same data as 200 workers of one thread? One machine has neither the disk nor the cores for that.
