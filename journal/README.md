@@ -144,6 +144,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 
 - [baseline](baseline.md): the first whole version beside PostgreSQL.
 - [figures-of-the-first-release](figures-of-the-first-release.md): every benchmark up to release 0.1, and what its fixes cost.
+- [earlier-figures](earlier-figures.md): runs between releases 0.1 and 0.2, which later ones have replaced.
 - [raising-the-held-rate](raising-the-held-rate.md): holding against forwarding, what set the tail, and storm control. **Partly superseded:** forwarding, lanes and that storm control are gone.
 - [fill-on-the-hit](fill-on-the-hit.md): a miss is computed where it is looked up, and a statement's future was 67 KB.
 - [the-tail-of-the-site](the-tail-of-the-site.md): a wait for windows that no load explained, what a crash costs, and telling a storm from a burst.
