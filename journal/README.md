@@ -181,3 +181,4 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [suspicions-in-sql](suspicions-in-sql.md): what was suspected of SQL, views and transactions, and how each came out.
 - [watches](watches.md): how a watch learns that its answer has changed, and how notifications travel.
 - [merge-temporary-tables-and-domains](merge-temporary-tables-and-domains.md): those three and GIN indexes, each lowered to what Weir had.
+- [extension-types-and-unique-keys](extension-types-and-unique-keys.md): `citext`, `hstore`, ranges and deferrable `UNIQUE`, and why `DO` has no interpreter.

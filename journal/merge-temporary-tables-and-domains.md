@@ -15,4 +15,4 @@ All four are now lowered to something that Weir had, so the log, the store and t
 
 The first test of [a copy on an old disk](bugs/new-upstream-on-an-old-disk.md) passed without its fix. Its first commit after the loss fell before the subscription's position, where the older check finds it.
 
-**`citext` is still refused.** A `Value` does not know its type, so it needs a variant whose key is the lower case, as that of `1.0` is `1`. Making it `text` would accept duplicates and miss rows.
+**`citext` [came later](extension-types-and-unique-keys.md).** A `Value` does not know its type, so it needs a variant whose key is the lower case, as that of `1.0` is `1`. Making it `text` would accept duplicates and miss rows.

@@ -19,7 +19,7 @@ fn table(number: u32) -> [Edit; 2] {
         options: vec![],
         is_shadow: false,
         followed: None,
-        drops_at_commit: false,
+        on_commit: Default::default(),
     };
     [table.into(), Index::new(primary, id, vec![0]).into()]
 }

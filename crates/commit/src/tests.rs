@@ -48,7 +48,7 @@ fn table(id: TableId, primary: IndexId) -> Table {
         options: vec![],
         is_shadow: false,
         followed: None,
-        drops_at_commit: false,
+        on_commit: Default::default(),
     }
 }
 

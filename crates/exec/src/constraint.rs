@@ -34,19 +34,17 @@ impl Transaction {
                 self.any(orphans, now).await?.map(|row| violation::orphan(table, key, parent, &row))
             }
             Constraint::Unique(index) => {
-                let filter = Expr::and(
-                    index.predicate().cloned().into_iter().chain([complete(&index.columns)]),
-                );
+                let filter =
+                    Expr::and(
+                        index.predicate().cloned().into_iter().chain(
+                            (!index.clauses.equates_nulls).then(|| complete(&index.columns)),
+                        ),
+                    );
                 let stored = self.scope.shared.stored.index(index.id).is_some();
                 let key = if stored && self.scope.is_pristine(table) {
                     self.repeated_key(index, filter).await?
                 } else {
-                    let counted = rows
-                        .filter(filter)
-                        .aggregate(index.columns.clone(), vec![Aggregate::count_rows()]);
-                    let several = Expr::Column(index.columns.len())
-                        .compare(Comparison::Gt, Expr::literal(1_i64));
-                    self.any(counted.filter(several), now).await?
+                    self.any(repeated_keys(rows.filter(filter), index), now).await?
                 };
                 key.map(|key| {
                     violation::existing_duplicate(table, index, &spread(table, index, &key))
@@ -89,6 +87,12 @@ impl Transaction {
     }
 }
 
+/// The keys of `index` that several of `rows` have.
+pub(crate) fn repeated_keys(rows: Plan, index: &Index) -> Plan {
+    let several = Expr::Column(index.columns.len()).compare(Comparison::Gt, Expr::literal(1_i64));
+    rows.aggregate(index.columns.clone(), vec![Aggregate::count_rows()]).filter(several)
+}
+
 /// Those of `rows` whose reference by `key` is to no row of `parent`, whose `index` it names.
 pub(crate) fn orphans(rows: Plan, key: &ForeignKey, parent: &Table, index: &Index) -> Plan {
     let referents = Plan::Table { id: parent.id, width: parent.columns.len() };
@@ -105,7 +109,7 @@ pub(crate) fn on(key: &ForeignKey) -> Vec<JoinKey> {
 }
 
 /// A row of `table` with the values of `key` in the columns of `index`.
-fn spread(table: &Table, index: &Index, key: &Row) -> Row {
+pub(crate) fn spread(table: &Table, index: &Index, key: &Row) -> Row {
     let place = |column| index.columns.iter().position(|&c| c == column);
     (0..table.columns.len()).map(|c| place(c).map_or(Value::Null, |at| key[at].clone())).collect()
 }

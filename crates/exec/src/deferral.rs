@@ -1,22 +1,25 @@
-//! Foreign keys whose checks wait for the commit.
+//! Foreign keys and unique constraints whose checks wait for the commit.
 //!
 //! A statement that may have broken one only notes the key's values as *suspect*. The check asks
 //! whether any row refers to a suspect that no row has. That is a fault however it came about, so a
 //! suspect need never be withdrawn, not even by a rollback to a savepoint.
+//!
+//! A write that repeats a deferrable key only notes that there may be duplicates. The check then looks up the keys of
+//! all the rows that the transaction has written.
 
 use std::collections::BTreeMap;
 
 use weir_expr::Expr;
-use weir_plan::{Catalog, ForeignKey, JoinKind, Plan, Timing};
+use weir_plan::{Catalog, ForeignKey, Index, JoinKey, JoinKind, Plan, Timing};
 use weir_types::{Error, IndexId, Key, Result, Row, SqlState, TableId};
 
-use crate::constraint::{on, orphans};
+use crate::constraint::{on, orphans, repeated_keys, spread};
 use crate::{Savepoint, Transaction, violation};
 
 /// Which deferred checks to make.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Due {
-    /// Those of the foreign keys that are deferred no longer.
+    /// Those of the constraints that are deferred no longer.
     Now,
     /// All.
     AtCommit,
@@ -28,6 +31,16 @@ pub(crate) struct Modes {
     all: Option<bool>,
     /// Each key as it was when it was named.
     named: Vec<(ForeignKey, bool)>,
+    /// Each unique constraint, by where its index is stored.
+    unique: BTreeMap<IndexId, bool>,
+}
+
+/// What a transaction knows of repeated keys in deferrable constraints.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Duplicates {
+    pub may_exist: bool,
+    /// Whether any must be gone when the running statement ends.
+    are_due: bool,
 }
 
 /// Whether `key` is what `earlier` has become. A new name leaves its ordinal alone, and a wider type its name.
@@ -50,7 +63,7 @@ impl Transaction {
 
     /// Whether any check is waiting.
     pub fn has_deferred(&self) -> bool {
-        !self.suspects.is_empty()
+        !self.suspects.is_empty() || self.duplicates.may_exist
     }
 
     /// Whether the checks that are waiting at `savepoint` would still be made under `catalog`. A large load gives
@@ -70,22 +83,25 @@ impl Transaction {
         for (schema, name) in names {
             let tables = || catalog.tables().filter(|table| table.belongs.schema == *schema);
             let key = tables().flat_map(|table| &table.foreign_keys).find(|key| key.name == *name);
-            let exists = key.is_some()
-                || catalog.index_named(*schema, name).is_some_and(|index| index.constraint)
+            let index = catalog.index_named(*schema, name).filter(|index| index.constraint);
+            let timing = key.map(|it| it.timing).or(index.map(|it| it.clauses.timing));
+            let exists = timing.is_some()
                 || tables().flat_map(|table| &table.checks).any(|c| c.name == *name);
             if !exists {
                 let message = format!("constraint \"{name}\" does not exist");
                 return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
             }
-            if deferred && key.is_none_or(|key| key.timing == Timing::NotDeferrable) {
+            if deferred && timing.unwrap_or_default() == Timing::NotDeferrable {
                 let message = format!("constraint \"{name}\" is not deferrable");
                 return Err(Error::new(SqlState::WRONG_OBJECT_TYPE, message));
             }
         }
         let modes = self.modes.get_or_insert_default();
         if names.is_empty() {
-            *modes = Modes { all: Some(deferred), named: Vec::new() };
+            *modes = Modes { all: Some(deferred), ..Modes::default() };
         }
+        let indexes = names.iter().filter_map(|(schema, name)| catalog.index_named(*schema, name));
+        modes.unique.extend(indexes.map(|index| (index.storage(), deferred)));
         for (_, key) in catalog
             .foreign_keys()
             .filter(|(table, key)| names.contains(&(table.belongs.schema, key.name.clone())))
@@ -103,6 +119,60 @@ impl Transaction {
         });
         key.timing != Timing::NotDeferrable
             && mode.unwrap_or(key.timing == Timing::InitiallyDeferred)
+    }
+
+    fn defers_unique(&self, index: &Index) -> bool {
+        self.modes.as_ref().is_some_and(|modes| {
+            let mode = modes.unique.get(&index.storage()).copied().or(modes.all);
+            mode.unwrap_or(index.clauses.timing == Timing::InitiallyDeferred)
+        })
+    }
+
+    /// Notes that a row has taken a key of a deferrable `index` which another has.
+    pub(crate) fn note_duplicate(&mut self, index: &Index) {
+        self.duplicates.may_exist = true;
+        self.duplicates.are_due |= !self.defers_unique(index);
+    }
+
+    /// Fails if the statement that is ending has left a duplicate whose check is not deferred.
+    pub(crate) async fn check_new_duplicates(&mut self) -> Result<()> {
+        match std::mem::take(&mut self.duplicates.are_due) {
+            true => Box::pin(self.check_duplicates(Due::Now)).await,
+            false => Ok(()),
+        }
+    }
+
+    async fn check_duplicates(&self, due: Due) -> Result<()> {
+        let (catalog, overlay) = (&self.scope.catalog, &self.scope.overlay);
+        let indexes = overlay.tables().flat_map(|table| catalog.indexes_of(table));
+        let indexes = indexes
+            .filter(|it| it.is_deferrable() && (due == Due::AtCommit || !self.defers_unique(it)));
+        for index in Vec::from_iter(indexes) {
+            let (table, width) = (self.scope.table(index.table)?, index.columns.len());
+            let written =
+                Vec::from_iter(overlay.versions(table.id).filter_map(|it| it.after.as_ref()));
+            for batch in written.chunks(crate::limits::BATCH_ROWS) {
+                let key = |row: &&Row| {
+                    index.columns.iter().map(|&it| Expr::Literal(row[it].clone())).collect()
+                };
+                let keys = Plan::Constant { rows: batch.iter().map(key).collect(), width };
+                let null_safe = index.clauses.equates_nulls;
+                let on = index
+                    .columns
+                    .iter()
+                    .zip(0..)
+                    .map(|(&left, right)| JoinKey { left, right, null_safe })
+                    .collect();
+                let rows = Plan::Table { id: table.id, width: table.columns.len() };
+                if let Some(key) = self
+                    .any(repeated_keys(rows.join(JoinKind::Semi, keys, on, None), index), 0)
+                    .await?
+                {
+                    return Err(violation::duplicate(table, index, &spread(table, index, &key)));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Notes that rows of `child` may refer to `values` in vain.
@@ -128,8 +198,11 @@ impl Transaction {
         Ok(())
     }
 
-    /// Fails if a deferred foreign key that is `due` is broken.
+    /// Fails if a deferred constraint that is `due` is broken.
     pub async fn check_references(&self, due: Due) -> Result<()> {
+        if self.duplicates.may_exist {
+            Box::pin(self.check_duplicates(due)).await?;
+        }
         let catalog = &self.scope.catalog;
         for (child, key) in catalog.foreign_keys() {
             let suspects = self.suspects.get(&(child.id, key.columns.clone(), key.references));

@@ -90,7 +90,9 @@ impl Transaction {
             return Ok(Some(error));
         }
         let is_covered = |row: &&Row| index.covers(row) == Ok(true);
-        let taken = keys(changed.iter().copied().filter(is_covered), &index.columns);
+        let taken =
+            changed.iter().copied().filter(is_covered).map(|row| (row.key(&index.columns), row));
+        let taken: Keys = taken.filter(|(key, _)| index.constrains(key)).collect();
         if taken.is_empty() {
             return Ok(None);
         }

@@ -67,6 +67,7 @@ pub struct Transaction {
     pub(crate) max_targets: Option<usize>,
     pub(crate) queue_of_chain: crate::write::Queue,
     pub(crate) suspects: Suspects,
+    pub(crate) duplicates: crate::deferral::Duplicates,
     pub(crate) lease: Lease,
     /// See [`record_queries`](Self::record_queries).
     pub(crate) records_queries: bool,
@@ -89,6 +90,7 @@ impl Transaction {
             max_targets: None,
             queue_of_chain: Default::default(),
             suspects: Suspects::default(),
+            duplicates: Default::default(),
             lease,
             records_queries: true,
             wanted_locks: Default::default(),

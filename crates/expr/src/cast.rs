@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_types::datetime::{self, DAY, Zone};
 use weir_types::{Error, Json, JsonText, Numeric, Result, SqlState, Type, Value, check_size, fuel};
 
-use crate::builtins::{checked_float, wraps_around};
+use crate::builtins::{bits, checked_float, pairs_in, wraps_around};
 use crate::function::{CALL_FUEL, USUAL_RATE};
 
 /// Where a cast happens. Each allows all that those before it do.
@@ -44,6 +44,8 @@ impl CastContext {
             }
             (Text | Varchar(_) | Bpchar(_), Text | Varchar(_) | Bpchar(_) | Name)
             | (Name | Char, Text)
+            | (Citext, Text | Varchar(_))
+            | (Bit(_) | Varbit(_), Bit(_) | Varbit(_))
             | (Int2 | Int4 | Int8 | Oid | RegClass | RegNamespace | RegType, Oid)
             | (Int2 | Int4 | Int8 | Oid, RegClass | RegNamespace | RegType)
             | (Date | Timestamp, Timestamp | TimestampTz)
@@ -55,11 +57,15 @@ impl CastContext {
             | (Inet, Cidr)
             | (Json | Jsonb, Json | Jsonb)
             | (Text | Varchar(_) | Bpchar(_), Char)
-            | (_, Text | Varchar(_) | Bpchar(_) | Name) => Self::Assignment,
+            | (_, Text | Varchar(_) | Bpchar(_) | Name | Citext) => Self::Assignment,
             (Bool | Char, Int4)
             | (Int4, Char)
             | (Int4 | Jsonb, Bool)
-            | (Text | Varchar(_) | Bpchar(_) | Name, _) => Self::Explicit,
+            | (Int4 | Int8, Bit(_))
+            | (Bit(_), Int4 | Int8)
+            | (Hstore, Json | Jsonb)
+            | (Text | Varchar(_) | Bpchar(_) | Name | Citext, _) => Self::Explicit,
+            (Array(element), Hstore) if **element == Text => Self::Explicit,
             (Jsonb, _) if number_rank(to).is_some() => Self::Explicit,
             _ => return None,
         })
@@ -129,6 +135,7 @@ pub(crate) fn is_identity(from: &Type, to: &Type) -> bool {
         | (Cidr, Inet)
         | (IntervalOf(_), Interval)
         | (Numeric(_), Numeric(None))
+        | (Bit(_) | Varbit(_), Bit(None) | Varbit(None))
         | (Text | Varchar(_), Bpchar(None))
         | (Timestamp | TimestampTz, Timestamp | TimestampTz) => true,
         (_, Text | Varchar(None)) => from.is_string() && *from != Bpchar(None),
@@ -195,7 +202,7 @@ fn convert_in(value: Value, from: &Type, to: &Type, method: Method, zone: &Zone)
         (Value::Array(elements), Array(from), Array(to)) => {
             map_elements(elements, &|element| convert_in(element, from, to, method, zone))
         }
-        (Value::Text(text), ..) => Value::parse_text_in(to, text, zone),
+        _ if let Some(text) = value.as_str() => Value::parse_text_in(to, text, zone),
         (Value::Timestamp(utc), TimestampTz, Timestamp | Date | Time) => {
             convert(Value::Timestamp(zone.to_local(*utc)?), from, to, method)
         }
@@ -209,7 +216,7 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
     use Type::*;
     let converted = match (&value, from, to) {
         (Value::Null, ..) => return Ok(value),
-        (Value::Array(_) | Value::Record(_), ..) | (_, Json | Jsonb, _)
+        (Value::Array(_), ..) | (_, Json | Jsonb | Hstore | Record(_) | Numbered(_), _)
             if method == Method::Name =>
         {
             let message = "key value must be scalar, not array, composite, or json";
@@ -237,6 +244,15 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
             });
             Value::Record(fields.collect::<Result<_>>()?)
         }
+        (Value::Caseless(text), ..) => return convert(Value::text(text), &Text, to, method),
+        (.., Citext) => {
+            Value::parse_text(to, &convert(value, from, &Text, method)?.to_text(&Text))?
+        }
+        (Value::Array(items), _, Hstore) => Value::hstore(pairs_in(items)?.into_iter().map(Ok))?,
+        (Value::Json(store), Hstore, Json) => JsonText::into_value(store.to_string())?,
+        (_, Hstore, Jsonb) | (_, Bit(_) | Varbit(_), Bit(_) | Varbit(_)) => value,
+        (Value::Int(int), _, Bit(length)) => bits::of_int(*int, length.unwrap_or(1))?,
+        (Value::Text(digits), Bit(_), Int4 | Int8) => bits::to_int(digits, to)?,
         (Value::Int(rank), Enum(of), _) => Value::Text(of.text_of(*rank)?.clone()),
         _ if method == Method::Print => value.to_text(from).into(),
         (_, Char, Int4 | Bpchar(_)) | (_, Int4, Char) => {
@@ -267,19 +283,8 @@ pub(crate) fn convert(value: Value, from: &Type, to: &Type, method: Method) -> R
         }
         (Value::Int(oid), Oid | RegClass | RegNamespace | RegType, Int4) => (*oid as i32).into(),
         (Value::Int(int), _, Bool) => (*int != 0).into(),
-        (Value::Int(micros), Time, Interval | IntervalOf(_)) => {
-            weir_types::Interval::new(0, 0, *micros)?.into()
-        }
-        (Value::Interval(interval), _, Time) if interval.micros < DAY - i64::MAX => {
-            return Err(wraps_around());
-        }
-        (Value::Interval(interval), _, Time) => interval.micros.rem_euclid(DAY).into(),
-        (Value::Date(date), _, Timestamp | TimestampTz) => {
-            Value::Timestamp(datetime::midnight(*date)?)
-        }
-        (Value::Timestamp(micros), _, Date) => Value::Date(datetime::date_of(*micros)),
-        (Value::Timestamp(micros), _, Time) => {
-            datetime::is_finite(*micros).then(|| micros.rem_euclid(DAY)).into()
+        (_, Time | Date | Timestamp | TimestampTz | Interval | IntervalOf(_), _) => {
+            convert_time(value, to)?
         }
         _ => convert_number(value, from, to)?,
     };
@@ -293,6 +298,27 @@ fn parse(text: &str, to: &Type, method: Method) -> Result<Value> {
         array @ Value::Array(_) if base != *to => convert(array, &base, to, method),
         value => Ok(value),
     }
+}
+
+fn convert_time(value: Value, to: &Type) -> Result<Value> {
+    use Type::*;
+    Ok(match (&value, to) {
+        (Value::Int(micros), Interval | IntervalOf(_)) => {
+            weir_types::Interval::new(0, 0, *micros)?.into()
+        }
+        (Value::Interval(interval), Time) if interval.micros < DAY - i64::MAX => {
+            return Err(wraps_around());
+        }
+        (Value::Interval(interval), Time) => interval.micros.rem_euclid(DAY).into(),
+        (Value::Date(date), Timestamp | TimestampTz) => {
+            Value::Timestamp(datetime::midnight(*date)?)
+        }
+        (Value::Timestamp(micros), Date) => Value::Date(datetime::date_of(*micros)),
+        (Value::Timestamp(micros), Time) => {
+            datetime::is_finite(*micros).then(|| micros.rem_euclid(DAY)).into()
+        }
+        _ => value,
+    })
 }
 
 fn convert_number(value: Value, from: &Type, to: &Type) -> Result<Value> {

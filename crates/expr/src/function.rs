@@ -113,6 +113,11 @@ impl Signature {
         Self { id: "", name: "", params, arity: types.len()..=types.len(), result: Slot::Foreign }
     }
 
+    /// The types of its parameters that take only one.
+    pub fn exact_types(&self) -> impl Iterator<Item = &Type> {
+        self.params.iter().filter_map(|it| if let Slot::Exactly(ty) = it { Some(ty) } else { None })
+    }
+
     pub fn takes(&self, count: usize) -> bool {
         self.arity.contains(&count)
     }
@@ -164,7 +169,9 @@ static BY_NAME: LazyLock<HashMap<&str, Vec<Overload>>> = LazyLock::new(|| {
         let (name, rate) = (signature.name, rate(&signature));
         let mut add = |signature: Signature, ctype| {
             let overloads = by_name.entry(signature.name).or_default();
-            let takes_list = signature.params.contains(&Slot::Exactly(Type::array(Type::Text)));
+            let takes_list = signature.params.contains(&Slot::Exactly(Type::array(Type::Text)))
+                && name != "jsonb_object"
+                && !declaration.contains("hstore");
             overloads.push(Overload { signature, kind, body, rate, ctype, takes_list });
         };
         add(signature, Ctype::Unicode);

@@ -287,6 +287,7 @@ impl Expr {
         // A comparison stops at the end of the smaller value, but numbers are first given one scale.
         let against = |constant: &Value| match constant {
             Value::Numeric(_) | Value::Json(_) | Value::Array(_) | Value::Record(_) => None,
+            Value::Caseless(text) => Some(NODE_FUEL + 4 * text.len() as u64),
             scalar => Some(NODE_FUEL + scalar.fuel() / 8),
         };
         // An operand that is not simply borrowed is measured.

@@ -64,7 +64,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         options: vec![],
         is_shadow: false,
         followed: None,
-        drops_at_commit: false,
+        on_commit: Default::default(),
     };
     let (name, columns) = ("t_pkey".into(), vec![0]);
     let primary = Index {

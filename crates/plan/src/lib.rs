@@ -59,12 +59,14 @@ pub use namespace::{
     Belonging, DefaultGrant, Namespace, NamespaceId, Namespaces, SearchPath, split_identifiers,
 };
 pub use object::{
-    Check, Definition, ForeignKey, Index, IndexClauses, Names, Partial, Reader, ReferentialAction,
-    Table, Timing, View,
+    Check, Definition, ForeignKey, Index, IndexClauses, Names, OnCommit, Partial, Reader,
+    ReferentialAction, Table, Timing, View,
 };
 pub use over::{Frame, FrameDistance, FrameEdge, FrameOffset, Over, WindowCall};
 pub use pairs::{PairSide, Pairs};
-pub use plan::{JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Top};
+pub use plan::{
+    JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, SourceColumn, Top,
+};
 pub use range::{Heads, KeyRange, Prefix, Range, RowOrder};
 pub use recursion::Recursion;
 pub use redo::{Redo, Revision};

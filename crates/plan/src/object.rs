@@ -41,9 +41,21 @@ pub struct Table {
     /// The subscription that writes it, if one does. No statement then may.
     #[serde(default)]
     pub followed: Option<Arc<Followed>>,
-    /// Whether it is temporary, and was made with `ON COMMIT DROP`.
+    /// What each commit does to it, if it is temporary.
     #[serde(default)]
-    pub drops_at_commit: bool,
+    pub on_commit: OnCommit,
+}
+
+/// The `ON COMMIT` of a table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnCommit {
+    /// Nothing happens.
+    #[default]
+    PreserveRows,
+    /// It is emptied.
+    DeleteRows,
+    /// It is dropped.
+    Drop,
 }
 
 impl Table {
@@ -69,7 +81,7 @@ impl Table {
             options,
             is_shadow,
             followed: None,
-            drops_at_commit: false,
+            on_commit: Default::default(),
         }
     }
 
@@ -204,10 +216,11 @@ impl ForeignKey {
     }
 }
 
-/// When a foreign key is checked. Its actions are always taken at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// When a foreign key or a unique constraint is checked. A foreign key's actions are always taken at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Timing {
     /// After each statement.
+    #[default]
     NotDeferrable,
     /// The same, unless `SET CONSTRAINTS` defers it.
     InitiallyImmediate,
@@ -269,6 +282,7 @@ pub struct Index {
 
 /// The clauses of an index that any index meets, being ordered, readable both ways, and made of whole
 /// rows. They are kept for the system catalogs, where tools compare a schema with what they asked for.
+/// Only the two that qualify uniqueness change what a write does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexClauses {
     /// `USING hash`.
@@ -285,6 +299,12 @@ pub struct IndexClauses {
     /// `UNIQUE`, on a view, whose query must see to it.
     #[serde(default)]
     pub is_unique: bool,
+    /// `NULLS NOT DISTINCT`.
+    #[serde(default)]
+    pub equates_nulls: bool,
+    /// When it is checked. If it is deferrable then it is exclusive but not `unique`, since a transaction may see duplicates.
+    #[serde(default)]
+    pub timing: Timing,
     /// The columns that have `DESC` or `NULLS FIRST`.
     pub orders: Vec<SortKey>,
     /// The columns that have an operator class, each with its name.
@@ -348,9 +368,21 @@ impl Index {
         self.heir_of.unwrap_or(self.id)
     }
 
-    /// Whether two rows that it [covers](Index::covers) may not share a key without NULLs.
+    /// Whether two rows that it [covers](Index::covers) may not share a key that it [constrains](Index::constrains).
     pub fn is_exclusive(&self) -> bool {
-        self.unique || self.partial.as_ref().is_some_and(|partial| partial.unique)
+        self.unique
+            || self.is_deferrable()
+            || self.partial.as_ref().is_some_and(|partial| partial.unique)
+    }
+
+    /// Whether it enforces a `DEFERRABLE` constraint.
+    pub fn is_deferrable(&self) -> bool {
+        self.clauses.timing != Timing::NotDeferrable
+    }
+
+    /// Whether two rows with this `key` are duplicates.
+    pub fn constrains(&self, key: &weir_types::Key) -> bool {
+        self.clauses.equates_nulls || !key.has_null()
     }
 
     /// The condition for a row to be covered, if not all are.

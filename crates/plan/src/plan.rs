@@ -375,11 +375,30 @@ pub struct OutputColumn {
     /// Whether it has collation `C`.
     #[serde(default)]
     pub is_ascii: bool,
+    /// The column of a relation that it shows, if that has been traced.
+    #[serde(skip)]
+    pub source: SourceColumn,
+}
+
+/// A column of a table or a view, as a client is told of it. Zeros stand for none.
+#[derive(Clone, Copy, Debug, Default, Eq)]
+pub struct SourceColumn {
+    /// The relation's oid.
+    pub relation: u32,
+    /// The column's `attnum`.
+    pub number: i16,
+}
+
+/// It makes no difference to a result: a prepared statement outlives the rewriting of its table.
+impl PartialEq for SourceColumn {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl OutputColumn {
     /// One with the default collation.
     pub fn new(name: impl Into<String>, ty: Type) -> OutputColumn {
-        OutputColumn { name: name.into(), ty, is_ascii: false }
+        OutputColumn { name: name.into(), ty, is_ascii: false, source: SourceColumn::default() }
     }
 }

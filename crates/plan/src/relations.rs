@@ -284,7 +284,7 @@ fn shape((table, catalog): (&Table, &Catalog)) -> (Table, Vec<usize>) {
 enum Rule<'a> {
     NotNull(usize),
     Check(&'a str, &'a Expr),
-    Unique(&'a str, &'a [usize], Option<&'a Expr>),
+    Unique(&'a str, &'a [usize], Option<&'a Expr>, bool),
 }
 
 fn rules<'a>((table, catalog): (&'a Table, &'a Catalog)) -> HashSet<Rule<'a>> {
@@ -292,7 +292,14 @@ fn rules<'a>((table, catalog): (&'a Table, &'a Catalog)) -> HashSet<Rule<'a>> {
     let unique = catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
     (required.map(|(number, _)| Rule::NotNull(number)))
         .chain(table.checks.iter().map(|check| Rule::Check(&check.name, &check.expr)))
-        .chain(unique.map(|index| Rule::Unique(&index.name, &index.columns, index.predicate())))
+        .chain(unique.map(|index| {
+            Rule::Unique(
+                &index.name,
+                &index.columns,
+                index.predicate(),
+                index.clauses.equates_nulls,
+            )
+        }))
         .collect()
 }
 

@@ -41,7 +41,10 @@ impl LockStrength {
         changes: impl Fn(usize) -> bool,
     ) -> LockStrength {
         let is_plain = |index: &Index| index.columns.iter().all(|&c| !table.columns[c].hidden);
-        let mut keys = catalog.indexes_of(table.id).iter().filter(|it| it.unique && is_plain(it));
+        let mut keys = catalog
+            .indexes_of(table.id)
+            .iter()
+            .filter(|it| (it.unique || it.is_deferrable()) && is_plain(it));
         match keys.any(|index| index.columns.iter().any(|&column| changes(column))) {
             true => LockStrength::Update,
             false => LockStrength::NoKeyUpdate,
@@ -115,8 +118,10 @@ impl KeyLock {
             None => LockStrength::Update,
         };
         for index in catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive()) {
-            let [old, new] = [before, after]
-                .map(|row| key(row.filter(|row| may_cover(index, row))?, &index.columns));
+            let [old, new] = [before, after].map(|row| {
+                Some(row.filter(|row| may_cover(index, row))?.key(&index.columns))
+                    .filter(|key| index.constrains(key))
+            });
             let is_kept = old == new;
             if index.id != table.primary && (!is_kept || strength == LockStrength::Update) {
                 locks.extend(old.map(|key| KeyLock::new(index, key, LockStrength::Update)));

@@ -92,10 +92,12 @@ impl Output {
         let Some(columns) = columns else { return self.signal(Signal::NoData) };
         self.frame(b'T', |body| {
             body.extend_from_slice(&(columns.len() as u16).to_be_bytes());
-            for (index, OutputColumn { name, ty, .. }) in columns.iter().enumerate() {
+            for (index, OutputColumn { name, ty, source, .. }) in columns.iter().enumerate() {
                 body.extend_from_slice(name.as_bytes());
-                // The name's terminator; then the table and column that it came from, left unsaid.
+                // The name's terminator; then the table and column that it came from.
                 let mut rest = [0; 19];
+                rest[1..5].copy_from_slice(&source.relation.to_be_bytes());
+                rest[5..7].copy_from_slice(&source.number.to_be_bytes());
                 rest[7..11].copy_from_slice(&ty.oid().to_be_bytes());
                 rest[11..13].copy_from_slice(&ty.len().to_be_bytes());
                 rest[13..17].copy_from_slice(&ty.typmod().to_be_bytes());

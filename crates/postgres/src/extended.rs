@@ -179,7 +179,7 @@ impl Connection {
 pub(crate) fn parameter_types(oids: &[u32]) -> Result<Vec<Type>> {
     let declared = |&oid: &u32| match oid {
         0 => Ok(Type::Unknown),
-        16_384.. => Ok(Type::of_user_oid(oid)),
+        16_384.. => Ok(Type::from_oid(oid).unwrap_or_else(|| Type::of_user_oid(oid))),
         _ => Type::from_oid(oid)
             .ok_or_else(|| Error::unsupported(format_args!("the type with oid {oid}"))),
     };

@@ -29,6 +29,7 @@ impl Session {
             client,
             ..Status::default()
         };
+        self.max_connections = limit as u32;
         let registration = self.worker.register(&self.guard, status, limit).await?;
         self.relation_locks = RelationLocks::new(&self.worker, self.guard.activity.pid());
         Ok(registration)

@@ -31,6 +31,7 @@ pub(super) struct VisibleSettings {
     give_up_after: Duration,
     max_backfill_rate: u32,
     process_id: i32,
+    max_connections: u32,
     statement_time: Option<i64>,
     pub literal_zone: Option<Zone>,
 }
@@ -44,6 +45,7 @@ impl Environment for VisibleSettings {
             MAX_STALENESS => settings::show_duration(self.max_staleness),
             GIVE_UP_AFTER => settings::show_duration(self.give_up_after),
             MAX_BACKFILL_RATE => self.max_backfill_rate.to_string(),
+            "max_connections" => self.max_connections.to_string(),
             name => self.values.get(name)?.to_owned(),
         })
     }
@@ -135,6 +137,7 @@ impl Session {
             give_up_after: head.state.settings.give_up_after,
             max_backfill_rate: head.state.settings.max_backfill_rate.map_or(0, NonZeroU32::get),
             process_id: self.guard.activity.pid(),
+            max_connections: self.max_connections,
             statement_time: transaction.map(|_| self.worker.now()),
             literal_zone: None,
             values,

@@ -8,23 +8,88 @@ use weir_exec::{Explanation, Program, QueryPlan, Transaction, describe_index, de
 use weir_expr::Context;
 use weir_log::Step;
 use weir_plan::{OutputColumn, Reader, View};
-use weir_sql::Statement;
 use weir_sql::ddl::Ddl;
+use weir_sql::{ExplainFormat, Statement};
 use weir_txn::interrupt::Guard;
 use weir_txn::outcome::{Rows, Tag};
 use weir_txn::schema::draft::Draft;
-use weir_txn::statement::{plan_of, query_of};
-use weir_types::{Error, Result, Row, Type, Value, blocking};
+use weir_txn::statement::{Prepared, plan_of, query_of};
+use weir_types::{Error, Json, Result, Row, Type, Value, blocking};
 use weir_views::ViewQuery;
 
-use crate::Worker;
+use crate::{Session, Worker};
 
-pub(crate) fn columns() -> Vec<OutputColumn> {
-    vec![OutputColumn::new("QUERY PLAN", Type::Text)]
+pub(crate) fn columns(format: ExplainFormat) -> Vec<OutputColumn> {
+    let ty = if format == ExplainFormat::Json { Type::Json } else { Type::Text };
+    vec![OutputColumn::new("QUERY PLAN", ty)]
+}
+
+impl Session {
+    pub(crate) async fn explain(&mut self, statement: &Prepared, params: &[Value]) -> Result<Rows> {
+        let binding = self.current_binding(statement).await?;
+        let Statement::Explain(subject, analyzed, format) = &binding.statement else {
+            unreachable!()
+        };
+        let text = if let Statement::Execute { name, arguments } = &**subject {
+            let target = self.statement(name)?.clone();
+            let (params, _lease) = self.evaluate_arguments(arguments, &target, params).await?;
+            let bound = self.current_binding(&target).await?;
+            self.plan_text((&bound.statement, &params), &bound.catalog).await?
+        } else {
+            let actual = match analyzed {
+                Some(query) => self.analyze(query, &binding.params, params).await?,
+                None => String::new(),
+            };
+            self.plan_text((subject, params), &binding.catalog).await? + &actual
+        };
+        let lines: Vec<Row> = match format {
+            ExplainFormat::Text => text.lines().map(|line| [Value::text(line)].into()).collect(),
+            ExplainFormat::Json => vec![[Value::from(as_json(&text))].into()],
+        };
+        Ok(Rows::selected(lines).tagged(Tag { verb: "EXPLAIN", count: None }))
+    }
+
+    async fn plan_text(
+        &mut self,
+        subject: (&Statement, &[Value]),
+        catalog: &Arc<weir_plan::Catalog>,
+    ) -> Result<String> {
+        let (guard, mut scratch) = (&self.guard, self.scratch());
+        scratch.transaction.set_catalog(catalog.clone());
+        guard.run(explain(subject, &scratch.transaction, &self.worker, guard)).await
+    }
+}
+
+/// The lines of `text` in the shape of PostgreSQL's document. Its first section is the plan, and the others are notes.
+fn as_json(text: &str) -> String {
+    let (mut notes, mut times, mut lines) = (Vec::new(), String::new(), text.lines().peekable());
+    let plan = node(lines.next().unwrap_or_default(), &mut lines);
+    while let Some(line) = lines.next() {
+        match line.strip_suffix(" ms").and_then(|it| it.split_once(": ")) {
+            Some((name @ ("Planning Time" | "Execution Time"), ms)) => {
+                times += &format!(", \"{name}\": {ms}")
+            }
+            _ => notes.push(node(line, &mut lines)),
+        }
+    }
+    format!(r#"[{{"Plan": {plan}, "Notes": [{}]{times}}}]"#, notes.join(", "))
+}
+
+/// One `line`, with those of the `rest` that are indented beneath it.
+fn node(line: &str, rest: &mut std::iter::Peekable<std::str::Lines>) -> String {
+    let (indent, mut inputs) = (|line: &str| line.len() - line.trim_start().len(), Vec::new());
+    while let Some(input) = rest.next_if(|next| indent(next) > indent(line)) {
+        inputs.push(node(input, rest));
+    }
+    format!(
+        r#"{{"Node Type": {}, "Plans": [{}]}}"#,
+        Json::String(line.trim_start().into()),
+        inputs.join(", ")
+    )
 }
 
 /// A statement is explained on the catalog of `transaction`, to which it was bound, and DDL on the latest.
-pub(crate) async fn explain(
+async fn explain(
     (statement, params): (&Statement, &[Value]),
     transaction: &Transaction,
     worker: &Worker,
@@ -33,6 +98,7 @@ pub(crate) async fn explain(
     let head = worker.stream().head();
     Ok(match statement {
         Statement::Ddl(ddl) => guard.run_blocking(|| dry_run(ddl, &head)).await?,
+        Statement::Perform { .. } => "Call a function of the session\n".to_owned(),
         Statement::Chain { steps, .. } => {
             let mut text = String::new();
             for step in steps {
@@ -42,12 +108,6 @@ pub(crate) async fn explain(
         }
         _ => describe((statement, Some(params)), transaction, worker.now()).await?,
     })
-}
-
-/// The result of an `EXPLAIN` that says `text`.
-pub(crate) fn rows(text: &str) -> Rows {
-    let lines: Vec<Row> = text.lines().map(|line| [Value::text(line)].into()).collect();
-    Rows::selected(lines).tagged(Tag { verb: "EXPLAIN", count: None })
 }
 
 /// What a schema change would scan and build. Nothing is changed.

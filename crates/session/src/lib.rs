@@ -151,6 +151,8 @@ pub struct Session {
     answer_room: AnswerRoom,
     notices: Vec<Notice>,
     listening: Option<Box<listen::Listening>>,
+    /// How many sessions its worker takes.
+    max_connections: u32,
 }
 
 impl Session {
@@ -189,6 +191,7 @@ impl Session {
             answer_room: AnswerRoom::default(),
             notices: Vec::new(),
             listening: None,
+            max_connections: 0,
         }
     }
 
@@ -294,7 +297,11 @@ impl Session {
             && matches!(binding.statement, Statement::Query { locking: false, .. });
         if !only_reads || company == Company::Batch {
             self.promote_batch();
-            if company != Company::Alone {
+            let has_rows_to_delete = || {
+                binding.statement.writes()
+                    && !self.temporary_tables(weir_plan::OnCommit::DeleteRows).is_empty()
+            };
+            if company != Company::Alone || has_rows_to_delete() {
                 self.open_implicit();
             }
         }
@@ -415,23 +422,6 @@ impl Session {
         error
     }
 
-    async fn explain(
-        &mut self,
-        statement: &Prepared,
-        params: &[weir_types::Value],
-    ) -> Result<Rows> {
-        let binding = self.current_binding(statement).await?;
-        let Statement::Explain(subject, analyzed) = &binding.statement else { unreachable!() };
-        let actual = match analyzed {
-            Some(query) => self.analyze(query, &binding.params, params).await?,
-            None => String::new(),
-        };
-        let (guard, mut scratch) = (&self.guard, self.scratch());
-        scratch.transaction.set_catalog(binding.catalog.clone());
-        let text = explain::explain((subject, params), &scratch.transaction, &self.worker, guard);
-        Ok(explain::rows(&(guard.run(text).await? + &actual)))
-    }
-
     async fn change_schema(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
         if let Statement::Ddl(ddl) = &statement.last_binding().statement {
             self.provide_for_temporary(ddl)?;
@@ -516,19 +506,29 @@ impl Session {
         if target.columns() != statement.columns() {
             return Err(Prepared::outdated());
         }
+        let (params, _lease) = self.evaluate_arguments(arguments, &target, input.params()).await?;
+        self.execute(&target, &Input::Params(params[..].into()), Company::Alone).await
+    }
+
+    /// The parameters that the `arguments` of an `EXECUTE` give its `target`. They may use its `own`.
+    async fn evaluate_arguments(
+        &mut self,
+        arguments: &Arguments,
+        target: &Prepared,
+        own: &[weir_types::Value],
+    ) -> Result<(weir_types::Row, Lease)> {
         let arguments =
             arguments.bind(target.params(), &self.catalog(), self.zone(), self.path())?;
         // Only a transaction gives the arguments and the statement the same `now()`.
         if arguments.iter().any(|argument| argument.uses_now()) {
             self.open_implicit();
         }
-        let context = Context::new(input.params(), self.now());
+        let context = Context::new(own, self.now());
         let (budget, compute) = (self.budget(), || weir_expr::evaluate(&arguments, &[], &context));
         let (params, mut lease) = blocking::if_long(|| fuel::on_lease(budget, compute)).await?;
         let params = params?;
         lease.resize(params.heap_size())?;
-        let input = Input::Params(params[..].into());
-        self.execute(&target, &input, Company::Alone).await
+        Ok((params, lease))
     }
 
     fn start_clock(&mut self) {

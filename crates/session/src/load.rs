@@ -108,7 +108,12 @@ impl Session {
             || copy.format.compact
                 && check_decoded_row_size(gathered.memory_bytes, &head.state.placement).is_err()
             || needed > (self.worker.budget().available() / 4 * 3).max(MIN_STAGED_BYTES);
-        (is_large || self.settings.current.stages_copies()) && !self.has_changed_anything()
+        let keeps_rows = catalog
+            .table(copy.table)
+            .is_none_or(|it| it.on_commit != weir_plan::OnCommit::DeleteRows);
+        (is_large || self.settings.current.stages_copies())
+            && keeps_rows
+            && !self.has_changed_anything()
     }
 
     /// Begins to stage the rows of a `COPY`.

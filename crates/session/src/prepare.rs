@@ -504,7 +504,7 @@ impl Session {
             Statement::Fetch { name, returns_rows: true, .. } => {
                 Some(self.portal(name)?.statement.columns().unwrap_or_default().to_vec())
             }
-            Statement::Explain(..) => Some(explain::columns()),
+            Statement::Explain(.., format) => Some(explain::columns(*format)),
             Statement::Execute { name, .. } => self.statement(name)?.columns().map(<[_]>::to_vec),
             other => other.columns().map(<[_]>::to_vec),
         })

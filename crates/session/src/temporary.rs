@@ -15,7 +15,7 @@ use weir_cluster::{WaitingStatement, WorkerId};
 use weir_expr::quote_ident;
 use weir_jobs::Migrations;
 use weir_log::Step;
-use weir_plan::{Catalog, Namespace, Relations, RoleId, SearchPath};
+use weir_plan::{Catalog, Namespace, OnCommit, Relations, RoleId, SearchPath, Table};
 use weir_sql::ddl::Ddl;
 use weir_txn::Gateway;
 use weir_txn::interrupt::Guard;
@@ -111,7 +111,7 @@ async fn sweep(claims: Weak<Claims>, gateway: Gateway, migrations: Migrations) {
 impl Session {
     /// Gives the session what it needs for any temporary relation that `ddl` makes.
     pub(crate) fn provide_for_temporary(&mut self, ddl: &Ddl) -> Result<()> {
-        if ddl.drops_at_commit() {
+        if ddl.acts_at_commit() {
             self.open_implicit();
         }
         if ddl.is_temporary() && self.path().temporary.is_none() {
@@ -131,20 +131,31 @@ impl Session {
         Ok(())
     }
 
-    /// Has the open transaction drop the tables that it made with `ON COMMIT DROP`.
-    pub(crate) async fn drop_tables_at_commit(&mut self) -> Result<()> {
+    /// The session's own tables that have this `action`.
+    pub(crate) fn temporary_tables(&self, action: OnCommit) -> Vec<Arc<Table>> {
+        let Some(name) = &self.path().temporary else { return Vec::new() };
         let catalog = self.catalog();
         // A schema that was discarded before its commit has such tables until it is swept.
-        let path = self.path();
-        let own = path
-            .temporary
-            .as_ref()
-            .and_then(|name| catalog.namespaces().named(Some(path.database), name));
-        let doomed = catalog.tables().filter(|table| {
-            table.drops_at_commit && own.is_some_and(|own| own.id == table.belongs.schema)
-        });
+        let own = catalog.namespaces().named(Some(self.path().database), name).map(|it| it.id);
+        catalog
+            .tables()
+            .filter(|it| it.on_commit == action && own == Some(it.belongs.schema))
+            .cloned()
+            .collect()
+    }
+
+    /// Has the open transaction empty the tables that say `ON COMMIT DELETE ROWS`. So their rows never reach the log.
+    pub(crate) async fn delete_rows_at_commit(&mut self) -> Result<()> {
+        let tables =
+            Vec::from_iter(self.temporary_tables(OnCommit::DeleteRows).iter().map(|it| it.id));
+        if tables.is_empty() { Ok(()) } else { self.delete_all_rows(&tables).await }
+    }
+
+    /// Has it drop the tables that it made with `ON COMMIT DROP`.
+    pub(crate) async fn drop_tables_at_commit(&mut self) -> Result<()> {
+        let (catalog, doomed) = (self.catalog(), self.temporary_tables(OnCommit::Drop));
         let names =
-            Vec::from_iter(doomed.map(|table| format!("pg_temp.{}", quote_ident(&table.name))));
+            Vec::from_iter(doomed.iter().map(|it| format!("pg_temp.{}", quote_ident(&it.name))));
         if !names.is_empty() {
             let (text, notices) =
                 (format!("DROP TABLE {} CASCADE", names.join(", ")), self.notices.len());

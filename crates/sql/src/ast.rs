@@ -40,7 +40,9 @@ pub(crate) fn builtin_name(nodes: &[Node]) -> Result<&str> {
         [name] | ["pg_catalog", name] | ["information_schema", name @ "_pg_expandarray"] => {
             Ok(name)
         }
-        [_, name] if crate::extension::has_function(name) => Ok(name),
+        [_, name] if crate::extension::has_function(name) || crate::extension::overloads(name) => {
+            Ok(name)
+        }
         ref parts => Err(Error::unsupported(format!("the name {}", parts.join(".")))),
     }
 }

@@ -42,7 +42,9 @@ pub use needs::Needs;
 pub use optimize::inline_views;
 pub use parse::{Parsed, parse};
 pub use shape::{shape_of, views_for};
-pub use statement::{Bound, ChainKind, Effect, Isolation, Statement, TransactionModes};
+pub use statement::{
+    Bound, ChainKind, Effect, ExplainFormat, Isolation, Statement, TransactionModes,
+};
 pub use subscription::{SubscriptionStatement, before_connection_string};
 pub use system::SystemTable;
 pub use viewpoint::{ALL_DATABASES, BACKUP_SHARE, name_in_cluster};

@@ -70,7 +70,7 @@ impl Needs {
                 self.locks.extend(relations.iter().map(|&id| (id, *mode)))
             }
             Chain { steps, .. } => steps.iter().for_each(|step| self.add(step)),
-            Explain(subject, _) => self.add(subject),
+            Explain(subject, ..) => self.add(subject),
             Ddl(ddl) if ddl.takes_superuser() => {
                 (self.superuser, self.exempt) = (true, ddl.password_of().map(From::from));
             }

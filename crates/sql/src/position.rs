@@ -41,16 +41,13 @@ pub(crate) fn mark(mut error: Error, location: i32) -> Error {
 
 /// The place that `error`, which `node` itself has caused, is reported at, or -1.
 pub(crate) fn location(node: &Node, error: &Error) -> i32 {
-    macro_rules! of_kinds {
-        ($($kind:ident)*) => {
-            match &node.node {
-                $(Some(NodeEnum::$kind(it)) => it.location,)*
-                _ => -1,
-            }
-        };
-    }
     let operands: Vec<&Node> = match &node.node {
         Some(NodeEnum::TypeCast(cast)) => cast.arg.as_deref().into_iter().collect(),
+        Some(NodeEnum::AExpr(it))
+            if let Some(Node { node: Some(NodeEnum::List(list)) }) = it.rexpr.as_deref() =>
+        {
+            list.items.iter().collect()
+        }
         Some(NodeEnum::AExpr(it)) => it.lexpr.iter().chain(&it.rexpr).map(Box::as_ref).collect(),
         Some(NodeEnum::FuncCall(call)) => call.args.iter().collect(),
         _ => Vec::new(),
@@ -63,11 +60,41 @@ pub(crate) fn location(node: &Node, error: &Error) -> i32 {
     };
     match operands.into_iter().find(is_quoted) {
         Some(literal) => location(literal, error),
-        None => {
-            of_kinds!(AConst ColumnRef ParamRef AExpr BoolExpr NullTest BooleanTest TypeCast CollateClause
-            CaseExpr FuncCall SubLink CoalesceExpr MinMaxExpr AArrayExpr SetToDefault RowExpr RangeVar)
-        }
+        None => own_location(node),
     }
+}
+
+/// Where the parser says that `node` is. For an operation, that is its operator.
+fn own_location(node: &Node) -> i32 {
+    macro_rules! of_kinds {
+        ($($kind:ident)*) => {
+            match &node.node {
+                $(Some(NodeEnum::$kind(it)) => it.location,)*
+                _ => -1,
+            }
+        };
+    }
+    of_kinds!(AConst ColumnRef ParamRef AExpr BoolExpr NullTest BooleanTest TypeCast CollateClause CaseExpr FuncCall
+        SubLink CoalesceExpr MinMaxExpr AArrayExpr SetToDefault RowExpr RangeVar ResTarget SqlvalueFunction)
+}
+
+/// Where the text of `node` begins, or -1.
+pub(crate) fn start(node: Option<&Node>) -> i32 {
+    let first = match node.and_then(|it| it.node.as_ref()) {
+        Some(NodeEnum::AExpr(it)) => it.lexpr.as_deref(),
+        Some(NodeEnum::BoolExpr(it)) => it.args.first(),
+        Some(NodeEnum::List(it)) => it.items.first(),
+        Some(NodeEnum::NullTest(it)) => it.arg.as_deref(),
+        Some(NodeEnum::SortBy(it)) => it.node.as_deref(),
+        Some(NodeEnum::TypeCast(it)) => it.arg.as_deref(),
+        Some(_) => None,
+        None => return -1,
+    };
+    [start(first), node.map_or(-1, own_location)]
+        .into_iter()
+        .filter(|&at| at >= 0)
+        .min()
+        .unwrap_or(-1)
 }
 
 /// The position of the syntax error that `text` got. The library keeps only the message, which quotes a token.

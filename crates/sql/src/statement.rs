@@ -215,7 +215,16 @@ pub enum Statement {
     /// `EXPLAIN` of a query, a write or a view's definition.
     ///
     /// With `ANALYZE` it also has the query as it was written, for the session to run.
-    Explain(Box<Statement>, Option<Parsed>),
+    Explain(Box<Statement>, Option<Parsed>, ExplainFormat),
+}
+
+/// The `FORMAT` of an `EXPLAIN`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExplainFormat {
+    /// A row for each line.
+    Text,
+    /// One document.
+    Json,
 }
 
 /// What the main step of a [chain](Statement::Chain) stands for, which decides its command tag.

@@ -280,7 +280,9 @@ impl<'a> Viewpoint<'a> {
             |schema| self.catalog.named(schema, &name.relname).filter(|it| !it.id().is_relation());
         match self.qualifier(&name).ok()? {
             Some(schema) => within(schema).filter(|_| self.may(Privilege::Usage, schema)),
-            None if Type::from_name(&name.relname).is_some() => None,
+            None if Type::from_name(&name.relname).is_some_and(|it| it.extension().is_none()) => {
+                None
+            }
             None => self.searched().find_map(within),
         }
     }
@@ -323,12 +325,38 @@ impl<'a> Viewpoint<'a> {
     }
 
     pub fn schema_of_type(&self, ty: &Type) -> NamespaceId {
-        self.enum_of(ty).map_or(PG_CATALOG, |of| NamespaceId(of.schema))
+        let of_extension = || Some(self.schema_of_extension(ty.extension()?)?.id);
+        self.enum_of(ty)
+            .map(|of| NamespaceId(of.schema))
+            .or_else(of_extension)
+            .unwrap_or(PG_CATALOG)
+    }
+
+    /// The types that the database's extensions bring.
+    pub fn extension_types(&self) -> impl Iterator<Item = Type> {
+        Type::scalars().filter(|ty| self.schema_of_type(ty) != PG_CATALOG)
+    }
+
+    /// What must be written before a name that belongs to an `extension`.
+    pub fn extension_prefix(&self, extension: Option<&str>) -> String {
+        let schema = extension.and_then(|it| self.schema_of_extension(it));
+        let needed = schema.filter(|schema| !self.listed.contains(&schema.id));
+        needed.map(|schema| quote_ident(&schema.name) + ".").unwrap_or_default()
+    }
+
+    /// A function or an operator as SQL, where the version of an `extension` is meant.
+    pub fn overload_name(&self, name: &str, extension: Option<&str>) -> String {
+        match self.extension_prefix(extension) {
+            prefix if prefix.is_empty() || name.starts_with(char::is_alphabetic) => prefix + name,
+            prefix => format!("OPERATOR({prefix}{name})"),
+        }
     }
 
     /// A type as SQL, with its schema only if that is needed.
     pub fn type_name(&self, ty: &Type) -> String {
-        let Some(of) = self.enum_of(ty) else { return ty.to_string() };
+        let Some(of) = self.enum_of(ty) else {
+            return format!("{}{ty}", self.extension_prefix(ty.extension()));
+        };
         let name = match self.is_enum_visible(of) {
             true => quote_ident(&of.name),
             false => self.full_name(NamespaceId(of.schema), &of.name),

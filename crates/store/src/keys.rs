@@ -169,13 +169,13 @@ pub fn sharded_by(key: &[u8]) -> Option<(&[u8], weir_types::Digest)> {
     Some((&key[..digested.end], weir_types::Digest::of(&key[digested])))
 }
 
-/// The first `count` of some `columns` as they are stored, unless one of those is NULL.
-pub fn without_null(columns: &[u8], count: usize) -> Option<&[u8]> {
+/// The first `count` of some `columns` as they are stored, unless one of those is NULL and none may be.
+pub fn leading(columns: &[u8], count: usize, allows_null: bool) -> Option<&[u8]> {
     let mut end = 0;
     for _ in 0..count {
         let kept = &columns[end..columns.len().min(end + KEPT_BYTES)];
         let length = Key::column_length(kept).unwrap_or(KEPT_BYTES + DIGEST_BYTES);
-        if length == 1 && Key::from_bytes(&kept[..1]).has_null() {
+        if length == 1 && !allows_null && Key::from_bytes(&kept[..1]).has_null() {
             return None;
         }
         end += length;

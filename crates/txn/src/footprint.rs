@@ -20,7 +20,7 @@ const MAX_OPERATORS: usize = 10_000;
 pub(crate) fn of_statement(statement: &Statement, catalog: &Catalog) -> usize {
     let steps = match statement {
         Statement::Chain { steps, .. } => steps,
-        Statement::Explain(subject, _) => return of_statement(subject, catalog),
+        Statement::Explain(subject, ..) => return of_statement(subject, catalog),
         only => std::slice::from_ref(only),
     };
     let mut bytes = COLUMN_BYTES * statement.columns().map_or(0, <[_]>::len);

@@ -41,6 +41,7 @@ const LEAST_JSON: u8 = 0x38;
 const JSON: u8 = 0x39;
 const ARRAY: u8 = 0x3a;
 const RECORD: u8 = 0x3b;
+const CASELESS: u8 = 0x3c;
 const NULL: u8 = 0xfe;
 
 type Buffer = SmallVec<[u8; 24]>;
@@ -170,6 +171,10 @@ impl Key {
             }
             Value::Numeric(numeric) => self.push_string(NUMERIC, &numeric.to_ordered()),
             Value::Text(text) => self.push_string(TEXT, text.as_bytes()),
+            Value::Caseless(text) => self.push_string(
+                CASELESS,
+                String::from_iter(text.chars().map(crate::lower_case)).as_bytes(),
+            ),
             Value::Bytes(bytes) => self.push_string(BYTES, bytes),
             Value::Uuid(uuid) => self.push_fixed(UUID, uuid),
             Value::Date(date) => self.push_fixed(DATE, &(date ^ i32::MIN).to_be_bytes()),
@@ -373,6 +378,7 @@ impl<'a> Reader<'a> {
             }
             NUMERIC => Numeric::from_ordered(&self.string()).into(),
             TEXT => String::from_utf8(self.string()).expect("text was encoded as UTF-8").into(),
+            CASELESS => Value::Caseless(String::from_utf8_lossy(&self.string()).into()),
             BYTES => self.string().into(),
             UUID => Value::Uuid(self.fixed()),
             DATE => Value::Date(i32::from_be_bytes(self.fixed()) ^ i32::MIN),
@@ -446,7 +452,7 @@ impl Skipper<'_> {
             DATE => 4,
             FLOAT | TIMESTAMP => 8,
             UUID | INTERVAL => 16,
-            NUMERIC | TEXT | BYTES => {
+            NUMERIC | TEXT | CASELESS | BYTES => {
                 self.bytes[self.at..].iter().position(|&byte| byte == END ^ self.mask)? + 1
             }
             JSON => return self.json(),

@@ -28,6 +28,7 @@ mod numeric;
 mod packed;
 pub mod panics;
 mod prefetch;
+mod range;
 mod row;
 pub mod shared;
 mod ty;
@@ -52,9 +53,10 @@ pub use memory::{Account, Budget, Cache, Headroom, Lease, Memory, Shortfall};
 pub use numeric::{Numeric, Rounding};
 pub use packed::{Change, PackedRow, PackedRows, PackedValue, Packer, RowCodec};
 pub use prefetch::{CACHE_LINE, prefetch, prefetch_all, prefetch_to_write, prefetch_value};
+pub use range::{Bound, Range};
 pub use row::Row;
 pub use ty::{Precision, Type};
-pub use value::{Text, Value, check_size};
+pub use value::{Text, Value, check_size, lower_case};
 
 /// A hasher with a fixed seed, so that iteration order is the same in every run.
 pub type FixedState = foldhash::fast::FixedState;

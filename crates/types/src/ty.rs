@@ -85,6 +85,16 @@ pub enum Type {
     Label(EnumId),
     /// `record`: a row as a value, with the name and the type of each field.
     Record(Arc<[(String, Type)]>),
+    /// `citext`, held as a [`Value::Caseless`](crate::Value::Caseless).
+    Citext,
+    /// `hstore`, held as a `jsonb` object of strings and nulls.
+    Hstore,
+    /// A [range](crate::Range) of this type.
+    Range(Box<Type>),
+    /// `bit(n)`, held as the text of its digits.
+    Bit(Option<u32>),
+    /// `bit varying`, held likewise.
+    Varbit(Option<u32>),
 }
 
 /// The modifier of `numeric(precision, scale)`.
@@ -100,7 +110,7 @@ pub struct Precision {
 struct Entry(Type, u32, u32, i16, &'static str, &'static str);
 
 #[rustfmt::skip]
-static SCALARS: [Entry; 30] = [
+static SCALARS: [Entry; 34] = [
     Entry(Type::Unknown, 705, 0, -2, "unknown", "unknown"),
     Entry(Type::Bool, 16, 1000, 1, "bool", "boolean"),
     Entry(Type::Int2, 21, 1005, 2, "int2", "smallint"),
@@ -131,7 +141,31 @@ static SCALARS: [Entry; 30] = [
     Entry(Type::RegNamespace, 4089, 4090, 4, "regnamespace", "regnamespace"),
     Entry(Type::Int2Vector, 22, 1006, -1, "int2vector", "int2vector"),
     Entry(Type::Void, 2278, 0, 4, "void", "void"),
+    Entry(Type::Bit(None), 1560, 1561, -1, "bit", "bit"),
+    Entry(Type::Varbit(None), 1562, 1563, -1, "varbit", "bit varying"),
+    Entry(Type::Citext, EXTENSION_OID, EXTENSION_OID + 1, -1, "citext", "citext"),
+    Entry(Type::Hstore, EXTENSION_OID + 2, EXTENSION_OID + 3, -1, "hstore", "hstore"),
 ];
+
+/// The first oid for the types of extensions. It is above any that a catalog hands out.
+const EXTENSION_OID: u32 = (3 << 29) + 256;
+
+/// The range types, each under the type of its bounds.
+#[rustfmt::skip]
+static RANGES: [Entry; 6] = [
+    Entry(Type::Int4, 3904, 3905, -1, "int4range", "int4range"),
+    Entry(Type::Int8, 3926, 3927, -1, "int8range", "int8range"),
+    Entry(Type::Numeric(None), 3906, 3907, -1, "numrange", "numrange"),
+    Entry(Type::Timestamp, 3908, 3909, -1, "tsrange", "tsrange"),
+    Entry(Type::TimestampTz, 3910, 3911, -1, "tstzrange", "tstzrange"),
+    Entry(Type::Date, 3912, 3913, -1, "daterange", "daterange"),
+];
+
+/// The first type whose entry passes `test`.
+fn find(test: impl Fn(&&Entry) -> bool) -> Option<Type> {
+    let range = || RANGES.iter().find(&test).map(|entry| Type::range(entry.0.clone()));
+    SCALARS.iter().find(&test).map(|entry| entry.0.clone()).or_else(range)
+}
 
 static ENUM: Entry = Entry(Type::Unknown, 3500, 0, 4, "anyenum", "anyenum");
 static RECORD: Entry = Entry(Type::Unknown, 2249, 2287, -1, "record", "record");
@@ -145,9 +179,21 @@ impl Type {
         Self::Array(Box::new(element))
     }
 
+    /// A range of `subtype`.
+    pub fn range(subtype: Type) -> Self {
+        Self::Range(Box::new(subtype))
+    }
+
+    /// The extension that it, or its element, comes from.
+    pub fn extension(&self) -> Option<&'static str> {
+        matches!(self.element().unwrap_or(self), Self::Citext | Self::Hstore)
+            .then(|| self.entry().4)
+    }
+
     /// Every type that has a name and is not an array.
     pub fn scalars() -> impl Iterator<Item = Self> {
-        SCALARS.iter().map(|entry| entry.0.clone())
+        let ranges = RANGES.iter().map(|entry| Self::range(entry.0.clone()));
+        SCALARS.iter().map(|entry| entry.0.clone()).chain(ranges)
     }
 
     /// Whether its values are oids that only a catalog can put names to.
@@ -173,7 +219,7 @@ impl Type {
     /// Whether it passes `test`, or any of its elements or fields does.
     pub fn any_scalar(&self, test: &impl Fn(&Type) -> bool) -> bool {
         match self {
-            Self::Array(element) => element.any_scalar(test),
+            Self::Array(element) | Self::Range(element) => element.any_scalar(test),
             Self::Record(fields) => fields.iter().any(|(_, ty)| ty.any_scalar(test)),
             _ => test(self),
         }
@@ -184,6 +230,7 @@ impl Type {
     pub fn map_scalars(&self, f: &mut impl FnMut(&Type) -> Type) -> Type {
         match self {
             Self::Array(element) => Self::array(element.map_scalars(f)),
+            Self::Range(subtype) => Self::range(subtype.map_scalars(f)),
             Self::Record(fields) => Self::Record(
                 fields.iter().map(|(name, ty)| (name.clone(), ty.map_scalars(f))).collect(),
             ),
@@ -206,7 +253,7 @@ impl Type {
     pub(crate) fn field(&self, place: usize) -> &Type {
         match (self, place) {
             (Self::Record(fields), _) => &fields[place].1,
-            (Self::Numbered(element), 0) => element,
+            (Self::Numbered(element), 0) | (Self::Range(element), _) => element,
             (Self::Numbered(_), _) => &Self::Int4,
             _ => &Self::Unknown,
         }
@@ -216,9 +263,11 @@ impl Type {
     /// that is not known may be such a one.
     pub fn has_spellings(&self) -> bool {
         match self {
-            Self::Array(element) | Self::Numbered(element) => element.has_spellings(),
+            Self::Array(element) | Self::Numbered(element) | Self::Range(element) => {
+                element.has_spellings()
+            }
             Self::Record(fields) => fields.iter().any(|(_, ty)| ty.has_spellings()),
-            Self::IntervalOf(_) => true,
+            Self::IntervalOf(_) | Self::Citext => true,
             Self::Numeric(_) | Self::Float4 | Self::Float8 | Self::Interval | Self::Jsonb => true,
             _ => *self == Self::Unknown,
         }
@@ -234,18 +283,13 @@ impl Type {
 
     /// The type with this oid, without a modifier.
     pub fn from_oid(oid: u32) -> Option<Self> {
-        SCALARS.iter().find_map(|Entry(ty, scalar, array, ..)| match oid {
-            0 => None,
-            _ if oid == *scalar => Some(ty.clone()),
-            _ => (oid == *array).then(|| Self::array(ty.clone())),
-        })
+        find(|it| it.1 == oid).or_else(|| find(|it| it.2 == oid && oid != 0).map(Self::array))
     }
 
     /// The type with this catalog name (`int4`, `_int4`) or SQL name (`integer`).
     pub fn from_name(name: &str) -> Option<Self> {
         let name = name.strip_prefix("pg_catalog.").unwrap_or(name);
-        let scalar =
-            |name| SCALARS.iter().find(|e| e.4 == name || e.5 == name).map(|e| e.0.clone());
+        let scalar = |name| find(|it| it.4 == name || it.5 == name);
         match name.strip_prefix('_').or(name.strip_suffix("[]")) {
             Some(element) => scalar(element).map(Self::array),
             None => scalar(name),
@@ -315,6 +359,7 @@ impl Type {
             }
             Self::Varchar(Some(length)) | Self::Bpchar(Some(length)) => *length as i32 + HEADER,
             Self::IntervalOf(modifier) => modifier.typmod(),
+            Self::Bit(Some(length)) | Self::Varbit(Some(length)) => *length as i32,
             Self::Array(element) => element.typmod(),
             _ => -1,
         }
@@ -339,7 +384,11 @@ impl Type {
     pub fn base(&self) -> Self {
         match self {
             Self::Array(element) => Self::array(element.base()),
-            Self::Numbered(_) | Self::Record(_) | Self::Enum(_) | Self::Label(_) => self.clone(),
+            Self::Numbered(_)
+            | Self::Record(_)
+            | Self::Enum(_)
+            | Self::Label(_)
+            | Self::Range(_) => self.clone(),
             _ => self.entry().0.clone(),
         }
     }
@@ -354,12 +403,18 @@ impl Type {
         matches!(self, Self::Text | Self::Varchar(_) | Self::Bpchar(_) | Self::Name | Self::Char)
     }
 
+    /// Whether this is one of those, or `citext`.
+    pub fn is_collatable(&self) -> bool {
+        self.is_string() || *self == Self::Citext
+    }
+
     fn entry(&self) -> &'static Entry {
         match self {
             Self::Array(element) => element.entry(),
             Self::Numbered(_) | Self::Record(_) => &RECORD,
             Self::Enum(_) | Self::Label(_) => &ENUM,
             Self::IntervalOf(_) => Self::Interval.entry(),
+            Self::Range(subtype) => RANGES.iter().find(|it| it.0 == **subtype).unwrap_or(&RECORD),
             _ => SCALARS
                 .iter()
                 .find(|e| discriminant(&e.0) == discriminant(self))
@@ -374,7 +429,10 @@ impl fmt::Display for Type {
         match self {
             Self::Array(element) => write!(f, "{element}[]"),
             Self::Numeric(Some(p)) => write!(f, "{name}({},{})", p.precision, p.scale),
-            Self::Varchar(Some(length)) | Self::Bpchar(Some(length)) => {
+            Self::Varchar(Some(length))
+            | Self::Bpchar(Some(length))
+            | Self::Bit(Some(length))
+            | Self::Varbit(Some(length)) => {
                 write!(f, "{name}({length})")
             }
             Self::IntervalOf(modifier) => write!(f, "{name}{modifier}"),

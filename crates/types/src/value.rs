@@ -66,8 +66,10 @@ pub enum Value {
     Json(Arc<Json>),
     /// An [array].
     Array(Arc<[Value]>),
-    /// The fields of a row that is taken as one value.
+    /// The fields of a row that is taken as one value, or a [range](crate::Range).
     Record(Arc<[Value]>),
+    /// A `citext`, which compares as its lower case does.
+    Caseless(Arc<str>),
 }
 
 const _: () = assert!(size_of::<Value>() <= 24);
@@ -96,7 +98,11 @@ impl Value {
 
     /// The string, if this is one.
     pub fn as_str(&self) -> Option<&str> {
-        if let Self::Text(text) = self { Some(text) } else { None }
+        match self {
+            Self::Text(text) => Some(text),
+            Self::Caseless(text) => Some(text),
+            _ => None,
+        }
     }
 
     /// The document, if this is a `jsonb`.
@@ -132,6 +138,7 @@ impl Value {
             (Self::Array(a), Self::Array(b)) | (Self::Record(a), Self::Record(b)) => {
                 compare_items(a, b)
             }
+            (Self::Caseless(a), Self::Caseless(b)) => compare_caseless(a, b),
             _ => self.rank().cmp(&other.rank()),
         }
     }
@@ -142,6 +149,7 @@ impl Value {
             Self::Text(text) if text.is_heap_allocated() => ARC_HEADER + text.len(),
             Self::Numeric(numeric) => numeric.heap_size(),
             Self::Bytes(bytes) => ARC_HEADER + bytes.len(),
+            Self::Caseless(text) => ARC_HEADER + text.len(),
             Self::Json(json) => ARC_HEADER + size_of::<Json>() + json.heap_size(),
             Self::Array(elements) | Self::Record(elements) => shared_slice_size(elements),
             _ => 0,
@@ -153,6 +161,7 @@ impl Value {
     pub fn fuel(&self) -> u64 {
         match self {
             Self::Text(text) => text.len() as u64,
+            Self::Caseless(text) => text.len() as u64,
             Self::Bytes(bytes) => bytes.len() as u64,
             Self::Numeric(number) => number.fuel(),
             Self::Json(json) => json.fuel(),
@@ -185,9 +194,22 @@ impl Value {
             Self::Json(_) => 10,
             Self::Array(_) => 11,
             Self::Record(_) => 12,
-            Self::Null => 13,
+            Self::Caseless(_) => 13,
+            Self::Null => 14,
         }
     }
+}
+
+/// The lower case of a character, which as in PostgreSQL is one character whatever surrounds it.
+pub fn lower_case(c: char) -> char {
+    // Only `İ` becomes two characters, and the second is its dot.
+    c.to_lowercase().next().unwrap_or(c)
+}
+
+#[inline(never)]
+fn compare_caseless(a: &str, b: &str) -> Ordering {
+    fuel::count(4 * a.len().min(b.len()) as u64);
+    a.chars().map(lower_case).cmp(b.chars().map(lower_case))
 }
 
 fn compare_items(a: &[Value], b: &[Value]) -> Ordering {
@@ -217,6 +239,7 @@ impl Ord for Value {
             (Self::Numeric(a), Self::Numeric(b)) => a.cmp(b),
             (Self::Interval(a), Self::Interval(b)) => a.cmp(b),
             (Self::Json(a), Self::Json(b)) => a.cmp(b),
+            (Self::Caseless(a), Self::Caseless(b)) => a.cmp(b),
             (Self::Array(a), Self::Array(b)) | (Self::Record(a), Self::Record(b)) => a.cmp(b),
             _ => Ordering::Equal,
         })
@@ -253,6 +276,7 @@ impl Hash for Value {
             Self::Float(float) => identity(*float).hash(state),
             Self::Numeric(numeric) => numeric.hash(state),
             Self::Text(text) => text.hash(state),
+            Self::Caseless(text) => text.hash(state),
             Self::Bytes(bytes) => bytes.hash(state),
             Self::Uuid(uuid) => uuid.hash(state),
             Self::Date(date) => date.hash(state),

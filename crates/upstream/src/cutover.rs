@@ -202,7 +202,9 @@ impl Rule {
                     _ => return Ok(()),
                 };
                 *index.partial.as_mut().map_or(&mut index.unique, |partial| &mut partial.unique) =
-                    true;
+                    wanted.timing == weir_plan::Timing::NotDeferrable;
+                (index.clauses.timing, index.clauses.equates_nulls) =
+                    (wanted.timing, wanted.equates_nulls());
                 editor.put(Index { constraint: wanted.is_constraint, ..index });
             }
         }
@@ -258,11 +260,6 @@ fn make_writable(
             let name = quote_ident(&index.name);
             if editor.named(&shape.schema, &index.name).is_none() {
                 warn(format!("index {name}"), editor.run(&index.plain_definition()));
-            } else if index.equates_nulls() {
-                warn(
-                    format!("a part of index {name}"),
-                    Err(Error::unsupported("NULLS NOT DISTINCT")),
-                );
             }
         }
         warnings.extend(

@@ -138,6 +138,18 @@ fn errors_have_the_same_positions() {
         "INSERT INTO t VALUES (1, 'a'), ('x', 'b')",
         "UPDATE t SET absent = 1",
         "DELETE FROM absent",
+        "SELECT count(s), 1 + length(s) FROM t WHERE s = ''",
+        "SELECT 1 FROM t WHERE id > 0 AND count(*) > 1",
+        "SELECT sum(count(*)) FROM t",
+        "SELECT s FROM t ORDER BY 2",
+        "SELECT DISTINCT s FROM t ORDER BY id + 1",
+        "SELECT 1, id FROM t UNION SELECT 1, s FROM t",
+        "SELECT x.* FROM t",
+        "INSERT INTO t (id) VALUES (1, 2)",
+        "INSERT INTO t (id, s) VALUES (1)",
+        "INSERT INTO t VALUES (1) ON CONFLICT (absent) DO NOTHING",
+        "UPDATE t SET id = s || ''",
+        "CREATE TABLE u (id int DEFAULT 'x')",
         "CREATE TABLE u (id int PRIMARY KEY, a absent)",
         "CREATE VIEW v AS\nSELECT id,\n  absent FROM t",
         "CREATE TABLE u (id int PRIMARY KEY CHECK (absent > 0))",
@@ -159,6 +171,39 @@ fn errors_have_the_same_positions() {
             _ => format!("{sql}: nowhere"),
         };
         statements.iter().map(place).collect()
+    });
+}
+
+/// A driver that checks queries, as sqlx does, learns from these two which columns can be NULL.
+#[test]
+fn a_prepared_statement_has_the_same_source_columns_and_a_plan_in_json() {
+    let statements = [
+        "SELECT s, id + 1, id FROM t WHERE id = $1",
+        "SELECT b.s, a.id, count(*) FROM t a JOIN t b ON a.s < b.s WHERE b.id > $1 GROUP BY 1, 2 LIMIT 3",
+        "SELECT id FROM t UNION ALL SELECT $1",
+        "INSERT INTO t VALUES ($1) RETURNING s, id",
+        "UPDATE t SET id = $1 RETURNING s, -id, id",
+        "DELETE FROM t WHERE id = $1 RETURNING s",
+    ];
+    agree(|client| {
+        let describe = |sql: &&str| {
+            let statement = client.prepare(sql).unwrap();
+            let sources = Vec::from_iter(
+                statement.columns().iter().map(|it| (it.table_oid().is_some(), it.column_id())),
+            );
+            let explain = format!(
+                "PREPARE p AS {sql}; EXPLAIN (VERBOSE, FORMAT JSON) EXECUTE p(NULL); DEALLOCATE p"
+            );
+            let replies = client.simple_query(&explain).unwrap();
+            let plan = replies.iter().find_map(|it| {
+                if let postgres::SimpleQueryMessage::Row(row) = it { row.get(0) } else { None }
+            });
+            let is_plan = client
+                .query_one("SELECT $1::text::jsonb #> '{0,Plan}' ? 'Node Type'", &[&plan])
+                .unwrap();
+            format!("{sql}: {sources:?} {}", is_plan.get::<_, bool>(0))
+        };
+        statements.iter().map(describe).collect()
     });
 }
 

@@ -33,17 +33,24 @@ fn random_views_agree_with_postgres_while_keys_and_operators_come_and_go_at_rand
 }
 
 #[test]
+fn random_views_agree_with_postgres_with_functions_and_extensions() {
+    agrees("16MiB", 75..77);
+}
+
+#[test]
 fn whichever_rows_a_limit_keeps_are_the_same_wherever_they_are_read() {
     let mut pair = Pair::start(Path::new(env!("CARGO_BIN_EXE_weir")), "16MiB").unwrap();
     let broken = Vec::from_iter((0..4).flat_map(|seed| choices::play(&mut pair, seed).unwrap()));
     assert!(broken.is_empty(), "{}", broken.join("\n\n"));
 }
 
+/// A new kind would change all that a seed plays, so these have seeds of their own.
+const LATER_KINDS: &[&str] = &["merge", "domains", "alter domain", "gin", "rarer unique keys"];
+
 /// Races can change what a seed plays, so a failure here may not recur. The script that it prints will.
-fn keeps_its_promises(view_memory: &str, seeds: Range<u64>) {
+fn keeps_its_promises(view_memory: &str, seeds: Range<u64>, without: &[&str]) {
     let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), view_memory).unwrap();
-    // A new kind would change all that these seeds play.
-    tester.without = ["merge", "domains", "alter domain", "gin"].map(String::from).into();
+    tester.without = without.iter().map(ToString::to_string).collect();
     let mut tally = history::Tally::default();
     seeds.for_each(|seed| tally.add(tester.play(seed, Level::Serializable).unwrap()));
     println!("{tally}");
@@ -59,17 +66,22 @@ fn keeps_its_promises(view_memory: &str, seeds: Range<u64>) {
 
 #[test]
 fn random_histories_agree_with_postgres_while_keys_are_held() {
-    keeps_its_promises("16MiB", 0..6);
+    keeps_its_promises("16MiB", 0..6, LATER_KINDS);
 }
 
 #[test]
 fn random_histories_agree_with_postgres_while_keys_are_evicted() {
-    keeps_its_promises("4KiB", 6..12);
+    keeps_its_promises("4KiB", 6..12, LATER_KINDS);
 }
 
 #[test]
 fn random_histories_agree_with_postgres_while_keys_and_operators_come_and_go_at_random() {
-    keeps_its_promises("16MiB/churned", 0..6);
+    keeps_its_promises("16MiB/churned", 0..6, LATER_KINDS);
+}
+
+#[test]
+fn random_histories_of_every_kind_of_statement_agree_with_postgres() {
+    keeps_its_promises("16MiB", 12..18, &[]);
 }
 
 fn replay(script: &str) -> history::Tally {

@@ -10,12 +10,18 @@ pub struct Dice {
     source: RefCell<StdRng>,
     /// Whether the schema has functions, and expressions call them.
     pub(crate) calls_functions: bool,
+    /// Whether it has `citext`, `hstore`, ranges, bit strings and the rarer unique constraints.
+    pub(crate) is_extended: bool,
 }
 
 impl Dice {
     /// The throws of `seed`.
     pub fn new(seed: u64) -> Dice {
-        Dice { source: RefCell::new(StdRng::seed_from_u64(seed)), calls_functions: false }
+        Dice {
+            source: RefCell::new(StdRng::seed_from_u64(seed)),
+            calls_functions: false,
+            is_extended: false,
+        }
     }
 
     /// A number in `range`.

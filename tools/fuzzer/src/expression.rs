@@ -8,7 +8,7 @@ use crate::query::Generator;
 use crate::types::{self, BOOL, Column, Type};
 
 /// Each entry gives the types that its templates can have, or `*` for all.
-/// Those marked `+` are only for schemas with functions.
+/// Those marked `+` are only for schemas with functions, and those marked `^` for extended ones.
 type Templates = &'static [(&'static str, &'static [&'static str])];
 
 /// Without a cast, PostgreSQL's parser merges `(a AND b) AND c`, and no longer sees a group's key in it.
@@ -31,6 +31,15 @@ const SCALARS: Templates = &[
         "extract(month FROM {date})::int", "({date} - {date}) % 3",
     ]),
     ("int +", &["twice({int})", "or_else({int})", "or_else(other => {int}, own => {int})", "or_zero({int})"]),
+    ("bool ^", &[
+        "{citext} = upper({citext})::citext", "{citext} = {text}", "{citext} LIKE 'a%'", "{int4range} && {int4range}",
+        "{int4range} @> {int}", "{numrange} -|- {numrange}", "hstore({text}, 'b') ? {text}",
+    ]),
+    ("int ^", &["hashtext({citext}) % 3", "upper({int4range})", "length({varbit})", "gcd({int}, {int})", "({int}::bit(4) & B'0110')::int"]),
+    ("citext ^", &["('Z' || length({text}))::citext"]),
+    ("int4range ^", &["{int4range} * {int4range}", "int4range({int}, NULL, '(]')"]),
+    ("numrange ^", &["range_merge({numrange}, {numrange})"]),
+    ("varbit ^", &["{varbit} || {varbit}"]),
     ("int2", &["{int2} - {int2}", "({int} % 3)::int2"]),
     ("int8", &["{int8} + {int}", "{int}::int8"]),
     ("float4", &["{float4} + {float4}", "({int} % 9)::float4"]),
@@ -86,6 +95,8 @@ const AGGREGATES: Templates = &[
     ("int[]", &["array_agg({int} ORDER BY {U} DESC, {=}){F}", "array_agg(DISTINCT {int} ORDER BY {=}){F}"]),
     ("text[]", &["array_agg({text} ORDER BY {=} NULLS FIRST){F}"]),
     ("jsonb", &["jsonb_agg({jsonb} ORDER BY {=}){F}"]),
+    ("citext", &["min({T}){F}", "max({T}){F}"]),
+    ("int4range numrange varbit", &["(array_agg({T} ORDER BY {=}){F})[1]"]),
     ("inet mood", &["min({T}){F}", "max({T}){F}"]),
     ("int int2 int8", &["bit_or({T}){F}", "bit_xor({T}){F}"]),
     ("int text date mood", &["mode() WITHIN GROUP (ORDER BY {T}){F}", "percentile_disc(0.5) WITHIN GROUP (ORDER BY {T} DESC){F}"]),
@@ -141,6 +152,7 @@ impl Generator<'_> {
             .iter()
             .filter(|(types, _)| *types == "*" || types.split(' ').any(|name| name == ty))
             .filter(|(types, _)| self.dice.calls_functions || !types.ends_with('+'))
+            .filter(|(types, _)| self.dice.is_extended || !types.ends_with('^'))
             .flat_map(|(_, templates)| templates.iter().copied());
         // A template whose first argument no column can be makes a constant, and so comes last.
         let is_constant = |template: &&str| {

@@ -17,11 +17,13 @@ const READS_PER_KEY: usize = 3;
 const BURSTS: usize = 3;
 const WRITES_PER_BURST: usize = 6;
 
-/// Plays the round of `seed` on empty databases, up to its first difference. The later half of each hundred has functions.
+/// Plays the round of `seed` on empty databases, up to its first difference. The later half of each hundred has functions,
+/// and the last quarter further types and constraints.
 pub fn play(pair: &mut Pair, seed: u64) -> Result<Tally> {
     pair.reset()?;
     let (mut dice, tally) = (Dice::new(seed), Tally::default());
     dice.calls_functions = seed % 100 >= 50;
+    dice.is_extended = seed % 100 >= 75;
     let mut round = Round { pair, dice: &dice, tally, script: Vec::new(), views: Vec::new() };
     let Err(error) = round.play() else { return Ok(round.tally) };
     let Difference(replies) = error.downcast()?;

@@ -34,7 +34,11 @@ pub struct Schema {
 
 impl Schema {
     pub fn new(dice: &Dice) -> Schema {
-        let others = dice.shuffled(types::all().filter(|ty| *ty != INT));
+        let mut others = dice.shuffled(types::usual().filter(|ty| *ty != INT));
+        if dice.is_extended {
+            let rarer = dice.shuffled(types::further().skip(1))[0];
+            others = dice.shuffled(["citext", rarer, others[0]]);
+        }
         let palette = [&[INT, INT], &others[..3]].concat();
         let columns = ["id", "a", "x", "y", "z"].iter().zip(&palette);
         let columns = columns.map(|(name, ty)| Column { name: name.to_string(), ty }).collect_vec();
@@ -47,6 +51,11 @@ impl Schema {
     /// The statements that create the tables.
     pub fn create(&self, dice: &Dice) -> Vec<String> {
         let mut statements = Vec::from(types::CREATE_ENUM.map(String::from));
+        if dice.is_extended {
+            statements.extend(
+                ["citext", "hstore"].map(|it| format!("CREATE EXTENSION IF NOT EXISTS {it}")),
+            );
+        }
         for (table, key) in self.tables.iter().zip(&self.primary_keys) {
             let column = |Column { name, ty }: &Column| match dice.one_in(4) {
                 true => format!("{name} {ty} DEFAULT {}", types::literal(dice, ty)),
@@ -60,6 +69,7 @@ impl Schema {
                 3 if may_refer => {
                     ", FOREIGN KEY (a) REFERENCES t0 ON DELETE CASCADE ON UPDATE CASCADE"
                 }
+                4 if dice.is_extended => ", UNIQUE NULLS NOT DISTINCT (a, x, y)",
                 _ => "",
             };
             let (name, columns) = (&table.name, table.columns.iter().map(column).join(", "));

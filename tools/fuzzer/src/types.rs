@@ -32,6 +32,15 @@ const VALUES: &[(Type, &[&str])] = &[
     ("text[]", &["{}", "{a}", "{a,\"b c\"}", "{NULL}"]),
 ];
 
+/// Those of an extended schema. No `citext` is in lower case, which is all that its key has.
+#[rustfmt::skip]
+const FURTHER_VALUES: &[(Type, &[&str])] = &[
+    ("citext", &["Ab", "Ab", "aC", "B", "É %"]),
+    ("int4range", &["empty", "[1,3)", "[1,2]", "(,2)", "[3,)"]),
+    ("numrange", &["empty", "[1.50,2.00)", "(1.50,2.00]", "[2.00,)"]),
+    ("varbit", &["", "0", "1", "10"]),
+];
+
 /// Makes the enum `mood`, whose order is neither that of the alphabet nor that of its labels' ages.
 pub const CREATE_ENUM: [&str; 2] =
     ["CREATE TYPE mood AS ENUM ('sad', 'happy')", "ALTER TYPE mood ADD VALUE 'ok' BEFORE 'happy'"];
@@ -44,12 +53,21 @@ pub struct Column {
 }
 
 pub fn all() -> impl Iterator<Item = Type> {
+    usual().chain(further())
+}
+
+pub fn usual() -> impl Iterator<Item = Type> {
     VALUES.iter().map(|(ty, _)| *ty)
+}
+
+pub fn further() -> impl Iterator<Item = Type> {
+    FURTHER_VALUES.iter().map(|(ty, _)| *ty)
 }
 
 /// A value of `ty`, which may be NULL.
 pub fn literal(dice: &Dice, ty: Type) -> String {
-    let (_, values) = VALUES.iter().find(|(name, _)| *name == ty).expect("a known type");
+    let (_, values) =
+        VALUES.iter().chain(FURTHER_VALUES).find(|(name, _)| *name == ty).expect("a known type");
     quote((!dice.one_in(7)).then(|| dice.pick(values)), ty)
 }
 

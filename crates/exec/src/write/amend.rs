@@ -120,7 +120,7 @@ impl Candidate {
 /// Whether a new value of `column` would have to be looked up elsewhere, or would change another column.
 fn is_constrained(table: &Table, column: usize, catalog: &Catalog) -> bool {
     let mut indexes = catalog.indexes_of(table.id).iter();
-    indexes.any(|index| index.reads(column) && (index.unique || index.partial.is_some()))
+    indexes.any(|index| index.reads(column) && (index.is_exclusive() || index.partial.is_some()))
         || table.foreign_keys.iter().any(|key| key.columns.contains(&column))
         || table
             .generated_columns()

@@ -49,7 +49,7 @@ impl Transaction {
         Ok(rows)
     }
 
-    /// Adds whole rows to a table. No foreign key is checked.
+    /// Adds whole rows to a table. No foreign key is checked, and every unique key is, at once.
     pub async fn add_rows(
         &mut self,
         id: TableId,
@@ -58,6 +58,7 @@ impl Transaction {
     ) -> Result<()> {
         let mut writer = Writer::new(self, context);
         let table = writer.table(id)?;
+        writer.defers_nothing = true;
         writer
             .add(&table, rows.iter().map(|row| Edit::new(&table, None, row.clone())).collect())
             .await?;

@@ -102,7 +102,10 @@ impl Writer<'_> {
             loses_referent(catalog, table, edits) || table.foreign_keys.iter().any(lacks);
         let batch = || Batch { table: table.clone(), edits: edits.to_vec() };
         if self.transaction.before_chain.is_none() {
-            return if is_needed { Box::pin(self.run_rounds(vec![batch()])).await } else { Ok(()) };
+            if is_needed {
+                Box::pin(self.run_rounds(vec![batch()])).await?;
+            }
+            return self.transaction.check_new_duplicates().await;
         }
         // The events wait for the chain's end, so that they also see the rows of its later writes.
         if is_needed || !table.foreign_keys.is_empty() {
@@ -116,7 +119,10 @@ impl Writer<'_> {
     /// Has the events happen that a chain has put off.
     pub async fn settle_chain(&mut self) -> Result<()> {
         let Queue { batches, is_needed } = std::mem::take(&mut self.transaction.queue_of_chain);
-        if is_needed { self.run_rounds(batches).await } else { Ok(()) }
+        if is_needed {
+            self.run_rounds(batches).await?;
+        }
+        self.transaction.check_new_duplicates().await
     }
 
     async fn run_rounds(&mut self, mut batches: Vec<Batch>) -> Result<()> {

@@ -104,7 +104,7 @@ impl Parts {
             applied => applied?,
         }
         writer.keep(Written::default());
-        if part.tables_written().any(|written| written != table.id) {
+        if part.duplicates.may_exist || part.tables_written().any(|written| written != table.id) {
             return Ok(Part::Entangled);
         }
         part.tables().into_iter().for_each(|read| whole.assume_read(read));

@@ -63,13 +63,13 @@ impl Edit {
     /// The key that the row takes on among the rows that `index` covers.
     fn enters(&self, index: &Index) -> Result<Option<Key>> {
         let Some(new) = covered(index, &self.new)? else { return Ok(None) };
-        Ok(only_in(new, covered(index, &self.old)?, &index.columns))
+        Ok(key_only_in(new, covered(index, &self.old)?, index))
     }
 
     /// Whether the row gives up a key among the rows that `index` covers.
     fn leaves(&self, index: &Index) -> Result<bool> {
         let (old, new) = (covered(index, &self.old)?, covered(index, &self.new)?);
-        Ok(old.is_some_and(|old| only_in(old, new, &index.columns).is_some()))
+        Ok(old.is_some_and(|old| key_only_in(old, new, index).is_some()))
     }
 }
 
@@ -81,9 +81,21 @@ fn covered<'a>(index: &Index, row: &'a Option<Row>) -> Result<Option<&'a Row>> {
 }
 
 fn only_in(row: &Row, other: Option<&Row>, columns: &[usize]) -> Option<Key> {
-    let same = |other: &Row| columns.iter().all(|&c| row[c].sql_cmp(&other[c]).is_eq());
     let has_null = columns.iter().any(|&column| row[column].is_null());
-    (!has_null && !other.is_some_and(same)).then(|| row.key(columns))
+    if has_null { None } else { changed_key(row, other, columns) }
+}
+
+/// Likewise for the key of `index`, which may count a NULL as a value.
+fn key_only_in(row: &Row, other: Option<&Row>, index: &Index) -> Option<Key> {
+    match index.clauses.equates_nulls {
+        true => changed_key(row, other, &index.columns),
+        false => only_in(row, other, &index.columns),
+    }
+}
+
+fn changed_key(row: &Row, other: Option<&Row>, columns: &[usize]) -> Option<Key> {
+    let same = |other: &Row| columns.iter().all(|&c| row[c].sql_cmp(&other[c]).is_eq());
+    (!other.is_some_and(same)).then(|| row.key(columns))
 }
 
 /// What a key is fetched for.
@@ -98,6 +110,8 @@ pub(super) struct Writer<'a> {
     pub transaction: &'a mut Transaction,
     pub context: &'a Context<'a>,
     pub lease: Lease,
+    /// Whether even a deferrable unique constraint is checked at once.
+    pub defers_nothing: bool,
     /// The snapshot's rows for the keys fetched so far.
     fetched: HashMap<(IndexId, Key), Vec<Row>>,
     /// Those of them that were only needed for their presence.
@@ -118,7 +132,15 @@ impl<'a> Writer<'a> {
     pub fn new(transaction: &'a mut Transaction, context: &'a Context<'a>) -> Writer<'a> {
         let (lease, start) = (transaction.scope.shared.budget.lease(), transaction.savepoint());
         let (fetched, referents) = Default::default();
-        Writer { transaction, context, lease, fetched, referents, start: Some(start) }
+        Writer {
+            transaction,
+            context,
+            lease,
+            defers_nothing: false,
+            fetched,
+            referents,
+            start: Some(start),
+        }
     }
 
     pub fn keep(mut self, written: Written) -> Written {
@@ -173,7 +195,7 @@ impl<'a> Writer<'a> {
                 let is_taken = match edit.enters(index)? {
                     Some(key) => self.holder(index, &key).is_some(),
                     // A row that was taken out for one key left all of them free, and an earlier edit may have taken this.
-                    None if is_vacated && is_covered => only_in(new, None, &index.columns)
+                    None if is_vacated && is_covered => key_only_in(new, None, index)
                         .is_some_and(|key| self.own_holder(index, &key).is_some()),
                     None => false,
                 };
@@ -181,7 +203,10 @@ impl<'a> Writer<'a> {
                     // Another transaction may be about to give the key up.
                     let lock = KeyLock::new(index, new.key(&index.columns), LockStrength::KeyShare);
                     self.transaction.wanted_locks.waiting.push(lock);
-                    return Err(violation::duplicate(table, index, new));
+                    if !index.is_deferrable() || self.defers_nothing {
+                        return Err(violation::duplicate(table, index, new));
+                    }
+                    self.transaction.note_duplicate(index);
                 }
             }
             let current = if is_vacated { None } else { edit.old.as_ref() };
@@ -227,9 +252,9 @@ impl<'a> Writer<'a> {
         weir_types::check_stored_row(values.map(|(value, it)| (value, &it.missing, &it.ty)))
     }
 
-    /// The row that now has `key` in an exclusive index. Unless it has a NULL, it must have been fetched.
+    /// The row that now has `key` in an exclusive index. If the index constrains it, it must have been fetched.
     pub fn holder(&self, index: &Index, key: &Key) -> Option<Row> {
-        if key.has_null() {
+        if !index.constrains(key) {
             return None;
         }
         let scope = &self.transaction.scope;

@@ -10,6 +10,7 @@ use crate::function::{Builtin, lenient, strict};
 #[rustfmt::skip]
 pub(super) static TABLE: &[Builtin] = &[
     strict("entry for(T, T[], T[]) -> T", |a| ok(a.array(1).binary_search(&a.values[0]).ok().and_then(|at| a.array(2).get(at)).cloned())),
+    strict("privileges in(text[], T[], T[]) -> T[]", privileges),
     strict("name parts(text) -> text[]", name_parts),
     strict("numbered elements(T[]) -> T[]", |a| ok(a.array(0).iter().zip(1_i64..).map(|(x, n)| Value::Record([x.clone(), n.into()].into())).collect::<Vec<Value>>())),
     strict("vector subscripts(int2vector, int4) -> int4[]", |a| ok((0..a.array(0).len() as i64).filter(|_| a.int(1) == 1).map(Value::Int).collect::<Vec<_>>())),
@@ -18,6 +19,35 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("size name(int8) -> text", |a| ok(pretty_size(a.int(0)))),
     strict("size name(numeric) -> text", pretty_numeric_size),
 ];
+
+/// The rows of `aclexplode` for items such as `web=ar/weir`, given what each role's name and each letter stands for.
+fn privileges(a: Args) -> Result<Value> {
+    let meaning = |list: usize, key: &str| {
+        weir_types::fuel::count(a.array(list).len() as u64);
+        a.array(list).iter().find_map(|it| match it {
+            Value::Record(it) if it[0].as_str() == Some(key) => Some(it[1].clone()),
+            _ => None,
+        })
+    };
+    let items = a.array(0).iter().filter_map(|item| {
+        let (grantee, rest) = item.as_str()?.split_once('=')?;
+        let (letters, grantor) = rest.split_once('/')?;
+        Some(([grantor, grantee].map(|name| meaning(1, name).unwrap_or(0.into())), letters))
+    });
+    super::array::collect(items.flat_map(|([grantor, grantee], letters)| {
+        letters.chars().map(move |it| {
+            Value::Record(
+                [
+                    grantor.clone(),
+                    grantee.clone(),
+                    meaning(2, &it.to_string()).into(),
+                    false.into(),
+                ]
+                .into(),
+            )
+        })
+    }))
+}
 
 /// The identifiers in a qualified name, unquoted or folded.
 fn name_parts(a: Args) -> Result<Value> {
@@ -64,6 +94,10 @@ fn type_name(oid: i64, modifier: Option<i64>) -> Result<String> {
     let length = size.filter(|&size| size > 0);
     let name = match (ty.element().unwrap_or(&ty), modifier) {
         (Type::Varchar(_), _) => Type::Varchar(length).to_string(),
+        (Type::Bit(_), Some(..0)) => "\"bit\"".to_owned(),
+        (bits @ (Type::Bit(_) | Type::Varbit(_)), Some(length @ 0..)) => {
+            format!("{bits}({length})")
+        }
         (Type::Bpchar(_), Some(..0)) => "bpchar".to_owned(),
         (Type::Bpchar(_), _) => Type::Bpchar(length).to_string(),
         (Type::Numeric(_), _) => {

@@ -25,13 +25,13 @@ impl Ctype {
             || matches!(name, "substring" | "~" | "!~") && declaration.contains("(text, text)")
             || name.contains("~*")
             || name.contains("regexp_")
+            || declaration.contains("(citext")
     }
 
     pub(super) fn lower(self, c: char) -> char {
         match self {
             Self::Ascii => c.to_ascii_lowercase(),
-            // Only `İ` becomes two characters, and the second is its dot.
-            Self::Unicode => c.to_lowercase().next().unwrap_or(c),
+            Self::Unicode => weir_types::lower_case(c),
         }
     }
 

@@ -7,15 +7,20 @@
 
 mod array;
 mod assign;
+pub(crate) mod bits;
 mod calendar;
 mod catalog;
+mod citext;
 mod crypto;
 mod ctype;
 mod datetime;
 mod dimensions;
 mod dissection;
+mod hash;
+mod hstore;
 mod inet;
 mod json;
+mod json_layout;
 mod json_rows;
 mod json_text;
 mod lacking;
@@ -25,12 +30,14 @@ mod math;
 mod pattern;
 mod percentile;
 mod picture;
+mod range;
 mod record;
 mod regexp;
 mod string;
 mod template;
 mod trigram;
 mod uuid;
+mod whole;
 mod word_edges;
 mod zoned;
 
@@ -41,6 +48,7 @@ use crate::function::{Builtin, lenient, volatile};
 pub(crate) use ctype::Ctype;
 pub(crate) use datetime::wraps_around;
 pub(crate) use dimensions::{accumulate_arrays, as_lists};
+pub(crate) use hstore::pairs_in;
 pub use locks::LockFunction;
 pub(crate) use math::checked_float;
 pub use string::quote_ident;
@@ -67,12 +75,17 @@ pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
         GENERAL,
         array::TABLE,
         assign::TABLE,
+        bits::TABLE,
         catalog::TABLE,
+        citext::TABLE,
         crypto::TABLE,
         datetime::TABLE,
         dimensions::TABLE,
+        hash::TABLE,
+        hstore::TABLE,
         inet::TABLE,
         json::TABLE,
+        json_layout::TABLE,
         json_rows::TABLE,
         json_text::TABLE,
         lacking::TABLE,
@@ -84,9 +97,10 @@ pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
         string::TABLE,
         trigram::TABLE,
         uuid::TABLE,
+        whole::TABLE,
         zoned::TABLE,
     ];
-    tables.into_iter().flatten()
+    tables.into_iter().chain(range::TABLES).flatten()
 }
 
 /// The arguments of a call.
@@ -122,6 +136,13 @@ impl<'a> Args<'a> {
         interval -> Interval: Value::Interval(interval) => *interval;
         json -> &'a Json: Value::Json(json) => json;
         array -> &'a [Value]: Value::Array(elements) | Value::Record(elements) => elements;
+    }
+
+    /// Calls the function with this `signature`, under the same collation.
+    fn call(self, signature: &str, values: &[Value]) -> Result<Value> {
+        let function = crate::Function::known(signature);
+        let twin = (self.ctype == Ctype::Ascii).then(|| function.ascii()).flatten();
+        twin.unwrap_or(function).call(values, self.context)
     }
 
     fn first(self) -> Value {

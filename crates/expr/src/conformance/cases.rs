@@ -26,14 +26,21 @@ const ZONES: [&str; 7] = [
 const PROBE: &str = "
     create extension pgcrypto;
     create extension pg_trgm;
+    create extension citext;
+    create schema more;
+    create extension hstore schema more;
     create extension \"uuid-ossp\";
     create function probe(query text) returns text language plpgsql as $$
     declare answer text;
     begin
+        -- Where it can be seen, hstore makes some operators of jsonb ambiguous.
+        perform set_config('search_path', case when query ~ 'hstore|^[^(]| -> ' then 'public, more' else 'public' end, true);
         execute 'select pg_typeof(x) || '': '' || case when x is null then ''NULL'' else format(''%s'', x) end
                  from (select ' || query || ') t(x)' into answer;
         return answer;
-    exception when others then return sqlstate;
+    exception when others then
+        -- PostgreSQL 15 gives a malformed hstore no code. This is that of later releases.
+        return case when sqlerrm ~ '^(Syntax error near|Unexpected end of string)' then '42601' else sqlstate end;
     end $$";
 
 const REFUSED: &str = "0A000";
@@ -49,6 +56,7 @@ pub struct Operand {
 pub fn spelled(ty: &Type) -> String {
     match ty {
         Type::Bpchar(None) => "bpchar".to_owned(),
+        Type::Bit(None) => "\"bit\"".to_owned(),
         Type::Array(element) => spelled(element) + "[]",
         _ => ty.to_string(),
     }

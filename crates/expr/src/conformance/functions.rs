@@ -15,7 +15,8 @@ use crate::{CastContext, Context, Expr, Function, Resolver};
 
 /// The functions that only the binder calls, with what it knows of the catalog. The scripts in
 /// `crates/sql/tests/sql/answers` compare the statements that use them.
-const INTERNAL: [&str; 24] = [
+const INTERNAL: [&str; 25] = [
+    "privileges in",
     "with element",
     "with member",
     "bucket of",
@@ -48,7 +49,7 @@ fn functions() -> Vec<Function> {
         let name = function.name();
         let is_twin = name.starts_with("zoned ") || name.starts_with("ascii ");
         // The rows of `json_each` and its kin are records, which the binder gives a type.
-        !is_twin && !name.contains("_each") && name != "time rounded" && !INTERNAL.contains(&name)
+        !is_twin && !name.contains("each") && name != "time rounded" && !INTERNAL.contains(&name)
     };
     let mut all: Vec<_> = Function::all().filter(|f| !f.is_volatile() && is_named(f)).collect();
     all.sort_by_key(|function| format!("{function:?}"));
@@ -206,6 +207,9 @@ fn the_largest_numerics_do_not_panic() {
             let value = |index| match signature.param(index) {
                 Slot::Exactly(Type::Int4) => generator.pick(&[1, i32::MAX, i32::MIN]).into(),
                 Slot::Exactly(Type::Text) => "9.9".into(),
+                Slot::Exactly(ty @ Type::Range(_)) => {
+                    Value::parse_text(ty, "[1,9e131071]").unwrap()
+                }
                 _ => generator.pick(&extremes),
             };
             let _ = function.call(&(0..count).map(value).collect::<Vec<_>>(), &Context::default());

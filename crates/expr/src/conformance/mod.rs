@@ -32,7 +32,7 @@ fn column_types() -> Vec<Type> {
     types().into_iter().filter(|ty| !is_of_catalogs(ty)).chain(modified_types()).collect()
 }
 
-fn modified_types() -> [Type; 7] {
+fn modified_types() -> [Type; 9] {
     let interval =
         |fields, digits| Type::IntervalOf(IntervalModifier::new(fields, digits).unwrap());
     let numeric = |precision, scale| Type::Numeric(Some(Precision { precision, scale }));
@@ -42,6 +42,8 @@ fn modified_types() -> [Type; 7] {
         numeric(2, 4),
         Type::Varchar(Some(3)),
         Type::Bpchar(Some(3)),
+        Type::Bit(Some(3)),
+        Type::Varbit(Some(3)),
         interval(0x408, None),
         interval(0x7fff, Some(2)),
     ]

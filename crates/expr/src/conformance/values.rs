@@ -60,9 +60,12 @@ impl Generator {
             Type::Oid => self.word("0¦16¦23¦1043¦1700¦1184¦1007¦1042¦2147483648¦4294967295"),
             Type::Float4 | Type::Float8 => self.float(),
             Type::Numeric(_) => self.numeric(),
-            Type::Text | Type::Varchar(_) | Type::Bpchar(_) | Type::Name | Type::Unknown => {
-                self.text()
-            }
+            Type::Text
+            | Type::Varchar(_)
+            | Type::Bpchar(_)
+            | Type::Name
+            | Type::Citext
+            | Type::Unknown => self.text(),
             Type::Char => self.word("a¦Z¦1¦ ¦¦\\"),
             Type::Bytea if self.one_in(10) => {
                 format!("\\x{}", "a7".repeat(self.pick(&[56, 57, 114])))
@@ -74,6 +77,19 @@ impl Generator {
             Type::Interval | Type::IntervalOf(_) => self.interval(),
             Type::Inet | Type::Cidr => self.address(),
             Type::Json | Type::Jsonb => self.json(3),
+            Type::Hstore => self.list((0, 3), ", ", |g| {
+                let key = g.word(r#"a¦b¦ab¦1¦""¦"é""#);
+                key + &g.word("=>¦ => ") + &g.word(r#"1¦a¦NULL¦"null"¦""¦"x \"y\\"¦b\,c"#)
+            }),
+            Type::Bit(_) | Type::Varbit(_) => {
+                self.word("¦0¦1¦101¦011¦110¦b1001¦x1F¦xfedcba98¦X80000000000000ff¦110010011")
+            }
+            Type::Range(_) if self.one_in(10) => self.word("empty¦ EMPTY"),
+            Type::Range(of) => {
+                let bounds = self
+                    .list((2, 2), ",", |g| if g.one_in(6) { String::new() } else { g.value(of) });
+                format!("{}{bounds}{}", self.word("[¦("), self.word("]¦)"))
+            }
             Type::Array(element) => {
                 let element = |g: &mut Self| match g.one_in(8) {
                     true => "NULL".to_owned(),

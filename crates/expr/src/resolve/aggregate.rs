@@ -72,6 +72,9 @@ impl Resolver {
             ("string_agg", [Type::Bytea, _] | [_, Type::Bytea]) => {
                 return Err(Error::unsupported("string_agg of bytea"));
             }
+            ("bit_and" | "bit_or" | "bit_xor", [Type::Bit(_) | Type::Varbit(_)]) => {
+                return Err(Error::unsupported(format_args!("{name} of bit strings")));
+            }
             (_, [Type::Void | Type::Int2Vector, ..]) if name != "count" => {
                 return Err(Error::unsupported(format_args!("{name} of {}", types[0])));
             }
@@ -93,7 +96,16 @@ impl Resolver {
             ) => Type::Oid,
             (
                 AggregateFunction::Min | AggregateFunction::Max,
-                Type::Bool | Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb | Type::Record(_),
+                Type::Bool
+                | Type::Bytea
+                | Type::Uuid
+                | Type::Json
+                | Type::Jsonb
+                | Type::Record(_)
+                | Type::Hstore
+                | Type::Range(_)
+                | Type::Bit(_)
+                | Type::Varbit(_),
             ) => {
                 return Err(Miss::None.of_function(name, &types));
             }

@@ -117,6 +117,18 @@ impl Resolver {
             }
             return self.function("with element", args);
         }
+        if ty == Type::Hstore {
+            let [key] = &indexes[..] else {
+                return Err(Error::unsupported("a second subscript of an hstore"));
+            };
+            let key = self.cast(key.clone(), &Type::Text, CastContext::Assignment)?;
+            let pair = self.function(
+                "hstore",
+                vec![(Expr::Array(vec![key, part]), Type::array(Type::Text))],
+            )?;
+            let whole = Expr::Coalesce(vec![whole, Expr::literal(Json::Object(Vec::new()))]);
+            return self.operator("||", vec![(whole, ty), pair]);
+        }
         let empty = match indexes[0].1.is_integer() {
             true => Json::Array(Vec::new()),
             false => Json::Object(Vec::new()),
@@ -147,6 +159,10 @@ impl Resolver {
                     "#>",
                     vec![value, (folded(Expr::Array(vec![step])), Type::array(Type::Text))],
                 )
+            }
+            Type::Hstore => {
+                let key = self.cast(index, &Type::Text, CastContext::Assignment)?;
+                self.operator("->", vec![value, (key, Type::Text)])
             }
             Type::Int2Vector => {
                 let index = self.operator("+", vec![index, (Expr::literal(1), Type::Int4)])?;

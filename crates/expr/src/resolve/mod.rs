@@ -235,7 +235,9 @@ impl Resolver {
         };
         let Some(comparison) = Comparison::from_symbol(symbol) else {
             let name = format!("{symbol} {}", if all { "ALL" } else { "ANY" });
-            if Function::named(&name).next().is_none() {
+            if Function::named(&name).next().is_none()
+                || [&value.1, element].contains(&&Type::Citext)
+            {
                 let element = element.clone();
                 return self.each_element(symbol, all, value, (array, element));
             }
@@ -277,6 +279,9 @@ impl Resolver {
             }
             ("greatest" | "least", [_, ..]) => {
                 let (all, ty) = self.unify(&name.to_uppercase(), args)?;
+                if ty == Type::Hstore {
+                    return Err(Error::unsupported(format_args!("{name} of hstore")));
+                }
                 args = all.into_iter().map(|expr| (expr, ty.clone())).collect();
             }
             ("nullif", [value, other]) => return self.null_if(value.clone(), other.clone()),
@@ -308,7 +313,15 @@ impl Resolver {
             ("age", [_]) => {
                 args.insert(0, (self.today(), Type::Date));
             }
-            (_, [_]) if let Some(ty) = Type::from_name(name) => {
+            ("range_merge", [(_, Type::Unknown), (_, Type::Unknown)]) => return Err(undetermined()),
+            ("hstore", [(_, Type::Record(_))]) => {
+                return Err(Error::unsupported("hstore of a record"));
+            }
+            ("hstore", [(_, Type::Array(_))]) => {}
+            (_, [(_, from)])
+                if let Some(ty) = Type::from_name(name)
+                    && (ty != Type::Hstore || CastContext::required(from, &ty).is_some()) =>
+            {
                 return Ok((self.cast(args.remove(0), &ty, CastContext::Explicit)?, ty));
             }
             _ => {}
@@ -419,8 +432,7 @@ impl Resolver {
             _ => false,
         };
         if (0..args.len()).any(is_open) {
-            let message = "could not determine polymorphic type because input has type unknown";
-            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message));
+            return Err(undetermined());
         }
         let concrete = |slot: &Slot| match slot {
             Slot::Exactly(ty) => Ok(ty.clone()),
@@ -459,6 +471,11 @@ impl Resolver {
     }
 }
 
+fn undetermined() -> Error {
+    let message = "could not determine polymorphic type because input has type unknown";
+    Error::new(SqlState::DATATYPE_MISMATCH, message)
+}
+
 fn types_of(args: &[Typed]) -> Vec<Type> {
     args.iter().map(|(_, ty)| ty.base()).collect()
 }
@@ -484,6 +501,7 @@ fn compared_as(symbol: &str, left: &Type, right: &Type) -> Result<(Type, Type)> 
     let both = |ty: Type| Some((ty.clone(), ty));
     let types = match (&left, &right) {
         (Type::Json | Type::Void, _) | (_, Type::Json | Type::Void) => None,
+        (Type::Hstore, _) | (_, Type::Hstore) if !matches!(symbol, "=" | "<>") => None,
         _ if !left.has_equality() => {
             return Err(Error::unsupported(format_args!("comparing values of type {left}")));
         }
@@ -499,7 +517,9 @@ fn compared_as(symbol: &str, left: &Type, right: &Type) -> Result<(Type, Type)> 
         (Type::Bpchar(_), Type::Bpchar(_) | Type::Varchar(_) | Type::Unknown)
         | (Type::Varchar(_) | Type::Unknown, Type::Bpchar(_)) => both(Type::Bpchar(None)),
         (Type::Varchar(_), Type::Unknown) | (Type::Unknown, Type::Varchar(_)) => both(Type::Text),
-        _ if left.is_string() && right.is_string() => both(Type::Text),
+        (Type::Bit(_), Type::Varbit(_)) => both(Type::Varbit(None)),
+        (Type::Citext, Type::Citext) => both(Type::Citext),
+        _ if left.is_collatable() && right.is_collatable() => both(Type::Text),
         (Type::Array(a), Type::Array(b)) if !is_alike(a, b) => None,
         (Type::Array(a), Type::Int2Vector) | (Type::Int2Vector, Type::Array(a))
             if **a != Type::Int2 =>

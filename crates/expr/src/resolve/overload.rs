@@ -18,6 +18,8 @@ pub(super) enum Category {
     String,
     Moment,
     Network,
+    Bits,
+    Range,
     Array,
     Polymorphic,
     /// Types that PostgreSQL has not classified.
@@ -33,8 +35,10 @@ impl Category {
             Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => Self::Moment,
             Type::Inet | Type::Cidr => Self::Network,
             Type::Array(_) | Type::Int2Vector => Self::Array,
-            Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb => Self::Other,
-            _ if ty.is_string() && *ty != Type::Char => Self::String,
+            Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb | Type::Hstore => Self::Other,
+            Type::Bit(_) | Type::Varbit(_) => Self::Bits,
+            Type::Range(_) => Self::Range,
+            _ if ty.is_collatable() && *ty != Type::Char => Self::String,
             _ if number_rank(ty).is_some() => Self::Number,
             _ => Self::Alone(ty.oid()),
         }
@@ -59,6 +63,7 @@ fn is_preferred(ty: &Type) -> bool {
             | Type::Interval
             | Type::Bool
             | Type::Inet
+            | Type::Varbit(_)
     )
 }
 
@@ -92,7 +97,7 @@ pub(super) fn common_type<'a>(
 
 /// Whether PostgreSQL has a function or operator of this name and we have none, so that a user is
 /// told "not supported" rather than sent looking for a typing mistake. The names are those of
-/// its `pg_proc` and `pg_operator`, without the functions behind operators, indexes and type I/O.
+/// its `pg_proc` and `pg_operator`, with the extensions that we have.
 pub(super) fn is_absent(name: &str) -> bool {
     static ABSENT: LazyLock<HashSet<&str>> =
         LazyLock::new(|| include_str!("absent.txt").split_whitespace().collect());
@@ -161,9 +166,18 @@ pub(super) fn takes_arrays_as_they_are(signature: &Signature) -> bool {
 
 /// What `T` stands for in a call, or `None` if the arguments do not fit the signature.
 pub(super) fn element_type(signature: &Signature, types: &[Type]) -> Option<Type> {
+    // In PostgreSQL these take `anyrange` and `anyelement`: a typed range must tell which, and nothing is converted.
+    let is_range = |ty: &Type| matches!(ty, Type::Range(_));
+    let takes_range = signature.exact_types().any(is_range) && !signature.name.is_empty();
+    if takes_range && !types.iter().any(is_range) && types.iter().any(|ty| *ty != Type::Unknown) {
+        return None;
+    }
     let mut elements = Vec::new();
     for (index, ty) in types.iter().enumerate() {
         match (signature.param(index), ty) {
+            (Slot::Exactly(wanted), _) if takes_range && ty != wanted && *ty != Type::Unknown => {
+                return None;
+            }
             (Slot::Exactly(wanted), _) if !coerces(ty, wanted) => return None,
             (Slot::Element, _) => elements.push(ty),
             (Slot::Array, Type::Array(element))
@@ -200,6 +214,12 @@ pub(super) fn choose_operator(symbol: &str, types: &[Type]) -> Result<Function, 
     Ok(choose(candidates(), types)?.1)
 }
 
+/// Whether an overload takes no type of an extension, or else an argument has it. If not, it gives way to any
+/// other. So a call means the same whichever extensions there are.
+fn is_called_for(signature: &Signature, types: &[Type]) -> bool {
+    signature.exact_types().all(|ty| ty.extension().is_none() || types.contains(ty))
+}
+
 /// The candidate that suits arguments of these types best.
 pub(super) fn choose<'a, T>(
     candidates: impl Iterator<Item = (&'a Signature, T)>,
@@ -209,6 +229,7 @@ pub(super) fn choose<'a, T>(
         signature.takes(types.len()) && element_type(signature, types).is_some()
     };
     let mut left: Vec<_> = candidates.filter(|(signature, _)| fits(signature)).collect();
+    keep_best(&mut left, |signature| is_called_for(signature, types));
     let count = |signature: &Signature, test: &dyn Fn(&Type, &Type) -> bool| {
         let passes = |&(index, ty): &(usize, &Type)| matches!(signature.param(index), Slot::Exactly(to) if test(ty, to));
         types.iter().enumerate().filter(passes).count()

@@ -191,7 +191,7 @@ fn schema() -> Vec<Edit> {
         options: vec![],
         is_shadow: false,
         followed: None,
-        drops_at_commit: false,
+        on_commit: Default::default(),
         id: TABLE,
         name: "counters".into(),
         belongs: Default::default(),

@@ -72,6 +72,7 @@ static DEFINITIONS: &[Definition] = &[
     quiet("lc_collate", "C", Domain::Fixed),
     quiet("lc_ctype", "C.UTF-8", Domain::Fixed),
     quiet("lock_timeout", "0", Domain::Duration),
+    quiet("max_connections", "0", Domain::Fixed),
     quiet("max_identifier_length", "63", Domain::Fixed),
     quiet("max_index_keys", "32", Domain::Fixed),
     quiet("password_encryption", "scram-sha-256", Domain::Only(&[])),

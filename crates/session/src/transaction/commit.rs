@@ -56,6 +56,9 @@ impl Session {
         if self.executor().is_some_and(weir_exec::Transaction::has_deferred) {
             Box::pin(self.check_references(Due::AtCommit)).await?;
         }
+        if self.path().temporary.is_some() && self.has_written() {
+            Box::pin(self.delete_rows_at_commit()).await?;
+        }
         if self.path().temporary.is_some() && self.has_changed_catalog() {
             Box::pin(self.drop_tables_at_commit()).await?;
         }
@@ -86,6 +89,16 @@ impl Session {
             Box::pin(self.carry_out(actions, position)).await;
         }
         Ok(())
+    }
+
+    /// Deletes every row of `tables`, whatever the role may do.
+    pub(crate) async fn delete_all_rows(&mut self, tables: &[weir_types::TableId]) -> Result<()> {
+        let guard = self.guard.clone();
+        guard
+            .run(self.data().workspace.transaction.truncate(tables))
+            .await
+            .map(drop)
+            .map_err(expired)
     }
 
     /// Ends a transaction that has only taken locks or notified. Its client may have acted on those locks, and must learn if they were lost.

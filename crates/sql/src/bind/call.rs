@@ -24,7 +24,10 @@ use crate::symbol::{Symbol, innermost_level};
 use crate::viewpoint::qualified_name;
 
 /// Set-returning functions whose rows the resolver can compute as an array.
-const ARRAY_BACKED: [&str; 14] = [
+const ARRAY_BACKED: [&str; 17] = [
+    "each",
+    "skeys",
+    "svals",
     "json_array_elements",
     "json_array_elements_text",
     "json_each",
@@ -124,6 +127,7 @@ impl Binder<'_> {
         Resolver::refuse_if_absent(name)?;
         reject_aggregate_syntax(name, call)?;
         let args = by_position(name, call, self.arguments(call)?)?;
+        self.note_overload(call.location, &call.funcname, &args);
         self.built_in(name, args)
     }
 
@@ -200,6 +204,7 @@ impl Binder<'_> {
                 "count(*) must be used to call a parameterless aggregate function"
             );
         }
+        self.note_overload(call.location, &call.funcname, &operands);
         let written = operands.clone();
         let (mut aggregate, ty) = self.resolver.aggregate(name, operands)?;
         aggregate.distinct = call.agg_distinct;
@@ -295,6 +300,10 @@ impl Binder<'_> {
                 let pairs = internal("numbered elements(T[])", [args[0].0.clone()]);
                 return Ok(Some((Unnest, vec![pairs], Type::Numbered(element.clone()))));
             }
+            ("aclexplode", [_]) => {
+                let (rows, ty) = self.exploded_privileges(args[0].clone())?;
+                return Ok(Some((Unnest, vec![rows], ty)));
+            }
             ("pg_get_keywords", []) => {
                 let (rows, ty) = super::system::keywords();
                 return Ok(Some((Unnest, vec![rows], ty)));
@@ -309,7 +318,7 @@ impl Binder<'_> {
                 let element = ty.element().expect("its rows are an array").clone();
                 let (kind, ty) = match name {
                     "regexp_matches" => (Columns, ty),
-                    _ if name.contains("_each") => (
+                    _ if name.contains("each") => (
                         Unnest,
                         Type::Record(
                             [("key".into(), Type::Text), ("value".into(), element)].into(),
@@ -375,14 +384,10 @@ impl Binder<'_> {
                 let time = self.session()?.statement_time().map(Value::Timestamp);
                 (time.map_or(Expr::Now, Expr::Literal), Type::TimestampTz)
             }
-            ("pg_client_encoding" | "getdatabaseencoding", []) => {
-                (Expr::literal("UTF8"), Type::Name)
-            }
+            (_, []) if let Some(answer) = fixed_answer(name) => answer,
             ("pg_my_temp_schema", []) => {
                 (Expr::literal(self.viewpoint.temporary_schema().map_or(0, |it| it.0)), Type::Oid)
             }
-            // Every worker takes writes.
-            ("pg_is_in_recovery", []) => (Expr::FALSE, Type::Bool),
             ("pg_backend_pid", []) => (Expr::literal(self.session()?.process_id()), Type::Int4),
             ("current_database", []) => self.current_database()?,
             ("current_schema", []) => self.current_schema()?,
@@ -472,6 +477,22 @@ impl Binder<'_> {
             value => Ok(value),
         }
     }
+}
+
+/// A function of the server that has one answer in every session of Weir.
+fn fixed_answer(name: &str) -> Option<Typed> {
+    Some(match name {
+        "pg_client_encoding" | "getdatabaseencoding" => (Expr::literal("UTF8"), Type::Name),
+        "pg_trigger_depth" => (Expr::literal(0), Type::Int4),
+        // Every worker takes writes.
+        "pg_is_in_recovery" => (Expr::FALSE, Type::Bool),
+        "pg_last_xact_replay_timestamp" => (Expr::NULL, Type::TimestampTz),
+        "pg_is_wal_replay_paused" => {
+            let code = weir_types::SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
+            (Expr::Fail(Error::new(code, "recovery is not in progress")), Type::Bool)
+        }
+        _ => return None,
+    })
 }
 
 /// The direction that `by` asks for, on `column`.

@@ -39,7 +39,10 @@ impl Binder<'_> {
                     && later_rows.is_empty()
                     && let Some(query) = super::returning::as_query(node) =>
             {
-                let mut chain = self.chain(&query, &[])?;
+                (self.steps, self.steps_read) = Default::default();
+                let mut chain = self.chain(&query, &[]).map_err(|other| {
+                    if other.code.as_str().starts_with("42") { error } else { other }
+                })?;
                 if let Statement::Chain { kind, .. } = &mut chain {
                     *kind = ChainKind::Returning;
                 }
@@ -125,6 +128,29 @@ impl Binder<'_> {
         Ok(self.add_step(write, reads))
     }
 
+    /// Makes a step of each subquery in `expr` that takes nothing from the row.
+    pub(super) fn compute_first(&mut self, expr: &mut Expr) -> Result<()> {
+        if crate::symbol::as_deferred(expr).is_none() {
+            return expr.children_mut().try_for_each(|operand| self.compute_first(operand));
+        }
+        let parts = self.deferred_in(expr, |_| true);
+        if parts.iter().flat_map(|&part| &self.deferred[part].args).all(Expr::is_constant) {
+            let mut stage = super::deferred::Stage::new(Plan::unit());
+            let value = self.realize(&mut stage, expr.clone())?;
+            let query = self.finish(Rows::new(
+                stage.plan.project(vec![value]),
+                [("", weir_types::Type::Text)],
+            ))?;
+            let param = MAX_PARAMS + self.steps.iter().map(Step::width).sum::<usize>();
+            self.add_step(
+                Statement::Query { query, shared: Vec::new(), locking: false },
+                self.steps_read.clone(),
+            );
+            *expr = weir_expr::Resolver::field(Expr::Param(param), 0);
+        }
+        Ok(())
+    }
+
     /// Adds a step and takes it as read. Gives its rows, if it has any.
     pub(super) fn add_step(&mut self, statement: Statement, reads: Vec<usize>) -> Option<Rows> {
         let earlier: usize = self.steps.iter().map(Step::width).sum();
@@ -180,15 +206,21 @@ fn schedule(steps: Vec<Step>, first_param: usize) -> (Vec<Statement>, usize) {
 
 /// Visits the number of each parameter in `step` that stands for a returned column.
 fn visit_returned(step: &mut Statement, visit: &mut impl FnMut(&mut usize)) {
+    let mut within = |expr: &mut Expr| {
+        expr.visit_mut(&mut |node| {
+            if let Expr::Param(number @ MAX_PARAMS..) = node {
+                visit(number);
+            }
+        })
+    };
+    if let Statement::Insert(weir_plan::Insert { on_conflict: Some(clause), .. }) = step
+        && let weir_plan::ConflictAction::Update { row, filter } = &mut clause.action
+    {
+        row.iter_mut().chain(filter).for_each(&mut within);
+    }
     let mut plans = step.plans_mut();
     while let Some(plan) = plans.pop() {
-        for expr in plan.exprs_mut() {
-            expr.visit_mut(&mut |node| {
-                if let Expr::Param(number @ MAX_PARAMS..) = node {
-                    visit(number);
-                }
-            });
-        }
+        plan.exprs_mut().into_iter().for_each(&mut within);
         plans.extend(plan.children_mut());
     }
 }

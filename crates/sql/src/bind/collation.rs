@@ -39,7 +39,7 @@ impl Collation {
         match ty.element().unwrap_or(ty) {
             Type::Name => self.max(Collation::ImplicitC),
             Type::Record(_) if self.is_c() || self == Collation::OfField => Collation::OfField,
-            ty if ty.is_string() && self != Collation::OfField => self,
+            ty if ty.is_collatable() && self != Collation::OfField => self,
             _ => Collation::Default,
         }
     }
@@ -55,7 +55,7 @@ pub(crate) fn is_ascii(name: &[Node], ty: &Type) -> Result<bool> {
                 .with_hint("Strings compare by their bytes, as under collation \"C\"."));
         }
     };
-    if !ty.element().unwrap_or(ty).is_string() {
+    if !ty.element().unwrap_or(ty).is_collatable() {
         bail!(DATATYPE_MISMATCH, "collations are not supported by type {}", ty.base());
     }
     Ok(is_ascii)

@@ -1,8 +1,8 @@
 //! Statements that touch no rows: transaction control, settings, prepared statements and `EXPLAIN`.
 
 use pg_query::protobuf::{
-    DiscardMode, ExplainStmt, RangeVar, TransactionStmt, TransactionStmtKind, VacuumStmt,
-    VariableSetKind, VariableSetStmt,
+    DiscardMode, ExplainStmt, ObjectType, RangeVar, TransactionStmt, TransactionStmtKind,
+    VacuumStmt, VariableSetKind, VariableSetStmt,
 };
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, quote_ident};
@@ -14,7 +14,7 @@ use super::{Binder, type_name};
 use crate::ast::{self, bail, cast, refuse};
 use crate::system::objects::constraints;
 use crate::viewpoint::Viewpoint;
-use crate::{Isolation, Parsed, Statement, SubscriptionStatement, TransactionModes};
+use crate::{ExplainFormat, Isolation, Parsed, Statement, SubscriptionStatement, TransactionModes};
 
 /// The options that only `VACUUM` has, and that are on or off.
 const VACUUM_FLAGS: [&str; 8] = [
@@ -96,9 +96,28 @@ pub(super) fn bind(node: &NodeEnum, text: &str, viewpoint: &Viewpoint) -> Result
         NodeEnum::DeallocateStmt(deallocate) => {
             Statement::Deallocate((!deallocate.isall).then(|| deallocate.name.clone()))
         }
+        NodeEnum::DropStmt(drop)
+            if drop.missing_ok
+                && let Some(tag) = drop_of_absent(drop.remove_type()) =>
+        {
+            Statement::Nothing(tag)
+        }
         NodeEnum::CompositeTypeStmt(_) => return Err(Error::unsupported("a composite type")),
-        NodeEnum::CreateRangeStmt(_) => return Err(Error::unsupported("a range type")),
+        NodeEnum::CreateRangeStmt(_) => return Err(Error::unsupported("a range type of your own")),
         _ => return Err(Error::unsupported(command_name(text))),
+    })
+}
+
+/// The tag for dropping a kind of object that cannot exist in Weir.
+fn drop_of_absent(kind: ObjectType) -> Option<&'static str> {
+    Some(match kind {
+        ObjectType::ObjectAggregate => "DROP AGGREGATE",
+        ObjectType::ObjectPolicy => "DROP POLICY",
+        ObjectType::ObjectProcedure => "DROP PROCEDURE",
+        ObjectType::ObjectRule => "DROP RULE",
+        ObjectType::ObjectStatisticExt => "DROP STATISTICS",
+        ObjectType::ObjectTrigger => "DROP TRIGGER",
+        _ => return None,
     })
 }
 
@@ -239,12 +258,17 @@ impl Binder<'_> {
     }
 
     pub(super) fn explain(&mut self, explain: &ExplainStmt, parsed: &Parsed) -> Result<Statement> {
-        let mut analyzes = false;
+        let (mut analyzes, mut format) = (false, ExplainFormat::Text);
         for option in &explain.options {
             let option = cast!(option, DefElem);
-            // What is shown is the only form there is: text, with no costs.
+            // All that there is to show is always shown, and that includes no costs.
             let differs = match option.defname.as_str() {
+                "format" if ast::option_text(option)? == "json" => {
+                    format = ExplainFormat::Json;
+                    false
+                }
                 "format" => ast::option_text(option)? != "text",
+                "verbose" => ast::option_flag(option).map(|_| false)?,
                 "analyze" => {
                     analyzes = ast::option_flag(option)?;
                     false
@@ -255,11 +279,11 @@ impl Binder<'_> {
         }
         let subject = ast::node(ast::required(&explain.query)?)?;
         let statement = self.statement(subject, parsed)?;
-        refuse(matches!(statement, Statement::Execute { .. }), "EXPLAIN EXECUTE")?;
+
         let is_query = matches!(statement, Statement::Query { .. });
         refuse(analyzes && !is_query, "EXPLAIN ANALYZE of anything but a plain query")?;
         let analyzed = analyzes.then(|| Parsed::new(subject.clone(), parsed.text()));
-        Ok(Statement::Explain(Box::new(statement), analyzed))
+        Ok(Statement::Explain(Box::new(statement), analyzed, format))
     }
 }
 

@@ -68,6 +68,7 @@ impl Binder<'_> {
             let column = &table.columns[number];
             row[number] = column.rounded(Expr::Column(fields.len()));
             fields.push(OutputColumn {
+                source: Default::default(),
                 name: column.name.clone(),
                 ty: column.ty.refreshed(&self.resolver.enums.current),
                 is_ascii: column.is_ascii,

@@ -31,7 +31,7 @@ impl<'a> Binder<'a> {
     pub(super) fn enum_named(&self, name: &[&str]) -> Option<&'a Arc<Enum>> {
         let Some(vocabulary) = self.vocabulary else { return self.viewpoint.enum_named(name) };
         if matches!(*name, ["pg_catalog", _])
-            || matches!(*name, [word] if Type::from_name(word).is_some())
+            || matches!(*name, [word] if Type::from_name(word).is_some_and(|it| it.extension().is_none()))
         {
             return None;
         }
@@ -45,15 +45,18 @@ impl<'a> Binder<'a> {
     /// Whether a `regtype` may stand for a type that only the catalog can name.
     pub(super) fn has_own_types(&self) -> bool {
         self.environment.is_some()
-            && (!self.resolver.enums.current.is_empty() || self.catalog.domains().next().is_some())
+            && (!self.resolver.enums.current.is_empty()
+                || self.catalog.domains().next().is_some()
+                || self.viewpoint.extension_types().next().is_some())
     }
 
     /// The name of the type with this `oid`. That of a built-in one is `otherwise`.
     pub(super) fn name_of_type(&mut self, oid: Expr, otherwise: Expr) -> Result<Expr> {
-        let names = self.viewpoint.enums().flat_map(|of| {
-            let name = self.viewpoint.type_name(&of.ty());
-            [(of.id.array_oid(), format!("{name}[]")), (of.id.0, name)]
-        });
+        let types =
+            self.viewpoint.enums().map(|of| of.ty()).chain(self.viewpoint.extension_types());
+        let names = types
+            .flat_map(|ty| [Type::array(ty.clone()), ty])
+            .map(|ty| (ty.oid(), self.viewpoint.type_name(&ty)));
         let names = names
             .chain(self.viewpoint.domains().map(|it| (it.id.0, self.viewpoint.domain_name(it))));
         let name = Expr::Coalesce(vec![search(oid, names), otherwise]);
@@ -72,6 +75,9 @@ impl<'a> Binder<'a> {
             add(of.id.0, place, of.name.clone());
             add(of.id.array_oid(), place, format!("{}[]", of.name));
             add(of.id.array_oid(), place, format!("_{}", of.name));
+        }
+        for ty in self.viewpoint.extension_types() {
+            add(ty.oid(), (self.viewpoint.schema_of_type(&ty), false), ty.name().to_owned());
         }
         for it in self.viewpoint.domains() {
             add(

@@ -19,6 +19,14 @@ pub(super) const MAX_PARAMS: usize = 65535;
 /// Subscripts are a list in the syntax, but nest in an expression.
 pub(super) const MAX_SUBSCRIPTS: usize = 16;
 
+/// What a part of an expression is, for an error that is found only once its whole clause is bound.
+#[derive(PartialEq)]
+pub(super) enum Mention {
+    Column(weir_types::Text),
+    Aggregate,
+    Window,
+}
+
 impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Typed> {
         self.operand(|binder| binder.bare_expr(node).map_err(|error| binder.blame(node, error)))
@@ -27,6 +35,38 @@ impl Binder<'_> {
     /// Reports `error` at `node`, unless it has a place already.
     pub(super) fn blame(&self, node: &Node, error: Error) -> Error {
         self.mark(position::location(node, &error), error)
+    }
+
+    /// Reports `error` at the start of `node`, unless it has a place already.
+    pub(super) fn mark_at(&self, node: Option<&Node>, error: Error) -> Error {
+        self.mark(position::start(node), error)
+    }
+
+    /// Reports an error about groups or windows at its cause, which is among the places from `first` on.
+    pub(super) fn mark_misplaced(&self, first: usize, error: Error) -> Error {
+        let is_cause = |(mention, _): &&(Mention, i32)| match (mention, error.code) {
+            (Mention::Column(name), SqlState::GROUPING_ERROR) => {
+                error.message.contains(&format!(".{name}\""))
+            }
+            (Mention::Aggregate, SqlState::GROUPING_ERROR) => {
+                error.message.starts_with("aggregate")
+            }
+            (_, code) => *mention == Mention::Window && code == SqlState::WINDOWING_ERROR,
+        };
+        let place = self.places.iter().skip(first).find(is_cause).map_or(-1, |(_, at)| *at);
+        self.mark(place, error)
+    }
+
+    fn call_with_place(&mut self, call: &pg_query::protobuf::FuncCall) -> Result<Typed> {
+        let first = self.places.len();
+        let value = self.call(call).map_err(|error| self.mark_misplaced(first, error))?;
+        if call.over.is_some() {
+            self.places.push((Mention::Window, call.location));
+        } else if ast::builtin_name(&call.funcname).is_ok_and(Resolver::is_aggregate) {
+            self.places.truncate(first);
+            self.places.push((Mention::Aggregate, call.location));
+        }
+        Ok(value)
     }
 
     /// The text of a definition that the catalog has kept is not the client's, so it has no places.
@@ -47,7 +87,7 @@ impl Binder<'_> {
             NodeEnum::TypeCast(cast) => self.type_cast(cast),
             NodeEnum::CollateClause(collate) => self.collate(collate),
             NodeEnum::CaseExpr(case) => self.case(case),
-            NodeEnum::FuncCall(call) => self.call(call),
+            NodeEnum::FuncCall(call) => self.call_with_place(call),
             NodeEnum::SqlvalueFunction(function) => {
                 self.of_session(|it| it.keyword_function(function))
             }
@@ -119,10 +159,16 @@ impl Binder<'_> {
         self.resolver.function(name, args)
     }
 
-    fn column_reference(&self, reference: &ColumnRef) -> Result<Typed> {
+    fn column_reference(&mut self, reference: &ColumnRef) -> Result<Typed> {
         match star_qualifier(reference) {
             Some(qualifier) => self.relation_as_value(&ast::names(qualifier)?),
-            None => self.column(&ast::names(&reference.fields)?),
+            None => {
+                let parts = ast::names(&reference.fields)?;
+                self.places.extend(
+                    parts.last().map(|&name| (Mention::Column(name.into()), reference.location)),
+                );
+                self.column(&parts)
+            }
         }
     }
 
@@ -302,6 +348,9 @@ fn literal(constant: &AConst) -> Result<Typed> {
         Some(a_const::Val::Fval(number)) => Resolver::number(&number.fval.replace('_', ""))?,
         Some(a_const::Val::Boolval(boolean)) => (Expr::literal(boolean.boolval), Type::Bool),
         Some(a_const::Val::Sval(string)) => (Expr::literal(string.sval.as_str()), Type::Unknown),
-        Some(a_const::Val::Bsval(_)) => return Err(Error::unsupported("a bit string")),
+        Some(a_const::Val::Bsval(bits)) => (
+            Expr::Literal(weir_types::Value::parse_text(&Type::Bit(None), &bits.bsval)?),
+            Type::Bit(None),
+        ),
     })
 }

@@ -175,8 +175,8 @@ impl<'a> Binder<'a> {
             return Ok(source);
         }
         let name = &self.headings.of(node).to_owned();
-        if name == "pg_options_to_table" {
-            let rows = self.query(&super::system::options_query(node)?)?;
+        if let Some(query) = super::system::query_for(name, node) {
+            let rows = self.query(&query?)?;
             return Source::of_rows(rows, name, item.alias.as_ref());
         }
         let mut are_ascii = Vec::new();

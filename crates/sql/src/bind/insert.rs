@@ -18,25 +18,28 @@ use super::update::{check_draws, read_draws_with};
 use super::{Binder, Text};
 use crate::algebra::columns;
 use crate::ast::{bail, cast, refuse};
+use crate::position;
 
 /// The columns that an `INSERT` gives values for.
 struct Destination<'a> {
     table: &'a Table,
     columns: Vec<usize>,
-    /// Whether the statement listed them. If not, it may give values for only the first few.
-    listed: bool,
+    /// Their list in the statement. Without one, it may give values for only the first few.
+    listed: &'a [Node],
     overriding: OverridingKind,
 }
 
 impl Destination<'_> {
-    fn check_count(&self, values: usize) -> Result<()> {
-        if values > self.columns.len() {
-            bail!(SYNTAX_ERROR, "INSERT has more expressions than target columns");
-        }
-        if self.listed && values < self.columns.len() {
-            bail!(SYNTAX_ERROR, "INSERT has more target columns than expressions");
-        }
-        Ok(())
+    /// Fails unless there are as many `values` as columns. `items` are their expressions.
+    fn check_count(&self, values: usize, items: &[Node]) -> Result<()> {
+        let (message, excess) = match self.listed.get(values) {
+            _ if values > self.columns.len() => {
+                ("INSERT has more expressions than target columns", items.get(self.columns.len()))
+            }
+            Some(column) => ("INSERT has more target columns than expressions", Some(column)),
+            None => return Ok(()),
+        };
+        Err(position::mark(Error::new(SqlState::SYNTAX_ERROR, message), position::start(excess)))
     }
 
     /// Puts a value that the statement gave into `row`, as the column's identity allows.
@@ -77,9 +80,19 @@ impl Binder<'_> {
             Some(select) => match cast!(select, SelectStmt) {
                 values if is_plain_values(values) => {
                     let rows = &values.values_lists;
-                    self.within(Scope::default(), |binder| {
-                        binder.given_rows(&destination, rows, later_rows)
-                    })?
+                    match self.within(Scope::default(), |it| {
+                        it.given_rows(&destination, rows, later_rows)
+                    }) {
+                        // PostgreSQL takes a single row for a select list.
+                        Err(error)
+                            if rows.len() == 1
+                                && error.message
+                                    == "set-returning functions are not allowed in VALUES" =>
+                        {
+                            self.selected_row(&destination, &cast!(rows[0], List).items)?
+                        }
+                        given => given?,
+                    }
                 }
                 select => self.selected_rows(&destination, select)?,
             },
@@ -87,7 +100,10 @@ impl Binder<'_> {
         let alias = insert.relation.as_ref().and_then(|relation| relation.alias.as_ref());
         let scope = Scope::of(self.table_relation(table).aliased(alias)?);
         let on_conflict = insert.on_conflict_clause.as_deref();
-        let on_conflict = on_conflict.map(|clause| self.on_conflict(table, &scope, clause));
+        let on_conflict = on_conflict.map(|clause| {
+            self.on_conflict(table, &scope, clause)
+                .map_err(|error| self.mark(clause.location, error))
+        });
         let on_conflict = on_conflict.transpose()?;
         // Applications tell by this whether an upsert has updated. It is zero if it has inserted.
         let (mut scope, width) = (scope, table.columns.len());
@@ -111,7 +127,7 @@ impl Binder<'_> {
     fn destination<'t>(
         &self,
         table: &'t Table,
-        list: &[Node],
+        list: &'t [Node],
         overriding: OverridingKind,
     ) -> Result<Destination<'t>> {
         let mut names = Vec::new();
@@ -122,8 +138,14 @@ impl Binder<'_> {
                 .map_err(|error| self.mark(column.location, error))?;
             names.push(column.name.as_str());
         }
-        let columns = self.listed_columns(table, &names)?;
-        Ok(Destination { table, columns, listed: !names.is_empty(), overriding })
+        let repeated = || {
+            (0..names.len())
+                .find(|&at| names[..at].contains(&names[at]))
+                .and_then(|at| list.get(at))
+        };
+        let columns =
+            self.listed_columns(table, &names).map_err(|error| self.mark_at(repeated(), error))?;
+        Ok(Destination { table, columns, listed: list, overriding })
     }
 
     /// The whole row that a clause of a `MERGE` inserts.
@@ -133,7 +155,7 @@ impl Binder<'_> {
         clause: &MergeWhenClause,
     ) -> Result<Vec<Expr>> {
         let destination = self.destination(table, &clause.target_list, clause.r#override())?;
-        destination.check_count(clause.values.len())?;
+        destination.check_count(clause.values.len(), &clause.values)?;
         self.given_row(&destination, &clause.values, clause.values.len())
     }
 
@@ -145,7 +167,10 @@ impl Binder<'_> {
     ) -> Result<Vec<Expr>> {
         let table = destination.table;
         if items.len() != length {
-            bail!(SYNTAX_ERROR, "VALUES lists must all be the same length");
+            return Err(self.mark_at(
+                items.first(),
+                Error::new(SqlState::SYNTAX_ERROR, "VALUES lists must all be the same length"),
+            ));
         }
         // Defaults take memory that the length of the text does not account for.
         self.budget.charge((table.columns.len() - length) / 4)?;
@@ -169,7 +194,7 @@ impl Binder<'_> {
         later: &[Arc<str>],
     ) -> Result<Plan> {
         let length = cast!(lists[0], List).items.len();
-        destination.check_count(length)?;
+        destination.check_count(length, &cast!(lists[0], List).items)?;
         let rows =
             lists.iter().map(|list| self.given_row(destination, &cast!(list, List).items, length));
         let mut rows = rows.collect::<Result<Vec<_>>>()?;
@@ -199,13 +224,37 @@ impl Binder<'_> {
         }
     }
 
+    fn selected_row(&mut self, destination: &Destination, items: &[Node]) -> Result<Plan> {
+        let given = destination.columns.iter().zip(items).filter(|(_, item)| !is_default(item));
+        let target = |item: &Node| {
+            let target = pg_query::protobuf::ResTarget {
+                val: Some(Box::new(item.clone())),
+                ..Default::default()
+            };
+            Node { node: Some(NodeEnum::ResTarget(Box::new(target))) }
+        };
+        let (columns, target_list) = given.map(|(&column, item)| (column, target(item))).unzip();
+        self.selected_rows(
+            &Destination { columns, ..*destination },
+            &SelectStmt {
+                target_list,
+                op: pg_query::protobuf::SetOperation::SetopNone.into(),
+                ..Default::default()
+            },
+        )
+    }
+
     fn selected_rows(&mut self, destination: &Destination, select: &SelectStmt) -> Result<Plan> {
         let rows = self.query(select)?;
         let length = rows.columns.len();
-        destination.check_count(length)?;
+        destination.check_count(length, &select.target_list)?;
         let mut row = self.defaults(destination.table)?;
-        for (value, &column) in rows.values().into_iter().zip(&destination.columns) {
-            let value = self.assign(value, &destination.table.columns[column])?;
+        for (at, (value, &column)) in
+            rows.values().into_iter().zip(&destination.columns).enumerate()
+        {
+            let value = self
+                .assign(value, &destination.table.columns[column])
+                .map_err(|error| self.mark_at(select.target_list.get(at), error))?;
             destination.set(&mut row, column, value)?;
         }
         // The order shows in the values of a serial column, in `RETURNING`, and in which row conflicts.
@@ -218,7 +267,16 @@ impl Binder<'_> {
         scope: &Scope,
         clause: &OnConflictClause,
     ) -> Result<OnConflict> {
-        let arbiters = self.arbiters(table, clause.infer.as_deref())?;
+        let place = clause.infer.as_ref().map_or(clause.location, |it| it.location);
+        let arbiters = self
+            .arbiters(table, clause.infer.as_deref())
+            .map_err(|error| self.mark(place, error))?;
+        if arbiters.iter().filter_map(|&id| self.catalog.index(id)).any(|it| it.is_deferrable()) {
+            bail!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters"
+            );
+        }
         if clause.action() == OnConflictAction::OnconflictNothing {
             return Ok(OnConflict { arbiters, action: ConflictAction::Nothing });
         }
@@ -231,11 +289,13 @@ impl Binder<'_> {
         let excluded = Relation { name: "excluded".to_owned(), ..Relation::of_table(table) };
         let scope = scope.clone().merged(Scope::of(excluded).shifted(table.columns.len()))?;
         self.within(scope, |binder| {
-            let row = binder.assignments(table, &clause.target_list)?;
+            let mut row = binder.assignments(table, &clause.target_list)?;
             let filter = clause.where_clause.as_deref();
-            let filter = filter.map(|node| binder.condition(node, "WHERE")).transpose()?;
-            for expr in row.iter().chain(&filter) {
-                binder.require_simple(expr, "ON CONFLICT")?;
+            let mut filter = filter.map(|node| binder.condition(node, "WHERE")).transpose()?;
+            for expr in row.iter_mut().chain(&mut filter) {
+                binder.require_per_row(expr, "ON CONFLICT")?;
+                binder.compute_first(expr)?;
+                refuse(binder.has(expr, |_| true), "a correlated subquery in ON CONFLICT")?;
             }
             Ok(OnConflict { arbiters, action: ConflictAction::Update { row, filter } })
         })
@@ -246,7 +306,8 @@ impl Binder<'_> {
             self.catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
         let Some(infer) = infer else { return Ok(unique.map(|index| index.id).collect()) };
         if !infer.conname.is_empty() {
-            let Some(index) = unique.find(|index| index.unique && index.name == infer.conname)
+            let Some(index) =
+                unique.find(|index| index.partial.is_none() && index.name == infer.conname)
             else {
                 let (name, table) = (&infer.conname, &table.name);
                 bail!(

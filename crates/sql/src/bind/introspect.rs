@@ -120,7 +120,16 @@ impl Binder<'_> {
                 1,
             ) => (&[Oid], Text),
             ("oidvectortypes", 1) => (&[Type::Int2Vector], Text),
-            ("pg_database_size", 1) => (&[Text], Int8),
+            ("pg_database_size" | "pg_tablespace_size", 1) => (&[Text], Int8),
+            ("pg_relation_size", 2) => (&[Type::RegClass, Text], Int8),
+            ("pg_stat_get_live_tuples" | "pg_stat_get_dead_tuples", 1) => (&[Oid], Int8),
+            ("pg_relation_is_updatable", 2) => (&[Type::RegClass, Bool], Int4),
+            ("pg_column_is_updatable", 3) => (&[Type::RegClass, Type::Int2, Bool], Bool),
+            // Nothing can be granted on a column alone.
+            ("has_column_privilege", count @ (3 | 4)) => {
+                let args = [&args[..count - 2], &args[count - 1..]].concat();
+                return self.privilege_function("has_table_privilege", &args).map(Some);
+            }
             (_, 1 | 2) if OF_NOTHING.contains(&name) => (&[Oid, Text], Text),
             _ => return Ok(None),
         };
@@ -213,7 +222,7 @@ impl Binder<'_> {
                 first,
                 all.iter().map(|r| (r.oid, viewpoint.is_visible(r.belongs.schema, r.name))),
             ),
-            "pg_relation_is_publishable" => Expr::FALSE,
+
             "pg_is_other_temp_schema" => {
                 let others = schema_ids(viewpoint).filter(|&it| viewpoint.is_others_temporary(it));
                 !search(first, others.map(|it| (it.0, true))).is_null()
@@ -252,9 +261,48 @@ impl Binder<'_> {
                 viewpoint.routines().map(|it| (it.id.0, viewpoint.is_routine_visible(it))),
             ),
             _ if name.ends_with("_is_visible") => Expr::TRUE,
+            "pg_relation_is_publishable" => Expr::FALSE,
+            _ if name.ends_with("_is_updatable") => {
+                /// The bits for `UPDATE`, `INSERT` and `DELETE`.
+                const ALL_WRITES: i32 = 28;
+                let is_table = !search(
+                    first,
+                    crate::system::objects::tables(viewpoint).map(|it| (it.id.0, true)),
+                )
+                .is_null();
+                if name == "pg_column_is_updatable" {
+                    is_table
+                } else {
+                    Expr::when(is_table, Expr::literal(ALL_WRITES), Expr::literal(0))
+                }
+            }
             // No one node knows a table's size.
             _ => Expr::NULL,
         }
+    }
+
+    /// The rows of `aclexplode(list)` as an array, and the type of each.
+    pub(super) fn exploded_privileges(&mut self, list: Typed) -> Result<Typed> {
+        self.may_introspect("aclexplode")?;
+        let list = self.cast(list, &Type::array(Type::Text), CastContext::Implicit)?;
+        let entry = |key: Value, value: Value| Value::Record([key, value].into());
+        let roles = access::role_ids(&self.viewpoint)
+            .map(|id| entry(access::listed_name(&self.viewpoint, id).into(), id.0.into()));
+        let all =
+            [Privilege::ON_RELATIONS, Privilege::ON_SCHEMAS, Privilege::ON_DATABASES].concat();
+        let letters = all.iter().map(|it| {
+            entry(it.spelling().1.to_string().into(), it.spelling().0.to_uppercase().into())
+        });
+        let known = [Vec::from_iter(roles), letters.collect()].map(Expr::literal);
+        let fields = [
+            ("grantor", Type::Oid),
+            ("grantee", Type::Oid),
+            ("privilege_type", Type::Text),
+            ("is_grantable", Type::Bool),
+        ];
+        let rows = internal("privileges in(text[], T[], T[])", [&[list][..], &known].concat());
+        self.budget.charge_made(&rows)?;
+        Ok((rows, Type::Record(fields.map(|(name, ty)| (name.to_owned(), ty)).into())))
     }
 
     /// `has_table_privilege` and its kin, which take a role or none, an object, and a list of privileges.

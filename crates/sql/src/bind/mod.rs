@@ -41,6 +41,7 @@ mod scope;
 mod select;
 mod session;
 mod share;
+mod sources;
 mod spread;
 mod subquery;
 mod system;
@@ -173,6 +174,7 @@ pub fn bind(
         bail!(INDETERMINATE_DATATYPE, "could not determine data type of parameter ${}", open + 1);
     }
     routine::check_volatile_reads(&statement, &binder.volatile_reads, catalog)?;
+    sources::trace(&mut statement, catalog);
     let uses = binder.all_uses();
     let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
     let needs = Needs::of(&statement, &uses);
@@ -250,6 +252,8 @@ struct Binder<'a> {
     /// Whether its last limit may keep other rows than it would if it were.
     has_left_ties: bool,
     reads_settings: bool,
+    /// Where the clauses that are being bound have named columns outside any aggregate, and have called aggregates and window functions.
+    places: Vec<(expr::Mention, i32)>,
 }
 
 impl<'a> Binder<'a> {
@@ -292,6 +296,7 @@ impl<'a> Binder<'a> {
             breaks_ties: false,
             has_left_ties: false,
             reads_settings: false,
+            places: Vec::new(),
         }
     }
 

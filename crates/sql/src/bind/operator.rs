@@ -32,6 +32,7 @@ impl Binder<'_> {
                 if symbol == "||" && operands.iter().all(|(_, ty)| ty.element().is_none()) {
                     operands = self.as_printed(operands)?;
                 }
+                self.note_overload(operation.location, &operation.name, &operands);
                 return self.resolver.operator(symbol, operands);
             }
             AexprNullif => {
@@ -40,6 +41,8 @@ impl Binder<'_> {
             }
             kind @ (AexprOpAny | AexprOpAll) => {
                 let (value, array) = (self.expr(left)?, self.expr(right)?);
+                let element = (Expr::NULL, array.1.element().cloned().unwrap_or(Type::Unknown));
+                self.note_overload(operation.location, &operation.name, [&value, &element]);
                 self.resolver.quantified(symbol, kind == AexprOpAll, value, array)?
             }
             AexprNotDistinct => self.not_distinct(left, right)?,

@@ -184,6 +184,7 @@ impl Binder<'_> {
         let order = Order::new(order, Origin::Clause).through(&mut exprs).all();
         let (plan, columns) = (plan.project(exprs), outputs);
         let columns = columns.into_iter().map(|Output { name, ty, is_ascii, .. }| OutputColumn {
+            source: Default::default(),
             name,
             ty,
             is_ascii,
@@ -210,13 +211,20 @@ impl Binder<'_> {
         };
         let mut left = self.query(ast::required(&select.larg)?)?;
         let (mut right, recursion) = self.second_term(select, &mut left)?;
-        let width = left.columns.len();
+        let (width, items) = (left.columns.len(), &ast::required(&select.rarg)?.target_list);
         if right.columns.len() != width {
-            bail!(SYNTAX_ERROR, "each {construct} query must have the same number of columns");
+            let message = format!("each {construct} query must have the same number of columns");
+            return Err(self.mark_at(
+                items.first(),
+                weir_types::Error::new(weir_types::SqlState::SYNTAX_ERROR, message),
+            ));
         }
         let (mut of_left, mut of_right, mut types) = (Vec::new(), Vec::new(), Vec::new());
         for (a, b) in left.values().into_iter().zip(right.values()) {
-            let (mut both, ty) = self.resolver.unify(construct, vec![a, b])?;
+            let (mut both, ty) = self
+                .resolver
+                .unify(construct, vec![a, b])
+                .map_err(|error| self.mark_at(items.get(types.len()), error))?;
             of_right.extend(both.pop());
             of_left.extend(both.pop());
             if kind.is_some() || !select.all {
@@ -384,7 +392,8 @@ impl Binder<'_> {
         let value = self.within(Scope::default(), |binder| binder.expr(node))?;
         self.require_simple(&value.0, clause)?;
         refuse(value.0.is_volatile(), &format!("a volatile function in {clause}"))?;
-        let count = self.as_row_count(value, clause)?;
+        let count =
+            self.as_row_count(value, clause).map_err(|error| self.mark_at(Some(node), error))?;
         let idle = count == Expr::NULL || clause == "OFFSET" && count == Expr::literal(0);
         Ok((!idle).then_some(count))
     }

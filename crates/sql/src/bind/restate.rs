@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use pg_query::protobuf::{RangeVar, ScanToken, Token};
 use pg_query::{Node, NodeEnum};
-use weir_expr::{CastContext, Expr, Resolver, quote_ident};
+use weir_expr::{CastContext, Expr, Resolver, Typed, quote_ident};
 use weir_plan::{Definition, Names, Object, ObjectId, Query, Routine, View};
 use weir_types::datetime::Zone;
 use weir_types::{Result, Type, Value, fuel};
@@ -40,6 +40,8 @@ pub(super) enum Site {
     Relation(RangeVar, ObjectId),
     /// A `*` with so many names before it, and the list that it stands for.
     Star(usize, String),
+    /// A function or an operator without a schema, and the extension whose version of it is meant.
+    Overload(String, &'static str),
 }
 
 /// Ways to give a relation the columns that it had, from the tidiest.
@@ -58,6 +60,21 @@ impl Binder<'_> {
     pub(super) fn note_relation(&mut self, item: &RangeVar, id: ObjectId) {
         if let Some(sites) = &mut self.sites {
             sites.insert(item.location, Site::Relation(item.clone(), id));
+        }
+    }
+
+    pub(super) fn note_overload<'t>(
+        &mut self,
+        location: i32,
+        name: &[Node],
+        operands: impl IntoIterator<Item = &'t Typed>,
+    ) {
+        if let Some(sites) = &mut self.sites
+            && let Ok([name]) = crate::ast::names(name).as_deref()
+            && let Some(extension) =
+                crate::extension::of_overload(name, operands.into_iter().map(|(_, ty)| ty))
+        {
+            sites.insert(location, Site::Overload(name.to_string(), extension));
         }
     }
 
@@ -116,7 +133,9 @@ fn restate_query(
     };
     let meaning = |text: Text| whole(text).map(|bound: ViewQuery| bound.query);
     let styles = [Style::AsItIs, Style::Expanded, Style::Aliased, Style::Selected];
-    let sql = styles.into_iter().find_map(|style| {
+    // An operator with a schema has another precedence, so the text may not hold with those.
+    let mut attempts = [true, false].into_iter().flat_map(|it| styles.map(|style| (style, it)));
+    let sql = attempts.find_map(|(style, qualifies)| {
         let mut edits = Edits::of(definition, viewpoint)?;
         if !definition.inlined.is_empty() {
             edits.keep_headings()?;
@@ -128,7 +147,14 @@ fn restate_query(
                 Site::Star(names, list) if matches!(style, Style::Expanded | Style::Aliased) => {
                     edits.replace(at..at + 2 * names + 1, list.clone());
                 }
-                Site::Star(..) => {}
+                Site::Overload(name, extension) if qualifies => {
+                    let full = viewpoint.overload_name(name, Some(extension));
+                    if full != *name {
+                        let words = 1 + usize::from(edits.word(at).eq_ignore_ascii_case("not"));
+                        edits.replace(at..at + words, format!(" {full} "));
+                    }
+                }
+                Site::Star(..) | Site::Overload(..) => {}
             }
         }
         if style != Style::Selected || !edits.old_labels().is_empty() {

@@ -112,7 +112,10 @@ impl Binder<'_> {
         let outer = std::mem::replace(&mut self.windows, windows);
         let stage = Stage::ordered(source.plan, source.order);
         let scope = super::scope::Scope { may_be_grouped: true, ..source.scope };
+        let first = self.places.len();
         let rows = self.within(scope, |binder| binder.clauses(select, stage, &mut locked));
+        let rows = rows.map_err(|error| self.mark_misplaced(first, error));
+        self.places.truncate(first);
         self.windows = outer;
         Ok((rows?, locked))
     }
@@ -135,7 +138,14 @@ impl Binder<'_> {
         let having = having.map(|node| self.condition(node, "HAVING")).transpose()?;
         let repeated = std::mem::replace(&mut self.repeats_targets, true);
         let order = self.order_by(&select.sort_clause, &mut targets)?;
-        let distinct = self.distinct_clause(&select.distinct_clause, &mut targets, &order)?;
+        let unlisted = order
+            .iter()
+            .position(|key| key.column >= targets.names.len())
+            .and_then(|at| select.sort_clause.get(at));
+        let place = select.distinct_clause.first().filter(|it| it.node.is_some()).or(unlisted);
+        let distinct = self
+            .distinct_clause(&select.distinct_clause, &mut targets, &order)
+            .map_err(|error| self.mark_at(place, error))?;
         let group = self.grouping_sets(select, &mut targets)?;
         self.repeats_targets = repeated;
 
@@ -178,8 +188,11 @@ impl Binder<'_> {
 
     pub(super) fn where_clause(&mut self, stage: &mut Stage, node: Option<&Node>) -> Result<()> {
         let Some(node) = node else { return Ok(()) };
+        let first = self.places.len();
         let (predicate, read) = self.reading(|binder| binder.condition(node, "WHERE"))?;
-        self.require_per_row(&predicate, "WHERE")?;
+        self.require_per_row(&predicate, "WHERE")
+            .map_err(|error| self.mark_misplaced(first, error))?;
+        self.places.truncate(first);
         // PostgreSQL tries a condition that takes nothing from the rows before it reads any.
         let is_tried_first = |test: &&Expr| {
             let parts = self.deferred_in(test, |_| true);
@@ -202,7 +215,9 @@ impl Binder<'_> {
                 && let Some(qualifier) = star_qualifier(reference)
             {
                 let qualifier = ast::names(qualifier)?;
-                targets.extend(self.star_targets(&qualifier)?);
+                targets.extend(
+                    self.star_targets(&qualifier).map_err(|error| self.blame(node, error))?,
+                );
                 self.note_star(reference.location, &qualifier)?;
             } else if let Some(fields) = self.expanded_fields(node)? {
                 let target = |(name, value)| Target { name, value, is_ascii: false };
@@ -334,7 +349,9 @@ impl Binder<'_> {
         let mut order: Vec<SortKey> = Vec::new();
         for node in clause {
             let by = cast!(node, SortBy);
-            let column = self.sort_target(ast::required(&by.node)?, "ORDER BY", targets)?;
+            let column = self
+                .sort_target(ast::required(&by.node)?, "ORDER BY", targets)
+                .map_err(|error| self.mark_at(Some(node), error))?;
             let key = sort_key(by, column)?;
             if order.iter().all(|earlier| earlier.column != column) {
                 order.push(key);
@@ -386,7 +403,11 @@ impl Binder<'_> {
             Some(name) => scope::find(&self.scope().fields, name)?.is_some(),
             None => false,
         };
-        let listed = if is_input { None } else { listed(node, "GROUP BY", targets)? };
+        let listed = if is_input {
+            None
+        } else {
+            listed(node, "GROUP BY", targets).map_err(|error| self.blame(node, error))?
+        };
         let value = match listed {
             Some(column) => targets.set_apart(column),
             None => self.expr(node)?,

@@ -41,9 +41,15 @@ impl Binder<'_> {
         self.may_introspect(table.name())?;
         if table.name() == "pg_settings" {
             let settings = self.session()?.settings().into_iter();
-            let rows =
-                settings.map(|(name, value)| vec![Expr::literal(name), Expr::literal(value)]);
-            return Ok(Plan::Constant { rows: rows.collect(), width: 2 });
+            let rows = settings.map(|(name, value)| {
+                table
+                    .fill(vec![name.into(), value.into()])
+                    .iter()
+                    .cloned()
+                    .map(Expr::Literal)
+                    .collect()
+            });
+            return Ok(Plan::Constant { rows: rows.collect(), width: table.width() });
         }
         let width = table.width();
         if table.lists_sessions() {
@@ -84,8 +90,19 @@ impl Binder<'_> {
     }
 }
 
-/// The query that a `call` of `pg_options_to_table` stands for.
-pub(super) fn options_query(call: &Node) -> Result<SelectStmt> {
+/// The query that a `call` in `FROM` stands for, if its function is one of those that are built so.
+pub(super) fn query_for(name: &str, call: &Node) -> Option<Result<SelectStmt>> {
+    Some(match name {
+        "pg_options_to_table" => options_query(call),
+        "pg_show_all_settings" => crate::parse::query("TABLE pg_catalog.pg_settings"),
+        "pg_available_extensions" => crate::parse::query(
+            "SELECT name, default_version, comment FROM pg_catalog.pg_available_extensions",
+        ),
+        _ => return None,
+    })
+}
+
+fn options_query(call: &Node) -> Result<SelectStmt> {
     let [options] = &cast!(call, FuncCall).args[..] else {
         bail!(UNDEFINED_FUNCTION, "pg_options_to_table takes one array");
     };

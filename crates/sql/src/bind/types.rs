@@ -22,6 +22,11 @@ impl Binder<'_> {
         let is_domain = self.domain_named(&ast::names(&name.names)?).is_some();
         refuse(is_domain, "a domain as anything but the whole type of a column or a cast")?;
         let own = self.enum_named(&ast::names(&name.names)?);
+        // A definition that the catalog has kept was checked when it was made.
+        if own.is_none() && self.vocabulary.is_none() {
+            check_extension(name, &self.viewpoint)
+                .map_err(|error| self.mark(name.location, error))?;
+        }
         self.resolver.enums.used.extend(own.map(|own| own.id));
         resolve(name, own, &self.viewpoint).map_err(|error| self.mark(name.location, error))
     }
@@ -54,9 +59,26 @@ fn resolve(name: &TypeName, own: Option<&Arc<Enum>>, viewpoint: &Viewpoint) -> R
     Ok(if name.array_bounds.is_empty() || ty.element().is_some() { ty } else { Type::array(ty) })
 }
 
+/// Fails if `name` is that of an extension's type, and the extension is not where it is looked for.
+fn check_extension(name: &TypeName, at: &Viewpoint) -> Result<()> {
+    let parts = ast::names(&name.names)?;
+    let Some(extension) = parts.last().and_then(|it| Type::from_name(it)?.extension()) else {
+        return Ok(());
+    };
+    let written = at.qualifier(&qualified_name(&parts)?)?;
+    let is_found = |id| written.map_or_else(|| at.listed().contains(&id), |it| it == id);
+    if !at.schema_of_extension(extension).is_some_and(|schema| is_found(schema.id)) {
+        bail!(UNDEFINED_OBJECT, "type \"{}\" does not exist", parts.join("."));
+    }
+    Ok(())
+}
+
 fn built_in(name: &TypeName, viewpoint: &Viewpoint) -> Result<Type> {
     let written = qualified_name(&ast::names(&name.names)?)?;
     let word = &written.relname;
+    if let Some(ty) = Type::from_name(word).filter(|it| it.extension().is_some()) {
+        return Ok(ty);
+    }
     if (name.names.len() > 1 || Type::from_name(word).is_none())
         && let Some(Named::Object(Object::Table(_) | Object::View(_))) = viewpoint.find(&written)?
     {
@@ -86,6 +108,8 @@ fn modified(base: Type, modifiers: &[i32]) -> Result<Type> {
         (_, []) | (Type::Time | Type::Timestamp | Type::TimestampTz, [0..=i32::MAX]) => base,
         (Type::Varchar(_), &[length]) => Type::Varchar(Some(string_length(length, "varchar")?)),
         (Type::Bpchar(_), &[length]) => Type::Bpchar(Some(string_length(length, "char")?)),
+        (Type::Bit(_), &[length]) => Type::Bit(Some(string_length(length, "bit")?)),
+        (Type::Varbit(_), &[length]) => Type::Varbit(Some(string_length(length, "varbit")?)),
         (Type::Numeric(_), &[precision]) => numeric(precision, 0)?,
         (Type::Numeric(_), &[precision, scale]) => numeric(precision, scale)?,
         (Type::Interval, &[fields] | &[fields, _])

@@ -138,7 +138,9 @@ impl Binder<'_> {
                     let whole = earlier.unwrap_or(Expr::Column(number));
                     self.assign_part((whole, column), &assignment.indirection, value)?
                 }
-                Some(value) => self.assign(value, column)?,
+                Some(value) => {
+                    self.assign(value, column).map_err(|error| self.mark_at(Some(node), error))?
+                }
             };
             // PostgreSQL converts a constant when it plans, and so fails even if no row is updated.
             if let Expr::Cast(_, operand) = &value
@@ -180,7 +182,7 @@ impl Binder<'_> {
             let (expr, ty) = self.resolver.settle(value)?;
             self.require_simple(&expr, "RETURNING")?;
             returning.exprs.push(expr);
-            returning.columns.push(OutputColumn { name, ty, is_ascii });
+            returning.columns.push(OutputColumn { is_ascii, ..OutputColumn::new(name, ty) });
         }
         Ok(Some(returning))
     }

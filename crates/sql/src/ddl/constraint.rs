@@ -115,7 +115,10 @@ impl Editor {
             ConstrType::ConstrForeign => 2,
             _ => 1,
         });
-        all.iter().try_for_each(|declared| self.add_constraint(&self.table(id), declared))
+        all.iter().try_for_each(|it| {
+            self.add_constraint(&self.table(id), it)
+                .map_err(|error| crate::position::mark(error, it.node.location))
+        })
     }
 
     fn add_constraint(&mut self, table: &Table, declared: &Declared) -> Result<()> {
@@ -124,8 +127,8 @@ impl Editor {
         let node = declared.node;
         let is_deferrable = declared.timing != Timing::NotDeferrable;
         refuse(
-            is_deferrable && node.contype() != ConstrForeign,
-            "a DEFERRABLE constraint other than a foreign key",
+            is_deferrable && !matches!(node.contype(), ConstrForeign | ConstrUnique),
+            "DEFERRABLE on other than a foreign key or a unique constraint",
         )?;
         let may_be_invalid = matches!(node.contype(), ConstrCheck | ConstrForeign);
         refuse(may_be_invalid && !node.is_enforced, "a constraint that is NOT ENFORCED")?;
@@ -156,7 +159,10 @@ impl Editor {
 
     fn add_key(&mut self, table: &Table, declared: &Declared) -> Result<()> {
         let node = declared.node;
-        refuse(node.nulls_not_distinct, "NULLS NOT DISTINCT")?;
+        refuse(
+            declared.timing != Timing::NotDeferrable && !node.indexname.is_empty(),
+            "DEFERRABLE with USING INDEX",
+        )?;
         refuse(node.without_overlaps, "WITHOUT OVERLAPS")?;
         storage::check_place(&node.indexspace, "")?;
         let is_primary = node.contype() == ConstrType::ConstrPrimary;
@@ -246,9 +252,15 @@ impl Editor {
         self.claim(table.belongs.schema, &name, false)?;
         Ok(Index {
             name,
-            unique: true,
+            unique: declared.timing == Timing::NotDeferrable,
             constraint: true,
-            clauses: IndexClauses { included, options, ..IndexClauses::default() },
+            clauses: IndexClauses {
+                equates_nulls: node.nulls_not_distinct,
+                timing: declared.timing,
+                included,
+                options,
+                ..IndexClauses::default()
+            },
             ..Index::new(id, table.id, columns)
         })
     }
@@ -338,10 +350,16 @@ impl Editor {
                 parent.name
             ),
         };
-        let matches = |index: &&Arc<Index>| {
-            index.unique && index.columns.len() == columns.len() && index.leads_with(&columns)
-        };
-        let index = self.catalog.indexes_of(parent.id).iter().find(matches).ok_or_else(|| {
+        let fits = |it: &&Arc<Index>| it.columns.len() == columns.len() && it.leads_with(&columns);
+        let fitting = || self.catalog.indexes_of(parent.id).iter().filter(fits);
+        let index = fitting().find(|it| it.unique).ok_or_else(|| {
+            if fitting().any(|it| it.is_deferrable()) {
+                let message = format!(
+                    "cannot use a deferrable unique constraint for referenced table \"{}\"",
+                    parent.name
+                );
+                return Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+            }
             let message = format!(
                 "there is no unique constraint matching given keys for referenced table \"{}\"",
                 parent.name
@@ -441,9 +459,9 @@ pub(super) fn check_comparable(name: &str, ours: &Column, theirs: &Column) -> Re
     Ok(())
 }
 
-/// Whether equal values of the two types have equal keys.
+/// Whether equal values of the two types have equal keys. A `character(n)` is held without its padding.
 fn share_keys(a: &Type, b: &Type) -> bool {
-    let is_text = |ty: &Type| matches!(ty, Type::Text | Type::Varchar(_));
+    let is_text = |ty: &Type| matches!(ty, Type::Text | Type::Varchar(_) | Type::Bpchar(Some(_)));
     a.base() == b.base() || (a.is_integer() && b.is_integer()) || (is_text(a) && is_text(b))
 }
 

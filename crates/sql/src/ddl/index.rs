@@ -19,7 +19,6 @@ use crate::viewpoint::Viewpoint;
 
 impl Editor {
     pub(super) fn create_index(&mut self, create: &IndexStmt) -> Result<()> {
-        refuse(create.nulls_not_distinct, "NULLS NOT DISTINCT")?;
         storage::check_place(&create.table_space, "")?;
         method::check(create)?;
         let relation = self.subject(create.relation.as_ref())?;
@@ -59,6 +58,7 @@ impl Editor {
             }
             Object::View(view) if view.materialized => {
                 refuse(create.where_clause.is_some(), "a partial index on a materialized view")?;
+                refuse(create.nulls_not_distinct, "NULLS NOT DISTINCT on a materialized view")?;
                 let has_expression = elements.iter().any(|it| it.expr.is_some());
                 refuse(has_expression, "an index on an expression of a materialized view")?;
                 self.index_view(&view, name, create, (&columns, &included))
@@ -198,8 +198,14 @@ pub(super) fn clauses<'a>(
     let is_hash = using == "hash";
     let other_method = (!is_hash && using != "btree").then(|| using.into());
     let options = storage::set(&[], &create.options, storage::OF_INDEX)?;
-    let mut clauses =
-        IndexClauses { is_hash, other_method, included, options, ..IndexClauses::default() };
+    let mut clauses = IndexClauses {
+        equates_nulls: create.nulls_not_distinct,
+        is_hash,
+        other_method,
+        included,
+        options,
+        ..IndexClauses::default()
+    };
     for (element, (column, ty)) in create.index_params.iter().zip(keys) {
         fuel::check_stop()?;
         let element: &IndexElem = cast!(element, IndexElem);
@@ -213,9 +219,16 @@ pub(super) fn clauses<'a>(
         };
         let order = SortKey { column, descending, nulls_first };
         clauses.orders.extend((descending || nulls_first).then_some(order));
-        clauses
-            .classes
-            .extend(method::operator_class(using, element, ty, at)?.map(|class| (column, class)));
+        let class = method::operator_class(using, element, ty, at)?;
+        // It would tell cases apart.
+        let is_of_text = *ty == Type::Citext
+            && !element.opclass.is_empty()
+            && !crate::ast::names(&element.opclass)?.iter().any(|it| it.starts_with("citext"));
+        refuse(
+            create.unique && is_of_text,
+            "a unique index of citext by an operator class of text",
+        )?;
+        clauses.classes.extend(class.map(|class| (column, class)));
     }
     Ok(clauses)
 }

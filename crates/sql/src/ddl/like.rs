@@ -177,11 +177,13 @@ impl Editor {
         if names.len() > outputs.len() {
             bail!(SYNTAX_ERROR, "too many column names were specified");
         }
-        outputs.iter().enumerate().try_for_each(|(number, OutputColumn { name, ty, is_ascii })| {
-            let name = names.get(number).copied().unwrap_or(name);
-            let column = Column::new(name, check_column_type(ty.clone())?);
-            self.push_column(id, Column { is_ascii: *is_ascii, ..column })
-        })
+        outputs.iter().enumerate().try_for_each(
+            |(number, OutputColumn { name, ty, is_ascii, .. })| {
+                let name = names.get(number).copied().unwrap_or(name);
+                let column = Column::new(name, check_column_type(ty.clone())?);
+                self.push_column(id, Column { is_ascii: *is_ascii, ..column })
+            },
+        )
     }
 
     fn push_column(&mut self, id: TableId, column: Column) -> Result<()> {

@@ -94,8 +94,10 @@ pub(super) fn operator_class(
     let family = class.strip_suffix("_ops").unwrap_or_default();
     let accepts = match family {
         "text" | "varchar" | "text_pattern" | "varchar_pattern" | "gin_trgm" | "gist_trgm" => {
-            matches!(ty, Type::Text | Type::Varchar(_))
+            matches!(ty, Type::Text | Type::Varchar(_) | Type::Citext)
         }
+        "citext" | "citext_pattern" => *ty == Type::Citext,
+        "range" => matches!(ty, Type::Range(_)),
         "bpchar" | "bpchar_pattern" => matches!(ty, Type::Bpchar(_)),
         "array" => ty.element().is_some(),
         "jsonb" | "jsonb_path" => *ty == Type::Jsonb,
@@ -129,6 +131,9 @@ pub(super) fn operator_class(
 fn has_default_class(method: &str, ty: &Type, at: &Viewpoint) -> bool {
     let is_container = *ty == Type::Jsonb || ty.element().is_some();
     match method {
+        "gin" | "gist" if *ty == Type::Hstore => true,
+        "gist" | "spgist" if matches!(ty, Type::Range(_)) => true,
+        "gin" | "gist" if matches!(ty, Type::Range(_)) => false,
         "gin" => is_container || at.schema_of_extension("btree_gin").is_some(),
         "gist" => !is_container && at.schema_of_extension("btree_gist").is_some(),
         "spgist" => matches!(ty, Type::Text | Type::Varchar(_) | Type::Inet | Type::Cidr),

@@ -280,6 +280,7 @@ impl Editor {
             match self.schema_with(name) {
                 Ok(mut schema) => {
                     self.check_namespace_owner(&schema)?;
+                    self.check_type_is_unused(name, drop.behavior())?;
                     schema.extensions.remove(name);
                     self.put_namespace(schema);
                 }
@@ -287,6 +288,31 @@ impl Editor {
             }
         }
         Ok(())
+    }
+
+    /// Fails if a column, a domain or a function's argument has the type of an `extension` that is being dropped.
+    fn check_type_is_unused(&self, extension: &str, behavior: DropBehavior) -> Result<()> {
+        let (at, is_its) =
+            (self.viewpoint(), |ty: &weir_types::Type| ty.extension() == Some(extension));
+        let uses_it = |object: &&Object| match object {
+            Object::Table(it) => {
+                it.is_visible() && it.visible_columns().any(|(_, column)| is_its(&column.ty))
+            }
+            Object::View(it) => it.query.columns.iter().any(|column| is_its(&column.ty)),
+            Object::Domain(it) => is_its(&it.base.ty),
+            Object::Routine(it) => it.input_types().any(is_its),
+            _ => false,
+        };
+        let mut own = self.catalog.objects().filter(|it| at.has(self.catalog.belonging(it).schema));
+        let Some(user) = own.find(uses_it) else { return Ok(()) };
+        refuse(
+            behavior == DropBehavior::DropCascade,
+            "DROP EXTENSION ... CASCADE of a type that is in use",
+        )?;
+        let message =
+            format!("cannot drop extension {extension} because other objects depend on it");
+        Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+            .with_detail(format!("{} depends on type {extension}", super::describe(user))))
     }
 
     /// A dump gives each extension the comment that it has already.

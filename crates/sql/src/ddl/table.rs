@@ -12,6 +12,7 @@ use super::editor::Editor;
 use super::storage;
 use crate::ast::{self, cast, refuse};
 use crate::bind::{self, Text};
+use crate::position;
 use crate::viewpoint::Viewpoint;
 
 /// PostgreSQL's limit, which also counts dropped columns.
@@ -35,7 +36,10 @@ impl Editor {
             match ast::node(element)? {
                 NodeEnum::ColumnDef(column) => {
                     let end = self.table(id).columns.len();
-                    constraints.extend(self.add_column((id, end), column)?);
+                    constraints.extend(
+                        self.add_column((id, end), column)
+                            .map_err(|error| position::mark(error, column.location))?,
+                    );
                     check_width(&self.table(id))?;
                 }
                 NodeEnum::Constraint(constraint) => {
@@ -133,7 +137,11 @@ impl Editor {
                 ConstrType::ConstrDefault => {
                     let default = ast::required(&constraint.raw_expr)?;
                     let text = Text::New(default, &self.zone, &self.path);
-                    column.set_default(Some(bind::default(text, &column, &self.catalog)?));
+                    column.set_default(Some(
+                        bind::default(text, &column, &self.catalog).map_err(|error| {
+                            position::mark(error, position::start(Some(default)))
+                        })?,
+                    ));
                 }
                 ConstrType::ConstrIdentity => {
                     self.make_identity((id, number), &mut column, constraint)?;

@@ -4,12 +4,12 @@
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{OnCommitAction, RangeVar};
-use weir_plan::{Namespace, NamespaceId, Object, ObjectId, Privilege, RoleId};
+use weir_plan::{Namespace, NamespaceId, Object, ObjectId, OnCommit, Privilege, RoleId};
 use weir_types::{Error, Result, TableId};
 
 use super::Ddl;
 use super::editor::{Editor, describe};
-use crate::ast::{bail, refuse};
+use crate::ast::bail;
 use crate::viewpoint::PG_TEMP;
 
 impl Ddl {
@@ -33,9 +33,12 @@ impl Ddl {
             .is_some_and(|(name, _)| name.relpersistence == "t" || name.schemaname == PG_TEMP)
     }
 
-    /// Whether it says `ON COMMIT DROP`, and so must run in a transaction.
-    pub fn drops_at_commit(&self) -> bool {
-        matches!(self.made(), Some((_, OnCommitAction::OncommitDrop)))
+    /// Whether it says `ON COMMIT DROP` or `DELETE ROWS`, and so must run in a transaction.
+    pub fn acts_at_commit(&self) -> bool {
+        matches!(
+            self.made(),
+            Some((_, OnCommitAction::OncommitDrop | OnCommitAction::OncommitDeleteRows))
+        )
     }
 }
 
@@ -71,8 +74,13 @@ impl Editor {
         } else if !self.viewpoint().is_temporary(self.table(id).belongs.schema) {
             bail!(INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
         }
-        refuse(action == OnCommitAction::OncommitDeleteRows, "ON COMMIT DELETE ROWS")?;
-        self.edit_table(id, |it| it.drops_at_commit = action == OnCommitAction::OncommitDrop);
+        self.edit_table(id, |it| {
+            it.on_commit = match action {
+                OnCommitAction::OncommitDeleteRows => OnCommit::DeleteRows,
+                OnCommitAction::OncommitDrop => OnCommit::Drop,
+                _ => OnCommit::PreserveRows,
+            }
+        });
         Ok(())
     }
 
@@ -95,6 +103,15 @@ impl Editor {
                     INVALID_TABLE_DEFINITION,
                     "constraints on {kind} tables may reference only {kind} tables"
                 );
+            }
+        }
+        let is_emptied =
+            |id| catalog.table(id).is_some_and(|it| it.on_commit == OnCommit::DeleteRows);
+        for (table, key) in catalog.foreign_keys() {
+            if !is_emptied(table.id)
+                && catalog.index(key.references).is_some_and(|it| is_emptied(it.table))
+            {
+                bail!(FEATURE_NOT_SUPPORTED, "unsupported ON COMMIT and foreign key combination");
             }
         }
         for object in catalog.objects() {

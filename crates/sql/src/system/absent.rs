@@ -21,7 +21,7 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(3394, "pg_init_privs", "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:text[]", Empty),
     Declaration(2995, "pg_largeobject_metadata", "oid:oid lomowner:oid lomacl:text[]", Empty),
     Declaration(2617, "pg_operator", "oid:oid oprname:name oprnamespace:oid oprowner:oid oprkind:char oprleft:oid
-        oprright:oid oprresult:oid oprcode:oid", Empty),
+        oprright:oid oprresult:oid oprcode:oid oprcom:oid oprnegate:oid oprrest:oid oprjoin:oid oprcanmerge:bool oprcanhash:bool", Empty),
     Declaration(2753, "pg_opfamily", "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid", Empty),
     Declaration(6243, "pg_parameter_acl", "oid:oid parname:text paracl:text[]", Empty),
     Declaration(3350, "pg_partitioned_table", "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector
@@ -35,7 +35,6 @@ pub(super) static TABLES: &[Declaration] = &[
         pubdelete:bool pubtruncate:bool pubviaroot:bool", Empty),
     Declaration(6237, "pg_publication_namespace", "oid:oid pnpubid:oid pnnspid:oid", Empty),
     Declaration(6106, "pg_publication_rel", "oid:oid prpubid:oid prrelid:oid prqual:text prattrs:int2vector", Empty),
-    Declaration(3541, "pg_range", "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid", Empty),
     Declaration(12012, "pg_seclabels", "objoid:oid classoid:oid objsubid:int4 provider:text label:text", Empty),
     Declaration(3592, "pg_shseclabel", "objoid:oid classoid:oid provider:text label:text", Empty),
     Declaration(3381, "pg_statistic_ext", "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4
@@ -56,8 +55,16 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(3764, "pg_ts_template", "oid:oid tmplname:name tmplnamespace:oid tmplinit:oid tmpllexize:oid", Empty),
     Declaration(12013, "pg_rules", "schemaname:name tablename:name rulename:name definition:text", Empty),
     Declaration(12014, "pg_publication_tables", "pubname:name schemaname:name tablename:name", Empty),
-    Declaration(12015, "pg_replication_slots", "slot_name:name plugin:name slot_type:text database:name active:bool", Empty),
+    Declaration(12015, "pg_replication_slots", "slot_name:name plugin:name slot_type:text database:name active:bool active_pid:int4", Empty),
     Declaration(12016, "pg_stats", "schemaname:name tablename:name attname:name null_frac:float4 avg_width:int4
-        n_distinct:float4", Empty),
+        n_distinct:float4 most_common_vals:text[] most_common_freqs:float4[] histogram_bounds:text[] correlation:float4", Empty),
+    Declaration(3596, "pg_seclabel", "objoid:oid classoid:oid objsubid:int4 provider:text label:text", Empty),
+    Declaration(12040, "pg_stat_gssapi", "pid:int4 gss_authenticated:bool principal:text encrypted:bool", Empty),
+    Declaration(12041, "pg_stat_replication", "pid:int4 usesysid:oid usename:name application_name:text client_addr:inet
+        client_hostname:text client_port:int4 backend_start:timestamptz backend_xmin:oid state:text sent_lsn:text write_lsn:text
+        flush_lsn:text replay_lsn:text write_lag:interval flush_lag:interval replay_lag:interval sync_priority:int4
+        sync_state:text reply_time:timestamptz", Empty),
+    Declaration(12042, "pg_stat_user_functions", "funcid:oid schemaname:name funcname:name calls:int8 total_time:float8
+        self_time:float8", Empty),
     Declaration(12017, "pg_user_mappings", "umid:oid srvid:oid srvname:name umuser:oid usename:name umoptions:text[]", Empty),
 ];

@@ -40,6 +40,17 @@ pub(crate) fn role_ids(at: &Viewpoint) -> impl Iterator<Item = RoleId> {
     real.chain([RoleId::DATABASE_OWNER])
 }
 
+/// A role as a list of privileges names it.
+pub(crate) fn listed_name(at: &Viewpoint, id: RoleId) -> String {
+    match at.role_name(id) {
+        _ if id == RoleId::PUBLIC => String::new(),
+        plain if plain.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_') => {
+            plain.to_owned()
+        }
+        other => quote_ident(other),
+    }
+}
+
 /// Items such as `web=ar/weir`: the `owner`'s, with `all` privileges, and one for each role that `holds` some.
 fn list(
     at: &Viewpoint,
@@ -48,13 +59,7 @@ fn list(
     holds: impl Fn(RoleId, Privilege) -> bool,
 ) -> Vec<Value> {
     let owner = at.shown_role(owner);
-    let name = |id| match at.role_name(id) {
-        _ if id == RoleId::PUBLIC => String::new(),
-        plain if plain.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_') => {
-            plain.to_owned()
-        }
-        other => quote_ident(other),
-    };
+    let name = |id| listed_name(at, id);
     let item = |id| {
         let held = all.iter().filter(|&&privilege| id == owner || holds(id, privilege));
         let letters = String::from_iter(held.map(|privilege| privilege.spelling().1));

@@ -16,7 +16,8 @@ pub(super) static TABLES: &[Declaration] = &[
 ];
 
 /// The classes that are no type's default, without their `_ops`.
-const OTHERS: [&str; 4] = ["varchar", "text_pattern", "varchar_pattern", "bpchar_pattern"];
+const OTHERS: [&str; 5] =
+    ["citext_pattern", "varchar", "text_pattern", "varchar_pattern", "bpchar_pattern"];
 /// Likewise, those that only one method has.
 const OF_ONE_METHOD: [(&str, &str); 3] =
     [("gin", "jsonb_path"), ("gin", "gin_trgm"), ("gist", "gist_trgm")];
@@ -25,6 +26,7 @@ fn default_of(ty: &Type) -> &str {
     match ty {
         Type::Array(_) => "array",
         Type::Enum(_) => "enum",
+        Type::Range(_) => "range",
         Type::Varchar(_) => "text",
         Type::Cidr => "inet",
         _ => ty.name(),
@@ -35,7 +37,7 @@ fn default_of(ty: &Type) -> &str {
 fn all() -> impl Iterator<Item = (u32, (&'static str, String))> {
     let own = Type::scalars().filter(|ty| ty.has_equality() && default_of(ty) == ty.name());
     let mut names = Vec::from_iter(own.map(|ty| ty.name().to_owned()));
-    names.extend(["array", "enum"].iter().chain(&OTHERS).map(ToString::to_string));
+    names.extend(["array", "enum", "range"].iter().chain(&OTHERS).map(ToString::to_string));
     let common =
         METHODS.into_iter().flat_map(move |(_, it)| std::iter::repeat(it).zip(names.clone()));
     (FIRST_OID..).zip(common.chain(OF_ONE_METHOD.map(|(method, name)| (method, name.to_owned()))))

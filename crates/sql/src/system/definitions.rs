@@ -136,7 +136,9 @@ pub(crate) fn constraint(constraint: &Constraint, at: &Viewpoint, pretty: bool) 
         let text = condition((&rule.expr, &rule.definition), table, at, pretty)?;
         return Some(format!("{kind} ({text}){validity}"));
     }
-    let mut text = format!("{kind} ({})", list(table, &constraint.columns()));
+    let nulls =
+        if let Rule::Unique(index) = constraint.rule { nulls_clause(&index.clauses) } else { "" };
+    let mut text = format!("{kind}{nulls} ({})", list(table, &constraint.columns()));
     if let Rule::Primary(index) | Rule::Unique(index) = constraint.rule {
         text += &include_clause(&list(table, &index.clauses.included));
     }
@@ -151,9 +153,9 @@ pub(crate) fn constraint(constraint: &Constraint, at: &Viewpoint, pretty: bool) 
                 text += &format!(" ON {event} {}", action(what).1);
             }
         }
-        let clauses = [" DEFERRABLE", " INITIALLY DEFERRED"].into_iter().zip(constraint.deferral());
-        text.extend(clauses.filter_map(|(clause, applies)| applies.then_some(clause)));
     }
+    let clauses = [" DEFERRABLE", " INITIALLY DEFERRED"].into_iter().zip(constraint.deferral());
+    text.extend(clauses.filter_map(|(clause, applies)| applies.then_some(clause)));
     Some(text + validity)
 }
 
@@ -179,7 +181,7 @@ pub(crate) fn index(name: &str, key: &Key, at: &Viewpoint, pretty: bool) -> Opti
     for (text, &column) in columns.iter_mut().zip(key.columns) {
         let class = key.clauses.classes.iter().find(|(of, _)| *of == column);
         text.extend(class.map(|(_, class)| {
-            format!(" {}{class}", extension_prefix(extension::of_class(class), at))
+            format!(" {}{class}", at.extension_prefix(extension::of_class(class)))
         }));
         let order = key.order(column);
         *text += match (order.descending, order.nulls_first) {
@@ -207,9 +209,13 @@ pub(crate) fn index(name: &str, key: &Key, at: &Viewpoint, pretty: bool) -> Opti
         if pretty { at.short_name(schema, on) } else { at.full_name(schema, on) },
         key.clauses.method(),
         columns.join(", "),
-        include_clause(&included.join(", ")),
+        include_clause(&included.join(", ")) + nulls_clause(key.clauses),
         predicate
     ))
+}
+
+fn nulls_clause(clauses: &weir_plan::IndexClauses) -> &'static str {
+    if clauses.equates_nulls { " NULLS NOT DISTINCT" } else { "" }
 }
 
 fn include_clause(columns: &str) -> String {
@@ -245,7 +251,7 @@ pub(super) fn options(view: &View) -> Vec<(&'static str, String)> {
     key.into_iter().chain(view.fixed_zone().map(|it| ("timezone", it.name().to_owned()))).collect()
 }
 
-/// `sql`, with each function of an extension named as PostgreSQL would have to have it.
+/// `sql`, with each function and type of an extension named as PostgreSQL would have to have it.
 pub(super) fn qualify_calls(mut sql: String, at: &Viewpoint) -> String {
     if !sql.split(|it: char| !it.is_alphanumeric() && it != '_').any(extension::has_function) {
         return sql;
@@ -253,23 +259,20 @@ pub(super) fn qualify_calls(mut sql: String, at: &Viewpoint) -> String {
     let (written, tokens) = (sql.clone(), pg_query::scan_tokens(&sql).unwrap_or_default());
     let word =
         |nth: usize| tokens.get(nth).map_or("", |it| &written[it.start as usize..it.end as usize]);
-    for nth in (0..tokens.len())
-        .rev()
-        .filter(|&nth| extension::has_function(word(nth)) && word(nth + 1) == "(")
-    {
-        let extension = EXTENSIONS.iter().find(|it| (it.has)(word(nth))).map(|it| it.name);
+    for nth in (0..tokens.len()).rev().filter(|&nth| extension::has_function(word(nth))) {
         let first = if word(nth.wrapping_sub(1)) == "." { nth - 2 } else { nth };
-        let prefix = extension_prefix(extension, at);
-        sql.replace_range(tokens[first].start as usize..tokens[nth].start as usize, &prefix);
+        let is_type = Type::from_name(word(nth)).is_some()
+            && matches!(
+                (word(first.wrapping_sub(1)), word(nth + 1)),
+                ("::", _) | ("AS", ")" | "[")
+            );
+        if is_type || word(nth + 1) == "(" {
+            let extension = EXTENSIONS.iter().find(|it| (it.has)(word(nth))).map(|it| it.name);
+            let prefix = at.extension_prefix(extension);
+            sql.replace_range(tokens[first].start as usize..tokens[nth].start as usize, &prefix);
+        }
     }
     sql
-}
-
-/// What must be written before a name that belongs to an `extension`.
-fn extension_prefix(extension: Option<&str>, at: &Viewpoint) -> String {
-    let schema = extension.and_then(|it| at.schema_of_extension(it));
-    let needed = schema.filter(|schema| !at.listed().contains(&schema.id));
-    needed.map(|schema| quote_ident(&schema.name) + ".").unwrap_or_default()
 }
 
 /// How tightly an expression holds together.
@@ -314,6 +317,12 @@ impl Writer<'_> {
         exprs.iter().map(|expr| self.within(least, expr, ty)).collect::<Vec<_>>().join(between)
     }
 
+    /// The name of a function or an operator, with the schema of its extension if that is needed.
+    fn qualified<'e>(&self, name: &str, args: impl IntoIterator<Item = &'e Expr>) -> String {
+        let types = args.into_iter().map(|arg| self.type_of(arg).unwrap_or(&Type::Unknown));
+        self.at.overload_name(name, extension::of_overload(name, types))
+    }
+
     fn infix(&self, a: &Expr, symbol: &str, b: &Expr) -> String {
         format!(
             "{} {symbol} {}",
@@ -355,7 +364,9 @@ impl Writer<'_> {
                 (Atom, format!("nextval({name})"))
             }
             Expr::Now | Expr::Param(_) | Expr::Fail(_) => (Atom, expr.to_string()),
-            Expr::Compare(comparison, a, b) => test(self.infix(a, comparison.symbol(), b)),
+            Expr::Compare(comparison, a, b) => {
+                test(self.infix(a, &self.qualified(comparison.symbol(), [&**a, &**b]), b))
+            }
             Expr::NotDistinct(a, b) => test(self.infix(a, "IS NOT DISTINCT FROM", b)),
             Expr::Any(comparison, value, array) => test(self.any(value, *comparison, "ANY", array)),
             Expr::IsNull(operand) => test(format!("{} IS NULL", self.tested(operand))),
@@ -396,10 +407,12 @@ impl Writer<'_> {
                     Atom,
                     format!("{}[{}]", self.operand(array, None), self.within(Or, index, None)),
                 ),
-                (name, args) if name.starts_with(char::is_alphabetic) => {
-                    (Atom, format!("{name}({})", self.list(args, Or, None, ", ")))
-                }
+                (name, args) if name.starts_with(char::is_alphabetic) => (
+                    Atom,
+                    format!("{}({})", self.qualified(name, args), self.list(args, Or, None, ", ")),
+                ),
                 (symbol, [a, b]) => {
+                    let symbol = self.qualified(symbol, [a, b]);
                     test(format!("{} {symbol} {}", self.operand(a, None), self.operand(b, None)))
                 }
                 (symbol, args) => test(format!("{symbol} {}", self.list(args, Atom, None, ""))),
@@ -424,7 +437,11 @@ impl Writer<'_> {
 
     fn any(&self, value: &Expr, comparison: Comparison, word: &str, array: &Expr) -> String {
         let array = self.operand(array, self.type_of(value).cloned().map(Type::array).as_ref());
-        format!("{} {} {word} ({array})", self.operand(value, None), comparison.symbol())
+        format!(
+            "{} {} {word} ({array})",
+            self.operand(value, None),
+            self.qualified(comparison.symbol(), [value])
+        )
     }
 }
 
@@ -452,6 +469,7 @@ fn literal(value: &Value, ty: Option<&Type>, at: &Viewpoint) -> String {
                 Type::Unknown => quoted,
                 // A bare `character` would mean `character(1)`.
                 Type::Bpchar(_) => format!("{quoted}::bpchar"),
+                Type::Bit(_) => format!("{quoted}::\"bit\""),
                 ty => format!("{quoted}::{}", at.type_name(&ty)),
             }
         }

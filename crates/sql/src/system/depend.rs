@@ -21,6 +21,8 @@ pub(super) static TABLES: &[Declaration] = &[
 const NORMAL: &str = "n";
 const AUTOMATIC: &str = "a";
 const INTERNAL: &str = "i";
+/// It comes with an extension, so a dump leaves it out.
+const MEMBER: &str = "e";
 
 fn class_of(id: ObjectId) -> u32 {
     class(match id {
@@ -71,6 +73,10 @@ fn dependencies(at: &Viewpoint) -> Rows {
         at.domains()
             .map(|it| row![class("pg_type"), it.id.0, schema, it.belongs.schema.0, 0, NORMAL]),
     );
+    for ty in at.extension_types() {
+        let of = crate::extension::EXTENSIONS.iter().find(|it| Some(it.name) == ty.extension());
+        rows.extend(of.map(|of| row![class("pg_type"), ty.oid(), extension, of.oid, 0, MEMBER]));
+    }
     for it in at.routines() {
         let (object, routine) = (Object::Routine(it.clone()), class("pg_proc"));
         rows.push(row![routine, it.id.0, schema, it.belongs.schema.0, 0, NORMAL]);

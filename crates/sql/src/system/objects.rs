@@ -261,8 +261,12 @@ impl Constraint<'_> {
 
     /// Whether it is deferrable, and whether it is initially deferred.
     pub fn deferral(&self) -> [bool; 2] {
-        let Rule::Foreign { key, .. } = self.rule else { return [false; 2] };
-        [key.timing != Timing::NotDeferrable, key.timing == Timing::InitiallyDeferred]
+        let timing = match self.rule {
+            Rule::Foreign { key, .. } => key.timing,
+            Rule::Unique(index) => index.clauses.timing,
+            _ => Timing::NotDeferrable,
+        };
+        [timing != Timing::NotDeferrable, timing == Timing::InitiallyDeferred]
     }
 
     /// Its `contype`, and its kind in the standard's words.

@@ -32,7 +32,7 @@ pub(super) static TABLES: &[Declaration] = &[
         attfdwoptions:text[]=NULL attmissingval:text[]=NULL", Source::Catalog(attributes)),
     Declaration(2604, "pg_attrdef", "oid:oid adrelid:oid adnum:int2 adbin:text", Source::Catalog(defaults)),
     Declaration(2610, "pg_index", "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool
-        indnullsnotdistinct:bool=f indisprimary:bool indisexclusion:bool=f indimmediate:bool=t
+        indnullsnotdistinct:bool indisprimary:bool indisexclusion:bool=f indimmediate:bool
         indisclustered:bool=f indisvalid:bool=t indisready:bool=t indislive:bool=t indisreplident:bool=f
         indkey:int2vector indcollation:oid[] indclass:int2vector indoption:int2vector indexprs:text indcheckxmin:bool=f
         indpred:text", Source::Catalog(indexes)),
@@ -70,7 +70,11 @@ pub(super) static TABLES: &[Declaration] = &[
         start_value:int8 min_value:int8 max_value:int8 increment_by:int8 cycle:bool cache_size:int8
         last_value:int8 .oid:oid .is_committed:bool", Source::Sequences(sequence_values)),
     // The binder gives this the rows of its session.
-    Declaration(12008, "pg_settings", "name:text setting:text", Source::Empty),
+    Declaration(12008, "pg_settings", "name:text setting:text unit:text=NULL category:text=NULL short_desc:text=NULL
+        extra_desc:text=NULL context:text=NULL vartype:text=NULL source:text=NULL min_val:text=NULL max_val:text=NULL
+        enumvals:text[]=NULL boot_val:text=NULL reset_val:text=NULL sourcefile:text=NULL sourceline:int4=NULL
+        pending_restart:bool=f", Source::Empty),
+    Declaration(3541, "pg_range", "rngtypid:oid rngsubtype:oid rngmultitypid:oid=0 rngcollation:oid=0", Source::Catalog(ranges)),
     Declaration(3501, "pg_enum", "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name", Source::Catalog(enum_labels)),
 ];
 
@@ -160,7 +164,7 @@ pub(super) fn storage(ty: &Type) -> &'static str {
 }
 
 fn collation(ty: &Type) -> u32 {
-    if ty.element().unwrap_or(ty).is_string() { DEFAULT_COLLATION } else { 0 }
+    if ty.element().unwrap_or(ty).is_collatable() { DEFAULT_COLLATION } else { 0 }
 }
 
 pub(super) fn collation_of(column: &weir_plan::Column) -> u32 {
@@ -249,7 +253,9 @@ fn indexes(at: &Viewpoint) -> Rows {
             all.len() as i64,
             width,
             key.unique,
+            key.clauses.equates_nulls,
             key.primary,
+            key.clauses.timing == weir_plan::Timing::NotDeferrable,
             Vec::from_iter(all.iter().map(|&column| Value::Int(key.attnum(column)))),
             collations.collect::<Vec<Value>>(),
             classes.collect::<Vec<Value>>(),
@@ -290,6 +296,12 @@ fn constraint_rows(at: &Viewpoint) -> Rows {
     rows.chain(super::domains::constraints(at)).collect()
 }
 
+fn ranges(_: &Viewpoint) -> Rows {
+    let row =
+        |ty: Type| if let Type::Range(of) = &ty { Some(row![ty.oid(), of.oid()]) } else { None };
+    Type::scalars().filter_map(row).collect()
+}
+
 fn enum_labels(at: &Viewpoint) -> Rows {
     let mut rows = Vec::new();
     for of in at.enums() {
@@ -312,24 +324,28 @@ pub(super) fn category(ty: &Type) -> &'static str {
         Type::Bool => "B",
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => "D",
         Type::Interval => "T",
-        Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb => "U",
+        Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb | Type::Hstore => "U",
+        Type::Range(_) => "R",
+        Type::Bit(_) | Type::Varbit(_) => "V",
         Type::Inet | Type::Cidr => "I",
         Type::Enum(_) => "E",
         Type::Int2Vector | Type::Array(_) => "A",
-        _ if ty.is_string() => "S",
+        _ if ty.is_collatable() => "S",
         _ => "N",
     }
 }
 
 fn types(at: &Viewpoint) -> Rows {
     let mut rows = Vec::new();
-    for ty in Type::scalars().chain(at.enums().map(|of| of.ty())) {
+    let built_in = Type::scalars().filter(|ty| ty.extension().is_none());
+    for ty in built_in.chain(at.extension_types()).chain(at.enums().map(|of| of.ty())) {
         let schema = at.schema_of_type(&ty).0;
         let owner = at.enum_of(&ty).map_or(RoleId::ROOT, |of| at.shown_role(RoleId(of.owner))).0;
         let (array, name) = (Type::array(ty.clone()), ty.name());
         let (kind, input) = match category(&ty) {
             "E" => ("e", "enum_"),
             "P" => ("p", name),
+            "R" => ("r", "range_"),
             _ => ("b", name),
         };
         let mut scalar = row![

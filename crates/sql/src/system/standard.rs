@@ -174,7 +174,9 @@ fn columns(at: &Viewpoint) -> Rows {
 pub(super) fn type_names(ty: &Type) -> (String, String) {
     match ty.element() {
         Some(element) => ("ARRAY".to_owned(), format!("_{}", element.name())),
-        None if ty.has_enum() => ("USER-DEFINED".to_owned(), ty.name().to_owned()),
+        None if ty.has_enum() || ty.extension().is_some() => {
+            ("USER-DEFINED".to_owned(), ty.name().to_owned())
+        }
         None => (ty.base().to_string(), ty.name().to_owned()),
     }
 }

@@ -1,4 +1,4 @@
-//! The views of statistics for tables and indexes. Tools use them as lists. Weir keeps no such counts, so all are NULL.
+//! The views of statistics for databases, tables and indexes. Tools use them as lists. Weir keeps no such counts, so all are NULL.
 
 use super::objects::{Kind, relations};
 use super::{Declaration, Rows, Source, row};
@@ -7,10 +7,17 @@ use crate::viewpoint::Viewpoint;
 const OF_TABLES: &str = "relid:oid schemaname:name relname:name seq_scan:int8=NULL idx_scan:int8=NULL
     n_tup_ins:int8=NULL n_tup_upd:int8=NULL n_tup_del:int8=NULL n_live_tup:int8=NULL n_dead_tup:int8=NULL
     last_vacuum:timestamptz=NULL last_autovacuum:timestamptz=NULL last_analyze:timestamptz=NULL
-    last_autoanalyze:timestamptz=NULL";
+    last_autoanalyze:timestamptz=NULL seq_tup_read:int8=NULL idx_tup_fetch:int8=NULL n_tup_hot_upd:int8=NULL
+    n_mod_since_analyze:int8=NULL vacuum_count:int8=NULL autovacuum_count:int8=NULL analyze_count:int8=NULL
+    autoanalyze_count:int8=NULL";
+const OF_DATABASES: &str = "datid:oid datname:name numbackends:int4=NULL xact_commit:int8=NULL xact_rollback:int8=NULL
+    blks_read:int8=NULL blks_hit:int8=NULL tup_returned:int8=NULL tup_fetched:int8=NULL tup_inserted:int8=NULL
+    tup_updated:int8=NULL tup_deleted:int8=NULL conflicts:int8=NULL temp_files:int8=NULL temp_bytes:int8=NULL
+    deadlocks:int8=NULL stats_reset:timestamptz=NULL";
 const OF_BLOCKS: &str =
     "relid:oid schemaname:name relname:name heap_blks_read:int8=NULL heap_blks_hit:int8=NULL
-    idx_blks_read:int8=NULL idx_blks_hit:int8=NULL";
+    idx_blks_read:int8=NULL idx_blks_hit:int8=NULL toast_blks_read:int8=NULL toast_blks_hit:int8=NULL
+    tidx_blks_read:int8=NULL tidx_blks_hit:int8=NULL";
 const OF_INDEXES: &str = "relid:oid indexrelid:oid schemaname:name relname:name indexrelname:name
     idx_scan:int8=NULL idx_tup_read:int8=NULL idx_tup_fetch:int8=NULL";
 
@@ -21,7 +28,12 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(12033, "pg_statio_user_tables", OF_BLOCKS, Source::Catalog(tables)),
     Declaration(12034, "pg_stat_all_indexes", OF_INDEXES, Source::Catalog(indexes)),
     Declaration(12035, "pg_stat_user_indexes", OF_INDEXES, Source::Catalog(indexes)),
+    Declaration(12036, "pg_stat_database", OF_DATABASES, Source::Catalog(databases)),
 ];
+
+fn databases(at: &Viewpoint) -> Rows {
+    at.catalog.namespaces().within(None).map(|it| row![it.id.0, &*it.name]).collect()
+}
 
 fn tables(at: &Viewpoint) -> Rows {
     let all = relations(at)

@@ -148,7 +148,7 @@ impl Check {
         (slot, disk): (&Slot, &dyn Snapshot),
         checks: &parking_lot::Mutex<Checks>,
     ) -> Result<(), EngineError> {
-        let columns = keys::without_null(&key[keys::COLUMNS_AT..], slot.ruled.len());
+        let columns = keys::leading(&key[keys::COLUMNS_AT..], slot.ruled.len(), slot.equates_nulls);
         let Some(columns) = columns.filter(|_| slot.covers_entry(key, value)) else {
             return Ok(());
         };

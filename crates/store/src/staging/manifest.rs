@@ -46,6 +46,8 @@ pub struct Slot {
     pub rule: Option<Rule>,
     /// The columns of the loaded row that the rule is about. A record's key starts with them.
     pub ruled: Vec<usize>,
+    /// Whether the rule holds for keys with a NULL too.
+    pub equates_nulls: bool,
     /// The index, if the rule is only about the rows that it covers.
     partial: Option<Arc<Index>>,
     /// How the record of a foreign key holds those columns.
@@ -129,7 +131,7 @@ impl Slot {
         let [before, after] = [&change.before, &change.after]
             .map(|row| row.as_ref().filter(|row| self.covers(row.as_bytes())).map(key));
         let (with, without) = if self.is_reference() { (before, after) } else { (after, before) };
-        with.filter(|key| !key.has_null() && Some(key) != without.as_ref())
+        with.filter(|key| (self.equates_nulls || !key.has_null()) && Some(key) != without.as_ref())
     }
 
     /// The breach of its rule by a loaded row with `key`.
@@ -153,6 +155,7 @@ impl Manifest {
             layout: layout(index.id),
             rule: index.is_exclusive().then_some(Rule::Unique(index.storage())),
             ruled: index.columns.clone(),
+            equates_nulls: index.clauses.equates_nulls,
             partial: index.partial.is_some().then_some(index),
             reference: None,
         });
@@ -165,6 +168,7 @@ impl Manifest {
                 layout: layout(key.references),
                 rule: Some(Rule::Reference(nth)),
                 ruled: key.columns.clone(),
+                equates_nulls: false,
                 partial: None,
                 reference: Some(RowCodec::new(&key.columns, Some(&[]))),
             });

@@ -74,7 +74,7 @@ impl Bench {
             options: vec![],
             is_shadow: false,
             followed: None,
-            drops_at_commit: false,
+            on_commit: Default::default(),
         };
         let index = |id: IndexId, column| {
             let (name, columns) = (id.to_string(), vec![column]);

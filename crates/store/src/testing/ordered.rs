@@ -50,7 +50,7 @@ fn state() -> ClusterState {
         options: vec![],
         is_shadow: false,
         followed: None,
-        drops_at_commit: false,
+        on_commit: Default::default(),
     };
     let edits = indexes().into_iter().map(Into::into).chain([table.into()]).collect();
     let mut state = ClusterState::default();

@@ -226,7 +226,7 @@ impl Writer {
             options: vec![],
             is_shadow: false,
             followed: None,
-            drops_at_commit: false,
+            on_commit: Default::default(),
         }
         .into()
     }

@@ -90,7 +90,8 @@ impl<'a> Declared<'a> {
                 && self.target.is_on_disk(index)
             {
                 let (unique, partial) = (false, None);
-                let hidden = Index { ready: false, unique, partial, ..Index::clone(index) };
+                let mut hidden = Index { ready: false, unique, partial, ..Index::clone(index) };
+                hidden.clauses.timing = weir_plan::Timing::NotDeferrable;
                 self.edits.push(hidden.into());
                 self.migration.backfill.push(index.id);
                 self.migration.undo.push(Edit::Remove(ObjectId::Index(index.id)));

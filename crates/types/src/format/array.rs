@@ -31,18 +31,23 @@ pub(super) fn write(out: &mut impl Write, ty: &Type, elements: &[Value]) -> fmt:
 }
 
 pub(super) fn write_record(out: &mut impl Write, ty: &Type, fields: &[Value]) -> fmt::Result {
-    let is_special = |c: char| is_space(c) || matches!(c, '(' | ')' | ',' | '"' | '\\');
     out.write_char('(')?;
     for (place, field) in fields.iter().enumerate() {
         out.write_str(if place == 0 { "" } else { "," })?;
-        let text = field.to_text(ty.field(place));
-        if text.is_empty() && !field.is_null() || text.contains(is_special) {
-            write!(out, "\"{}\"", text.replace('\\', "\\\\").replace('"', "\"\""))?;
-        } else {
-            out.write_str(&text)?;
-        }
+        write_field(out, ty.field(place), field)?;
     }
     out.write_char(')')
+}
+
+/// Writes a field of a record, or a bound of a range.
+pub(super) fn write_field(out: &mut impl Write, ty: &Type, field: &Value) -> fmt::Result {
+    let is_special = |c: char| is_space(c) || matches!(c, '(' | ')' | ',' | '"' | '\\');
+    let text = field.to_text(ty);
+    if text.is_empty() && !field.is_null() || text.contains(is_special) {
+        write!(out, "\"{}\"", text.replace('\\', "\\\\").replace('"', "\"\""))
+    } else {
+        out.write_str(&text)
+    }
 }
 
 /// Reads an array, each of whose elements `read` makes of its text.

@@ -2,7 +2,7 @@
 
 use bytes::{Buf, BufMut, BytesMut};
 
-use super::{NAME_BYTES, bounds_unsupported, utf8};
+use super::{NAME_BYTES, bits, bounds_unsupported, hstore, range, utf8};
 use crate::array::{check_dimensions, dimensions, flattened, shaped};
 use crate::datetime::{self, DAY};
 use crate::{Error, Inet, Interval, Numeric, Result, SqlState, Type, Value};
@@ -11,7 +11,7 @@ use crate::{Error, Inet, Interval, Numeric, Result, SqlState, Type, Value};
 const EPOCH: i32 = 10_957;
 const JSONB_VERSION: u8 = 1;
 
-fn malformed() -> Error {
+pub(super) fn malformed() -> Error {
     Error::new(SqlState::INVALID_BINARY_REPRESENTATION, "incorrect binary data format")
 }
 
@@ -62,6 +62,9 @@ impl Value {
                 utf8(bytes.strip_prefix(&[JSONB_VERSION]).ok_or_else(malformed)?)?,
             )?,
             Type::Array(element) => parse_array(element, bytes)?.into(),
+            Type::Hstore => hstore::parse_binary(bytes)?,
+            Type::Range(subtype) => range::parse_binary(subtype, bytes)?,
+            Type::Bit(_) | Type::Varbit(_) => bits::parse_binary(bytes)?.fit(ty, false)?,
             Type::Int2Vector => parse_array(&Type::Int2, bytes)?.into(),
             Type::Char if exactly(bytes)? == [0] => Self::text(""),
             // Unlike the text format, this one cuts nothing.
@@ -78,6 +81,7 @@ impl Value {
             | Type::Bpchar(_)
             | Type::Name
             | Type::Char
+            | Type::Citext
             | Type::Void
             | Type::Json => Self::parse_text(ty, utf8(bytes)?)?,
         })
@@ -99,7 +103,8 @@ impl Value {
             (Self::Float(float), _) => out.put_f64(*float),
             (Self::Numeric(number), _) => number.write_binary(out),
             (Self::Text(text), Type::Char) => out.put_u8(text.bytes().next().unwrap_or(0)),
-            (Self::Text(_), _) => self.write_text(ty, out),
+            (Self::Text(text), Type::Bit(_) | Type::Varbit(_)) => bits::write_binary(text, out),
+            (Self::Text(_) | Self::Caseless(_), _) => self.write_text(ty, out),
             (Self::Bytes(bytes), Type::Inet | Type::Cidr) => {
                 out.put_slice(&Inet::of(bytes).to_binary(ty))
             }
@@ -114,12 +119,16 @@ impl Value {
                 out.put_i32(interval.days);
                 out.put_i32(interval.months);
             }
+            (Self::Json(store), Type::Hstore) => hstore::write_binary(store, out),
             (Self::Json(_), _) => {
                 out.put_u8(JSONB_VERSION);
                 self.write_text(ty, out);
             }
             (Self::Array(elements), Type::Int2Vector) => write_array(&Type::Int2, elements, out),
             (Self::Array(elements), _) => write_array(ty.element().unwrap_or(ty), elements, out),
+            (Self::Record(fields), Type::Range(subtype)) => {
+                range::write_binary(subtype, fields, out)
+            }
             (Self::Record(fields), _) => {
                 out.put_i32(fields.len() as i32);
                 for (place, field) in fields.iter().enumerate() {
@@ -149,13 +158,24 @@ fn write_array(ty: &Type, array: &[Value], out: &mut BytesMut) {
 }
 
 /// Writes an element or a field after its length.
-fn write_item(ty: &Type, item: &Value, out: &mut BytesMut) {
+pub(super) fn write_item(ty: &Type, item: &Value, out: &mut BytesMut) {
     out.put_i32(-1);
     let start = out.len();
     if !item.is_null() {
         item.write_binary(ty, out);
         let length = (out.len() - start) as i32;
         out[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    }
+}
+
+/// Reads what [`write_item`] wrote.
+pub(super) fn take_item(ty: &Type, bytes: &mut &[u8]) -> Result<Value> {
+    match bytes.try_get_i32().map_err(|_| malformed())? {
+        -1 => Ok(Value::Null),
+        length => {
+            let length = usize::try_from(length).map_err(|_| malformed())?;
+            Value::parse_binary(ty, bytes.split_off(..length).ok_or_else(malformed)?)
+        }
     }
 }
 
@@ -184,13 +204,7 @@ fn parse_array(ty: &Type, mut bytes: &[u8]) -> Result<Vec<Value>> {
     }
     let (mut elements, mut size) = (Vec::new(), 0);
     for _ in 0..count {
-        let element = match int(&mut bytes)? {
-            -1 => Value::Null,
-            length => {
-                let length = usize::try_from(length).map_err(|_| malformed())?;
-                Value::parse_binary(ty, bytes.split_off(..length).ok_or_else(malformed)?)?
-            }
-        };
+        let element = take_item(ty, &mut bytes)?;
         size += element.size_as_element() + 2 * size_of::<Value>() * (dimensions - 1);
         crate::check_size(size)?;
         elements.push(element);

@@ -5,8 +5,11 @@
 
 mod array;
 mod binary;
+mod bits;
 mod compact;
 mod digits;
+mod hstore;
+mod range;
 mod text;
 
 pub use self::compact::compact_row;
@@ -90,6 +93,9 @@ impl Value {
             (Self::Interval(interval), Type::IntervalOf(modifier)) => {
                 Ok(modifier.apply(*interval)?.into())
             }
+            (Self::Text(text), Type::Bit(Some(length)) | Type::Varbit(Some(length))) => {
+                bits::fit(text, (ty, *length as usize), truncate)
+            }
             (Self::Text(_), Type::Void) => Ok("".into()),
             _ => Ok(self),
         }
@@ -103,6 +109,7 @@ impl Value {
     fn unpadded_size(&self) -> usize {
         match self {
             Self::Text(text) => text.len(),
+            Self::Caseless(text) => text.len(),
             Self::Bytes(bytes) => bytes.len(),
             Self::Numeric(number) => number.printed_size(),
             Self::Json(json) => json.printed_size(),

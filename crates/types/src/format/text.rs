@@ -8,7 +8,7 @@ use bytes::BytesMut;
 use num_traits::Float;
 
 use super::digits::{PLAIN_TIMESTAMPS, put_int, put_timestamp};
-use super::{array, is_space, utf8};
+use super::{array, bits, hstore, is_space, range, utf8};
 use crate::datetime::{
     Zone, parse_date, parse_time, parse_timestamp, write_date, write_time, write_timestamp,
 };
@@ -43,6 +43,10 @@ impl Value {
             | Type::Char
             | Type::Label(_)
             | Type::Void => utf8(text.as_bytes())?.into(),
+            Type::Citext => Self::Caseless(utf8(text.as_bytes())?.into()),
+            Type::Hstore => hstore::parse(utf8(text.as_bytes())?)?,
+            Type::Range(of) => range::parse(text, of, &|text| Self::parse_text(of, text))?,
+            Type::Bit(_) | Type::Varbit(_) => bits::parse(text)?,
             Type::Bytea => parse_bytea(text)?.into(),
             Type::Uuid => Self::Uuid(parse_uuid(text).ok_or_else(invalid)?),
             Type::Date => Self::Date(parse_date(text)?),
@@ -84,7 +88,10 @@ impl Value {
         match ty {
             _ if zone.is_utc() || !ty.has_zone() => Self::parse_text(ty, text),
             Type::TimestampTz => read(text),
-            Type::Array(element) if **element == Type::TimestampTz => array::parse(text, &read),
+            Type::Range(subtype) => range::parse(text, subtype, &read),
+            Type::Array(element) => {
+                array::parse(text, &|it| Self::parse_text_in(element, it, zone))
+            }
             _ => Self::parse_text(ty, text),
         }
     }
@@ -109,6 +116,7 @@ impl Value {
                 Self::Array(all.iter().map(|one| one.shown_in(ty, zone, iso)).collect())
             }
             Self::Record(all) => {
+                let iso = iso && !matches!(ty, Type::Range(_));
                 let show = |(place, one): (usize, &Value)| one.shown_in(ty.field(place), zone, iso);
                 Self::Record(all.iter().enumerate().map(show).collect())
             }
@@ -165,6 +173,7 @@ impl Value {
                 out.write_str(&" ".repeat((*length as usize).saturating_sub(text.chars().count())))
             }
             (Self::Text(text), _) => out.write_str(text),
+            (Self::Caseless(text), _) => out.write_str(text),
             (Self::Bytes(bytes), Type::Inet) => write!(out, "{}", Inet::of(bytes)),
             (Self::Bytes(bytes), Type::Cidr) => write!(out, "{:#}", Inet::of(bytes)),
             (Self::Bytes(bytes), _) => write!(out, "\\x{}", hex::encode(bytes)),
@@ -184,10 +193,12 @@ impl Value {
                 if *ty == Type::TimestampTz { "+00" } else { "" },
             ),
             (Self::Interval(interval), _) => write!(out, "{interval}"),
+            (Self::Json(store), Type::Hstore) => hstore::write(out, store),
             (Self::Json(json), _) => write!(out, "{json}"),
             (Self::Array(all), Type::Int2Vector) => {
                 out.write_str(&all.iter().map(Value::to_string).collect::<Vec<_>>().join(" "))
             }
+            (Self::Record(fields), Type::Range(subtype)) => range::write(out, subtype, fields),
             (Self::Record(fields), _) => array::write_record(out, ty, fields),
             (Self::Array(elements), _) => array::write(out, ty.element().unwrap_or(ty), elements),
         }

@@ -97,6 +97,11 @@ impl Json {
         if self.depth() > Self::MAX_DEPTH { Err(too_deep()) } else { Ok(self.into()) }
     }
 
+    /// The members of an object, or none if this is not one.
+    pub fn members(&self) -> &[(Text, Json)] {
+        if let Self::Object(members) = self { members } else { &[] }
+    }
+
     /// The member with this name, if this is an object that has one.
     pub fn member(&self, name: &str) -> Option<&Json> {
         let Self::Object(members) = self else { return None };

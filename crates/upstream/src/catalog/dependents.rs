@@ -33,6 +33,8 @@ pub struct UpstreamIndex {
     definition: String,
     pub is_unique: bool,
     pub is_constraint: bool,
+    #[serde(default)]
+    pub timing: weir_plan::Timing,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

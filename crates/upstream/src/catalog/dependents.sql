@@ -5,6 +5,9 @@ SELECT json_build_object(
             'name', x.relname,
             'definition', pg_get_indexdef(x.oid),
             'is_unique', i.indisunique,
+            'timing', CASE WHEN i.indimmediate THEN 'NotDeferrable'
+                WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND conindid = x.oid AND condeferred) THEN 'InitiallyDeferred'
+                ELSE 'InitiallyImmediate' END,
             'is_constraint', EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND conindid = x.oid AND contype IN ('p', 'u')))
         FROM pg_index i JOIN pg_class x ON x.oid = i.indexrelid
         WHERE i.indrelid = c.oid AND i.indisvalid AND NOT i.indisexclusion AND NOT (i.indisprimary AND i.indimmediate)

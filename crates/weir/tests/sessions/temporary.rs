@@ -48,6 +48,12 @@ fn temporary_relations_behave_as_in_postgres() {
         CREATE TEMP TABLE u ON COMMIT DROP AS TABLE t; SELECT sum(id) FROM u
         BEGIN; CREATE TEMP TABLE t (id int) ON COMMIT DROP; DISCARD TEMP; CREATE TEMP TABLE t AS SELECT 7; COMMIT; TABLE t
         >BEGIN; CREATE TABLE lasting (id int); COMMIT; TABLE t
+        CREATE TEMP TABLE brief (id int UNIQUE) ON COMMIT DELETE ROWS
+        INSERT INTO brief VALUES (1) RETURNING id
+        BEGIN; INSERT INTO brief VALUES (1), (2); SELECT count(*) FROM brief; COMMIT
+        TABLE brief
+        CREATE TEMP TABLE briefer ON COMMIT DELETE ROWS AS TABLE t
+        TABLE briefer
         DISCARD TEMP
         SELECT id INTO TEMP u FROM t
         CREATE ROLE guest; SET ROLE guest

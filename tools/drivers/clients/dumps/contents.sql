@@ -11,3 +11,6 @@ SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY indexname;
 SELECT obj_description('users'::regclass);
 \df (slug|replies|by_author)
 \sf slug
+TABLE boards;
+TABLE top;
+TABLE last;

@@ -55,3 +55,18 @@ CREATE DOMAIN email AS text NOT NULL DEFAULT 'no@one' CHECK (VALUE ~ '@');
 COMMENT ON DOMAIN email IS 'An address';
 CREATE TABLE invitations (address email PRIMARY KEY);
 INSERT INTO invitations DEFAULT VALUES;
+CREATE EXTENSION citext;
+CREATE EXTENSION hstore;
+CREATE TABLE boards (
+    name citext PRIMARY KEY CHECK (name <> 'admin'::citext),
+    parent citext DEFAULT 'Top',
+    place int,
+    settings hstore DEFAULT '' CHECK (cardinality(akeys(settings)) < 9),
+    open tstzrange,
+    flags bit(3) DEFAULT B'001',
+    UNIQUE NULLS NOT DISTINCT (parent, place) DEFERRABLE INITIALLY DEFERRED
+);
+CREATE INDEX ON boards USING gin (settings);
+CREATE VIEW top AS SELECT name, settings -> 'theme' AS theme FROM boards WHERE parent = 'TOP';
+CREATE VIEW last AS SELECT max(name) FROM boards WHERE name NOT LIKE 'n%' OR strpos(name, 'EW') > 0;
+INSERT INTO boards VALUES ('News', DEFAULT, 1, 'theme => "a \"b\"", x => NULL', '[2025-01-01 10:00Z,)');

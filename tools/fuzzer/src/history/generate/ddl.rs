@@ -339,8 +339,15 @@ impl<'a> Statements<'a> {
     }
 
     fn add_unique(&self, table: &'a Relation) -> Option<String> {
+        let (nulls, timing) = match self.habit("rarer unique keys", 2) {
+            true => (
+                self.maybe(2, " NULLS NOT DISTINCT"),
+                self.dice.pick(&["", " DEFERRABLE", " DEFERRABLE INITIALLY DEFERRED"]),
+            ),
+            false => ("", ""),
+        };
         Some(format!(
-            "ADD CONSTRAINT {} UNIQUE ({})",
+            "ADD CONSTRAINT {} UNIQUE{nulls} ({}){timing}",
             self.new_name('c', 10)?,
             self.key(table, "ins")?
         ))
