@@ -36,6 +36,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 ## The store
 
 - [reading-at-a-position](reading-at-a-position.md): three ways to read rows as of one exact position.
+- [direct-reads](direct-reads.md): a reader of our own for RocksDB's files, when it may be used, and what it gained.
 - [cold-reads](cold-reads.md): what a store beyond memory keeps resident, RocksDB's settings that were tried, and why reads from a disk stay at two fifths of the rate.
 - [resident-chunks](resident-chunks.md): RocksDB was nine tenths of a lookup, so the rows in use are kept merged in front of it; and how scans spread, and disks are kept off serving threads.
 - [copying-a-shard](copying-a-shard.md): a new replica becomes exact under writes, with no spool. **Partly superseded:** a damaged store is now rewritten beside itself, and a disk keeps a reserve.

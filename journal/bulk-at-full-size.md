@@ -69,3 +69,23 @@ To go by the last report of the disk's room, and not measure it for each page, s
 The one large shard of the full run had the `NULL` key of an index on `comments (parent_id)`, which is two fifths of all comments, and held their bodies. A key's rows are still never divided, and shards are placed by count and not by size.
 
 In one run of `scripts/bulk`, while the machine's load was over 300, a write to another table waited 55 s during the three indexes. It did not recur, and the cause is not known. A guess is that compactions, which have a low priority, were starved until RocksDB stopped writes.
+
+A way for that to happen was found later, by reading. A parcel is delivered while the stream stands still, and begins with a flush. RocksDB makes a flush wait while level 0 is nearly full, so for a compaction, which has a low priority.
+Deliveries wait for a backlog to clear, but several could all look before the first added its files, and small ones did not raise the limits. That flush no longer waits, and any parcel that meets a backlog raises them.
+A test in `store-rocks/src/parcel.rs` delivers parcels while compactions are held still. The stall itself was never reproduced, so this may not have been its cause.
+
+## One long key
+
+In the second full run the last shard took two minutes longer than the others to rebuild. One thread packed each shard of an index, however large, and LZ4HC is slow on text.
+Rows that came in order are now cut among all cores. That has not been measured at size. The shard is as large as it was. These were argued, and not built:
+
+| | Why not |
+|---|---|
+| Leave NULL keys out of Weir's own indexes | The site's is also read for `GROUP BY parent_id`, and a view that is keyed by the column can be read with `IS NULL`. Plans and upqueries would each need a second way, by a scan or by another index |
+| Spread the NULL key over all shards | Scans, portions and transactions' own writes all rely on a value's being in one shard. A short list of NULLs, as for `deleted_at IS NULL AND owner = $1`, would ask every shard, unless the next column chose it. That last form is the one to try |
+| Place shards by size | It evens the disks only after the backfill that fills them, and those workers would then serve half their share of lookups |
+
+## What is left of a `COPY`
+
+A third is flushes and compactions, and a sixth each is parsing and staging. LZ4 takes three times as long in that third as for the parcel itself, so the rows are compressed about four times at each replica.
+In the backfill of one index, no function has over 8%, and over a quarter is the runtime, the log and messages, while the work yields.

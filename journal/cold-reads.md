@@ -1,5 +1,7 @@
 # Cold reads, in a store that is larger than memory
 
+**Partly superseded:** most cold reads are now [direct](direct-reads.md).
+
 ## The problem
 
 At [full size](on-separate-machines.md) a worker had 18 GB of files and 16 GiB of memory. 5.6 GB went to [resident chunks](resident-chunks.md), and the store was a quarter of its time.

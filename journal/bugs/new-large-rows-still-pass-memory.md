@@ -19,6 +19,11 @@ A second attempt measured these at 128 MiB, one run each. The build is over 40 r
 | No compression | | 116 to 134 |
 | Values of over 256 KiB go to RocksDB's blob files | 260, with one shard at a time | 71 to 83 |
 
+A third attempt made RocksDB's iterators take turns once a store has such rows, and that was kept. The build then took 73 to 92 MiB in two runs at a load of 190, against 55 to 119 in four runs before it.
+So the second case no longer showed, with or without the change. But nothing bounds the pages on their way, so it stays open.
+
+To refuse pages that are too large would not close the first case either. A small worker is also sent such a row when it replays the log, and one that restarts with less memory meets it in its own compactions.
+
 **What is left to try.** For the copy, only rows that are sent and stored in pieces. One such row is held about four times on its way into the engine, and even two copies and the program are over 128 MiB.
 For the build, blob files work, and were not kept because they change the stored format. Scrubbing, repair and the reclaiming of a full disk know only sorted files, and a deleted row's room would come back only when its blob file is collected.
 Large entries are also written as sorted files, which blob files do not help until they are compacted.
