@@ -169,6 +169,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [the-simulator](the-simulator.md): the whole cluster on one thread, from a seed.
 - [searching-for-an-order](searching-for-an-order.md): checking what clients saw against the promises.
 - [auditing-gates-and-new-sql](auditing-gates-and-new-sql.md): an independent audit of gates, scattered upqueries, `MERGE`, domains and temporary tables.
+- [auditing-homes-and-direct-reads](auditing-homes-and-direct-reads.md): the audit before release 0.2, of forwarding, hints, proofs, direct reads, races of plans and deferred keys.
 - [auditing-partial-state](auditing-partial-state.md): an independent audit of kept keys, locks and cached queries, and of the tests that changed with them.
 - [auditing-subscriptions-and-watches](auditing-subscriptions-and-watches.md): an independent audit of those, of functions and of splits: what held, and how the tests changed.
 - [past-audits](past-audits.md): every earlier audit and fault run, and what each found.

@@ -1,7 +1,34 @@
 # Auditing gates, scattered upqueries and the new SQL
 
 An independent audit read the mechanisms of release 0.2's last changes, and tried its suspicions on a real cluster with PostgreSQL 15 as the control.
-[The guarantees](../docs/promises.md#the-latest-audit) have its last runs, and what it found.
+
+## Its last runs
+
+The machine was busy, and nodes had 512 MiB and 8,000 to 12,000 rows. No write was lost or doubled, and no recorded read or notification was wrong or stale.
+`d2a7a1a` was a development build, and the others release builds. Only seeds 1307 and 1314 had scenes, lasting faults and a subscription.
+
+| Commit | Seed | Workers | Flags | Faults | Reads | Writes | Trials | Promises broken |
+|---|---|--:|---|--:|--:|--:|--:|---|
+| `821891d` | 1304 | 7 | `--keeping churned` | 29 | 16,529 | 8,717 | 4,226 | none |
+| `821891d` | 1305 | 6 to 18 | `--first outgrow` | 21 | 41,338 | 19,968 | 7,730 | none |
+| `d2a7a1a` | 1306 | 7 | `--keeping churned` | 21 | 15,104 | 9,428 | 9,182 | 37 |
+| `d2a7a1a` | 1307 | 7 | `--keeping forwarded --first waiting-migration` | 42 | 13,271 | 5,042 | 7,975 | 22, 24, 37 |
+| `d2a7a1a` | 1312 | 5 | `--voters 5 --threads 2 --view-memory 64KiB` | 16 | 23,484 | 9,786 | 2,757 | none |
+| `d6aa09a` | 1313 | 7 | `--keeping churned` | 24 | 8,546 | 4,464 | 2,566 | 34 |
+| `d6aa09a` | 1314 | 7 | `--keeping forwarded` | 36 | 7,725 | 3,717 | 4,573 | 22, 24 |
+| `d6aa09a` | 1315 | 9 | `--threads 2` | 6 | 17,658 | 7,741 | 3,020 | none |
+
+At `d2a7a1a` the fuzzer found no difference in 675 views, and failed none of 49 histories, of which it left three undecided.
+
+| Promise | What these and earlier runs showed, or reading | State |
+|---|---|---|
+| 37 | With the leader dead, another voter's disk slow and a dozen clients sending DDL, a small migration took over 30 s, in four of the six trials that were timed | Fixed by `e923200` |
+| 34 | Under churn, one read of a window over a join took 4.8 s with no fault. The limit is 4.5 s | [Explained since](auditing-homes-and-direct-reads.md#the-read-that-took-48-s) |
+| 22, 24 | A worker that fails with the voters; a voter's crash while another is away | [Known issues](../README.md#known-issues) |
+| 86 | **A wrong answer:** `MERGE` counted, but skipped, a row that its `WITH` clause had written | Fixed by `5698f4f` |
+| 88 | One session's `ON COMMIT DROP` could drop another's temporary table, and a function could show one to any session | Fixed by `5698f4f` |
+| 43 | A block stopped its worker by reading the definition of its new index, if the table had gained a column | Fixed by `5698f4f` |
+| 37 | Beside other DDL, a statement that was waiting for its locks ended with its worker | Fixed by `0c7dd6c` |
 
 ## What found the bugs
 
@@ -25,7 +52,7 @@ The machine's load was between 70 and 500 on 32 cores.
 | a little before `ac8cc62` | 1303 | 7 | `--keeping forwarded` | 46 | 17,887 | 9,578 | 10,153 | 37, as above. 22 and 24, by known issues |
 
 In 1301, three reads of a key with thousands of rows took over 150 s. Churn allowed each portion one byte, so each page cost a whole scatter for a few rows. `331a2e9` spares pages those sizes.
-And 69 writes got `53100` while one disk was full and two other workers were cut off. The only replica that was up had no room, which the manual now says is enough. The checker still counts that as a violation.
+And 69 writes got `53100` while one disk was full and two other workers were cut off. The only replica that was up had no room, which the manual now says is enough. The checker then counted that as a violation.
 
 Seeds 1306 and 1307 each gave up on a small migration during `slow-election`. Four short runs with `--first slow-election --workers 7` asked whether the fix of the rename had caused that. It had not:
 before it, seeds 1308 and 1309 waited 13 s and 39 s, and after it, 1310 and 1311 waited 40 s and 13 s. The limit is 30 s. All clients together had about one change of the schema answered every two seconds. [That has since been fixed](the-race-for-the-catalog.md).

@@ -1,4 +1,4 @@
-"""Trials of MERGE, of domains, of temporary tables and of the locks that a rollback releases."""
+"""Trials of MERGE, of deferred keys, of domains, of temporary tables and of the locks that a rollback releases."""
 
 import threading
 import time
@@ -9,7 +9,7 @@ from trials import Trial
 
 
 class Merger(Crowd):
-    FORMS: ClassVar = {"merged-increments": 1, "released-lock": 1}
+    FORMS: ClassVar = {"merged-increments": 1, "released-lock": 1, "deferred-keys": 1}
 
     def merged_increments(self) -> None:
         """Each MERGE adds one to two rows, whichever of them it has to insert. Only its own row lock orders it."""
@@ -27,6 +27,24 @@ class Merger(Crowd):
         self.together(merge, merge, merge)
         seen = self.look(self.spell("SELECT n, (SELECT n FROM {t}_sum) FROM {t} WHERE id = 0"))
         self.account(86, events, seen, *([[n, 2 * n]] for n in range(len(events) + 1)))
+
+    def deferred_keys(self) -> None:
+        """Rivals move rows among a few places. Two may share one within a transaction, but never after it."""
+        nulls, timing = self.rng.choice(["", "NULLS NOT DISTINCT"]), self.rng.choice(["IMMEDIATE", "DEFERRED"])
+        constraint = f"UNIQUE {nulls} DEFERRABLE INITIALLY {timing}"
+        self.create(f"CREATE TABLE {{t}} (id int PRIMARY KEY, place int {constraint})", "INSERT INTO {t} VALUES (0, 0), (1, 1), (2, 2)")
+        shared, broken = self.spell(f"SELECT place FROM {{t}} GROUP BY place HAVING count({'*' if nulls else 'place'}) > 1"), []
+
+        def work(client: Trial) -> None:
+            for _ in range(8):
+                moves = [self.spell(f"UPDATE {{t}} SET place = nullif({client.rng.randrange(5)}, 4) WHERE id = {client.rng.randrange(3)}")
+                         for _ in range(2)]
+                statements = client.rng.choice([moves[:1], *([begin, *moves, "SELECT pg_sleep(0.03)", "COMMIT"] for begin in BEGINS)])
+                client.send(*statements, expected=["23505", "40P01", *["40001"] * (statements[0] == "BEGIN")], blame=94)
+                broken.extend(client.look(shared))
+
+        self.together(work, work, work)
+        self.observe(94, f"the places that two rows share, though they are {constraint}", broken, [])
 
     def released_lock(self) -> None:
         """A migration need not wait for a write that has been undone, and the block must then go by its constraint."""
