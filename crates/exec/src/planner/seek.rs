@@ -3,11 +3,15 @@
 use std::ops::Range;
 
 use weir_expr::{Comparison, Expr};
+use weir_plan::JoinKind;
+use weir_types::TableId;
 
+use super::Planner;
 use super::block::{Block, Sources};
+use super::estimate::KEY_ROWS;
 use crate::caveat::tests_of;
 use crate::limits::MAX_BRANCHES;
-use crate::step::{Method, Seek, SeekKind, Step};
+use crate::step::{Access, Method, Seek, SeekKind, Step};
 
 impl Seek {
     /// The narrowest that `tests` imply for joining the source `own`.
@@ -88,9 +92,10 @@ pub(super) fn whole_reads(step: &Step) -> usize {
     step.all().filter_map(Step::access).filter(|access| access.key.is_empty()).count()
 }
 
-/// Whether `step` goes through a table for the rows that suit its parameters from `first` on. A limit is then no help, since
+impl Planner<'_> {
+/// Whether `step` goes through much of a table for the rows that suit its parameters from `first` on. A limit is then no help, since
 /// there may be none.
-pub(super) fn searches(step: &Step, first: usize) -> bool {
+pub(super) fn searches(&self, step: &Step, first: usize) -> bool {
     let is_given =
         |expr: &Expr| expr.contains(&|node| matches!(node, Expr::Param(it) if *it >= first));
     let is_unaided = |step: &Step| {
@@ -100,7 +105,7 @@ pub(super) fn searches(step: &Step, first: usize) -> bool {
             _ => return false,
         };
         let mut edges = bounds.into_iter().flat_map(|it| it.least.iter().chain(&it.most));
-        step.access().is_some_and(|it| it.key.is_empty()) && !edges.any(|(edge, _)| is_given(edge))
+        step.access().is_some_and(|it| self.is_broad(it)) && !edges.any(|(edge, _)| is_given(edge))
     };
     // A limit beneath the test does bound the rows.
     fn any_unlimited(step: &Step, test: &dyn Fn(&Step) -> bool) -> bool {
@@ -109,9 +114,21 @@ pub(super) fn searches(step: &Step, first: usize) -> bool {
     }
     let picks = |step: &Step| {
         tests_of(step).iter().any(is_given)
-            || matches!(step, Step::Join(join) if matches!(join.method, Method::Hash(..)))
+            || matches!(step, Step::Join(join) if join.kind != JoinKind::Left || matches!(join.method, Method::Hash(..)))
     };
     step.all().any(|step| picks(step) && any_unlimited(step, &is_unaided))
+}
+
+/// Whether `access` has no key, or one of columns that samples show to have few values.
+fn is_broad(&self, access: &Access) -> bool {
+    let index = self.catalog.index(access.index).expect("it was planned with this");
+    index.columns[..access.key.len()].iter().all(|&column| self.has_few_values(access.table, column))
+}
+
+pub(super) fn has_few_values(&self, table: TableId, column: usize) -> bool {
+    let sample = self.samples.and_then(|samples| samples.get(&table));
+    sample.is_some_and(|sample| sample.has_few_values(column, KEY_ROWS))
+}
 }
 
 /// One of `tests` that limits one of these `columns` to the elements of an array that others give. A long array
