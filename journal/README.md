@@ -70,6 +70,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [the-cost-of-a-fill](the-cost-of-a-fill.md): where a miss's time went, how fills share a thread with hits, and why a site began slowly. **Partly superseded:** rows now go in batches.
 - [batches-of-packed-fields](batches-of-packed-fields.md): cursors pass a page's rows together and still packed, and joins share their rounds of misses.
 - [large-queries](large-queries.md): scans stay packed, partial groups stop when they do not reduce, and a deep page reads each row once.
+- [racing-plans](racing-plans.md): plans that only the data can choose between run by turns; and what two more schemas showed.
 - [sampling-for-joins](sampling-for-joins.md): a query that joins whole tables samples them, and a fuzzer looks for quadratic plans.
 - [a-table-to-prefetch](a-table-to-prefetch.md): the caches have a table of our own, in which a batch of lookups waits for memory twice.
 - [work-aside](work-aside.md): costly rows, large plans and long statements move to threads that serve no client.

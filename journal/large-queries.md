@@ -29,3 +29,6 @@ PostgreSQL ran beside both, so its two figures show the noise. The changes were 
 | All rows | 2,597 | 1,673 | 538, 535 |
 
 **What remains** is mostly misses of the processor's cache. A group has two allocations, `count(DISTINCT)` keeps a tree, and a join by key goes through cells.
+
+**With groups in arrays,** 100,000 groups took 728 and 1,199 ms in a plain build, beside 839 and 1,209 for the old code in a guided one. That guided build was twice as fast on a few groups, so this does not measure the change by itself.
+A profile of the hash join had a quarter of its time in probing the table, which it does twice for each row. The deep page's time is in the merge of shards, and was left.

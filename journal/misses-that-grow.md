@@ -50,3 +50,24 @@ Weighted by the share of reads, at 100,000 accounts, a cold miss went only from 
 A lesson that puts nothing on disk no longer waits behind the two that are building indexes. On twelve workers a ranking had still not been learned after warming. That cause was read from the code, and not reproduced.
 
 `scripts/growth --scales 0.5 5` now lists one view, `moderator_overruled`, whose warm miss takes 4.7 times the fuel. It counts fuel and not time, and passes over misses under 40,000, so at larger sizes others may show.
+
+## Where the site's lookups are
+
+At 100,000 accounts we replayed 36,000 reads with the site's weights and skew on one cold worker, and counted the last three quarters. A read made 7.08 lookups.
+
+| View | Share of reads | Lookups for each of all reads |
+|---|--:|--:|
+| `tag_top` | 0.5% | 1.22 |
+| `topic_liveliest` | 1.9% | 0.87 |
+| `topic_top` | 1.9% | 0.75 |
+| `home_best` | 1.9% | 0.53 |
+| `unread_count` | 5.8% | 0.23 |
+
+About three fifths are first computations of rankings by a count, which take one lookup for each ranked row. We had expected poor plans, and found few. Two rules brought the total only to 7.02:
+
+- **A sort for a limit goes beneath inner joins too.** It must then keep all rows, so the old plan is held in reserve for when memory is short. `community_stories` went from 50 lookups to 20, and `community_outsiders` from 44 to 10.
+- **A miss that looks rows up for columns that its index lacks counts as wasteful.** The index is then widened if the read has its share of the fuel. `domain_stories` is too rare for that, and still makes 41.
+
+A sketch of upper bounds on all counts would spare most lookups of a long ranking. It would have to be built by a scan and held by every worker, and a head keeps over 64 rows anyway. That was argued, and not built.
+
+At scales 1 and 10, two warm misses grow by more than twice for each row: `moderator_overruled` from 170,000 fuel to 398,000, and `badge_rarity` from 20,000 to 84,000. Ranking the latter's counts by buckets would make each bucket a scan, so it was left.

@@ -43,3 +43,15 @@ Builds alternated, twice each.
 | A hash join that probes a batch in such a table | 791, 902 | 980, 954 | No gain |
 
 The first is worth another try. Single runs an hour apart had shown no gain at all, so only alternating runs can be trusted on a busy machine.
+
+## A second round
+
+Groups in arrays were restored, and pass the memory test. On seeds 0 to 39, 16 of 1,143 joins were quadratic. The first three changes left 7, and the rest 2:
+
+- Samples say which columns have few values, and estimate groups by an expression from its columns.
+- A hash join can seek by any of several equalities.
+- A join of lists that was guessed to be keyed is planned again, by samples, after 16 slices.
+- A probe of a column with few values is costed as a search, even under a limit.
+- Division by a positive constant needs no guard, and the NULLs that a guard yields are not compared with every row.
+
+Seeds 40 to 79, which had guided nothing, then had 9 of 1,200. Most are [one kind](bugs/new-guarded-subquery-is-quadratic.md), which no choice of joins can mend: the plan itself has the product.

@@ -213,6 +213,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [large-ddl-outlasts-its-timeout](new-large-ddl-outlasts-its-timeout.md): DDL with thousands of constraints outlasted `statement_timeout`
 - [large-row-on-a-slow-link](new-large-row-on-a-slow-link.md): On a slow link, a shard with a large row could never be copied
 - [large-row-passes-small-worker](new-large-row-passes-small-worker.md): Rows within the limit on a transaction took a small worker past `--memory`
+- [guarded-subquery-is-quadratic](new-guarded-subquery-is-quadratic.md) (**open**): A guarded subquery within a correlated one is quadratic
 - [large-rows-still-pass-memory](new-large-rows-still-pass-memory.md) (**open**): Rows of megabytes can still take a worker past `--memory`
 - [rolled-back-rewrite-fails-its-block](new-rolled-back-rewrite-fails-its-block.md): A block got `40001` after it had rolled back a rewrite
 - [large-worker-refills-slowly](new-large-worker-refills-slowly.md): A worker that lost its disk was not healthy again within 30 s

@@ -31,7 +31,11 @@ fn depth_for(step: &Step, order: &[SortKey], may_drop: bool) -> usize {
     let below = || depth_for(step.inputs()[0], &order, may_drop);
     match step {
         Step::Join(join) if join.kind == JoinKind::Left => 1 + below(),
-        Step::Join(join) if may_drop && matches!(&join.method, Method::Probe(by) if !by.is_empty()) => 1 + below(),
+        Step::Join(join)
+            if may_drop && matches!(&join.method, Method::Probe(by) if !by.is_empty()) =>
+        {
+            1 + below()
+        }
         Step::Join(_) => 0,
         Step::Filter { .. } if !may_drop => 0,
         _ => Some(below()).filter(|&depth| depth > 0).map_or(0, |depth| depth + 1),

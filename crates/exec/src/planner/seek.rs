@@ -93,42 +93,45 @@ pub(super) fn whole_reads(step: &Step) -> usize {
 }
 
 impl Planner<'_> {
-/// Whether `step` goes through much of a table for the rows that suit its parameters from `first` on. A limit is then no help, since
-/// there may be none.
-pub(super) fn searches(&self, step: &Step, first: usize) -> bool {
-    let is_given =
-        |expr: &Expr| expr.contains(&|node| matches!(node, Expr::Param(it) if *it >= first));
-    let is_unaided = |step: &Step| {
-        let bounds = match step {
-            Step::Scan(scan) => scan.bounds.as_ref(),
-            Step::Pushdown(pushdown) => pushdown.edges.as_ref().map(|edges| &edges.bounds),
-            _ => return false,
+    /// Whether `step` goes through much of a table for the rows that suit its parameters from `first` on. A limit is then no help, since
+    /// there may be none.
+    pub(super) fn searches(&self, step: &Step, first: usize) -> bool {
+        let is_given =
+            |expr: &Expr| expr.contains(&|node| matches!(node, Expr::Param(it) if *it >= first));
+        let is_unaided = |step: &Step| {
+            let bounds = match step {
+                Step::Scan(scan) => scan.bounds.as_ref(),
+                Step::Pushdown(pushdown) => pushdown.edges.as_ref().map(|edges| &edges.bounds),
+                _ => return false,
+            };
+            let mut edges = bounds.into_iter().flat_map(|it| it.least.iter().chain(&it.most));
+            step.access().is_some_and(|it| self.is_broad(it))
+                && !edges.any(|(edge, _)| is_given(edge))
         };
-        let mut edges = bounds.into_iter().flat_map(|it| it.least.iter().chain(&it.most));
-        step.access().is_some_and(|it| self.is_broad(it)) && !edges.any(|(edge, _)| is_given(edge))
-    };
-    // A limit beneath the test does bound the rows.
-    fn any_unlimited(step: &Step, test: &dyn Fn(&Step) -> bool) -> bool {
-        !matches!(step, Step::Limit { limit, .. } if limit.count.is_some() && limit.partition.is_empty())
-            && (test(step) || step.inputs().into_iter().any(|input| any_unlimited(input, test)))
+        // A limit beneath the test does bound the rows.
+        fn any_unlimited(step: &Step, test: &dyn Fn(&Step) -> bool) -> bool {
+            !matches!(step, Step::Limit { limit, .. } if limit.count.is_some() && limit.partition.is_empty())
+                && (test(step) || step.inputs().into_iter().any(|input| any_unlimited(input, test)))
+        }
+        let picks = |step: &Step| {
+            tests_of(step).iter().any(is_given)
+                || matches!(step, Step::Join(join) if join.kind != JoinKind::Left || matches!(join.method, Method::Hash(..)))
+        };
+        step.all().any(|step| picks(step) && any_unlimited(step, &is_unaided))
     }
-    let picks = |step: &Step| {
-        tests_of(step).iter().any(is_given)
-            || matches!(step, Step::Join(join) if join.kind != JoinKind::Left || matches!(join.method, Method::Hash(..)))
-    };
-    step.all().any(|step| picks(step) && any_unlimited(step, &is_unaided))
-}
 
-/// Whether `access` has no key, or one of columns that samples show to have few values.
-fn is_broad(&self, access: &Access) -> bool {
-    let index = self.catalog.index(access.index).expect("it was planned with this");
-    index.columns[..access.key.len()].iter().all(|&column| self.has_few_values(access.table, column))
-}
+    /// Whether `access` has no key, or one of columns that samples show to have few values.
+    fn is_broad(&self, access: &Access) -> bool {
+        let index = self.catalog.index(access.index).expect("it was planned with this");
+        index.columns[..access.key.len()]
+            .iter()
+            .all(|&column| self.has_few_values(access.table, column))
+    }
 
-pub(super) fn has_few_values(&self, table: TableId, column: usize) -> bool {
-    let sample = self.samples.and_then(|samples| samples.get(&table));
-    sample.is_some_and(|sample| sample.has_few_values(column, KEY_ROWS))
-}
+    pub(super) fn has_few_values(&self, table: TableId, column: usize) -> bool {
+        let sample = self.samples.and_then(|samples| samples.get(&table));
+        sample.is_some_and(|sample| sample.has_few_values(column, KEY_ROWS))
+    }
 }
 
 /// One of `tests` that limits one of these `columns` to the elements of an array that others give. A long array

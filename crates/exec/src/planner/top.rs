@@ -294,4 +294,3 @@ impl Limit {
         wanted.len()
     }
 }
-

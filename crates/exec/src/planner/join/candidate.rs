@@ -60,8 +60,9 @@ impl Planner<'_> {
         let (probe, layout, arguments) = self.probe((task, nth), &due, may_probe, &want)?;
 
         // A left row that has no partner must read to the end to know that.
-        let reads_all =
-            source.kind.keeps_right() || !due.linking_risky.is_empty() || !arguments.is_empty() && scans_all(&probe.step);
+        let reads_all = source.kind.keeps_right()
+            || !due.linking_risky.is_empty()
+            || !arguments.is_empty() && scans_all(&probe.step);
         let each = if reads_all { probe.cost } else { probe.effort(&want) };
         let is_search =
             !is_left_single && !arguments.is_empty() && self.searches(&probe.step, self.params);

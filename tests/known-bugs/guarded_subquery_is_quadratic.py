@@ -1,0 +1,24 @@
+"""A subquery that may fail, under an OR within a correlated subquery, is computed again for each outermost row."""
+from lab import main, metric, run
+
+QUERY = """SELECT count(*) FROM {0} x WHERE EXISTS (
+    SELECT FROM {0} y WHERE y.id = x.u AND (y.u = 4 OR y.id IN (SELECT u + 1 FROM {0})))"""
+
+
+def attack(cluster):
+    db, slices = cluster.connect(), []
+
+    def spent():
+        return sum(metric(worker, "weir_statement_slices_total") for worker in cluster.workers)
+
+    for rows in (500, 2000):
+        run(db, f"CREATE TABLE t{rows} (id int PRIMARY KEY, u int)",
+            f"INSERT INTO t{rows} SELECT g, g * 7 % {rows} FROM generate_series(1, {rows}) g")
+        before = spent()
+        run(db, QUERY.format(f"t{rows}"))
+        slices.append(spent() - before)
+    if slices[1] > 8 * max(slices[0], 4):
+        yield f"four times the rows took {slices[1]:.0f} slices of work in place of {slices[0]:.0f}"
+
+
+main(attack, "2GiB", workers=1)
