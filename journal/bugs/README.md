@@ -335,6 +335,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [changes-of-one-table-deadlock](new-changes-of-one-table-deadlock.md): Changes of one table deadlock beside a staged load
 - [weak-locks-outlived-their-statements](new-weak-locks-outlived-their-statements.md): A transaction kept, or relied on, locks on relations that it should have given up
 - [undone-truncate-fails-its-commit](new-undone-truncate-fails-its-commit.md): A `TRUNCATE` that was rolled back failed its transaction beside DDL
+- [copy-taken-for-a-migration](new-copy-taken-for-a-migration.md): A `COPY` took the locks of its connection's last migration, and failed in a deadlock
 - [held-room-is-given-away](new-held-room-is-given-away.md): Each flush on a tight disk let another program take the room that the store held
 - [upstream-on-an-old-disk](new-upstream-on-an-old-disk.md): An upstream that comes back on an old disk is not always noticed
 - [read-of-the-time-refilled-for-ever](new-read-of-the-time-refilled-for-ever.md): A slow read of a window was filled again for as long as the schema kept changing

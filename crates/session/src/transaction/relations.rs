@@ -100,8 +100,11 @@ impl Session {
             );
         }
         let nowait = matches!(binding.statement, Statement::Lock { nowait: true, .. });
-        let mut is_due =
-            !self.lost_locks.is_empty() && Box::pin(self.retake_lost_locks(&weak)).await?;
+        // A `COPY` by itself is no migration, and could not be run again after a deadlock.
+        let may_migrate = self.in_block() || !matches!(binding.statement, Statement::CopyIn(_));
+        let mut is_due = may_migrate
+            && !self.lost_locks.is_empty()
+            && Box::pin(self.retake_lost_locks(&weak)).await?;
         if !self.relation_locks.try_share(&weak) {
             if nowait {
                 return Err(self.relation_locks.not_available(&weak));

@@ -645,6 +645,23 @@ fn a_truncate_that_was_rolled_back_lets_no_migration_fail_its_transaction() -> R
 }
 
 #[test]
+fn a_copy_is_not_taken_for_the_next_try_of_a_migration_that_has_lost() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut loader, mut other) = (connect(&cluster, 0)?, connect(&cluster, 2)?);
+    loader.batch_execute(&format!("{ORDERS}; SET weir.copy = 'staged'"))?;
+    loader.batch_execute("BEGIN; TABLE archive; ALTER TABLE orders ADD x int")?;
+    other.batch_execute("INSERT INTO archive VALUES (1)")?;
+    assert_eq!(codes(&mut loader, "COMMIT"), "40001");
+    // It would wait for this reader, and could then be the victim of a deadlock.
+    other.batch_execute("BEGIN; TABLE orders")?;
+    loader.batch_execute("SET lock_timeout = '30s'")?;
+    let mut copy = loader.copy_in("COPY orders FROM STDIN CSV")?;
+    copy.write_all(b"2,20\n")?;
+    assert_eq!(copy.finish()?, 1);
+    Ok(())
+}
+
+#[test]
 fn a_long_default_does_not_make_an_open_write_too_large() -> Result<()> {
     let cluster = cluster()?;
     let mut writer = connect(&cluster, 0)?;
