@@ -40,6 +40,9 @@ pub struct Mix {
     /// Reads only the first view, at this many keys, so that every read is a hit.
     #[arg(skip)]
     pub held_keys: Option<u64>,
+    /// Makes every write a vote on the hot story, for as long as some account has yet to vote on it.
+    #[arg(skip)]
+    pub hot_votes: bool,
 }
 
 impl Mix {
@@ -49,7 +52,13 @@ impl Mix {
 
 impl Default for Mix {
     fn default() -> Mix {
-        Mix { reads_per_write: 40.0, route: None, bounded: false, held_keys: None }
+        Mix {
+            reads_per_write: 40.0,
+            route: None,
+            bounded: false,
+            held_keys: None,
+            hot_votes: false,
+        }
     }
 }
 

@@ -85,7 +85,10 @@ impl Stage<'_> {
     }
 
     pub(crate) fn draw_write(&self, due: Instant, rng: &mut SmallRng) -> Option<Operation> {
-        let event = self.load.writes.lock().draw(self.age(due), rng)?;
+        let event = match self.load.mix.hot_votes {
+            true => self.load.writes.lock().hot_vote()?,
+            false => self.load.writes.lock().draw(self.age(due), rng)?,
+        };
         self.load.ledger.sending(event);
         Some(Operation::Write(event))
     }

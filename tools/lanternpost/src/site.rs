@@ -93,6 +93,11 @@ impl Site {
         Site { views: Site::LARGE, is_hard: true, ..self }
     }
 
+    /// How many accounts have not voted on the hot story at first.
+    pub fn hot_voters_left(&self) -> u64 {
+        self.accounts - self.initial_votes(HOT_ID)
+    }
+
     /// The same site, with so many keys entering the top of the ranking every second.
     pub fn with_new_keys_per_s(self, new_keys_per_s: f64) -> Site {
         Site { new_keys_per_s, ..self }

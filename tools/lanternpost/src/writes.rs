@@ -15,7 +15,7 @@ use crate::edits::Edits;
 use crate::event::Event;
 use crate::keys::Domain;
 use crate::part::Part;
-use crate::site::{FIRST_LIVE_SERIAL, Site, comment_id, comment_serial, comment_story};
+use crate::site::{FIRST_LIVE_SERIAL, HOT_ID, Site, comment_id, comment_serial, comment_story};
 
 /// The share of a large site's writes that go to its further tables.
 const EDIT_SHARE: f64 = 0.4;
@@ -80,6 +80,11 @@ impl Writes {
         }?;
         self.past.history.push(event);
         Some(event)
+    }
+
+    /// Likewise, the next vote on the hot story.
+    pub(crate) fn hot_vote(&mut self) -> Option<Event> {
+        self.vote(HOT_ID).inspect(|&event| self.past.history.push(event))
     }
 
     pub(crate) fn acknowledged(&mut self, event: Event) {

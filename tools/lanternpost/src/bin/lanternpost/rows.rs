@@ -1,19 +1,25 @@
 //! `rows`: small measurements, each of one cost, on a cluster of its own. Goals are in brackets.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use lanternpost::{Cache, Clients, Group, Increments, Latencies, Load, Mix, Scene, Site};
-use lanternpost::{Surge, Target, Trial, View};
+use lanternpost::{Created, Loading, Part, Surge, System, Target, Trial, View};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use weir_harness::{Cluster, Node};
 
 use crate::rig::{Rig, load_cores};
 
 /// Reads of a count view, at keys that are all held, and no writes.
-const HITS: Mix =
-    Mix { reads_per_write: Mix::NO_WRITES, route: None, bounded: false, held_keys: Some(1000) };
+const HITS: Mix = Mix {
+    reads_per_write: Mix::NO_WRITES,
+    route: None,
+    bounded: false,
+    held_keys: Some(1000),
+    hot_votes: false,
+};
 const HITS_SCALE: f64 = 0.1;
 const SECONDS: f64 = 10.0;
 /// The kernel counts processor time in hundredths of a second.
@@ -33,6 +39,10 @@ enum Row {
     Visibility,
     /// The processor time of a write, with 30 views and with 300.
     WriteCost,
+    /// Votes on one story, while the site is read. Give it `--views 300`, and a scale of 3 for each second.
+    HotStory,
+    /// The processor time to create all views, and to do so again once their indexes exist.
+    Creation,
     /// The processor time that following the stream takes a worker. Give it many workers.
     Stream,
     /// Twice the peak is offered.
@@ -72,6 +82,8 @@ impl Rows {
                 Row::Increments => increments(&rig),
                 Row::Visibility => visibility(&mut rig),
                 Row::WriteCost => write_cost(&mut rig, self.write_rate / 10.0),
+                Row::HotStory => hot_story(&mut rig),
+                Row::Creation => creation(&rig),
                 Row::Stream => stream(&mut rig, self.change_rate),
                 Row::Overload => overload(&mut rig),
             };
@@ -247,8 +259,7 @@ fn write_cost(rig: &mut Rig, rate: f64) -> Result<String> {
     let all = View::of(&rig.shape.site()?.with_views(Site::LARGE)?);
     let first_whole = FEW + all[FEW..].iter().take_while(|view| view.is_keyed()).count();
     let trial = Trial { rate: Some(rate * rig.mix.reads_per_write), ..rig.trial() };
-    let nodes = || cluster.voters.iter().chain(&cluster.workers);
-    let ticks = || nodes().map(Node::cpu_ticks).sum::<Result<u64>>();
+    let ticks = || cpu_ticks(&cluster);
     let mut cost_with = |added: &[View]| -> Result<f64> {
         added.iter().try_for_each(|view| load.target().create_view(view))?;
         let before = ticks()?;
@@ -263,6 +274,51 @@ fn write_cost(rig: &mut Rig, rate: f64) -> Result<String> {
          {keyed:.0}, {:.2}x [1.5]; with whole ones, 300: {whole:.0}, {:.2}x",
         keyed / few,
         whole / few,
+    ))
+}
+
+fn hot_story(rig: &mut Rig) -> Result<String> {
+    const VOTES: f64 = 20_000.0;
+    const READS: f64 = 2_000.0;
+    let seconds = (rig.shape.site()?.hot_voters_left() as f64 / VOTES) as usize;
+    ensure!(seconds > 0, "the site has too few accounts");
+    let (_cluster, mut load) = start(rig)?;
+    let trial = Trial { rate: Some(READS), ..rig.trial() };
+    rig.run(&mut load, Trial { seconds: 20, ..trial })?;
+    load.mix = Mix { reads_per_write: READS / VOTES, hot_votes: true, ..load.mix };
+    let total = rig.run(&mut load, Trial { warm_up_s: 0, seconds, ..trial })?.total();
+    Ok(format!(
+        "votes/s on one story, beside {READS} reads/s, for {seconds} s: {} [20000], p99 {:.0} ms; read p99 {:.0} ms",
+        total.writes.count().saturating_sub(total.failed) / seconds as u64,
+        total.writes.p99_ms(),
+        total.reads.p99_ms(),
+    ))
+}
+
+fn cpu_ticks(cluster: &Cluster) -> Result<u64> {
+    cluster.voters.iter().chain(&cluster.workers).map(Node::cpu_ticks).sum()
+}
+
+fn creation(rig: &Rig) -> Result<String> {
+    let (cluster, site, loaded) = (rig.start_weir()?, rig.shape.site()?, OnceLock::new());
+    let loading = Loading { one_migration: true, ..Loading::default() };
+    let target = Target { loading, ..Target::weir(&cluster) };
+    target.create_site(&site, Part::WHOLE, |created| {
+        if let Created::Views(..) = created {
+            loaded.get_or_init(|| cpu_ticks(&cluster));
+        }
+    })?;
+    let (loaded, created) = (loaded.into_inner().expect("it has views")?, cpu_ticks(&cluster)?);
+    let again = Vec::from_iter(View::of(&site).iter().flat_map(|view| view.create(System::Weir)));
+    let mut client = target.connect()?;
+    client.batch_execute("CREATE SCHEMA again; SET search_path = again, public")?;
+    client.batch_execute(&again.join(";\n"))?;
+    let [first, second] =
+        [created - loaded, cpu_ticks(&cluster)? - created].map(|it| it as f64 * TICK_US / 1e6);
+    Ok(format!(
+        "CPU s to create {} views: {first:.1}; once their indexes exist, {second:.1}. So {:.2}x those alone [1.5]",
+        again.len(),
+        first / (first - second),
     ))
 }
 
