@@ -62,4 +62,4 @@ The other changes were not measured alone. On 16 workers at 1,500 writes a secon
 - **Keepers by operator, and not by key.** Only that would spare most workers an operator altogether, and so approach 2 µs. But one worker would then lead the computation of all its cold keys.
 
 The simulator catches a planted bug in gates (two), floors, listed groups and tested keys. It did not reliably catch three others: a narrow row taken as whole, a group learned behind a gate, and a group below a floor taken as absent.
-Those steps have only the operators' own test against recomputation.
+The operators' own test against recomputation now plants those three, and catches each with fixed seeds.
