@@ -172,3 +172,6 @@ No reply had a wrong row. 27 histories were undecided, and 18 failed:
 | 1302053 | It comes down to an insert with a deferred key, a `FOR UPDATE` of the whole table, and the insert's `COMMIT`. Weir locks the parent at the insert, so the query waits, and gives the rows from before its wait. PostgreSQL locks it at the commit, which then waits for the query. That is now undecided, like other statements that have waited, and `the_parent_of_a_deferred_key_is_locked_from_the_write_on` tests the lock |
 | 2100201 | The search placed each query as soon as it fitted. But a query locks its table, and then a `TRUNCATE` that really came first could not be placed. This was worked out from the record, since the race did not recur |
 | 2100212 | The oracle took a digest under the guest's role, which stopped the whole run |
+
+The last two came from a run of about 210 histories from seed 2100000. With the judge mended, 247 more from seed 2100200 took 41 minutes on two clusters. Eight were undecided, and one failed for
+[a bug of Weir's](bugs/new-undone-truncate-fails-its-commit.md). The fixed seeds of `make test` then met [another](bugs/new-copy-taken-for-a-migration.md), once. Neither lost a row or gave a wrong one.
