@@ -12,7 +12,7 @@ The alternatives below were weighed and not built, and nothing here was timed.
 
 A table's rewrite checks a deferrable key at once, since its rows reach no commit of the session's. The first version let them through.
 
-**Dumps.** `pg_dump` empties `search_path`, and PostgreSQL then silently compares `citext` as `text`. So definitions are printed with `OPERATOR(public.=)` when the extension is not on the path.
+**Dumps.** `pg_dump` empties `search_path`, and PostgreSQL then silently compares `citext` as `text`. So definitions are printed with `OPERATOR(public.=)` when the extension is not on the path. Swapping the operator's token was not enough: it missed `IN`, `BETWEEN` and rows, and fell back to the bare text where precedence changed. `bind/qualify.rs` now rewrites whole expressions, binds the result, and refuses one that differs.
 
 **Absent functions.** `absent.txt` lists PostgreSQL's functions that Weir lacks, so that they get `0A000` and only a misspelling gets `42883`.
 

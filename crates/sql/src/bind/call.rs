@@ -127,7 +127,7 @@ impl Binder<'_> {
         Resolver::refuse_if_absent(name)?;
         reject_aggregate_syntax(name, call)?;
         let args = by_position(name, call, self.arguments(call)?)?;
-        self.note_overload(call.location, &call.funcname, &args);
+        self.note_call(call.location, &call.funcname, &args);
         self.built_in(name, args)
     }
 
@@ -204,7 +204,7 @@ impl Binder<'_> {
                 "count(*) must be used to call a parameterless aggregate function"
             );
         }
-        self.note_overload(call.location, &call.funcname, &operands);
+        self.note_call(call.location, &call.funcname, &operands);
         let written = operands.clone();
         let (mut aggregate, ty) = self.resolver.aggregate(name, operands)?;
         aggregate.distinct = call.agg_distinct;

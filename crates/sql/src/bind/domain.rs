@@ -17,12 +17,15 @@ pub(crate) fn domain_check(
     catalog: &Catalog,
 ) -> Result<(Expr, Definition)> {
     Binder::for_text(text, catalog).define(text, |binder, node| {
-        let value =
-            Relation::new("", [("value".to_owned(), base.ty.clone())]).collated([base.is_ascii]);
-        let condition = binder
-            .within(Scope::of(value), |binder| binder.condition(expression(node)?, "CHECK"))?;
+        let condition =
+            binder.within(scope_of(base), |binder| binder.condition(expression(node)?, "CHECK"))?;
         binder.require_simple(&condition, "check constraints").map(|()| condition)
     })
+}
+
+/// What a check of a domain with this `base` can name.
+pub(super) fn scope_of(base: &Column) -> Scope {
+    Scope::of(Relation::new("", [("value".to_owned(), base.ty.clone())]).collated([base.is_ascii]))
 }
 
 impl<'a> Binder<'a> {

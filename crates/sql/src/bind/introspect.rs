@@ -9,7 +9,7 @@ use weir_expr::{CastContext, Expr, Function, Typed};
 use weir_plan::{Privilege, Role, RoleId, Routine};
 use weir_types::{Error, Result, SqlState, Type, Value};
 
-use super::Binder;
+use super::{Binder, Printed};
 use crate::ast::bail;
 use crate::system::objects::{Kind, constraints, relations, schema_ids, sequences, views};
 use crate::system::{access, comments, definitions, routines};
@@ -41,6 +41,22 @@ pub(super) fn search<K: Into<Value>, A: Into<Value>>(
     pairs.sort();
     let (keys, answers): (Vec<_>, Vec<_>) = pairs.into_iter().unzip();
     internal("entry for(T, T[], T[])", [key, Expr::literal(keys), Expr::literal(answers)])
+}
+
+/// The text that goes with `key`. One that was refused fails only the row that asks for it.
+fn search_texts<K: Into<Value> + Copy>(
+    key: Expr,
+    texts: impl IntoIterator<Item = (K, Printed)>,
+) -> Expr {
+    let mut branches = Vec::new();
+    let texts = texts.into_iter().map(|(own, text)| {
+        if let Err(Some(error)) = &text {
+            branches.push((search(key.clone(), [(own, true)]), Expr::Fail(error.clone())));
+        }
+        (own, text.ok())
+    });
+    let found = search(key.clone(), texts);
+    if branches.is_empty() { found } else { Expr::Case { branches, otherwise: Box::new(found) } }
 }
 
 /// A function that has an answer for one key, and refuses the rest.
@@ -177,13 +193,16 @@ impl Binder<'_> {
                 let of_domains =
                     crate::system::domains::checks(viewpoint).filter(|it| is_asked(it.0));
                 let of_domains = of_domains.map(|(oid, domain, check)| {
-                    (oid, Some(definitions::domain_check(check, domain, viewpoint, pretty)))
+                    (oid, definitions::domain_check(check, domain, viewpoint, pretty))
                 });
-                search(first, of_tables.chain(of_domains))
+                search_texts(first, of_tables.chain(of_domains))
             }
             "pg_get_viewdef" => {
                 let views = views(viewpoint).filter(|view| is_asked(view.id.0));
-                search(first, views.map(|view| (view.id.0, definitions::view(view, viewpoint))))
+                search_texts(
+                    first,
+                    views.map(|view| (view.id.0, definitions::view(view, viewpoint))),
+                )
             }
             "pg_get_indexdef" => {
                 let mut answers = Vec::new();
@@ -196,9 +215,9 @@ impl Binder<'_> {
                     let items =
                         definitions::index_items(key, viewpoint, pretty).into_iter().flatten();
                     answers
-                        .extend((1..).zip(items).map(|(n, text)| (part(index.oid, n), Some(text))));
+                        .extend((1..).zip(items).map(|(n, text)| (part(index.oid, n), Ok(text))));
                 }
-                search(part_of(first, second.unwrap_or(Expr::literal(0))), answers)
+                search_texts(part_of(first, second.unwrap_or(Expr::literal(0))), answers)
             }
             "pg_get_serial_sequence" => {
                 let owned = sequences(viewpoint).filter_map(|sequence| {
@@ -241,7 +260,10 @@ impl Binder<'_> {
         match name {
             _ if name.starts_with("pg_get_function") => {
                 let all = viewpoint.routines().filter(|it| is_asked(it.id.0));
-                search(first, all.map(|it| (it.id.0, routines::describe(name, it, viewpoint))))
+                search_texts(
+                    first,
+                    all.map(|it| (it.id.0, routines::describe(name, it, viewpoint))),
+                )
             }
             "oidvectortypes" => {
                 let types =

@@ -30,6 +30,7 @@ mod name;
 mod operator;
 mod order;
 mod ordered_set;
+mod qualify;
 mod query;
 mod record;
 mod recursion;
@@ -72,7 +73,10 @@ pub(crate) use self::definition::{
 pub(crate) use self::domain::domain_check;
 use self::name::Headings;
 use self::order::Order;
-pub(crate) use self::restate::{relies_on_keys, restate_body, restate_expression, restate_view};
+pub(crate) use self::qualify::{Subject, qualify_expression};
+pub(crate) use self::restate::{
+    Printed, relies_on_keys, restate_body, restate_expression, restate_view,
+};
 use self::scope::Scope;
 pub use self::session::unknown_setting;
 use self::share::Sharing;

@@ -25,6 +25,7 @@ impl Binder<'_> {
             AexprOp if is_row(left) && suits_row(right) => {
                 let left = self.row_or_value(left)?;
                 let right = self.compared_with_row(right, left.len())?;
+                self.note_rows(operation, &left, &right);
                 self.compare_rows(symbol, left, right)?
             }
             AexprOp | AexprLike | AexprIlike | AexprSimilar => {
@@ -32,7 +33,7 @@ impl Binder<'_> {
                 if symbol == "||" && operands.iter().all(|(_, ty)| ty.element().is_none()) {
                     operands = self.as_printed(operands)?;
                 }
-                self.note_overload(operation.location, &operation.name, &operands);
+                self.note_operator(operation, [&operands[0], &operands[1]]);
                 return self.resolver.operator(symbol, operands);
             }
             AexprNullif => {
@@ -42,17 +43,17 @@ impl Binder<'_> {
             kind @ (AexprOpAny | AexprOpAll) => {
                 let (value, array) = (self.expr(left)?, self.expr(right)?);
                 let element = (Expr::NULL, array.1.element().cloned().unwrap_or(Type::Unknown));
-                self.note_overload(operation.location, &operation.name, [&value, &element]);
+                self.note_operator(operation, [&value, &element]);
                 self.resolver.quantified(symbol, kind == AexprOpAll, value, array)?
             }
             AexprNotDistinct => self.not_distinct(left, right)?,
             AexprDistinct => !self.not_distinct(left, right)?,
-            AexprIn if symbol == "=" => self.in_list(left, &cast!(right, List).items)?,
-            AexprIn => !self.in_list(left, &cast!(right, List).items)?,
-            AexprBetween => self.between(left, right, false)?,
-            AexprNotBetween => !self.between(left, right, false)?,
-            AexprBetweenSym => self.between(left, right, true)?,
-            AexprNotBetweenSym => !self.between(left, right, true)?,
+            AexprIn if symbol == "=" => self.in_list(operation, left, &cast!(right, List).items)?,
+            AexprIn => !self.in_list(operation, left, &cast!(right, List).items)?,
+            AexprBetween => self.between(operation, left, right, false)?,
+            AexprNotBetween => !self.between(operation, left, right, false)?,
+            AexprBetweenSym => self.between(operation, left, right, true)?,
+            AexprNotBetweenSym => !self.between(operation, left, right, true)?,
             Undefined => return Err(ast::malformed()),
         };
         Ok((test, Type::Bool))
@@ -127,7 +128,7 @@ impl Binder<'_> {
         Ok(Expr::and(tests.collect::<Result<Vec<_>>>()?))
     }
 
-    fn in_list(&mut self, value: &Node, list: &[Node]) -> Result<Expr> {
+    fn in_list(&mut self, test: &AExpr, value: &Node, list: &[Node]) -> Result<Expr> {
         if !is_row(value) || !list.iter().all(suits_row) {
             let (value, list) = (self.expr(value)?, self.exprs(list)?);
             // Without a common type, the value is repeated for each item.
@@ -135,7 +136,9 @@ impl Binder<'_> {
             // An item that names a column is compared on its own, and has no say in the type of the others.
             let is_mixed =
                 list.iter().any(|(item, ty)| !item.is_constant() && ty.base() != value.1.base());
-            if !is_mixed || value.0.is_volatile() {
+            let is_split = is_mixed && !value.0.is_volatile();
+            self.note_in(test, &value, &list, is_split);
+            if !is_split {
                 return self.resolver.in_list(value, list);
             }
             let (constants, own): (Vec<Typed>, _) =
@@ -153,24 +156,33 @@ impl Binder<'_> {
                 NodeEnum::SubLink(_) => self.row_or_value(item)?,
                 _ => self.compared_with_row(item, row.len())?,
             };
+            self.note_row_in(test, &row, &item);
             tests.push(self.compare_rows("=", row, item)?);
         }
         Ok(Expr::or(tests))
     }
 
-    fn between(&mut self, value: &Node, bounds: &Node, symmetric: bool) -> Result<Expr> {
+    fn between(
+        &mut self,
+        test: &AExpr,
+        value: &Node,
+        bounds: &Node,
+        symmetric: bool,
+    ) -> Result<Expr> {
         let [low, high] = &cast!(bounds, List).items[..] else { return Err(ast::malformed()) };
         if [value, low, high].into_iter().all(is_row) {
             ast::refuse(symmetric, "BETWEEN SYMMETRIC of rows")?;
             let row = self.row_or_value(value)?;
             let again = row.iter().map(|value| self.repeat(value)).collect::<Result<_>>()?;
             let (low, high) = (self.row_or_value(low)?, self.row_or_value(high)?);
+            self.note_between(test, row.iter().chain(&low).chain(&high));
             return Ok(Expr::and([
                 self.compare_rows(">=", row, low)?,
                 self.compare_rows("<=", again, high)?,
             ]));
         }
         let (value, low, high) = (self.expr(value)?, self.expr(low)?, self.expr(high)?);
+        self.note_between(test, [&value, &low, &high]);
         let mut ranges = Vec::new();
         if symmetric {
             ranges.push((self.repeat(&high)?, self.repeat(&low)?));

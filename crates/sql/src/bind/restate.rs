@@ -9,12 +9,13 @@ use std::ops::Range;
 
 use pg_query::protobuf::{RangeVar, ScanToken, Token};
 use pg_query::{Node, NodeEnum};
-use weir_expr::{CastContext, Expr, Resolver, Typed, quote_ident};
+use weir_expr::{CastContext, Expr, Resolver, quote_ident};
 use weir_plan::{Definition, Names, Object, ObjectId, Query, Routine, View};
 use weir_types::datetime::Zone;
-use weir_types::{Result, Type, Value, fuel};
+use weir_types::{Error, Result, Type, Value, fuel};
 
 use super::definition::{Text, expression, names};
+use super::qualify::qualify;
 use super::scope::{Field, Relation};
 use super::{Binder, ViewQuery};
 use crate::viewpoint::Viewpoint;
@@ -29,6 +30,9 @@ const BYTE_FUEL: u64 = 1024;
 /// Binds a text, and gives what tells one meaning from another.
 type Meaning<'a, T> = &'a dyn Fn(Text) -> Result<T>;
 
+/// A definition as SQL. Without an error, there is none to show, and the catalogs give NULL.
+pub(crate) type Printed<T = String> = std::result::Result<T, Option<Error>>;
+
 /// Binds the tree of a query.
 type Bind<'a> = &'a dyn Fn(&mut Binder, &Node) -> Result<ViewQuery>;
 
@@ -40,8 +44,10 @@ pub(super) enum Site {
     Relation(RangeVar, ObjectId),
     /// A `*` with so many names before it, and the list that it stands for.
     Star(usize, String),
-    /// A function or an operator without a schema, and the extension whose version of it is meant.
-    Overload(String, &'static str),
+    /// A call of an extension's function, and the schema to put before it.
+    Prefix(String),
+    /// A use of an extension's operator, and a text for it that is nearer to naming the schema.
+    Rewrite(Box<Node>, Option<String>),
 }
 
 /// Ways to give a relation the columns that it had, from the tidiest.
@@ -60,21 +66,6 @@ impl Binder<'_> {
     pub(super) fn note_relation(&mut self, item: &RangeVar, id: ObjectId) {
         if let Some(sites) = &mut self.sites {
             sites.insert(item.location, Site::Relation(item.clone(), id));
-        }
-    }
-
-    pub(super) fn note_overload<'t>(
-        &mut self,
-        location: i32,
-        name: &[Node],
-        operands: impl IntoIterator<Item = &'t Typed>,
-    ) {
-        if let Some(sites) = &mut self.sites
-            && let Ok([name]) = crate::ast::names(name).as_deref()
-            && let Some(extension) =
-                crate::extension::of_overload(name, operands.into_iter().map(|(_, ty)| ty))
-        {
-            sites.insert(location, Site::Overload(name.to_string(), extension));
         }
     }
 
@@ -104,15 +95,33 @@ impl Binder<'_> {
 }
 
 /// The query of a view, unless no text can be found for it.
-pub(crate) fn restate_view(kept: &View, viewpoint: &Viewpoint) -> Option<String> {
-    on_own_fuel(&kept.definition, || query_of(kept, viewpoint))
+pub(crate) fn restate_view(kept: &View, viewpoint: &Viewpoint) -> Printed {
+    let bind: Bind = &|binder, node| binder.view_query(node, kept.materialized);
+    let (sql, wanted) = qualified_query(&kept.definition, viewpoint, bind)?;
+    // The statement that made it may have listed other names for its columns.
+    let columns = kept.query.columns.iter().map(|column| &column.name);
+    if columns.clone().eq(wanted.columns.iter().map(|column| &column.name)) {
+        return Ok(sql);
+    }
+    let columns = Vec::from_iter(columns.map(|name| quote_ident(name))).join(", ");
+    Ok(format!("SELECT {columns} FROM ({sql}) {}({columns})", quote_ident(&kept.name)))
 }
 
 /// The query of a standard body.
-pub(crate) fn restate_body(routine: &Routine, viewpoint: &Viewpoint) -> Option<String> {
-    let (definition, bind): (_, Bind) =
-        (routine.definition()?, &|binder, node| binder.for_any_call(routine, node));
-    on_own_fuel(definition, || Some(restate_query(definition, viewpoint, bind)?.0))
+pub(crate) fn restate_body(routine: &Routine, viewpoint: &Viewpoint) -> Printed {
+    let bind: Bind = &|binder, node| binder.for_any_call(routine, node);
+    Ok(qualified_query(routine.definition().ok_or(None)?, viewpoint, bind)?.0)
+}
+
+fn qualified_query(
+    definition: &Definition,
+    viewpoint: &Viewpoint,
+    bind: Bind,
+) -> Printed<(String, Query)> {
+    let (sql, query) =
+        on_own_fuel(definition, || restate_query(definition, viewpoint, bind)).ok_or(None)?;
+    let meaning = |binder: &mut Binder, node: &Node| Ok(bind(binder, node)?.query);
+    Ok((qualify(sql, definition, viewpoint, &meaning, true)?, query))
 }
 
 /// A text for the query that `bind` makes of `definition`, and that query.
@@ -133,9 +142,7 @@ fn restate_query(
     };
     let meaning = |text: Text| whole(text).map(|bound: ViewQuery| bound.query);
     let styles = [Style::AsItIs, Style::Expanded, Style::Aliased, Style::Selected];
-    // An operator with a schema has another precedence, so the text may not hold with those.
-    let mut attempts = [true, false].into_iter().flat_map(|it| styles.map(|style| (style, it)));
-    let sql = attempts.find_map(|(style, qualifies)| {
+    let sql = styles.into_iter().find_map(|style| {
         let mut edits = Edits::of(definition, viewpoint)?;
         if !definition.inlined.is_empty() {
             edits.keep_headings()?;
@@ -147,14 +154,7 @@ fn restate_query(
                 Site::Star(names, list) if matches!(style, Style::Expanded | Style::Aliased) => {
                     edits.replace(at..at + 2 * names + 1, list.clone());
                 }
-                Site::Overload(name, extension) if qualifies => {
-                    let full = viewpoint.overload_name(name, Some(extension));
-                    if full != *name {
-                        let words = 1 + usize::from(edits.word(at).eq_ignore_ascii_case("not"));
-                        edits.replace(at..at + words, format!(" {full} "));
-                    }
-                }
-                Site::Star(..) | Site::Overload(..) => {}
+                Site::Star(..) | Site::Prefix(_) | Site::Rewrite(..) => {}
             }
         }
         if style != Style::Selected || !edits.old_labels().is_empty() {
@@ -167,18 +167,6 @@ fn restate_query(
         edits.verified(&own.query, &meaning)
     })?;
     Some((sql, wanted))
-}
-
-fn query_of(kept: &View, viewpoint: &Viewpoint) -> Option<String> {
-    let bind: Bind = &|binder, node| binder.view_query(node, kept.materialized);
-    let (sql, wanted) = restate_query(&kept.definition, viewpoint, bind)?;
-    // The statement that made it may have listed other names for its columns.
-    let columns = kept.query.columns.iter().map(|column| &column.name);
-    if columns.clone().eq(wanted.columns.iter().map(|column| &column.name)) {
-        return Some(sql);
-    }
-    let columns = Vec::from_iter(columns.map(|name| quote_ident(name))).join(", ");
-    Some(format!("SELECT {columns} FROM ({sql}) {}({columns})", quote_ident(&kept.name)))
 }
 
 /// Whether a view's `GROUP BY` leaves out columns that only a primary key determines.
@@ -222,7 +210,10 @@ pub(crate) fn restate_expression(
 }
 
 /// Each definition gets the fuel that it had when it was made, however many a statement prints.
-fn on_own_fuel<T>(definition: &Definition, work: impl FnOnce() -> Option<T>) -> Option<T> {
+pub(super) fn on_own_fuel<T>(
+    definition: &Definition,
+    work: impl FnOnce() -> Option<T>,
+) -> Option<T> {
     fuel::foresee(definition.sql.len() as u64 * BYTE_FUEL).ok()?;
     if fuel::is_attempt() { work() } else { fuel::exempt(work) }
 }
@@ -257,14 +248,20 @@ fn dotted_names(sql: &str, kind: &str, parts: &str) -> Option<Vec<(i32, usize)>>
 
 /// All that `pick` finds at the nodes of the syntax tree of `sql`.
 fn find_in_tree<T>(sql: &str, pick: impl Fn(&serde_json::Value) -> Option<T>) -> Option<Vec<T>> {
-    let tree = serde_json::to_value(crate::parse::query(sql).ok()?).ok()?;
-    let (mut found, mut unvisited) = (Vec::new(), vec![&tree]);
+    Some(find_in_json(&serde_json::to_value(crate::parse::query(sql).ok()?).ok()?, pick))
+}
+
+pub(super) fn find_in_json<T>(
+    tree: &serde_json::Value,
+    pick: impl Fn(&serde_json::Value) -> Option<T>,
+) -> Vec<T> {
+    let (mut found, mut unvisited) = (Vec::new(), vec![tree]);
     while let Some(node) = unvisited.pop() {
         found.extend(pick(node));
         unvisited.extend(node.as_array().into_iter().flatten());
         unvisited.extend(node.as_object().into_iter().flat_map(|fields| fields.values()));
     }
-    Some(found)
+    found
 }
 
 /// What `sql` comes to, if it is written now in `zone`.
@@ -314,6 +311,7 @@ impl<'a> Edits<'a> {
             .vocabulary
             .iter()
             .any(|it| matches!(it.of, ObjectId::Enum(_) | ObjectId::Domain(_)))
+            || (0..edits.tokens.len()).any(|at| edits.extension_type(at).is_some())
         {
             edits.rename_types()?;
         }
@@ -381,11 +379,18 @@ impl<'a> Edits<'a> {
             let name = Vec::from_iter(name.iter().map(String::as_str));
             let of_enum = binder.enum_named(&name).map(|of| self.viewpoint.type_name(&of.ty()));
             let of_domain = || binder.domain_named(&name).map(|it| self.viewpoint.domain_name(it));
-            if let Some(now) = of_enum.or_else(of_domain) {
+            let of_extension = || self.extension_type(first + 2 * parts - 2);
+            if let Some(now) = of_enum.or_else(of_domain).or_else(of_extension) {
                 self.replace(first..first + 2 * parts - 1, now);
             }
         }
         Some(())
+    }
+
+    /// The type of an extension that the token `at` names, with its schema if that is needed.
+    fn extension_type(&self, at: usize) -> Option<String> {
+        let ty = Type::from_name(&self.identifier(at)).filter(|ty| ty.extension().is_some())?;
+        Some(self.viewpoint.type_name(&ty))
     }
 
     /// The strings that may be labels of an enum which have been renamed, each with the new label.

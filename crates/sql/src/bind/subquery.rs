@@ -144,7 +144,9 @@ impl Binder<'_> {
         }
         let symbol =
             if link.oper_name.is_empty() { "=" } else { ast::builtin_name(&link.oper_name)? };
-        let test = self.compare_rows(symbol, operands, rows.values())?;
+        let values = rows.values();
+        self.note_quantified(link, &operands, &values);
+        let test = self.compare_rows(symbol, operands, values)?;
         let question = Question::Any(if negate { !test } else { test });
         self.defer_subquery(truncate(rows.plan, width), question, args)
     }

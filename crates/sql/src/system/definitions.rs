@@ -12,7 +12,9 @@ use weir_plan::{
 use weir_types::{Type, Value};
 
 use super::objects::{Constraint, Key, Rule};
-use crate::bind::{self, Text, restate_expression, restate_view};
+use crate::bind::{
+    self, Printed, Subject, Text, qualify_expression, restate_expression, restate_view,
+};
 use crate::extension::{self, EXTENSIONS};
 use crate::viewpoint::Viewpoint;
 
@@ -47,7 +49,8 @@ pub(crate) fn default(column: &Column, at: &Viewpoint) -> Option<String> {
         return Some(text);
     };
     let meaning = |text: Text| Ok(bind::default(text, column, at.catalog)?.0);
-    Some(qualify_calls(restate_expression(definition, text, at, (None, &meaning))?, at))
+    let text = restate_expression(definition, text, at, (None, &meaning))?;
+    Some(qualify_calls(qualify_expression(text, (definition, Subject::Nothing), at).ok()?, at))
 }
 
 /// A check, or the predicate of an index.
@@ -56,7 +59,7 @@ pub(crate) fn condition(
     table: &Table,
     at: &Viewpoint,
     pretty: bool,
-) -> Option<String> {
+) -> Printed {
     let meaning = |text: Text| Ok(bind::check(text, table, at.catalog)?.0);
     of_row((expr, definition), (table, &meaning), at, pretty)
 }
@@ -67,17 +70,24 @@ pub(crate) fn domain_condition(
     domain: &Domain,
     at: &Viewpoint,
     pretty: bool,
-) -> String {
+) -> Printed {
     let writer = Writer { at, columns: std::slice::from_ref(&domain.base), pretty };
     let meaning = |text: Text| Ok(bind::domain_check(text, &domain.base, at.catalog)?.0);
     let text =
         restate_expression(&check.definition, writer.whole(&check.expr), at, (None, &meaning));
-    qualify_calls(text.unwrap_or_else(|| format!("({})", check.definition.expression())), at)
+    let text = text.unwrap_or_else(|| format!("({})", check.definition.expression()));
+    let subject = Subject::Value(&domain.base);
+    Ok(qualify_calls(qualify_expression(text, (&check.definition, subject), at)?, at))
 }
 
-pub(crate) fn domain_check(check: &Check, domain: &Domain, at: &Viewpoint, pretty: bool) -> String {
+pub(crate) fn domain_check(
+    check: &Check,
+    domain: &Domain,
+    at: &Viewpoint,
+    pretty: bool,
+) -> Printed {
     let validity = if check.not_valid { " NOT VALID" } else { "" };
-    format!("CHECK ({}){validity}", domain_condition(check, domain, at, pretty))
+    Ok(format!("CHECK ({}){validity}", domain_condition(check, domain, at, pretty)?))
 }
 
 type Meaning<'a> = dyn Fn(Text) -> weir_types::Result<Expr> + 'a;
@@ -88,21 +98,17 @@ fn of_row(
     (table, meaning): (&Table, &Meaning),
     at: &Viewpoint,
     pretty: bool,
-) -> Option<String> {
+) -> Printed {
     let writer = Writer { at, columns: &table.columns, pretty };
     let text = writer.whole(expr);
     let id = Some(ObjectId::Table(table.id));
-    Some(qualify_calls(restate_expression(definition, text, at, (id, meaning))?, at))
+    let text = restate_expression(definition, text, at, (id, meaning)).ok_or(None)?;
+    Ok(qualify_calls(qualify_expression(text, (definition, Subject::Row(table)), at)?, at))
 }
 
 /// The expression of a generated column, or of the hidden one that holds an index's expression.
-pub(crate) fn generated(
-    column: &Column,
-    table: &Table,
-    at: &Viewpoint,
-    pretty: bool,
-) -> Option<String> {
-    let own = column.generated.as_ref()?;
+pub(crate) fn generated(column: &Column, table: &Table, at: &Viewpoint, pretty: bool) -> Printed {
+    let own = column.generated.as_ref().ok_or(None)?;
     let meaning = |text: Text| match column.hidden {
         true => Ok(bind::computed::indexed(text, table, at.catalog)?.0.expr),
         false => Ok(bind::computed::generated(text, (table, column), at.catalog)?.expr),
@@ -111,21 +117,21 @@ pub(crate) fn generated(
 }
 
 /// The columns and the expressions of an index, and then the columns that it includes.
-pub(crate) fn index_items(key: &Key, at: &Viewpoint, pretty: bool) -> Option<Vec<String>> {
+pub(crate) fn index_items(key: &Key, at: &Viewpoint, pretty: bool) -> Printed<Vec<String>> {
     let item = |(number, described): (usize, Column)| match key.on {
         Object::Table(table) if table.columns[number].hidden => {
             let column = &table.columns[number];
             let text = generated(column, table, at, pretty)?;
-            let is_call = matches!(&column.generated.as_ref()?.expr,
+            let is_call = matches!(&column.generated.as_ref().ok_or(None)?.expr,
                 Expr::Call(function, _) if text.starts_with(&format!("{}(", function.name())));
-            Some(if is_call { text } else { format!("({text})") })
+            Ok(if is_call { text } else { format!("({text})") })
         }
-        _ => Some(quote_ident(&described.name)),
+        _ => Ok(quote_ident(&described.name)),
     };
     key.all_columns().into_iter().zip(key.described()).map(item).collect()
 }
 
-pub(crate) fn constraint(constraint: &Constraint, at: &Viewpoint, pretty: bool) -> Option<String> {
+pub(crate) fn constraint(constraint: &Constraint, at: &Viewpoint, pretty: bool) -> Printed {
     let validity = if constraint.is_valid() { "" } else { " NOT VALID" };
     let list = |table: &Table, columns: &[usize]| {
         let names: Vec<_> = columns.iter().map(|&c| quote_ident(&table.columns[c].name)).collect();
@@ -134,7 +140,7 @@ pub(crate) fn constraint(constraint: &Constraint, at: &Viewpoint, pretty: bool) 
     let (table, (_, kind)) = (constraint.table, constraint.kind());
     if let Rule::Check(rule) = constraint.rule {
         let text = condition((&rule.expr, &rule.definition), table, at, pretty)?;
-        return Some(format!("{kind} ({text}){validity}"));
+        return Ok(format!("{kind} ({text}){validity}"));
     }
     let nulls =
         if let Rule::Unique(index) = constraint.rule { nulls_clause(&index.clauses) } else { "" };
@@ -156,7 +162,7 @@ pub(crate) fn constraint(constraint: &Constraint, at: &Viewpoint, pretty: bool) 
     }
     let clauses = [" DEFERRABLE", " INITIALLY DEFERRED"].into_iter().zip(constraint.deferral());
     text.extend(clauses.filter_map(|(clause, applies)| applies.then_some(clause)));
-    Some(text + validity)
+    Ok(text + validity)
 }
 
 /// An action's letter in `pg_constraint`, and its words.
@@ -170,12 +176,12 @@ pub(crate) fn action(action: ReferentialAction) -> (&'static str, &'static str) 
     }
 }
 
-pub(crate) fn predicate(key: &Key, at: &Viewpoint, pretty: bool) -> Option<String> {
-    let (partial, table) = key.partial?;
+pub(crate) fn predicate(key: &Key, at: &Viewpoint, pretty: bool) -> Printed {
+    let (partial, table) = key.partial.ok_or(None)?;
     condition((&partial.predicate, &partial.definition), table, at, pretty)
 }
 
-pub(crate) fn index(name: &str, key: &Key, at: &Viewpoint, pretty: bool) -> Option<String> {
+pub(crate) fn index(name: &str, key: &Key, at: &Viewpoint, pretty: bool) -> Printed {
     let mut columns = index_items(key, at, pretty)?;
     let included = columns.split_off(key.columns.len());
     for (text, &column) in columns.iter_mut().zip(key.columns) {
@@ -202,7 +208,7 @@ pub(crate) fn index(name: &str, key: &Key, at: &Viewpoint, pretty: bool) -> Opti
         Some(_) => format!(" WHERE {}", predicate(key, at, pretty)?),
         None => String::new(),
     };
-    Some(format!(
+    Ok(format!(
         "CREATE {}INDEX {} ON {} USING {} ({}){}{with}{}",
         if key.unique { "UNIQUE " } else { "" },
         quote_ident(name),
@@ -222,7 +228,7 @@ fn include_clause(columns: &str) -> String {
     if columns.is_empty() { String::new() } else { format!(" INCLUDE ({columns})") }
 }
 
-pub(crate) fn view(view: &View, at: &Viewpoint) -> Option<String> {
+pub(crate) fn view(view: &View, at: &Viewpoint) -> Printed {
     let (mut text, options) = (qualify_calls(restate_view(view, at)?, at), options(view));
     if is_portable(at) && !options.is_empty() {
         // An escape keeps a name from ending the comment.
@@ -231,7 +237,7 @@ pub(crate) fn view(view: &View, at: &Viewpoint) -> Option<String> {
         let options = options.iter().map(|(name, value)| format!("{name} = E'{}'", escape(value)));
         text += &format!(" {OPTIONS_COMMENT}({}) */", Vec::from_iter(options).join(", "));
     }
-    Some(format!(" {text};"))
+    Ok(format!(" {text};"))
 }
 
 /// Whether the reader wants SQL that means the same wherever it is loaded. An empty path asks for that. The options of a

@@ -20,7 +20,7 @@ pub(crate) fn checks<'a>(at: &Viewpoint<'a>) -> impl Iterator<Item = (u32, &'a D
 /// Those of `pg_constraint`.
 pub(super) fn constraints(at: &Viewpoint) -> impl Iterator<Item = Vec<Value>> {
     checks(at).map(|(oid, domain, check)| {
-        let condition = definitions::domain_condition(check, domain, at, false);
+        let condition = definitions::domain_condition(check, domain, at, false).ok();
         let mut row = row![oid, &*check.name, domain.belongs.schema.0, "c", false, false];
         row.extend(row![!check.not_valid, 0, domain.id.0, 0, 0, " ", " ", " "]);
         row.extend(row![Value::Null, Value::Null, condition]);

@@ -217,7 +217,8 @@ fn defaults(at: &Viewpoint) -> Rows {
             oid,
             table.id.0,
             number,
-            definitions::default(it, at).or_else(|| definitions::generated(it, table, at, false))
+            definitions::default(it, at)
+                .or_else(|| definitions::generated(it, table, at, false).ok())
         ]
     })
     .collect()
@@ -246,6 +247,7 @@ fn indexes(at: &Viewpoint) -> Rows {
                 at,
                 false,
             )
+            .ok()
         }));
         Some(row![
             relation.oid,
@@ -261,7 +263,7 @@ fn indexes(at: &Viewpoint) -> Rows {
             classes.collect::<Vec<Value>>(),
             options.collect::<Vec<Value>>(),
             (!expressions.is_empty()).then(|| expressions.join(", ")),
-            definitions::predicate(&key, at, false),
+            definitions::predicate(&key, at, false).ok(),
         ])
     });
     rows.collect()
@@ -276,7 +278,7 @@ fn constraint_rows(at: &Viewpoint) -> Rows {
             Rule::Primary(index) | Rule::Unique(index) => index_oid = index.id.0,
             Rule::Check(check) => {
                 condition =
-                    definitions::condition((&check.expr, &check.definition), table, at, false);
+                    definitions::condition((&check.expr, &check.definition), table, at, false).ok();
             }
             Rule::Foreign { key, parent, index } => {
                 (index_oid, parent_oid) = (index.id.0, parent.id.0);
@@ -442,7 +444,7 @@ fn views(at: &Viewpoint, materialized: bool) -> Rows {
         if materialized {
             row.extend(row![view.readers.iter().any(|it| it.name.is_some()), !view.is_unpopulated]);
         }
-        row.push(definitions::view(view, at).into());
+        row.push(definitions::view(view, at).ok().into());
         row
     });
     rows.collect()
@@ -451,7 +453,7 @@ fn views(at: &Viewpoint, materialized: bool) -> Rows {
 fn index_definitions(at: &Viewpoint) -> Rows {
     let rows = relations(at).into_iter().filter_map(|index| {
         let Kind::Index(key) = &index.kind else { return None };
-        let text = definitions::index(index.name, key, at, false);
+        let text = definitions::index(index.name, key, at, false).ok();
         Some(row![at.name_of(index.belongs.schema), key.on.name(), index.name, text])
     });
     rows.collect()

@@ -6,7 +6,7 @@ use weir_plan::{Parameter, ParameterMode, Returns, Routine, RoutineBody, split_i
 use weir_types::{Type, Value};
 
 use super::{Declaration, Rows, Source, row};
-use crate::bind::restate_body;
+use crate::bind::{Printed, restate_body};
 use crate::viewpoint::Viewpoint;
 
 const SQL_LANGUAGE: u32 = 14;
@@ -146,16 +146,16 @@ fn result(routine: &Routine, at: &Viewpoint) -> Option<String> {
     Some(if routine.returns_set { format!("SETOF {ty}") } else { ty })
 }
 
-fn standard_body(routine: &Routine, at: &Viewpoint) -> Option<String> {
+fn standard_body(routine: &Routine, at: &Viewpoint) -> Printed {
     let query = super::definitions::qualify_calls(restate_body(routine, at)?, at);
-    Some(format!("BEGIN ATOMIC\n {query};\nEND"))
+    Ok(format!("BEGIN ATOMIC\n {query};\nEND"))
 }
 
-fn statement(routine: &Routine, at: &Viewpoint) -> Option<String> {
+fn statement(routine: &Routine, at: &Viewpoint) -> Printed {
     let name = at.full_name(routine.belongs.schema, &routine.name);
     let mut lines = vec![
         format!("CREATE OR REPLACE FUNCTION {name}({})", arguments(routine, at, true)),
-        format!(" RETURNS {}", result(routine, at)?),
+        format!(" RETURNS {}", result(routine, at).ok_or(None)?),
         " LANGUAGE sql".to_owned(),
     ];
     let options = [
@@ -168,7 +168,7 @@ fn statement(routine: &Routine, at: &Viewpoint) -> Option<String> {
     ];
     lines.push(String::from_iter(options.into_iter().flatten()).to_uppercase());
     if let Some(path) = &routine.own_path {
-        let schemas = split_identifiers(path, ',')?;
+        let schemas = split_identifiers(path, ',').ok_or(None)?;
         let mut schemas = schemas.iter().map(|it| format!("'{}'", it.replace('\'', "''")));
         lines.push(format!(" SET search_path TO {}", schemas.join(", ")));
     }
@@ -176,19 +176,19 @@ fn statement(routine: &Routine, at: &Viewpoint) -> Option<String> {
         RoutineBody::Standard(_) => standard_body(routine, at)?,
         RoutineBody::Quoted(text) => {
             let mut tags = (0..).map(|count| format!("$function{}", "x".repeat(count)));
-            let tag = tags.find(|tag| !text.contains(tag))?;
+            let tag = tags.find(|tag| !text.contains(tag)).ok_or(None)?;
             format!("AS {tag}${text}{tag}$")
         }
     });
-    Some(lines.iter().filter(|line| !line.is_empty()).join("\n") + "\n")
+    Ok(lines.iter().filter(|line| !line.is_empty()).join("\n") + "\n")
 }
 
 /// What the catalog function `question`, whose name starts with `pg_get_function`, says of `routine`.
-pub(crate) fn describe(question: &str, routine: &Routine, at: &Viewpoint) -> Option<String> {
+pub(crate) fn describe(question: &str, routine: &Routine, at: &Viewpoint) -> Printed {
     match question {
-        "pg_get_function_arguments" => Some(arguments(routine, at, true)),
-        "pg_get_function_identity_arguments" => Some(arguments(routine, at, false)),
-        "pg_get_function_result" => result(routine, at),
+        "pg_get_function_arguments" => Ok(arguments(routine, at, true)),
+        "pg_get_function_identity_arguments" => Ok(arguments(routine, at, false)),
+        "pg_get_function_result" => result(routine, at).ok_or(None),
         "pg_get_function_sqlbody" => standard_body(routine, at),
         _ => statement(routine, at),
     }

@@ -124,7 +124,9 @@ fn tables(at: &Viewpoint) -> Rows {
 fn views(at: &Viewpoint) -> Rows {
     let plain = objects::views(at).filter(|view| !view.materialized);
     plain
-        .map(|view| row![at.name_of(view.belongs.schema), &*view.name, definitions::view(view, at)])
+        .map(|view| {
+            row![at.name_of(view.belongs.schema), &*view.name, definitions::view(view, at).ok()]
+        })
         .collect()
 }
 
@@ -153,7 +155,8 @@ fn columns(at: &Viewpoint) -> Rows {
             });
             let numbers = sequence.map(|it| [it.start, it.increment, it.max, it.min]);
             row.extend((0..4).map(|nth| Value::from(numbers.map(|all| all[nth].to_string()))));
-            let expression = own.and_then(|own| definitions::generated(&column, own, at, false));
+            let expression =
+                own.and_then(|own| definitions::generated(&column, own, at, false).ok());
             let generated = if column.generated.is_some() { "ALWAYS" } else { "NEVER" };
             row.extend(row![yes_no(sequence.is_some_and(|it| it.cycle)), generated, expression]);
             row.extend(row![
@@ -270,7 +273,7 @@ fn references(at: &Viewpoint) -> Rows {
 fn checks(at: &Viewpoint) -> Rows {
     let checks = objects::tables(at).flat_map(|table| table.own_checks().map(move |c| (table, c)));
     let rows = checks.map(|(table, check)| {
-        let text = definitions::condition((&check.expr, &check.definition), table, at, false);
+        let text = definitions::condition((&check.expr, &check.definition), table, at, false).ok();
         [beside(at, table, &check.name), row![text]].concat()
     });
     rows.collect()

@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use pg_query::{NodeEnum, ParserOptions};
 use weir_exec::{MemorySnapshot, Written};
 use weir_expr::Context;
-use weir_plan::{Catalog, OutputColumn};
+use weir_plan::{Catalog, OutputColumn, SearchPath};
 use weir_sql::{Bound, Environment, Statement, SystemTable};
 use weir_types::{Notice, Result, Row};
 
@@ -26,17 +26,22 @@ pub struct Outcome {
 pub struct Database {
     snapshot: MemorySnapshot,
     pub notices: Vec<Notice>,
+    pub path: SearchPath,
 }
 
 impl Default for Database {
     fn default() -> Database {
         let mut snapshot = MemorySnapshot::default();
         snapshot.materializations = Some(std::sync::Arc::new(weir_dataflow::Upqueries::default()));
-        Database { snapshot, notices: Vec::new() }
+        Database { snapshot, notices: Vec::new(), path: SearchPath::default() }
     }
 }
 
 impl Environment for Database {
+    fn path(&self) -> SearchPath {
+        self.path.clone()
+    }
+
     fn setting(&self, name: &str) -> Option<String> {
         (name == "session_authorization").then(|| "weir".to_owned())
     }

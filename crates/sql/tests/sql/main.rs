@@ -7,6 +7,7 @@ mod functions;
 mod image;
 mod limits;
 mod oracle;
+mod qualified;
 mod random;
 mod restated;
 mod round_trips;

@@ -52,7 +52,8 @@ impl Pair {
         theirs.ok().map(|outcome| outcome.rows.len())
     }
 
-    fn ask(&mut self, sql: &str) -> Result<Outcome, postgres::Error> {
+    /// What PostgreSQL alone makes of a statement.
+    pub fn ask(&mut self, sql: &str) -> Result<Outcome, postgres::Error> {
         let statement = self.client.prepare(sql)?;
         let mut outcome = Outcome {
             params: statement.params().iter().map(|ty| ty.oid()).collect(),
