@@ -2,7 +2,7 @@
 //!
 //! Otherwise a table would be scanned once for each worker. The workers that pull one shard for the same
 //! indexes form a *convoy*: a page is kept until they have all had their part of it, and the first
-//! of them wait for the last, however slow, unless that stays down, or is stuck or done with the shard. To leave it would make the backfill no
+//! of them wait for the last, however slow, unless that is down, stuck or done with the shard. To leave it would make the backfill no
 //! shorter, and its scans would slow others until those fell behind too. Whoever is left gets scans of
 //! its own, and is not waited for until it pulls again. So a convoy only saves work, and nothing is lost with one.
 
@@ -39,11 +39,6 @@ const HOLD: Duration = Duration::from_secs(2);
 /// How long the first wait for the last to take a page before it is asked whether it will, in all and for each worker: between two pages
 /// from here, the last stores one from every other source.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(100));
-/// A worker that is only late is marked down too, and to leave it costs the more, the more workers there are. So one that is down
-/// is treated as if it were up for this long, for each member beyond so many.
-const GRACE: (Duration, usize) = (Duration::from_millis(600), 16);
-/// For each so many members, one that does not say whether it will pull is asked once more.
-const MEMBERS_PER_QUESTION: usize = 64;
 /// A convoy with no pages that nobody has pulled from for this long, beyond the patience, is over.
 const IDLE: Duration = Duration::from_secs(8);
 const ROOM_POLL: Duration = Duration::from_millis(50);
@@ -56,7 +51,6 @@ pub struct Convoys {
     /// Those who were left behind. They have finished, or are at other shards, and would otherwise
     /// cost each later convoy its patience too.
     stragglers: Mutex<BTreeSet<(Vec<IndexId>, WorkerId)>>,
-    down_since: Mutex<BTreeMap<WorkerId, Instant>>,
     /// In bytes.
     room: Arc<Semaphore>,
     max_page_bytes: usize,
@@ -119,15 +113,15 @@ impl Convoy {
     fn leave_stragglers(
         &mut self,
         placement: &Placement,
-        is_present: impl Fn(WorkerId) -> bool,
         is_coming: impl Fn(WorkerId) -> Option<bool>,
     ) -> Vec<WorkerId> {
         let overdue = self.overdue(placement);
         if overdue.iter().any(|&worker| is_coming(worker) == Some(true)) {
             self.advanced = Instant::now();
         }
-        let is_left =
-            |w: &WorkerId| !is_present(*w) || overdue.contains(w) && is_coming(*w) == Some(false);
+        let is_left = |w: &WorkerId| {
+            !placement.is_up(*w) || overdue.contains(w) && is_coming(*w) == Some(false)
+        };
         let left = self.members.extract_if(.., is_left).collect();
         self.pages.retain_mut(|page| {
             page.awaited.retain(|worker| self.members.contains(worker));
@@ -146,7 +140,6 @@ impl Convoys {
             stream: replica.stream.clone(),
             convoys: Mutex::default(),
             stragglers: Mutex::default(),
-            down_since: Mutex::default(),
             room: Arc::new(Semaphore::new(room)),
             max_page_bytes: room / MIN_PAGES,
         }
@@ -220,8 +213,6 @@ impl Convoys {
     /// nobody is waiting on must too, since its pages take room from the rest.
     pub async fn expire(&self) {
         let state = &self.stream.head().state.clone();
-        self.note_down(&state.placement);
-        let is_present = |worker| self.is_present(worker, &state.placement);
         let answers = self.ask_the_overdue(&state.placement).await;
         let idle = IDLE + patience(&state.placement);
         let (mut convoys, mut stragglers) = (self.convoys.lock(), self.stragglers.lock());
@@ -233,24 +224,10 @@ impl Convoys {
         for ((indexes, shard), (shared, _)) in convoys.iter() {
             let Ok(mut convoy) = shared.convoy.try_lock() else { continue };
             let is_coming = |worker| answers.get(&(worker, (indexes.clone(), *shard))).copied();
-            let left = convoy.leave_stragglers(&state.placement, is_present, is_coming);
+            let left = convoy.leave_stragglers(&state.placement, is_coming);
             stragglers.extend(left.into_iter().map(|worker| (indexes.clone(), worker)));
             shared.changed.notify_waiters();
         }
-    }
-
-    fn note_down(&self, placement: &Placement) {
-        let mut down_since = self.down_since.lock();
-        let since = |worker| down_since.get(&worker).copied().unwrap_or_else(Instant::now);
-        *down_since = placement.down_workers().map(|worker| (worker, since(worker))).collect();
-    }
-
-    /// Whether `worker` is up, or within its [`GRACE`].
-    fn is_present(&self, worker: WorkerId, placement: &Placement) -> bool {
-        let grace = GRACE.0 * placement.workers.len().saturating_sub(GRACE.1) as u32;
-        let down_for =
-            || self.down_since.lock().get(&worker).map_or(Duration::ZERO, Instant::elapsed);
-        placement.workers.get(&worker).is_some_and(|member| member.up || down_for() < grace)
     }
 
     /// Whether each worker is still coming for each shard at which it is overdue.
@@ -258,22 +235,14 @@ impl Convoys {
         let mut overdue = BTreeMap::<WorkerId, Sources>::new();
         for ((indexes, shard), (shared, _)) in self.convoys.lock().iter() {
             let Ok(convoy) = shared.convoy.try_lock() else { continue };
-            for worker in
-                convoy.overdue(placement).into_iter().filter(|&it| self.is_present(it, placement))
-            {
+            for worker in convoy.overdue(placement).into_iter().filter(|&it| placement.is_up(it)) {
                 overdue.entry(worker).or_default().insert((indexes.clone(), *shard));
             }
         }
         let ask = async |(worker, sources): (WorkerId, Sources)| {
             let (question, timeout) = (WillPull(sources.clone()), patience(placement) / 2);
-            let mut coming = Sources::new();
-            for _ in 0..=placement.workers.len() / MEMBERS_PER_QUESTION {
-                let reply = self.endpoint.send(placement.address(worker), &question, timeout);
-                if let Ok(sources) = reply.await {
-                    coming = sources;
-                    break;
-                }
-            }
+            let reply = self.endpoint.call(placement.address(worker), question, timeout);
+            let coming = reply.await.unwrap_or_default();
             Vec::from_iter(
                 sources.into_iter().map(|it| ((worker, it.clone()), coming.contains(&it))),
             )
@@ -294,8 +263,7 @@ impl Convoys {
             let holders = placement.shards().flat_map(|(_, all)| all.iter().map(|r| r.worker));
             let stragglers = self.stragglers.lock();
             let keeps_up = |&worker: &WorkerId| {
-                self.is_present(worker, placement)
-                    && !stragglers.contains(&(pull.indexes.clone(), worker))
+                placement.is_up(worker) && !stragglers.contains(&(pull.indexes.clone(), worker))
             };
             let members = holders.filter(keeps_up).collect();
             let (frontier, advanced) = (Some(Bytes::new()), Instant::now());
