@@ -15,7 +15,7 @@ use weir_plan::{
     Catalog, ConflictAction, CopyIn, Delete, Index, Insert, KeyLock, LockStrength, LockTarget,
     OnConflict, Plan, Returning, Table, Update, WaitPolicy,
 };
-use weir_types::{HashSet, Key, Result, Row, TableId, fuel};
+use weir_types::{Error, HashSet, Key, Result, Row, SqlState, TableId, fuel};
 
 use self::amend::Candidate;
 pub(crate) use self::foreign::Queue;
@@ -326,8 +326,18 @@ impl Writer<'_> {
             shared.yield_if_due().await;
             let find = || {
                 fuel::for_row(|| self.check_row(table, row))?;
-                let mut covering = arbiters.clone().filter(|index| index.covers(row) == Ok(true));
-                Ok(covering.find_map(|i| self.holder(i, &row.key(&i.columns))))
+                for index in arbiters.clone().filter(|index| index.covers(row) == Ok(true)) {
+                    if index.is_deferrable() {
+                        let message = "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters";
+                        return Err(Error::new(
+                            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            message,
+                        ));
+                    } else if let Some(holder) = self.holder(index, &row.key(&index.columns)) {
+                        return Ok(Some(holder));
+                    }
+                }
+                Ok(None)
             };
             let existing = shared.compute(find).await?.0;
             let edit = match (existing, &on_conflict.action) {

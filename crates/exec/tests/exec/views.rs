@@ -146,7 +146,7 @@ fn what_cannot_be_done_is_refused() {
     let mut database = tallies();
     for (sql, code) in [
         ("CREATE TABLE t (a int PRIMARY KEY) PARTITION BY HASH (a)", "0A000"),
-        ("CREATE TABLE t (a int PRIMARY KEY, b int UNIQUE DEFERRABLE)", "0A000"),
+        ("CREATE TABLE t (a int PRIMARY KEY DEFERRABLE)", "0A000"),
         ("CREATE UNIQUE INDEX ON tally (n)", "0A000"),
         ("CREATE MATERIALIZED VIEW v WITH (key = 'nothing') AS SELECT 1", "42703"),
         ("CREATE MATERIALIZED VIEW v WITH (fillfactor = 10) AS SELECT 1", "22023"),

@@ -271,12 +271,6 @@ impl Binder<'_> {
         let arbiters = self
             .arbiters(table, clause.infer.as_deref())
             .map_err(|error| self.mark(place, error))?;
-        if arbiters.iter().filter_map(|&id| self.catalog.index(id)).any(|it| it.is_deferrable()) {
-            bail!(
-                OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters"
-            );
-        }
         if clause.action() == OnConflictAction::OnconflictNothing {
             return Ok(OnConflict { arbiters, action: ConflictAction::Nothing });
         }
