@@ -456,7 +456,7 @@ impl Session {
                 Outcome::Done(Tag::counted("SELECT", it))
             }));
         }
-        let request = request.alone(statement.source.parsed.text(), self.zone());
+        let request = request.alone(statement.source.parsed.text(), self.zone(), &binding.catalog);
         Box::pin(self.migrate(request)).await?;
         Ok(Outcome::done(ddl.reported_tag()))
     }

@@ -375,6 +375,7 @@ impl Session {
     pub fn cached(&self, text: &str, declared: &[Type]) -> Option<Arc<Prepared>> {
         let [source] = &*self.worker.scripts().get(text, declared)? else { return None };
         let binding = source.bound_to(&self.catalog(), self.zone(), self.path())?;
+        self.check_temporary_schema().ok()?;
         binding.needs.check(self.role(), &binding.catalog).ok()?;
         let columns = self.columns_of(&binding.statement).ok()?;
         Some(Prepared::new(source.clone(), binding, columns))
@@ -454,6 +455,7 @@ impl Session {
         source: &Arc<Source>,
         catalog: &Arc<Catalog>,
     ) -> Result<Arc<Binding>> {
+        self.check_temporary_schema()?;
         let binding = self.bind_for_anyone(source, catalog).await?;
         binding.needs.check(self.role(), catalog)?;
         Ok(binding)

@@ -100,7 +100,7 @@ pub(crate) struct Values {
     pub has_iso_intervals: bool,
     pub path: SearchPath,
     /// Keeps the temporary schema that `path` names.
-    temporary: Option<Arc<crate::temporary::Claim>>,
+    pub(crate) temporary: Option<Arc<crate::temporary::Claim>>,
     /// The session user, and the database that it connected to, once it has logged in.
     login: Option<(RoleId, NamespaceId)>,
 }

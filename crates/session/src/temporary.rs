@@ -3,6 +3,8 @@
 //! A session's are in a schema whose name has its worker's id and a random number. The session *claims* that name
 //! before the schema exists, and no name is claimed twice. So a schema of this worker's that nobody claims can be
 //! dropped at any time, whether its session has ended, has discarded it, or died with an earlier process.
+//!
+//! A temporary table may hide a lasting one of the same name. So no session may outlive its schema.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
@@ -18,7 +20,7 @@ use weir_log::Step;
 use weir_plan::{Catalog, Namespace, OnCommit, Relations, RoleId, SearchPath, Table};
 use weir_sql::ddl::Ddl;
 use weir_txn::Gateway;
-use weir_txn::interrupt::Guard;
+use weir_txn::interrupt::{Ending, Guard};
 use weir_txn::schema::draft::Request;
 use weir_types::datetime::Zone;
 use weir_types::{Error, Result, SqlState};
@@ -38,6 +40,7 @@ pub(crate) struct Claims {
 /// Keeps a temporary schema from being dropped.
 pub(crate) struct Claim {
     pub name: Arc<str>,
+    maker: WorkerId,
     claims: Arc<Claims>,
 }
 
@@ -126,9 +129,21 @@ impl Session {
             let name: Arc<str> = format!("{}{}", prefix_of(me), self.worker.host().random()).into();
             let claims = self.worker.claims().clone();
             claims.names.lock().insert(name.clone());
-            self.settings.set_temporary(Some(Arc::new(Claim { name, claims })));
+            self.settings.set_temporary(Some(Arc::new(Claim { name, maker: me, claims })));
         }
         Ok(())
+    }
+
+    /// Ends the session if it has a schema, and its worker has been removed from the cluster since. Only that lets another
+    /// worker drop the schema, so any catalog that was taken before this succeeds still has it.
+    pub(crate) fn check_temporary_schema(&self) -> Result<()> {
+        let Some(claim) = &self.settings.current.temporary else { return Ok(()) };
+        if self.worker.stream().head().state.placement.workers.contains_key(&claim.maker) {
+            return Ok(());
+        }
+        self.interrupt().end(Ending::Now);
+        let message = "the session's temporary tables were dropped while its worker was away";
+        Err(Error::new(SqlState::ADMIN_SHUTDOWN, message))
     }
 
     /// The session's own tables that have this `action`.

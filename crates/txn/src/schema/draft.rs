@@ -7,12 +7,13 @@ use weir_cluster::{ClusterState, MigrationId, WaitingStatement};
 use weir_exec::advise;
 use weir_log::Step;
 use weir_plan::{
-    Catalog, Constraint, Edit, Fill, Ids, Index, Object, ObjectId, Reader, Relations, RoleId, View,
+    Catalog, Constraint, Edit, Fill, Ids, Index, Object, ObjectId, Reader, Relations, RoleId,
+    SearchPath, View,
 };
 use weir_sql::ddl::{Applied, Ddl, OldRows};
 use weir_sql::{Bound, Environment, Needs, Statement};
 use weir_types::datetime::Zone;
-use weir_types::{Error, Notice, ReaderId, Result, TableId};
+use weir_types::{Error, Notice, ReaderId, Result, SqlState, TableId};
 
 use crate::follow::concurrent_change;
 use crate::schema::footprint::Footprint;
@@ -52,17 +53,18 @@ impl Environment for WaitingSession<'_> {
 struct WaitingSession<'a>(&'a WaitingStatement);
 
 impl Request {
-    /// The same, as a lone statement with this `text`, from a session in `zone`.
-    pub fn alone(self, text: &str, zone: &Zone) -> Request {
+    /// The same, as a lone statement with this `text`, from a session in `zone` that has bound it to `catalog`.
+    pub fn alone(self, text: &str, zone: &Zone, catalog: &Catalog) -> Request {
         // The text of one about a role may have a password.
         let is_kept = text.len() <= MAX_WAITING_BYTES
             && !self.ddl.tag().ends_with("ROLE")
             && !self.ddl.is_restore();
-        let statement = || WaitingStatement {
-            text: text.to_owned(),
-            zone: zone.clone(),
-            path: self.ddl.path().clone(),
-        };
+        let mut path = self.ddl.path().clone();
+        if check_temporary_schema(&self.ddl, &path, catalog).is_err() {
+            // Its session has claimed one and rolled that back, so there is none to lose.
+            path.temporary = None;
+        }
+        let statement = || WaitingStatement { text: text.to_owned(), zone: zone.clone(), path };
         Request { statement: is_kept.then(statement), ..self }
     }
 
@@ -71,6 +73,7 @@ impl Request {
         let parsed = weir_sql::parse(&statement.text)?.pop().unwrap_or_default();
         match weir_sql::bind(&parsed, catalog, &[], &WaitingSession(statement))? {
             Bound { statement: Statement::Ddl(ddl), needs, .. } => {
+                check_temporary_schema(&ddl, &statement.path, catalog)?;
                 Ok(Request { ddl, role: statement.path.role, needs, statement: None })
             }
             _ => Err(Error::unsupported("waiting for a statement that changes no schema")),
@@ -79,8 +82,21 @@ impl Request {
 
     /// Fails unless `catalog` allows it.
     pub fn authorize(&self, catalog: &Catalog) -> Result<()> {
+        if let Some(statement) = &self.statement {
+            check_temporary_schema(&self.ddl, &statement.path, catalog)?;
+        }
         self.needs.check(self.role, catalog)
     }
+}
+
+/// A statement may outlive its session's temporary tables, and must not then take lasting ones of the same names for them.
+fn check_temporary_schema(ddl: &Ddl, path: &SearchPath, catalog: &Catalog) -> Result<()> {
+    let is_gone = |name: &str| catalog.namespaces().named(Some(path.database), name).is_none();
+    if !ddl.is_temporary() && path.temporary.as_deref().is_some_and(is_gone) {
+        let message = "the session's temporary tables were dropped while its statement waited";
+        return Err(Error::new(SqlState::INVALID_SCHEMA_NAME, message));
+    }
+    Ok(())
 }
 
 /// The catalog that some DDL statements lead to.

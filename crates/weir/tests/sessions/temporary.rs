@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::ensure;
-use weir_harness::{Postgres, wait_for};
+use weir_harness::{Cluster, Options, Postgres, wait_for};
 
 use crate::client::*;
 
@@ -100,4 +100,57 @@ fn temporary_tables_go_with_their_session_or_their_worker() {
     cluster.workers[1].kill().unwrap();
     cluster.workers[1].start().unwrap();
     await_tables("stays");
+}
+
+/// Waits until the reply to `sql` begins with `wanted`.
+fn await_reply(client: &mut Client, sql: &str, wanted: &str) {
+    wait_for(sql, || {
+        let found = client.ask(sql);
+        ensure!(found.starts_with(wanted), "{found}");
+        Ok(())
+    })
+    .unwrap();
+}
+
+const COUNT_TEMPORARY: &str = "SELECT count(*) FROM pg_class WHERE relpersistence = 't'";
+
+#[test]
+fn a_session_whose_worker_was_given_up_on_does_not_reach_the_table_that_it_had_hidden() {
+    let options = Options { voters: 1, workers: 4, ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+    let cluster = Cluster::start(options).unwrap();
+    let [mut other, mut session] = [0, 3].map(|it| Client::connect(cluster.workers[it].sql()));
+    other.must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)");
+    session.must("CREATE TEMP TABLE t (id int)");
+    other.must("ALTER SYSTEM SET weir.give_up_after = '5s'");
+    cluster.workers[3].pause().unwrap();
+    await_reply(&mut other, COUNT_TEMPORARY, "(0)");
+    cluster.workers[3].resume().unwrap();
+    wait_for("the worker to see that", || {
+        let count: i64 = cluster.workers[3].connect()?.query_one(COUNT_TEMPORARY, &[])?.get(0);
+        ensure!(count == 0);
+        Ok(())
+    })
+    .unwrap();
+    session.send(&[query("DELETE FROM t")]);
+    let reply = session.receive_one();
+    assert!(reply.contains("57P01"), "{reply}");
+    await_reply(&mut other, "SELECT count(*) FROM t", "(2)");
+}
+
+#[test]
+fn a_statement_that_outlives_its_session_does_not_drop_the_table_that_it_had_hidden() {
+    let mut cluster = crate::cluster();
+    let [mut holder, mut other, mut session] =
+        [0, 0, 1].map(|it| Client::connect(cluster.workers[it].sql()));
+    other.must("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE busy (id int PRIMARY KEY)");
+    session.must("CREATE TEMP TABLE t (id int)");
+    holder.must("BEGIN; INSERT INTO busy VALUES (1)");
+    session.send(&[query("DROP TABLE busy, t")]);
+    await_reply(&mut other, "SELECT count(*) FROM weir_migrations", "(1)");
+    cluster.workers[1].kill().unwrap();
+    cluster.workers[1].start().unwrap();
+    await_reply(&mut other, COUNT_TEMPORARY, "(0)");
+    holder.must("ROLLBACK");
+    await_reply(&mut other, "SELECT count(*) FROM weir_migrations", "(0)");
+    await_reply(&mut other, "SELECT count(*) FROM t", "(0)");
 }
