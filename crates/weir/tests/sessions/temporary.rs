@@ -149,8 +149,8 @@ fn a_statement_that_outlives_its_session_does_not_drop_the_table_that_it_had_hid
     await_reply(&mut other, "SELECT count(*) FROM weir_migrations", "(1)");
     cluster.workers[1].kill().unwrap();
     cluster.workers[1].start().unwrap();
-    await_reply(&mut other, COUNT_TEMPORARY, "(0)");
     holder.must("ROLLBACK");
+    await_reply(&mut other, COUNT_TEMPORARY, "(0)");
     await_reply(&mut other, "SELECT count(*) FROM weir_migrations", "(0)");
     await_reply(&mut other, "SELECT count(*) FROM t", "(0)");
 }
