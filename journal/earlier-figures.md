@@ -17,3 +17,33 @@ These are [the seven shapes](../docs/benchmark.md#seven-shapes), in three runs o
 | `ranked-merge` | 123; 111; 113 | 50; 46; 45 | 3.4; 3.3; 4.4 | 10: **missed** | 1,203 | 1.7 |
 
 The last two columns are the worst of the three. A cold read of over 250 ms is a heavy key's first, which 0.1 computed in up to 16 s as it created the view. Write p99 at the peak was 21 to 45 ms, where 0.1 had 14 to 36.
+
+## The site
+
+These are three runs of `scripts/reach site --trials 4` at `f44ea638`, on a machine that ran nothing else. That is the default scale, of 50,000 accounts.
+
+| | Goal | Weir | Tuned PostgreSQL behind Redis |
+|---|--:|--:|--:|
+| **The held rate,** reads/s | 100,000 | **66,894; 114,863; 120,704** | 22,278; 17,353; 17,476 |
+| How many times the other's | 5 | 3.0; 6.6; 6.9 | |
+| The lowest rate that was not held | | 79,552; 136,596; 170,702 | 26,494; 20,635; 20,783 |
+| Read p99 at the held rate, ms | 10 | 2.6; 3.9; 5.4 | 7.8; 5.4; 7.8 |
+| The peak, reads/s | | 167,234; 203,050; 150,878 | 55,694; 51,587; 43,689 |
+| Processor time for a read at the peak, µs | 55 | 56; 49; 54 | 175; 193; 217 |
+
+No answer was wrong or stale. The first run **missed** both goals: it lost 79,552 and 94,603 reads a second in the ten seconds before the crash, with p99s of 20 to 80 ms.
+
+## Contention, in two busy runs
+
+| Workload | Goal | `SERIALIZABLE` | `READ COMMITTED` | PostgreSQL | |
+|---|---|--:|--:|--:|---|
+| `hot-row`: all lock one row, and then update it | 500 | 242; 370 | 255; 362 | 701; 537 | **missed** |
+| `ordered-ids`: insert with an identity | 80% of the next | 4,023; 8,043 | 5,037; 8,127 | 4,607; 32,821 | **missed:** 58 to 82% |
+| `cached-ids`: the same with `CACHE 1000` | | 5,635; 10,371 | 6,172; 14,064 | 24,272; 23,987 | |
+
+One quiet run then had 395 and 434 for `hot-row`.
+
+## Migrations over 100M rows
+
+At `bc8aa5f5`, on 20 quiet cores, an idle `COPY` took 22.5 s, an index 17.1 and a whole view 21.3. The trials under load measured nothing: the tool had taken its peak before the `COPY`,
+and 70% of that, 704,105 reads a second of the small site, was an overload before each change began. It now settles first, but has been run again only with 10M rows.

@@ -67,4 +67,4 @@ What is left:
 - A thousand stores that flush to one disk held up a voter's write for 13 s. Keep their folders in memory.
 
 With the full data on 200 real workers, backfills then fell from 11M rows a second to 25,000, as every worker scanned for single askers. A dozen had been down for a while, and we infer that convoys had left those.
-In a cluster of over 16, convoys now wait for a worker that is down, for 0.6 s for each further member, if it says that it will pull. Locally, 48 workers of which one was killed and one paused had their rows and views in 21 s.
+So `2a882b7a` had convoys wait for a worker that is down. That guess was wrong: [the backfill stalled at the same row](on-separate-machines.md#run-8-200-workers-of-one-thread), and we took the change back.

@@ -175,3 +175,15 @@ No reply had a wrong row. 27 histories were undecided, and 18 failed:
 
 The last two came from a run of about 210 histories from seed 2100000. With the judge mended, 247 more from seed 2100200 took 41 minutes on two clusters. Eight were undecided, and one failed for
 [a bug of Weir's](bugs/new-undone-truncate-fails-its-commit.md). The fixed seeds of `make test` then met [another](bugs/new-copy-taken-for-a-migration.md), once. Neither lost a row or gave a wrong one.
+
+## The last runs before release 0.2
+
+On `15fe83e6`, the first 1,000 histories from seed 3100000 gave eight failures, and no lost or false row.
+
+| Failures | What | State |
+|---|---|---|
+| 6 | `ON CONFLICT` with a deferrable arbiter got `55000` where PostgreSQL first gives another error | Fixed: it is now refused when a row meets it |
+| 3100065 | `SKIP LOCKED` passed over the parent of a deferred foreign key, which Weir locks at the write | A documented difference, which the judge does not know |
+| 3100702 | Five sessions, four of them with DDL in a transaction, got no reply after a held migration was released | **Open.** It may be a deadlock that is not detected |
+
+The simulator passed 999 of the seeds 310000 to 310999. In 310686 a transaction with no rival got `40001` across a `DROP COLUMN`. That is **open.**
