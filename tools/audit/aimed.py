@@ -310,11 +310,11 @@ class Flood(Aimed):
         self.send("DELETE FROM aimed_blobs", expected=["53200"])
 
     def incompressible_write(self):
-        """It takes 5 MB of the log for each worker, and over 190 MB of each worker's disk."""
+        """It takes 5 MB of the log for each worker, and over 190 MB of each worker's disk. Beyond 12 workers it would not fit in a message."""
         first = self.number * 1000
         with self.trying("INSERT of random bytes into a dozen indexes", expected=self.TOO_MUCH):
             self.connection.execute("INSERT INTO scans (id, body) VALUES " + ", ".join(f"({first + n}, ${n + 1})" for n in range(100)),
-                                    [self.rng.randbytes(150_000 * len(self.audit.cluster.workers) // 3) for _ in range(100)])
+                                    [self.rng.randbytes(50_000 * min(len(self.audit.cluster.workers), 12)) for _ in range(100)])
         self.ready.set()
         self.send("TRUNCATE scans", kind="migration")
 
