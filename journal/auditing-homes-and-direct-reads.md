@@ -7,6 +7,7 @@ The last audit before release 0.2 read the mechanisms that no audit had read, an
 
 | | How | State |
 |---|---|---|
+| **A loss of data.** A paused worker was removed, and another dropped its temporary tables. Its sessions lived on, and their writes reached the lasting tables of the same names | Seed 1413. Earlier runs had the trial and the fault, but had not shown it | Fixed in `b223f6a`: the session ends. A direct trial fails before that, and passes after |
 | A rewrite of a table did not check a `DEFERRABLE` unique key, so duplicates could commit | Such an index is exclusive but not `unique`. So each kind of DDL was tried after a deferred duplicate | Fixed before it was merged |
 | Once the format had been raised, the old `weir status` said that a healthy log had no leader | The first run with `--newer` believed it, and gave up | Fixed by `2c2d675` |
 
@@ -27,7 +28,7 @@ A wrong guess was that changes of the schema kept restarting its fill: beside st
 
 ## Runs before the final ones
 
-Other work kept the machine's load between 40 and 720. None lost or doubled a write.
+Other work kept the machine's load between 40 and 720. Only 1413 harmed any data.
 
 | Build | Seed | Workers | Flags | Faults | Reads | Writes | Trials | Promises broken |
 |---|---|--:|---|--:|--:|--:|--:|---|
@@ -42,10 +43,13 @@ Other work kept the machine's load between 40 and 720. None lost or doubled a wr
 | `c38bf13` | 1410 | 7 | `--memory 192 --rows 60000`; little DDL | 11 | 22,835 | 11,205 | 19 | none |
 | `7a14f79` | 1411 | 10 | `--keeping forwarded --first slow-election` | 12 | 20,545 | 10,237 | 3,405 | none |
 | just before `15fe83e`, for development | 1412 | 4 | | 33 | 8,632 | 3,824 | 5,090 | none |
+| `15fe83e` | 1413 | 7 | `--keeping churned --threads 2` | 47 | 14,328 | 8,038 | 8,340 | 88, as above |
 
 In 1401 the machine's own disk stalled: six workers logged a flush of over 15 s, and three writes were answered in 25 s. Two increments were slow and one lock was refused.
 Watches of windows gave rows that were right for a time up to 7 s earlier than the checker allows. The manual says that no row leaves a window while the log cannot commit, but the checker excuses that only in faults of its own making.
 Two other reads were slow as above.
+
+Two of the final runs met mistakes of the audit's own. On 18 workers its largest write was over the limit on a message (1415). And it expected a restored backup of 0.1 to lack the built-in role `pg_database_owner`; all else in it was equal (1414). Both were mended, and not run again.
 
 ## What held
 
