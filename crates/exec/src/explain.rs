@@ -183,7 +183,7 @@ fn describe_step(step: &Step, catalog: &Catalog) -> String {
             clause("giving", &pushdown.project),
             pushdown.first.iter().map(limit).join(""),
         ),
-        Step::Fallback { .. } => "Try, with a slower plan in reserve".to_owned(),
+        Step::Fallback { .. } => "Try with the subquery's value first".to_owned(),
         Step::Race(_) => {
             let reads =
                 |plan: &Step| plan.accesses().iter().map(|it| access(it, catalog)).join(", ");

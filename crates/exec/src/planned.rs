@@ -473,8 +473,7 @@ impl Scope {
         };
         let ((guessed, is_keyed), lease) = self.shared.compute(|| compile(None)).await?;
         if (options.takes_samples || guessed.joins_whole_tables(is_keyed))
-            && let Some(samples) =
-                Box::pin(self.sample(&guessed.step, options.takes_samples)).await?
+            && let Some(samples) = Box::pin(self.sample(&guessed.step)).await?
         {
             drop((guessed, lease));
             let ((compiled, _), lease) = self.shared.compute(|| compile(Some(&samples))).await?;

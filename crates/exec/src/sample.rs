@@ -107,8 +107,7 @@ fn lookup(table: &Table, shard: u16, reduce: Reduce) -> Lookup {
 
 impl Scope {
     /// A sample of each table that `step` reads, unless all are so small that any plan will do, or there is no memory to spare.
-    /// None is too small if the step `is_slow` already.
-    pub(crate) async fn sample(&self, step: &Step, is_slow: bool) -> Result<Option<Samples>> {
+    pub(crate) async fn sample(&self, step: &Step) -> Result<Option<Samples>> {
         let is_as_stored = |table: &&Arc<Table>| {
             table.derivation.is_none()
                 && self.shared.stored.table(table.id) == Some(table)
@@ -126,7 +125,7 @@ impl Scope {
         };
         let firsts = tables.iter().map(|table| (lookup(table, 0, Reduce::Packed), None));
         let firsts = self.shared.snapshot.pages(firsts.collect()).await?;
-        if !is_slow && firsts.iter().all(|page| page.scanned < LEAST_SAMPLED_ROWS) {
+        if firsts.iter().all(|page| page.scanned < LEAST_SAMPLED_ROWS) {
             return Ok(None);
         }
         let samples = tables.iter().zip(firsts).map(|(table, first)| self.complete(table, first));

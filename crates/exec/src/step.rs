@@ -58,8 +58,8 @@ pub(crate) enum Step {
         param: usize,
         width: usize,
     },
-    /// The rows of `eager`, which computes a subquery's value, or holds rows, before it is known that those are needed. If it
-    /// fails on its data or for lack of memory before it has given a row, then those of `lazy`, which is slower.
+    /// The rows of `eager`, which computes a subquery's value before it is known that any row needs it. If it
+    /// fails on its data before it has given a row, then those of `lazy`, which is slower but waits for such a row.
     Fallback {
         eager: Box<Step>,
         lazy: Box<Step>,

@@ -40,7 +40,7 @@ mod sort;
 mod window;
 
 use weir_plan::TableFunction;
-use weir_types::{CACHE_LINE, Error, Result, Row, SqlState, Value};
+use weir_types::{CACHE_LINE, Error, Result, Row, Value};
 
 use self::batch::Batch;
 pub(crate) use self::batch::Tuple;
@@ -218,11 +218,8 @@ impl Cursor for Fallback<'_> {
     fn next(&mut self, run: &mut Run, out: &mut Batch, most: usize) -> Result<Next> {
         let mut said = self.input.pull(run, out, most);
         // The classes of cardinality violations and of data exceptions.
-        let is_avoidable = |error: &Error| {
-            matches!(&error.code.as_str()[..2], "21" | "22")
-                || error.code == SqlState::OUT_OF_MEMORY
-        };
-        if let Some(lazy) = self.lazy.take_if(|_| said.as_ref().is_err_and(is_avoidable)) {
+        let is_of_data = |error: &Error| matches!(&error.code.as_str()[..2], "21" | "22");
+        if let Some(lazy) = self.lazy.take_if(|_| said.as_ref().is_err_and(is_of_data)) {
             self.input = open(lazy, &self.params, run);
             said = self.input.pull(run, out, most);
         }

@@ -225,10 +225,11 @@ impl Planner<'_> {
 
     /// A pin for each column that `tests` give a value, with the rows that it leaves. The fewest come first.
     fn pins(&self, table: &Table, tests: &[Expr]) -> Vec<(Pin, f64)> {
+        let sample = self.samples.and_then(|samples| samples.get(&table.id));
         let rows_with = |pin: &Pin| match table.columns[pin.column].ty {
             Type::Bool if self.is_query => FLAG_ROWS,
             _ if self.distrusted.contains(&(table.id, pin.column)) => FLAG_ROWS,
-            _ if self.has_few_values(table.id, pin.column) => RANGE_ROWS,
+            _ if sample.is_some_and(|it| it.has_few_values(pin.column, KEY_ROWS)) => RANGE_ROWS,
             _ => self.rows_with(&pin.value),
         };
         let pins = tests.iter().filter_map(as_pin).map(|pin| (rows_with(&pin), pin));

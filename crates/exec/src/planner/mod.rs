@@ -18,7 +18,6 @@ mod facts;
 mod held;
 mod indexed;
 mod join;
-mod late;
 mod materialize;
 mod narrow;
 mod needs;
@@ -397,7 +396,7 @@ impl<'a> Planner<'a> {
     fn cost_within_limit(&self, planned: &Planned, want: &Want) -> f64 {
         let first = self.first_constant + self.constants.len();
         let is_search =
-            self.params > first && !planned.is_keyed() && self.searches(&planned.step, first);
+            self.params > first && !planned.is_keyed() && seek::searches(&planned.step, first);
         if is_search { planned.cost } else { planned.effort(want) }
     }
 

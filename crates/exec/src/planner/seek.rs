@@ -3,15 +3,11 @@
 use std::ops::Range;
 
 use weir_expr::{Comparison, Expr};
-use weir_plan::JoinKind;
-use weir_types::TableId;
 
-use super::Planner;
 use super::block::{Block, Sources};
-use super::estimate::KEY_ROWS;
 use crate::caveat::tests_of;
 use crate::limits::MAX_BRANCHES;
-use crate::step::{Access, Method, Seek, SeekKind, Step};
+use crate::step::{Method, Seek, SeekKind, Step};
 
 impl Seek {
     /// The narrowest that `tests` imply for joining the source `own`.
@@ -92,46 +88,30 @@ pub(super) fn whole_reads(step: &Step) -> usize {
     step.all().filter_map(Step::access).filter(|access| access.key.is_empty()).count()
 }
 
-impl Planner<'_> {
-    /// Whether `step` goes through much of a table for the rows that suit its parameters from `first` on. A limit is then no help, since
-    /// there may be none.
-    pub(super) fn searches(&self, step: &Step, first: usize) -> bool {
-        let is_given =
-            |expr: &Expr| expr.contains(&|node| matches!(node, Expr::Param(it) if *it >= first));
-        let is_unaided = |step: &Step| {
-            let bounds = match step {
-                Step::Scan(scan) => scan.bounds.as_ref(),
-                Step::Pushdown(pushdown) => pushdown.edges.as_ref().map(|edges| &edges.bounds),
-                _ => return false,
-            };
-            let mut edges = bounds.into_iter().flat_map(|it| it.least.iter().chain(&it.most));
-            step.access().is_some_and(|it| self.is_broad(it))
-                && !edges.any(|(edge, _)| is_given(edge))
+/// Whether `step` goes through a table for the rows that suit its parameters from `first` on. A limit is then no help, since
+/// there may be none.
+pub(super) fn searches(step: &Step, first: usize) -> bool {
+    let is_given =
+        |expr: &Expr| expr.contains(&|node| matches!(node, Expr::Param(it) if *it >= first));
+    let is_unaided = |step: &Step| {
+        let bounds = match step {
+            Step::Scan(scan) => scan.bounds.as_ref(),
+            Step::Pushdown(pushdown) => pushdown.edges.as_ref().map(|edges| &edges.bounds),
+            _ => return false,
         };
-        // A limit beneath the test does bound the rows.
-        fn any_unlimited(step: &Step, test: &dyn Fn(&Step) -> bool) -> bool {
-            !matches!(step, Step::Limit { limit, .. } if limit.count.is_some() && limit.partition.is_empty())
-                && (test(step) || step.inputs().into_iter().any(|input| any_unlimited(input, test)))
-        }
-        let picks = |step: &Step| {
-            tests_of(step).iter().any(is_given)
-                || matches!(step, Step::Join(join) if join.kind != JoinKind::Left || matches!(join.method, Method::Hash(..)))
-        };
-        step.all().any(|step| picks(step) && any_unlimited(step, &is_unaided))
+        let mut edges = bounds.into_iter().flat_map(|it| it.least.iter().chain(&it.most));
+        step.access().is_some_and(|it| it.key.is_empty()) && !edges.any(|(edge, _)| is_given(edge))
+    };
+    // A limit beneath the test does bound the rows.
+    fn any_unlimited(step: &Step, test: &dyn Fn(&Step) -> bool) -> bool {
+        !matches!(step, Step::Limit { limit, .. } if limit.count.is_some() && limit.partition.is_empty())
+            && (test(step) || step.inputs().into_iter().any(|input| any_unlimited(input, test)))
     }
-
-    /// Whether `access` has no key, or one of columns that samples show to have few values.
-    fn is_broad(&self, access: &Access) -> bool {
-        let index = self.catalog.index(access.index).expect("it was planned with this");
-        index.columns[..access.key.len()]
-            .iter()
-            .all(|&column| self.has_few_values(access.table, column))
-    }
-
-    pub(super) fn has_few_values(&self, table: TableId, column: usize) -> bool {
-        let sample = self.samples.and_then(|samples| samples.get(&table));
-        sample.is_some_and(|sample| sample.has_few_values(column, KEY_ROWS))
-    }
+    let picks = |step: &Step| {
+        tests_of(step).iter().any(is_given)
+            || matches!(step, Step::Join(join) if matches!(join.method, Method::Hash(..)))
+    };
+    step.all().any(|step| picks(step) && any_unlimited(step, &is_unaided))
 }
 
 /// One of `tests` that limits one of these `columns` to the elements of an array that others give. A long array

@@ -7,11 +7,10 @@ use weir_types::{Result, Value};
 
 use super::estimate::{LIMITED_LIST_FACTOR, MOST, PAGE_ROWS, Planned, Want};
 use super::facts::{as_pin, bounds, carry, is_fixed, is_unique, listed_values, pins};
-use super::late::sorted_early;
 use super::materialize::{is_all_materialized, place};
 use super::query::tables_of;
 use super::{Planner, sorted};
-use crate::step::{Limit, Step};
+use crate::step::{Limit, Method, Sort, Step};
 
 impl Planner<'_> {
     pub(super) fn top(
@@ -292,5 +291,47 @@ impl Limit {
             }
         }
         wanted.len()
+    }
+}
+
+/// If `step` sorts for a limit, the same with the sort moved beneath the outer joins that give it no key. Those
+/// drop no row and keep the order, so they need then look up partners only for the rows within the limit.
+fn sorted_early(step: Step) -> Step {
+    let Step::Sort(mut sort) = step else { return step };
+    if let Step::Race(_) = sort.input {
+        let Sort { input, limit, presorted } = *sort;
+        let sort = |input| Step::Sort(Box::new(Sort { input, limit: limit.clone(), presorted }));
+        return input.map_plans(|plan| sorted_early(sort(plan)));
+    }
+    let Some(order) = order_beneath(&sort.input, &sort.limit.order) else {
+        return Step::Sort(sort);
+    };
+    let mut above = std::mem::replace(&mut sort.input, Step::Values(Vec::new()));
+    let below = match &mut above {
+        Step::Project { input, .. } => &mut **input,
+        Step::Join(join) => &mut join.left,
+        _ => unreachable!("a sort passes no other step"),
+    };
+    let input = std::mem::replace(below, Step::Values(Vec::new()));
+    let sort = Sort { input, limit: Limit { order, ..sort.limit }, presorted: sort.presorted };
+    *below = sorted_early(Step::Sort(Box::new(sort)));
+    above
+}
+
+/// The same `order` for the first input of `step`, if sorting there would spare an outer join some rows.
+fn order_beneath(step: &Step, order: &[SortKey]) -> Option<Vec<SortKey>> {
+    match step {
+        Step::Project { input, exprs } => {
+            let carried =
+                |key: &SortKey| Some(SortKey { column: exprs[key.column].as_column()?, ..*key });
+            let order = order.iter().map(carried).collect::<Option<Vec<_>>>()?;
+            order_beneath(input, &order).map(|_| order)
+        }
+        Step::Join(join)
+            if join.kind == JoinKind::Left && !matches!(join.method, Method::Merge(..)) =>
+        {
+            order.iter().all(|key| key.column < join.left.width()).then(|| order.to_vec())
+        }
+        _ => None,
     }
 }

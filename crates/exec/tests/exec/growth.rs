@@ -73,16 +73,6 @@ fn a_key_costs_the_same_among_more_rows() {
 }
 
 #[test]
-fn a_sorted_page_looks_up_the_partners_of_its_own_rows() {
-    let mut database = database(500);
-    database.run("UPDATE games SET day = 0 WHERE id <= 400").unwrap();
-    let page = "SELECT g.id, code FROM games g JOIN teams t ON t.id = g.id WHERE day = 0 ORDER BY away LIMIT 5";
-    let [list, page] =
-        ["SELECT * FROM games WHERE day = 0", page].map(|sql| work(&mut database, sql)[0]);
-    assert_eq!(page, list + 5);
-}
-
-#[test]
 fn calls_over_one_window_read_the_table_once() {
     let calls = Vec::from_iter((1..=40).map(|n| format!("lag(code, {n}) OVER (ORDER BY id)")));
     assert_eq!(

@@ -32,7 +32,7 @@ impl Binder<'_> {
         args: &mut Vec<Expr>,
         conditions: &[Expr],
     ) -> Result<()> {
-        let (may_be_join, compares_rows) = (subquery.is_exists(), subquery.compares_rows());
+        let may_be_join = subquery.is_exists();
         let (plan, level) = (&mut subquery.plan, subquery.level);
         if level.is_in_plan(plan)
             && self.budget.is_volatile(plan)
@@ -59,10 +59,6 @@ impl Binder<'_> {
         }
         let reach = if self.environment.is_some() { Reach::All } else { Reach::Cheap };
         if Guard::apply(plan, level, level.value(args.len()), reach) {
-            // A guard yields NULLs, and a row with a NULL is compared with every outer row.
-            if compares_rows {
-                *plan = std::mem::replace(plan, Plan::unit()).filter(level.value(args.len()));
-            }
             args.push(self.budget.repeat_expr(&reached)?);
         }
         Ok(())
@@ -240,9 +236,6 @@ fn is_fixed(expr: &Expr) -> bool {
 
 fn may_fail(expr: &Expr) -> bool {
     expr.contains(&|node| match node {
-        Expr::Call(function, args) if matches!(function.name(), "%" | "/") => {
-            !matches!(args[..], [_, Expr::Literal(weir_types::Value::Int(1..))])
-        }
         Expr::Call(function, _) => !HARMLESS.contains(&function.name()),
         Expr::Cast(cast, _) if is_spelling(cast) => false,
         Expr::Cast(cast, _) => {

@@ -45,11 +45,6 @@ impl Subquery {
     pub fn is_exists(&self) -> bool {
         self.question == Question::Exists
     }
-
-    /// Whether it compares rows of several values, as `(a, b) IN (...)` does.
-    pub fn compares_rows(&self) -> bool {
-        matches!(&self.question, Question::Any(test) if test.conjuncts().len() > 1)
-    }
 }
 
 impl Binder<'_> {

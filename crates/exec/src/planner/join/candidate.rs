@@ -15,7 +15,7 @@ use crate::planner::estimate::{
     CATEGORY_ROWS, FILTER_SHARE, KEY_ROWS, MOST, Planned, TABLE_ROWS, Want,
 };
 use crate::planner::facts::{as_bound, as_equality, lists};
-use crate::planner::seek::{listing, scans_all};
+use crate::planner::seek::{listing, scans_all, searches};
 use crate::step::{HashKey, Method, Seek};
 
 /// A way to join one more source. Its expressions read the block's columns.
@@ -60,12 +60,11 @@ impl Planner<'_> {
         let (probe, layout, arguments) = self.probe((task, nth), &due, may_probe, &want)?;
 
         // A left row that has no partner must read to the end to know that.
-        let reads_all = source.kind.keeps_right()
-            || !due.linking_risky.is_empty()
-            || !arguments.is_empty() && scans_all(&probe.step);
+        let reads_all =
+            source.kind.keeps_right() || !arguments.is_empty() && scans_all(&probe.step);
         let each = if reads_all { probe.cost } else { probe.effort(&want) };
         let is_search =
-            !is_left_single && !arguments.is_empty() && self.searches(&probe.step, self.params);
+            !is_left_single && !arguments.is_empty() && searches(&probe.step, self.params);
         let each = if is_search { each.max(TABLE_ROWS) } else { each };
 
         let is_lookup = probe.is_single && source.kind.keeps_right() && !due.filters;
