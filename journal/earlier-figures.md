@@ -47,3 +47,40 @@ One quiet run then had 395 and 434 for `hot-row`.
 
 At `bc8aa5f5`, on 20 quiet cores, an idle `COPY` took 22.5 s, an index 17.1 and a whole view 21.3. The trials under load measured nothing: the tool had taken its peak before the `COPY`,
 and 70% of that, 704,105 reads a second of the small site, was an overload before each change began. It now settles first, but has been run again only with 10M rows.
+
+## Run 5, at full size
+
+9,600 connections carried reads, at most two deep. This is one run of 720 s, of `821891dd`.
+
+**One machine of the load was lost after about 535 s,** so the rate then fell from 60,000 to 50,000. The clients' figures, and the plot, are those of the other five.
+
+| | Goal | Measured |
+|---|---|---|
+| Loading the rows, and creating the views | 30 minutes | 250 s and 548 s |
+| Warming | | 67 s of first reads. Four minutes later, the load's first 30 s still stalled on cold rankings |
+| Reads and writes a second | 2,000,000 and 50,000 | **60,000 and 1,500.** In trials of 50 s, 80,000 had a read p99 of 237 ms, and 120,000 was an overload |
+| Read p99 | 28 ms: twice the bare round trip's 9, plus 10 | **51 ms.** The median was 8 ms, and write p99 96 ms |
+| Reads with no answer in 10 s | none | **164 of 36 million** |
+| Wrong or stale answers; failed writes | none | none of 40 million; none |
+| A backfill of the 500M votes | write p99 at most doubles | 89 s. Read and write p99 rose 1.5 times |
+| A cold view gets 100,000 reads a second, for 30 s | no vote doubled or dropped, and others' p99 at most doubles | None was. Others' p99 rose **2.2 times,** and 0.03% of the cold reads were not answered |
+| A worker is destroyed, with its folder | rebuilt in 300 s | 18 of its 19 shards after 160 s, and the last after 282 s. Read p99 rose 1.4 times |
+| Then the leader is killed | | Write p99 was 553 ms in the next 10 s |
+| The final comparison | all equal | 480 answers were. At 10 others, the read or its query was too slow |
+
+![Rates and latencies through the run](run-5.svg)
+
+| Mean, and most | The process's cores | The machine's | Resident, GB | Data after loading, GB | Packets a second, in and out |
+|---|--:|--:|--:|--:|--:|
+| A worker | 1.5; 2.1 | 2.6; 3.4 | 8.1; 8.9 | 12; 18 | 24,600; 28,400 |
+| A voter | 0.11; 0.21 | 0.3; 0.5 | 0.2; 0.4 | | 1,400; 3,600 |
+
+### What limited it
+
+1. **Cold misses.** Half of the reads hit. A read made 8 lookups in 1.8 requests of other workers, and five sends in all. That took 1 ms of a worker's time, and the machine spent 0.65 ms besides, much of it on the tunnel.
+2. **Keys that are fetched while writes go on.** A key that comes late must be moved over the writes in between, which takes lookups and makes others late. In the overload one worker made 60 times the usual number of those.
+3. **Following.** Every worker follows every write, in that overload for 100 µs. At 50,000 writes a second that would be all of its time.
+4. **Cold heavy keys.** The largest keys of 44 views took over 10 s at first, and `suggested_follow_backs` always did. Nothing of this is on disk, so a restart of the whole cluster repeats it.
+5. **One large shard.** Three workers had 5 to 6 GB more than the others. The rows of one key are never divided, and 40% of the comments have NULL for their parent.
+
+Not measured: 200 workers of one thread.

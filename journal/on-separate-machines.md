@@ -163,7 +163,7 @@ Latencies are of one of the load's two parts, in which no answer was wrong or st
 
 **The questions:** run 4 served four times as much for each worker as run 3. Does that hold with 40M accounts, where a worker has a thirteenth of the shards? Can clients now pipeline, and do all three events fit in one run?
 
-[docs/scale.md](../docs/scale.md) has its shape and its figures. Smaller files let us use 40 machines of 5 cores in place of 50 of 4. The build followed a profile. It took 169 core-hours.
+[Its figures](earlier-figures.md#run-5-at-full-size) are apart. Smaller files let us use 40 machines of 5 cores in place of 50 of 4. The build followed a profile. It took 169 core-hours.
 
 | In order, from one part of the load | Connections × depth | Read p50; p99, ms | Write p99, ms | Not answered in 10 s |
 |---|--:|--:|--:|--:|
@@ -221,3 +221,17 @@ None of 23 million answers was wrong or stale. **Each row is warmer than the one
 
 **The questions:** run 6 served three times as much for each core as run 4, and no longer collapsed. Does that hold with 40M accounts, through all three events?
 And what do the same 200 cores serve of the same data as 200 workers of one thread? One machine has neither the disk nor the cores for that.
+
+They ran side by side, and took 626 core-hours.
+
+### Run 7: 40 workers
+
+Short trials had a read p99 of about 50 ms at 30,000 reads a second, 80 at 160,000, 125 at 240,000 and 660 at 340,000. Of 450,000, about 377,000 were answered.
+We chose 240,000 for the events, and that was a mistake. The backfill left no slack, and took 745 s with a read p99 of 4 s. After the worker's loss the queue stood at 10 s, 34 million requests failed, and the cold view never opened.
+Half of the workers passed `--memory`, and one died at about 19 GB; we did not find what grew. None of 129 million answers was wrong or stale.
+[The second run](../docs/scale.md#the-full-run), at 120,000, went through all events. Some minutes after it, the shards of one more worker were copied, and we did not see why.
+
+### Run 8: 200 workers of one thread
+
+The backfills ran at 10M rows a second until each worker had seen about 500M rows, and then at under 1M, with each row scanned for every worker. Waiting for workers that are down changed nothing.
+That point is about where each source goes on to its second shard, so we now suspect how a convoy forms there. With 1M accounts the same cluster had its views in 35 s.

@@ -55,3 +55,5 @@ Groups in arrays were restored, and pass the memory test. On seeds 0 to 39, 16 o
 - Division by a positive constant needs no guard, and the NULLs that a guard yields are not compared with every row.
 
 Seeds 40 to 79, which had guided nothing, then had 9 of 1,200. Most are [one kind](bugs/new-guarded-subquery-is-quadratic.md), which no choice of joins can mend: the plan itself has the product.
+
+Those two counts are of `3d55d7d9`, whose code was then taken back with that of `22656fb2`: the test `nested_top_ks` no longer ended in time. The rate since is estimated, between the 7 and the 16 in 1,143.

@@ -155,7 +155,7 @@ No reply had a wrong row. 27 histories were undecided, and 18 failed:
 |--:|---|---|
 | 1 | `40001` for a staged `COPY` after an update of no rows | [Fixed](bugs/new-weak-locks-outlived-their-statements.md) |
 | 5 | `LOCK ... NOWAIT` refused | Of the three that were read, two were that file's other bug. One had been shortened until the lock's holder was serializable, and PostgreSQL is not given such a block's locks. That is now undecided |
-| 6 | `ON CONFLICT DO NOTHING` skipped a row, where PostgreSQL waits for a transaction that is changing it | A documented difference, now undecided |
+| 8 | `ON CONFLICT DO NOTHING` skipped a row, where PostgreSQL waits for a transaction that is changing it | A documented difference, now undecided |
 | 5 | `TRUNCATE` of a referenced table failed at once, where PostgreSQL waits first | Allowed, like other errors that precede a wait |
 | 1 | A transaction lost its locks, while the machine's load average was over 100 | It passed when played again. A worker that stalls for 8 s gives up its locks, which is the likely cause |
 
@@ -178,7 +178,7 @@ The last two came from a run of about 210 histories from seed 2100000. With the 
 
 ## The last runs before release 0.2
 
-On `15fe83e6`, the first 1,000 histories from seed 3100000 gave eight failures, and no lost or false row.
+On `15fe83e6`, 1,057 histories from seed 3100000 gave ten failures, at which the fuzzer stops, and no lost or false row.
 
 | Failures | What | State |
 |---|---|---|
@@ -187,3 +187,5 @@ On `15fe83e6`, the first 1,000 histories from seed 3100000 gave eight failures, 
 | 3100702 | Five sessions, four of them with DDL in a transaction, got no reply after a held migration was released | **Open.** It may be a deadlock that is not detected |
 
 The simulator passed 999 of the seeds 310000 to 310999. In 310686 a transaction with no rival got `40001` across a `DROP COLUMN`. That is **open.**
+
+On `b223f6a8`, about 950 more gave two, both **open:** a `DELETE` with other rows in [3200201](bugs/history-3200201.txt), and a `0A000` with no cause in 3200934.

@@ -339,3 +339,4 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [held-room-is-given-away](new-held-room-is-given-away.md): Each flush on a tight disk let another program take the room that the store held
 - [upstream-on-an-old-disk](new-upstream-on-an-old-disk.md): An upstream that comes back on an old disk is not always noticed
 - [read-of-the-time-refilled-for-ever](new-read-of-the-time-refilled-for-ever.md): A slow read of a window was filled again for as long as the schema kept changing
+- [hidden-table-is-reached](new-hidden-table-is-reached.md): A session reached the table that its temporary table had hidden
