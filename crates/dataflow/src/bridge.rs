@@ -84,7 +84,7 @@ impl Cells {
     /// The parts of a `span` in which a key of a materialization may have changed.
     fn spans_that_may_change(&self, shape: &Shape, key: &Key, span: Span) -> Vec<Span> {
         let covered = || {
-            let followed = self.live.read().shape((shape.index, shape.columns, shape.part))?;
+            let followed = self.live.read().shape(shape.id())?;
             // An operator that is left behind has its frontier before the others' position is published.
             let reached = self.now().0;
             let reached = reached.min(followed.operator.as_ref()?.frontier.get()?);

@@ -15,8 +15,8 @@ use crate::limits::{
     COST_PER_PAST, LEAST_DEAR_COST, LEAST_PAST_BYTES, LEAST_SPARED_COST, LEAST_UNREAD_BATCHES,
     MAX_PAST_POSITIONS, MERGED_MISS_COST, MISS_COST, PAST_BYTES_PER_COST, PATCH_COST, REPRIEVES,
 };
-use crate::live::{Followed, ShapeId};
-use crate::shape::{Part, Patch, Shape};
+use crate::live::Followed;
+use crate::shape::{Part, Patch, Shape, ShapeId};
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct CellId {
@@ -100,8 +100,8 @@ impl Cell {
         at: Position,
         cost: u64,
     ) -> Cell {
-        let Followed { shape, operator, versions, .. } = &*interest.followed;
-        let version = versions.begin(operator.as_ref().map(|operator| &operator.frontier));
+        let Followed { shape, operator, .. } = &*interest.followed;
+        let version = interest.followed.begin_version();
         let (mut head, cost) = (Head::new(version, prefix, at, wanted), cost.min(u32::MAX.into()));
         if let Some(operator) = operator {
             head = head.with_reserve(&shape.rank);

@@ -2,10 +2,13 @@
 //!
 //! An operator is *live* from when one of its keys is first kept until it is evicted, with all its cells at once.
 //! A later read may bring it back, as a new operator that shares nothing with the old.
+//!
+//! A shape ceases to be followed only by the end of its frontier, which at once makes its cells unreadable at every position
+//! and outdates the answers that rest on them. Freeing those cells is left for later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
 use parking_lot::Mutex;
@@ -24,11 +27,9 @@ use crate::limits::{
 };
 use crate::operators::{Graph, Nodes, Output};
 use crate::pins::Pin;
-use crate::shape::{Part, Shape};
-use crate::version::{Frontier, Versions};
-
-/// An index, the number of columns in a key, and a part.
-pub type ShapeId = (IndexId, usize, Part);
+use crate::planted;
+use crate::shape::{Shape, ShapeId};
+use crate::version::{Current, Frontier, Versions};
 
 /// A shape whose changes the follower looks for.
 pub struct Followed {
@@ -39,19 +40,22 @@ pub struct Followed {
     pub since: Position,
     pub holes: Holes,
     pub filter: Arc<Filter>,
-    pub versions: Arc<Versions>,
+    versions: Arc<Versions>,
     /// The most that the past versions of one cell may take.
     pub past_bytes: usize,
     /// The most that one of its light cells saves a read, if another worker would hold the key instead.
     pub max_saving: u64,
-    is_dropped: AtomicBool,
+    /// How far its cells have come. That is no further than its operator.
+    frontier: Frontier,
 }
 
 impl Followed {
     /// A shape of a table that no follower looks for.
     #[cfg(test)]
     pub fn alone(shape: Shape) -> Arc<Followed> {
-        let (operator, since, holes, versions, is_dropped) = Default::default();
+        let (operator, since, holes) = Default::default();
+        let versions = Arc::<Versions>::default();
+        let frontier = versions.frontier(None).expect("it is the first");
         let (shape, filter) = (Arc::new(shape), Arc::new(Filter::new(0)));
         let (past_bytes, max_saving) = (LEAST_PAST_BYTES, u64::MAX);
         Arc::new(Followed {
@@ -63,7 +67,7 @@ impl Followed {
             versions,
             past_bytes,
             max_saving,
-            is_dropped,
+            frontier,
         })
     }
 
@@ -74,7 +78,12 @@ impl Followed {
 
     /// Whether its changes are still looked for.
     pub fn is_live(&self) -> bool {
-        !self.is_dropped.load(SeqCst)
+        self.frontier.get().is_some()
+    }
+
+    /// Begins the first version of one of its cells.
+    pub fn begin_version(&self) -> Current {
+        self.versions.begin(Some(&self.frontier))
     }
 }
 
@@ -223,11 +232,7 @@ impl Live {
         if !Arc::ptr_eq(catalog, &self.begun.state.catalog) {
             return new();
         }
-        self.private
-            .lock()
-            .entry((shape.index, shape.columns, shape.part))
-            .or_insert_with(new)
-            .clone()
+        self.private.lock().entry(shape.id()).or_insert_with(new).clone()
     }
 
     /// Has a shape followed, if it can be. An index that is not ready gains rows without any change.
@@ -245,6 +250,11 @@ impl Live {
             true => Some(self.operator(index.table, &catalog)?),
             false => None,
         };
+        let frontier = self.versions.frontier(operator.as_ref().map(|it| &it.frontier))?;
+        if let Some(operator) = &operator {
+            self.debts.remove(&index.table);
+            self.operators.insert(index.table, operator.clone());
+        }
         let followed = Arc::new(Followed {
             shape: Arc::new(Shape::new(index, columns, part, &catalog)),
             operator,
@@ -254,7 +264,7 @@ impl Live {
             versions: self.versions.clone(),
             past_bytes: self.past_bytes,
             max_saving,
-            is_dropped: false.into(),
+            frontier,
         });
         self.shapes.insert(id, followed.clone());
         self.outputs.remove(&index.table);
@@ -262,14 +272,15 @@ impl Live {
         Some(followed)
     }
 
-    fn operator(&mut self, table: TableId, catalog: &Catalog) -> Option<Arc<Operator>> {
+    /// The live operator of `table`, or else a new one.
+    fn operator(&self, table: TableId, catalog: &Catalog) -> Option<Arc<Operator>> {
         if let Some(known) = self.operators.get(&table) {
             return Some(known.clone());
         }
-        let operator = Arc::new(Operator {
+        Some(Arc::new(Operator {
             table,
             basis: Basis::of(table, catalog),
-            frontier: self.versions.frontier()?,
+            frontier: self.versions.frontier(None)?,
             pin: Mutex::default(),
             is_busy: false.into(),
             moved: Notify::new(),
@@ -278,10 +289,7 @@ impl Live {
             credit: FIRST_CREDIT.into(),
             bridges: Arc::new(Semaphore::new(MAX_BRIDGES)),
             awaited: Arc::default(),
-        });
-        self.debts.remove(&table);
-        self.operators.insert(table, operator.clone());
-        Some(operator)
+        }))
     }
 
     /// Makes holes of all the keys of an operator. What it has cost beyond its savings and its worth becomes its debt.
@@ -304,7 +312,9 @@ impl Live {
 
     fn drop_shapes(&mut self, is_dropped: impl Fn(&Shape) -> bool) {
         for (_, followed) in self.shapes.extract_if(|_, followed| is_dropped(&followed.shape)) {
-            followed.is_dropped.store(true, SeqCst);
+            if !planted::has(Bug::ReadCellOfDroppedIndex) {
+                followed.frontier.end();
+            }
             self.outputs.remove(&followed.shape.table);
         }
         self.following = None;
@@ -324,7 +334,6 @@ impl Live {
                     self.evict(&operator);
                 }
             }
-            // No read can be past the end of its index.
             self.drop_shapes(|shape| catalog.index(shape.index).is_none());
             let is_idle =
                 |it: &&Arc<Operator>| self.shapes.values().all(|of| of.shape.table != it.table);

@@ -68,6 +68,9 @@ pub struct Patch {
     pub delta: Delta,
 }
 
+/// An index, the number of columns in a key, and a part.
+pub type ShapeId = (IndexId, usize, Part);
+
 /// One way in which a table or a materialization is read: the cells that differ only in the values of their keys.
 #[derive(Debug)]
 pub struct Shape {
@@ -133,6 +136,10 @@ impl Shape {
             rank,
             placed_by_key,
         }
+    }
+
+    pub fn id(&self) -> ShapeId {
+        (self.index, self.columns, self.part)
     }
 
     /// Whether its cells can take a [`Delta::Group`].

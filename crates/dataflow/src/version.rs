@@ -4,8 +4,9 @@
 //! the slot's number and the count that it saw. So taking a dependency writes nothing, dropping one costs
 //! nothing, and a cell knows nothing of its answers. Slots are used again, but no count ever is.
 //!
-//! An operator that is behind may have versions which should have ended by now. So a slot also names its operator's
-//! [`Frontier`], and its version is known to last only that far.
+//! A cell that is behind, or is no longer followed, may have a version which should have ended by now. So a slot also names
+//! the [`Frontier`] of its cell's shape, and its version is known to last only that far. Every use of a cell or of an answer
+//! goes through that test.
 //!
 //! A watch cannot wait to be read, so it [flags](Versions::flag) its versions, and is told when they end.
 
@@ -33,7 +34,7 @@ struct Slot {
     reprieves: AtomicU8,
     /// [`SERVICES`] and [`IS_FLAGGED`].
     marks: AtomicU8,
-    /// The number of its frontier, counted from one, or zero for a table's cell.
+    /// The number of its frontier, counted from one.
     frontier: AtomicU16,
 }
 
@@ -42,23 +43,34 @@ const SERVICES: u8 = 0x1f;
 /// Its end is to be reported.
 const IS_FLAGGED: u8 = 0x80;
 
-/// The frontier of an operator that is as far as the other cells, and that of one which has been evicted.
+/// The frontier of what is as far as the other cells, and that of what is no longer followed.
 const IN_STEP: u64 = u64::MAX;
 const ENDED: u64 = 0;
+/// In place of a frontier's number.
+const NO_FRONTIER: u16 = 0;
+
+/// The state of a [`Frontier`].
+#[derive(Default)]
+struct Progress {
+    position: AtomicU64,
+    /// The number of the frontier that it cannot pass.
+    parent: AtomicU16,
+}
 
 /// All the slots of a worker. There are as many as it has ever had cells at once.
 #[derive(Default)]
 pub struct Versions {
     slots: boxcar::Vec<Slot>,
     free: Mutex<Vec<Dependency>>,
-    frontiers: boxcar::Vec<AtomicU64>,
+    frontiers: boxcar::Vec<Progress>,
     free_frontiers: Mutex<Vec<u16>>,
     flagged_ends: Mutex<Vec<Dependency>>,
     has_frontier_ended: AtomicBool,
     has_flagged_end: Notify,
 }
 
-/// The position up to which the cells of one operator have been patched. It must outlast their versions.
+/// The position up to which the cells of one shape, or of all the shapes of one operator, have been patched. It must outlast
+/// their versions.
 pub struct Frontier {
     versions: Arc<Versions>,
     number: u16,
@@ -73,9 +85,9 @@ pub struct Current {
 }
 
 impl Versions {
-    /// Begins a version, of a table's cell or of one whose operator has this `frontier`.
+    /// Begins a version of a cell whose shape has this `frontier`. Without one nothing follows it, and it is never current.
     pub fn begin(self: &Arc<Self>, frontier: Option<&Frontier>) -> Current {
-        self.begin_under(frontier.map_or(0, |frontier| frontier.number))
+        self.begin_under(frontier.map_or(NO_FRONTIER, |frontier| frontier.number))
     }
 
     fn begin_under(self: &Arc<Self>, frontier: u16) -> Current {
@@ -88,15 +100,16 @@ impl Versions {
         Current { versions: self.clone(), dependency, frontier }
     }
 
-    /// A frontier that is in step, unless there are too many.
-    pub fn frontier(self: &Arc<Self>) -> Option<Frontier> {
+    /// A frontier that is in step, unless there are too many. It goes no further than its `parent`, which has none of its own.
+    pub fn frontier(self: &Arc<Self>, parent: Option<&Frontier>) -> Option<Frontier> {
         let mut free = self.free_frontiers.lock();
         let fresh = || {
             let number = u16::try_from(self.frontiers.count() + 1).ok()?;
-            self.frontiers.push(AtomicU64::new(ENDED));
+            self.frontiers.push(Progress::default());
             Some(number)
         };
         let frontier = Frontier { versions: self.clone(), number: free.pop().or_else(fresh)? };
+        frontier.progress().parent.store(parent.map_or(NO_FRONTIER, |it| it.number), Release);
         frontier.position().store(IN_STEP, Release);
         Some(frontier)
     }
@@ -104,9 +117,16 @@ impl Versions {
     /// How far the cells under a frontier have come, if the cache has `reached` a position and they are still kept.
     #[inline]
     fn known_upto(&self, frontier: u16, reached: Position) -> Option<Position> {
-        let Some(nth) = frontier.checked_sub(1) else { return Some(reached) };
-        let frontier = self.frontiers[usize::from(nth)].load(Acquire);
-        (frontier != ENDED).then(|| reached.min(Position(frontier)))
+        let own = self.progress(frontier)?;
+        let parent = self.progress(own.parent.load(Acquire));
+        let upto = parent.map_or(IN_STEP, |it| it.position.load(Acquire));
+        let upto = upto.min(own.position.load(Acquire));
+        (upto != ENDED).then(|| reached.min(Position(upto)))
+    }
+
+    #[inline]
+    fn progress(&self, frontier: u16) -> Option<&Progress> {
+        Some(&self.frontiers[usize::from(frontier.checked_sub(1)?)])
     }
 
     /// The position up to which all these versions are known to last, unless one has ended. It is the one that the
@@ -131,7 +151,8 @@ impl Versions {
                 reprieves.store(REPRIEVES, Relaxed);
             }
             // Only an operator asks how often.
-            let most = if frontier.load(Relaxed) == 0 { 1 } else { SERVICES };
+            let operator = self.progress(frontier.load(Relaxed)).map(|it| it.parent.load(Relaxed));
+            let most = if operator == Some(NO_FRONTIER) { 1 } else { SERVICES };
             let _ =
                 marks.fetch_update(Relaxed, Relaxed, |it| (it & SERVICES < most).then(|| it + 1));
         }
@@ -172,8 +193,12 @@ impl Versions {
 }
 
 impl Frontier {
+    fn progress(&self) -> &Progress {
+        self.versions.progress(self.number).expect("it has a number")
+    }
+
     fn position(&self) -> &AtomicU64 {
-        &self.versions.frontiers[usize::from(self.number) - 1]
+        &self.progress().position
     }
 
     /// Where it is, unless it has ended. While it is in step, that is after every position.
@@ -270,11 +295,12 @@ mod tests {
     fn a_slot_that_is_used_again_does_not_revive_an_ended_version() {
         let versions = Arc::new(Versions::default());
         let is_current = |it| versions.true_upto(&[it], Position(9)) == Some(Position(9));
-        let first = versions.begin(None);
+        let frontier = versions.frontier(None);
+        let first = versions.begin(frontier.as_ref());
         let old = first.dependency;
         assert!(is_current(old));
         drop(first);
-        let second = versions.begin(None);
+        let second = versions.begin(frontier.as_ref());
         assert_eq!(second.dependency.slot, old.slot);
         assert!(is_current(second.dependency) && !is_current(old));
     }
@@ -282,8 +308,9 @@ mod tests {
     #[test]
     fn a_version_is_known_to_last_only_as_far_as_its_operator_has_come() {
         let versions = Arc::new(Versions::default());
-        let frontier = versions.frontier().unwrap();
-        let both = [versions.begin(None), versions.begin(Some(&frontier))];
+        let frontier = versions.frontier(None).unwrap();
+        let shapes = [None, Some(&frontier)].map(|parent| versions.frontier(parent));
+        let both = shapes.each_ref().map(|shape| versions.begin(shape.as_ref()));
         let upto = || versions.true_upto(&both.each_ref().map(|it| it.dependency), Position(9));
         frontier.hold(Position(7));
         assert!(upto() == Some(Position(7)) && !both[1].has_reached(Position(8)));

@@ -89,6 +89,14 @@ pub enum Bug {
     NeglectParentBucket,
     /// The answer of a home that is behind is taken to be of its gateway's position.
     TakeAnyAnswerOfHome,
+    /// The cells of a dropped index can still be read, though they are no longer patched.
+    ReadCellOfDroppedIndex,
+    /// The next `min` or `max` is taken from the first rows of an index that does not have it in order.
+    TrustUnsortedHead,
+    /// The next `min` or `max` is chosen among only the first of the rows that tie for it.
+    CutTieShort,
+    /// A row that crosses the edge of a window is taken to have the key of its pairs.
+    TakeSideForPair,
 }
 
 impl Bug {

@@ -116,7 +116,8 @@ mod tests {
     /// changes at position 8. Each has a floor, and the position and the time of the cache.
     fn transcript(grace_ends: i64, reads: &[(u64, u64, i64)]) -> Vec<String> {
         let versions = std::sync::Arc::new(Versions::default());
-        let mut version = Some(versions.begin(None));
+        let frontier = versions.frontier(None);
+        let mut version = Some(versions.begin(frontier.as_ref()));
         let dependencies = version.iter().map(|version| version.dependency).collect();
         let (rows, since, upto) = (Some(Ok(PackedRows::default())), Position(3), Position(5));
         let mut cached = Cached {

@@ -83,7 +83,9 @@ fn a_head_and_its_reserve_are_always_a_true_prefix() {
 fn a_version_ends_only_when_what_is_shown_changes_or_is_evicted() {
     let (versions, shape) = (Arc::new(Versions::default()), shape(Part::First));
     let table = BTreeMap::from([(1, 10), (2, 20), (3, 30), (4, 40)]);
-    let head = Head::new(versions.begin(None), first(&table, Part::First, 3), Position(5), 2);
+    let frontier = versions.frontier(None);
+    let head =
+        Head::new(versions.begin(frontier.as_ref()), first(&table, Part::First, 3), Position(5), 2);
     let mut head = head.with_reserve(&shape.rank);
     assert!(head.read(Position(4), 2).is_none() && head.read(Position(5), 3).is_none());
     let old = head.read(Position(5), 2).unwrap();

@@ -19,6 +19,7 @@ use super::table::Picker;
 use super::work::{Stop, Task, Work};
 use super::{Fact, Question};
 use crate::limits::{LIST_PAGE_ROWS, LOOKAHEAD_MICROS, STRETCH_ROWS};
+use crate::planted;
 
 /// An index in which to find the rows that cross an edge.
 pub(super) struct Timeline {
@@ -201,9 +202,14 @@ impl Work<'_> {
                     self.climb(number, next, Key::of(groups.key_of(&self.arena[row])?));
                 }
             }
-            _ if nth == 0 => self.climb(number, next, key.clone()),
+            // Only a many-to-one join has a source whose key is its own.
+            Kind::Join(_) if nth == 0 => self.climb(number, next, key.clone()),
+            _ if nth == 0 && planted::has(Bug::TakeSideForPair) => {
+                self.climb(number, next, key.clone())
+            }
             _ if Bug::KeepRowsWhosePartnerLeaves.is_planted() => {}
-            _ => {
+            Kind::Table => unreachable!("a table has no source"),
+            Kind::Join(_) | Kind::Pairs(_) => {
                 let most = self.most_rows(number);
                 let question = Question::Referrers(node.table.id, nth, key.clone(), then[0], most);
                 let Fact::Rows(pages) = self.ask(question)? else { return Err(Stop::Unknown) };

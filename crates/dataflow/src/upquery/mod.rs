@@ -8,6 +8,7 @@
 //! expression fails has [`Failed`](Outcome::Failed), and the rest of the batch goes on.
 
 mod either;
+mod extremes;
 mod fan_out;
 mod feed;
 mod groups;
@@ -32,11 +33,10 @@ use futures::future::try_join_all;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use weir_exec::{Materializations, Page, Snapshot, Sources, Uncommitted};
-use weir_expr::{AggregateFunction, Context};
-use weir_plan::{Catalog, Derivation, Lookup, Prefix, Range, RowOrder, unfit};
+use weir_plan::{Catalog, Derivation, Lookup, Prefix, Range, unfit};
 use weir_types::{Budget, Key, Result, Row, TableId, Value};
 
-use self::limits::{EXTREME_ROWS, LOOKUP_COST, MAX_CATALOGS};
+use self::limits::MAX_CATALOGS;
 use self::replay::{Probe, Replay, Reuse};
 use self::routes::Routes;
 pub use self::scatter::{Helpers, Reduced, Task};
@@ -272,75 +272,6 @@ impl<'a> Upquerier<'a> {
             .iter()
             .map(|key| may_match(key).then(|| found.next()).flatten().unwrap_or_else(none))
             .collect())
-    }
-
-    /// The value of aggregate `nth`, a `min` or a `max`, for each of some groups. It is NULL if there is none.
-    ///
-    /// It is looked for in the head of an index of their source, which the snapshot is asked for. So the extreme of
-    /// a count costs what a ranking by it does. Only if that head has no row that counts is the group computed.
-    pub async fn extremes(
-        &self,
-        table: TableId,
-        nth: usize,
-        keys: &[Key],
-        max_cost: Option<u64>,
-    ) -> Result<Vec<Outcome<Value>>> {
-        let Some(Derivation::Groups(groups)) = self.derivation(table) else {
-            unreachable!("it has groups")
-        };
-        let Sources { catalog, snapshot, .. } = self.sources;
-        let (need, source) = (groups.need_of_extreme(nth, catalog), catalog.table(groups.source));
-        let mut indexes = catalog.indexes_of(groups.source).iter().filter(|index| index.ready);
-        let ranked = indexes.find_map(|index| Some((index, need.met_by(index, catalog)?)));
-        let mut outcomes = vec![Outcome::Heavy; keys.len()];
-        if let (Some((index, access)), Some(source), Some(column)) = (ranked, source, need.next) {
-            let is_max = groups.aggregates[nth].function == AggregateFunction::Max;
-            let next = RowOrder::of(index, catalog).columns.get(access.key.len()).copied();
-            let reverse = next.is_some_and(|next| next.descending != is_max);
-            let values = Vec::from_iter(keys.iter().map(Key::values));
-            let range = |values: &Vec<Value>| Range {
-                reverse,
-                ..Range::head(index.id, access.key_for(values), EXTREME_ROWS)
-            };
-            let mut heads = Vec::from_iter(values.iter().map(|it| snapshot.at_hand(&range(it))));
-            let missing = Vec::from_iter((0..keys.len()).filter(|&at| heads[at].is_none()));
-            match snapshot.ranges(missing.iter().map(|&at| range(&values[at])).collect()).await {
-                Ok(fetched) => {
-                    missing.into_iter().zip(fetched).for_each(|(at, it)| heads[at] = Some(it))
-                }
-                Err(error) if error.code == weir_types::SqlState::UNFIT => {}
-                Err(error) => return Err(error),
-            }
-            let (test, context) = (groups.test(), Context::at(snapshot.window_time()));
-            for ((head, values), outcome) in heads.iter().zip(&values).zip(&mut outcomes) {
-                let Some(head) = head else { continue };
-                let counted = head.rows.iter().map(|row| source.unpack(row)).filter_map(|row| {
-                    let mut pins = groups
-                        .key
-                        .iter()
-                        .zip(values)
-                        .filter_map(|(pin, it)| Some((pin.as_column()?, it)));
-                    (pins.all(|(at, value)| row[at].sql_cmp(value).is_eq())
-                        && !row[column].is_null())
-                    .then_some(())?;
-                    let counts = test.as_ref().map_or(Ok(true), |test| test.holds(&row, &context));
-                    counts.map(|counts| counts.then(|| row[column].clone())).transpose()
-                });
-                let Ok(counted) = counted.collect::<Result<Vec<_>>>() else { continue };
-                let best =
-                    if is_max { counted.into_iter().max() } else { counted.into_iter().min() };
-                if let Some(value) = best.or(head.is_complete.then_some(Value::Null)) {
-                    *outcome = Outcome::Done { value, cost: LOOKUP_COST };
-                }
-            }
-        }
-        let unknown = Vec::from_iter((0..keys.len()).filter(|&at| outcomes[at] == Outcome::Heavy));
-        let sought = Vec::from_iter(unknown.iter().map(|&at| keys[at].clone()));
-        for (at, row) in unknown.into_iter().zip(self.rows(table, &sought, max_cost).await?) {
-            outcomes[at] =
-                row.map(|row| row.map_or(Value::Null, |row| row[groups.key.len() + nth].clone()));
-        }
-        Ok(outcomes)
     }
 }
 

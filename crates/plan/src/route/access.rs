@@ -119,11 +119,22 @@ impl Access {
         Access { index: index.id, key, untested, sorted_by }
     }
 
+    /// Whether a probe without NULL finds one row at most. That tells its usual cost, and no answer may rest on it.
     fn is_single(&self, index: &Index) -> bool {
         index.unique && self.key.len() == index.columns.len()
     }
 
-    /// Whether it finds one row at most.
+    /// Whether every probe does. Any number of rows may share a unique key that has a NULL, unless it is the primary key.
+    fn is_always_single(&self, index: &Index, catalog: &Catalog) -> bool {
+        let table = catalog.table(index.table).expect("an index has a table");
+        let excludes_null = |(given, &column): (&Given, &usize)| {
+            matches!(given, Given::Literal(_)) || table.columns[column].not_null
+        };
+        self.is_single(index)
+            && (index.id == table.primary || self.key.iter().zip(&index.columns).all(excludes_null))
+    }
+
+    /// See [`is_single`](Self::is_single).
     pub(super) fn is_single_in(&self, catalog: &Catalog) -> bool {
         catalog.index(self.index).is_some_and(|index| self.is_single(index))
     }
@@ -185,7 +196,8 @@ impl Need {
         let access = Access::of(index, catalog, &self.pins, &self.selection);
         let (keyed, order) = (&index.columns[..access.key.len()], RowOrder::of(index, catalog));
         let following = order.columns.get(keyed.len()).map(|next| next.column);
-        let is_met = access.is_single(index)
+        let is_met = access.is_single(index) && self.next.is_none()
+            || access.is_always_single(index, catalog)
             || self.key.iter().all(|column| keyed.contains(column))
                 && self.next.is_none_or(|next| following == Some(next) || keyed.contains(&next));
         (is_met && holds_all(catalog, index, &self.pins, &self.selection)).then_some(access)

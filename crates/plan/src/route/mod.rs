@@ -186,7 +186,9 @@ impl Route {
         let anchor = (columns == 0).then(|| route.anchor(catalog)).flatten();
         let of_anchor = anchor.iter().flat_map(|anchor| [&anchor.values, &anchor.then]);
         let routes = of_anchor.chain(walk.iter().map(|walk| &walk.then)).chain([&route]);
-        routes.flat_map(|route| route.leaves(true)).map(|leaf| leaf.driver().access.index).collect()
+        let leaves = routes.flat_map(|route| route.leaves(true));
+        let walked = walk.iter().map(|walk| walk.access.index);
+        leaves.map(|leaf| leaf.driver().access.index).chain(walked).collect()
     }
 
     /// The indexes that would let it look up all that it otherwise tests.

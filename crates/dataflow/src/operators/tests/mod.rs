@@ -1,7 +1,8 @@
 //! The operators against recomputation, with keys that are kept and evicted at random, and answers that come late,
-//! out of order or not at all.
+//! out of order or not at all. Indexes may be dropped and tables emptied meanwhile.
 
 mod model;
+mod store;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -11,20 +12,21 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use weir_log::Step;
-use weir_plan::{Catalog, Derivation, Prefix, Range};
+use weir_plan::{Catalog, Derivation, Edit, Index, ObjectId, Prefix, Range, Table};
 use weir_planted::Bug;
 use weir_types::{
     Change, Digest, IndexId, Key, PackedRow, PackedRows, Position, Row, TableId, Value,
 };
 
-use self::model::{Database, KARMA, POISON, RANKING, STORIES, TABLES, TALLIES, VOTES};
+use self::model::{BADGES, Database, KARMA, POISON, RANKING, STORIES, TABLES, TALLIES, VOTES};
 use super::{Allowance, Fact, Finished, Flow, Graph, Kept, Question};
-use crate::filter::Probe;
+use crate::filter::{Filter, Probe};
 use crate::head::{Effect, Head, Retention};
 use crate::hints::Hints;
+use crate::live::Live;
 use crate::planted;
 use crate::shape::{Part, Patch, Shape};
-use crate::version::Versions;
+use crate::upquery::Upqueries;
 
 /// A database at each position so far, and some cells of it.
 struct World {
@@ -33,6 +35,9 @@ struct World {
     catalog: Arc<Catalog>,
     lenient: Arc<Catalog>,
     history: Vec<(Arc<Step>, Database)>,
+    /// Tells which shapes are followed, by the catalogs of the steps. Those lack the indexes that have been dropped.
+    live: Live,
+    upqueries: Arc<Upqueries>,
     /// Where the cells are.
     reached: usize,
     shapes: Vec<Arc<Shape>>,
@@ -49,6 +54,8 @@ struct Tally {
     /// The cells that were evicted because of a change that could not be followed, and the operators.
     unknown: usize,
     lost: usize,
+    /// The cells that were still there when they ceased to be followed.
+    abandoned: usize,
 }
 
 impl Kept for World {
@@ -84,18 +91,30 @@ impl World {
         let (catalog, lenient) = (model::catalog(true), model::catalog(false));
         let (history, reached, shapes, cells, tally) = Default::default();
         let rng = StdRng::seed_from_u64(seed);
-        let mut world =
-            World { rng, catalog, lenient, history, reached, shapes, cells, failures, tally };
+        let live = Live::new(step_at(0, &catalog).into(), Filter::new(0).into(), Arc::default(), 0);
+        let upqueries = Arc::default();
+        let mut world = World {
+            rng,
+            catalog,
+            lenient,
+            history,
+            live,
+            upqueries,
+            reached,
+            shapes,
+            cells,
+            failures,
+            tally,
+        };
         world.append(Database::default(), Vec::new());
         world
     }
 
     fn append(&mut self, mut database: Database, changes: Vec<Change>) {
         database.recompute(&self.lenient);
-        let position = Position(self.history.len() as u64);
-        let mut step = Step { position, entry: Default::default(), state: Arc::default() };
-        let state = Arc::make_mut(&mut step.state);
-        (state.catalog, step.entry.time) = (self.catalog.clone(), database.window_time);
+        let catalog = self.history.last().map_or(&self.catalog, |(step, _)| &step.state.catalog);
+        let mut step = step_at(self.history.len(), catalog);
+        step.entry.time = database.window_time;
         step.entry.changes = changes.into_iter().collect();
         self.history.push((Arc::new(step), database));
     }
@@ -129,23 +148,64 @@ impl World {
                 0 if column >= primary => Value::Null,
                 number => Value::Int(number % 5),
             };
-            writes.push((table, (0..width).map(value).collect(), rng.random_bool(0.8)));
+            let mut row = Vec::from_iter((0..width).map(value));
+            if table == BADGES {
+                row[1] = if rng.random_bool(0.2) { row[0].clone() } else { Value::Null };
+                row[2] = Value::Float(*[-1.0, -0.0, -0.0, 0.0, 0.0, 1.0].choose(rng).unwrap());
+            }
+            writes.push((table, row.into(), rng.random_bool(0.8)));
         }
         let time =
             if rng.random_bool(0.2) { rng.random_range(0..8) * Step::WINDOW_TICK } else { time };
         self.write(writes, time);
     }
 
+    /// Appends an entry that drops an index with cells, or empties a table beneath it as `TRUNCATE` and a load do.
+    fn migrate_at_random(&mut self) {
+        let (mut database, mut catalog) =
+            (self.latest().clone(), Catalog::clone(&self.history.last().unwrap().0.state.catalog));
+        let shape = self.shapes.choose(&mut self.rng).unwrap();
+        let remove = |index| Edit::Remove(ObjectId::Index(index));
+        if self.catalog.table(shape.table).unwrap().primary != shape.index && self.rng.random() {
+            catalog.apply(&[remove(shape.index)]);
+        } else {
+            let tables = catalog.beneath(shape.table).into_iter();
+            let table = tables.filter(|&it| !catalog.is_virtual(it)).choose(&mut self.rng).unwrap();
+            let mut edits =
+                Vec::from_iter(catalog.indexes_of(table).iter().map(|it| remove(it.id)));
+            let (table, primary) =
+                (catalog.table(table).unwrap(), IndexId(10_000 + self.history.len() as u32));
+            let index = Index::new(primary, table.id, catalog.primary_key(table).columns.clone());
+            edits.extend([index.into(), Table { primary, ..Table::clone(table) }.into()]);
+            database.tables.remove(&table.id);
+            catalog.apply(&edits);
+        }
+        self.append(database, Vec::new());
+        let step = Arc::get_mut(&mut self.history.last_mut().unwrap().0).unwrap();
+        Arc::make_mut(&mut step.state).catalog = Arc::new(catalog);
+    }
+
+    fn add_shapes_at_random(&mut self) {
+        let (catalog, count) = (self.live.begun.state.catalog.clone(), self.rng.random_range(1..8));
+        let indexes = catalog.indexes().filter(|index| self.catalog.index(index.id).is_some());
+        for index in indexes.choose_multiple(&mut self.rng, count) {
+            let most = index.columns.len() - index.reordered.len();
+            let (columns, is_last) =
+                (self.rng.random_range(0..=most * 3).div_ceil(3), self.rng.random());
+            self.add_shape(index.id, columns, if is_last { Part::Last } else { Part::First });
+        }
+    }
+
     fn add_shape(&mut self, index: IndexId, columns: usize, part: Part) -> Arc<Shape> {
-        let shape = Shape::new(self.catalog.index(index).unwrap(), columns, part, &self.catalog);
-        self.shapes.push_mut(Arc::new(shape)).clone()
+        let followed = self.live.add((index, columns, part), u64::MAX).unwrap();
+        self.shapes.push_mut(followed.shape.clone()).clone()
     }
 
     fn keep(&mut self, shape: Arc<Shape>, key: Key, (wanted, spare): (usize, usize)) {
         let reverse = shape.part == Part::Last;
         let range = Range { reverse, ..Range::head(shape.index, key, wanted + spare) };
         let prefix = self.history[self.reached].1.read(&range, &self.catalog);
-        let version = Arc::new(Versions::default()).begin(None);
+        let version = self.live.shape(shape.id()).unwrap().begin_version();
         let head = Head::new(version, prefix, Position(self.reached as u64), wanted);
         self.cells.push((shape.clone(), range, head.with_reserve(&shape.rank).into()));
     }
@@ -175,23 +235,31 @@ impl World {
             Question::List(range, at, _) => all(range, at.0 as usize),
             Question::Referrers(table, nth, key, at, _) => {
                 let derivation = self.catalog.table(*table).unwrap().derivation.as_deref();
-                let Some(Derivation::Join(join)) = derivation else { panic!("{question:?}") };
+                let columns = match derivation {
+                    Some(Derivation::Join(join)) => join.parts[*nth].key.clone(),
+                    Some(Derivation::Pairs(pairs)) => {
+                        let sides = (0..pairs.key_columns()).zip(pairs.layout());
+                        sides.filter(|(_, (side, _))| side == nth).map(|(at, _)| at).collect()
+                    }
+                    _ => panic!("{question:?}"),
+                };
                 let rows = self.history[at.0 as usize].1.tables[table].iter();
-                let rows = rows.filter(|(_, row)| row.key(&join.parts[*nth].key) == *key);
+                let rows = rows.filter(|(_, row)| row.key(&columns) == *key);
                 let keys = Vec::from_iter(rows.map(|(key, _)| PackedRow::pack(&key.values())));
                 Fact::Rows([keys.iter().map(PackedRow::as_bytes).collect()].into())
             }
             Question::Extreme(table, nth, key, at) => {
-                let row = self.history[at.0 as usize].1.tables[table].get(key);
-                Fact::Extreme(
-                    row.map_or(Value::Null, |row| row[key.columns().count() + nth].clone()),
-                )
+                let (_, database) = &self.history[at.0 as usize];
+                let value = database.extreme((&self.upqueries, &self.lenient), (*table, *nth, key));
+                value.map_or(Fact::Unknown, Fact::Extreme)
             }
         }
     }
 
     /// Takes the entries that the cells lack through a flow, and checks every cell at every position.
     fn follow(&mut self, allowance: u64) {
+        self.live.begin(&self.history.last().unwrap().0);
+        self.check_abandoned_cells();
         let graph = Arc::new(Graph::new(&self.catalog, self.shapes.iter().cloned()));
         let steps = self.history[self.reached..].iter().map(|(step, _)| step.clone()).collect();
         let outputs = Vec::from_iter(self.shapes.iter().map(|shape| shape.table));
@@ -236,6 +304,28 @@ impl World {
         self.reached = self.history.len() - 1;
     }
 
+    /// A cell that is no longer followed stays in the cache for a while. If it can be read at a position, it must be true there.
+    fn check_abandoned_cells(&mut self) {
+        let is_abandoned = |shape: &Shape| self.live.shape(shape.id()).is_none();
+        self.shapes.retain(|shape| !is_abandoned(shape));
+        for (shape, range, head) in self.cells.extract_if(.., |(shape, ..)| is_abandoned(shape)) {
+            let (head, is_groups) = (head.into_inner(), is_groups(shape.table, &self.catalog));
+            let (held, _) = head.whole();
+            let range = Range { rows: held.rows.len() + usize::from(held.is_complete), ..range };
+            for (step, database) in &self.history[self.reached..] {
+                if head.version.has_reached(step.position) {
+                    let truth = database.read(&range, &self.catalog);
+                    assert_eq!(
+                        shown(&held, is_groups),
+                        shown(&truth, is_groups),
+                        "{range:?} is stale"
+                    );
+                }
+            }
+            self.tally.abandoned += 1;
+        }
+    }
+
     fn patch(&mut self, Finished { table, patches, .. }: Finished) {
         let Some(patches) = patches else {
             self.tally.lost += 1;
@@ -243,8 +333,7 @@ impl World {
         };
         let shapes = self.shapes.iter().filter(|shape| shape.table == table);
         let patches = BTreeMap::from_iter(shapes.map(Arc::as_ptr).zip(patches));
-        let is_groups =
-            self.catalog.table(table).unwrap().derivation.iter().any(|it| it.as_groups().is_some());
+        let is_groups = is_groups(table, &self.catalog);
         for at in self.reached + 1..self.history.len() {
             let position = Position(at as u64);
             self.cells.retain_mut(|(shape, range, head)| {
@@ -285,6 +374,17 @@ impl World {
     }
 }
 
+fn step_at(position: usize, catalog: &Arc<Catalog>) -> Step {
+    let position = Position(position as u64);
+    let mut step = Step { position, entry: Default::default(), state: Arc::default() };
+    Arc::make_mut(&mut step.state).catalog = catalog.clone();
+    step
+}
+
+fn is_groups(table: TableId, catalog: &Catalog) -> bool {
+    catalog.table(table).unwrap().derivation.iter().any(|it| it.as_groups().is_some())
+}
+
 /// The values of some rows, but for the states of groups, which can be encoded in several ways.
 fn shown(prefix: &Prefix, is_groups: bool) -> Vec<Vec<Value>> {
     let values = |row| {
@@ -297,20 +397,22 @@ fn shown(prefix: &Prefix, is_groups: bool) -> Vec<Vec<Value>> {
     prefix.rows.iter().map(values).collect()
 }
 
-fn play(seed: u64, failures: f64) -> Tally {
+/// `migrations` is how often a write is followed by one.
+fn play(seed: u64, failures: f64, migrations: f64) -> Tally {
     println!("seed {seed}");
     let mut world = World::new(seed, failures);
-    let (catalog, count) = (world.catalog.clone(), world.rng.random_range(1..8));
-    for index in catalog.indexes().choose_multiple(&mut world.rng, count) {
-        let most = index.columns.len() - index.reordered.len();
-        let (columns, is_last) =
-            (world.rng.random_range(0..=most * 3).div_ceil(3), world.rng.random());
-        world.add_shape(index.id, columns, if is_last { Part::Last } else { Part::First });
-    }
     for _ in 0..24 {
+        if world.shapes.is_empty() {
+            world.add_shapes_at_random();
+        }
         (0..world.rng.random_range(0..4)).for_each(|_| world.keep_at_random());
         world.cells.retain(|_| world.rng.random_bool(0.9));
-        (0..world.rng.random_range(1..5)).for_each(|_| world.write_at_random());
+        for _ in 0..world.rng.random_range(1..5) {
+            world.write_at_random();
+            if world.rng.random_bool(migrations) {
+                world.migrate_at_random();
+            }
+        }
         world.follow(u64::MAX);
     }
     world.tally
@@ -322,20 +424,26 @@ fn sum(tallies: impl Iterator<Item = Tally>) -> Tally {
         changed: a.changed + b.changed,
         unknown: a.unknown + b.unknown,
         lost: a.lost + b.lost,
+        abandoned: a.abandoned + b.abandoned,
     })
 }
 
 #[test]
 fn every_kept_key_is_exact_at_every_position() {
-    let tally = sum((0..400).map(|seed| play(seed, 0.0)));
+    let tally = sum((0..400).map(|seed| play(seed, 0.0, 0.0)));
     assert!(tally.changed > 10_000 && tally.unknown == 0 && tally.lost == 0, "{tally:?}");
 }
 
 #[test]
 fn that_comparison_catches_planted_bugs() {
-    for bug in
-        [Bug::LearnGroupBehindGate, Bug::TakeNarrowRowAsWhole, Bug::TakeUnlistedGroupAsAbsent]
-    {
+    for bug in [
+        Bug::LearnGroupBehindGate,
+        Bug::TakeNarrowRowAsWhole,
+        Bug::TakeUnlistedGroupAsAbsent,
+        Bug::TrustUnsortedHead,
+        Bug::CutTieShort,
+        Bug::TakeSideForPair,
+    ] {
         let failure = planted::failure(bug, every_kept_key_is_exact_at_every_position);
         assert!(failure.is_some_and(|it| it.contains("left == right")), "{bug:?}");
     }
@@ -343,8 +451,21 @@ fn that_comparison_catches_planted_bugs() {
 
 #[test]
 fn what_cannot_be_followed_is_evicted_and_the_rest_stays_exact() {
-    let tally = sum((400..800).map(|seed| play(seed, 0.03)));
+    let tally = sum((400..800).map(|seed| play(seed, 0.03, 0.0)));
     assert!(tally.changed > 5_000 && tally.unknown > 100 && tally.lost > 100, "{tally:?}");
+}
+
+#[test]
+fn no_cell_can_be_read_past_a_change_that_a_migration_kept_from_it() {
+    let tally = sum((800..1000).map(|seed| play(seed, 0.0, 0.05)));
+    assert!(tally.changed > 2_000 && tally.abandoned > 1_000 && tally.lost == 0, "{tally:?}");
+}
+
+#[test]
+fn a_cell_of_a_dropped_index_that_can_still_be_read_is_caught() {
+    let test = no_cell_can_be_read_past_a_change_that_a_migration_kept_from_it;
+    let failure = planted::failure(Bug::ReadCellOfDroppedIndex, test);
+    assert!(failure.is_some_and(|it| it.contains("is stale")));
 }
 
 fn put(table: TableId, values: [i64; 4]) -> (TableId, Row, bool) {
@@ -450,12 +571,8 @@ fn a_hint_is_given_only_at_positions_where_it_is_true() {
                 let at = rng.random_range(now.saturating_sub(6)..=now);
                 match hints.get(range, Position(at as u64)) {
                     Some(rows) => {
-                        let is_groups = catalog
-                            .table(catalog.index(range.index).unwrap().table)
-                            .unwrap()
-                            .derivation
-                            .iter()
-                            .any(|it| it.as_groups().is_some());
+                        let is_groups =
+                            is_groups(catalog.index(range.index).unwrap().table, catalog);
                         let [held, truth] = [
                             Prefix { rows, is_complete: true },
                             history[at].1.read(range, catalog),

@@ -18,9 +18,11 @@ pub const STORIES: TableId = TableId(2);
 pub const VOTES: TableId = TableId(3);
 /// `(id, tag, story)`
 pub const TAGGINGS: TableId = TableId(4);
+/// `(id, pin, score)`. The pin is unique, but mostly NULL, and a score of zero has two spellings.
+pub const BADGES: TableId = TableId(5);
 /// Each table, with how many columns its primary key has, and how many it has in all.
-pub const TABLES: [(TableId, usize, usize); 4] =
-    [(AUTHORS, 1, 3), (STORIES, 1, 4), (VOTES, 2, 4), (TAGGINGS, 1, 3)];
+pub const TABLES: [(TableId, usize, usize); 5] =
+    [(AUTHORS, 1, 3), (STORIES, 1, 4), (VOTES, 2, 4), (TAGGINGS, 1, 3), (BADGES, 1, 3)];
 
 /// `(story, count, sum of weights, greatest weight)`
 pub const TALLIES: TableId = TableId(10);
@@ -58,14 +60,7 @@ fn partner(table: u32, key: &[usize], kept: &[usize]) -> Part {
     Part { key: key.to_vec(), columns, ..root(table, &[]) }
 }
 
-/// The materializations, from number 10 on.
-fn derivations(fails: bool) -> Vec<Derivation> {
-    use AggregateFunction::{Max, Min, Sum};
-    let of = |function, column| Aggregate::new(function, columns(&[column]));
-    let sum = |value| Aggregate::new(Sum(Type::Int8), vec![value]);
-    let count = Aggregate::count_rows;
-    let above = |value: Expr, least: i64| Some(value.compare(Comparison::Gt, Expr::literal(least)));
-    let join = |parts, computed| Derivation::Join(StoredJoin { parts, computed });
+fn window(column: usize) -> Option<Window> {
     let ago = |comparison, hours: i64| {
         let time = |hour: i64| {
             Expr::Now.equals(Expr::Literal(Value::Timestamp(hour * weir_log::Step::WINDOW_TICK)))
@@ -74,7 +69,17 @@ fn derivations(fails: bool) -> Vec<Derivation> {
         Edge { comparison, value: Expr::Case { branches, otherwise: Box::new(Expr::NULL) } }
     };
     let edges = vec![ago(Comparison::Gt, 4), ago(Comparison::Ge, 3), ago(Comparison::Le, 0)];
-    let window = |column| Some(Window { column, edges: edges.clone() });
+    Some(Window { column, edges })
+}
+
+/// The materializations, from number 10 on.
+fn derivations(fails: bool) -> Vec<Derivation> {
+    use AggregateFunction::{Max, Min, Sum};
+    let of = |function, column| Aggregate::new(function, columns(&[column]));
+    let sum = |value| Aggregate::new(Sum(Type::Int8), vec![value]);
+    let count = Aggregate::count_rows;
+    let above = |value: Expr, least: i64| Some(value.compare(Comparison::Gt, Expr::literal(least)));
+    let join = |parts, computed| Derivation::Join(StoredJoin { parts, computed });
     let everyone = vec![Expr::literal(0_i64)];
     let score = Expr::Column(7).plus(risky(3, fails));
     let old = Part { filter: above(Expr::Column(2), 0), ..partner(1, &[1], &[1]) };
@@ -106,7 +111,7 @@ fn derivations(fails: bool) -> Vec<Derivation> {
         ),
         Derivation::Groups(Groups {
             filter: above(risky(3, fails), 1),
-            key: everyone,
+            key: everyone.clone(),
             ..groups(2, &[], vec![count()])
         }),
         join(vec![Part { filter: above(risky(3, fails), 0), ..root(2, &[0, 2]) }], Vec::new()),
@@ -139,6 +144,12 @@ fn derivations(fails: bool) -> Vec<Derivation> {
             filter: above(risky(3, fails), 2),
             ..groups(31, &[1], vec![count()])
         }),
+        // Extremes that no index has in order, and those that one has.
+        Derivation::Groups(groups(5, &[1], vec![of(Min, 2), of(Max, 2)])),
+        Derivation::Groups(Groups {
+            key: everyone,
+            ..groups(5, &[], vec![of(Min, 2), of(Max, 2)])
+        }),
     ]
 }
 
@@ -154,6 +165,10 @@ fn of_pairs(first: u32, fails: bool) -> Vec<Derivation> {
     let (tagged, voted) =
         (side(TAGGINGS, 1, &[0, 2, 1], &[1]), side(VOTES, 2, &[0, 1, 2], &[1, 2]));
     let filter = Some(risky(3, fails).compare(Comparison::Gt, Expr::literal(0_i64)));
+    let recent = |column, key| {
+        let groups = groups(first, &[key], vec![Aggregate::count_rows()]);
+        Derivation::Groups(Groups { window: window(column), ..groups })
+    };
     vec![
         Derivation::Pairs(Pairs { sides: [tagged.clone(), tagged.clone()] }),
         Derivation::Groups(groups(first, &[3, 5], vec![Aggregate::count_rows()])),
@@ -164,6 +179,9 @@ fn of_pairs(first: u32, fails: bool) -> Vec<Derivation> {
             parts: vec![root(first + 2, &[0, 1, 2, 5]), partner(2, &[1], &[1])],
             computed: Vec::new(),
         }),
+        // A window over each side.
+        recent(3, 5),
+        recent(5, 3),
     ]
 }
 
@@ -203,6 +221,8 @@ pub fn catalog(fails: bool) -> Arc<Catalog> {
             edits.push(Index { reordered, held, ready: true, ..index(1 + column, columns) }.into());
         }
     }
+    let pins = Index::new(IndexId(100 * BADGES.0 + 50), BADGES, vec![1]);
+    edits.push(Index { unique: true, ..pins }.into());
     catalog.apply(&edits);
     Arc::new(catalog)
 }
