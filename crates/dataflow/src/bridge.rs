@@ -15,7 +15,7 @@ use weir_types::{Key, Position};
 
 use crate::cells::Cells;
 use crate::head::{Effect, Head, Retention};
-use crate::limits::PRIVATE_FLOWS_AT_ONCE;
+use crate::limits::{LEAST_ALLOWANCE, PRIVATE_FLOWS_AT_ONCE};
 use crate::live::Basis;
 use crate::operators::{Allowance, Flow, patches_of};
 use crate::run::{Demand, Run};
@@ -30,7 +30,10 @@ pub struct Effort {
 }
 
 impl Effort {
-    pub const ANY: Effort = Effort { cost: u64::MAX, may_look_up: true };
+    /// That for a heavy key, which would otherwise be computed again at this `cost`.
+    pub fn for_heavy_key(cost: u64) -> Effort {
+        Effort { cost: cost.saturating_add(LEAST_ALLOWANCE), may_look_up: true }
+    }
 }
 
 impl Cells {
@@ -105,46 +108,36 @@ impl Cells {
         let graph = self.live.read().private_graph(shape, &first.state.catalog);
         let least_cost = parts.iter().map(|steps| graph.least_cost(&steps[1..])).sum::<u64>();
         (least_cost <= allowance).then_some(())?;
-        let mut runs = Vec::new();
-        for steps in parts {
+        let start = |steps: &&[Arc<Step>]| {
             let cost =
                 (allowance / least_cost.max(1)).saturating_mul(4 * graph.least_cost(&steps[1..]));
-            let allowance = Allowance { cost, bytes: self.flow_bytes / parts.len() };
+            let allowance = Allowance { cost, bytes: self.flow_bytes };
             let flow = Flow::new(graph.clone(), steps.to_vec(), &[shape.table], allowance);
-            runs.push(Run::new(self.clone(), flow, Some(key.digest())));
-        }
-        for (nth, some) in runs.chunks_mut(PRIVATE_FLOWS_AT_ONCE).enumerate() {
+            Run::new(self.clone(), flow, Some(key.digest()))
+        };
+        let (mut patches, mut lease) = (Vec::new(), self.bridging_budget.lease());
+        for (nth, some) in parts.chunks(PRIVATE_FLOWS_AT_ONCE).enumerate() {
             if nth > 0 {
                 tokio::task::yield_now().await;
             }
+            let mut runs = Vec::from_iter(some.iter().map(start));
             if may_look_up {
-                join_all(Vec::from_iter(some.iter_mut().map(Run::finish))).await;
-                continue;
+                join_all(Vec::from_iter(runs.iter_mut().map(Run::finish))).await;
             }
-            for run in some {
+            for mut run in runs {
                 run.finish_with_what_is_at_hand().await.then_some(())?;
+                let found = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default().all;
+                lease.grow(Patch::size_of_all(&found)).ok()?;
+                patches.extend(found);
             }
-        }
-        let mut patches = Vec::new();
-        for mut run in runs {
-            patches.extend(run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default().all);
         }
         Some(patches)
     }
 
     /// Takes the first rows of `range` from how they were at one position to how they are at another, which may be
     /// the earlier. Both must be in the stream's window. It may give fewer rows, or fail to tell.
-    pub async fn carry(
-        self: &Arc<Self>,
-        head: (&Range, Prefix),
-        from: Position,
-        to: Position,
-    ) -> Option<Prefix> {
-        self.carry_within(head, (from, to), u64::MAX).await
-    }
-
-    /// Likewise, unless that would cost more than `allowance`.
-    pub(crate) async fn carry_within(
+    /// It gives up if that would cost more than `allowance`.
+    pub(crate) async fn carry(
         self: &Arc<Self>,
         (range, prefix): (&Range, Prefix),
         (from, to): (Position, Position),

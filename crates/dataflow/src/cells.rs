@@ -26,8 +26,8 @@ use crate::head::Version;
 use crate::hints::Hints;
 use crate::keeper::Keeper;
 use crate::limits::{
-    CELL_FUEL, CHURNED_DEAR_COST, FLOW_SHARE, LEAST_DEAR_COST, LEAST_FLOW_BYTES, MAX_FLOW_BYTES,
-    MISS_COST,
+    CELL_FUEL, CHURNED_DEAR_COST, FLOW_SHARE, FOLLOWED_FLOWS, LEAST_DEAR_COST, LEAST_FLOW_BYTES,
+    MAX_FLOW_BYTES, MISS_COST,
 };
 use crate::live::{Followed, Live};
 use crate::metrics::Metrics;
@@ -78,8 +78,14 @@ pub struct Cells {
     pub(crate) rested: Notify,
     /// Tells that some operator is out of credit, or has been evicted.
     pub(crate) rent_due: Notify,
-    /// The most that one flow or one open hole may hold.
+    /// The most that one flow may hold.
     pub(crate) flow_bytes: usize,
+    /// For the follower's flows.
+    pub(crate) following_budget: Budget,
+    /// For all other flows.
+    pub(crate) bridging_budget: Budget,
+    /// For the changes that open holes gather.
+    pub(crate) backlog_budget: Budget,
     /// For the rows of upqueries.
     pub(crate) budget: Budget,
     pub(crate) tuning: Tuning,
@@ -98,13 +104,14 @@ impl Cells {
     ) -> Cells {
         let (head, filter) = (stream.head().outline(), Arc::new(Filter::new(bytes)));
         let versions = Arc::<Versions>::default();
+        let flow_bytes = (bytes / FLOW_SHARE).clamp(LEAST_FLOW_BYTES, MAX_FLOW_BYTES);
         Cells {
             cache: Cache::new(bytes),
             live: RwLock::new(Live::new(head.clone(), filter.clone(), versions.clone(), bytes)),
             versions,
             metrics: Metrics::register(host),
             upqueries: Upqueries::default(),
-            keeper: Keeper::new(host, shards.cores(), blocking),
+            keeper: Keeper::new(host, shards.cores(), blocking, (budget.pool(), flow_bytes / 2)),
             filter,
             upcoming: Upcoming::default(),
             hints: RwLock::new(Hints::new(bytes)),
@@ -118,7 +125,10 @@ impl Cells {
             awaited: watch::Sender::default(),
             rested: Notify::new(),
             rent_due: Notify::new(),
-            flow_bytes: (bytes / FLOW_SHARE).clamp(LEAST_FLOW_BYTES, MAX_FLOW_BYTES),
+            flow_bytes,
+            following_budget: budget.pool().assured_budget(FOLLOWED_FLOWS * flow_bytes, flow_bytes),
+            backlog_budget: budget.pool().assured_budget(flow_bytes, LEAST_FLOW_BYTES),
+            bridging_budget: budget.pool().assured_budget(flow_bytes, LEAST_FLOW_BYTES),
             budget,
             tuning,
             stream,

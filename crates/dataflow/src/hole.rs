@@ -7,17 +7,15 @@
 //! position from which the hole has all changes. A slow computation opens its hole first, so it may take any time.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::{Mutex, MutexGuard};
 use weir_log::Step;
 use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
-use weir_types::{Digest, HashMap, Key, Position};
+use weir_types::{Digest, Key, Position};
 
+use crate::backlog::Backlog;
 use crate::bridge::Effort;
 use crate::cache::hash_of;
 use crate::cell::{Cell, CellId, Interest};
@@ -25,7 +23,7 @@ use crate::cells::Cells;
 use crate::head::Version;
 use crate::limits::{
     LEAST_ALLOWANCE, LEAST_BRIDGE_ALLOWANCE, LEAST_SPARED_COST, MAX_BRIDGED_STEPS, MAX_HEAD_BYTES,
-    MISSED_KEYS, ONLY_BRIDGE_ALLOWANCE,
+    ONLY_BRIDGE_ALLOWANCE,
 };
 use crate::live::Followed;
 use crate::miss::Had;
@@ -33,126 +31,49 @@ use crate::miss::Had;
 use crate::shape::{Part, Patch};
 use crate::version::Dependency;
 
-/// The open holes of one shape.
-#[derive(Default)]
-pub struct Holes {
-    count: AtomicUsize,
-    open: Mutex<Open>,
-    /// The digests of some keys that have lately changed too soon to become cells.
-    missed: [AtomicU64; MISSED_KEYS],
-}
-
-#[derive(Default)]
-pub struct Open {
-    by_key: HashMap<Key, Vec<Gathered>>,
-    next_number: u64,
-}
-
-struct Gathered {
-    number: u64,
-    /// Absent once they have become too many.
-    patches: Option<Vec<Patch>>,
-    room: usize,
-}
-
-impl Holes {
-    /// Notes that a key has missed becoming a cell, and says whether it has lately done so before.
-    fn has_missed_again(&self, Digest(digest): Digest) -> bool {
-        self.missed[digest as usize % MISSED_KEYS].swap(digest, Relaxed) == digest
-    }
-
-    pub fn are_closed(&self) -> bool {
-        self.count.load(SeqCst) == 0
-    }
-
-    /// Those that are open, if any are. None is filled while the lock is held, so a patch that is both gathered
-    /// and applied meanwhile reaches each cell once.
-    pub fn lock(&self) -> Option<MutexGuard<'_, Open>> {
-        (self.count.load(SeqCst) > 0).then(|| self.open.lock())
-    }
-}
-
-impl Open {
-    /// Gives some `patches` of one key to its holes.
-    pub fn gather(&mut self, patches: &[Patch]) {
-        for gathered in self.by_key.get_mut(&patches[0].key).into_iter().flatten() {
-            let bytes = patches.iter().map(|patch| patch.delta.size()).sum();
-            match (gathered.room.checked_sub(bytes), &mut gathered.patches) {
-                (Some(room), Some(all)) => {
-                    gathered.room = room;
-                    all.extend_from_slice(patches);
-                }
-                _ => gathered.patches = None,
-            }
-        }
-    }
-
-    fn close(&mut self, key: &Key, number: u64) -> Option<Gathered> {
-        let all = self.by_key.get_mut(key)?;
-        let gathered = all.swap_remove(all.iter().position(|it| it.number == number)?);
-        if all.is_empty() {
-            self.by_key.remove(key);
-        }
-        Some(gathered)
-    }
-}
-
 /// A key that has no cell yet, but whose changes are being gathered.
 pub struct Hole {
     cells: Arc<Cells>,
     interest: Interest,
     id: CellId,
     wanted: usize,
-    number: u64,
-    /// It gathers all the changes after this.
-    from: Position,
-    /// It has those up to there as well, from after this.
-    bridged: (Position, Vec<Patch>),
+    backlog: Arc<Backlog>,
     awaited: Option<Arc<()>>,
 }
 
 impl Hole {
     fn open(cells: &Arc<Cells>, followed: Arc<Followed>, id: CellId, wanted: usize) -> Hole {
         let interest = Interest::new(followed, &id.key);
-        let Holes { count, open, .. } = &interest.followed.holes;
-        count.fetch_add(1, SeqCst);
-        let number = {
-            let open = &mut *open.lock();
-            open.next_number += 1;
-            let gathered = Gathered {
-                number: open.next_number,
-                patches: Some(Vec::new()),
-                room: cells.flow_bytes,
-            };
-            open.by_key.entry(id.key.clone()).or_default().push(gathered);
-            open.next_number
-        };
-        let from = cells.live.read().begun.position;
-        Hole {
-            cells: cells.clone(),
-            interest,
-            id,
-            wanted,
-            number,
-            from,
-            bridged: (from, Vec::new()),
-            awaited: None,
-        }
+        let begin = || (cells.live.read().begun.position, cells.backlog_budget.lease());
+        let backlog = interest.followed.holes.open(&id.key, begin);
+        Hole { cells: cells.clone(), interest, id, wanted, backlog, awaited: None }
     }
 
-    /// Gets the changes after `position` that it has not gathered, if that can be done with this `effort`.
-    async fn bridge(&mut self, position: Position, effort: Effort) -> Option<()> {
-        let Interest { followed, digest } = &self.interest;
-        if self.cells.is_unchanged(followed, *digest, position) {
-            // Whatever the follower has yet to test, it will find this hole for.
-            self.from = position.min(self.from);
-            self.bridged.0 = self.from;
-        } else if position < self.from {
-            let (shape, key) = (&followed.shape, &self.id.key);
-            let patches = self.cells.changes_of(shape, key, (position, self.from), effort).await?;
-            self.bridged = (position, patches);
+    /// Gets the changes after `position` that it lacks, if that can be done with this `effort`.
+    pub(crate) async fn bridge(&self, position: Position, effort: Effort) -> Option<()> {
+        let (Interest { followed, digest }, backlog) = (&self.interest, &self.backlog);
+        if self.start() <= position {
+            return Some(());
         }
-        Some(())
+        // To wait for a lock may yield even if that is free.
+        let mut failure = match backlog.flow_turn.try_lock() {
+            Ok(turn) => turn,
+            Err(_) => backlog.flow_turn.lock().await,
+        };
+        let start = self.start();
+        // Whatever the follower has yet to test, it will find this hole for.
+        let is_unchanged = || self.cells.is_unchanged(followed, *digest, position);
+        if start <= position || is_unchanged() && backlog.changes.lock().gather_from(position) {
+            return Some(());
+        }
+        failure.is_none_or(|(at, cost)| position > at || effort.cost > cost).then_some(())?;
+        let span = (position, start);
+        let patches = self.cells.changes_of(&followed.shape, &self.id.key, span, effort).await;
+        let bridged = patches.and_then(|it| backlog.changes.lock().bridge_from(position, it));
+        if bridged.is_none() {
+            *failure = Some((position, effort.cost));
+        }
+        bridged
     }
 
     /// Whether its key is dear, or is asked for time and again.
@@ -164,7 +85,7 @@ impl Hole {
     /// Computes its key where it needs no bridge, and makes a cell of that.
     async fn fill_afresh(self) -> Option<Dependency> {
         let (cells, range) = (self.cells.clone(), self.id.range(self.wanted));
-        let step = cells.reach_unhurried(self.from).await;
+        let step = cells.reach_unhurried(self.start()).await;
         self.interest.followed.is_live().then_some(())?;
         let least_rows = range.rows / 2 + 1;
         match cells.compute(&step, &[(range, least_rows)]).await.ok()?.pop()? {
@@ -175,10 +96,15 @@ impl Hole {
 
     /// The position after which it has all the changes.
     pub(crate) fn start(&self) -> Position {
-        self.bridged.0
+        self.backlog.changes.lock().start()
     }
 
-    /// Whether the changes to its key can be worked out with no lookup.
+    /// What it shares with the other holes of its key.
+    pub(crate) fn backlog(&self) -> &Backlog {
+        &self.backlog
+    }
+
+    /// Whether the changes to its key can be worked out without its own rows.
     pub(crate) fn is_of_groups(&self) -> bool {
         self.interest.followed.shape.groups().is_some()
     }
@@ -196,59 +122,48 @@ impl Hole {
         from: Position,
         to: Position,
     ) -> Option<Prefix> {
-        assert!(self.start() <= to, "it has the changes since");
+        (self.start() <= to).then_some(())?;
         let followed = &self.interest.followed;
         self.cells.reach(from).await;
         followed.operator.as_ref()?.reach(from).await;
-        let mut patches = self.bridged.1.clone();
-        {
-            let open = followed.holes.open.lock();
-            let gathered =
-                open.by_key.get(&self.id.key)?.iter().find(|it| it.number == self.number)?;
-            patches
-                .extend(gathered.patches.as_ref()?.iter().filter(|it| it.at > self.from).cloned());
-        }
         followed.is_live().then_some(())?;
-        let undone = patches.into_iter().rev().filter(|it| to < it.at && it.at <= from);
-        let undone = Vec::from_iter(undone.map(|it| Patch { delta: it.delta.inverse(), ..it }));
+        let undone = {
+            let changes = self.backlog.changes.lock();
+            let undone = changes.parts()?.into_iter().flatten().rev();
+            let undone = undone.filter(|it| to < it.at && it.at <= from).cloned();
+            Vec::from_iter(undone.map(|it| Patch { delta: it.delta.inverse(), ..it }))
+        };
         self.cells.patched(&followed.shape, (prefix.clone(), self.wanted), &undone)
     }
 
     /// Makes a cell of its key's first rows, as they are `at` a position from the one on that it was opened for.
     /// Computing them has had this `cost`. Gives the version that they are, unless that has ended.
     pub fn fill(self, prefix: Prefix, at: Position, cost: u64) -> Option<Dependency> {
-        assert!(at >= self.bridged.0, "it has the changes since");
+        assert!(at >= self.start(), "it has the changes since");
         let followed = &self.interest.followed;
         let interest = Interest::new(followed.clone(), &self.id.key);
         let prefix = self.cells.fitting(prefix, self.wanted, followed)?;
         let mut cell = Cell::new(interest, (prefix, self.wanted), at, cost);
         let (fetched, pinned) = (cell.head.first(), self.cells.pinned());
-        let is_bridged = Bug::SkipBridge.is_planted() || cell.apply(&self.bridged.1, &pinned);
-        cell.through = at.max(self.from);
-        let mut open = followed.holes.open.lock();
-        let gathered = open.close(&self.id.key, self.number)?.patches?;
-        (is_bridged && cell.apply(&gathered, &pinned)).then_some(())?;
+        let _open = followed.holes.lock();
+        let changes = self.backlog.changes.lock();
+        let [bridged, gathered] = changes.parts()?;
+        let is_bridged = Bug::SkipBridge.is_planted() || cell.apply(bridged, &pinned);
+        cell.through = at.max(changes.seam());
+        (is_bridged && cell.apply(gathered, &pinned)).then_some(())?;
         self.cells.insert(self.id.clone(), cell, &fetched, |_| true).ok()?
     }
 }
 
 impl Drop for Hole {
     fn drop(&mut self) {
-        let Holes { count, open, .. } = &self.interest.followed.holes;
-        open.lock().close(&self.id.key, self.number);
-        count.fetch_sub(1, SeqCst);
+        self.interest.followed.holes.close(&self.id.key, &self.backlog);
     }
 }
 
 impl Cells {
-    /// Begins to gather the changes after `step` to the key of `range`, which is about to be computed there.
-    pub async fn open(self: &Arc<Self>, range: &Range, step: &Step) -> Option<Hole> {
-        let id = CellId::of(range)?;
-        let mut hole = Hole::open(self, self.followed(&id, step, u64::MAX)?, id, range.rows);
-        hole.bridge(step.position, Effort::ANY).await.map(|()| hole.awaited())
-    }
-
-    /// Likewise for a computation that will be at the hole's own [start](Hole::start), or later.
+    /// Begins to gather the changes to the key of `range`, which is about to be computed. If that is to be before the hole's
+    /// [start](Hole::start), it needs a [bridge](Hole::bridge).
     pub(crate) fn open_ahead(self: &Arc<Self>, range: &Range) -> Option<Hole> {
         let (id, begun) = (CellId::of(range)?, self.live.read().begun.clone());
         Some(Hole::open(self, self.followed(&id, &begun, u64::MAX)?, id, range.rows).awaited())
@@ -334,7 +249,7 @@ impl Cells {
         let is_near =
             self.now().0.0.saturating_sub(at.0) <= MAX_BRIDGED_STEPS || id.part == Part::Any;
         let permit = followed.operator.as_ref().map(|it| it.bridges.clone().try_acquire_owned());
-        let is_open = || followed.holes.lock().is_some_and(|it| it.by_key.contains_key(&id.key));
+        let is_open = || followed.holes.is_open(&id.key);
         let is_computed = followed.operator.is_some() && id.part != Part::Any;
         // It may have been fetched only because its cell has no version so old.
         let has_rival = || self.cache.section(&id).peek(&id).is_some_and(|it| it.does_for(&cell));
@@ -344,7 +259,7 @@ impl Cells {
         {
             return Version { dependency: None, ..fetched };
         }
-        let mut hole = Hole::open(self, followed.clone(), id, wanted);
+        let hole = Hole::open(self, followed.clone(), id, wanted);
         let mut filling: BoxFuture<_> = Box::pin(async move {
             let _permit = permit;
             let least = if is_computed { LEAST_BRIDGE_ALLOWANCE } else { ONLY_BRIDGE_ALLOWANCE };

@@ -9,6 +9,8 @@
 //! computed once for the whole cluster.
 
 mod amend;
+mod asker;
+mod backlog;
 mod blocking;
 mod bridge;
 mod cache;
@@ -41,6 +43,7 @@ mod upcoming;
 mod upquery;
 mod version;
 
+pub use crate::asker::Asker;
 pub use crate::blocking::{BlockingPool, Movable};
 pub use crate::cache::{Cache, Weigh};
 pub use crate::cells::{Cells, Tuning};

@@ -86,10 +86,20 @@ pub const MAX_NOTED_TESTS: usize = 128 << 10;
 pub const MAX_FOLLOWED_ROW_FUEL: u64 = fuel::SLICE;
 /// One batch of entries may cost an operator this much more than all its cells did.
 pub const LEAST_ALLOWANCE: u64 = 64 << 10;
-/// A flow, or an open hole, may hold one part in so many of the cache's size, within these bounds.
+/// A flow may hold one part in so many of the cache's size, within these bounds.
 pub const FLOW_SHARE: usize = 8;
 pub const LEAST_FLOW_BYTES: usize = 4 << 20;
 pub const MAX_FLOW_BYTES: usize = 1 << 30;
+/// The follower's flows, with those that it has left behind, may together hold so many times that. All other flows
+/// together may hold it once, and so may all open holes.
+pub const FOLLOWED_FLOWS: usize = 4;
+/// About what a private flow holds besides its rows.
+pub const PRIVATE_FLOW_BYTES: usize = 16 << 10;
+/// The upqueries for a flow's lookups may cost so many times what the flow itself may.
+pub const LOOKUP_ALLOWANCE_FACTOR: u64 = 4;
+/// One call waits for so many heavy keys at once, and holds about so much for each.
+pub const HEAVY_KEYS_AT_ONCE: usize = 64;
+pub const HEAVY_KEY_BYTES: usize = 4 << 10;
 /// When a flow is full, an operator that has taken less than one part in so many of it may still go on.
 pub const SPARED_FLOW_SHARE: usize = 256;
 

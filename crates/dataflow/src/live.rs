@@ -18,8 +18,8 @@ use weir_plan::Catalog;
 use weir_planted::Bug;
 use weir_types::{HashMap, IndexId, Position, TableId};
 
+use crate::backlog::Holes;
 use crate::filter::{Family, Filter};
-use crate::hole::Holes;
 use crate::keeper::MAX_LIGHT_COST;
 use crate::limits::{
     FIRST_CREDIT, LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DOUBLED_DEBT, MAX_DOUBLINGS, MAX_PAST_BYTES,

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{join_all, try_join, try_join_all};
+use futures::future::{join_all, try_join};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::OwnedSemaphorePermit;
@@ -16,12 +17,13 @@ use weir_log::Step;
 use weir_plan::{Heads, Lookup, Prefix, Range, Target, unfit};
 use weir_planted::Bug;
 use weir_store::Priority;
-use weir_types::{Key, Position, Result, TableId, Value};
+use weir_types::{Account, Key, Position, Result, TableId, Value};
 
+use crate::asker::Asker;
 use crate::cell::CellId;
 use crate::cells::Cells;
 use crate::head::Version;
-use crate::limits::{COST_FUEL, LOOKUP_COST, LOOKUP_WAIT};
+use crate::limits::{COST_FUEL, HEAVY_KEY_BYTES, HEAVY_KEYS_AT_ONCE, LOOKUP_COST, LOOKUP_WAIT};
 use crate::upquery::{Outcome, Upquerier, by_kind};
 
 /// The database at one step, as an upquery reads it. The rows behind a materialization's are not cached.
@@ -32,11 +34,13 @@ pub struct Source<'a> {
     is_heavy: bool,
     /// Its turn, if it is for a portion of another upquery.
     pub turn: Mutex<Option<OwnedSemaphorePermit>>,
+    memory: Account,
 }
 
 impl<'a> Source<'a> {
     pub fn light(cells: &'a Arc<Cells>, step: &'a Arc<Step>) -> Self {
-        Source { cells, step, is_heavy: false, turn: Mutex::default() }
+        let memory = Account::unattended(&cells.budget);
+        Source { cells, step, is_heavy: false, turn: Mutex::default(), memory }
     }
 
     pub fn heavy(cells: &'a Arc<Cells>, step: &'a Arc<Step>) -> Self {
@@ -49,7 +53,7 @@ impl<'a> Source<'a> {
     }
 
     pub fn upquerier(&self) -> Upquerier<'_> {
-        self.cells.upqueries.over(&self.step.state.catalog, self, &self.cells.budget).with(self)
+        self.cells.upqueries.over(&self.step.state.catalog, self, self.memory.budget()).with(self)
     }
 }
 
@@ -80,6 +84,16 @@ impl Cells {
         step: &Arc<Step>,
         ranges: &[Range],
     ) -> Result<Vec<Version>> {
+        self.fetch_for(step, ranges, Asker::Snapshot).await
+    }
+
+    /// Likewise, for any `asker`.
+    pub async fn fetch_for(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        ranges: &[Range],
+        asker: Asker<'_>,
+    ) -> Result<Vec<Version>> {
         in_two_kinds(
             step,
             ranges,
@@ -100,7 +114,7 @@ impl Cells {
                     Had::Failed => Err(unfit()),
                 };
                 // A key that fails does not keep the others from being kept.
-                Vec::from_iter(ranges.iter().zip(self.obtain(step, ranges).await?).map(keep))
+                Vec::from_iter(ranges.iter().zip(self.obtain(step, ranges, asker).await?).map(keep))
                     .into_iter()
                     .collect()
             },
@@ -119,7 +133,7 @@ impl Cells {
             ranges,
             async |ranges| self.read_store(step, step.position, ranges).await,
             async |ranges| {
-                self.recall_or_compute(step, ranges)
+                self.recall_or_compute(step, ranges, Asker::Snapshot)
                     .await?
                     .into_iter()
                     .map(Outcome::into_result)
@@ -135,11 +149,16 @@ impl Cells {
     }
 
     /// The first rows of some ranges of materializations: from cells, by upqueries, or else from [keepers](crate::keeper).
-    async fn obtain(self: &Arc<Self>, step: &Arc<Step>, ranges: &[Range]) -> Result<Vec<Had>> {
+    async fn obtain(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        ranges: &[Range],
+        asker: Asker<'_>,
+    ) -> Result<Vec<Had>> {
         let recalled = self.recall_all(step.position, ranges).await;
         let missing = ranges.iter().zip(&recalled).filter(|(_, version)| version.is_none());
         let missing = Vec::from_iter(missing.map(|(range, _)| (range.clone(), range.rows / 2 + 1)));
-        let mut computed = self.compute(step, &missing).await?.into_iter();
+        let mut computed = self.compute_for(step, &missing, asker).await?.into_iter();
         Ok(recalled
             .into_iter()
             .filter_map(|it| it.map(Had::Cell).or_else(|| computed.next()))
@@ -152,9 +171,19 @@ impl Cells {
         step: &Arc<Step>,
         ranges: &[(Range, usize)],
     ) -> Result<Vec<Had>> {
+        self.compute_for(step, ranges, Asker::Snapshot).await
+    }
+
+    async fn compute_for(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        ranges: &[(Range, usize)],
+        asker: Asker<'_>,
+    ) -> Result<Vec<Had>> {
         if ranges.is_empty() {
             return Ok(Vec::new());
         }
+        asker.spend(0)?;
         self.metrics.keys_computed.inc_by(ranges.len() as u64);
         let source = Source::light(self, step);
         let upquerier = &source.upquerier();
@@ -186,10 +215,24 @@ impl Cells {
             },
         )
         .await?;
-        let heavy = ranges.iter().zip(&outcomes).filter(|(_, outcome)| **outcome == Outcome::Heavy);
-        let heavy = heavy
-            .map(|((range, least_rows), _)| Box::pin(self.fetch_heavy(step, range, *least_rows)));
-        let mut heavy = try_join_all(Vec::from_iter(heavy)).await?.into_iter();
+        let mut heavy = Vec::new();
+        for (nth, outcome) in outcomes.iter().enumerate() {
+            match outcome {
+                // What has been computed is worth having, whatever it cost.
+                Outcome::Done { cost, .. } => _ = asker.spend(*cost),
+                Outcome::Heavy => heavy.push(nth),
+                Outcome::Failed => {}
+            }
+        }
+        heavy.iter().try_for_each(|_| asker.spend(self.max_light_cost()))?;
+        let mut lease = source.memory.budget().lease();
+        lease.grow(HEAVY_KEY_BYTES * heavy.len().min(HEAVY_KEYS_AT_ONCE))?;
+        let fetch =
+            |nth: usize| Box::pin(self.fetch_heavy(step, &ranges[nth].0, ranges[nth].1, asker));
+        let heavy = stream::iter(heavy).map(fetch).buffered(HEAVY_KEYS_AT_ONCE);
+        // One that fails does not keep the others from becoming cells.
+        let heavy = heavy.collect::<Vec<_>>().await;
+        let mut heavy = heavy.into_iter().collect::<Result<Vec<_>>>()?.into_iter();
         let had = |outcome| match outcome {
             Outcome::Done { value, cost } => Had::Upquery(value, cost),
             Outcome::Heavy => heavy.next().expect("each has been fetched"),
@@ -214,13 +257,14 @@ impl Cells {
         self: &Arc<Self>,
         step: &Arc<Step>,
         ranges: &[Range],
+        asker: Asker<'_>,
     ) -> Result<Vec<Outcome<Prefix>>> {
         let outcome = |had| match had {
             Had::Cell(version) => Outcome::Done { value: version.prefix, cost: 0 },
             Had::Upquery(value, cost) => Outcome::Done { value, cost },
             Had::Failed => Outcome::Failed,
         };
-        Ok(self.obtain(step, ranges).await?.into_iter().map(outcome).collect())
+        Ok(self.obtain(step, ranges, asker).await?.into_iter().map(outcome).collect())
     }
 
     /// [Recalls](Self::recall) some ranges at once.
@@ -265,7 +309,7 @@ impl Cells {
         }
         self.is_dear(cost).then_some(())?;
         let (latest, prefix, _) = self.latest(range)?;
-        let prefix = Box::pin(self.carry_within((range, prefix), (latest, at), cost)).await?;
+        let prefix = Box::pin(self.carry((range, prefix), (latest, at), cost)).await?;
         let is_long = prefix.is_complete || prefix.rows.len() > range.rows / 2;
         is_long.then_some(Version { prefix, since: at, dependency: None })
     }

@@ -148,8 +148,9 @@ impl Cells {
 
     /// Computes a cell again, while its readers go on with the old one.
     async fn refill(self: Arc<Self>, range: Range) -> Option<()> {
-        let step = self.reach(Position(0)).await;
-        let (hole, _pin) = (self.open(&range, &step).await?, self.pin(step.position));
+        let hole = self.open_ahead(&range)?;
+        let step = self.reach_unhurried(hole.start()).await;
+        let _pin = step.state.catalog.index(range.index).map(|_| self.pin(step.position))?;
         let least_rows = self.latest(&range).map_or(0, |(_, prefix, _)| prefix.rows.len()) + 1;
         let computed = self.compute(&step, &[(range, least_rows)]).await.ok()?.pop()?;
         let Had::Upquery(prefix, cost) = computed else { return None };

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::time::{Instant, sleep};
-use weir_exec::Snapshot;
+use weir_exec::Sources;
 use weir_log::Step;
 use weir_plan::{Prefix, Range, unfit};
 use weir_types::{Result, TableId};
@@ -30,7 +30,7 @@ impl Cells {
     pub async fn rent(
         &self,
         step: &Step,
-        snapshot: &dyn Snapshot,
+        Sources { snapshot, budget, .. }: Sources<'_>,
         ranges: &[Range],
     ) -> Result<Vec<Option<Prefix>>> {
         let (catalog, mut owing) = (&step.state.catalog, BTreeMap::<_, Vec<usize>>::new());
@@ -41,7 +41,7 @@ impl Cells {
                 && !self.is_kept_elsewhere(
                     range,
                     step,
-                    &self.upqueries.over(catalog, snapshot, &self.budget),
+                    &self.upqueries.over(catalog, snapshot, budget),
                 )
             {
                 owing.entry((index.table, most)).or_default().push(nth);
@@ -50,7 +50,7 @@ impl Cells {
         let mut prefixes = vec![None; ranges.len()];
         for ((table, most), places) in owing {
             let ranges = Vec::from_iter(places.iter().map(|&nth| ranges[nth].clone()));
-            let upquerier = self.upqueries.over(catalog, snapshot, &self.budget);
+            let upquerier = self.upqueries.over(catalog, snapshot, budget);
             let outcomes = Box::pin(upquerier.heads(&ranges, Some(most))).await?;
             for ((nth, range), outcome) in places.into_iter().zip(&ranges).zip(outcomes) {
                 match outcome {

@@ -1,31 +1,37 @@
 //! Drives a [`Flow`]: makes its lookups, in batches, and lets other tasks run meanwhile.
+//!
+//! No flow runs in any other way, so this is where each is bounded. Its memory is leased before each slice of its work, and its
+//! lookups have an allowance. A flow that passes either loses keys, and never an answer.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 use weir_log::Step;
 use weir_plan::{Prefix, Range, RowOrder};
 use weir_types::{
-    Digest, IndexId, Key, PackedRows, Packer, Position, Result, Row, SqlState, TableId,
+    Budget, Digest, IndexId, Key, Lease, PackedRows, Packer, Position, Result, Row, SqlState,
+    TableId,
 };
 
+use crate::asker::Asker;
 use crate::cell::CellId;
 use crate::cells::Cells;
 use crate::filter::Probe;
 use crate::hints::Rehearsal;
 use crate::limits::{
     FOLLOWING_FUEL, KEPT_LIST_ROWS, LEAST_LEARNED_COST, LEAST_REHEARSED_CELL_COST, LIST_PAGE_ROWS,
-    LOOKUP_ATTEMPTS, LOOKUP_BATCH, LOOKUP_COST, LOOKUP_PAUSE, MAX_LEARNED_ROWS,
-    PRIVATE_LOOKUP_ATTEMPTS, SLICE_COST, SLICES_PER_ROUND,
+    LOOKUP_ALLOWANCE_FACTOR, LOOKUP_ATTEMPTS, LOOKUP_BATCH, LOOKUP_COST, LOOKUP_PAUSE,
+    MAX_LEARNED_ROWS, PRIVATE_FLOW_BYTES, PRIVATE_LOOKUP_ATTEMPTS, SLICE_COST, SLICES_PER_ROUND,
 };
 use crate::miss::Source;
 use crate::operators::{Fact, Flow, Kept, Question};
@@ -43,6 +49,9 @@ pub struct Run {
     lookups: FuturesUnordered<BoxFuture<'static, Vec<Answer>>>,
     /// The rows of materializations that have been computed for it, with their costs.
     learned: Vec<(Range, PackedRows, u64)>,
+    lease: Lease,
+    /// What the upqueries for its lookups may still cost, once it has had to make one.
+    allowance: Option<Arc<AtomicU64>>,
     slices: u32,
     quantum: Quantum,
 }
@@ -65,6 +74,15 @@ impl Demand {
     /// That of a write which is rehearsed `at` a position.
     pub fn rehearsing(cells: Arc<Cells>, at: Position) -> Demand {
         Demand { cells, only: None, last_real: at, rehearsal: Some(Rehearsal::default()) }
+    }
+
+    /// Whether it is the follower's.
+    fn is_shared(&self) -> bool {
+        !self.is_private() && !self.is_rehearsal()
+    }
+
+    fn budget(&self) -> &Budget {
+        if self.is_shared() { &self.cells.following_budget } else { &self.cells.bridging_budget }
     }
 }
 
@@ -97,8 +115,7 @@ impl Kept for Demand {
     }
 
     fn worth(&self, table: TableId) -> u64 {
-        let live =
-            (self.only.is_none() && self.rehearsal.is_none()).then(|| self.cells.live.read());
+        let live = self.is_shared().then(|| self.cells.live.read());
         live.and_then(|it| Some(it.operators.get(&table)?.worth.load(Relaxed))).unwrap_or(0)
     }
 
@@ -130,6 +147,15 @@ impl Kept for Demand {
     }
 }
 
+/// The bounds on the lookups of one flow.
+#[derive(Clone)]
+struct LookupLimits {
+    attempts: u32,
+    allowance: Arc<AtomicU64>,
+    /// For the lists that have been read, until the flow has them.
+    budget: Budget,
+}
+
 /// Questions that are answered together. One that is slow holds up only the others of its kind.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
@@ -149,8 +175,9 @@ impl Run {
     }
 
     pub fn with(flow: Flow, demand: Demand) -> Run {
-        let (lookups, learned, slices) = Default::default();
-        Run { flow, demand, lookups, learned, slices, quantum: Quantum::new() }
+        let (lookups, learned, allowance, slices) = Default::default();
+        let lease = demand.budget().lease();
+        Run { flow, demand, lookups, learned, lease, allowance, slices, quantum: Quantum::new() }
     }
 
     /// What it has gone by, if it is a rehearsal.
@@ -201,6 +228,14 @@ impl Run {
     }
 
     fn advance(&mut self) -> u64 {
+        let has_room = match self.demand.is_shared() {
+            true => self.lease.resize(self.flow.size()).is_ok(),
+            false if self.demand.budget().pool().is_overdrawn() => false,
+            false => self.lease.resize(PRIVATE_FLOW_BYTES + self.flow.size()).is_ok(),
+        };
+        if !has_room {
+            self.flow.mark_full();
+        }
         let cost = self.flow.advance(&self.demand, SLICE_COST);
         if self.demand.is_private() {
             self.demand.cells.metrics.private_cost.inc_by(cost);
@@ -241,8 +276,21 @@ impl Run {
             };
             kinds.entry(kind).or_default().push(question);
         }
-        let is_shared = !self.demand.is_private() && !self.demand.is_rehearsal();
-        let attempts = if is_shared { LOOKUP_ATTEMPTS } else { PRIVATE_LOOKUP_ATTEMPTS };
+        let allowance = self.allowance.get_or_insert_with(|| {
+            let worth = self.flow.unfinished().map(|table| self.demand.worth(table));
+            let costs = worth.map(|worth| worth.saturating_add(self.flow.allowed_cost()));
+            let cost = costs.fold(0, u64::saturating_add).saturating_mul(LOOKUP_ALLOWANCE_FACTOR);
+            Arc::new(AtomicU64::new(cost))
+        });
+        let limits = LookupLimits {
+            attempts: if self.demand.is_shared() {
+                LOOKUP_ATTEMPTS
+            } else {
+                PRIVATE_LOOKUP_ATTEMPTS
+            },
+            allowance: allowance.clone(),
+            budget: self.demand.budget().clone(),
+        };
         for (kind, questions) in kinds {
             let step = match kind {
                 Kind::Rows(_) | Kind::Stretches => first,
@@ -257,7 +305,7 @@ impl Run {
                 continue;
             }
             self.lookups
-                .push(cells.clone().look_up(step.clone(), kind, questions, attempts).boxed());
+                .push(cells.clone().look_up(step.clone(), kind, questions, limits.clone()).boxed());
         }
     }
 
@@ -329,8 +377,9 @@ impl Cells {
         step: Arc<Step>,
         kind: Kind,
         questions: Vec<Question>,
-        max_attempts: u32,
+        LookupLimits { attempts: max_attempts, allowance, budget }: LookupLimits,
     ) -> Vec<Answer> {
+        let lease = Mutex::new(budget.lease());
         let (mut answers, mut attempts) = (Vec::with_capacity(questions.len()), 1);
         while answers.len() < questions.len() {
             let batch =
@@ -338,7 +387,10 @@ impl Cells {
             if !answers.is_empty() {
                 tokio::task::yield_now().await;
             }
-            match self.timed(pin!(self.facts(&step, kind, batch))).await {
+            match self
+                .timed(pin!(self.facts(&step, kind, batch, (Asker::Flow(&allowance), &lease))))
+                .await
+            {
                 Ok(facts) => answers.extend(facts),
                 Err(error) if attempts < max_attempts && is_passing(error.code) => {
                     attempts += 1;
@@ -365,6 +417,7 @@ impl Cells {
         step: &Arc<Step>,
         kind: Kind,
         questions: &[Question],
+        (asker, lease): (Asker<'_>, &Mutex<Lease>),
     ) -> Result<Vec<(Fact, Option<u64>)>> {
         let (mut ranges, mut keys) = (Vec::new(), Vec::<Key>::new());
         for question in questions {
@@ -409,7 +462,7 @@ impl Cells {
                 found.into_iter().map(|rows| known(rows.map(fact))).collect()
             }
             Kind::Rows(_) => {
-                let rows = self.recall_or_compute(step, &ranges).await?.into_iter();
+                let rows = self.recall_or_compute(step, &ranges, asker).await?.into_iter();
                 rows.map(|it| known(it.map(|prefix| Fact::Rows([prefix.rows].into())))).collect()
             }
             Kind::Stretches => {
@@ -429,7 +482,7 @@ impl Cells {
                 for (head, question) in heads.into_iter().zip(questions) {
                     facts.push(match head {
                         Outcome::Done { value, cost } => {
-                            (self.rest_of(step, question, value).await?, Some(cost))
+                            (self.rest_of(step, question, value, lease).await?, Some(cost))
                         }
                         Outcome::Heavy | Outcome::Failed => (Fact::Unknown, None),
                     });
@@ -437,8 +490,9 @@ impl Cells {
                 facts
             }
             Kind::OnDisk(_) | Kind::Lists(..) => {
-                let heads = self.fetch(step, &ranges).await?.into_iter().zip(questions);
-                let lists = heads.map(|(head, question)| self.rest_of(step, question, head.prefix));
+                let heads = self.fetch_for(step, &ranges, asker).await?.into_iter().zip(questions);
+                let lists =
+                    heads.map(|(head, question)| self.rest_of(step, question, head.prefix, lease));
                 let lists = join_all(Vec::from_iter(lists)).await.into_iter();
                 lists.map(|fact| Ok((fact?, None))).collect::<Result<_>>()?
             }
@@ -451,7 +505,12 @@ impl Cells {
         step: &Arc<Step>,
         question: &Question,
         mut prefix: Prefix,
+        lease: &Mutex<Lease>,
     ) -> Result<Fact> {
+        let has_room = |prefix: &Prefix| lease.lock().grow(prefix.rows.heap_size()).is_ok();
+        if !has_room(&prefix) {
+            return Ok(Fact::Unknown);
+        }
         let (Question::List(range, _, most), false) = (question, prefix.is_complete) else {
             return Ok(Fact::Rows([prefix.rows].into()));
         };
@@ -463,6 +522,9 @@ impl Cells {
         let order = RowOrder::of(catalog.index(range.index).expect("it has been read"), catalog);
         let (mut pages, mut rows, mut bytes) = (SmallVec::new(), 0, 0);
         loop {
+            if !has_room(&prefix) {
+                return Ok(Fact::Unknown);
+            }
             (rows, bytes) = (rows + prefix.rows.len(), bytes + prefix.rows.heap_size());
             let last =
                 prefix.rows.iter().last().filter(|_| !prefix.is_complete).map(|it| order.key(it));

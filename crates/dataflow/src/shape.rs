@@ -68,6 +68,13 @@ pub struct Patch {
     pub delta: Delta,
 }
 
+impl Patch {
+    /// About the memory that some `patches` take.
+    pub fn size_of_all(patches: &[Patch]) -> usize {
+        patches.iter().map(|patch| patch.delta.size()).sum()
+    }
+}
+
 /// An index, the number of columns in a key, and a part.
 pub type ShapeId = (IndexId, usize, Part);
 

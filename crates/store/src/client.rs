@@ -42,7 +42,9 @@ pub struct Shared {
     pub large_pages: LargePages,
     backfills: Backfills,
     pub routing: Routing,
-    old_positions: Arc<OldPositions>,
+    /// The line of calls that have been refused a lease. Whoever holds it may do without one.
+    pub overdraft: tokio::sync::Mutex<()>,
+    pub old_positions: Arc<OldPositions>,
     shards_asked: Counter,
     pub next_request: AtomicU64,
     pub remote_requests: Counter,
@@ -67,6 +69,7 @@ impl Shards {
             local,
             backfills,
             routing: Routing::default(),
+            overdraft: Default::default(),
             next_request: host.random().into(),
             shards_asked: host
                 .metric("store_shards_asked", "Lookups made by this worker; each asks one shard"),

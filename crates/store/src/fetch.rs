@@ -14,6 +14,7 @@
 //!
 //! A page has at least one row, however large, and a call may be for hundreds of pages. Those that it has gathered
 //! are on a lease. If they are many bytes, or have no room, it ends early if the rest are scans, which are asked for again.
+//! Any other call that has no room drops its pages, and begins again in its turn. Only the one whose turn it is may do without a lease.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
@@ -22,11 +23,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{MutexGuard, SemaphorePermit};
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
 use weir_cluster::WorkerId;
 use weir_net::{Address, MAX_TRANSIT};
@@ -69,7 +71,7 @@ const MAX_COVERED: usize = 255;
 /// A request that reads so many rows is far more work than sending it is.
 const BULK_ROWS: u64 = 4096;
 
-/// A call gathers one part in this many of the memory for reads, or the least, before it stops or can be refused.
+/// A call gathers one part in this many of the memory for reads, or the least, before it stops or can fail.
 const GATHERED_DIVISOR: usize = 16;
 const MIN_GATHERED_BYTES: usize = 1 << 20;
 /// So few are never a reason to stop.
@@ -78,6 +80,7 @@ const FEW_BYTES: usize = 64 << 10;
 /// One lookup, and the search for its page.
 struct Item {
     lookup: Lookup,
+    resume: Option<Bytes>,
     answer: Page,
     is_answered: bool,
     round: Round,
@@ -143,6 +146,13 @@ enum Event<'a> {
     Alarm,
 }
 
+/// What a call does about the pages that have yet to come.
+enum Next {
+    GoOn,
+    Stop,
+    BeginAgain,
+}
+
 pub struct Fetch<'a> {
     shared: &'a Arc<Shared>,
     at: Position,
@@ -161,6 +171,8 @@ pub struct Fetch<'a> {
     last_progress: Instant,
     gathered_bytes: usize,
     lease: Lease,
+    /// Present if it may go on although its lease is refused.
+    overdraft: Option<MutexGuard<'a, ()>>,
     /// The size of the largest reply that has been withheld for want of [room](crate::large_pages), that of the
     /// largest which it has room for, and that room.
     withheld_bytes: usize,
@@ -176,9 +188,12 @@ impl<'a> Fetch<'a> {
         priority: Priority,
         questions: Vec<Question>,
     ) -> Self {
-        let item = |(lookup, resume)| {
-            let answer = Page { resume, ..Page::default() };
-            Item { lookup, answer, is_answered: false, round: Round::default() }
+        let item = |(lookup, resume)| Item {
+            lookup,
+            resume,
+            answer: Page::default(),
+            is_answered: false,
+            round: Round::default(),
         };
         let now = Instant::now();
         Self {
@@ -200,6 +215,7 @@ impl<'a> Fetch<'a> {
             room: None,
             awaited_room: None,
             lease: shared.local.memory.lease(),
+            overdraft: None,
         }
     }
 
@@ -209,8 +225,16 @@ impl<'a> Fetch<'a> {
         for (item, answer) in inline.into_iter().enumerate() {
             answer.into_iter().for_each(|page| self.accept(item, page));
         }
-        let mut timer = pin!(None);
-        while self.unfinished > 0 && self.may_gather_more()? {
+        let (mut timer, mut deadline) = (pin!(None), None);
+        while self.unfinished > 0 {
+            match self.lease_pages()? {
+                Next::GoOn => {}
+                Next::Stop => break,
+                Next::BeginAgain => {
+                    let deadline = *deadline.get_or_insert_with(|| Instant::now() + ROOM_PATIENCE);
+                    self = Box::pin(self.begin_again(deadline)).await?;
+                }
+            }
             self.ask_for_room();
             if self.awaited_room.is_none() {
                 self.route()?;
@@ -226,9 +250,32 @@ impl<'a> Fetch<'a> {
             }
         }
         for item in self.items.iter_mut().filter(|item| !item.is_answered) {
-            item.answer.resume.get_or_insert_default();
+            item.answer.resume = Some(item.resume.take().unwrap_or_default());
         }
         Ok(self.items.into_iter().map(|item| item.answer).collect())
+    }
+
+    /// Drops all that it has, since calls that kept their pages while they waited could wait for each other. In its turn it
+    /// begins again, on a lease for as much as it expects, or else with the overdraft. A read gives up at the `deadline`.
+    async fn begin_again(mut self, deadline: Instant) -> Result<Self> {
+        let (shared, at, priority) = (self.shared, self.at, self.priority);
+        let answered = (self.items.len() - self.unfinished).max(1);
+        let expected_bytes =
+            (self.gathered_bytes / answered * self.items.len()).max(2 * self.gathered_bytes);
+        let questions = Vec::from_iter(self.items.drain(..).map(|it| (it.lookup, it.resume)));
+        drop(self);
+        let mut turn = pin!(shared.overdraft.lock());
+        let turn = loop {
+            shared.old_positions.keep(at);
+            match timeout(ARRIVAL_POLL, &mut turn).await {
+                Ok(turn) => break turn,
+                Err(_) if is_patient(priority) || Instant::now() < deadline => {}
+                Err(_) => return Err(crowded()),
+            }
+        };
+        let mut fetch = Fetch::new(shared, at, priority, questions);
+        fetch.overdraft = fetch.lease.resize(expected_bytes).is_err().then_some(turn);
+        Ok(fetch)
     }
 
     fn poll_event(
@@ -304,14 +351,14 @@ impl<'a> Fetch<'a> {
         // Calls that kept their room while they waited for more could wait for each other.
         (self.room, self.room_bytes) = (None, self.withheld_bytes);
         let room = self.shared.large_pages.room_for(self.room_bytes);
-        self.awaited_room = Some(match self.priority {
-            Priority::Write | Priority::Backfill => room.map(Some).boxed(),
-            Priority::Miss | Priority::Scan => timeout(ROOM_PATIENCE, room).map(Result::ok).boxed(),
+        self.awaited_room = Some(match is_patient(self.priority) {
+            true => room.map(Some).boxed(),
+            false => timeout(ROOM_PATIENCE, room).map(Result::ok).boxed(),
         });
     }
 
-    /// Whether to go on to the pages that have yet to come. Fails if it must, and has no room.
-    fn may_gather_more(&mut self) -> Result<bool> {
+    /// Leases the pages that it has, and says what to do about the rest. Fails if it must have all, and they could never fit.
+    fn lease_pages(&mut self) -> Result<Next> {
         let bytes = self.gathered_bytes;
         let share_bytes = (self.lease.limit() / GATHERED_DIVISOR).max(MIN_GATHERED_BYTES);
         let is_modest = bytes <= share_bytes;
@@ -324,13 +371,14 @@ impl<'a> Fetch<'a> {
         };
         let may_stop = || self.items.iter().all(|item| item.is_answered || can_wait(item));
         if (is_busy || !is_modest) && may_stop() {
-            return Ok(false);
+            return Ok(Next::Stop);
         }
-        match self.lease.resize(bytes) {
-            Ok(()) => Ok(true),
-            Err(_) if is_modest => Ok(!may_stop()),
-            Err(error) if bytes > self.lease.limit() / 2 => Err(error),
-            Err(_) => Err(crowded()),
+        match self.lease.resize(bytes.max(self.lease.used())) {
+            Ok(()) => Ok(Next::GoOn),
+            Err(_) if may_stop() => Ok(Next::Stop),
+            Err(error) if !is_modest && bytes > self.lease.limit() / 2 => Err(error),
+            Err(_) if self.overdraft.is_some() => Ok(Next::GoOn),
+            Err(_) => Ok(Next::BeginAgain),
         }
     }
 
@@ -431,7 +479,7 @@ impl<'a> Fetch<'a> {
                     let item = &mut self.items[token.item];
                     item.round.tried.push(worker);
                     item.round.awaited.push(worker);
-                    (item.lookup.clone(), item.answer.resume.clone())
+                    (item.lookup.clone(), item.resume.clone())
                 });
                 let (allowance, _under_way) = shared.large_pages.allow(self.room_bytes);
                 let (replica, when) = ((worker, &lane.address), (self.at, self.priority));
@@ -564,6 +612,11 @@ impl<'a> Fetch<'a> {
     fn lane(&mut self, worker: WorkerId) -> &mut Lane {
         self.lanes.get_mut(&worker).expect("a worker that was asked has a lane")
     }
+}
+
+/// Whether a call waits for room for as long as that takes.
+fn is_patient(priority: Priority) -> bool {
+    matches!(priority, Priority::Write | Priority::Backfill)
 }
 
 fn too_large() -> Error {

@@ -5,6 +5,9 @@
 //! again. After a few such tries it has nearly the whole budget, and then it has only itself to blame,
 //! unless other kinds of work have filled the pool. It gives those some seconds to finish.
 //!
+//! Its upqueries and its reads of the store have budgets of their own. If others have filled one of those, it lets go too,
+//! and runs again after a pause. Such statements go one after another, so that they do not all fail again together.
+//!
 //! A write waits for as long as that takes. A read gives up in the end with `57P03`. So does a write
 //! that holds memory while it waits, as in a transaction, since two such could wait for each other.
 
@@ -28,6 +31,8 @@ const MAX_ABSENCE: Duration = Duration::from_secs(4);
 /// How long it first leaves the process to shrink, or other work to finish, and how often that doubles.
 const SETTLING: Duration = Duration::from_millis(250);
 const MAX_SETTLINGS: u32 = 6;
+/// The time between two statements that run again after they were crowded out of another budget.
+const RETRY_SPACING: Duration = Duration::from_millis(10);
 /// A query that has given out more than this is not run again.
 const MAX_REPEATED_BYTES: usize = 64 << 10;
 
@@ -35,17 +40,23 @@ const MAX_REPEATED_BYTES: usize = 64 << 10;
 #[derive(Clone)]
 pub struct MemoryGrants {
     pub(crate) budget: Budget,
-    line: Arc<Mutex<()>>,
+    lines: Arc<Lines>,
+}
+
+#[derive(Default)]
+struct Lines {
+    for_reserve: Mutex<()>,
+    for_retry: Mutex<()>,
 }
 
 impl MemoryGrants {
     pub(crate) fn new(budget: Budget) -> MemoryGrants {
-        MemoryGrants { budget, line: Arc::default() }
+        MemoryGrants { budget, lines: Arc::default() }
     }
 
     /// A grant that holds nothing yet.
     pub fn grant(&self) -> MemoryGrant {
-        MemoryGrant { account: Account::new(&self.budget), line: self.line.clone() }
+        MemoryGrant { account: Account::new(&self.budget), lines: self.lines.clone() }
     }
 }
 
@@ -53,7 +64,7 @@ impl MemoryGrants {
 #[derive(Clone)]
 pub struct MemoryGrant {
     account: Account,
-    line: Arc<Mutex<()>>,
+    lines: Arc<Lines>,
 }
 
 impl MemoryGrant {
@@ -89,9 +100,12 @@ impl MemoryGrant {
 
     /// The error for work that cannot be run again: `57P03` if it was others who had the memory.
     pub fn excuse(&self, error: Error) -> Error {
-        let is_crowded =
-            |Shortfall { needed, others }| needed <= self.budget().limit() && others > needed / 8;
-        if self.shortfall(&error).is_some_and(is_crowded) { crowded() } else { error }
+        let is_crowded = |it: Shortfall| it.is_due_to_others(self.budget().limit());
+        if self.shortfall(&error).is_some_and(is_crowded) || error.is_crowded_out() {
+            crowded()
+        } else {
+            error
+        }
     }
 
     fn shortfall(&self, error: &Error) -> Option<Shortfall> {
@@ -193,6 +207,14 @@ pub struct Turn {
 impl Turn {
     /// Returns when the statement that failed with `error` should run again, or gives its last word.
     pub async fn wait_after(&mut self, error: Error) -> Result<()> {
+        if error.is_crowded_out() {
+            let lines = self.grant.lines.clone();
+            let pause = async {
+                let _first = lines.for_retry.lock().await;
+                sleep(RETRY_SPACING).await;
+            };
+            return until(self.deadline(), pause).await;
+        }
         let limit = self.grant.budget().limit();
         let most = limit / 8 * 7;
         let Some(Shortfall { needed, .. }) = self.grant.shortfall(&error) else {
@@ -209,12 +231,13 @@ impl Turn {
             sleep(SETTLING * (1 << self.settlings)).await;
             self.settlings += 1;
         }
+        until(self.deadline(), self.queue(needed, wanted)).await
+    }
+
+    /// When it gives up waiting, if it ever does.
+    fn deadline(&mut self) -> Option<Instant> {
         let deadline = *self.deadline.get_or_insert_with(|| Instant::now() + PATIENCE);
-        if self.is_write && self.grant.account.held() == 0 {
-            self.queue(needed, wanted).await;
-            return Ok(());
-        }
-        timeout_at(deadline, self.queue(needed, wanted)).await.map_err(|_| crowded())
+        (!self.is_write || self.grant.account.held() > 0).then_some(deadline)
     }
 
     /// Waits for a reserve of `wanted` or, if that is slow to come, of clearly more than `needed`.
@@ -222,7 +245,7 @@ impl Turn {
         let mut absence = GATHERING;
         loop {
             self.reserved = self.grant.account.reserve(0);
-            let first = self.grant.line.lock().await;
+            let first = self.grant.lines.for_reserve.lock().await;
             let until = Instant::now() + GATHERING;
             loop {
                 self.reserved = self.grant.account.reserve(wanted);
@@ -248,6 +271,14 @@ impl Drop for Turn {
             self.grant.account.reserve(0);
         }
     }
+}
+
+async fn until(deadline: Option<Instant>, wait: impl Future<Output = ()>) -> Result<()> {
+    match deadline {
+        Some(deadline) => return timeout_at(deadline, wait).await.map_err(|_| crowded()),
+        None => wait.await,
+    }
+    Ok(())
 }
 
 pub(crate) fn crowded() -> Error {
@@ -327,6 +358,22 @@ mod tests {
         let due: Vec<_> = sizes.iter().map(due).collect();
         assert_eq!(join(reads, writes).await, (due.clone(), due));
         assert_eq!(grants.budget.available(), 64 * MIB);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_that_is_crowded_out_of_another_budget_waits_and_is_then_shed() {
+        let (grants, upqueries) = (grants(), Budget::new(16 * MIB));
+        let read = async |mebibytes| {
+            let budget = Account::unattended(&upqueries).budget().clone();
+            let start =
+                move || stream::once(grow_to(mebibytes, budget.clone())).map_ok(|()| vec![]);
+            let mut rows = grants.grant().stream(move || start().boxed());
+            rows.try_next().await.map(drop).map_err(|error| error.code)
+        };
+        assert_eq!(join_all([5; 100].map(&read)).await, [Ok(()); 100]);
+        assert_eq!(read(17).await, Err(SqlState::OUT_OF_MEMORY));
+        let _held = upqueries.charge(14 * MIB).unwrap();
+        assert_eq!(read(5).await, Err(SqlState::CANNOT_CONNECT_NOW));
     }
 
     #[tokio::test(start_paused = true)]

@@ -6,6 +6,7 @@
 //!
 //! One that waits also takes a place in a small reserve, if that comes first. Each [`Party`] has only a part
 //! of it, so a role cannot stop the others, nor can statements stop a transaction that they are waiting for.
+//! While the process is past its limit, only that reserve is left.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -139,7 +140,9 @@ impl RunningStatements {
 
     fn has_room(&self, bytes: usize) -> bool {
         let running = self.bytes.load(Relaxed);
-        if running + bytes <= self.assured {
+        if self.pool.is_overdrawn() {
+            return false;
+        } else if running + bytes <= self.assured {
             return true;
         }
         let mut marked = self.marked.lock();
@@ -174,8 +177,10 @@ async fn beyond_what_is_assured_statements_start_as_the_process_has_room() {
     const MIB: usize = 1 << 20;
     let pool = Memory::new(64 * MIB);
     let measure = |mebibytes: isize| {
-        let [for_growth, for_caches, for_leases, for_floor] = [mebibytes << 20; 4];
-        pool.observe(weir_types::Headroom { for_growth, for_caches, for_leases, for_floor });
+        pool.observe(weir_types::Headroom {
+            for_process: 0,
+            ..weir_types::Headroom::of(mebibytes << 20)
+        });
     };
     let all = RunningStatements::new(&pool, 4 * MIB);
     let burst = || Vec::from_iter(std::iter::from_fn(|| all.try_start(MIB)));
@@ -221,4 +226,17 @@ async fn each_party_has_a_part_of_the_reserve_until_that_is_used_up() {
     running.clear();
     assert!(start(99).await.is_ok() && start(0).await.is_ok());
     assert_eq!((all.bytes.load(Relaxed), all.parts.lock().len()), (24 * MIB, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_is_past_its_limit_starts_only_the_statements_of_the_reserve() {
+    const MIB: usize = 1 << 20;
+    let pool = Memory::new(64 * MIB);
+    let all = RunningStatements::new(&pool, 24 * MIB);
+    let start = || all.start(MIB, (RoleId::PUBLIC, Progress::NotBegun));
+    pool.observe(weir_types::Headroom::of(-1));
+    let _first = start().await.unwrap();
+    assert_eq!(start().await.err(), Some(crowded()));
+    pool.observe(weir_types::Headroom::of(0));
+    assert!(all.try_start(MIB).is_some());
 }

@@ -9,7 +9,7 @@
 
 mod account;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, RwLock};
 
 use self::account::Tab;
@@ -38,6 +38,8 @@ pub struct Headroom {
     pub for_leases: isize,
     /// Before leases lose their floor too, and only what is [assured](Memory::assured_budget) is granted.
     pub for_floor: isize,
+    /// Before the process passes its limit, and the pool is [overdrawn](Memory::is_overdrawn).
+    pub for_process: isize,
 }
 
 /// The pool. Clones share everything.
@@ -52,6 +54,7 @@ struct Pool {
     ceiling: AtomicUsize,
     /// What the process could last grow by, before leases are refused.
     spare: AtomicUsize,
+    is_overdrawn: AtomicBool,
     cached: AtomicUsize,
     /// What the process was last seen to use that neither of those accounts for.
     unaccounted: AtomicUsize,
@@ -101,6 +104,7 @@ impl Memory {
         let floor = leases_with(headroom.for_floor).min(capacity / LEASE_FLOOR_SHARE);
         ceiling.store(leases_with(headroom.for_leases).clamp(floor, *capacity), Relaxed);
         self.0.spare.store(usize::try_from(headroom.for_leases).unwrap_or(0), Relaxed);
+        self.0.is_overdrawn.store(headroom.for_process < 0, Relaxed);
         let step = headroom.for_leases.signum() * (capacity / CACHE_FLOOR_STEP_SHARE) as isize;
         let spared = self.0.cache_floor.load(Relaxed).saturating_add_signed(step);
         let spared = spared.clamp(capacity / LEAST_CACHE_SHARE, capacity / CACHE_FLOOR_SHARE);
@@ -122,6 +126,12 @@ impl Memory {
     /// The bytes that the process could grow by when it was last measured, before leases are refused.
     pub fn spare(&self) -> usize {
         self.0.spare.load(Relaxed)
+    }
+
+    /// Whether the process was past its limit when it was last measured. Something has then grown on no lease, so refusing
+    /// leases will not help. All work is to be cut to the least that still makes progress.
+    pub fn is_overdrawn(&self) -> bool {
+        self.0.is_overdrawn.load(Relaxed)
     }
 
     fn room_for_caches(&self) -> usize {
@@ -260,6 +270,28 @@ fn exhausted() -> Error {
         .with_hint("Work on fewer rows at a time, or raise --memory.")
 }
 
+const CROWDED_OUT: &str = "Other work holds the memory that this needs.";
+
+impl Error {
+    /// A lack of memory that is not the statement's own, and that will pass. The statement is to wait and run again.
+    pub fn crowded_out() -> Error {
+        Error::new(SqlState::OUT_OF_MEMORY, "out of memory").with_detail(CROWDED_OUT)
+    }
+
+    /// Whether it is [that](Self::crowded_out).
+    pub fn is_crowded_out(&self) -> bool {
+        self.code == SqlState::OUT_OF_MEMORY && self.detail.as_deref() == Some(CROWDED_OUT)
+    }
+}
+
+impl Headroom {
+    /// The same number of `bytes` for everything.
+    pub fn of(bytes: isize) -> Headroom {
+        let [for_growth, for_caches, for_leases, for_floor, for_process] = [bytes; 5];
+        Headroom { for_growth, for_caches, for_leases, for_floor, for_process }
+    }
+}
+
 /// One holder's share of a [`Budget`], which goes back when it is dropped.
 pub struct Lease {
     budget: Budget,
@@ -338,7 +370,13 @@ mod tests {
 
     fn headroom(mebibytes: [isize; 3]) -> Headroom {
         let [for_growth, for_caches, for_leases] = mebibytes.map(|count| count << 20);
-        Headroom { for_growth, for_caches, for_leases, for_floor: isize::MAX }
+        Headroom {
+            for_growth,
+            for_caches,
+            for_leases,
+            for_floor: isize::MAX,
+            for_process: isize::MAX,
+        }
     }
 
     /// The process's size is the most that the cache has ever held, and what an engine has at the moment.

@@ -12,20 +12,24 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use weir_dataflow::{Dependency, Version};
+use weir_dataflow::{Asker, Dependency, Version};
 use weir_exec::{Materializations, Page, Snapshot, Sources};
 use weir_expr::Context;
 use weir_log::Step;
 use weir_plan::{Heads, Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, blocking};
+use weir_types::{
+    Account, IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, blocking,
+};
 
 use crate::advice::IndexAdvice;
 use crate::answers::{Cached, Name};
 use crate::limits::{
-    FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, LONG_FILL_ROWS, LONG_PAGING_FILL_ROWS,
+    CROWDED_PAUSE, FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, LONG_FILL_ROWS, LONG_PAGING_FILL_ROWS,
+    MAX_CROWDED_PAUSES, MAX_FILL_RESTARTS,
 };
+use crate::read::NO_CEILING;
 use crate::{Answer, Config, Keeping, ReadError, ViewQuery, Views};
 
 pub type Outcome = Result<Answer, ReadError>;
@@ -33,21 +37,29 @@ pub type Outcome = Result<Answer, ReadError>;
 /// The rows of an answer, unless they are too many to cache, and what was used for them.
 type Computed = (Result<Option<PackedRows>>, Used);
 
+/// For what a fill is given up, so that it can begin again.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Restart {
+    Never,
+    /// What it has advised has been learned.
+    ForPlan,
+    /// That, or a heavy key has become a cell only at a later position.
+    ForPlanOrKey,
+}
+
 /// The cells at one step, as one fill reads them.
 struct Recorder {
     views: Views,
     reader: ReaderId,
     step: Arc<Step>,
     used: Mutex<Used>,
+    memory: Account,
+    asker: Asker<'static>,
 }
 
 impl Recorder {
     fn sources(&self) -> Sources<'_> {
-        Sources {
-            catalog: &self.step.state.catalog,
-            snapshot: self,
-            budget: &self.views.0.config.fills,
-        }
+        Sources { catalog: &self.step.state.catalog, snapshot: self, budget: self.memory.budget() }
     }
 
     async fn pages_on_disk(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
@@ -228,10 +240,11 @@ impl Snapshot for Recorder {
         if paged.any(|index| !catalog.is_on_disk(index)) {
             self.used.lock().has_paged = true;
         }
-        let rented = cells.rent(&self.step, self, &ranges).await?;
+        let rented = cells.rent(&self.step, self.sources(), &ranges).await?;
         let mut is_rented = rented.iter().map(Option::is_some);
         ranges.retain(|_| is_rented.next() == Some(false));
-        let mut fetched = ranges.iter().zip(cells.fetch(&self.step, &ranges).await?);
+        let mut fetched =
+            ranges.iter().zip(cells.fetch_for(&self.step, &ranges, self.asker).await?);
         let used = &mut *self.used.lock();
         // A range with no key is merged from all shards.
         let shards =
@@ -275,11 +288,26 @@ impl Views {
         name: Name,
         ceiling: Position,
     ) -> Outcome {
-        let step = self.step_within(Position(0), ceiling).await;
-        if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
-            return Err(ReadError::Outdated);
-        }
-        let cached = self.answer_at(&query, params, &step, true).await?;
+        let mut restarts = if ceiling == NO_CEILING { MAX_FILL_RESTARTS } else { 0 };
+        let (mut floor, mut pauses) = (Position(0), 1..=MAX_CROWDED_PAUSES);
+        let cached = loop {
+            let step = self.step_within(floor, ceiling).await;
+            if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
+                return Err(ReadError::Outdated);
+            }
+            let restart = if restarts > 0 { Restart::ForPlanOrKey } else { Restart::ForPlan };
+            match self.answer_at(&query, params.clone(), &step, restart).await {
+                Err(ReadError::Unavailable(error)) if error.is_crowded_out() => {
+                    // A query of tables is better off as a one-off query, which has other memory. In the end so is any.
+                    let nth = pauses.next().filter(|_| query.admission.is_none());
+                    tokio::time::sleep(CROWDED_PAUSE * nth.ok_or(ReadError::TooLarge)?).await;
+                }
+                Err(ReadError::Unavailable(error)) if error == Asker::too_early() => {
+                    (restarts, floor) = (restarts - 1, self.0.homes.stream.head().position);
+                }
+                cached => break cached?,
+            }
+        };
         let answer = cached.answer().ok_or(ReadError::TooLarge);
         // No other read will have the same time.
         if query.program.calls_now() {
@@ -289,21 +317,23 @@ impl Views {
         answer
     }
 
-    /// Computes an answer at a step that the cells have reached, and whose catalog is the query's. If it `may_restart`, it
-    /// is outdated once what it has advised has been learned.
+    /// Computes an answer at a step that the cells have reached, and whose catalog is the query's.
     pub(crate) async fn answer_at(
         &self,
         query: &ViewQuery,
         params: Row,
         step: &Arc<Step>,
-        may_restart: bool,
+        restart: Restart,
     ) -> Result<Cached, ReadError> {
         let parts = &*self.0;
         parts.metrics.misses.inc();
         parts.metrics.meter.missed(query.reader, 1);
-        let (rows, mut used) = self.compute(query, params, step, may_restart).await;
+        let (rows, mut used) = self.compute(query, params, step, restart).await;
         let rows = match rows.transpose() {
             _ if used.is_overtaken => return Err(ReadError::Outdated),
+            Some(Err(error)) if error.is_crowded_out() => {
+                return Err(ReadError::Unavailable(error));
+            }
             // It may fit once it has a turn at the memory of statements.
             Some(Err(error)) if error.code == SqlState::OUT_OF_MEMORY => {
                 return Err(ReadError::TooLarge);
@@ -366,21 +396,25 @@ impl Views {
         query: &ViewQuery,
         params: Row,
         step: &Arc<Step>,
-        may_restart: bool,
+        restart: Restart,
     ) -> Computed {
         let Config { fills, keeping, .. } = &self.0.config;
         let now = query.own_time(&params).unwrap_or_else(|| query.time_at(step));
         let context = Context::new(&params, now);
         let (step, used) = (step.clone(), Mutex::new(Used::new(keeping.max_dependencies())));
-        let recorder = Arc::new(Recorder { views: self.clone(), reader: query.reader, step, used });
+        let asker = if restart == Restart::ForPlanOrKey { Asker::Fill } else { Asker::Snapshot };
+        let (views, memory) = (self.clone(), Account::unattended(fills));
+        let recorder =
+            Arc::new(Recorder { views, reader: query.reader, step, used, memory, asker });
         let mut review = Review { query, recorder: &recorder, spent: 0, kept: None, advised: None };
         let most = keeping.max_answer_bytes().min(fills.limit() / 16);
-        let mut run = pin!(query.program.run(recorder.clone(), (fills, most), &context));
+        let mut run =
+            pin!(query.program.run(recorder.clone(), (recorder.memory.budget(), most), &context));
         // A meter is the thread's, so it is read around each poll.
         let metered = poll_fn(|context| {
             let (meter, poll) = (Meter::start(), run.poll_unpin(context));
             review.spent += meter.spent();
-            match poll.is_pending() && review.is_overtaken() && may_restart {
+            match poll.is_pending() && review.is_overtaken() && restart != Restart::Never {
                 true => Poll::Ready(None),
                 false => poll.map(Some),
             }

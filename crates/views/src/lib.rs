@@ -313,6 +313,7 @@ impl Views {
         let mut share = config.pool.cache(CACHE_PARTS, move || waker.notify_one());
         let (mut room, mut grows_at) = (0, Instant::now());
         loop {
+            self.0.scheduler.observe_memory(config.pool.is_overdrawn());
             let (offered, now) = (share.room().min(config.view_memory), Instant::now());
             if offered < room {
                 (room, grows_at) = (offered, now + REGROWTH_DELAY);

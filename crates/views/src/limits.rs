@@ -66,6 +66,11 @@ pub const MAX_OVERDRAWING_FUEL: u64 = ROUND_FUEL / 3;
 pub const OVERDRAFT_FUEL: u64 = 3 * ROUND_FUEL;
 /// What a fill costs apart from its rows.
 pub const FILL_FUEL: u64 = 3_000;
+/// A fill begins again at most so often for its heavy keys. Then it has them computed at its own position.
+pub const MAX_FILL_RESTARTS: u32 = 4;
+/// One that others have crowded out of memory begins again at most so often, each time after so much longer a pause.
+pub const MAX_CROWDED_PAUSES: u32 = 10;
+pub const CROWDED_PAUSE: Duration = Duration::from_millis(150);
 /// How many fills may have outlasted their first turn, in all and for one view.
 pub const MAX_FLIGHTS: usize = 1024;
 pub const MAX_FLIGHTS_PER_VIEW: usize = 256;

@@ -51,7 +51,7 @@ enum Cause {
 
 /// A read's floor, and its ceiling.
 type Bounds = (Position, Position);
-const NO_CEILING: Position = Position(u64::MAX);
+pub(crate) const NO_CEILING: Position = Position(u64::MAX);
 
 enum Obstacle {
     /// The cells are behind its floor.
@@ -316,11 +316,14 @@ impl Views {
         self.0.flights.lock().insert(name[..].into(), departure);
         let in_flight = self.0.scheduler.begin_flight(query.reader);
         tokio::spawn(async move {
-            let _in_flight = in_flight;
             let outcome = tokio::select! {
                 biased;
                 outcome = fill => Some(outcome),
                 () = sender.closed() => None,
+                () = in_flight.until_shed() => {
+                    views.0.metrics.shed.inc();
+                    Some(Err(ReadError::Shed))
+                }
             };
             let mut flights = views.0.flights.lock();
             if flights.get(&name[..]).is_some_and(|listed| listed.0.same_channel(&sender)) {

@@ -58,6 +58,8 @@ struct FairQueue<W> {
     /// The fills that have started and not ended, for each view and in all.
     flights: HashMap<ReaderId, usize>,
     all_flights: usize,
+    /// Whether the process is past its limit of memory, so that each view may have only one.
+    is_overdrawn: bool,
 }
 
 struct Queue<W> {
@@ -77,13 +79,16 @@ impl<W: Waiter> FairQueue<W> {
             virtual_time,
             flights,
             all_flights,
+            is_overdrawn: false,
         }
     }
 
     fn has_room_for(&self, work: Work) -> bool {
         let Work::Fill(view) = work else { return true };
         // A view with none may always start one, or a few slow views together would stop all others.
-        let has_room = |&own: &usize| own < MAX_FLIGHTS_PER_VIEW && self.all_flights < MAX_FLIGHTS;
+        let has_room = |&own: &usize| {
+            own < MAX_FLIGHTS_PER_VIEW && self.all_flights < MAX_FLIGHTS && !self.is_overdrawn
+        };
         self.flights.get(&view).is_none_or(has_room)
     }
 
@@ -159,6 +164,8 @@ pub struct Scheduler {
     storms: Mutex<(HashMap<ReaderId, Storm>, u64)>,
     /// Is told when another round may be of use.
     wanted: Notify,
+    /// Is told each time that the process is found past its limit of memory.
+    overdrawn: Notify,
 }
 
 /// A place in a queue. It is ready when its turn has come.
@@ -168,13 +175,29 @@ pub struct Turn {
 }
 
 /// Counts a fill against its view's share, until it is dropped.
-pub struct InFlight(Arc<Scheduler>, ReaderId);
+pub struct InFlight {
+    scheduler: Arc<Scheduler>,
+    view: ReaderId,
+    /// Whether its view had no other when it began.
+    was_first: bool,
+}
+
+impl InFlight {
+    /// Waits until the fill must be given up for lack of memory. One of each view never is.
+    pub async fn until_shed(&self) {
+        match self.was_first {
+            true => std::future::pending().await,
+            false => self.scheduler.overdrawn.notified().await,
+        }
+    }
+}
 
 impl Scheduler {
     /// Starts one that gives out a round at a time for each of so many threads.
     pub fn start(threads: usize) -> Arc<Scheduler> {
-        let (queue, (storms, wanted)) = (Mutex::new(FairQueue::new()), Default::default());
-        let scheduler = Arc::new(Scheduler { queue, storms, wanted });
+        let (queue, (storms, wanted, overdrawn)) =
+            (Mutex::new(FairQueue::new()), Default::default());
+        let scheduler = Arc::new(Scheduler { queue, storms, wanted, overdrawn });
         (0..threads).for_each(|_| _ = tokio::spawn(scheduler.clone().give_rounds()));
         scheduler
     }
@@ -216,8 +239,19 @@ impl Scheduler {
 
     /// Notes that a fill of `view` has outlasted its turn.
     pub fn begin_flight(self: &Arc<Self>, view: ReaderId) -> InFlight {
-        self.queue.lock().begin_flight(view);
-        InFlight(self.clone(), view)
+        let mut queue = self.queue.lock();
+        queue.begin_flight(view);
+        InFlight { scheduler: self.clone(), view, was_first: queue.flights[&view] == 1 }
+    }
+
+    /// Takes in whether the process is past its limit of memory.
+    pub fn observe_memory(&self, is_overdrawn: bool) {
+        let was_overdrawn = std::mem::replace(&mut self.queue.lock().is_overdrawn, is_overdrawn);
+        if is_overdrawn {
+            self.overdrawn.notify_waiters();
+        } else if was_overdrawn {
+            self.wanted.notify_one();
+        }
     }
 
     async fn give_rounds(self: Arc<Self>) {
@@ -254,10 +288,10 @@ pub async fn comes_in_time(
 
 impl Drop for InFlight {
     fn drop(&mut self) {
-        let mut queue = self.0.queue.lock();
-        queue.end_flight(self.1);
+        let mut queue = self.scheduler.queue.lock();
+        queue.end_flight(self.view);
         if !queue.queues.is_empty() {
-            self.0.wanted.notify_one();
+            self.scheduler.wanted.notify_one();
         }
     }
 }
@@ -270,6 +304,23 @@ mod tests {
 
     const BUSY: ReaderId = ReaderId(1);
     const QUIET: ReaderId = ReaderId(2);
+
+    #[tokio::test(start_paused = true)]
+    async fn past_the_limit_of_memory_each_view_keeps_one_fill() {
+        use futures::FutureExt;
+        let scheduler = Scheduler::start(1);
+        let flights = [BUSY; 2].map(|view| scheduler.begin_flight(view));
+        let mut ends = flights.each_ref().map(|it| Box::pin(it.until_shed()));
+        let mut are_shed = || ends.each_mut().map(|it| it.now_or_never().is_some());
+        assert_eq!(are_shed(), [false, false]);
+        scheduler.observe_memory(true);
+        assert_eq!(are_shed(), [false, true]);
+        assert!(scheduler.ask(Work::Fill(QUIET), 1).is_none());
+        let mut turn = scheduler.ask(Work::Fill(BUSY), 1).unwrap();
+        assert!(timeout(Duration::from_secs(1), &mut turn.signal).await.is_err());
+        scheduler.observe_memory(false);
+        assert!(comes_in_time(turn, || 0).await);
+    }
 
     impl Waiter for i32 {
         fn has_left(&self) -> bool {

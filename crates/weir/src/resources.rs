@@ -171,6 +171,7 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
                 for_caches,
                 for_leases: headroom + margin,
                 for_floor: headroom + margin + BURST_BYTES as isize / 2,
+                for_process: headroom + total as isize - target,
             });
             // An idle node with room to spare should not wake a hundred times a second.
             let bursts = (headroom / BURST_BYTES as isize).clamp(1, 10);

@@ -1,4 +1,9 @@
 //! A key that is dear to compute is computed once: for all workers, through timeouts, and through the loss of any one.
+//! A storm of upqueries stays within `--memory`.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use postgres::Client;
 use postgres::error::SqlState;
@@ -289,4 +294,146 @@ fn a_heavy_count_is_computed_once_for_all_the_keys_above_it() {
         }
     });
     assert!(rows <= 2 * VOTES + 2 * READERS * TRIAL_ROWS + hedges * PAGE_ROWS, "{rows} rows");
+}
+
+const SMALL_MEMORY_MIB: u64 = 256;
+
+/// A cluster of so many small `workers`, on which a `script` has run.
+fn start_small(workers: usize, script: &str) -> (Cluster, Client) {
+    let (memory, usual) =
+        (format!("{SMALL_MEMORY_MIB}MiB"), Options::new(env!("CARGO_BIN_EXE_weir")));
+    let cluster =
+        Cluster::start(Options { voters: 1, workers, threads: 1, memory, ..usual }).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    script.split(';').for_each(|statement| client.batch_execute(statement).unwrap());
+    (cluster, client)
+}
+
+fn load(client: &mut Client, table: &str, lines: impl Iterator<Item = String>) {
+    let mut copy = client.copy_in(&format!("COPY {table} FROM STDIN")).unwrap();
+    lines.for_each(|line| writeln!(copy, "{line}").unwrap());
+    copy.finish().unwrap();
+}
+
+/// Makes all `reads` at once at the first worker. Each is made again for as long as it is told to retry, and no other error will do.
+fn crowd(cluster: &Cluster, reads: impl Iterator<Item = String>) -> Vec<Rows> {
+    let readers = Vec::from_iter(reads.map(|sql| (cluster.workers[0].connect().unwrap(), sql)));
+    let read = |(mut client, sql): (Client, String)| loop {
+        match text_rows(&mut client, &sql) {
+            Ok(rows) => return rows,
+            Err(error) => {
+                let code = error.downcast_ref().and_then(postgres::Error::code);
+                assert_eq!(code, Some(&SqlState::CANNOT_CONNECT_NOW), "{error:?}");
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        let readers = Vec::from_iter(readers.into_iter().map(|it| scope.spawn(|| read(it))));
+        readers.into_iter().map(|reader| reader.join().unwrap()).collect()
+    })
+}
+
+fn assert_within_small_memory(cluster: &Cluster) {
+    for worker in &cluster.workers {
+        let peak_mib = worker.peak_resident_bytes().unwrap() >> 20;
+        println!("{} peaked at {peak_mib} MiB", worker.name());
+        assert!(peak_mib < SMALL_MEMORY_MIB, "{} took {peak_mib} MiB", worker.name());
+    }
+}
+
+#[test]
+fn a_crowd_of_readers_of_cold_keys_beside_writers_is_answered_within_memory() {
+    const STORIES: u64 = 400_000;
+    const TOPICS: u64 = 40;
+    const READERS: u64 = 200;
+    let (cluster, mut client) = start_small(
+        3,
+        "CREATE TABLE stories (id int PRIMARY KEY, topic int NOT NULL);
+         CREATE TABLE votes (id bigint PRIMARY KEY, story int NOT NULL);
+         CREATE TABLE follows (account int, topic int, PRIMARY KEY (account, topic));
+         CREATE MATERIALIZED VIEW topic_votes WITH (key = 'topic') AS
+             SELECT topic, count(*) AS n FROM stories s JOIN votes v ON v.story = s.id GROUP BY topic;
+         CREATE MATERIALIZED VIEW my_topics WITH (key = 'account') AS
+             SELECT account, topic, n FROM follows JOIN topic_votes USING (topic)",
+    );
+    load(&mut client, "stories", (0..STORIES).map(|n| format!("{n}\t{}", n % TOPICS)));
+    load(&mut client, "votes", (0..STORIES).map(|n| format!("{n}\t{n}")));
+    let follow = |n| format!("{}\t{}", n / TOPICS, n % TOPICS);
+    load(&mut client, "follows", (0..READERS * TOPICS).map(follow));
+    let (is_reading, next_vote) = (Arc::new(()), &AtomicU64::new(STORIES));
+    let read = |account| format!("SELECT n FROM my_topics WHERE account = {account}");
+    let pages = std::thread::scope(|scope| {
+        for worker in [1, 2, 1, 2] {
+            let (mut writer, is_reading) =
+                (cluster.workers[worker].connect().unwrap(), Arc::downgrade(&is_reading));
+            scope.spawn(move || {
+                // Each write has one vote for every topic.
+                while is_reading.strong_count() > 0 {
+                    let first = next_vote.fetch_add(TOPICS, Relaxed);
+                    let ids = format!("generate_series({first}, {first} + {TOPICS} - 1) n");
+                    writer
+                        .batch_execute(&format!(
+                            "INSERT INTO votes SELECT n, n % {STORIES} FROM {ids}"
+                        ))
+                        .unwrap();
+                }
+            });
+        }
+        let _is_reading = is_reading;
+        crowd(&cluster, (0..READERS).map(read))
+    });
+    for page in pages {
+        assert_eq!(page, vec![page[0].clone(); TOPICS as usize]);
+    }
+    let votes = (next_vote.load(Relaxed) / TOPICS).to_string();
+    assert_eq!(strict_read(&cluster, 0, &read(0)), vec![[Some(votes)]; TOPICS as usize]);
+    assert_within_small_memory(&cluster);
+}
+
+#[test]
+fn a_change_that_would_take_many_heavy_lookups_costs_about_what_its_key_did() {
+    let (cluster, mut client) = start_small(
+        3,
+        "CREATE TABLE stories (id int PRIMARY KEY);
+         INSERT INTO stories SELECT generate_series(1, 90);
+         CREATE TABLE comments (id int PRIMARY KEY, story int, author int);
+         INSERT INTO comments SELECT n, nullif(n % 5, 0), n * 131 % 1499 FROM generate_series(1, 9000) n;
+         CREATE MATERIALIZED VIEW authors WITH (key = 'story') AS SELECT s.id AS story, count(DISTINCT c.author)
+             FROM comments c LEFT JOIN stories s ON s.id = c.story GROUP BY s.id",
+    );
+    let read = || strict_read(&cluster, 0, "SELECT count FROM authors WHERE story IS NULL");
+    assert_eq!(read(), read());
+    let [computed] = cost(&cluster, [COMPUTED], || {
+        client.batch_execute("DELETE FROM stories WHERE id = 1").unwrap();
+        let query = "SELECT count(DISTINCT author) FROM comments WHERE coalesce(story, 1) = 1";
+        assert_eq!(read(), text_rows(&mut client, query).unwrap());
+        wait_for("all upqueries to end", || {
+            let pause = || std::thread::sleep(std::time::Duration::from_secs(1));
+            anyhow::ensure!(cost(&cluster, [ROWS_READ], pause) == [0]);
+            Ok(())
+        })
+        .unwrap();
+    });
+    assert!(computed < 100, "{computed} heavy keys");
+    assert_within_small_memory(&cluster);
+}
+
+#[test]
+fn a_crowd_of_cold_feeds_of_long_rows_is_answered_within_memory() {
+    const STORIES: u64 = 2000;
+    const READERS: u64 = 240;
+    let (cluster, mut client) = start_small(
+        6,
+        "CREATE TABLE comments (story int, id int, body text, PRIMARY KEY (story, id));
+         CREATE TABLE follows (account int, story int, PRIMARY KEY (account, story));
+         CREATE MATERIALIZED VIEW feed WITH (key = 'account') AS
+             SELECT account, id, body FROM follows JOIN comments USING (story)",
+    );
+    let comment = |n| format!("{}\t{n}\t{}", n % STORIES, "word ".repeat(800));
+    load(&mut client, "comments", (0..20 * STORIES).map(comment));
+    let follow = |n: u64| format!("{}\t{}", n / 100, n * 769 % (STORIES - 1));
+    load(&mut client, "follows", (0..100 * READERS).map(follow));
+    let read = |it| format!("SELECT * FROM feed WHERE account = {it} ORDER BY id DESC LIMIT 20");
+    assert!(crowd(&cluster, (0..READERS).map(read)).iter().all(|page| page.len() == 20));
+    assert_within_small_memory(&cluster);
 }

@@ -11,22 +11,24 @@ use std::sync::{Arc, Weak};
 
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
-use tokio::time::timeout;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{sleep, timeout};
 use weir_log::Step;
 use weir_plan::Range;
-use weir_types::{HashMap, IndexId, Result};
+use weir_types::{Budget, HashMap, IndexId, Lease, Memory, Result};
 
 use super::limits::{
-    BACKUP_FACTOR, COMPUTED_AT_ONCE, FULL_HEAD_BYTES, MAX_FLIGHTS, OPERATOR_PATIENCE, POLL,
+    BACKUP_FACTOR, COMPUTED_AT_ONCE, CROWDED_ATTEMPTS, CROWDED_PAUSE, FLIGHT_BYTES,
+    FULL_HEAD_BYTES, MAX_FLIGHTS, OPERATOR_PATIENCE, POLL,
 };
 use super::messages::{Head, Purpose, Reply, Seek};
+use crate::asker::Asker;
 use crate::cell::CellId;
 use crate::cells::Cells;
 use crate::miss::Source;
 
-#[derive(Default)]
 pub struct Flights {
+    budget: Budget,
     by_key: Mutex<HashMap<CellId, Arc<Flight>>>,
     /// Each length of key of each index has its own turns, so a cold ranking does not hold up the counts that it waits for.
     turns: Mutex<BTreeMap<(IndexId, usize), Weak<Semaphore>>>,
@@ -38,6 +40,7 @@ struct Flight {
     /// Whether it has given up looking for a copy.
     is_computing: AtomicBool,
     outcome: watch::Sender<Option<Reply>>,
+    _lease: Lease,
 }
 
 impl Flight {
@@ -49,6 +52,12 @@ impl Flight {
 }
 
 impl Flights {
+    /// None yet. They may take so many `bytes` of a `pool`.
+    pub fn within(pool: &Memory, bytes: usize) -> Flights {
+        let (by_key, turns) = Default::default();
+        Flights { budget: pool.assured_budget(bytes, bytes / 8), by_key, turns }
+    }
+
     /// Those for keys like that of `range`. If none is taken, there will be this `count`.
     fn turns(&self, range: &Range, count: usize) -> Arc<Semaphore> {
         let (kind, mut all) = ((range.index, range.key.columns().count()), self.turns.lock());
@@ -148,8 +157,9 @@ impl Cells {
         if flights.contains_key(id) || flights.len() >= MAX_FLIGHTS {
             return flights.get(id).cloned();
         }
+        let _lease = self.keeper.flights.budget.charge(FLIGHT_BYTES).ok()?;
         let (is_computing, outcome) = Default::default();
-        let flight = Arc::new(Flight { rows: seek.range.rows, is_computing, outcome });
+        let flight = Arc::new(Flight { rows: seek.range.rows, is_computing, outcome, _lease });
         flights.insert(id.clone(), flight.clone());
         let (cells, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
         let fly = async move {
@@ -198,7 +208,11 @@ impl Cells {
             }
         };
         let head = match head.at < at {
-            true => Head { prefix: self.move_head(range, &head, at, None).await?, at, ..head },
+            true => Head {
+                prefix: self.move_head(range, &head, at, None, Asker::Snapshot).await?,
+                at,
+                ..head
+            },
             false => head,
         };
         hole.fill(head.prefix.clone(), head.at, head.cost);
@@ -206,23 +220,37 @@ impl Cells {
         Some(head)
     }
 
-    /// Computes a key in its turn, makes a cell of it, and has the next keeper copy that.
-    async fn compute_and_keep(self: &Arc<Self>, seek: &Seek) -> Option<Reply> {
-        let (range, reached) = (&seek.range, self.reached());
+    /// Waits until few enough keys like that of `range` are being computed here.
+    pub(super) async fn turn_to_compute(&self, range: &Range) -> OwnedSemaphorePermit {
+        let reached = self.reached();
         // A crew leads as many computations as all workers would, since all help with those.
         let placement = &reached.state.placement;
-        let crew = self.crew(&CellId::of(range)?, &reached, placement);
+        let crew = CellId::of(range).and_then(|id| self.crew(&id, &reached, placement));
         let share = crew.map_or(1, |crew| placement.up_workers().len() / crew.len().max(1));
         let count = COMPUTED_AT_ONCE * share.clamp(1, self.shards.cores());
         let turns = self.keeper.flights.turns(range, count);
-        let _turn = turns.acquire().await.expect("it is never closed");
+        turns.acquire_owned().await.expect("it is never closed")
+    }
+
+    /// Computes a key in its turn, makes a cell of it, and has the next keeper copy that.
+    async fn compute_and_keep(self: &Arc<Self>, seek: &Seek) -> Option<Reply> {
+        let range = &seek.range;
+        let _turn = self.turn_to_compute(range).await;
         if let Some(head) = self.head_of(range, seek.least_rows) {
             return Some(Reply::Head(head));
         }
         let hole = self.open_ahead(range)?;
-        let step = self.reach(hole.start()).await;
-        let _pin = self.can_keep(range, &step).then(|| self.pin(step.position))?;
-        let head = self.compute_here(&step, range).await.ok()?;
+        let mut attempts = 1..CROWDED_ATTEMPTS;
+        let (step, head) = loop {
+            let step = self.reach(hole.start()).await;
+            let _pin = self.can_keep(range, &step).then(|| self.pin(step.position))?;
+            match self.compute_here(&step, range).await {
+                // If it gave up, each of its askers would compute the key.
+                Err(error) if error.is_crowded_out() && attempts.next().is_some() => {}
+                head => break (step, head.ok()?),
+            }
+            sleep(CROWDED_PAUSE).await;
+        };
         let Some(head) = head else { return Some(Reply::Failed) };
         hole.fill(head.prefix.clone(), head.at, head.cost);
         if head.cost > BACKUP_FACTOR * self.max_light_cost() {

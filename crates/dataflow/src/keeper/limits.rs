@@ -8,6 +8,8 @@ pub const MAX_LIGHT_COST: u64 = 8 << 10;
 pub const CHURNED_LIGHT_COST: u64 = 40;
 /// A key that has cost this many times as much is copied to a second keeper at once.
 pub const BACKUP_FACTOR: u64 = 2;
+/// A fill spends at most this on the changes to a heavy key from before it asked. It would rather begin again.
+pub const FILL_BRIDGE_ALLOWANCE: u64 = 4 << 10;
 /// A crew has the root of the number of workers, and at least so many. The second is for tests.
 pub const LEAST_CREW: usize = 3;
 pub const CHURNED_CREW: usize = 2;
@@ -66,5 +68,10 @@ pub const POSITION_PATIENCE: Duration = Duration::from_secs(2);
 /// The most keys that a keeper has been asked for and lacks, and how many of one index it computes at once.
 pub const MAX_FLIGHTS: usize = 16 << 10;
 pub const COMPUTED_AT_ONCE: usize = 4;
+/// About what each of those holds while it waits for its turn.
+pub const FLIGHT_BYTES: usize = 4 << 10;
+/// A computation that others have crowded out of memory is tried so often, with this pause in between.
+pub const CROWDED_ATTEMPTS: u32 = 40;
+pub const CROWDED_PAUSE: Duration = Duration::from_millis(250);
 
 const _: () = assert!(3 * POLL.as_millis() < CALL_PATIENCE.as_millis(), "a keeper may wait twice");

@@ -28,8 +28,9 @@ use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
 use weir_net::Host;
 use weir_plan::Range;
-use weir_types::{FixedState, HashMap};
+use weir_types::{FixedState, HashMap, Memory};
 
+pub use self::ask::SharedReply;
 use self::flight::Flights;
 use self::help::Turns;
 pub use self::limits::MAX_LIGHT_COST;
@@ -71,11 +72,16 @@ struct Known {
 }
 
 impl Keeper {
-    pub fn new(host: &Host, cores: usize, blocking: Arc<BlockingPool>) -> Keeper {
+    pub fn new(
+        host: &Host,
+        cores: usize,
+        blocking: Arc<BlockingPool>,
+        (pool, flight_bytes): (&Memory, usize),
+    ) -> Keeper {
         let counter = |name, help| host.metric(name, help);
         Keeper {
             known: Mutex::default(),
-            flights: Flights::default(),
+            flights: Flights::within(pool, flight_bytes),
             recalls: Recalls::default(),
             helping: Turns::new(cores),
             blocking,

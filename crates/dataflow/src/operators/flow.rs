@@ -210,6 +210,21 @@ impl Flow {
         &self.graph
     }
 
+    /// About the memory that it holds.
+    pub fn size(&self) -> usize {
+        self.bytes + size_of_val(&self.steps[..])
+    }
+
+    /// What its entries may cost an operator, beyond the worth of its cells.
+    pub fn allowed_cost(&self) -> u64 {
+        self.allowance.cost
+    }
+
+    /// Takes it to be full from now on, so that the operators which hold its memory give up.
+    pub fn mark_full(&mut self) {
+        self.allowance.bytes = self.allowance.bytes.min(self.bytes.saturating_sub(1));
+    }
+
     /// Whether no operator has work left.
     pub fn is_done(&self) -> bool {
         self.open.is_empty()

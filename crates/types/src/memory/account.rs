@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, MutexGuard};
 
 use super::{Allowance, Budget};
-use crate::Result;
+use crate::{Error, Result};
 
 /// Reserves leave one part in this many of a budget free, for work that is under way.
 const UNRESERVED_SHARE: usize = 16;
@@ -26,11 +26,20 @@ pub struct Shortfall {
     pub others: usize,
 }
 
+impl Shortfall {
+    /// Whether the account might have had room in a budget of `limit` bytes, but for the others.
+    pub fn is_due_to_others(self, limit: usize) -> bool {
+        self.needed <= limit && self.others > self.needed / 8
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Tab {
     held: usize,
     reserved: usize,
     shortfall: Option<Shortfall>,
+    /// Whether its errors tell of the shortfall, since nobody will ask.
+    is_unattended: bool,
 }
 
 impl Tab {
@@ -46,7 +55,10 @@ impl Tab {
             Ok(()) => self.held = needed,
             Err(_) => {
                 let others = allowance.limit - allowance.free.load(Relaxed) - self.claimed();
-                self.shortfall = Some(Shortfall { needed, others });
+                let shortfall = self.shortfall.insert(Shortfall { needed, others });
+                if self.is_unattended && shortfall.is_due_to_others(allowance.limit) {
+                    return Err(Error::crowded_out());
+                }
             }
         }
         taken
@@ -63,6 +75,14 @@ impl Account {
     /// An account that holds nothing of `budget`.
     pub fn new(budget: &Budget) -> Account {
         Account(Budget { allowance: budget.allowance.clone(), tab: Some(Arc::default()) })
+    }
+
+    /// Likewise, for work that is done on a statement's behalf in another budget than the statement's. A refusal that is
+    /// due to others is [`Error::crowded_out`].
+    pub fn unattended(budget: &Budget) -> Account {
+        let account = Account::new(budget);
+        account.tab().is_unattended = true;
+        account
     }
 
     /// The budget, with its leases charged to this account.

@@ -1,0 +1,32 @@
+//! Who wants a key, and so what may be spent on getting it at exactly their position.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use weir_plan::unfit;
+use weir_types::{Error, Result, SqlState};
+
+/// Who asks for some keys at a position.
+#[derive(Clone, Copy)]
+pub enum Asker<'a> {
+    /// One who must have them there, whatever that costs.
+    Snapshot,
+    /// A fill that could begin again at a later position. It is told to, by [`Asker::too_early`], rather than have a heavy key
+    /// computed once more for its sake alone.
+    Fill,
+    /// A flow, with what the upqueries for all its lookups may still cost. Beyond that they fail with [`unfit`].
+    Flow(&'a AtomicU64),
+}
+
+impl Asker<'_> {
+    /// The error for a [fill](Self::Fill) one of whose keys is a cell only from a later position on.
+    pub fn too_early() -> Error {
+        Error::new(SqlState::SNAPSHOT_TOO_OLD, "a key of the view is held only at later positions")
+    }
+
+    /// Counts the `cost` of an upquery. Fails if that leaves nothing.
+    pub(crate) fn spend(self, cost: u64) -> Result<()> {
+        let Asker::Flow(left) = self else { return Ok(()) };
+        let before = left.update(Relaxed, Relaxed, |left| left.saturating_sub(cost));
+        if before > cost { Ok(()) } else { Err(unfit()) }
+    }
+}
