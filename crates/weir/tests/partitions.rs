@@ -1,5 +1,6 @@
-//! What an operator is told when the network fails between real processes.
+//! What clients and operators see when the network fails between real processes.
 
+use std::io::Write;
 use std::net::SocketAddr;
 use std::process::Command;
 
@@ -108,4 +109,31 @@ fn a_leader_out_of_the_operators_reach_is_not_taken_for_none() {
         Ok(())
     })
     .unwrap();
+}
+
+#[test]
+fn a_staged_delete_that_passes_a_silent_load_leaves_no_orphans() -> anyhow::Result<()> {
+    let test = "a_staged_delete_that_passes_a_silent_load_leaves_no_orphans";
+    let Some(cluster) = cluster_in_namespaces(test, 3) else { return Ok(()) };
+    let [mut watcher, mut deleter, mut loader] =
+        [0, 1, 2].map(|n| cluster.workers[n].connect().unwrap());
+    deleter.batch_execute(
+        "CREATE TABLE stories (id int PRIMARY KEY); CREATE TABLE votes (story int REFERENCES stories)",
+    )?;
+    deleter.batch_execute("INSERT INTO stories SELECT generate_series(1, 101000)")?;
+    loader.batch_execute("SET weir.copy = 'staged'; BEGIN")?;
+    let mut copy = loader.copy_in("COPY votes FROM STDIN")?;
+    (1..=100).try_for_each(|story| writeln!(copy, "{story}"))?;
+    copy.finish()?;
+
+    let deleting = std::thread::spawn(move || deleter.batch_execute("DELETE FROM stories"));
+    let mut until = |query: &str| wait_for(query, || Ok(watcher.query_one(query, &[])?));
+    until("SELECT FROM pg_locks WHERE locktype = 'relation' AND NOT granted")?;
+    cluster.workers[2].lose_packets_from(&addresses(&cluster.workers[1..2]), 100)?;
+    until("SELECT WHERE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted)")?;
+    cluster.workers[2].hear_everyone()?;
+    deleting.join().unwrap()?;
+    assert!(loader.batch_execute("COMMIT").is_err());
+    assert!(watcher.query("TABLE votes", &[])?.is_empty());
+    Ok(())
 }

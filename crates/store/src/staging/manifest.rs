@@ -185,6 +185,12 @@ impl Manifest {
         self.slots.iter().map(|slot| slot.layout.index)
     }
 
+    /// Whether its rows could break a rule of `other`. Any load can take a unique key, and an edit can remove a referent.
+    pub fn may_break(&self, other: &Manifest) -> bool {
+        let mut slots = other.slots.iter().filter(|slot| self.is_edit || !slot.is_reference());
+        slots.any(|slot| slot.layout.table.id == self.table.id)
+    }
+
     /// The slot whose records may be what those of `slot` refer to.
     pub fn referent_of(&self, slot: &Slot) -> Option<&Slot> {
         self.slots.iter().find(|other| other.rule == Some(Rule::Unique(slot.layout.index)))

@@ -100,11 +100,11 @@ impl Inspections {
         Ok(())
     }
 
-    /// Gives up the rows of a load that is being added to its table, if they are ready. The checks of
-    /// the table's other loads have not seen them.
+    /// Gives up the rows of a load that is being added to its table, if they are ready. They are in no entry
+    /// of the log, so the other loads that they could break must be inspected again.
     pub fn conclude(&mut self, manifest: &Manifest) -> Option<Packed> {
         let watch = self.loads.remove(&manifest.load);
-        self.loads.retain(|_, other| other.manifest.table.id != manifest.table.id);
+        self.loads.retain(|_, other| !manifest.may_break(&other.manifest));
         let Stage::Ready(packed) = watch?.stage else { return None };
         Some(packed)
     }
