@@ -31,6 +31,7 @@ The change removed 5,927 lines of source and added 3,812. We had guessed 2,300 f
 - **A weaker lock first.** A migration that scanned a table took `SHARE ROW EXCLUSIVE`, and the full lock at its commit. Transactions came in to read, then waited to write, and each was a deadlock. It now takes the full lock at once.
 - **Locking at the first DDL** is too late for `UPDATE ... WHERE x IS NULL; ALTER ... SET NOT NULL`: any write between the two defeated it. Its client has seen only a count, so the update is repeated under the lock.
 - **Giving up precedence at each DDL** starved a batch that kept losing. It is given up only for a drain.
+- **"Locks only spare failures"** was false at `READ COMMITTED`, which validates no reads. A migration that stepped back [lost a write](bugs/11.1-migration-loses-its-lock.md). Its locks are now firm.
 - **A restore that took locks** and then stalled blocked its own next run. It takes none.
 
 ## Measured

@@ -24,7 +24,7 @@ pub struct LockRequest {
     pub wanted: Relations,
     /// Whether newcomers are held back from `wanted`, while those who conflict with it finish.
     pub is_draining: bool,
-    /// Whether its client has asked for a lock, which then cannot be taken back unnoticed.
+    /// Whether its client has asked for a lock or relies on one, which then cannot be taken back unnoticed.
     pub is_explicit: bool,
     /// The running migration that it will publish.
     pub publishes: Option<MigrationId>,

@@ -201,7 +201,10 @@ impl ClusterState {
             }
             Command::Load(id, loaded) => {
                 self.migration(*id)?;
-                expect(!loaded.closing || self.may_close(*id), "another load is being published")
+                expect(
+                    !loaded.closing || self.closing_rival(*id).is_none(),
+                    "another load is being published",
+                )
             }
             Command::Absorb(Absorption { id, placement, .. }) => {
                 self.migration(*id)?;
@@ -210,11 +213,11 @@ impl ClusterState {
         }
     }
 
-    /// Whether no other load into the same table as `id` is being checked for publication.
-    pub fn may_close(&self, id: MigrationId) -> bool {
+    /// Another load into the same table as `id` that is being checked for publication.
+    pub fn closing_rival(&self, id: MigrationId) -> Option<MigrationId> {
         let table = self.migrations.get(&id).and_then(|running| running.migration.loads);
         let mut closing = self.migrations.iter().filter(|(_, running)| running.loaded.closing);
-        closing.all(|(&other, running)| other == id || running.migration.loads != table)
+        closing.find(|(other, it)| **other != id && it.migration.loads == table).map(|it| *it.0)
     }
 
     /// Whether a migration is waiting for open transactions or for loads.

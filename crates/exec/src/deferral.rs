@@ -10,7 +10,9 @@
 use std::collections::BTreeMap;
 
 use weir_expr::Expr;
-use weir_plan::{Catalog, ForeignKey, Index, JoinKey, JoinKind, Plan, Timing};
+use weir_plan::{
+    Catalog, Fill, FillSource, ForeignKey, Index, JoinKey, JoinKind, Plan, Table, Timing,
+};
 use weir_types::{Error, IndexId, Key, Result, Row, SqlState, TableId};
 
 use crate::constraint::{on, orphans, repeated_keys, spread};
@@ -203,27 +205,59 @@ impl Transaction {
         if self.duplicates.may_exist {
             Box::pin(self.check_duplicates(due)).await?;
         }
-        let catalog = &self.scope.catalog;
-        for (child, key) in catalog.foreign_keys() {
-            let suspects = self.suspects.get(&(child.id, key.columns.clone(), key.references));
-            let Some(suspects) = suspects.filter(|_| due == Due::AtCommit || !self.defers(key))
-            else {
-                continue;
-            };
-            let index = catalog.index(key.references).expect("a foreign key has a referent");
-            let parent = self.scope.table(index.table)?;
-            let literals = |key: &Key| key.values().into_iter().map(Expr::Literal).collect();
-            let (rows, width) = (suspects.keys().map(literals).collect(), key.columns.len());
-            let referrers = Plan::Table { id: child.id, width: child.columns.len() };
-            let referrers =
-                referrers.join(JoinKind::Semi, Plan::Constant { rows, width }, on(key), None);
-            if let Some(row) = self.any(orphans(referrers, key, parent, index), 0).await? {
-                return Err(match &suspects[&row.key(&key.columns)] {
-                    Some(old) => violation::still_referenced((parent, index), (child, key), old),
-                    None => violation::orphan(child, key, parent, &row),
-                });
+        for (child, key) in self.scope.catalog.foreign_keys() {
+            if due == Due::AtCommit || !self.defers(key) {
+                self.check_suspects(child, key).await?;
             }
         }
         Ok(())
+    }
+
+    /// To be called before the transaction sees the catalog `after`, in which `fill` has replaced a table. The checks that
+    /// are waiting pass to the new keys. Those whose values it changes could not be made later, and are made now.
+    pub async fn carry_deferred(&mut self, fill: &Fill, after: &Catalog) -> Result<()> {
+        let FillSource::Table(old) = fill.source else { return Ok(()) };
+        let before = self.scope.catalog.clone();
+        for (child, key) in before.foreign_keys() {
+            let name = (child.id, key.columns.clone(), key.references);
+            let is_replaced = child.id == old || after.index(key.references).is_none();
+            let Some(suspects) = self.suspects.get(&name).filter(|_| is_replaced) else { continue };
+            let heir = if child.id == old { fill.table } else { child.id };
+            let is_unchanged = |new: &&ForeignKey| {
+                let referent = after.index(new.references).expect("a foreign key has a referent");
+                is_same_key(key, new)
+                    && fill.keeps(heir, &new.columns)
+                    && fill.keeps(referent.table, &referent.columns)
+            };
+            match after.table(heir).and_then(|it| it.foreign_keys.iter().find(is_unchanged)) {
+                Some(new) => {
+                    for (values, former_holder) in suspects.clone() {
+                        self.suspect((heir, new), values, former_holder)?;
+                    }
+                }
+                None => self.check_suspects(child, key).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a row of `child` refers by `key` to a suspect that no row has.
+    async fn check_suspects(&self, child: &Table, key: &ForeignKey) -> Result<()> {
+        let name = (child.id, key.columns.clone(), key.references);
+        let Some(suspects) = self.suspects.get(&name) else { return Ok(()) };
+        let index = self.scope.catalog.index(key.references).expect("a foreign key has a referent");
+        let parent = self.scope.table(index.table)?;
+        let literals = |key: &Key| key.values().into_iter().map(Expr::Literal).collect();
+        let (rows, width) = (suspects.keys().map(literals).collect(), key.columns.len());
+        let referrers = Plan::Table { id: child.id, width: child.columns.len() };
+        let referrers =
+            referrers.join(JoinKind::Semi, Plan::Constant { rows, width }, on(key), None);
+        let Some(row) = self.any(orphans(referrers, key, parent, index), 0).await? else {
+            return Ok(());
+        };
+        Err(match &suspects[&row.key(&key.columns)] {
+            Some(old) => violation::still_referenced((parent, index), (child, key), old),
+            None => violation::orphan(child, key, parent, &row),
+        })
     }
 }

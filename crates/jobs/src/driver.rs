@@ -106,7 +106,7 @@ impl Migrations {
         }
     }
 
-    /// A migration can take its locks again, so writers need not wait for the lease of its worker.
+    /// Locks that are not firm can be taken again, so writers need not wait for their worker's lease.
     async fn expire_locks(&self, owner: CommitRequestId) -> Result<()> {
         if self.0.stream.head().state.locks.of(owner).is_some_and(|request| request.is_explicit) {
             sleep(LEASE).await;

@@ -194,11 +194,6 @@ impl Migrations {
         }
     }
 
-    /// Waits for the end of a migration that is in the way of something not yet done.
-    pub async fn outlast(&self, id: MigrationId) -> Result<()> {
-        follow::outlast(&self.0.stream, id).await
-    }
-
     async fn end_of(&self, id: MigrationId) -> Result<Arc<Step>> {
         follow::end_of(&self.0.stream, id).await
     }

@@ -32,7 +32,7 @@ use weir_txn::workspace::{Observed, Purpose, Workspace};
 use weir_types::{Change, Error, Position, Result, Row, SqlState, TableId};
 
 use crate::Migrations;
-use crate::commit::Hold;
+use crate::commit::{Hold, Race};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// With 200 workers, the largest flight gives each about 100 KB.
@@ -88,19 +88,21 @@ impl Migrations {
         &self,
         (table, is_edit): (TableId, bool),
         observed: &mut Observed,
+        guard: &Guard,
     ) -> Result<Option<(Hold, Position)>> {
+        let (mut contention, pid) = (Contention::default(), guard.activity.pid());
         for _ in 0..MAX_ATTEMPTS {
-            let _turn = self.0.turn.lock().await;
+            let race = Race::in_turn(self, &mut contention, guard).await?;
             let draft = Draft::new(&self.latest().await?);
             if Load::blocker(table, draft.origin()).is_some() {
                 return Ok(None);
             }
             let (holder, loads) = (Some(self.0.endpoint.address().clone()), Some(table));
-            let migration = Some(Migration { holder, loads, is_edit, ..Migration::default() });
+            let migration = Some(Migration { holder, loads, is_edit, pid, ..Migration::default() });
             let declaration = Phases { edits: Vec::new(), migration }.declaration(&draft);
             self.advance(observed, draft.origin().position).await?;
             let hold = Hold::new(self, draft.migration_id());
-            if let Some(declared) = self.race(declaration, self.validation(observed)).await? {
+            if let Some(declared) = race.run(self, declaration, self.validation(observed)).await? {
                 return Ok(Some((hold, declared)));
             }
         }
@@ -181,7 +183,7 @@ impl Load {
             migrations.make_way_for_split(&guard).await?;
         }
         let (flights, flight_bytes) = guard.run(lease_flights(&grant)).await?;
-        let declaring = migrations.declare_load((table, copy.is_none()), &mut observed);
+        let declaring = migrations.declare_load((table, copy.is_none()), &mut observed, &guard);
         let Some((hold, declared)) = guard.run(declaring).await.map_err(harmless)? else {
             return Ok(None);
         };
@@ -324,7 +326,7 @@ impl Load {
         mut self,
         guard: Guard,
         mut observed: Observed,
-        locks: RelationLocks,
+        mut locks: RelationLocks,
     ) -> Result<Position> {
         // A cursor reads as it is fetched from, and so may have gone on since the load began.
         if observed.reads != self.observed.reads {
@@ -336,8 +338,8 @@ impl Load {
         let migrations = self.hold.migrations.clone();
         migrations
             .detached(async move {
-                guard.run(self.take_turn()).await.map_err(harmless)?;
-                let position = self.publish(&locks, &guard).await?;
+                guard.run(self.take_turn(&locks)).await.map_err(harmless)?;
+                let position = self.publish(&mut locks, &guard).await?;
                 drop(locks);
                 self.hold.migrations.announce(position).await?;
                 Ok(position)
@@ -346,23 +348,26 @@ impl Load {
     }
 
     /// Waits until no other load into the table is being published.
-    async fn take_turn(&mut self) -> Result<()> {
+    async fn take_turn(&mut self, locks: &RelationLocks) -> Result<()> {
         let (migrations, id) = (self.hold.migrations.clone(), self.hold.id);
         loop {
-            let free = migrations.until(|step| step.state.may_close(id)).await?;
-            self.hold.check(&free)?;
-            if self.report(true).await? {
+            let head = self.worker.stream().head();
+            self.hold.check(&head)?;
+            if let Some(rival) = head.state.closing_rival(id) {
+                let ended = migrations.until(|step| step.state.closing_rival(id) != Some(rival));
+                locks.wait(Awaited::Migration(rival), ended).await?;
+            } else if self.report(true).await? {
                 return Ok(());
             }
             migrations.latest().await?;
         }
     }
 
-    async fn publish(&mut self, locks: &RelationLocks, guard: &Guard) -> Result<Position> {
+    async fn publish(&mut self, locks: &mut RelationLocks, guard: &Guard) -> Result<Position> {
         let (migrations, tables) = (self.hold.migrations.clone(), [self.table]);
         // The first inspection takes long, and its outcome is seldom new enough to be submitted.
         guard.run(self.inspect()).await?;
-        let renew = async || loop {
+        let renew = async |locks: &RelationLocks| loop {
             // A table can be dropped only once its loads have been aborted.
             let renewal =
                 migrations.renewal(&tables, OldRows::Kept).await?.ok_or_else(concurrent_change)?;
@@ -371,13 +376,13 @@ impl Load {
             };
             guard.wait(Instant::now(), locks.outlast(id)).await?;
         };
-        let (mut draft, mut edits) = renew().await?;
+        let (mut draft, mut edits) = renew(locks).await?;
         let mut contention =
             self.observed.locker.clone().map_or_else(Contention::default, Contention::new);
         for _ in 0..MAX_ATTEMPTS {
             let (started, mut at) = (Instant::now(), self.worker.stream().head());
             if at.state.catalog.version() != draft.origin().state.catalog.version() {
-                (draft, edits) = renew().await?;
+                (draft, edits) = renew(locks).await?;
                 at = self.worker.stream().head();
             }
             if self.copy.is_none() && Load::blocker_of_edit(self.table, &at).is_some() {
@@ -386,6 +391,7 @@ impl Load {
             self.hold.migrations.advance(&mut self.observed, at.position).await?;
             let absorption = Command::Absorb(guard.run(self.inspect()).await?);
             let renewal = Phases { edits: edits.clone(), migration: None }.declaration(&draft);
+            locks.check_held()?;
             let commands = [renewal, absorption].into_iter().chain(locks.unlock()).collect();
             let relations = self.observed.relations.clone();
             let mut commit_request =

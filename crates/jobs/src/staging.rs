@@ -176,8 +176,7 @@ impl Migrations {
     pub(crate) async fn reserve_ids(&self, count: u32) -> Result<Ids> {
         let (mut contention, guard) = (Contention::default(), Guard::default());
         for _ in 0..MAX_ATTEMPTS {
-            let _turn = self.take_turn(&contention, &guard).await?;
-            let mut race = Race::new(&mut contention, &guard);
+            let race = Race::in_turn(self, &mut contention, &guard).await?;
             let step = self.latest().await?;
             let (base, ids) = (step.state.catalog.version(), step.state.catalog.ids());
             let take = Command::Declare {

@@ -31,6 +31,7 @@ pub(crate) struct Wait<'a> {
 
 struct Notice {
     migrations: Migrations,
+    pid: i32,
     hold: Option<Hold>,
     stops_loads: bool,
     /// The migration that stands for the statement instead, if the cluster has taken that over.
@@ -43,7 +44,8 @@ impl<'a> Wait<'a> {
     pub fn new(migrations: &Migrations, locks: &'a mut RelationLocks) -> Wait<'a> {
         let (hold, stops_loads, predecessor, publication) = Default::default();
         let migrations = migrations.clone();
-        let notice = Notice { migrations, hold, stops_loads, predecessor, publication };
+        let notice =
+            Notice { migrations, pid: locks.pid(), hold, stops_loads, predecessor, publication };
         Wait { locks, notice, since: None }
     }
 
@@ -171,7 +173,7 @@ impl Notice {
             _ => self.hold = None,
         }
         let (holder, waits) = (Some(migrations.0.endpoint.address().clone()), Some(waiting()));
-        let migration = Some(Migration { holder, waits, ..Migration::default() });
+        let migration = Some(Migration { holder, waits, pid: self.pid, ..Migration::default() });
         let step = migrations.latest().await?;
         let base = step.state.catalog.version();
         let hold = Hold::new(migrations, MigrationId::declared_on(base));

@@ -20,6 +20,13 @@ pub struct Fill {
     pub inherited: Vec<Constraint>,
 }
 
+impl Fill {
+    /// Whether these `columns` of `table`, which may be any table, have the values that they had before.
+    pub fn keeps(&self, table: TableId, columns: &[usize]) -> bool {
+        table != self.table || columns.iter().all(|&it| self.row[it] == Expr::Column(it))
+    }
+}
+
 /// Where the rows of a [`Fill`] come from.
 #[derive(Clone, Debug)]
 pub enum FillSource {

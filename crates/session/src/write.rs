@@ -155,7 +155,7 @@ impl Session {
             if let Verdict::Awaits(id) = verdict {
                 self.relation_locks.release();
                 contention.release();
-                self.guard.wait(Instant::now(), self.worker.migrations().outlast(id)).await?;
+                self.guard.wait(Instant::now(), Box::pin(self.relation_locks.outlast(id))).await?;
             } else if let Verdict::Locked(locks, run) = verdict {
                 goes_alone = locks.is_empty();
                 if !goes_alone {

@@ -26,6 +26,7 @@ impl Migrations {
         statement: Option<&WaitingStatement>,
         guard: &Guard,
     ) -> Result<(Position, Vec<Notice>)> {
+        let mut steps_back = 0;
         loop {
             let (attempt, draft, notices) =
                 self.declare_alone(&stage, (statement, None), guard).await?;
@@ -34,7 +35,11 @@ impl Migrations {
                 Attempt::Declared(at) => {
                     match self.outcome(draft.migration_id(), at, guard).await {
                         // It has stepped back for a transaction that was waiting for it, and now comes after that.
-                        Err(error) if error.code == SqlState::DEADLOCK_DETECTED => {
+                        Err(error)
+                            if error.code == SqlState::DEADLOCK_DETECTED
+                                && steps_back < self.max_steps_back(guard.activity.pid()).await =>
+                        {
+                            steps_back += 1;
                             sleep(HEAD_START).await;
                             continue;
                         }
@@ -49,6 +54,13 @@ impl Migrations {
             self.announce(position).await?;
             return Ok((position, notices));
         }
+    }
+
+    /// How often a statement of the session `pid` may step back in a deadlock. That frees none of the session's advisory
+    /// locks, so if somebody waits for those, the same cycle may close each time.
+    async fn max_steps_back(&self, pid: i32) -> usize {
+        let waits = weir_txn::locks::waits(&self.0.stream).await.unwrap_or_default();
+        if waits.iter().any(|&(_, blocker)| blocker == pid) { 2 } else { MAX_ATTEMPTS }
     }
 
     /// Runs the statement that is waiting as the migration `id`, which ends with it or goes on as its migration.
@@ -115,14 +127,12 @@ impl Migrations {
     ) -> Result<(Attempt, Draft, Vec<Notice>)> {
         let (contention, mut attempts) = (&mut Contention::default(), 0..MAX_ATTEMPTS);
         while !attempts.is_empty() {
-            let turn = self.take_turn(contention, guard).await?;
-            let race = Race::new(contention, guard);
+            let race = Race::in_turn(self, contention, guard).await?;
             let step = self.latest().await?;
             let mut draft = Draft::new(&step);
             // Finding what a view needs takes many plans.
             let notices = guard.run_blocking(|| stage(&mut draft, &step)).await?;
             let attempt = self.attempt(&draft, None, wait, race).await?;
-            drop(turn);
             let mut is_left_to_cluster = matches!(attempt, Attempt::Blocked(_) | Attempt::Unfilled);
             if let Attempt::Blocked(_) | Attempt::Unlocked(_) | Attempt::HeldBack = attempt {
                 // It holds nothing while it waits, so it is in no deadlock.

@@ -64,7 +64,7 @@ impl Migrations {
         draft: &Draft,
         transaction: Option<&mut Committing>,
         wait: &mut Wait<'_>,
-        mut race: Race<'_>,
+        race: Race<'_>,
     ) -> Result<Attempt> {
         let running = draft.origin().state.migrations.values();
         let pending = running.flat_map(|running| &running.migration.publish);

@@ -13,19 +13,34 @@ use crate::Migrations;
 /// One try in the race for the catalog, by a change that locks the catalog if it keeps losing.
 pub(crate) struct Race<'a> {
     began: Instant,
+    /// It ends with the log's verdict, and so before any wait for another transaction.
+    turn: Option<MutexGuard<'a, ()>>,
     contention: &'a mut Contention,
     guard: &'a Guard,
 }
 
 impl<'a> Race<'a> {
     pub fn new(contention: &'a mut Contention, guard: &'a Guard) -> Self {
-        Race { began: Instant::now(), contention, guard }
+        Race { began: Instant::now(), turn: None, contention, guard }
+    }
+
+    /// The same after the tries of this worker's other changes, unless those may be losing to its own locks.
+    pub async fn in_turn(
+        migrations: &'a Migrations,
+        contention: &'a mut Contention,
+        guard: &'a Guard,
+    ) -> Result<Self> {
+        let turn = match contention.has_read_locks() {
+            true => guard.check().map(|()| None)?,
+            false => guard.run(async { Ok(Some(migrations.0.turn.lock().await)) }).await?,
+        };
+        Ok(Race { turn, ..Race::new(contention, guard) })
     }
 
     /// Submits `command` ahead of all else in `commit_request`. Gives the position where they took effect,
     /// or `None` if they lost and had none.
     pub async fn run(
-        &mut self,
+        self,
         migrations: &Migrations,
         command: Command,
         mut commit_request: CommitRequest,
@@ -34,8 +49,12 @@ impl<'a> Race<'a> {
         self.guard.check()?;
         commit_request.commands.insert(0, command);
         let (stream, run) = (&migrations.0.stream, (self.began.elapsed(), Retry::Ours));
-        let submit = |commit_request| stream.submit_until(commit_request, self.guard.stopped());
-        match self.contention.contend(commit_request, run, (stream, self.guard), submit).await {
+        let Race { turn, contention, guard, .. } = self;
+        let submit = |commit_request| async move {
+            let _turn = turn;
+            stream.submit_until(commit_request, guard.stopped()).await
+        };
+        match contention.contend(commit_request, run, (stream, guard), submit).await {
             Ok(position) => Ok(Some(position)),
             Err(Refusal::Conflict { .. }) => Ok(None),
             Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {
@@ -47,18 +66,6 @@ impl<'a> Race<'a> {
 }
 
 impl Migrations {
-    /// Waits for this worker's other changes, unless those may be waiting for the one that keeps losing.
-    pub(crate) async fn take_turn(
-        &self,
-        contention: &Contention,
-        guard: &Guard,
-    ) -> Result<Option<MutexGuard<'_, ()>>> {
-        match contention.has_read_locks() {
-            true => guard.check().map(|()| None),
-            false => guard.run(async { Ok(Some(self.0.turn.lock().await)) }).await,
-        }
-    }
-
     /// A single try in a [`Race`].
     pub(crate) async fn race(
         &self,

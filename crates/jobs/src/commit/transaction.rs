@@ -70,13 +70,11 @@ impl Migrations {
     ) -> Result<(Attempt, Draft)> {
         let mut attempts = 0..MAX_ATTEMPTS;
         while !attempts.is_empty() {
-            let turn = self.take_turn(contention, guard).await?;
-            let race = Race::new(contention, guard);
+            let race = Race::in_turn(self, contention, guard).await?;
             let step = self.latest().await?;
             let draft = staged.merged_into(&step)?;
             transaction.refresh(&step, draft.catalog().clone()).await?;
             let attempt = self.attempt(&draft, Some(transaction), wait, race).await?;
-            drop(turn);
             if let Attempt::Blocked(_) | Attempt::Unlocked(_) | Attempt::HeldBack = attempt {
                 // The commits that it waits for may be held back by its read locks.
                 contention.release();
@@ -145,7 +143,7 @@ impl Migrations {
         }
         for _ in 0..MAX_ATTEMPTS {
             guard.check()?;
-            let mut race = Race::new(contention, guard);
+            let race = Race::new(contention, guard);
             let step = self.latest().await?;
             if !wait.holds(&wanted)? {
                 hold.check(&step)?;

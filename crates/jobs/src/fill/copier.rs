@@ -25,7 +25,8 @@ use crate::check::passes;
 /// The most rows in one commit, and about the most bytes.
 const BATCH_ROWS: usize = 4096;
 const BATCH_BYTES: usize = 256 << 10;
-/// Writers who change this much in one round are faster than the copy, and are locked out before it is complete.
+/// After a round with this many bytes of changes, the copy only catches up. Writers who are faster even than that are
+/// locked out before it is complete.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
 /// Once all rows are copied, writers are locked out after a round with few changes, or else after this many.
 const MAX_CLOSING_ROUNDS: usize = 8;
@@ -119,6 +120,7 @@ impl<'a> Copier<'a> {
         let (stream, budget) = (&migrations.0.stream, grant.budget().clone());
         let backlog = Backlog::follow(stream, stream.head(), self.primary.clone(), budget);
         let (mut closing_rounds, mut failures) = (0..MAX_CLOSING_ROUNDS, 0..MAX_FAILURES);
+        let mut last_backlog = 0;
         loop {
             let is_last =
                 matches!(self.frontier, Frontier::End) && *writers.borrow() == Writers::Locked;
@@ -127,19 +129,24 @@ impl<'a> Copier<'a> {
                 return Ok(None);
             };
             self.shadow.check(&step)?;
-            if lease.used() > MAX_BACKLOG_BYTES {
+            let is_behind = lease.used() > MAX_BACKLOG_BYTES;
+            if is_behind && last_backlog > MAX_BACKLOG_BYTES && lease.used() >= last_backlog {
                 drain(writers);
             }
+            last_backlog = lease.used();
             changes.retain(|key, _| self.has_copied(key));
             let count = changes.len();
             self.repeat(changes).await?;
-            if let Frontier::At(last) = &self.frontier {
-                let Some(rows) = self.read_after(last.clone(), &step).await? else {
+            let is_paced = *writers.borrow() == Writers::Free;
+            if is_behind && is_paced {
+                continue;
+            } else if let Frontier::At(last) = &self.frontier {
+                let Some(rows) = self.read_after(last.clone(), &step, is_paced).await? else {
                     failures.next().ok_or_else(weir_txn::follow::cut_off)?;
                     sleep(RETRY_AFTER).await;
                     continue;
                 };
-                self.copy_page(rows).await?;
+                self.copy_page(rows, is_paced).await?;
                 failures = 0..MAX_FAILURES;
                 continue;
             } else if is_last && count == 0 {
@@ -190,12 +197,18 @@ impl<'a> Copier<'a> {
     }
 
     /// The next rows at `step`, and whether they are the last. `None` if no replica can give them just now.
-    async fn read_after(&self, last: Option<Key>, step: &Step) -> Result<Option<(Vec<Row>, bool)>> {
+    async fn read_after(
+        &self,
+        last: Option<Key>,
+        step: &Step,
+        is_paced: bool,
+    ) -> Result<Option<(Vec<Row>, bool)>> {
         let all = Range::head(self.primary.id, Key::EMPTY, self.page_rows);
         let (range, shards) =
             ([last.map_or(all.clone(), |it| all.after(&it))], &self.shadow.migrations.0.shards);
         let read = shards.ranges((step.position, &step.state), &range, Priority::Backfill);
-        match shards.backfills().gently(read).await {
+        let outcome = if is_paced { shards.backfills().gently(read).await } else { read.await };
+        match outcome {
             Err(error) if passes(&error) => Ok(None),
             prefixes => {
                 let prefix = prefixes?.remove(0);
@@ -207,7 +220,7 @@ impl<'a> Copier<'a> {
         }
     }
 
-    async fn copy_page(&mut self, (rows, is_last): (Vec<Row>, bool)) -> Result<()> {
+    async fn copy_page(&mut self, (rows, is_last): (Vec<Row>, bool), is_paced: bool) -> Result<()> {
         let mut rows =
             Vec::from_iter(rows.into_iter().map(|row| (row.key(&self.primary.columns), row)));
         let count = rows.len();
@@ -218,6 +231,9 @@ impl<'a> Copier<'a> {
         rows.retain(|(key, _)| !self.own.contains_key(key));
         self.add(rows).await?;
         self.shadow.count(count).await;
+        if is_paced {
+            self.shadow.pace(count).await;
+        }
         if is_last { self.end_scan().await } else { Ok(()) }
     }
 

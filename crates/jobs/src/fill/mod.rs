@@ -24,7 +24,7 @@ use weir_cluster::MigrationId;
 use weir_exec::Transaction;
 use weir_expr::Context;
 use weir_log::Step;
-use weir_plan::{Constraint, FillSource, LockMode, ObjectId, Relations, Timing};
+use weir_plan::{FillSource, LockMode, ObjectId, Relations};
 use weir_txn::commit::Committing;
 use weir_txn::contention::{Contention, Retry};
 use weir_txn::follow::{concurrent_change, harmless};
@@ -77,22 +77,16 @@ impl Filled {
     ) -> Result<()> {
         assert_eq!(draft.origin().position, self.step.position);
         let fill = after.fill().expect("the statement fills a table");
-        let mut inherited = fill.inherited.clone();
-        // The transaction's own rows may still be waiting for the check of a deferred key.
-        inherited.retain(|it| match it {
-            Constraint::ForeignKey(_, key) => {
-                key.timing == Timing::NotDeferrable || !transaction.has_writes()
-            }
-            _ => true,
-        });
+        let inherited = &fill.inherited;
+        transaction.carry_deferred(fill, after.catalog()).await?;
         if let FillSource::Table(source) = fill.source
             && draft.base().table(source).is_some()
         {
             transaction.assume_read(source);
         }
         let migrations = self.shadow.migrations.clone();
-        let next = draft.with_filled((before, after), self.shadow.into_lease(), &inherited)?;
-        migrations.stage((next, &inherited), (draft, transaction), provisional, context.now).await
+        let next = draft.with_filled((before, after), self.shadow.into_lease(), inherited)?;
+        migrations.stage((next, inherited), (draft, transaction), provisional, context.now).await
     }
 }
 
@@ -121,6 +115,7 @@ impl Migrations {
                         let rows = transaction.rows_of_fill(fill, &batch, context).await?;
                         shadow.add(&rows, &[]).await?;
                         shadow.count(rows.len()).await;
+                        shadow.pace(rows.len()).await;
                     }
                     Some(self.latest().await?)
                 }
@@ -157,8 +152,7 @@ impl Migrations {
     /// Runs the autocommit statement that is waiting as the migration `id`, as a transaction whose commit ends that.
     pub(crate) async fn run_filling(&self, request: Request, id: MigrationId) -> Result<()> {
         let (gateway, guard) = (&self.0.gateway, &Guard::default());
-        let (mut locks, context) =
-            (RelationLocks::new(gateway, 0), &Context::at(self.0.stream.now()));
+        let (mut locks, context) = (self.locks_for(id), &Context::at(self.0.stream.now()));
         let (mut before, mut early) = (Draft::new(&self.0.stream.head()), Relations::default());
         loop {
             let step = self.latest().await?;

@@ -3,6 +3,7 @@
 //! It has its final ids, columns and indexes, so its keys are checked as its rows come and nothing is left to build
 //! at the end. It has no foreign keys, since those would let its rows affect other tables' writers.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,11 +90,12 @@ impl Shadow {
             let (fills, state) = (fills.clone(), &step.state);
             let Some(id) = filling.statement else {
                 let holder = Some(migrations.0.endpoint.address().clone());
-                return Ok(Migration { holder, fills, ..Migration::default() });
+                let pid = filling.guard.activity.pid();
+                return Ok(Migration { holder, fills, pid, ..Migration::default() });
             };
-            let waits =
-                state.migrations.get(&id).ok_or_else(concurrent_change)?.migration.waits.clone();
-            Ok(Migration { waits, succeeds: Some(id), fills, ..Migration::default() })
+            let waiting = &state.migrations.get(&id).ok_or_else(concurrent_change)?.migration;
+            let (waits, pid) = (waiting.waits.clone(), waiting.pid);
+            Ok(Migration { waits, succeeds: Some(id), fills, pid, ..Migration::default() })
         };
         let hold = declare(migrations, filling.guard, |step| {
             owner(step).map(|it| (objects.clone(), Some(it)))
@@ -129,19 +131,26 @@ impl Shadow {
         ShadowLease { migration: self.hold.id, objects: self.declared, hold: Arc::new(self.hold) }
     }
 
-    /// Counts some more rows as copied, keeps to the cluster's greatest rate, and now and then tells the log.
+    /// Counts some more rows as copied, and now and then tells the log.
     pub async fn count(&mut self, rows: usize) {
         self.rows += rows as u64;
-        let rate = || self.migrations.0.stream.head().state.settings.max_backfill_rate;
-        if self.reported.elapsed() >= REPORT_INTERVAL || rate().is_some() {
+        if self.reported.elapsed() >= REPORT_INTERVAL || self.max_rate().is_some() {
             let rows_per_second = (self.rows as f64 / self.began.elapsed().as_secs_f64()) as u64;
             let loaded = Loaded { rows: self.rows, rows_per_second, closing: false };
             // It is only for people to watch.
             let _ = self.migrations.submit(Command::Load(self.hold.id, loaded)).await;
             self.reported = Instant::now();
         }
+    }
+
+    fn max_rate(&self) -> Option<NonZeroU32> {
+        self.migrations.0.stream.head().state.settings.max_backfill_rate
+    }
+
+    /// Keeps to the cluster's greatest rate, after so many `rows`.
+    pub async fn pace(&mut self, rows: usize) {
         // An operator may lift the limit meanwhile.
-        while let Some(rate) = rate()
+        while let Some(rate) = self.max_rate()
             && let due = self.paced + Duration::from_secs(rows as u64) / rate.get()
             && due > Instant::now()
         {
@@ -312,8 +321,7 @@ async fn declare(
 ) -> Result<Option<Hold>> {
     let mut contention = Contention::default();
     for _ in 0..MAX_ATTEMPTS {
-        let _turn = migrations.take_turn(&contention, guard).await?;
-        let mut race = Race::new(&mut contention, guard);
+        let race = Race::in_turn(migrations, &mut contention, guard).await?;
         let step = migrations.latest().await?;
         let (base, (objects, migration)) = (step.state.catalog.version(), each_try(&step)?);
         let id: Option<MigrationId> = migration.as_ref().map(|it| it.id(base));

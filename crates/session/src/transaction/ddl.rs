@@ -3,12 +3,14 @@
 //! At first it locks out only other DDL, so reads, writes and backfills go on, and its exclusive locks are taken at
 //! the commit. But once the transaction has touched the rows of a table that it changes, any other write would
 //! defeat it. So it then takes them at once, as it does for a table that one of its writes scans.
+//! At `READ COMMITTED` nothing validates what it has read there, so it cannot commit if those locks have lapsed.
 
 use std::sync::Arc;
 
 use weir_expr::Context;
 use weir_jobs::{Filled, Filling};
 use weir_plan::{LockMode, ObjectId, Relations};
+use weir_sql::Isolation;
 use weir_txn::commit::Committing;
 use weir_txn::follow::concurrent_change;
 use weir_txn::outcome::Outcome;
@@ -21,10 +23,12 @@ use super::expired;
 use crate::{Input, Session};
 
 /// The locks that `draft` needs before its commit, if its transaction uses `used`.
-fn early_locks(draft: &Draft, used: &Relations) -> Relations {
+fn early_locks(draft: &Draft, used: &Relations, isolation: Isolation) -> Relations {
     let mut wanted = draft.locks_to_publish();
-    // The few keys that a foreign key looks up are unlikely to change.
-    let used = Relations::from_iter(used.iter().filter(|(_, mode)| *mode != LockMode::RowShare));
+    // The few keys that a foreign key looks up are unlikely to change, so it is enough if they are validated. A row lock
+    // would not do, since others do not know of the transaction's new keys.
+    let is_validated = |mode| mode == LockMode::RowShare && isolation != Isolation::ReadCommitted;
+    let used = Relations::from_iter(used.iter().filter(|&(_, mode)| !is_validated(mode)));
     let is_touched = |id: &ObjectId| matches!(id, ObjectId::Table(_)) && used.names(*id);
     let touched = Vec::from_iter(wanted.ids().filter(is_touched));
     if touched.is_empty() {
@@ -126,7 +130,7 @@ impl Session {
     async fn secure_draft(&mut self, draft: &Draft, first: &Relations) -> Result<bool> {
         let staged = draft.locks_to_stage();
         let mut has_waited = self.retake_lost_locks(&staged).await?;
-        let mut strong = early_locks(draft, &self.data().workspace.relations());
+        let mut strong = early_locks(draft, &self.data().workspace.relations(), self.isolation());
         strong.extend(staged.strong().iter().chain(first.iter()));
         // No migration will check again what has been checked of a table that is then replaced.
         let is_replaced = |table| draft.fill().is_some() && draft.catalog().table(table).is_none();
@@ -142,7 +146,9 @@ impl Session {
 
     /// Takes the locks that the transaction's DDL needs before a statement that uses `used`. Says whether there were any.
     pub(super) async fn lock_for_draft(&mut self, used: &Relations) -> Result<bool> {
-        let wanted = early_locks(self.data().draft.as_ref().expect("it has a draft"), used);
+        let isolation = self.isolation();
+        let wanted =
+            early_locks(self.data().draft.as_ref().expect("it has a draft"), used, isolation);
         self.lock_for_migration(&wanted).await
     }
 
@@ -161,6 +167,7 @@ impl Session {
         if drains && !self.relation_locks.strong().covers(wanted) {
             self.locks.contention.release();
         }
+        self.relation_locks.rely_on_locks(self.is_read_committed());
         let locks = &mut self.relation_locks;
         let outcome = self.worker.migrations().make_way((draft, wanted), locks, &self.guard).await;
         outcome.map_err(|error| self.migration_lost(wanted, error))

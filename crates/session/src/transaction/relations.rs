@@ -91,6 +91,7 @@ impl Session {
 
     /// Says whether others may have changed the relations' rows while it took the locks.
     async fn lock_relations(&mut self, binding: &Binding) -> Result<bool> {
+        self.relation_locks.check_held()?;
         let (mut weak, strong) = (binding.relations.weak(), binding.relations.strong());
         let data = self.transaction.as_ref().and_then(|open| open.data.as_ref());
         // What it has read as a batch is not locked yet.
@@ -112,12 +113,12 @@ impl Session {
             Box::pin(self.wait_to_share(&weak)).await?;
             is_due = true;
         }
-        if !self.relation_locks.strong().covers(&strong) {
+        if !strong.is_empty() {
+            is_due |= !self.relation_locks.strong().covers(&strong);
             let patience = if nowait { Patience::NoWait } else { Patience::Unlimited };
             let _waiting = self.guard.activity.waiting(LockWait::Relation);
             let locked = self.relation_locks.lock(&strong, true, patience);
             Box::pin(self.guard.wait(Instant::now(), locked)).await?;
-            is_due = true;
         }
         Ok(is_due)
     }

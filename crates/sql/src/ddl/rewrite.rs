@@ -170,9 +170,6 @@ fn changed<'a, T: Clone + PartialEq + 'a>(
 /// The constraints on and to the successor of `old` that were there `before`, and whose columns keep their values.
 fn inherited(fill: &Fill, old: TableId, (before, after): (&Catalog, &Catalog)) -> Vec<Constraint> {
     let earlier = |table: TableId| if table == fill.table { old } else { table };
-    let are_kept = |table: TableId, columns: &[usize]| {
-        table != fill.table || columns.iter().all(|&it| fill.row[it] == Expr::Column(it))
-    };
     let referent = |key: &ForeignKey, catalog: &Catalog| {
         let index = catalog.index(key.references).expect("a foreign key has a referent");
         (index.table, index.columns.clone())
@@ -192,12 +189,15 @@ fn inherited(fill: &Fill, old: TableId, (before, after): (&Catalog, &Catalog)) -
                         && referent(it, before) == (earlier(parent), columns.clone())
                 };
                 [id, parent].contains(&fill.table)
-                    && are_kept(parent, &columns)
-                    && table.foreign_keys.iter().any(|it| !it.not_valid && is_same(it))
+                    && fill.keeps(parent, &columns)
+                    && table
+                        .foreign_keys
+                        .iter()
+                        .any(|it| !it.not_valid && !it.has_skipped && is_same(it))
             }
             Constraint::NotNull(..) | Constraint::Unique(_) => false,
         };
-        held && are_kept(id, &constraint.columns())
+        held && fill.keeps(id, &constraint.columns())
     };
     after.tables().flat_map(|table| Constraint::of(table, after)).filter(is_inherited).collect()
 }

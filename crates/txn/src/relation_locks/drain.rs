@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use weir_cluster::{Command, CommitRequest, LockRequest, WorkerId};
+use weir_cluster::{Command, CommitRequest, CommitRequestId, LockRequest, StrongLocks, WorkerId};
 use weir_log::{Refusal, Step};
 use weir_net::CallError;
 use weir_plan::{LockMode, Relations};
@@ -40,7 +40,7 @@ pub enum Patience {
 impl RelationLocks {
     /// Takes the strong locks `wanted`, which a client has asked for if they are `explicit`. Safe to cancel.
     ///
-    /// To break a deadlock, a migration may give up its locks for a moment. Its reads must be validated afterwards.
+    /// To break a deadlock, locks that are not firm may be given up for a moment. Its reads must be validated afterwards.
     pub async fn lock(
         &mut self,
         wanted: &Relations,
@@ -49,7 +49,7 @@ impl RelationLocks {
     ) -> Result<()> {
         assert!(wanted.weak().is_empty(), "weak locks are shared");
         self.check_held()?;
-        let is_explicit = is_explicit || self.strong.is_explicit;
+        let is_firm = is_explicit || self.relies_on_locks && is_exclusive(wanted);
         if !self.strong.relations.covers(wanted) {
             let gateway = self.gateway.clone();
             let table = gateway.lock_table();
@@ -57,12 +57,13 @@ impl RelationLocks {
             self.is_listed = true;
             let _waiting = table.wait(self.id, Awaited::Strong);
             let (wanted, silent_since) = (wanted.clone(), BTreeMap::new());
-            let mut drain = Drain { locks: self, wanted, is_explicit, patience, silent_since };
+            let mut drain =
+                Drain { locks: self, wanted, is_explicit, is_firm, patience, silent_since };
             let granted = Box::pin(drain.run()).await.map_err(harmless)?;
             table.set_strong(self.id, &granted);
             self.strong.relations = granted;
         }
-        self.strong.is_explicit = is_explicit;
+        self.strong.is_firm |= is_firm;
         Ok(())
     }
 
@@ -74,6 +75,7 @@ impl RelationLocks {
             locks: self,
             wanted,
             is_explicit: false,
+            is_firm: false,
             patience: Patience::Unlimited,
             silent_since,
         };
@@ -91,11 +93,28 @@ impl RelationLocks {
     }
 }
 
+/// The requests that came before that of `id`, and are waiting for locks in the way of `wanted`.
+pub(super) fn ahead_in_line<'a>(
+    id: CommitRequestId,
+    wanted: &'a Relations,
+    locks: &'a StrongLocks,
+) -> impl Iterator<Item = &'a LockRequest> {
+    let earlier = locks.all().iter().take_while(move |request| request.owner != id);
+    earlier.filter(|request| wanted.conflicts_with(&request.wanted))
+}
+
+/// Whether `locks` keep out readers or writers.
+fn is_exclusive(locks: &Relations) -> bool {
+    locks.iter().any(|(_, mode)| mode > LockMode::ShareUpdateExclusive)
+}
+
 /// One wait for strong locks.
 struct Drain<'a> {
     locks: &'a mut RelationLocks,
     wanted: Relations,
     is_explicit: bool,
+    /// Whether they will be firm once they are granted.
+    is_firm: bool,
     patience: Patience,
     /// When each worker that did not reply to its last call was first called in vain.
     silent_since: BTreeMap<WorkerId, Instant>,
@@ -128,7 +147,7 @@ impl Drain<'_> {
                 let Some(closed) = self.post(&round).await? else { return Ok(Some(round)) };
                 let mut busy = Vec::new();
                 // The weakest has only an open `COPY` to wait for, and only if it is for DDL.
-                if self.is_exclusive() || !self.is_explicit {
+                if is_exclusive(&self.wanted) || !self.is_explicit {
                     let head = self.locks.gateway.stream().head();
                     let workers = Vec::from_iter(head.state.placement.workers.keys().copied());
                     let times = match self.patience {
@@ -161,12 +180,11 @@ impl Drain<'_> {
     /// Waits until no other transaction's strong locks are in the way.
     async fn queue(&mut self) -> Result<()> {
         let (id, wanted) = (self.locks.id, self.wanted.clone());
-        // Nobody can be waiting for one that holds nothing, so it can safely let earlier requests go first.
+        // One that holds nothing lets earlier requests go first.
         let is_in_line = self.locks.is_empty() && self.locks.publishes.is_none();
         let is_free = |step: &Step| {
             let locks = &step.state.locks;
-            let mut earlier = locks.all().iter().take_while(|request| request.owner != id);
-            let is_behind = is_in_line && earlier.any(|it| wanted.conflicts_with(&it.wanted));
+            let is_behind = is_in_line && ahead_in_line(id, &wanted, locks).next().is_some();
             !is_behind && !locks.others(id).any(|request| request.excludes(&wanted))
         };
         if is_free(&self.locks.gateway.stream().head()) {
@@ -182,7 +200,7 @@ impl Drain<'_> {
     /// Has a migration ask anew for the locks that it holds, which lets through those who wait for them.
     /// Says whether there were any that it could give up.
     fn step_back(&mut self) -> bool {
-        let can_yield = !self.is_explicit && !self.locks.strong().is_empty();
+        let can_yield = !self.insists() && !self.locks.strong().is_empty();
         if can_yield {
             self.wanted = self.all();
             self.locks.keep_strong(&StrongHoldings::default());
@@ -190,9 +208,9 @@ impl Drain<'_> {
         can_yield
     }
 
-    /// Whether it keeps out readers or writers.
-    fn is_exclusive(&self) -> bool {
-        self.wanted.iter().any(|(_, mode)| mode > LockMode::ShareUpdateExclusive)
+    /// Whether it can leave a deadlock only by failing.
+    fn insists(&self) -> bool {
+        self.is_explicit || self.locks.strong.is_firm
     }
 
     fn all(&self) -> Relations {
@@ -211,7 +229,7 @@ impl Drain<'_> {
             held: self.locks.strong().clone(),
             wanted: self.wanted.clone(),
             is_draining: false,
-            is_explicit: self.is_explicit,
+            is_explicit: self.insists() || self.is_firm && *round == Round::Granted,
             publishes: *publishes,
         });
         let empty = CommitRequest::new(commit_request_id, stream.head().position);
@@ -268,7 +286,8 @@ impl Drain<'_> {
                 None => _ = self.silent_since.entry(worker).or_insert(asked),
             }
             busy.extend(
-                (!is_drained.unwrap_or(has_expired || !self.is_exclusive())).then_some(worker),
+                (!is_drained.unwrap_or(has_expired || !is_exclusive(&self.wanted)))
+                    .then_some(worker),
             );
         }
         busy

@@ -4,8 +4,11 @@
 //! own worker's [table], and costs no message. Migrations, `TRUNCATE` and `LOCK` take *strong* locks, which
 //! are in the log, and are granted once every worker has been [drained](drain) of the weak ones in their way.
 //!
-//! No answer rests on a lock. A commit names the relations that it used, and the leader refuses it if one
-//! has changed. Locks only make that refusal rare: it takes a worker that is silent for a whole [`LEASE`].
+//! No answer rests on a weak lock. A commit names the relations that it used, and the leader refuses it if one has
+//! changed, or is under another's strong lock. That takes a worker that is silent for a whole [`LEASE`].
+//!
+//! A strong lock is *firm* if something rests on it: its client asked for it, or it stands in for reads that are not
+//! validated. A firm lock is never given up to break a deadlock, and a transaction that has lost one cannot commit.
 
 mod deadlock;
 mod drain;
@@ -47,6 +50,8 @@ pub struct RelationLocks {
     is_listed: bool,
     weak: Relations,
     strong: StrongHoldings,
+    /// See [`rely_on_locks`](Self::rely_on_locks).
+    relies_on_locks: bool,
     /// The running migration that it is about to publish.
     publishes: Option<MigrationId>,
     /// The last transaction that held locks.
@@ -57,8 +62,8 @@ pub struct RelationLocks {
 #[derive(Clone, Default)]
 struct StrongHoldings {
     relations: Relations,
-    /// Whether its client has asked for any of them.
-    is_explicit: bool,
+    /// Whether any of them is firm.
+    is_firm: bool,
 }
 
 /// The locks that a transaction had at a savepoint.
@@ -80,13 +85,21 @@ impl RelationLocks {
             is_listed: false,
             weak,
             strong,
+            relies_on_locks: false,
             publishes,
             previous,
         }
     }
 
-    /// Hands the locks over, and leaves none.
+    /// Says whether its statements' reads go unvalidated, as at `READ COMMITTED`. The locks by which it keeps out
+    /// writers are then firm.
+    pub fn rely_on_locks(&mut self, relies: bool) {
+        self.relies_on_locks = relies;
+    }
+
+    /// Hands the locks over for the commit, and leaves none. No statement will rely on those that the commit adds.
     pub fn take(&mut self) -> RelationLocks {
+        self.relies_on_locks = false;
         std::mem::replace(self, RelationLocks::new(&self.gateway, self.pid))
     }
 
@@ -157,12 +170,13 @@ impl RelationLocks {
     ) -> Result<T> {
         let head = self.gateway.stream().head().position;
         let _visit = (!self.is_listed).then(|| self.table().visit((self.id, self.pid), head));
+        let is_for_migration = matches!(awaited, Awaited::Migration(_));
         let _waiting = self.table().wait(self.id, awaited);
         self.gateway.metrics().relation_lock_waits.inc();
         tokio::select! {
             biased;
             result = work => result,
-            error = Box::pin(deadlock::until_victim(&self.gateway, self.id)) => Err(error),
+            error = Box::pin(deadlock::until_victim(&self.gateway, self.id, is_for_migration)) => Err(error),
         }
     }
 
@@ -177,12 +191,12 @@ impl RelationLocks {
     }
 
     /// Takes note if the cluster has taken its strong locks away, as it does when their worker is down.
-    /// That fails a transaction whose client had asked for them.
+    /// That fails the transaction if they were firm.
     pub fn check_held(&mut self) -> Result<()> {
         if self.strong.relations.is_empty() || self.has_request() {
             return Ok(());
         }
-        if self.strong.is_explicit {
+        if self.strong.is_firm {
             let message = "the transaction lost its locks while its worker was down";
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
         }
@@ -218,7 +232,7 @@ impl RelationLocks {
         if kept != self.strong.relations {
             self.table().set_strong(self.id, &kept);
         }
-        self.strong = StrongHoldings { relations: kept, is_explicit: savepoint.is_explicit };
+        self.strong = StrongHoldings { relations: kept, is_firm: savepoint.is_firm };
     }
 
     /// Keeps only a reader's lock on each of its relations. The transaction must have written no rows.

@@ -36,14 +36,15 @@ pub async fn list(gateway: &Gateway) -> Vec<RelationLock> {
 /// The pid of each session that waits for a lock, with that of one which it waits for.
 pub async fn waits(gateway: &Gateway) -> Vec<(i32, i32)> {
     // Weak locks alone make nobody wait.
-    if gateway.stream().head().state.locks.all().is_empty() {
+    let state = gateway.stream().head().state.clone();
+    if state.locks.all().is_empty() && state.migrations.is_empty() {
         return Vec::new();
     }
     let (holders, mut edges) = (holders(gateway, ListHolders::All).await, Vec::new());
-    let locks = gateway.stream().head().state.locks.clone();
+    let state = gateway.stream().head().state.clone();
     for waiter in holders.iter().filter(|holder| holder.awaited.is_some()) {
         let blockers =
-            holders.iter().filter(|it| it.id != waiter.id && waits_for(waiter, it, &locks));
+            holders.iter().filter(|it| it.id != waiter.id && waits_for(waiter, it, &state));
         edges.extend(blockers.map(|blocker| (waiter.pid, blocker.pid)));
     }
     edges

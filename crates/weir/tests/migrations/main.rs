@@ -1,6 +1,7 @@
 //! Schema changes on a cluster of real processes, under writes, races and crashes.
 
 mod commits;
+mod deadlocks;
 mod large_writes;
 mod locks;
 mod materializations;
@@ -8,6 +9,7 @@ mod narrow;
 mod order;
 mod places;
 mod queued_loads;
+mod read_committed;
 mod refresh;
 mod rewrites;
 mod stops;

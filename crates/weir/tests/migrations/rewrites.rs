@@ -302,3 +302,65 @@ fn a_rewrite_that_was_read_and_rolled_back_does_not_fail_its_transaction() -> Re
     assert_eq!(number(client, "SELECT count(DISTINCT n) FROM t WHERE b >= 0")?, 100);
     Ok(())
 }
+
+#[test]
+fn deferred_checks_outlast_a_rewrite_of_either_table() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    let schema =
+        "DROP TABLE IF EXISTS votes, stories; CREATE TABLE stories (id int PRIMARY KEY, n int);
+        CREATE TABLE votes (id int PRIMARY KEY, story int, n int);
+        ALTER TABLE votes ADD FOREIGN KEY (story) REFERENCES stories DEFERRABLE INITIALLY DEFERRED";
+    let (off, on) =
+        ("ALTER TABLE votes DISABLE TRIGGER ALL", "ALTER TABLE votes ENABLE TRIGGER ALL");
+    for key in ["", " NOT VALID", &format!("; {off}; {on}")] {
+        for (change, expected) in [
+            ("stories ALTER n TYPE text", "ok ok ok 23503"),
+            ("votes ALTER n TYPE text", "ok ok ok 23503"),
+            ("stories ALTER id TYPE bigint", "ok ok ok 23503"),
+            ("votes ALTER story TYPE int USING story + 1", "ok ok 23503 ok"),
+            ("stories ALTER n TYPE text; INSERT INTO stories VALUES (404)", "ok ok ok ok ok"),
+        ] {
+            client.batch_execute(&format!("{schema}{key}"))?;
+            let script =
+                format!("BEGIN; INSERT INTO votes VALUES (1, 404); ALTER TABLE {change}; COMMIT");
+            assert_eq!(
+                crate::transactions::codes(&mut client, &script),
+                expected,
+                "{key}: {change}"
+            );
+        }
+    }
+    client.batch_execute(&format!("{off}; INSERT INTO votes VALUES (2, 405); {on}"))?;
+    let twin = "ALTER TABLE votes ALTER n TYPE text, ADD FOREIGN KEY (story) REFERENCES stories";
+    assert_eq!(code(client.batch_execute(twin)), "23503");
+    Ok(())
+}
+
+#[test]
+fn one_large_update_does_not_lock_writers_out_early() -> Result<()> {
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    let cluster = Cluster::start(Options { memory: "2GiB".into(), ..options })?;
+    let (mut watcher, mut reader) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+    watcher.batch_execute("CREATE TABLE wide (id int PRIMARY KEY, n int, body text)")?;
+    watcher.batch_execute("INSERT INTO wide SELECT g, 0, '' FROM generate_series(1, 40000) g")?;
+    // It keeps a request for the lock in sight.
+    reader.batch_execute("BEGIN; SELECT FROM wide LIMIT 1")?;
+    let rewrite =
+        begin_copy(&mut watcher, connect(&cluster, 0)?, "ALTER TABLE wide ALTER n TYPE text")?;
+    watcher.batch_execute("UPDATE wide SET body = repeat('x', 20000) WHERE id > 39000")?;
+    watcher.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 2000")?;
+    let is_locking = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    let copied =
+        "SELECT max(rows_done) FROM weir_migrations WHERE phase = 'copying' HAVING count(*) > 0";
+    wait_for("half of the copy", || {
+        let (requests, rows) = (number(&mut watcher, is_locking)?, number(&mut watcher, copied)?);
+        assert!(requests == 0 || rows == 40_000, "it wants its lock after {rows} rows");
+        ensure!(rows >= 20_000, "it has {rows} rows");
+        Ok(())
+    })?;
+    reader.batch_execute("COMMIT")?;
+    assert_eq!(end_copy(&mut watcher, rewrite)?, "ok");
+    assert_eq!(number(&mut watcher, "SELECT sum(length(body)) FROM wide")?, 20_000_000);
+    Ok(())
+}
