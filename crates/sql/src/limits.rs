@@ -76,9 +76,7 @@ impl Budget {
 
     /// Pays for an expression that was not written out in the statement, with the memory of its constants.
     pub fn charge_made(&self, expr: &Expr) -> Result<()> {
-        let mut bytes = 0;
-        expr.visit(&mut |node| bytes += node.as_literal().map_or(0, |value| value.heap_size()));
-        self.charge(size(expr) + bytes / NODE_BYTES)
+        self.charge(weight(expr))
     }
 
     /// A copy that is sure to have the same value as `expr`.
@@ -88,6 +86,16 @@ impl Budget {
         }
         self.charge(size(expr))?;
         Ok(expr.clone())
+    }
+
+    /// `formula`, with a [copy](Self::repeat_expr) of `value` for each mention of a column. All are paid for before any is made.
+    pub fn applied(&mut self, formula: &Expr, value: &Expr) -> Result<Expr> {
+        let value = self.repeat_expr(value)?;
+        let mut mentions = 0_usize;
+        formula.visit(&mut |node| mentions += usize::from(node.as_column().is_some()));
+        self.charge_made(formula)?;
+        self.charge(mentions.saturating_mul(weight(&value)))?;
+        Ok(formula.replace_columns(|_| value.clone()))
     }
 
     /// A copy that is sure to have the same rows as `plan`.
@@ -153,6 +161,13 @@ pub(crate) fn size(expr: &Expr) -> usize {
     let mut nodes = 0;
     expr.visit(&mut |_| nodes += 1);
     nodes
+}
+
+/// Likewise, with the memory of its constants counted as more nodes.
+fn weight(expr: &Expr) -> usize {
+    let mut bytes = 0;
+    expr.visit(&mut |node| bytes += node.as_literal().map_or(0, |value| value.heap_size()));
+    size(expr) + bytes / NODE_BYTES
 }
 
 pub(crate) fn too_complex() -> Error {

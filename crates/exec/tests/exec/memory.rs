@@ -111,3 +111,20 @@ fn pages_are_counted_while_their_query_waits_for_its_turn() {
     assert_eq!(block_on(batches.try_concat()).unwrap().len(), 2000);
     assert!(watched.checks.load(Relaxed) > 0);
 }
+
+#[test]
+fn an_operand_that_each_level_repeats_is_paid_for_before_it_outgrows_the_memory() {
+    let check = Vec::from_iter((0..50).map(|nth| format!("VALUE <> '{nth}'"))).join(" AND ");
+    let Database { snapshot, .. } = Database::after(&format!(
+        "CREATE TABLE t (v text, day date, at timestamp); CREATE DOMAIN d AS text CHECK ({check})"
+    ));
+    let casts = format!("v{}", "::d::text".repeat(12));
+    let calls = format!("{}day{}", "nullif(".repeat(21), ", at)".repeat(21));
+    for value in [casts, calls] {
+        let used = allocation_counter::measure(|| {
+            let error = bind(&format!("SELECT {value} FROM t"), snapshot.catalog()).err();
+            assert_eq!(error.map(|it| it.code), Some(weir_types::SqlState::STATEMENT_TOO_COMPLEX));
+        });
+        assert!(used.bytes_max < 128 << 20, "{value} took {} bytes", used.bytes_max);
+    }
+}

@@ -151,7 +151,7 @@ impl Binder<'_> {
         }
         self.of_session(|binder| match binder.session_function(name, &args)? {
             Some(value) => Ok(value),
-            None => binder.resolver.function(name, args),
+            None => binder.resolved_call(name, args),
         })
     }
 

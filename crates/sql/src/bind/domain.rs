@@ -47,8 +47,7 @@ impl<'a> Binder<'a> {
         self.collation.set(self.collation.get().max(collation));
         let mut branches = Vec::new();
         for check in domain.checks_of(0) {
-            let is_broken = !check.expr.substitute(&[self.budget.repeat_expr(&value)?]);
-            self.budget.charge_made(&is_broken)?;
+            let is_broken = !self.budget.applied(&check.expr, &value)?;
             branches.extend(check.domain_violation().map(|error| (is_broken, Expr::Fail(error))));
         }
         let mut checked = match branches.is_empty() {

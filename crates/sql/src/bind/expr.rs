@@ -156,7 +156,14 @@ impl Binder<'_> {
 
     fn function(&mut self, name: &str, args: &[Node]) -> Result<Typed> {
         let args = self.exprs(args)?;
-        self.resolver.function(name, args)
+        self.resolved_call(name, args)
+    }
+
+    /// A call of a built-in function. The resolver writes a few of those out with an operand repeated, which is paid for.
+    pub(super) fn resolved_call(&mut self, name: &str, args: Vec<Typed>) -> Result<Typed> {
+        let given: usize = args.iter().map(|(arg, _)| limits::size(arg)).sum();
+        let call = self.resolver.function(name, args)?;
+        self.budget.charge(limits::size(&call.0).saturating_sub(given + 1)).map(|()| call)
     }
 
     fn column_reference(&mut self, reference: &ColumnRef) -> Result<Typed> {

@@ -38,7 +38,7 @@ impl Binder<'_> {
             }
             AexprNullif => {
                 let operands = vec![self.expr(left)?, self.expr(right)?];
-                return self.resolver.function("nullif", operands);
+                return self.resolved_call("nullif", operands);
             }
             kind @ (AexprOpAny | AexprOpAll) => {
                 let (value, array) = (self.expr(left)?, self.expr(right)?);
