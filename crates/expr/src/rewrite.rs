@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_types::{Value, fuel};
+use weir_types::{Type, Value, fuel};
 
 use crate::eval::NODE_FUEL;
 use crate::function::Slot;
@@ -253,6 +253,19 @@ impl Expr {
     pub fn can_fail(&self) -> bool {
         self.contains(&|expr| {
             matches!(expr, Self::Fail(_) | Self::NextValue(_) | Self::Cast(..) | Self::Call(..))
+        })
+    }
+
+    /// Whether no value makes it fail, given the resources. Unlike [`can_fail`](Self::can_fail), this knows the
+    /// functions that indexes most often have.
+    pub fn takes_any_value(&self) -> bool {
+        !self.contains(&|expr| match expr {
+            Self::Call(function, _) => match function.name() {
+                "lower" | "upper" | "md5" => false,
+                "->" | "->>" => *function.signature().param(0) != Slot::Exactly(Type::Jsonb),
+                _ => true,
+            },
+            _ => matches!(expr, Self::Fail(_) | Self::NextValue(_) | Self::Cast(..)),
         })
     }
 

@@ -112,10 +112,11 @@ impl Table {
         columns.filter_map(|(number, column)| Some((number, &column.generated.as_ref()?.expr)))
     }
 
-    /// The hidden column that holds `expr` for an index.
-    pub fn column_holding(&self, expr: &Expr) -> Option<usize> {
-        let holds = |&(number, held): &(usize, &Expr)| self.columns[number].hidden && held == expr;
-        self.generated_columns().find(holds).map(|(number, _)| number)
+    /// The hidden columns that hold `expr` for indexes.
+    pub fn columns_holding(&self, expr: &Expr) -> impl Iterator<Item = usize> {
+        let holds =
+            move |&(number, held): &(usize, &Expr)| self.columns[number].hidden && held == expr;
+        self.generated_columns().filter(holds).map(|(number, _)| number)
     }
 
     /// PostgreSQL's number for a column. Hidden columns are not counted, and have zero.

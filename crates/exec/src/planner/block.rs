@@ -103,7 +103,7 @@ impl<'p> Block<'p> {
         }
         block.order = order
             .iter()
-            .map(|&key| (block.with_held(outputs[key.column].clone(), None, catalog), key))
+            .map(|&key| (block.key_with_held(outputs[key.column].clone(), catalog), key))
             .collect();
         block.outputs = outputs;
         block.settle();

@@ -9,8 +9,8 @@ use weir_types::{Result, Row, Value, fuel};
 
 use super::writer::Writer;
 
-/// The class of the errors that are about a value, and not about the resources to compute it.
-const DATA_EXCEPTION: &str = "22";
+/// The classes of the errors that are about a value or its domain, and not about the resources to compute it.
+const ERRORS_OF_VALUES: [&str; 2] = ["22", "23"];
 
 impl Writer<'_> {
     /// Completes the row of `table` that begins at column `start` of each of `rows`.
@@ -43,7 +43,7 @@ impl Writer<'_> {
                 values[start + column] = match expr.eval(row, &scope.context()) {
                     // A partial index may have an expression that fails for the rows which it leaves out.
                     Err(error)
-                        if error.code.as_str().starts_with(DATA_EXCEPTION)
+                        if ERRORS_OF_VALUES.contains(&&error.code.as_str()[..2])
                             && !is_needed(column, row) =>
                     {
                         Value::Null

@@ -11,7 +11,7 @@ use weir_expr::Expr;
 use weir_plan::{
     Column, ConflictAction, Identity, Insert, OnConflict, Plan, Privilege, Returning, Table,
 };
-use weir_types::{Error, IndexId, Result, SqlState, Type};
+use weir_types::{Error, HashSet, IndexId, Result, SqlState, Type};
 
 use super::scope::{Field, Relation, Scope};
 use super::update::{check_draws, read_draws_with};
@@ -318,7 +318,7 @@ impl Binder<'_> {
         let given = Vec::from_iter(given.iter().flat_map(|(predicate, _)| predicate.conjuncts()));
         let is_implied =
             |predicate: &Expr| predicate.conjuncts().iter().all(|test| given.contains(test));
-        let mut wanted = std::collections::BTreeSet::new();
+        let mut wanted = HashSet::default();
         for element in &infer.index_elems {
             let element = cast!(element, IndexElem);
             let plain = element.collation.is_empty() && element.opclass.is_empty();
@@ -331,17 +331,20 @@ impl Binder<'_> {
             if let Some(node) = element.expr.as_deref() {
                 self.resolver.used_zone = true;
                 let text = Text::New(node, &self.resolver.zone, &self.viewpoint.path);
-                let expr = super::computed::indexed(text, table, self.catalog)?.0.expr;
-                wanted.insert(expr.as_column().or(table.column_holding(&expr)));
+                wanted.insert(super::computed::indexed(text, table, self.catalog)?.0.expr);
                 continue;
             }
             let Some(column) = table.column_named(&element.name) else {
                 bail!(UNDEFINED_COLUMN, "column \"{}\" does not exist", element.name);
             };
-            wanted.insert(Some(column));
+            wanted.insert(Expr::Column(column));
         }
+        let element = |&number: &usize| match &table.columns[number] {
+            Column { hidden: true, generated: Some(held), .. } => held.expr.clone(),
+            _ => Expr::Column(number),
+        };
         let matching = unique.filter(|index| {
-            wanted == index.columns.iter().copied().map(Some).collect()
+            wanted == index.columns.iter().map(element).collect()
                 && index.predicate().is_none_or(is_implied)
         });
         let arbiters: Vec<IndexId> = matching.map(|index| index.id).collect();

@@ -77,16 +77,28 @@ impl Editor {
         Ok(())
     }
 
-    /// The column that holds an expression of an index, which is added if need be.
+    /// The column that holds an expression of an index with this `predicate`, which is added if need be.
+    ///
+    /// An expression may fail for the rows that an index leaves out, and is NULL there. So only indexes of the same rows
+    /// share a column. Filling a new one is what tests the rows of a new index.
     pub(super) fn column_for(
         &mut self,
         id: TableId,
         (held, ty): (Generated, Type),
+        predicate: Option<&Expr>,
     ) -> Result<usize> {
-        match held.expr.as_column().or(self.table(id).column_holding(&held.expr)) {
-            Some(number) => Ok(number),
-            None => self.add_hidden(id, Column { generated: Some(held), ..Column::hidden(ty) }),
-        }
+        let has_same_rows = |&column: &usize| {
+            let indexes = self.catalog.indexes_of(id).iter();
+            let mut users = indexes.filter(|it| !it.implicit && it.reads(column));
+            held.expr.takes_any_value() || users.all(|it| it.predicate() == predicate)
+        };
+        let shared = self.table(id).columns_holding(&held.expr).find(has_same_rows);
+        held.expr.as_column().or(shared).map_or_else(|| self.add_holder(id, held, ty), Ok)
+    }
+
+    /// Adds a column that holds an expression of an index, and gives its number.
+    pub(super) fn add_holder(&mut self, id: TableId, held: Generated, ty: Type) -> Result<usize> {
+        self.add_hidden(id, Column { generated: Some(held), ..Column::hidden(ty) })
     }
 
     /// Types again what is computed from or for a column whose type has changed.

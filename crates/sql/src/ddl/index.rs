@@ -42,14 +42,15 @@ impl Editor {
         match relation {
             Object::Table(table) => {
                 let included = numbers(&included, |name| table.column_named(name))?;
-                let keys = elements.iter().map(|it| self.indexed_column(&table, it));
-                let keys: Vec<usize> = keys.collect::<Result<_>>()?;
-                let table = self.table(table.id);
                 let predicate = create.where_clause.as_deref();
                 let predicate = predicate.map(|node| {
                     bind::predicate(Text::New(node, &self.zone, &self.path), &table, &self.catalog)
                 });
                 let predicate = predicate.transpose()?;
+                let condition = predicate.as_ref().map(|(condition, _)| condition);
+                let keys = elements.iter().map(|it| self.indexed_column(&table, it, condition));
+                let keys: Vec<usize> = keys.collect::<Result<_>>()?;
+                let table = self.table(table.id);
                 let typed = keys.iter().map(|&it| (it, &table.columns[it].ty));
                 let clauses = clauses(create, included, typed, &self.viewpoint())?;
                 let mut seen = BTreeSet::new();
@@ -68,13 +69,18 @@ impl Editor {
     }
 
     /// The column of `table` that an element of an index names, or that holds its expression.
-    fn indexed_column(&mut self, table: &Table, element: &IndexElem) -> Result<usize> {
+    fn indexed_column(
+        &mut self,
+        table: &Table,
+        element: &IndexElem,
+        predicate: Option<&Expr>,
+    ) -> Result<usize> {
         let Some(expr) = element.expr.as_deref() else {
             return Ok(numbers(&[&element.name], |name| table.column_named(name))?[0]);
         };
         let held =
             computed::indexed(Text::New(expr, &self.zone, &self.path), table, &self.catalog)?;
-        self.column_for(table.id, held)
+        self.column_for(table.id, held, predicate)
     }
 
     fn index_table(

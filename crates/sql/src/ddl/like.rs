@@ -122,7 +122,7 @@ impl Editor {
         let (model, id) = (self.table(likeness.model), likeness.table);
         for (number, column) in model.columns.iter().enumerate().filter(|(_, it)| it.hidden) {
             if let Some(held) = &column.generated {
-                let place = self.column_for(id, (likeness.generated(held), column.ty.clone()))?;
+                let place = self.add_holder(id, likeness.generated(held), column.ty.clone())?;
                 likeness.places.insert(number, place);
             }
         }
