@@ -227,8 +227,8 @@ fn describe_join(join: &Join, named: impl Fn(&str, usize) -> String) -> String {
     let keys = |arguments: &[Expr]| clause("of", arguments.iter().map(|it| of(it, 0)));
     let method = match &join.method {
         Method::Probe(arguments) => format!("by lookups{}", keys(arguments)),
-        Method::Merge(arguments, order) => {
-            let order = clause("in order", order.iter().map(|key| named(&sort_key(key), 1)));
+        Method::Merge(arguments, lists) => {
+            let order = clause("in order", lists.order.iter().map(|key| named(&sort_key(key), 1)));
             format!("by merging lists{}{order}", keys(arguments))
         }
         Method::Hash(keys, seek) => {

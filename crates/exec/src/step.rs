@@ -175,10 +175,19 @@ pub(crate) enum Method {
     /// Runs the right side for each left row in turn, with these values of that row as parameters. The
     /// left side's order is kept.
     Probe(Vec<Expr>),
-    /// Likewise for all left rows at once, and merges the results, each of which is in this order.
-    Merge(Vec<Expr>, Vec<SortKey>),
+    /// Likewise for all left rows at once, and merges the results.
+    Merge(Vec<Expr>, Lists),
     /// Runs the right side once, and holds its rows by their keys. The left side's order is kept.
     Hash(Vec<HashKey>, Option<Box<Seek>>),
+}
+
+/// The results that a join merges.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Lists {
+    /// Each is in this order.
+    pub order: Vec<SortKey>,
+    /// Whether they are [of a scan](Step::as_list) whose rows are in that order even before they are tested.
+    pub are_ordered_untested: bool,
 }
 
 /// One more part of a hash join's key, which is not matched by equality. It only spares trying pairs that
@@ -220,7 +229,7 @@ pub(crate) struct Grouping {
     pub group: Vec<usize>,
     pub aggregates: Vec<Aggregate>,
     /// The group columns by which the input is ordered. Groups are given out whenever those change.
-    pub sorted_by: Vec<usize>,
+    pub sorted_by: Vec<SortKey>,
     /// Whether the input is a [`Pushdown`] that is to send partial groups.
     pub is_partial: bool,
     /// Whether it has no aggregates, and may give each group as soon as it meets it.
@@ -400,6 +409,20 @@ impl Step {
         });
         let lines = parts.flat_map(|part| part.start / CACHE_LINE..part.end.div_ceil(CACHE_LINE));
         lines.unique().map(|line| line * CACHE_LINE).take(MAX_PREFETCHED_PLAN_LINES).collect()
+    }
+
+    /// Its scan, its tests and its limit, if it only takes the first rows of a scan that pass some tests.
+    pub fn as_list(&self) -> Option<(&Scan, &[Expr], Option<&Limit>)> {
+        let (step, limit) = match self {
+            Step::Limit { input, limit } => (&**input, Some(&**limit)),
+            step => (step, None),
+        };
+        let (step, tests) = match step {
+            Step::Filter { input, tests } => (&**input, &tests[..]),
+            step => (step, &[][..]),
+        };
+        let Step::Scan(scan) = step else { return None };
+        Some((scan, tests, limit))
     }
 
     /// What it reads, if it reads an index.

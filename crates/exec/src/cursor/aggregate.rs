@@ -12,6 +12,7 @@ use weir_types::{Budget, Key, Lease, Result, Row, Value, fuel};
 
 use super::batch::Tuple;
 use super::groups::Groups;
+use super::order::{check_order, sort_key};
 use super::pushdown::{PushdownCursor, Sent};
 use super::{Batch, Cursor, Input, Next, Operands, Run, open};
 use crate::limits::{LEAST_GROUPS_SHARE, PASSED_ROW_FUEL, PULLED_ROWS};
@@ -167,8 +168,9 @@ impl<'a> Aggregation<'a> {
         for (key, known) in keys.into_iter().zip(numbers) {
             let row = input.get(0);
             if !sorted_by.is_empty() {
-                let key = row.key(sorted_by.iter().copied());
-                if self.sorted_key.take_if(|earlier| *earlier != key).is_some() {
+                let key = sort_key(sorted_by, row.columns(), usize::MAX);
+                if let Some(earlier) = self.sorted_key.take_if(|earlier| *earlier != key) {
+                    check_order(&earlier, &key)?;
                     self.given = Some(0);
                     break;
                 }

@@ -25,8 +25,8 @@ pub(super) fn open<'a>(join: &'a Join, params: &Row, run: &mut Run) -> BoxCursor
         Method::Probe(arguments) => {
             Box::new(Probe::new(join, left, Right::new(join, arguments, params), run))
         }
-        Method::Merge(arguments, order) => {
-            Box::new(MergeJoin::new(join, left, Right::new(join, arguments, params), order, run))
+        Method::Merge(arguments, lists) => {
+            Box::new(MergeJoin::new(join, left, Right::new(join, arguments, params), lists, run))
         }
         Method::Hash(keys, seek) => {
             Box::new(HashJoin::new(join, (keys, seek.as_deref()), left, params.clone(), run))
@@ -83,15 +83,11 @@ impl<'a> Right<'a> {
 
     /// The same, if it is a listing of a table that the transaction has not written to.
     pub fn listing(&self, run: &Run) -> Option<Listing<'a>> {
-        let (step, limit) = match self.step {
-            Step::Limit { input, limit } => (&**input, Some(self.count_of(limit)?)),
-            step => (step, None),
+        let (scan, tests, limit) = self.step.as_list()?;
+        let limit = match limit {
+            Some(limit) => Some(self.count_of(limit)?),
+            None => None,
         };
-        let (step, tests) = match step {
-            Step::Filter { input, tests } => (&**input, &tests[..]),
-            step => (step, &[][..]),
-        };
-        let Step::Scan(scan) = step else { return None };
         let is_stored = run.is_untouched(scan.access.table);
         (is_stored && self.has_plain_key(scan)).then_some(Listing { scan, tests, limit })
     }

@@ -5,7 +5,7 @@ use weir_plan::Numbering;
 use weir_types::{Error, Key, Result, Row, SqlState, Value, fuel};
 
 use super::batch::{Batch, Rows};
-use super::order::sort_key;
+use super::order::{Abbreviation, abbreviate, check_order, sort_key};
 use super::{Cursor, Input, Next, Run, row};
 use crate::limits::{PASSED_ROW_FUEL, PULLED_ROWS};
 use crate::step::Limit;
@@ -46,12 +46,22 @@ pub(super) struct Limiter<'a> {
     previous: Option<(Key, Key)>,
     /// Whether a row has come that is past the end of the only partition.
     is_past_end: bool,
+    /// The place in the order of the last row of that partition.
+    last: Abbreviation,
 }
 
 impl<'a> Limiter<'a> {
     pub fn new(input: Input<'a>, limit: &'a Limit, params: Row) -> Self {
-        let (edges, numbers, previous, is_past_end) = Default::default();
-        Limiter { input, limit, params, edges, numbers, previous, is_past_end }
+        let (edges, numbers, previous, is_past_end, last) = Default::default();
+        Limiter { input, limit, params, edges, numbers, previous, is_past_end, last }
+    }
+
+    /// Checks that `rows` of the only partition come in order.
+    fn check(&mut self, out: &Batch, rows: Rows) -> Result<()> {
+        (0..rows.count).try_for_each(|nth| {
+            let next = abbreviate(&self.limit.order, out.row(rows, nth).columns());
+            check_order(&std::mem::replace(&mut self.last, next), &next)
+        })
     }
 
     /// How much of the limit its partition has used.
@@ -118,7 +128,7 @@ impl<'a> Limiter<'a> {
 
 impl Cursor for Limiter<'_> {
     fn next(&mut self, run: &mut Run, out: &mut Batch, most: usize) -> Result<Next> {
-        let Limit { partition, with_ties, numbering, .. } = self.limit;
+        let Limit { partition, order, with_ties, numbering, .. } = self.limit;
         if self.edges.is_none() {
             let context = run.context(&self.params);
             self.edges = run.compute(|| {
@@ -142,6 +152,9 @@ impl Cursor for Limiter<'_> {
             };
             let mark = out.mark();
             let rows = row!(self.input.pull(run, out, wanted));
+            if partition.is_empty() && !order.is_empty() {
+                self.check(out, rows)?;
+            }
             let kept = match numbering {
                 None | Some(Numbering::RowNumber) if stops_at_end => self.count(out, rows, offset),
                 _ => self.rank(out, rows, (offset, end)),

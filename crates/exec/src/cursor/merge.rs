@@ -4,7 +4,7 @@ use weir_expr::SortKey;
 use weir_types::{PackedRow, Result, fuel};
 
 use super::batch::Datum;
-use super::order::{Abbreviation, abbreviate, compare, heapify, sink};
+use super::order::{Abbreviation, abbreviate, check_order, compare, heapify, sink};
 use super::scan::Reading;
 use super::{Batch, Cursor, Input, Next, Run, row};
 use crate::limits::PASSED_ROW_FUEL;
@@ -89,7 +89,10 @@ impl<'a> Merge<'a> {
         }
         if self.is_top_taken {
             match self.advance(self.heap[0].list, run, most)? {
-                Next::Row(front) => self.heap[0] = front,
+                Next::Row(front) => {
+                    check_order(&self.heap[0].key, &front.key)?;
+                    self.heap[0] = front;
+                }
                 Next::End => _ = self.heap.swap_remove(0),
                 Next::Pending => return Ok(Next::Pending),
             }

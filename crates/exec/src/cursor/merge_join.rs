@@ -10,7 +10,7 @@ use super::merge::{List, Merge};
 use super::scan::Reading;
 use super::{Batch, Cursor, Input, Next, Run, row};
 use crate::limits::{PASSED_ROW_FUEL, PULLED_ROWS};
-use crate::step::{Join, Scan};
+use crate::step::{Join, Lists, Scan};
 
 pub(super) struct MergeJoin<'a> {
     left: Input<'a>,
@@ -33,10 +33,11 @@ impl<'a> MergeJoin<'a> {
         join: &'a Join,
         left: Input<'a>,
         right: Right<'a>,
-        order: &'a [SortKey],
+        Lists { order, are_ordered_untested }: &'a Lists,
         run: &mut Run,
     ) -> Self {
-        let listing = right.listing(run);
+        // A row that will be dropped still holds back the rest of its list, so it too must be in order.
+        let listing = right.listing(run).filter(|_| *are_ordered_untested);
         let exprs = listing.map_or(&[][..], |listing| listing.tests);
         let (tests, residual) = (Tests::new(exprs, run), Tests::new(&join.residual, run));
         let (is_correlated, merge) = (right.is_read_by(exprs), Merge::new(order, None, 0));

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use weir_expr::SortKey;
-use weir_types::{Key, fuel};
+use weir_types::{Error, Key, Result, SqlState, fuel};
 
 use super::batch::Datum;
 
@@ -63,6 +63,18 @@ pub(super) fn abbreviate<'a>(order: &[SortKey], row: impl Fn(usize) -> Datum<'a>
         };
     }
     halves
+}
+
+/// Fails unless a row with the key `next` may follow one with the key `last`. Each cursor that relies on the order of
+/// its input checks this, so that a mistake of the planner gives an error and not wrong rows.
+#[inline]
+pub(super) fn check_order<K: Ord>(last: &K, next: &K) -> Result<()> {
+    if next < last { Err(out_of_order()) } else { Ok(()) }
+}
+
+#[cold]
+pub(super) fn out_of_order() -> Error {
+    Error::new(SqlState::INTERNAL_ERROR, "rows are not in the order that their plan relies on")
 }
 
 /// Makes a binary heap of `items`, with the first on top.

@@ -12,7 +12,7 @@ use weir_plan::Numbering;
 use weir_types::{HashMap, Key, Lease, Result, Row, fuel};
 
 use super::batch::{Batch, Mark, Tuple};
-use super::order::{Abbreviation, abbreviate, compare, heapify, sink, sort_key};
+use super::order::{Abbreviation, abbreviate, check_order, compare, heapify, sink, sort_key};
 use super::{Cursor, Input, Next, Run, open, prefetch_all};
 use crate::limits::{PASSED_ROW_FUEL, PULLED_ROWS, ROW_FUEL, SAMPLED_RUN_ROWS, SORTED_RUN_ROWS};
 use crate::step::{Limit, Sort};
@@ -262,8 +262,8 @@ impl<'a> Sorter<'a> {
     fn add(&mut self, run: &Run) -> Result<bool> {
         let (limit, row) = (&*self.limit, self.input.get(0));
         let key = sort_key(&limit.order[..self.sort.presorted], row.columns(), usize::MAX);
-        if self.presorted_key.take_if(|earlier| *earlier != key).is_some() {
-            return Ok(false);
+        if let Some(earlier) = self.presorted_key.take_if(|earlier| *earlier != key) {
+            return check_order(&earlier, &key).map(|()| false);
         }
         self.presorted_key = Some(key);
         if self.end.is_none() {

@@ -3,11 +3,12 @@
 //! An aggregate *slides*: it takes in the rows that enter its frame and retracts those that leave. So a partition
 //! costs in proportion to its rows, however wide the frames are.
 
-use weir_expr::{Accumulator, Aggregate, Context, Expr};
+use weir_expr::{Accumulator, Aggregate, Context, Expr, compare_rows};
 use weir_plan::{FrameEdge, Over, WindowCall};
 use weir_types::{Error, Lease, Result, Row, SqlState, Value, fuel};
 
 use super::frame::{Partition, Spans};
+use super::order::out_of_order;
 use super::{Batch, Cursor, Input, Next, Run, give};
 use crate::limits::ROW_FUEL;
 
@@ -60,6 +61,10 @@ impl<'a> Window<'a> {
     }
 
     fn hold(&mut self, row: Row, run: &Run) -> Result<()> {
+        let is_later = |last: &Row| compare_rows(&self.over.order, last, &row).is_gt();
+        if self.partition.rows.last().is_some_and(is_later) {
+            return Err(out_of_order());
+        }
         self.lease.get_or_insert_with(|| run.lease()).hold(std::slice::from_ref(&row))?;
         self.partition.push(row);
         Ok(())

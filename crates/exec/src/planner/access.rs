@@ -17,6 +17,7 @@ use super::estimate::{
     MERGED_ROW_COST, PART_OF_KEY_ROWS, Planned, RANGE_ROWS, TABLE_ROWS, Want, effort,
 };
 use super::facts::{Pin, as_bound, as_pin, bounds, edge_among_ties};
+use super::order::Sorted;
 use super::{Planner, can_send, sorted};
 use crate::limits::{
     FIRST_ROWS, MAX_HEAD_ROWS, MAX_ORDER_COLUMNS, PLANNED_OPERATOR_FUEL, SPARE_ROWS,
@@ -404,27 +405,15 @@ impl Request<'_> {
         !self.table.columns[column].not_null && bounds(self.tests, column).is_none()
     }
 
-    /// How many keys of the wanted order are met by rows sorted by `given`, and whether in reverse.
+    /// How many keys of the wanted order are met by rows sorted by `given` that have passed the tests, and whether in reverse.
     fn order_by(&self, given: &[SortKey]) -> (usize, bool) {
-        let mut given = given.iter().filter(|key| self.pin(key.column).is_none());
-        let (mut reverse, mut met) = (None, Vec::new());
-        for (at, wanted) in self.want.order.iter().enumerate() {
-            if self.pin(wanted.column).is_some() || met.contains(&wanted.column) {
-                continue;
-            }
-            // No two rows have the same sort key, so any keys that follow it are met too.
-            let Some(key) = given.next() else { break };
-            let is_reversed = *reverse.get_or_insert(key.descending != wanted.descending);
-            let nulls_agree = (key.nulls_first != is_reversed) == wanted.nulls_first;
-            if key.column != wanted.column
-                || (key.descending != is_reversed) != wanted.descending
-                || !nulls_agree && self.may_be_null(key.column)
-            {
-                return (if met.is_empty() { 0 } else { at }, is_reversed);
-            }
-            met.push(key.column);
-        }
-        (self.want.order.len(), reverse.unwrap_or(false))
+        let is_fixed = &|column| self.pin(column).is_some();
+        let may_be_null = &|column| self.may_be_null(column);
+        let [forward, backward] = [false, true].map(|is_reversed| {
+            Sorted { by: given, is_reversed, is_total: true, is_fixed, may_be_null }
+                .meets(&self.want.order)
+        });
+        (forward.max(backward), backward > forward)
     }
 
     /// The pinned columns, and then those of the order if it `is_ordered`, or else one with a range.

@@ -68,7 +68,7 @@ impl Planner<'_> {
             input: step,
             group: group.to_vec(),
             aggregates: aggregates.to_vec(),
-            sorted_by: wanted.order[..ordered].iter().map(|key| key.column).collect(),
+            sorted_by: wanted.order[..ordered].to_vec(),
         };
         let grouped = |step| Step::Aggregate(Box::new(grouping(step)));
         let planned = Planned {

@@ -21,6 +21,7 @@ mod join;
 mod materialize;
 mod narrow;
 mod needs;
+mod order;
 mod pages;
 mod pattern;
 mod prefix;

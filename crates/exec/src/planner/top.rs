@@ -8,6 +8,7 @@ use weir_types::{Result, Value};
 use super::estimate::{LIMITED_LIST_FACTOR, MOST, PAGE_ROWS, Planned, Want};
 use super::facts::{as_pin, bounds, carry, is_fixed, is_unique, listed_values, pins};
 use super::materialize::{is_all_materialized, place};
+use super::order::Sorted;
 use super::query::tables_of;
 use super::{Planner, sorted};
 use crate::step::{Limit, Method, Sort, Step};
@@ -279,18 +280,15 @@ impl Limit {
 
     /// How many keys of `wanted` the rows of one partition meet. Their numbers are in column `width`.
     fn meets(&self, wanted: &[SortKey], width: usize, varies: impl Fn(usize) -> bool) -> usize {
-        let mut met = 0;
-        for (at, key) in wanted.iter().enumerate() {
-            if key.column == width && !key.descending {
+        let is_fixed = &|column| column != width && !varies(column);
+        let rows = Sorted { is_fixed, ..Sorted::by(&self.order) };
+        match wanted.iter().position(|key| key.column == width) {
+            Some(at) if !wanted[at].descending && rows.meets(&wanted[..at]) == at => {
                 let is_total = self.numbering == Some(Numbering::RowNumber);
-                return if is_total { wanted.len() } else { at + 1 };
-            } else if self.order.get(met) == Some(key) {
-                met += 1;
-            } else if key.column == width || varies(key.column) {
-                return if met == 0 { 0 } else { at };
+                if is_total { wanted.len() } else { at + 1 }
             }
+            _ => rows.meets(wanted),
         }
-        wanted.len()
     }
 }
 

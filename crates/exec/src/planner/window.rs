@@ -12,6 +12,7 @@ use weir_types::Result;
 use super::estimate::{Planned, Want};
 use super::facts::{carry, is_fixed, is_never_null, is_unique, pins};
 use super::materialize::{columns, without_padding};
+use super::order::Sorted;
 use super::{Planner, sorted};
 use crate::limits::{MAX_JOINED_WINDOW_CALLS, MAX_NEIGHBOUR_DISTANCE, MAX_REPEATED_OPERATORS};
 use crate::step::{Limit, Step};
@@ -28,7 +29,7 @@ impl Planner<'_> {
         let mut over = Box::new(over.clone());
         over.partition.retain(|&column| !pins(&below, column) && !is_fixed(input, column));
         let order = if over.partition.is_empty() { over.order.clone() } else { Vec::new() };
-        let ordered = want.order.iter().zip(&order).take_while(|(a, b)| a == b).count();
+        let ordered = Sorted::by(&order).meets(&want.order);
         let rows = self.plan(input, below, &Want { order, ..Want::default() })?;
         let by = Limit {
             partition: over.partition.clone(),

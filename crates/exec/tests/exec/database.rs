@@ -86,7 +86,7 @@ impl Open {
     }
 }
 
-fn show(statement: &Statement, rows: &[Row]) -> Vec<String> {
+pub fn show(statement: &Statement, rows: &[Row]) -> Vec<String> {
     let columns = statement.columns().unwrap_or_default();
     let line =
         |row: &Row| row.iter().zip(columns).map(|(v, column)| v.to_text(&column.ty)).join("|");

@@ -15,6 +15,7 @@ mod memory;
 mod oracle;
 mod races;
 mod random_keys;
+mod random_plans;
 mod random_reads;
 mod random_views;
 mod recheck;

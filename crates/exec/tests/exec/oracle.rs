@@ -15,7 +15,7 @@ fn wording(code: &str, message: &str, detail: Option<&str>) -> String {
     }
 }
 
-fn expected(client: &mut Client, sql: &str) -> Result<Vec<String>, String> {
+pub fn expected(client: &mut Client, sql: &str) -> Result<Vec<String>, String> {
     let messages = client.simple_query(sql).map_err(|error| {
         let error = error.as_db_error().unwrap();
         wording(error.code().code(), error.message(), error.detail())

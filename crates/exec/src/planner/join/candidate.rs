@@ -16,7 +16,7 @@ use crate::planner::estimate::{
 };
 use crate::planner::facts::{as_bound, as_equality, lists};
 use crate::planner::seek::{listing, scans_all, searches};
-use crate::step::{HashKey, Method, Seek};
+use crate::step::{HashKey, Lists, Method, Seek};
 
 /// A way to join one more source. Its expressions read the block's columns.
 pub(super) struct Candidate {
@@ -86,8 +86,13 @@ impl Planner<'_> {
         let order = candidate.order(&want, source.columns.start);
         // Merging lists of one row each would only be a sort, and would hide the need for a ranking.
         if leads && is_keyed && !order.is_empty() && !candidate.right.is_single {
+            let are_ordered_untested = match candidate.right.step.as_list() {
+                Some((scan, ..)) => scan.is_in_order(&order, self.table(scan.access.table)?),
+                None => false,
+            };
+            let lists = Lists { order, are_ordered_untested };
             candidate.method =
-                Method::Merge(arguments.into_iter().map(Expr::Column).collect(), order);
+                Method::Merge(arguments.into_iter().map(Expr::Column).collect(), lists);
             return Ok(candidate);
         }
         let is_hashed = task.order.map(|order| order.hashed >> nth & 1 == 1);

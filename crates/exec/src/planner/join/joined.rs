@@ -141,7 +141,9 @@ impl Joined {
             Method::Probe(arguments) | Method::Merge(arguments, _) => {
                 arguments.iter_mut().for_each(|expr| *expr = self.localized(expr));
                 match &method {
-                    Method::Merge(_, order) => (left.cost + left.rows * right.startup, order.len()),
+                    Method::Merge(_, lists) => {
+                        (left.cost + left.rows * right.startup, lists.order.len())
+                    }
                     _ if leads && left.is_single => (left.startup + right.startup, right.ordered),
                     _ => (left.startup + right.startup, left.ordered),
                 }
