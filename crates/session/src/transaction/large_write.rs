@@ -107,25 +107,27 @@ impl Session {
         outcome: Result<Outcome>,
         (statement, input): (&Prepared, &Input),
     ) -> Result<Outcome> {
-        let error = match &outcome {
-            _ if target_of(&statement.last_binding().statement).is_none() => return outcome,
-            Err(error) if error.code == SqlState::OUT_OF_MEMORY && self.executor().is_some() => {
-                error.clone()
-            }
-            Ok(Outcome::Done(tag)) if tag.count >= Some(MIN_MEASURED_ROWS) => {
-                let (reads, changes) = self.data().workspace.transaction.finish();
-                let bytes = submitted_bytes(&changes, &reads);
-                let size = CommitRequestSize { bytes, rows: changes.len(), reads: reads.len() };
-                let Err(error) = size.check(&self.worker.stream().head().state.placement) else {
-                    return outcome;
-                };
-                error
-            }
-            _ => return outcome,
+        let Some(error) = self.excess(&statement.last_binding().statement, &outcome) else {
+            return outcome;
         };
         self.data().workspace.transaction.undo_writes();
         self.data().replay.give_up();
         Box::pin(self.stage_write((statement, input), &mut BTreeSet::new())).await?.ok_or(error)
+    }
+
+    /// Why the transaction's first change, which came to `outcome`, is too large for the log, if it is and can be staged.
+    pub(super) fn excess(&self, statement: &Statement, outcome: &Result<Outcome>) -> Option<Error> {
+        let transaction = self.executor().filter(|_| target_of(statement).is_some())?;
+        match outcome {
+            Err(error) if is_too_large(error) => Some(error.clone()),
+            Ok(Outcome::Done(tag)) if tag.count >= Some(MIN_MEASURED_ROWS) => {
+                let (reads, changes) = transaction.finish();
+                let bytes = submitted_bytes(&changes, &reads);
+                let size = CommitRequestSize { bytes, rows: changes.len(), reads: reads.len() };
+                size.check(&self.worker.stream().head().state.placement).err()
+            }
+            _ => None,
+        }
     }
 
     /// Stages a statement, unless it cannot be run in parts. It locks the tables that an earlier attempt has `read`, and adds its own.
@@ -147,6 +149,8 @@ impl Session {
             let others = read.iter().map(|&other| (ObjectId::Table(other), LockMode::Share));
             let wanted =
                 Relations::from_iter(others.chain([(ObjectId::Table(table), LockMode::Exclusive)]));
+            // Two that each kept a writer's lock while they waited for the stronger one would deadlock.
+            self.relation_locks.stop_writing_to(table);
             let waiting = guard.activity.waiting(LockWait::Relation);
             guard.wait(since, self.relation_locks.lock(&wanted, true, Patience::Unlimited)).await?;
             drop(waiting);

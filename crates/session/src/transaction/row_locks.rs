@@ -113,11 +113,17 @@ impl Session {
         // A batch is run again if its commit loses, but the client of any other transaction may not do that.
         let most_checked =
             if self.in_block() { RUNS_BEFORE_READ_LOCKS + RUNS_WITH_READ_LOCKS } else { 1 };
+        let is_first_change = !self.has_changed_anything();
         for runs in 1.. {
             let transaction = &mut self.data().workspace.transaction;
             let (start, trial, began) =
                 (transaction.savepoint(), transaction.begin_trial(), Instant::now());
             let result = self.run_once(&binding, input).await;
+            // It will be staged under a lock on its table, which the waiters for its rows would keep it from.
+            if is_first_change && let Some(error) = self.excess(&binding.statement, &result) {
+                self.data().workspace.transaction.undo(trial);
+                return Err(error);
+            }
             let (run, transaction) = (began.elapsed(), &mut self.data().workspace.transaction);
             if result.as_ref().is_err_and(|error| !depends_on_rows(error)) {
                 transaction.undo(trial);

@@ -240,6 +240,15 @@ impl RelationLocks {
         self.keep_weak(self.weak.ids().map(|id| (id, LockMode::AccessShare)).collect());
     }
 
+    /// Trades its writer's lock on `table` for a reader's. The transaction must have written no rows.
+    pub fn stop_writing_to(&mut self, table: TableId) {
+        let weaken = |(id, mode)| match mode {
+            LockMode::RowExclusive if id == ObjectId::Table(table) => (id, LockMode::AccessShare),
+            _ => (id, mode),
+        };
+        self.keep_weak(self.weak.iter().map(weaken).collect());
+    }
+
     /// What a `COPY` into `table` takes among its weak locks, for as long as it may come to be staged. Others can share
     /// that, but a transaction's DDL waits for it, since a load would fail that transaction.
     pub fn of_copy(table: TableId) -> Relations {

@@ -96,3 +96,32 @@ fn a_worker_that_missed_a_delete_does_not_keep_its_rows() -> Result<()> {
     assert_eq!(number(client, "SELECT count(*) FROM t")?, 100);
     assert_index_is_exact(client)
 }
+
+#[test]
+fn large_updates_in_transactions_deadlock_with_no_writer_of_their_rows() -> Result<()> {
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    let cluster = Cluster::start(Options { memory: "1GiB".into(), ..options })?;
+    let mut voter = connect(&cluster, 2)?;
+    voter
+        .batch_execute("CREATE TABLE t (id int PRIMARY KEY, votes int, version int, body text)")?;
+    for first in (0..110_000).step_by(10_000) {
+        let ids = format!("generate_series({first}, {first} + 9999)");
+        voter.batch_execute(&format!("INSERT INTO t SELECT {ids}, 0, 0, repeat('x', 500)"))?;
+    }
+    let mut updates = Vec::new();
+    for (worker, level) in ["SERIALIZABLE", "READ COMMITTED"].into_iter().enumerate() {
+        let mut client = connect(&cluster, worker)?;
+        let script =
+            format!("BEGIN ISOLATION LEVEL {level}; UPDATE t SET version = version + 1; COMMIT");
+        updates.push(thread::spawn(move || transactions::codes(&mut client, &script)));
+    }
+    let mut votes = 0;
+    while !updates.iter().all(JoinHandle::is_finished) {
+        votes += voter.execute("UPDATE t SET votes = votes + 1 WHERE id = 7", &[])?;
+    }
+    assert_eq!(Vec::from_iter(updates.into_iter().map(|it| it.join().unwrap())), ["ok ok ok"; 2]);
+    let sums = transactions::rows(&mut voter, "SELECT sum(votes), sum(version) FROM t")?;
+    assert_eq!(sums, format!("{votes},220000"));
+    assert!(staged(&cluster)? > 0.0);
+    Ok(())
+}
