@@ -11,7 +11,7 @@ use weir_sql::SubscriptionStatement;
 use weir_txn::followed::{FollowedTables, is_fresh};
 use weir_txn::statement::Binding;
 use weir_types::{Error, Notice, Position, Result, SqlState};
-use weir_upstream::Freshness;
+use weir_upstream::{CUTOVER_WITHOUT, Freshness, Waivers};
 
 use crate::Session;
 use crate::settings::Consistency;
@@ -81,7 +81,12 @@ impl Session {
                     Err(missing) if *if_exists && missing.code == SqlState::UNDEFINED_OBJECT => {
                         (self.floor, vec![Notice::new(format!("{}, skipping", missing.message))])
                     }
-                    id => upstreams.unsubscribe(id?, *cascade, &guard).await?,
+                    id => {
+                        let waivers = Waivers::parse(
+                            self.settings.current.get(CUTOVER_WITHOUT).unwrap_or_default(),
+                        )?;
+                        upstreams.unsubscribe(id?, (*cascade, waivers), &guard).await?
+                    }
                 }
             }
         };

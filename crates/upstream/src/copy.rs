@@ -9,12 +9,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use weir_cluster::{ApplierCommand, SubscriptionCommand, Unreadable, UnreadableTables, abridged};
-use weir_expr::quote_ident;
 use weir_jobs::Load;
 use weir_log::Step;
 use weir_plan::{LockMode, ObjectId, Relations, Table};
@@ -25,14 +23,14 @@ use weir_txn::size::check_changed_rows;
 use weir_txn::workspace::Observed;
 use weir_types::{Change, Error, Result};
 
-use crate::catalog::{Dependents, Shape, literal, literals, qualified};
+use crate::catalog::{Dependents, Shape, literals, qualified, quoted};
 use crate::editor::Editor;
 use crate::limits::{
-    BATCHES_HELD, CHANGE_BYTES, MIN_STAGED_BYTES, PROGRESS_INTERVAL, RANGE_PAGES, batch_bytes,
-    copy_connections,
+    BATCHES_HELD, CHANGE_BYTES, LOCK_WAIT, MIN_STAGED_BYTES, PROGRESS_INTERVAL, RANGE_PAGES,
+    batch_bytes, copy_connections,
 };
 use crate::rows::{RowMaker, failed_index};
-use crate::slot::NewSlot;
+use crate::snapshot::{POSTPONED, Reader, Snapshot, altered};
 use crate::term::{self, Haste, Term};
 use crate::wire::{Connection, DATA_ROW, Message, READY, malformed, number};
 use crate::{is_passing, mirror};
@@ -43,8 +41,7 @@ const TABLES_AT_ONCE: usize = 3;
 /// What the copies of some tables share.
 struct Copier {
     term: Term,
-    snapshot: String,
-    idle: Mutex<Vec<Connection>>,
+    snapshot: Snapshot,
     /// One for each connection that may be in use.
     turns: Semaphore,
     copied_rows: AtomicU64,
@@ -58,29 +55,40 @@ struct Job {
     step: Arc<Step>,
     /// The table's column for each that the queries give.
     columns: Vec<usize>,
-    queries: Vec<String>,
+    source: Source,
+}
+
+/// The queries that give a table's rows, and their size.
+#[derive(Default)]
+struct Source {
+    queries: Vec<Query>,
     bytes: u64,
     expected_rows: u64,
 }
 
+struct Query {
+    sql: String,
+    /// The table and the column that each of its names stands for in the snapshot. The upstream goes by today's names.
+    origins: Arc<[(u32, i16)]>,
+}
+
 /// Copies `shapes`, which must be listed as unreadable. Says of each where it goes on from, or why it has stopped.
-pub async fn copy(term: &Term, slot: &NewSlot, shapes: &[Shape]) -> Result<UnreadableTables> {
+pub async fn copy(term: &Term, snapshot: Snapshot, shapes: &[Shape]) -> Result<UnreadableTables> {
     let grant = term.gateway.shares().migrations.grant();
     let _lease = grant.charge_in_turn(BATCHES_HELD * batch_bytes(&term.gateway)).await?;
+    let end = snapshot.end;
     let copier = Arc::new(Copier {
         term: term.clone(),
-        snapshot: slot.snapshot.clone(),
-        idle: Mutex::default(),
+        snapshot,
         turns: Semaphore::new(copy_connections(&term.gateway)),
         copied_rows: AtomicU64::new(0),
     });
     let mut outcomes = UnreadableTables::new();
     let mut note = |name, outcome: Result<()>| {
         let state = match outcome {
-            Ok(()) => {
-                Unreadable::CatchingUp { from: slot.start, until: slot.start, rewritten_by: None }
-            }
+            Ok(()) => Unreadable::CatchingUp { from: end, until: end, rewritten_by: None },
             Err(error) if is_passing(&error) => return Err(error),
+            Err(error) if error.code == POSTPONED => Unreadable::Copying,
             Err(error) => Unreadable::Stopped(abridged(&error)),
         };
         outcomes.insert(name, state);
@@ -93,9 +101,9 @@ pub async fn copy(term: &Term, slot: &NewSlot, shapes: &[Shape]) -> Result<Unrea
             Err(error) => note(shape.name(), Err(error))?,
         }
     }
-    jobs.sort_by_key(|job| job.bytes);
+    jobs.sort_by_key(|job| job.source.bytes);
     let (expected, mut running) =
-        (jobs.iter().map(|job| job.expected_rows).sum::<u64>(), JoinSet::new());
+        (jobs.iter().map(|job| job.source.expected_rows).sum::<u64>(), JoinSet::new());
     loop {
         while running.len() < TABLES_AT_ONCE
             && let Some(job) = jobs.pop()
@@ -141,29 +149,16 @@ async fn excuse_altered(
     Ok(())
 }
 
-/// A connection that sees the upstream as a slot's `snapshot` does.
-pub async fn connect_at(term: &Term, snapshot: &str) -> Result<Connection> {
-    let mut connection = term.connect().await?;
-    let begin = "SET max_parallel_workers_per_gather = 0; COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
-    connection.query(&format!("{begin}; SET TRANSACTION SNAPSHOT {}", literal(snapshot))).await?;
-    Ok(connection)
-}
-
 impl Copier {
-    /// One that has met no error is to be put back in `idle`.
-    async fn connection(&self) -> Result<Connection> {
-        let idle = self.idle.lock().pop();
-        match idle {
-            Some(connection) => Ok(connection),
-            None => connect_at(&self.term, &self.snapshot).await,
-        }
-    }
-
     /// Makes an empty table for `shape`, without the indexes that have `failed`.
     async fn prepare(&self, shape: &Shape, failed: &[String]) -> Result<Job> {
         shape.obstacle().map_or(Ok(()), Err)?;
-        let (term, name, mut connection) = (&self.term, shape.name(), self.connection().await?);
-        let dependents = Dependents::fetch(&mut connection, &name).await?;
+        let (term, mut reader) = (&self.term, self.snapshot.reader().await?);
+        let dependents = Dependents::fetch(&mut reader.connection, &shape.name()).await;
+        let dependents = dependents.map_err(|error| reader.explain(error))?;
+        let source = self.divide(shape, &mut reader.connection).await;
+        let source = source.map_err(|error| reader.explain(error))?;
+        self.snapshot.put_back(reader).await;
         let empty = |editor: &mut Editor| {
             mirror::check_name(editor, shape, term.id)?;
             editor.truncate(&Vec::from_iter(editor.table(shape).map(|table| table.id)));
@@ -185,27 +180,10 @@ impl Copier {
             .map(|it| table.column_named(&it.name))
             .collect::<Option<_>>()
             .ok_or_else(concurrent_change)?;
-        let mut job = Job {
-            shape: shape.clone(),
-            table,
-            step,
-            columns,
-            queries: Vec::new(),
-            bytes: 0,
-            expected_rows: 0,
-        };
-        self.divide(shape, &mut job, &mut connection).await?;
-        self.idle.lock().push(connection);
-        Ok(job)
+        Ok(Job { shape: shape.clone(), table, step, columns, source })
     }
 
-    /// Gives `job` its queries and its size.
-    async fn divide(
-        &self,
-        shape: &Shape,
-        job: &mut Job,
-        connection: &mut Connection,
-    ) -> Result<()> {
+    async fn divide(&self, shape: &Shape, connection: &mut Connection) -> Result<Source> {
         let mut filter = "true".to_owned();
         if shape.is_filtered {
             let sql = format!(
@@ -216,29 +194,38 @@ impl Copier {
             );
             [filter] = connection.values(&sql).await?;
         }
-        let list =
-            job.columns.iter().map(|&it| quote_ident(&job.table.columns[it].name)).join(", ");
+        let published = shape.columns.iter().filter(|column| !column.is_generated);
+        // With `ctid`, even a table that has no columns shows which it is.
+        let names = Vec::from_iter(published.map(|it| it.name.clone()).chain(["ctid".to_owned()]));
+        let (list, mut source) = (names.iter().map(|it| quoted(it)).join(", "), Source::default());
         let sql = format!(
-            "SELECT oid::regclass, coalesce(pg_relation_size(oid) / current_setting('block_size')::int, 0), \
-             coalesce(pg_table_size(oid), 0), greatest(reltuples::int8, pg_stat_get_live_tuples(oid), 0) \
-             FROM pg_class WHERE relkind = 'r' AND oid IN ({})",
+            "SELECT oid, oid::regclass, coalesce(pg_relation_size(oid) / current_setting('block_size')::int, 0), \
+             coalesce(pg_table_size(oid), 0), greatest(reltuples::int8, pg_stat_get_live_tuples(oid), 0), \
+             (SELECT string_agg(attnum::text, ' ' ORDER BY place) FROM unnest(ARRAY[{}]::name[]) WITH ORDINALITY n (attname, place) \
+              JOIN pg_attribute USING (attname) WHERE attrelid = c.oid) \
+             FROM pg_class c WHERE relkind = 'r' AND oid IN ({})",
+            literals(&names),
             shape.parts.iter().map(|part| part.oid).join(", ")
         );
         for part in connection.query(&sql).await? {
-            let [part, pages, bytes, rows] = &part[..] else { return Err(malformed()) };
+            let [oid, part, pages, bytes, rows, columns] = &part[..] else {
+                return Err(malformed());
+            };
+            let origins = columns.split(' ').map(|column| Ok((number(oid)?, number(column)?)));
+            let origins: Arc<[_]> = origins.collect::<Result<_>>()?;
             let pages = u64::from(number::<u32>(pages)?);
             let step = (pages / copy_connections(&self.term.gateway) as u64 + 1)
                 .clamp(RANGE_PAGES.0, RANGE_PAGES.1);
             for first in (0..pages).step_by(step as usize) {
                 let range =
                     format!("ctid >= '({first},0)' AND ctid < '({},0)'", pages.min(first + step));
-                job.queries
-                    .push(format!("SELECT {list} FROM ONLY {part} WHERE {range} AND ({filter})"));
+                let sql = format!("SELECT {list} FROM ONLY {part} WHERE {range} AND ({filter})");
+                source.queries.push(Query { sql, origins: origins.clone() });
             }
-            job.bytes = job.bytes.saturating_add(number(bytes)?);
-            job.expected_rows += number::<u64>(rows)?.min(job.bytes.min(1 << 40));
+            source.bytes = source.bytes.saturating_add(number(bytes)?);
+            source.expected_rows += number::<u64>(rows)?.min(source.bytes.min(1 << 40));
         }
-        Ok(())
+        Ok(source)
     }
 
     /// An index changes no answer. So if its expression fails on some row, the copy begins again without it.
@@ -260,11 +247,11 @@ impl Copier {
     async fn copy_table(&self, job: Arc<Job>) -> Result<()> {
         let ((batches, arriving), job) = (mpsc::channel(2), &job);
         let read = async move {
-            let queries = futures::stream::iter(0..job.queries.len()).map(Ok);
+            let queries = futures::stream::iter(0..job.source.queries.len()).map(Ok);
             let most = copy_connections(&self.term.gateway);
             queries.try_for_each_concurrent(most, |nth| self.read(job, nth, &batches)).await
         };
-        if job.bytes < MIN_STAGED_BYTES {
+        if job.source.bytes < MIN_STAGED_BYTES {
             return tokio::try_join!(biased; read, self.write_to_log(job, arriving)).map(drop);
         }
         let ((), mut load) = tokio::try_join!(biased; read, self.stage(job, arriving))?;
@@ -282,12 +269,11 @@ impl Copier {
         batches: &mpsc::Sender<Vec<Change>>,
     ) -> Result<()> {
         let (_turn, gateway) = (self.turns.acquire().await, &self.term.gateway);
-        let (mut connection, mut is_done) = (self.connection().await?, false);
-        connection.start(&job.queries[nth]).await?;
+        let (mut reader, mut is_done) = (self.open(&job.source.queries[nth]).await?, false);
         while !is_done {
             let (mut rows, mut room) = (Vec::new(), batch_bytes(gateway) / 4);
             while !is_done && room > 0 {
-                let message = connection.receive().await?;
+                let message = reader.connection.receive().await.map_err(|it| reader.explain(it))?;
                 is_done = message.tag == READY;
                 room = room.saturating_sub(message.body.len() + CHANGE_BYTES);
                 rows.extend((message.tag == DATA_ROW).then_some(message));
@@ -300,8 +286,23 @@ impl Copier {
                 batches.send(changes).await.map_err(|_| concurrent_change())?;
             }
         }
-        self.idle.lock().push(connection);
+        self.snapshot.put_back(reader).await;
         Ok(())
+    }
+
+    /// A reader whose next messages are the rows of `query`.
+    async fn open(&self, query: &Query) -> Result<Reader> {
+        let began = Instant::now();
+        loop {
+            let mut reader = self.snapshot.reader().await?;
+            reader.connection.start(&query.sql).await?;
+            match reader.connection.receive().await.map_err(|error| reader.explain(error)) {
+                Ok(description) if description.origins()? == *query.origins => return Ok(reader),
+                Ok(_) => return Err(altered()),
+                Err(error) if error.code == POSTPONED && began.elapsed() < LOCK_WAIT => {}
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     async fn write_to_log(

@@ -13,6 +13,7 @@ use weir_net::Address;
 use weir_plan::SubscriptionId;
 use weir_types::{Error, Result, SqlState};
 
+use crate::follow::SlotFailures;
 use crate::limits::{DRIVER_INTERVAL, MAX_WAITERS, RESTART_PAUSE};
 use crate::status::Metrics;
 use crate::term::{self, Term, superseded};
@@ -62,13 +63,13 @@ impl Upstreams {
         is_ending: bool,
         mut waiters: mpsc::Receiver<Waiter>,
     ) {
-        let mut pause = RESTART_PAUSE.0;
+        let (mut pause, mut failures) = (RESTART_PAUSE.0, SlotFailures::default());
         loop {
             let began = Instant::now();
             let outcome = if is_ending {
                 cutover::run(&self, id).await
             } else {
-                self.follow(id, &mut waiters).await
+                self.follow(id, &mut waiters, &mut failures).await
             };
             let Err(error) = outcome else { return };
             self.report(id, error).await;
@@ -81,7 +82,12 @@ impl Upstreams {
         }
     }
 
-    async fn follow(&self, id: SubscriptionId, waiters: &mut mpsc::Receiver<Waiter>) -> Result<()> {
+    async fn follow(
+        &self,
+        id: SubscriptionId,
+        waiters: &mut mpsc::Receiver<Waiter>,
+        failures: &mut SlotFailures,
+    ) -> Result<()> {
         let subscription_at =
             |step: &Step| step.state.subscriptions.get(id).cloned().ok_or_else(superseded);
         // No term is claimed while the upstream is away.
@@ -91,7 +97,8 @@ impl Upstreams {
         let connection = server.connect(&self.0.gateway).await?;
         let (term, subscription) =
             Term::claim(self, id).await.map(|(term, step)| (term, subscription_at(&step)))?;
-        let Err(error) = follow::follow(&term, &subscription?, connection, waiters).await;
+        let Err(error) =
+            follow::follow(&term, &subscription?, connection, (waiters, failures)).await;
         Err(error)
     }
 

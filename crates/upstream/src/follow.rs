@@ -13,12 +13,14 @@ use weir_cluster::{
     UnreadableTables, UpstreamPosition,
 };
 use weir_txn::follow::in_doubt;
-use weir_types::{Result, SqlState};
+use weir_types::Result;
 
-use crate::apply::{Applier, Feed, Scope, Tables};
+use crate::apply::{Applier, Feed, Scope, Tables, UNDECODABLE};
 use crate::catalog::{self, Shape};
+use crate::limits::NEW_SLOT_PAUSE;
 use crate::recopy::Recopies;
 use crate::slot::{self, Lifetime};
+use crate::snapshot::Snapshot;
 use crate::term::{self, Term};
 use crate::wire::Connection;
 use crate::{Waiter, copy, indexes, publication, unfit};
@@ -26,18 +28,44 @@ use crate::{Waiter, copy, indexes, publication, unfit};
 /// A shorter sleep would take as long as this all the same.
 const TIMER_TICK: Duration = Duration::from_millis(1);
 
+/// Tells when a slot is to be given up, because it fails at the same place each time.
+#[derive(Default)]
+pub struct SlotFailures {
+    /// Where the last term ended that the slot had failed.
+    position: Option<UpstreamPosition>,
+    /// When a slot was last given up, and how long the next one is kept at least.
+    given_up: Option<(Instant, Duration)>,
+}
+
+impl SlotFailures {
+    /// Notes a failure. If each new slot fails too, the upstream gets longer and longer rests from being copied.
+    fn is_hopeless_at(&mut self, position: UpstreamPosition) -> bool {
+        let is_repeated = self.position.replace(position) == Some(position);
+        let pause = match self.given_up {
+            _ if !is_repeated => return false,
+            Some((at, pause)) if at.elapsed() < pause => return false,
+            Some((at, pause)) if at.elapsed() < 2 * NEW_SLOT_PAUSE.1 => 2 * pause,
+            _ => NEW_SLOT_PAUSE.0,
+        };
+        self.given_up = Some((Instant::now(), pause.min(NEW_SLOT_PAUSE.1)));
+        true
+    }
+}
+
 /// Follows the upstream until something fails. `subscription` is as it was when the term began.
 pub async fn follow(
     term: &Term,
     subscription: &Subscription,
     connection: Connection,
-    waiters: &mut mpsc::Receiver<Waiter>,
+    (waiters, failures): (&mut mpsc::Receiver<Waiter>, &mut SlotFailures),
 ) -> Result<Infallible> {
-    let applier = start(term, subscription, connection).await?;
-    let Err(error) = run(term, applier, waiters).await;
-    // A slot can never get past a change that was made while its publication did not exist.
-    if error.code == SqlState::UNDEFINED_OBJECT {
-        slot::take_over(term, &mut term.connect().await?, None).await?;
+    let Err(error) =
+        async { run(term, start(term, subscription, connection).await?, waiters).await }.await;
+    if error.code == UNDECODABLE {
+        let state = term.gateway.latest().await?.state.clone();
+        if state.subscriptions.get(term.id).is_some_and(|it| failures.is_hopeless_at(it.position)) {
+            slot::take_over(term, &mut term.connect().await?, None).await?;
+        }
     }
     Err(error)
 }
@@ -102,9 +130,8 @@ async fn copy_all(
     history: (u64, u32),
 ) -> Result<(String, UpstreamPosition, UnreadableTables)> {
     let new = slot::create(term, replication, Lifetime::Subscription).await?;
-    let publications = &term.definition.publications;
-    let shapes =
-        Shape::fetch_all(&mut copy::connect_at(term, &new.snapshot).await?, publications).await?;
+    let snapshot = Snapshot::take_over(term, &new, replication).await?;
+    let shapes = snapshot.shapes().await?;
     let catalog = term.gateway.latest().await?.state.catalog.clone();
     let names = catalog
         .followed_by(term.id)
@@ -113,7 +140,7 @@ async fn copy_all(
     let mut unreadable = UnreadableTables::from_iter(names.map(|name| (name, Unreadable::Copying)));
     let slot = Arc::new(ReplicationSlot { name: new.name.clone(), history });
     term.record(ApplierCommand::Restart(slot, new.start, Arc::new(unreadable.clone()))).await?;
-    unreadable.extend(copy::copy(term, &new, &shapes).await?);
+    unreadable.extend(copy::copy(term, snapshot, &shapes).await?);
     Ok((new.name, UpstreamPosition { lsn: new.start, changes: 0 }, unreadable))
 }
 

@@ -20,12 +20,14 @@ mod editor;
 mod follow;
 mod indexes;
 mod limits;
+mod losses;
 mod mirror;
 mod publication;
 mod reads;
 mod recopy;
 mod rows;
 mod slot;
+mod snapshot;
 mod statements;
 pub mod status;
 mod term;
@@ -42,8 +44,9 @@ use weir_txn::Gateway;
 use weir_types::{Error, Position, SqlState};
 
 pub use self::catalog::literal;
+pub use self::losses::{CUTOVER_WITHOUT, Waivers};
 pub use self::reads::Freshness;
-pub use self::wire::{Server, take_option};
+pub use self::wire::{ConnectionOptions, Server};
 
 /// Is told a position that has all which the upstream had committed when it began to wait.
 type Waiter = oneshot::Sender<Position>;

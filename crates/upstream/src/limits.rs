@@ -24,7 +24,7 @@ pub const ARRIVAL_WAIT: Duration = Duration::from_millis(1);
 /// The upstream sends only what it has flushed. It is made to flush if it has not done so in this time.
 pub const FLUSH_WAIT: Duration = Duration::from_millis(10);
 /// The most probes that an applier which is behind remembers, besides those that reads wait for.
-pub const MAX_GOALS: usize = 64;
+pub const MAX_GOALS: usize = 512;
 /// The most calls that wait for an applier. Each worker makes one at a time.
 pub const MAX_WAITERS: usize = 4096;
 
@@ -36,6 +36,15 @@ pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 pub const STOPPED_PAUSE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
 /// That pause is also at least so many times as long as the last try took.
 pub const PAUSES_PER_FAILED_COPY: u32 = 4;
+/// The least time between two copies of all tables for slots that have failed. It doubles up to the second.
+pub const NEW_SLOT_PAUSE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
+
+/// How often a copy looks whether any session of the upstream is waiting for it.
+pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a query of a copy may keep such a session waiting.
+pub const MAX_OBSTRUCTION: Duration = Duration::from_secs(1);
+/// How long a copy waits for a table that the upstream has locked, before it leaves that table for later.
+pub const LOCK_WAIT: Duration = Duration::from_secs(2);
 
 /// How long the upstream may take to let a connection in.
 pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);

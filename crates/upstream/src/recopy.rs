@@ -16,9 +16,9 @@ use weir_txn::follow::{self, in_doubt};
 use weir_types::{Result, SqlState};
 
 use crate::apply::{Applier, Feed, Scope, Tables};
-use crate::catalog::Shape;
 use crate::limits::{PAUSES_PER_FAILED_COPY, STOPPED_PAUSE};
 use crate::slot::{self, Lifetime};
+use crate::snapshot::Snapshot;
 use crate::term::{self, Term};
 use crate::{copy, is_passing};
 
@@ -127,13 +127,12 @@ async fn copy_and_catch_up(term: Term, names: Names) -> Result<Applier> {
     follow::until(term.gateway.stream(), is_listed).await?;
     let mut replication = term.server.connect_for_replication(&term.gateway).await?;
     let new = slot::create(&term, &mut replication, Lifetime::Connection).await?;
-    let publications = &term.definition.publications;
-    let mut shapes =
-        Shape::fetch_all(&mut copy::connect_at(&term, &new.snapshot).await?, publications).await?;
+    let snapshot = Snapshot::take_over(&term, &new, &mut replication).await?;
+    let mut shapes = snapshot.shapes().await?;
     shapes.retain(|shape| names.contains(&shape.name()));
     let mut unreadable =
         UnreadableTables::from_iter(names.iter().map(|name| (name.clone(), Unreadable::Copying)));
-    unreadable.extend(copy::copy(&term, &new, &shapes).await?);
+    unreadable.extend(copy::copy(&term, snapshot, &shapes).await?);
 
     let position = UpstreamPosition { lsn: new.start, changes: 0 };
     let feed = Feed::start(&term, replication, &new.name, position).await?;

@@ -20,6 +20,7 @@ use crate::catalog::{self, Shape};
 use crate::driver::applier_at;
 use crate::editor::Editor;
 use crate::limits::{LOGIN_TIMEOUT, READ_WAITS, RETRY_PAUSE};
+use crate::losses::{Kind, Loss, Waivers};
 use crate::term::{IMPATIENCE, submit, superseded};
 use crate::wire::{Connection, Server};
 use crate::{Freshness, Upstreams, cutover, is_passing, mirror, publication, unfit};
@@ -194,14 +195,14 @@ impl Upstreams {
     pub async fn unsubscribe(
         &self,
         id: SubscriptionId,
-        cascade: bool,
+        (cascade, waivers): (bool, Waivers),
         guard: &Guard,
     ) -> Result<(Position, Vec<Notice>)> {
         let gateway = &self.0.gateway;
         let left_out =
             guard.run(async { Ok(self.publish_new_tables(id).await.unwrap_or_default()) }).await?;
         let (ended, mut notices) = loop {
-            let is_drained = guard.run(self.drain(id)).await?;
+            let is_drained = guard.run(self.drain(id, cascade)).await?;
             let step = gateway.latest().await?.outline();
             let Some(subscription) = step.state.subscriptions.get(id).filter(|it| !it.is_ending)
             else {
@@ -221,12 +222,15 @@ impl Upstreams {
                 return Err(unfit(format!("cannot drop the subscription, because some tables lack rows: {list}"))
                     .with_hint("See weir_subscription_tables. DROP SUBSCRIPTION ... CASCADE drops those tables, and their views."));
             }
-            let lsn = subscription.position.lsn;
-            let cut = format!(
-                "the upstream does not answer, so the tables lack any of its commits after {lsn}"
-            );
-            let mut notices =
-                Vec::from_iter((!is_drained && subscription.as_of.is_some()).then(|| warning(cut)));
+            let has_rest = step
+                .state
+                .catalog
+                .followed_by(id)
+                .any(|(_, it)| !unreadable.contains_key(&it.name));
+            let may_lack_commits = !is_drained && (has_rest || subscription.as_of.is_some());
+            let losses = Vec::from_iter(may_lack_commits.then(|| lost_commits(subscription)));
+            waivers.check(&losses)?;
+            let mut notices = Vec::from_iter(losses.into_iter().map(|it| warning(it.message)));
             notices.extend(
                 (!list.is_empty()).then(|| Notice::new(format!("drop cascades to {list}"))),
             );
@@ -279,34 +283,43 @@ impl Upstreams {
     }
 
     /// Waits for all that the upstream has committed, as long as the applier gets on. Says whether that has come.
-    async fn drain(&self, id: SubscriptionId) -> Result<bool> {
+    async fn drain(&self, id: SubscriptionId, cascade: bool) -> Result<bool> {
         let (stream, none) = (self.0.gateway.stream(), FollowedTables::default());
-        while stream.head().state.subscriptions.get(id).is_some_and(|it| it.as_of.is_some()) {
-            let began = tokio::time::Instant::now();
+        let mut worked = tokio::time::Instant::now();
+        // A copy of all tables is not waited for if it has yet to begin, or if they are to be dropped.
+        let is_worthwhile = |it: &Subscription| it.as_of.is_some() || it.slot.is_some() && !cascade;
+        while stream.head().state.subscriptions.get(id).is_some_and(is_worthwhile) {
             if self.await_readable((&none, id), Position(0), Freshness::Latest).await.is_ok() {
                 return Ok(true);
-            } else if began.elapsed() < READ_WAITS[2] && !self.is_reachable(id).await {
+            }
+            if stream.head().state.subscriptions.get(id).is_some_and(|it| !it.is_failing) {
+                worked = tokio::time::Instant::now();
+            }
+            if worked.elapsed() >= READ_WAITS[2] || !self.is_reachable(id).await {
                 break;
             }
         }
         Ok(false)
     }
 
-    /// Whether the applier's failure is one that is about to pass, since the upstream lets this worker in.
+    /// Whether the applier's failure is one that is about to pass, since the upstream lets this worker in and is fit to be followed.
     async fn is_reachable(&self, id: SubscriptionId) -> bool {
         let state = self.0.gateway.stream().head().state.clone();
-        let may_pass =
-            |it: &&Subscription| !it.is_failing || it.last_error.as_deref().is_some_and(is_passing);
-        let Some(Ok(server)) = state
-            .subscriptions
-            .get(id)
-            .filter(may_pass)
-            .map(|it| Server::parse(&it.definition.connection))
-        else {
+        let Some(Subscription { definition, .. }) = state.subscriptions.get(id) else {
             return false;
         };
-        server.connect_for_replication(&self.0.gateway).await.is_ok()
+        let Ok(mut connection) = self.try_out(&definition.connection).await else { return false };
+        catalog::check_publications(&mut connection, &definition.publications).await.is_ok()
     }
+}
+
+fn lost_commits(subscription: &Subscription) -> Loss {
+    let failure = subscription.last_error.as_ref().filter(|_| subscription.is_failing);
+    Kind::Upstream.loss(format!(
+        "the tables lack any of the upstream's commits after {}: {}",
+        subscription.position.lsn,
+        failure.map_or("it does not answer", |it| &it.message)
+    ))
 }
 
 async fn examine_tables(

@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_postgres::config::Host as Target;
 use tokio_postgres::{Client, Config, NoTls};
 use weir_net::{Address, Host, Socket, Tls};
-use weir_upstream::take_option;
+use weir_upstream::ConnectionOptions;
 
 /// The first worker of `weir up`.
 pub const LOCAL_URL: &str = "postgresql://weir@127.0.0.1:5455/weir";
@@ -29,9 +29,9 @@ pub struct Gateway<'a> {
 impl<'a> Gateway<'a> {
     pub fn new(url: &str, certs: Option<&'a Path>) -> Result<Gateway<'a>> {
         // The driver knows only some modes, and is given a socket that is under TLS already.
-        let (url, mode) = take_option(url, "sslmode");
-        let (url, authorities) = take_option(&url, "sslrootcert");
-        let mut config: Config = url.parse()?;
+        let mut options = ConnectionOptions::parse(url)?;
+        let (mode, authorities) = (options.take("sslmode"), options.take("sslrootcert"));
+        let mut config: Config = options.to_list().parse()?;
         let authorities = match mode.as_deref() {
             Some("disable") => None,
             None | Some("allow" | "prefer") => authorities,

@@ -97,6 +97,7 @@ static DEFINITIONS: &[Definition] = &[
     quiet(MAX_BACKFILL_RATE, "0", Domain::Fixed),
     quiet(MAX_STALENESS, "1s", Domain::Duration),
     quiet(RESTORE_RUN, "", Domain::Text),
+    quiet(weir_upstream::CUTOVER_WITHOUT, "", Domain::Text),
     quiet(ALL_DATABASES, "off", Domain::Bool),
 quiet(weir_sql::BACKUP_SHARE, "", Domain::Text),
     quiet(ROLE, "none", Domain::Text),

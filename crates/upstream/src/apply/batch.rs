@@ -40,8 +40,6 @@ pub struct Progress {
     /// How many events it has taken.
     pub events: usize,
     pub position: UpstreamPosition,
-    /// When the last transaction that it has completed was committed, on the upstream's clock.
-    pub time: Option<i64>,
     /// Whether the next event is a `TRUNCATE`.
     pub meets_truncate: bool,
 }
@@ -73,7 +71,7 @@ impl<'a> Batch<'a> {
         events: &[Event],
         position: UpstreamPosition,
     ) -> Result<(Vec<Change>, Progress)> {
-        let mut progress = Progress { events: 0, position, time: None, meets_truncate: false };
+        let mut progress = Progress { events: 0, position, meets_truncate: false };
         while progress.events < events.len() && self.take_some(events, &mut progress).await? {}
         let (state, mut all, mut bytes) = (&self.step.state, Vec::new(), 0);
         self.overlays.sort_by_key(|(overlay, _)| overlay.bytes);
@@ -111,9 +109,8 @@ impl<'a> Batch<'a> {
         }
         for (nth, event) in events[..edits.len()].iter().enumerate() {
             match event {
-                &Event::Reached(lsn, time) => {
-                    (progress.position, progress.time) =
-                        (UpstreamPosition { lsn, changes: 0 }, time.or(progress.time));
+                &Event::Reached(lsn) => {
+                    progress.position = UpstreamPosition { lsn, changes: 0 };
                     progress.events += 1;
                     if self.bytes > self.max_bytes / 2 {
                         return Ok(false);

@@ -6,19 +6,23 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use futures::FutureExt;
 use itertools::Itertools;
 use pg_walstream::{LogicalReplicationMessage as Decoded, LogicalReplicationParser, message_types};
 use postgres_protocol::message::frontend::CopyData;
 use tokio::time::{Instant, timeout};
 use weir_cluster::{Lsn, UpstreamCommit, UpstreamPosition};
-use weir_types::{HashMap, Result};
+use weir_types::{Error, HashMap, Result, SqlState};
 
-use crate::catalog::literal;
+use crate::catalog::{literal, quoted};
+use crate::is_passing;
 use crate::limits::{CHANGE_BYTES, CONFIRM_INTERVAL, PROBE_TIMEOUT, batch_bytes};
 use crate::term::Term;
 use crate::wire::{COPY_BOTH, COPY_DATA, Connection, Message, lost, malformed, too_long};
+
+/// The code of an error which says that the slot cannot give its next change.
+pub const UNDECODABLE: SqlState = SqlState::PROTOCOL_VIOLATION;
 
 const DATA: u8 = b'w';
 const KEEPALIVE: u8 = b'k';
@@ -47,8 +51,8 @@ pub struct Published {
 
 pub enum Event {
     Change(Published),
-    /// Every transaction that commits before this has been sent. If one has just ended, this has its time too.
-    Reached(Lsn, Option<i64>),
+    /// Every transaction that commits before this has been sent.
+    Reached(Lsn),
 }
 
 /// A connection that streams a slot's changes.
@@ -75,7 +79,15 @@ pub struct Feed {
 fn decode(message: Bytes) -> Result<Decoded> {
     let decoded =
         LogicalReplicationParser::with_protocol_version(1).parse_wal_message_bytes(message);
-    Ok(decoded.map_err(lost)?.message)
+    let undecodable = |cause| format!("the upstream's stream cannot be decoded: {cause}");
+    Ok(decoded.map_err(|cause| Error::new(UNDECODABLE, undecodable(cause)))?.message)
+}
+
+fn blame_slot(mut error: Error) -> Error {
+    if !is_passing(&error) {
+        error.code = UNDECODABLE;
+    }
+    error
 }
 
 impl Published {
@@ -100,8 +112,7 @@ impl Feed {
         slot: &str,
         start: UpstreamPosition,
     ) -> Result<Feed> {
-        let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
-        let names = literal(&term.definition.publications.iter().map(quoted).join(","));
+        let names = literal(&term.definition.publications.iter().map(|it| quoted(it)).join(","));
         let options = format!("proto_version '1', publication_names {names}");
         connection
             .start(&format!("START_REPLICATION SLOT {slot} LOGICAL {} ({options})", start.lsn))
@@ -184,7 +195,7 @@ impl Feed {
     pub async fn read_until(&mut self, done: impl Fn(&Feed) -> bool) -> Result<()> {
         let mut is_first = true;
         while !self.is_full() && !done(self) {
-            let message = self.connection.receive().await?;
+            let message = self.connection.receive().await.map_err(blame_slot)?;
             if std::mem::take(&mut is_first) {
                 self.heard = Instant::now();
             }
@@ -196,7 +207,7 @@ impl Feed {
     fn take(&mut self, Message { tag, mut body, is_cut }: Message) -> Result<()> {
         match body.try_get_u8().ok().filter(|_| tag == COPY_DATA) {
             Some(KEEPALIVE) if self.transaction.is_none() => {
-                self.reach(Lsn(body.try_get_u64().map_err(|_| malformed())?), None);
+                self.reach(Lsn(body.try_get_u64().map_err(|_| malformed())?));
             }
             Some(KEEPALIVE) => {}
             Some(DATA) if body.len() > DATA_HEADER_BYTES => {
@@ -242,9 +253,9 @@ impl Feed {
                 self.transaction =
                     Some((xid, UpstreamPosition { lsn: Lsn(final_lsn), changes: 0 }));
             }
-            Decoded::Commit { end_lsn, timestamp, .. } => {
+            Decoded::Commit { end_lsn, .. } => {
                 self.transaction = None;
-                self.reach(Lsn(end_lsn), Some(timestamp));
+                self.reach(Lsn(end_lsn));
             }
             Decoded::Relation { relation_id: oid, columns, .. } => {
                 let columns = columns.into_iter().map(|column| column.name).collect();
@@ -255,12 +266,12 @@ impl Feed {
         }
     }
 
-    fn reach(&mut self, lsn: Lsn, time: Option<i64>) {
+    fn reach(&mut self, lsn: Lsn) {
         if lsn > self.reached {
             self.reached = lsn;
             match self.events.back_mut() {
-                Some(Event::Reached(last, then)) => (*last, *then) = (lsn, time.or(*then)),
-                _ => self.push(Event::Reached(lsn, time)),
+                Some(Event::Reached(last)) => *last = lsn,
+                _ => self.push(Event::Reached(lsn)),
             }
         }
     }
@@ -271,17 +282,21 @@ impl Feed {
     }
 
     /// Now and then lets the server forget what comes before `lsn`, and asks it how far it has read.
+    ///
+    /// A server waits only for standbys that have a flushed position. So that is taken back at once, and no commit
+    /// waits for Weir even if the server's settings change while this worker is paused.
     pub async fn confirm(&mut self, lsn: Lsn) -> Result<()> {
         if self.confirmed.elapsed() < CONFIRM_INTERVAL {
             return Ok(());
         }
         self.confirmed = Instant::now();
-        let mut status = vec![STATUS];
-        // What has been written, flushed and applied; no time; and the wish for a reply.
-        [lsn.0, lsn.0, lsn.0, 0].into_iter().for_each(|field| status.put_u64(field));
-        status.put_u8(1);
-        self.connection
-            .send(|output| CopyData::new(&status[..]).map(|data| data.write(output)))
-            .await
+        let write = |output: &mut BytesMut, flushed: u64, wants_reply: bool| {
+            let mut status = vec![STATUS];
+            // What has been written, flushed and applied, and no time.
+            [lsn.0, flushed, flushed, 0].into_iter().for_each(|field| status.put_u64(field));
+            status.put_u8(wants_reply.into());
+            CopyData::new(&status[..]).map(|data| data.write(output))
+        };
+        self.connection.send(|it| write(it, lsn.0, false).and_then(|()| write(it, 0, true))).await
     }
 }

@@ -24,7 +24,7 @@ use weir_types::{Change, Error, Lease, Position, Result, SqlState};
 
 use self::batch::Batch;
 use self::feed::Event;
-pub use self::feed::Feed;
+pub use self::feed::{Feed, UNDECODABLE};
 use self::probe::{Probe, Prober};
 pub use self::tables::{Scope, Tables};
 use crate::Waiter;
@@ -192,9 +192,8 @@ impl Applier {
         let reached =
             self.goals.iter().take_while(|goal| goal.end <= progress.position.lsn).count();
         let by_goal = reached.checked_sub(1).map(|last| self.goals[last].time);
-        let by_commit = progress.time.map(|time| probe.cluster_time(time));
         // The cluster's clock may have been set back.
-        let as_of = self.as_of.filter(|&time| time <= probe.time).max(by_goal).max(by_commit);
+        let as_of = self.as_of.filter(|&time| time <= probe.time).max(by_goal);
         self.commit(changes, (progress.position, as_of), step.position).await?;
         self.feed.consume(progress.events);
         for waiter in self.goals.drain(..reached).flat_map(|goal| goal.waiters) {

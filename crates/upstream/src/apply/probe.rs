@@ -6,7 +6,7 @@ use tokio::time::{Instant, timeout};
 use weir_cluster::Lsn;
 use weir_types::Result;
 
-use crate::catalog::{DIGEST, literal};
+use crate::catalog::{DIGEST, IS_AWAITED, awaited, literal};
 use crate::limits::PROBE_TIMEOUT;
 use crate::slot::parse_lsn;
 use crate::term::Term;
@@ -16,8 +16,6 @@ use crate::wire::{Connection, lost, malformed, number};
 pub struct Probe {
     /// The probe began after this time, on the cluster's clock.
     pub time: i64,
-    /// It read the upstream's clock after that, in microseconds since 2000, which is how commits are stamped.
-    upstream_time: i64,
     /// Every commit that had been acknowledged when it began is before this.
     pub end: Lsn,
     /// The upstream sends nothing past this yet.
@@ -42,11 +40,6 @@ impl Probe {
     pub fn covers(&self, xid: u32) -> bool {
         (xid.wrapping_sub(self.next_xid) as i32) < 0 && !self.running.contains(&xid)
     }
-
-    /// A time on the cluster's clock that is no later than this one on the upstream's. The two need not agree.
-    pub fn cluster_time(&self, upstream_time: i64) -> i64 {
-        self.time.saturating_sub(self.upstream_time.saturating_sub(upstream_time).max(0))
-    }
 }
 
 impl Prober {
@@ -56,8 +49,7 @@ impl Prober {
         let prepare = format!(
             "SET lock_timeout = '1s';
              SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0;
-             PREPARE log AS SELECT pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn(),
-                 (extract(epoch FROM clock_timestamp() - '2000-01-01') * 1000000)::int8;
+             PREPARE log AS SELECT pg_current_wal_insert_lsn(), pg_current_wal_flush_lsn(), {IS_AWAITED};
              PREPARE digest(text) AS SELECT now, CASE WHEN now <> $1 THEN ({DIGEST}) END
                  FROM CAST(pg_current_snapshot() AS text) now"
         );
@@ -74,8 +66,11 @@ impl Prober {
     pub async fn probe(&mut self, time: i64) -> Result<Probe> {
         let (began, sql) =
             (Instant::now(), format!("EXECUTE log; EXECUTE digest({})", literal(&self.snapshot)));
-        let [end, flushed, clock, snapshot, digest] =
+        let [end, flushed, is_awaited, snapshot, digest] =
             timeout(PROBE_TIMEOUT, self.connection.values(&sql)).await.map_err(lost)??;
+        if is_awaited == "t" {
+            return Err(awaited());
+        }
         let xids = snapshot.split([':', ',']).skip(1).filter(|xid| !xid.is_empty());
         let xids: Vec<u32> =
             xids.map(|xid| Ok(number::<u64>(xid)? as u32)).collect::<Result<_>>()?;
@@ -86,7 +81,6 @@ impl Prober {
         }
         Ok(Probe {
             time,
-            upstream_time: number(&clock)?,
             end: parse_lsn(&end)?,
             flushed: parse_lsn(&flushed)?,
             next_xid,
@@ -104,7 +98,7 @@ impl Prober {
 #[test]
 fn a_probe_covers_the_transactions_that_had_ended_though_their_ids_wrap() {
     let (end, flushed) = Default::default();
-    let probe = Probe { time: 0, upstream_time: 0, end, flushed, next_xid: 10, running: vec![7] };
+    let probe = Probe { time: 0, end, flushed, next_xid: 10, running: vec![7] };
     assert_eq!(
         [u32::MAX, 6, 7, 9, 10, 11].map(|xid| probe.covers(xid)),
         [true, true, false, true, false, false]

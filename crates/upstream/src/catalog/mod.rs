@@ -15,6 +15,10 @@ use crate::wire::{Connection, number};
 
 /// A query for a value that changes whenever any [`Shape`] may have.
 pub const DIGEST: &str = include_str!("digest.sql");
+/// An expression for whether `synchronous_standby_names` matches this connection's name.
+pub const IS_AWAITED: &str = r#"EXISTS (
+    SELECT FROM regexp_matches(current_setting('synchronous_standby_names'), '"((?:[^"]|"")*)"|([^\s,()"]+)', 'g') name
+    WHERE lower(coalesce(replace(name[1], '""', '"'), name[2])) IN ('*', lower(current_setting('application_name'))))"#;
 const OLDEST_VERSION: u32 = 150_000;
 
 /// `text` as a constant of SQL.
@@ -25,6 +29,11 @@ pub fn literal(text: &str) -> String {
 /// `texts` as a list of constants.
 pub fn literals(texts: &[String]) -> String {
     texts.iter().map(|text| literal(text)).join(", ")
+}
+
+/// A name as SQL, whichever words the server reserves.
+pub fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 /// A name with its schema, as SQL.
@@ -43,8 +52,9 @@ async fn documents<T: DeserializeOwned>(connection: &mut Connection, sql: &str) 
 
 /// Fails unless the server is set up to be followed.
 pub async fn check_server(connection: &mut Connection) -> Result<()> {
-    let sql = "SHOW server_version_num; SHOW wal_level; SHOW synchronous_standby_names; SELECT pg_is_in_recovery()";
-    let [version, level, standbys, is_standby] = connection.values(sql).await?;
+    let sql = "SHOW server_version_num; SHOW wal_level; SELECT pg_is_in_recovery()";
+    let [version, level, is_standby, is_awaited] =
+        connection.values(&format!("{sql}, {IS_AWAITED}")).await?;
     if number::<u32>(&version)? < OLDEST_VERSION {
         Err(Error::unsupported("following a PostgreSQL that is older than 15"))
     } else if is_standby == "t" {
@@ -52,13 +62,18 @@ pub async fn check_server(connection: &mut Connection) -> Result<()> {
     } else if level != "logical" {
         Err(unfit(format!("the upstream's wal_level is {level}, and must be logical"))
             .with_hint("Run ALTER SYSTEM SET wal_level = logical there, and restart it."))
-    } else if standbys.contains('*') {
-        // Weir confirms a commit only once it is visible, which it would then not be until Weir had confirmed it.
-        Err(unfit("the upstream could take Weir for a synchronous standby")
-            .with_hint("List the standbys in synchronous_standby_names by name, without *."))
+    } else if is_awaited == "t" {
+        Err(awaited())
     } else {
         Ok(())
     }
+}
+
+/// Weir confirms a commit only once it is visible, which it would then not be until Weir had confirmed it.
+pub fn awaited() -> Error {
+    unfit("the upstream could take Weir for a synchronous standby").with_hint(
+        "List the standbys in synchronous_standby_names by name, without * and without Weir.",
+    )
 }
 
 /// Fails unless each of `publications` exists, and publishes every kind of change.

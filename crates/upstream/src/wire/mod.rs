@@ -2,7 +2,9 @@
 //!
 //! No message makes it hold more than a set number of bytes. A longer one is cut, and the rest is skipped.
 
+mod certificate;
 mod login;
+mod options;
 mod server;
 mod tls;
 
@@ -13,7 +15,8 @@ use tokio::time::timeout;
 use weir_net::Socket;
 use weir_types::{Error, Result, SqlState};
 
-pub use self::server::{Server, take_option};
+pub use self::options::ConnectionOptions;
+pub use self::server::Server;
 use crate::limits::SILENCE_TIMEOUT;
 
 const HEADER_BYTES: usize = 5;
@@ -25,6 +28,7 @@ pub const DATA_ROW: u8 = b'D';
 pub const READY: u8 = b'Z';
 pub const COPY_BOTH: u8 = b'W';
 pub const COPY_DATA: u8 = b'd';
+const ROW_DESCRIPTION: u8 = b'T';
 const ERROR: u8 = b'E';
 /// Notices, the values of settings, and the key for cancelling.
 const IGNORED: &[u8] = b"NSK";
@@ -134,6 +138,21 @@ impl Connection {
 }
 
 impl Message {
+    /// The table and the column that each value comes from, if this describes the rows of a query.
+    pub fn origins(&self) -> Result<Vec<(u32, i16)>> {
+        /// A type, its size, its modifier and a format.
+        const TYPE_BYTES: usize = 12;
+        let mut rest = &self.body[..];
+        let count = rest.try_get_u16().ok().filter(|_| self.tag == ROW_DESCRIPTION);
+        let origin = |_| {
+            let name_bytes = rest.iter().position(|&byte| byte == 0)?;
+            rest.advance(name_bytes + 1);
+            let origin = (rest.try_get_u32().ok()?, rest.try_get_i16().ok()?);
+            rest.split_off(..TYPE_BYTES).map(|_| origin)
+        };
+        count.and_then(|count| (0..count).map(origin).collect()).ok_or_else(malformed)
+    }
+
     /// The values of a row of a query.
     pub fn fields(&self) -> Result<impl Iterator<Item = Result<Option<&[u8]>>>> {
         if self.is_cut {
@@ -183,6 +202,7 @@ fn server_error(body: &[u8]) -> Error {
         _ if field(b'V').as_deref() != Some("ERROR") => SqlState::CONNECTION_FAILURE,
         "42501" => SqlState::INSUFFICIENT_PRIVILEGE,
         "42704" => SqlState::UNDEFINED_OBJECT,
+        "42710" => SqlState::DUPLICATE_OBJECT,
         "55006" => SqlState::OBJECT_IN_USE,
         "55P03" => SqlState::LOCK_NOT_AVAILABLE,
         _ => SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -1,16 +1,16 @@
 //! A connection string, and the connections that are made from it. No error here quotes the string.
 
 use std::fmt;
+use std::time::Duration;
 
 use postgres_protocol::message::frontend;
 use tokio::time::timeout;
-use tokio_postgres::Config;
-use tokio_postgres::config::{ChannelBinding, Host};
 use weir_cluster::ConnectionString;
-use weir_net::Address;
+use weir_net::{Address, Socket};
 use weir_txn::Gateway;
 use weir_types::{Error, Result, SqlState};
 
+use super::options::{ConnectionOptions, invalid};
 use super::tls::Encryption;
 use super::{Connection, login};
 use crate::limits::{LOGIN_TIMEOUT, message_bytes};
@@ -18,80 +18,118 @@ use crate::limits::{LOGIN_TIMEOUT, message_bytes};
 const POSTGRES_PORT: u16 = 5432;
 
 /// Values are printed as Weir reads them, names are qualified, and no default of the role or the database gets in the way.
-const SETTINGS: [(&str, &str); 18] = [
-    ("application_name", "weir"),
+/// The timeouts have the upstream take back the locks, snapshots and slots of a worker that is paused or cut off.
+const SETTINGS: [(&str, &str); 20] = [
     ("bytea_output", "hex"),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO"),
     ("default_transaction_isolation", "read committed"),
     ("default_transaction_read_only", "off"),
     ("extra_float_digits", "3"),
-    ("idle_in_transaction_session_timeout", "0"),
+    ("idle_in_transaction_session_timeout", "30s"),
     ("idle_session_timeout", "0"),
     ("IntervalStyle", "postgres"),
     ("jit", "off"),
     ("lock_timeout", "0"),
+    ("quote_all_identifiers", "off"),
     // A policy that would hide rows from the copy fails it instead.
     ("row_security", "off"),
     ("search_path", "pg_catalog"),
     ("standard_conforming_strings", "on"),
     ("statement_timeout", "0"),
     ("synchronous_commit", "local"),
+    ("tcp_user_timeout", "60s"),
     ("TimeZone", "UTC"),
+    ("wal_sender_timeout", "60s"),
+];
+
+/// The settings that depend on the server. One that has no encoding would fail its whole stream for a byte that is not
+/// UTF-8, so it is asked for its bytes as they are.
+const LATER_SETTINGS: &str = "
+    SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0';
+    SELECT set_config('client_encoding', 'SQL_ASCII', false) WHERE current_setting('server_encoding') = 'SQL_ASCII'";
+
+/// Options of libpq, each with the values that ask for no more than Weir does anyway.
+const LIMITED_OPTIONS: [(&str, &[&str]); 20] = [
+    ("channel_binding", &["disable", "prefer"]),
+    ("gssencmode", &["disable", "prefer"]),
+    ("hostaddr", &[]),
+    ("keepalives", &[]),
+    ("keepalives_count", &[]),
+    ("keepalives_idle", &[]),
+    ("keepalives_interval", &[]),
+    ("load_balance_hosts", &["disable"]),
+    ("passfile", &[]),
+    ("require_auth", &[]),
+    ("service", &[]),
+    ("ssl_min_protocol_version", &["TLSv1", "TLSv1.1", "TLSv1.2"]),
+    ("sslcert", &[]),
+    ("sslcertmode", &["disable", "allow"]),
+    ("sslcrl", &[]),
+    ("sslcrldir", &[]),
+    ("sslkey", &[]),
+    ("sslnegotiation", &["postgres"]),
+    ("target_session_attrs", &["any", "primary", "read-write"]),
+    ("tcp_user_timeout", &["0"]),
 ];
 
 /// A database of a PostgreSQL server, and how to log in to it. It prints without its password.
 pub struct Server {
-    config: Config,
     host: String,
     address: Address,
     user: String,
+    password: Option<String>,
+    database: String,
+    application_name: String,
+    /// The option `options`, which the server reads.
+    arguments: Option<String>,
+    login_timeout: Duration,
     encryption: Encryption,
 }
 
 impl Server {
     /// Reads a URL, or a list of `name=value`.
     pub fn parse(connection: &ConnectionString) -> Result<Server> {
-        let (text, mode) = take_option(connection.expose(), "sslmode");
-        let (text, roots) = take_option(&text, "sslrootcert");
-        let config: Config =
-            text.parse().map_err(|_| invalid("it is malformed, or has an unknown option"))?;
-        let ([Host::Tcp(host)], []) = (config.get_hosts(), config.get_hostaddrs()) else {
-            return Err(invalid("it must name one host, and no socket or hostaddr"));
-        };
-        if config.get_channel_binding() == ChannelBinding::Require {
-            return Err(
-                Error::unsupported("channel_binding=require").with_hint("Use sslmode=verify-full.")
-            );
+        Server::new(ConnectionOptions::parse(connection.expose())?)
+    }
+
+    /// An option that Weir would not obey is refused.
+    pub fn new(mut options: ConnectionOptions) -> Result<Server> {
+        for (name, obeyed) in LIMITED_OPTIONS {
+            if options.take(name).is_some_and(|value| !obeyed.contains(&value.as_str())) {
+                let which = if obeyed.is_empty() { "" } else { "this value of " };
+                return Err(Error::unsupported(format!("{which}the connection option {name}")));
+            }
         }
-        let port = config.get_ports().first().unwrap_or(&POSTGRES_PORT);
+        let host = options.take("host").filter(|it| !it.contains([',', '/', '@']));
+        let host = host.ok_or_else(|| invalid("it must name one host, and no socket"))?;
+        let port = options.take("port").map_or(Ok(POSTGRES_PORT), |it| it.trim().parse());
+        let port = port.map_err(|_| invalid("its port is no number"))?;
         let address =
             if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
-        Ok(Server {
-            host: host.clone(),
+        let user = options.take("user").ok_or_else(|| invalid("it must name a user"))?;
+        let seconds = options.take("connect_timeout").map(|it| it.trim().parse::<i32>());
+        let login_timeout = match seconds {
+            None => LOGIN_TIMEOUT,
+            Some(Ok(..=0)) => Duration::MAX,
+            Some(Ok(seconds)) => Duration::from_secs(seconds as u64),
+            Some(Err(_)) => return Err(invalid("its connect_timeout is no number")),
+        };
+        let (mode, roots) = (options.take("sslmode"), options.take("sslrootcert"));
+        let server = Server {
+            host,
             address: address.into(),
-            user: config.get_user().ok_or_else(|| invalid("it must name a user"))?.to_owned(),
-            encryption: Encryption::new(mode.as_deref(), roots)
-                .ok_or_else(|| invalid("its sslmode is unknown"))?,
-            config,
-        })
-    }
-
-    /// The connection string `text`, with `password` added unless it has one.
-    pub fn with_password(text: &str, password: Option<&str>) -> ConnectionString {
-        let given = ConnectionString::new(text);
-        let lacks_one = Server::parse(&given).is_ok_and(|it| it.config.get_password().is_none());
-        let Some(password) = password.filter(|_| lacks_one) else { return given };
-        ConnectionString::new(&if is_url(text) {
-            let encoded: String = password.bytes().map(|byte| format!("%{byte:02X}")).collect();
-            format!("{text}{}password={encoded}", if text.contains('?') { '&' } else { '?' })
-        } else {
-            format!("{text} password='{}'", password.replace('\\', "\\\\").replace('\'', "\\'"))
-        })
-    }
-
-    fn database(&self) -> &str {
-        self.config.get_dbname().unwrap_or(&self.user)
+            password: options.take("password"),
+            database: options.take("dbname").unwrap_or_else(|| user.clone()),
+            user,
+            application_name: options.take("application_name").unwrap_or_else(|| "weir".into()),
+            arguments: options.take("options"),
+            login_timeout,
+            encryption: Encryption::new(mode.as_deref(), roots).map_err(invalid)?,
+        };
+        // It is not named, since it may be a part of a password that lacks its quotes.
+        let unknown = options.names().next();
+        unknown.map_or(Ok(server), |_| Err(invalid("it has an unknown option")))
     }
 
     /// A connection for queries.
@@ -105,57 +143,73 @@ impl Server {
     }
 
     async fn open(&self, gateway: &Gateway, mode: Option<(&str, &str)>) -> Result<Connection> {
-        let failed = |cause: &dyn fmt::Display| {
-            Error::new(
-                SqlState::CONNECTION_FAILURE,
-                format!("could not connect to the upstream: {cause}"),
-            )
-        };
-        let mut parameters = vec![("user", self.user.as_str()), ("database", self.database())];
-        parameters.extend(self.config.get_options().map(|options| ("options", options)));
-        parameters.extend(SETTINGS.into_iter().chain(mode));
         let open = async {
-            let socket = gateway.host().connect(&self.address).await.map_err(|it| failed(&it))?;
-            let socket =
-                self.encryption.secure(socket, &self.host).await.map_err(|it| failed(&it))?;
-            let mut connection = Connection::new(socket, message_bytes(gateway));
-            connection.send(|output| frontend::startup_message(parameters, output)).await?;
-            login::log_in(&mut connection, &self.user, self.config.get_password()).await?;
-            Ok(connection)
+            let mut socket = gateway.host().connect(&self.address).await.map_err(failed)?;
+            if !self.encryption.negotiate(&mut socket).await.map_err(failed)? {
+                return self.log_in(socket, gateway, mode).await;
+            }
+            let outcome = match self.encryption.secure(socket, &self.host).await {
+                Ok(socket) => self.log_in(socket, gateway, mode).await,
+                Err(error) => Err(failed(error)),
+            };
+            match outcome {
+                // The server may take this role only without TLS.
+                Err(first) if self.encryption.is_optional() => {
+                    let socket = gateway.host().connect(&self.address).await.map_err(failed)?;
+                    let second = self.log_in(socket, gateway, mode).await;
+                    second.map_err(|it| first.with_detail(format!("Without TLS, {}.", it.message)))
+                }
+                outcome => outcome,
+            }
         };
-        timeout(LOGIN_TIMEOUT, open).await.map_err(|_| failed(&"it does not answer"))?
+        timeout(self.login_timeout, open).await.map_err(|_| failed("it does not answer"))?
+    }
+
+    async fn log_in(
+        &self,
+        socket: Box<dyn Socket>,
+        gateway: &Gateway,
+        mode: Option<(&str, &str)>,
+    ) -> Result<Connection> {
+        let mut parameters = vec![
+            ("user", self.user.as_str()),
+            ("database", &self.database),
+            ("application_name", &self.application_name),
+        ];
+        parameters.extend(self.arguments.as_deref().map(|arguments| ("options", arguments)));
+        parameters.extend(SETTINGS.into_iter().chain(mode));
+        let mut connection = Connection::new(socket, message_bytes(gateway));
+        connection.send(|output| frontend::startup_message(parameters, output)).await?;
+        let password = self.password.as_deref().map(str::as_bytes);
+        login::log_in(&mut connection, &self.user, password).await?;
+        connection.query(LATER_SETTINGS).await.map(|_| connection)
     }
 }
 
 impl fmt::Display for Server {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "postgres://{}@{}/{}", self.user, self.address, self.database())
+        write!(f, "postgres://{}@{}/{}", self.user, self.address, self.database)
     }
 }
 
-fn is_url(text: &str) -> bool {
-    text.starts_with("postgres://") || text.starts_with("postgresql://")
+fn failed(cause: impl fmt::Display) -> Error {
+    Error::new(SqlState::CONNECTION_FAILURE, format!("could not connect to the upstream: {cause}"))
 }
 
-fn invalid(fault: &str) -> Error {
-    Error::new(SqlState::SYNTAX_ERROR, format!("invalid connection string: {fault}"))
-        .with_hint("Write it as postgres://user:password@host:port/database?sslmode=verify-full.")
-}
-
-/// A URL, or a list of `name=value`, without the option `name`; and the last value that it had.
-pub fn take_option(url: &str, name: &str) -> (String, Option<String>) {
-    let (start, separator) = match is_url(url) {
-        true => (url.find('?').map_or(url.len(), |mark| mark + 1), "&"),
-        false => (0, " "),
-    };
-    let (mut kept, mut value) = (Vec::new(), None);
-    for option in url[start..].split(separator) {
-        match option.split_once('=') {
-            Some((key, given)) if key == name => value = Some(given.trim_matches('\'').to_owned()),
-            _ => kept.push(option),
-        }
+#[test]
+fn an_option_that_would_not_be_obeyed_is_refused() {
+    for option in [
+        "sslnegotiation=direct",
+        "sslmode=disable sslrootcert=system",
+        "sslmode=''",
+        "target_session_attrs=read-only",
+        "channel_binding=require",
+        "keepalives_idle=5",
+        "sslcrl=revoked.pem",
+    ] {
+        let text = ConnectionString::new(&format!("host=db user=me {option}"));
+        assert!(Server::parse(&text).is_err(), "{option}");
     }
-    (format!("{}{}", &url[..start], kept.join(separator)), value)
 }
 
 #[test]

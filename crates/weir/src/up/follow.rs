@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio_postgres::{AsyncMessage, Client, NoTls};
-use weir_upstream::{Server, literal};
+use weir_upstream::{ConnectionOptions, Server, literal};
 
 use crate::client::explain;
 use crate::output::{err, out};
@@ -29,10 +29,13 @@ impl Follow {
     /// The connection string and what may be shown of it, if one was given.
     pub fn upstream(&self) -> Result<Option<(String, String)>> {
         let Some(url) = &self.follow else { return Ok(None) };
-        let connection = Server::with_password(url, std::env::var("PGPASSWORD").ok().as_deref());
-        let server = Server::parse(&connection)
-            .context("--follow takes postgres://USER@HOST:PORT/DATABASE")?;
-        Ok(Some((connection.expose().to_owned(), server.to_string())))
+        let options = ConnectionOptions::parse(url)
+            .context("--follow takes postgres://USER@HOST:PORT/DATABASE")?
+            .or_environment(|name| std::env::var(name).ok());
+        let connection = options.to_list();
+        let server =
+            Server::new(options).context("--follow takes postgres://USER@HOST:PORT/DATABASE")?;
+        Ok(Some((connection, server.to_string())))
     }
 
     /// Makes the subscription through the worker at `port`, unless the cluster has it already.

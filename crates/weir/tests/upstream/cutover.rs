@@ -52,6 +52,9 @@ fn it_needs_no_upstream_and_leaves_no_table_that_lacks_rows() {
     );
     pair.postgres.crash();
     pair.refused("DROP SUBSCRIPTION site", "55000");
+    assert!(pair.refused("DROP SUBSCRIPTION site CASCADE", "55000").contains("commits"));
+    pair.here("SET weir.cutover_without = 'upstream'");
+    pair.refused("DROP SUBSCRIPTION site", "55000");
     pair.here("DROP SUBSCRIPTION site CASCADE");
     pair.refused("TABLE lists", "42P01");
     assert_eq!(
@@ -72,4 +75,16 @@ fn it_waits_for_a_table_that_was_made_just_before() {
         pair.here("DROP SUBSCRIPTION site");
         assert_eq!(pair.here("SELECT count(*) FROM late"), "1000");
     }
+}
+
+#[test]
+fn it_is_refused_while_the_applier_cannot_get_the_last_commits() {
+    let mut pair = Pair::following(small(), "CREATE TABLE t (id int PRIMARY KEY)");
+    pair.there("ALTER PUBLICATION site SET (publish = 'insert')");
+    pair.await_answer("SELECT state FROM weir_subscriptions", "retrying");
+    pair.there("INSERT INTO t VALUES (1)");
+    assert!(pair.refused("DROP SUBSCRIPTION site", "55000").contains("leaves out some kinds"));
+    pair.there("ALTER PUBLICATION site SET (publish = 'insert, update, delete, truncate')");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.assert_same(&["t"]);
 }

@@ -349,3 +349,57 @@ fn a_copy_a_large_transaction_and_a_cutover_each_go_on_after_a_crash() {
     assert_eq!(pair.here("INSERT INTO events DEFAULT VALUES RETURNING id"), "60001");
     pair.refused("INSERT INTO events VALUES (1)", "23505");
 }
+
+#[test]
+fn a_slot_that_cannot_get_past_a_change_is_replaced() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY);
+         CREATE PUBLICATION site FOR TABLE a WHERE (10 / id > 0), b",
+    );
+    pair.subscribe();
+    pair.there("INSERT INTO a VALUES (0); INSERT INTO b VALUES (1)");
+    pair.assert_same(&["b"]);
+    pair.refused("TABLE a", "55000");
+}
+
+#[test]
+fn a_byte_that_is_not_utf8_stops_only_its_own_table() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE DATABASE raw TEMPLATE template0 ENCODING 'SQL_ASCII' LOCALE 'C'",
+    );
+    let url = format!("postgres://weir@{}/raw", pair.postgres.sql());
+    pair.upstream = postgres::Client::connect(&url, postgres::NoTls).unwrap();
+    pair.there("CREATE TABLE a (id int PRIMARY KEY, v text); CREATE TABLE b (id int); CREATE PUBLICATION site FOR ALL TABLES");
+    pair.here(&format!("CREATE SUBSCRIPTION site CONNECTION '{url}' PUBLICATION site"));
+    pair.there(r"INSERT INTO a VALUES (1, E'caf\xe9'); INSERT INTO b VALUES (1)");
+    pair.assert_same(&["b"]);
+    pair.refused("TABLE a", "55000");
+    assert!(!pair.cluster.workers[0].log().contains("all tables are to be copied again"));
+}
+
+#[test]
+fn the_time_of_a_commit_proves_nothing_fresh() {
+    let mut pair = Pair::following(
+        Options { memory: "128MiB".to_owned(), ..small() },
+        "CREATE TABLE counter (n int PRIMARY KEY); INSERT INTO counter VALUES (0); CREATE TABLE events (id serial PRIMARY KEY)",
+    );
+    pair.here("CREATE MATERIALIZED VIEW latest AS TABLE counter");
+    pair.there(
+        "SELECT pg_replication_origin_create('o'); SELECT pg_replication_origin_session_setup('o')",
+    );
+    pair.cluster.workers[0].kill().unwrap();
+    for _ in 0..100 {
+        pair.there(
+            "SELECT pg_replication_origin_xact_setup('0/1', now() + '1h');
+             INSERT INTO events SELECT FROM generate_series(1, 2000); UPDATE counter SET n = n + 1",
+        );
+    }
+    // All of that is then older than the bound.
+    pair.there("SELECT pg_sleep(2)");
+    pair.cluster.workers[0].start().unwrap();
+    pair.weir = wait_for("the worker", || pair.cluster.workers[0].connect()).unwrap();
+    pair.here("SET weir.max_staleness = '1s'");
+    assert_eq!(pair.here("TABLE latest"), "100");
+}

@@ -5,10 +5,12 @@
 
 mod cutover;
 mod failures;
+mod harm;
 mod reads;
 mod rows;
 mod schema;
 mod setup;
+mod tls;
 
 use std::time::Instant;
 

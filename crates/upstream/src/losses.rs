@@ -1,0 +1,82 @@
+//! What a cutover could lose. It is refused unless its user has agreed to go without each kind of thing that it would.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use weir_types::{Error, Result, SqlState};
+
+use crate::unfit;
+
+/// The setting that lists those kinds.
+pub const CUTOVER_WITHOUT: &str = "weir.cutover_without";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// Whatever it has committed since Weir last heard from it.
+    Upstream,
+    /// Unique indexes too.
+    Constraints,
+    Defaults,
+    Sequences,
+}
+
+impl Kind {
+    const ALL: [Kind; 4] = [Kind::Upstream, Kind::Constraints, Kind::Defaults, Kind::Sequences];
+
+    fn word(self) -> &'static str {
+        match self {
+            Kind::Upstream => "upstream",
+            Kind::Constraints => "constraints",
+            Kind::Defaults => "defaults",
+            Kind::Sequences => "sequences",
+        }
+    }
+
+    pub fn loss(self, message: String) -> Loss {
+        Loss { kind: Some(self), message }
+    }
+}
+
+/// Something that the upstream has, and that Weir would not.
+pub struct Loss {
+    /// There is none if it takes only a warning, as a plain index does.
+    pub kind: Option<Kind>,
+    pub message: String,
+}
+
+/// The kinds of thing that a cutover may go without.
+pub struct Waivers(BTreeSet<Kind>);
+
+impl Waivers {
+    /// Reads the value of [`CUTOVER_WITHOUT`].
+    pub fn parse(list: &str) -> Result<Waivers> {
+        let kind = |word: &str| {
+            Kind::ALL.into_iter().find(|it| it.word().eq_ignore_ascii_case(word)).ok_or_else(|| {
+                let message =
+                    format!("invalid value for parameter \"{CUTOVER_WITHOUT}\": \"{word}\"");
+                Error::new(SqlState::INVALID_PARAMETER_VALUE, message).with_hint(format!(
+                    "It lists any of: {}.",
+                    Kind::ALL.map(Kind::word).join(", ")
+                ))
+            })
+        };
+        let words = list.split(',').map(str::trim).filter(|word| !word.is_empty());
+        words.map(kind).try_collect().map(Waivers)
+    }
+
+    /// Fails unless they cover all of `losses`.
+    pub(crate) fn check(&self, losses: &[Loss]) -> Result<()> {
+        let refused = losses.iter().filter(|it| it.kind.is_some_and(|it| !self.0.contains(&it)));
+        let list = refused.map(|it| &it.message).join("; ");
+        if list.is_empty() {
+            return Ok(());
+        }
+        let kinds = losses.iter().filter_map(|it| it.kind).sorted().dedup();
+        Err(unfit(format!("cannot drop the subscription without a loss: {list}")).with_hint(
+            format!(
+                "Mend that and try again, or accept the loss with SET {CUTOVER_WITHOUT} = '{}'.",
+                kinds.map(Kind::word).join(", ")
+            ),
+        ))
+    }
+}

@@ -1,0 +1,156 @@
+//! Reads the upstream as it was when a slot began, without getting in its way.
+//!
+//! Each query is a transaction of its own, so a connection that is idle holds no lock. No query stays in the queue of a
+//! lock, and one that keeps another session waiting is ended. One more connection holds the snapshot and watches for
+//! that. If this worker falls silent, the upstream's own timeouts end them all.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use weir_cluster::Lsn;
+use weir_types::{Error, Result, SqlState};
+
+use crate::catalog::{Shape, literal};
+use crate::limits::{MAX_OBSTRUCTION, WATCH_INTERVAL};
+use crate::slot::{self, NewSlot};
+use crate::term::Term;
+use crate::wire::{Connection, lost, number};
+
+/// The code of an error which says that a table cannot be read from this snapshot, but may be from the next.
+pub const POSTPONED: SqlState = SqlState::LOCK_NOT_AVAILABLE;
+
+/// The error for a table that is no longer defined as it is in the snapshot.
+pub fn altered() -> Error {
+    Error::new(POSTPONED, "the upstream has altered it meanwhile")
+}
+
+/// Each reader's process at the upstream, with whether it has been ended for being in the way.
+type Processes = Arc<Mutex<BTreeMap<u32, bool>>>;
+
+/// The snapshot of a slot.
+pub struct Snapshot {
+    term: Term,
+    /// It has the transactions that commit before this.
+    pub end: Lsn,
+    name: String,
+    idle: Mutex<Vec<Reader>>,
+    processes: Processes,
+    _watcher: JoinSet<Result<Infallible>>,
+}
+
+/// A connection in a transaction at the snapshot. One that has met no error is to be [put back](Snapshot::put_back).
+pub struct Reader {
+    pub connection: Connection,
+    pid: u32,
+    processes: Processes,
+}
+
+fn begin_at(snapshot: &str) -> String {
+    let name = literal(snapshot);
+    format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {name}")
+}
+
+impl Snapshot {
+    /// Takes the snapshot of `slot` from the `replication` connection that has made it, which is then idle.
+    pub async fn take_over(
+        term: &Term,
+        slot: &NewSlot,
+        replication: &mut Connection,
+    ) -> Result<Snapshot> {
+        let (mut holder, mut watcher) = (term.connect().await?, JoinSet::new());
+        let export = format!("{}; SELECT pg_export_snapshot()", begin_at(&slot.snapshot));
+        let [name] = holder.values(&export).await.map_err(|it| lost(&it.message))?;
+        slot::identify(replication).await?;
+        let (idle, processes) = (Mutex::default(), Processes::default());
+        watcher.spawn(watch(holder, processes.clone()));
+        Ok(Snapshot {
+            term: term.clone(),
+            end: slot.start,
+            name,
+            idle,
+            processes,
+            _watcher: watcher,
+        })
+    }
+
+    pub async fn reader(&self) -> Result<Reader> {
+        let idle = self.idle.lock().pop();
+        let mut reader = match idle {
+            Some(reader) => reader,
+            None => {
+                let mut connection = self.term.connect_impatiently().await?;
+                let sql = "SET max_parallel_workers_per_gather = 0; SET tcp_user_timeout = '30s'; SELECT pg_backend_pid()";
+                let [pid] = connection.values(sql).await?;
+                let (pid, processes) = (number(&pid)?, self.processes.clone());
+                processes.lock().insert(pid, false);
+                Reader { connection, pid, processes }
+            }
+        };
+        // That fails only if the snapshot has gone with its connection.
+        let begun = reader.connection.query(&begin_at(&self.name)).await;
+        begun.map_err(|error| reader.explain(lost(&error.message)))?;
+        Ok(reader)
+    }
+
+    /// Ends the transaction of `reader`, and so its locks.
+    pub async fn put_back(&self, mut reader: Reader) {
+        if reader.connection.query("ROLLBACK").await.is_ok() && !reader.has_given_way() {
+            self.idle.lock().push(reader);
+        }
+    }
+
+    /// Those of all the published tables.
+    pub async fn shapes(&self) -> Result<Vec<Shape>> {
+        let (mut reader, publications) = (self.reader().await?, &self.term.definition.publications);
+        let shapes = Shape::fetch_all(&mut reader.connection, publications).await?;
+        self.put_back(reader).await;
+        Ok(shapes)
+    }
+}
+
+impl Reader {
+    fn has_given_way(&self) -> bool {
+        self.processes.lock().get(&self.pid) == Some(&true)
+    }
+
+    /// What an `error` of its connection means.
+    pub fn explain(&self, error: Error) -> Error {
+        match self.has_given_way() {
+            true => Error::new(POSTPONED, "its copy has given way to a statement of the upstream"),
+            false => error,
+        }
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        self.processes.lock().remove(&self.pid);
+    }
+}
+
+/// Ends the `processes` that keep others waiting for a table. Whoever waits only for a transaction to end, as
+/// `CREATE INDEX CONCURRENTLY` does, has nobody queued behind it.
+async fn watch(mut connection: Connection, processes: Processes) -> Result<Infallible> {
+    let mut obstacles = BTreeMap::<u32, Instant>::new();
+    loop {
+        sleep(WATCH_INTERVAL).await;
+        let sql = "SELECT DISTINCT unnest(pg_blocking_pids(pid)) FROM pg_locks \
+            WHERE NOT granted AND locktype = 'relation' AND mode = 'AccessExclusiveLock'";
+        let pids: Vec<u32> =
+            connection.query(sql).await?.iter().flatten().map(|it| number(it)).try_collect()?;
+        let since = |pid| obstacles.get(&pid).copied().unwrap_or_else(Instant::now);
+        obstacles = pids.into_iter().map(|pid| (pid, since(pid))).collect();
+        for (pid, since) in &obstacles {
+            if since.elapsed() >= MAX_OBSTRUCTION
+                && processes.lock().get_mut(pid).map(|is_ended| *is_ended = true).is_some()
+            {
+                connection.query(&format!("SELECT pg_terminate_backend({pid})")).await?;
+            }
+        }
+    }
+}
