@@ -10,7 +10,7 @@
 use weir_expr::{Aggregate, Expr};
 use weir_types::{Value, ViewId};
 
-use crate::{Catalog, Plan};
+use crate::{Catalog, Plan, View};
 
 impl Plan {
     /// The same rows, behind a barrier.
@@ -62,6 +62,23 @@ impl Plan {
             } else {
                 unvisited.extend(plan.children_mut());
             }
+        }
+    }
+
+    /// Gives the query of a materialized `view` the barriers that it needs. It needs none if its owner owns every view
+    /// beneath it, and so has nothing hidden by them. Those of plain views were raised when the binder inlined them.
+    pub fn settle_barriers(&mut self, view: &View, catalog: &Catalog) {
+        if catalog.views_from(view).any(|it| it.belongs.owner != view.belongs.owner) {
+            return self.raise_barriers(catalog, &|_| true);
+        }
+        let mut unvisited = vec![self];
+        while let Some(plan) = unvisited.pop() {
+            while let Plan::Union(inputs) = plan
+                && inputs.len() == 1
+            {
+                *plan = inputs.remove(0);
+            }
+            unvisited.extend(plan.children_mut());
         }
     }
 

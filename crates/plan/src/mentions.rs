@@ -1,10 +1,31 @@
-//! Which enums, domains and routines an object depends on.
+//! Which views, enums, domains and routines an object depends on.
 
 use std::collections::BTreeSet;
 
 use weir_types::{EnumId, Type};
 
-use crate::{Definition, Names, Object, ObjectId, Returns};
+use crate::{Catalog, Definition, Inlined, Names, Object, ObjectId, Returns, View};
+
+impl Catalog {
+    /// `view` and all the views beneath it, each once.
+    pub fn views_from<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a View> {
+        let (mut unvisited, mut seen) = (vec![view], BTreeSet::from([view.id]));
+        std::iter::from_fn(move || {
+            let view = unvisited.pop()?;
+            unvisited.extend(view.uses.iter().filter_map(|used| match *used {
+                ObjectId::View(id) if seen.insert(id) => self.view(id).map(|it| &**it),
+                _ => None,
+            }));
+            Some(view)
+        })
+    }
+
+    /// Whether a statement may get another plan for `view` than the one that is stored, by its `search_path`.
+    pub fn goes_by_path(&self, view: &View) -> bool {
+        !view.materialized
+            && self.views_from(view).any(|it| !it.materialized && it.definition.goes_by_path(self))
+    }
+}
 
 impl Definition {
     /// The names in its own text, and in the bodies that it has inlined.
@@ -16,6 +37,16 @@ impl Definition {
     pub fn all_names_mut(&mut self) -> impl Iterator<Item = &mut Names> {
         let inlined = self.inlined.iter_mut().flat_map(|body| &mut body.vocabulary);
         self.vocabulary.iter_mut().chain(inlined)
+    }
+
+    /// Whether it calls a routine whose body looks for a name on its caller's `search_path`.
+    pub fn goes_by_path(&self, catalog: &Catalog) -> bool {
+        self.inlined.iter().any(|Inlined { routine, vocabulary, .. }| {
+            vocabulary.iter().any(|it| !it.is_off_path && it.of != ObjectId::Routine(*routine))
+                && catalog
+                    .routine(*routine)
+                    .is_some_and(|it| it.definition().is_none() && it.own_path.is_none())
+        })
     }
 
     /// Whether it names `id`, itself or through a routine.

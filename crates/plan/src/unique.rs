@@ -35,7 +35,10 @@ fn is_unique_within(
         }
         Plan::View { id, .. } => {
             // Bound again for another time zone, a plain view may have more hidden columns.
-            let plan = catalog.view(*id).map(|view| &view.query.plan);
+            let plan = catalog
+                .view(*id)
+                .filter(|it| !catalog.goes_by_path(it))
+                .map(|view| &view.query.plan);
             plan.is_some_and(|plan| is_unique(plan, &split(columns, plan).0))
         }
         Plan::Constant { rows, .. } => rows.len() <= 1,

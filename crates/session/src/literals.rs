@@ -65,6 +65,12 @@ pub(crate) fn lift(text: &str) -> Option<Template<'_>> {
         let (before, marked) = rest.split_at(at);
         template.text.push_str(before);
         let mark = marked.as_bytes()[0] as char;
+        let last = template.text.trim_ascii_end();
+        let word = &last[last.len() - last.bytes().rev().take_while(|&b| is_of_word(b)).count()..];
+        // Two like expressions are one key of a grouping set, and would not be with a parameter each.
+        if ["rollup", "cube", "sets"].iter().any(|it| word.eq_ignore_ascii_case(it)) {
+            return None;
+        }
         let length = match mark {
             '/' if marked.starts_with("/*") => {
                 // A comment often has the id of a request. One between two strings must keep them apart.
@@ -78,8 +84,6 @@ pub(crate) fn lift(text: &str) -> Option<Template<'_>> {
             _ => 1,
         };
         let (token, after) = marked.split_at(length);
-        let last = template.text.trim_ascii_end();
-        let word = &last[last.len() - last.bytes().rev().take_while(|&b| is_of_word(b)).count()..];
         // As in `->`, or in `1=1`, which is better folded.
         let is_other = template.text.ends_with(['-', '@', '#', '|', '&', '~', '*'])
             || word.starts_with(|c: char| c.is_ascii_digit());

@@ -425,6 +425,70 @@ async fn errors_reveal_no_row_that_a_view_hides() {
     assert!(plan.contains("Scan posts (topic) at "), "{plan}");
 }
 
+#[tokio::test]
+async fn a_view_of_its_own_shows_a_reader_no_row_that_a_granted_view_hides() {
+    let cluster = Cluster::start(small()).unwrap();
+    let root = connect(cluster.workers[0].sql(), "weir", "").await.unwrap();
+    let team =
+        "SELECT s.id, salary FROM staff s JOIN departments d ON d.id = department WHERE d.open";
+    let site = format!(
+        "CREATE TABLE departments (id int PRIMARY KEY, open bool);
+         CREATE TABLE staff (id int PRIMARY KEY, department int, salary int);
+         INSERT INTO departments VALUES (1, true), (2, false);
+         INSERT INTO staff VALUES (1, 1, 0), (2, 2, 73);
+         CREATE VIEW plain AS {team};
+         CREATE MATERIALIZED VIEW kept WITH (key = 'id') AS {team};
+         CREATE ROLE web LOGIN;
+         CREATE SCHEMA AUTHORIZATION web;
+         GRANT SELECT ON plain, kept TO web"
+    );
+    root.batch_execute(&site).await.unwrap();
+    let web = connect(cluster.workers[0].sql(), "web", "").await.unwrap();
+    let own = "
+        CREATE TABLE guess (n int PRIMARY KEY, word text);
+        INSERT INTO guess SELECT n, 'salary ' || n FROM generate_series(1, 99) n;
+        CREATE VIEW passed_on AS SELECT * FROM plain";
+    web.batch_execute(own).await.unwrap();
+    let kinds = [("VIEW", ""), ("MATERIALIZED VIEW", "WITH (key = 'id')")];
+    let shapes = [("word", ""), ("max(word)", "GROUP BY id"), ("word", "ORDER BY word")];
+    for granted in ["plain", "kept", "passed_on"] {
+        for ((kind, key), (value, end)) in
+            kinds.into_iter().flat_map(|it| shapes.map(|shape| (it, shape)))
+        {
+            let create = format!(
+                "CREATE {kind} mine {key} AS
+                 SELECT id, {value} FROM {granted} JOIN guess ON n = salary WHERE word::int > 0 {end}"
+            );
+            web.batch_execute(&create).await.unwrap();
+            assert!(
+                web.query("SELECT * FROM mine WHERE id = 2", &[]).await.expect(&create).is_empty()
+            );
+            web.batch_execute(&format!("DROP {kind} mine")).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn what_a_reader_puts_on_the_path_of_a_view_is_read_by_its_own_rights() {
+    let cluster = Cluster::start(small()).unwrap();
+    let root = connect(cluster.workers[0].sql(), "weir", "").await.unwrap();
+    let site = "
+        CREATE ROLE web LOGIN;
+        CREATE SCHEMA ann; CREATE TABLE ann.notes AS SELECT 'of ann' AS body;
+        CREATE SCHEMA web; CREATE TABLE web.notes AS SELECT 'of web' AS body;
+        CREATE TABLE notes (body text);
+        CREATE FUNCTION my_notes() RETURNS SETOF text LANGUAGE sql STABLE AS 'SELECT body FROM notes';
+        CREATE VIEW mine AS SELECT * FROM my_notes();
+        GRANT USAGE ON SCHEMA ann, web TO web;
+        GRANT SELECT ON mine, web.notes TO web";
+    root.batch_execute(site).await.unwrap();
+    let web = connect(cluster.workers[0].sql(), "web", "").await.unwrap();
+    assert_eq!(web.query_one("SELECT * FROM mine", &[]).await.unwrap().get::<_, &str>(0), "of web");
+    web.batch_execute("SET search_path = ann, public").await.unwrap();
+    let error = web.query("SELECT * FROM mine", &[]).await.unwrap_err();
+    assert_eq!(error.code().unwrap().code(), "42501");
+}
+
 /// Comparing long numbers is costly, and arrays are compared only as far as they agree.
 #[tokio::test]
 async fn the_cost_of_a_parameter_reveals_no_row_that_a_view_hides() {

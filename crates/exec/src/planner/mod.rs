@@ -30,6 +30,7 @@ mod recursion;
 mod rivals;
 mod sampled;
 mod seek;
+mod sequence;
 mod simplify;
 mod top;
 mod variants;
@@ -74,6 +75,8 @@ pub(crate) struct Planner<'a> {
     /// Whether those may be windows of time. Only a cached answer can go by their clock.
     uses_windows: bool,
     has_volatile: bool,
+    /// Whether the statement [filters a sequence](sequence::filters_sequence).
+    filters_sequence: bool,
     /// The parameters in scope: the statement's, then `constants`, then those of the joins above.
     params: usize,
     first_constant: usize,
@@ -154,6 +157,7 @@ impl<'a> Planner<'a> {
             is_keyed: false,
             uses_windows: scope.is_none(),
             has_volatile: false,
+            filters_sequence: false,
             params: 0,
             first_constant: 0,
             constants: Vec::new(),
@@ -221,7 +225,8 @@ impl<'a> Planner<'a> {
             }
         }
         self.first_constant = self.params;
-        self.prepare(&mut plan)?;
+        self.filters_sequence = order.is_empty() && sequence::filters_sequence(&plan);
+        self.prepare(&mut plan, order.is_empty())?;
         let want = Want { order: order.to_vec(), ..Want::default() };
         let planned = self.in_best_form(plan, &want)?;
         let is_keyed = planned.is_keyed();

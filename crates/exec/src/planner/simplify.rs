@@ -8,14 +8,14 @@ use super::facts::{comes_from, is_never_null, is_unique};
 use super::materialize::{columns, place};
 use crate::limits::{MAX_JOINED_BRANCHES, MAX_REPEATED_OPERATORS};
 
-/// The top operator of `plan` in a simpler form, if it has one.
-pub(super) fn simplified(plan: &Plan, catalog: &Catalog) -> Option<Plan> {
+/// The top operator of `plan` in a simpler form, if it has one. If it `is_in_sequence`, its rows stay so.
+pub(super) fn simplified(plan: &Plan, is_in_sequence: bool, catalog: &Catalog) -> Option<Plan> {
     match plan {
         Plan::Filter { input, predicate } => {
             as_anti_join(input, predicate, catalog).or_else(|| with_keys_of_full_join(plan, input))
         }
         Plan::Join { .. } => with_one_key(plan, catalog),
-        Plan::FlatMap { input, function } => as_union(input, function, catalog),
+        Plan::FlatMap { input, function } if !is_in_sequence => as_union(input, function, catalog),
         Plan::Project { input, .. } => with_keys_of_full_join(plan, input),
         // As for the left side of an `EXCEPT`, whose rows are often distinct already.
         Plan::Aggregate { input, group, aggregates }

@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 
 use weir_expr::Expr;
-use weir_plan::JoinKind;
+use weir_plan::{JoinKind, Plan};
 use weir_types::Result;
 
 use super::block::{Block, Test, members};
@@ -18,6 +18,11 @@ use crate::limits::{MAX_BLOCK_JOINS, MAX_BRANCHES, MAX_VARIANTS};
 impl Planner<'_> {
     pub(super) fn best_variant(&mut self, mut block: Block, want: &Want) -> Result<Planned> {
         let mut best = self.arrange(&block, want)?;
+        if self.filters_sequence
+            && matches!(&block.sources[..], [only] if !matches!(*only.plan, Plan::Table { .. }))
+        {
+            return Ok(best);
+        }
         let mut sampled = self.samples.map(|_| block.clone());
         for _ in 0..MAX_VARIANTS {
             let mut chosen = None;

@@ -11,12 +11,14 @@ use super::estimate::{CATEGORY_ROWS, PART_OF_KEY_ROWS};
 use super::facts::{as_pin, has_params, is_unique};
 use super::materialize::without_padding;
 use super::narrow::{Columns, narrow};
+use super::sequence::keeps_sequence;
 use super::simplify::simplified;
 use super::{Constant, Planner};
 use crate::limits::{MAX_PLAN_DEPTH, MAX_PLAN_OPERATORS};
 
 impl Planner<'_> {
-    pub(super) fn prepare(&mut self, plan: &mut Plan) -> Result<()> {
+    /// Gets `plan` ready. If no order is wanted of it, it `is_in_sequence`.
+    pub(super) fn prepare(&mut self, plan: &mut Plan, is_in_sequence: bool) -> Result<()> {
         self.join_totals(plan);
         // A query's order is cut short as a view's is, so that it finds the same rankings.
         let is_sorted =
@@ -28,7 +30,7 @@ impl Planner<'_> {
             // A parameter cannot fail, whatever it stands for.
             self.hoist(plan, false);
             plan.raise_barriers(&self.catalog, &|_| true);
-            self.expand(plan, None, Place::default(), 0, &mut 0)?;
+            self.expand(plan, None, Place { is_in_sequence, ..Place::default() }, 0, &mut 0)?;
             self.forget_unread_times(plan);
         }
         Ok(())
@@ -187,17 +189,18 @@ impl Planner<'_> {
         }
         if let Plan::View { id, width } = *plan {
             let gone = || Error::new(SqlState::UNDEFINED_TABLE, "a view of the query was dropped");
-            let definition = &self.catalog.view(id).ok_or_else(gone)?.query.plan;
-            super::foresee(definition)?;
-            let mut definition = definition.clone();
+            let view = self.catalog.view(id).ok_or_else(gone)?.clone();
+            super::foresee(&view.query.plan)?;
+            let mut definition = view.query.plan.clone();
             self.join_totals(&mut definition);
             self.settle_ties(&mut definition, false);
             self.hoist(&mut definition, true);
+            definition.settle_barriers(&view, &self.catalog);
             let read = read.unwrap_or_else(|| (0..definition.width()).collect());
             self.expand(
                 &mut definition,
                 Some(read),
-                Place { in_view: true, is_joined: false },
+                Place { in_view: true, ..Place::default() },
                 depth + 1,
                 operators,
             )?;
@@ -209,10 +212,17 @@ impl Planner<'_> {
         let reads_view = matches!(plan, Plan::Aggregate { .. })
             && plan.operators().any(|below| matches!(below, Plan::View { .. }));
         let is_joined = place.is_joined || matches!(plan, Plan::Join { .. });
+        let is_in_sequence = place.is_in_sequence && keeps_sequence(plan);
         for input in plan.children_mut() {
-            self.expand(input, reads.next(), Place { is_joined, ..place }, depth + 1, operators)?;
+            self.expand(
+                input,
+                reads.next(),
+                Place { is_joined, is_in_sequence, ..place },
+                depth + 1,
+                operators,
+            )?;
         }
-        if let Some(simpler) = simplified(plan, &self.catalog) {
+        if let Some(simpler) = simplified(plan, is_in_sequence, &self.catalog) {
             *plan = simpler;
         }
         if let Plan::Aggregate { input, group, aggregates } = plan {
@@ -253,4 +263,6 @@ struct Place {
     in_view: bool,
     /// Whether there is a join above it, in the same view.
     is_joined: bool,
+    /// Whether its rows must keep their [sequence](super::sequence).
+    is_in_sequence: bool,
 }

@@ -12,6 +12,7 @@ use weir_plan::{Plan, TableFunction, TableFunctionKind};
 use weir_types::{Error, HashSet, Result};
 
 use super::Binder;
+use super::deferred::{Kind, Stage};
 use super::expr::MAX_PARAMS;
 use super::order::Order;
 use super::query::{Rows, Ties};
@@ -134,8 +135,17 @@ impl Binder<'_> {
             return expr.children_mut().try_for_each(|operand| self.compute_first(operand));
         }
         let parts = self.deferred_in(expr, |_| true);
+        // A call of a volatile routine takes a constant from the row, just so as to be run for each.
+        let is_for_each_row = |&part: &usize| {
+            matches!(&self.deferred[part].kind, Kind::Subquery(it)
+                if it.level.is_in_plan(&it.plan) && self.budget.is_volatile(&it.plan))
+        };
+        ast::refuse(
+            parts.iter().any(is_for_each_row),
+            "a volatile function whose body is more than one expression, in ON CONFLICT,",
+        )?;
         if parts.iter().flat_map(|&part| &self.deferred[part].args).all(Expr::is_constant) {
-            let mut stage = super::deferred::Stage::new(Plan::unit());
+            let mut stage = Stage::new(Plan::unit());
             let value = self.realize(&mut stage, expr.clone())?;
             let query = self.finish(Rows::new(
                 stage.plan.project(vec![value]),

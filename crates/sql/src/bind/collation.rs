@@ -111,6 +111,6 @@ impl Binder<'_> {
             true => Collation::ExplicitC,
             false => Collation::ExplicitDefault,
         });
-        Ok((expr, ty))
+        Ok((self.written_as(expr, ast::names(&collate.collname)?.join("."))?, ty))
     }
 }

@@ -42,7 +42,7 @@ pub(super) enum Kind {
     Subquery(Subquery),
     /// One value of the row that its argument, a subquery, gives.
     Field(usize),
-    /// Its first argument. The others, which a routine ignores, are there only for grouping to see.
+    /// Its first argument. The others, which are labels or which a routine ignores, are there only for grouping to see.
     First,
 }
 
@@ -68,7 +68,11 @@ pub(super) struct Stage {
     pub base: Option<Plan>,
     /// Whether equal rows have been given numbers, which `order` ends with.
     pub is_numbered: bool,
+    /// Whether a subquery has an [effect](super::volatile) for all its rows, even those that are never read.
+    pub has_eager_effect: bool,
     realized: HashMap<usize, Expr>,
+    /// For each of those that has an effect, the conditions under which it has a value.
+    guards: HashMap<usize, Vec<Expr>>,
     /// The keys of windows, and the column that holds each.
     window_keys: Vec<(Expr, usize)>,
 }
@@ -79,8 +83,17 @@ impl Stage {
     }
 
     pub fn ordered(plan: Plan, order: Order) -> Stage {
-        let (realized, window_keys) = Default::default();
-        Stage { plan, order, base: None, is_numbered: false, realized, window_keys }
+        let (has_eager_effect, realized, guards, window_keys) = Default::default();
+        Stage {
+            plan,
+            order,
+            base: None,
+            is_numbered: false,
+            has_eager_effect,
+            realized,
+            guards,
+            window_keys,
+        }
     }
 
     /// Follows each row by what a function yields for it, in order. Returns the first new column.
@@ -254,7 +267,8 @@ impl Binder<'_> {
         conditions: &mut Vec<Expr>,
     ) -> Result<Expr> {
         if let Some(value) = stage.realized.get(&index) {
-            return Ok(value.clone());
+            let is_known = stage.guards.get(&index).is_none_or(|it| conditions.starts_with(it));
+            return if is_known { Ok(value.clone()) } else { Err(limits::volatile_twice()) };
         }
         let Deferred { mut args, kind } = self.deferred[index].clone();
         if kind == Kind::First {
@@ -276,7 +290,10 @@ impl Binder<'_> {
         args.iter_mut().try_for_each(|arg| self.realize_if(stage, arg, conditions))?;
         let unguarded = args.clone();
         self.guard(stage, &mut subquery, &mut args, conditions)?;
-        // A volatile one has no guard, and would give another value if it were joined again.
+        if self.has_effect(&subquery.plan) {
+            stage.guards.insert(index, conditions.clone());
+        }
+        // A volatile one would give another value if it were joined again.
         let holds_everywhere = conditions.is_empty()
             || !is_nested && args == unguarded
             || self.budget.is_volatile(&subquery.plan);
@@ -296,6 +313,13 @@ impl Binder<'_> {
     pub(super) fn realize_in_step(&mut self, stage: &mut Stage, expr: &Expr) -> Result<()> {
         let calls = self.deferred_in(expr, Kind::is_set_function);
         if calls.len() < 2 {
+            // A volatile subquery beside one is run for each row that it yields.
+            let is_volatile = |part: usize| matches!(&self.deferred[part].kind, Kind::Subquery(it) if self.budget.is_volatile(&it.plan));
+            if let [call] = calls[..]
+                && self.deferred_in(expr, |_| true).into_iter().any(is_volatile)
+            {
+                self.realize(stage, Symbol::Deferred(call).expr())?;
+            }
             return Ok(());
         }
         let mut arrays = Vec::new();

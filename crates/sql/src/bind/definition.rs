@@ -5,8 +5,6 @@
 //! it is replaced, and for a session in another time zone. It then sees only the recorded names. So
 //! `*` has the same columns, an alias list renames the same ones, and no newcomer can capture a name.
 
-use std::borrow::Cow;
-
 use pg_query::protobuf::{
     Alias, LimitOption, RangeVar, ResTarget, ScanToken, SelectStmt, SetOperation, Token, a_const,
 };
@@ -163,17 +161,6 @@ impl<'a> Binder<'a> {
         binder
     }
 
-    /// A binder for `definition`, which has the same zone and session as this one.
-    fn in_own_zone<'b>(&self, definition: &'b Definition) -> Binder<'b>
-    where
-        'a: 'b,
-    {
-        let mut binder = Binder::for_text(Text::Kept(definition), self.catalog);
-        binder.resolver.zone = self.resolver.zone.clone();
-        binder.session = self.session;
-        binder
-    }
-
     /// Binds `text` by `bind`, and gives what is to be kept of it.
     pub(super) fn define<T>(
         &mut self,
@@ -243,7 +230,7 @@ impl<'a> Binder<'a> {
         Ok(ViewQuery { query, key_origins, uses: self.all_uses().into_iter().collect() })
     }
 
-    fn default(&mut self, node: &Node, column: &Column) -> Result<Expr> {
+    pub(super) fn default(&mut self, node: &Node, column: &Column) -> Result<Expr> {
         let node = expression(node)?;
         self.may_lack_session = true;
         let value = self.within(Scope::default(), |binder| binder.expr(node)).map_err(|error| {
@@ -274,72 +261,6 @@ impl<'a> Binder<'a> {
         let condition = self.within(scope, |binder| binder.condition(node, clause))?;
         self.require_simple(&condition, kind)?;
         Ok(condition)
-    }
-
-    /// What `column` gets when a statement gives it no value, computed in the writer's zone.
-    pub(super) fn default_of(&mut self, column: &Column) -> Result<Expr> {
-        let column = self.catalog.default_source(column);
-        let Some(default) = column.default.as_ref().filter(|_| !column.dropped) else {
-            return Ok(Expr::NULL);
-        };
-        let Some(definition) = column.default_definition.as_ref().filter(|d| self.is_foreign(d))
-        else {
-            return Ok(default.clone());
-        };
-        // A long INSERT asks for each of its rows.
-        if let Some((_, local)) = self.local_defaults.iter().find(|(known, _)| known == column) {
-            return Ok(local.clone());
-        }
-        let (local, _) = self
-            .in_own_zone(definition)
-            .define(Text::Kept(definition), |binder, node| binder.default(node, column))?;
-        self.local_defaults.push((column.clone(), local.clone()));
-        Ok(local)
-    }
-
-    /// Whether what was bound for `definition` depends on a zone or a session other than this binder's.
-    fn is_foreign(&mut self, definition: &Definition) -> bool {
-        self.resolver.used_zone |= definition.uses_zone;
-        self.reads_settings |= definition.uses_session;
-        definition.uses_zone && definition.zone != self.resolver.zone
-            || definition.uses_session && self.session.is_some()
-    }
-
-    /// Puts the query of the plain view `wanted`, computed in this binder's zone, in `plain_views`.
-    fn load_plain_view(&mut self, wanted: &'a View) -> Result<()> {
-        self.resolver.used_zone |= wanted.definition.uses_zone;
-        if wanted.definition.uses_session {
-            self.session()?;
-        }
-        // Lowest first, and without recursion, since views can be stacked to any height.
-        let mut waiting = vec![wanted];
-        while let Some(view) = waiting.pop() {
-            if self.plain_views.contains_key(&view.id) {
-                continue;
-            }
-            if !self.is_foreign(&view.definition) {
-                let order = Order::of_view(&view.query.order, &view.key_origins);
-                self.plain_views.insert(view.id, (Cow::Borrowed(&view.query), order));
-                continue;
-            }
-            let mut beneath = view.uses.iter().filter_map(|&id| match self.catalog.object(id)? {
-                Object::View(used) if !used.materialized => Some(&**used),
-                _ => None,
-            });
-            if let Some(first) = beneath.find(|used| !self.plain_views.contains_key(&used.id)) {
-                waiting.extend([view, first]);
-                continue;
-            }
-            let mut binder = self.in_own_zone(&view.definition);
-            binder.plain_views = std::mem::take(&mut self.plain_views);
-            let (local, _) = binder.define(Text::Kept(&view.definition), |binder, node| {
-                binder.view_query(node, false)
-            })?;
-            self.plain_views = binder.plain_views;
-            let order = Order::of_view(&local.query.order, &local.key_origins);
-            self.plain_views.insert(view.id, (Cow::Owned(local.query), order));
-        }
-        Ok(())
     }
 
     /// The rows of `view`. A plain one, too, is a leaf until the plan around it has been optimized.

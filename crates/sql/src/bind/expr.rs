@@ -221,7 +221,8 @@ impl Binder<'_> {
             BoolTestType::IsNotUnknown => ("IS NOT UNKNOWN", |e| !e.is_null()),
             BoolTestType::Undefined => return Err(ast::malformed()),
         };
-        self.condition(ast::required(&test.arg)?, construct).map(build)
+        let test = build(self.condition(ast::required(&test.arg)?, construct)?);
+        self.written_as(test, construct)
     }
 
     fn type_cast(&mut self, cast: &TypeCast) -> Result<Typed> {
@@ -239,14 +240,19 @@ impl Binder<'_> {
                 }
                 _ => self.expr(operand)?,
             };
-            return self.cast_to_domain(value, domain);
+            let (value, ty) = self.cast_to_domain(value, domain)?;
+            return Ok((self.written_as(value, &domain.name)?, ty));
         }
         let ty = self.type_name(name)?;
         if let (NodeEnum::AArrayExpr(array), Some(element)) = (ast::node(operand)?, ty.element()) {
             return Ok((self.array_of(element, &array.elements)?, ty));
         }
         let value = self.expr(operand)?;
-        let value = self.explicit_cast(value, &ty)?;
+        let before = (self.may_be_key() && value.1 != ty).then(|| value.0.clone());
+        let mut value = self.explicit_cast(value, &ty)?;
+        if before.as_ref() == Some(&value) {
+            value = self.written_as(value, &ty)?;
+        }
         Ok((types::time_precision(name).into_iter().fold(value, Expr::rounded_time), ty))
     }
 
@@ -297,7 +303,7 @@ impl Binder<'_> {
         if self.has(&case, super::deferred::Kind::is_set_function) {
             bail!(FEATURE_NOT_SUPPORTED, "set-returning functions are not allowed in CASE");
         }
-        Ok((case, ty))
+        Ok((if subject.is_some() { self.written_as(case, "CASE of a value")? } else { case }, ty))
     }
 
     /// `operand`, with each of the subscripts and fields in `steps` taken in turn.

@@ -22,6 +22,8 @@ use crate::symbol::as_deferred;
 #[derive(Default)]
 struct Grouping {
     keys: Vec<Expr>,
+    /// If the query has grouping sets, those that it wrote, without their [labels](Binder::labelled).
+    unlabelled: Vec<Expr>,
     /// For each grouping set, the keys that it leaves out.
     absent: Vec<Vec<usize>>,
     /// The deferred parts that are aggregates.
@@ -53,6 +55,9 @@ impl Binder<'_> {
             (0..grouping.keys.len()).filter(|&key| !set.contains(&grouping.keys[key])).collect()
         };
         grouping.absent = sets.iter().map(absent).collect();
+        if self.scope().has_grouping_sets {
+            grouping.unlabelled = grouping.keys.iter().map(|key| self.unlabelled(key)).collect();
+        }
         let folding = grouping
             .keys
             .iter()
@@ -60,6 +65,12 @@ impl Binder<'_> {
         for key in folding {
             self.budget.charge(exprs.iter().map(size).sum::<usize>() / 16)?;
             let negated = !key.clone();
+            // With its operands grouped too, what was written can be computed as it stands, and may be NULL in other sets.
+            if sets.len() > 1
+                && key.children().all(|operand| self.is_computable(operand, &grouping))
+            {
+                continue;
+            }
             exprs.iter_mut().for_each(|expr| unfold(expr, key, &negated, &grouping.keys));
         }
         exprs.iter().try_for_each(|expr| self.collect(expr, &mut grouping))?;
@@ -118,7 +129,8 @@ impl Binder<'_> {
         for key in 0..grouping.keys.len() {
             outputs.extend(if absent.contains(&key) { Some(Expr::NULL) } else { columns.next() });
         }
-        let is_absent = |arg: &Expr| absent.iter().any(|&key| grouping.keys[key] == *arg);
+        let is_absent =
+            |arg: &Expr| self.like_key(arg, grouping).is_some_and(|key| absent.contains(&key));
         for Deferred { args, kind } in grouping.aggregates.iter().map(|&at| &self.deferred[at]) {
             let bits = || args.iter().fold(0, |bits, arg| bits << 1 | i64::from(is_absent(arg)));
             outputs.extend(if *kind == Kind::Grouping {
@@ -130,16 +142,46 @@ impl Binder<'_> {
         outputs
     }
 
+    /// The key that is `expr`, or else one that differs from it only in its labels.
+    fn like_key(&self, expr: &Expr, grouping: &Grouping) -> Option<usize> {
+        grouping.keys.iter().position(|key| key == expr).or_else(|| {
+            let bare = (!grouping.unlabelled.is_empty()).then(|| self.unlabelled(expr))?;
+            grouping.unlabelled.iter().position(|key| *key == bare)
+        })
+    }
+
+    /// The key that `expr` stands for. It takes one with other labels only if it could not be computed otherwise, as
+    /// `lower(name)` takes `name::text` for the cast that it implies.
+    fn key_for(&self, expr: &Expr, grouping: &Grouping) -> Option<usize> {
+        let is_meant =
+            |&key: &usize| grouping.keys[key] == *expr || !self.is_computable(expr, grouping);
+        self.like_key(expr, grouping).filter(is_meant)
+    }
+
+    /// Whether `expr` reads columns only through aggregates, and keys that are written just as it has them.
+    fn is_computable(&self, expr: &Expr, grouping: &Grouping) -> bool {
+        let is_computable = |part| self.is_computable(part, grouping);
+        grouping.keys.contains(expr)
+            || match as_deferred(expr).map(|index| &self.deferred[index]) {
+                Some(Deferred { args, kind }) => {
+                    kind.is_aggregate() || args.iter().all(is_computable)
+                }
+                None => expr.as_column().is_none() && expr.children().all(is_computable),
+            }
+    }
+
     /// Adds to `grouping` what `expr` needs.
     fn collect(&mut self, expr: &Expr, grouping: &mut Grouping) -> Result<()> {
         self.budget.charge(grouping.keys.len() / 16)?;
-        if grouping.keys.contains(expr) {
+        if self.key_for(expr, grouping).is_some() {
             return Ok(());
         }
         if let Some(index) = as_deferred(expr) {
             if self.deferred[index].kind.is_aggregate() {
                 let Deferred { args, kind } = &self.deferred[index];
-                if *kind == Kind::Grouping && !args.iter().all(|arg| grouping.keys.contains(arg)) {
+                if *kind == Kind::Grouping
+                    && !args.iter().all(|arg| self.like_key(arg, grouping).is_some())
+                {
                     bail!(
                         GROUPING_ERROR,
                         "arguments to GROUPING must be grouping expressions of the associated query level"
@@ -172,7 +214,7 @@ impl Binder<'_> {
     }
 
     fn regroup(&mut self, expr: &mut Expr, grouping: &mut Grouping) -> Result<()> {
-        if let Some(column) = grouping.keys.iter().position(|key| key == expr) {
+        if let Some(column) = self.key_for(expr, grouping) {
             *expr = Expr::Column(column);
         } else if let Some(index) = as_deferred(expr) {
             if let Some(position) = grouping.aggregates.iter().position(|&other| other == index) {

@@ -1,15 +1,16 @@
 //! Expands a `GROUP BY`, with its `GROUPING SETS`, `ROLLUP` and `CUBE`, into a list of sets of keys.
 
-use pg_query::protobuf::{GroupingSetKind, SelectStmt};
+use pg_query::protobuf::{CoercionForm, GroupingSetKind, SelectStmt};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Typed};
 use weir_types::{Result, Type};
 
 use super::Binder;
-use super::deferred::Kind;
+use super::deferred::{Deferred, Kind};
 use super::select::{Targets, check_count};
 use crate::ast::{self, bail};
 use crate::limits::size;
+use crate::symbol::as_deferred;
 
 /// PostgreSQL's limits.
 const MAX_SETS: usize = 4096;
@@ -48,6 +49,36 @@ impl Binder<'_> {
         Ok((self.defer(Kind::Grouping, args)?, Type::Int4))
     }
 
+    /// `value`, which grouping sets are to tell from the same value with another `label` or none.
+    pub(super) fn labelled(&mut self, value: Expr, label: impl ToString) -> Result<Expr> {
+        self.defer(Kind::First, vec![value, Expr::literal(&*label.to_string())])
+    }
+
+    /// Whether the expression that is being bound may be a key of grouping sets, or be matched with one.
+    pub(super) fn may_be_key(&self) -> bool {
+        self.scopes.last().is_some_and(|it| it.has_grouping_sets && it.may_be_grouped)
+    }
+
+    /// A `value` that no longer shows the `form` it was written in. To grouping sets, `n::bigint` is another key than `n`.
+    pub(super) fn written_as(&mut self, value: Expr, form: impl ToString) -> Result<Expr> {
+        let is_labelled =
+            self.may_be_key() && !value.is_volatile() && !self.unlabelled(&value).is_constant();
+        if is_labelled { self.labelled(value, form) } else { Ok(value) }
+    }
+
+    /// `expr` without its [labels](Self::labelled).
+    pub(super) fn unlabelled(&self, expr: &Expr) -> Expr {
+        let mut bare = expr.clone();
+        bare.visit_mut(&mut |node| {
+            if let Some(Deferred { args, kind: Kind::First }) =
+                as_deferred(node).map(|it| &self.deferred[it])
+            {
+                *node = self.unlabelled(&args[0]);
+            }
+        });
+        bare
+    }
+
     fn sets_of_all(&mut self, items: &[Node], targets: &mut Targets) -> Result<Sets> {
         items.iter().try_fold(vec![Vec::new()], |sets, item| {
             let more = self.sets_of(item, targets)?;
@@ -57,7 +88,13 @@ impl Binder<'_> {
 
     fn sets_of(&mut self, item: &Node, targets: &mut Targets) -> Result<Sets> {
         let set = match ast::node(item)? {
-            NodeEnum::RowExpr(row) => return self.sets_of_all(&row.args, targets),
+            // `ROW(a, b)` is one key, which a set has or lacks as a whole.
+            NodeEnum::RowExpr(row)
+                if row.row_format() != CoercionForm::CoerceExplicitCall
+                    || !self.scope().has_grouping_sets =>
+            {
+                return self.sets_of_all(&row.args, targets);
+            }
             NodeEnum::GroupingSet(set) => set,
             _ => return Ok(vec![vec![self.group_key(item, targets)?]]),
         };

@@ -6,7 +6,7 @@
 //! correlated, and decorrelation computes it only where an outer row and an inner row have met.
 
 use weir_expr::{Aggregate, Cast, Comparison, Expr};
-use weir_plan::{Plan, Top};
+use weir_plan::Plan;
 use weir_types::Result;
 
 use super::Binder;
@@ -32,19 +32,10 @@ impl Binder<'_> {
         args: &mut Vec<Expr>,
         conditions: &[Expr],
     ) -> Result<()> {
-        let may_be_join = subquery.is_exists();
-        let (plan, level) = (&mut subquery.plan, subquery.level);
-        if level.is_in_plan(plan)
-            && self.budget.is_volatile(plan)
-            && !(may_be_join && is_plain_join(plan, level))
-        {
-            if !stage.is_numbered && self.number_equal_rows(&mut stage.plan, &mut stage.order) {
-                (stage.is_numbered, stage.base) = (true, None);
-            }
-            let keys = stage.order.all();
-            self.for_each_row(plan, (args.len()..).take(keys.len()).map(|at| level.value(at)))?;
-            args.extend(keys.iter().map(|key| Expr::Column(key.column)));
+        if self.budget.is_volatile(&subquery.plan) {
+            return self.run_for_each_row(stage, subquery, args, conditions);
         }
+        let (plan, level) = (&mut subquery.plan, subquery.level);
         if conditions.is_empty() {
             self.guard_inner_rows(stage.base.as_ref().unwrap_or(&stage.plan), level, plan);
             return Ok(());
@@ -52,8 +43,7 @@ impl Binder<'_> {
         if conditions.iter().any(Expr::is_volatile) || !self.can_guard(&stage.plan, plan) {
             return Ok(());
         }
-        let unmet = conditions.iter().map(|test| (!test.clone().is_true(), Expr::FALSE));
-        let reached = Expr::Case { branches: unmet.collect(), otherwise: Box::new(Expr::TRUE) };
+        let reached = all_in_turn(conditions);
         for arg in args.iter_mut().filter(|arg| may_fail(arg)) {
             *arg = Expr::when(self.budget.repeat_expr(&reached)?, arg.clone(), Expr::NULL);
         }
@@ -103,44 +93,12 @@ impl Binder<'_> {
             && !self.budget.is_volatile(outer)
             && !self.budget.is_volatile(inner)
     }
-
-    /// Has the volatile functions of a correlated `plan` called anew for each outer row, by making them
-    /// depend on the values that `identify` it. Otherwise rows that ask the same would share one answer.
-    pub(super) fn for_each_row(
-        &mut self,
-        plan: &mut Plan,
-        identify: impl Iterator<Item = Expr>,
-    ) -> Result<()> {
-        let always = Expr::and(identify.map(|value| value.clone().not_distinct(value)));
-        let mut waiting = vec![&mut *plan];
-        while let Some(plan) = waiting.pop() {
-            if let Plan::View { id, .. } = *plan
-                && self.budget.is_volatile(plan)
-            {
-                // No test is carried beneath a top-k, so the rows that the view hides stay hidden.
-                let all = Top { offset: Some(Expr::literal(0_i64)), ..Top::default() };
-                *plan = self.budget.copy(&self.plain_views[&id].0.plan)?.top_k(all);
-            }
-            for expr in plan.exprs_mut().into_iter().filter(|expr| expr.is_volatile()) {
-                expr.visit_mut(&mut |node| {
-                    if node.is_volatile() && !node.children().any(Expr::is_volatile) {
-                        *node = Expr::when(always.clone(), node.clone(), Expr::NULL);
-                    }
-                });
-            }
-            waiting.extend(plan.children_mut());
-        }
-        crate::limits::check(plan)
-    }
 }
 
-/// Whether `plan` takes values of `level` only to filter, join and project, and calls nothing volatile to do so.
-/// PostgreSQL makes a join of such an `EXISTS` or `LATERAL` subquery, so a sample that it reads is drawn once.
-pub(super) fn is_plain_join(plan: &Plan, level: Level) -> bool {
-    !level.is_in_plan(plan)
-        || matches!(plan, Plan::Filter { .. } | Plan::Project { .. } | Plan::Join { .. })
-            && !plan.exprs().into_iter().any(Expr::is_volatile)
-            && plan.children().into_iter().all(|input| is_plain_join(input, level))
+/// Whether each of `conditions` in turn is true.
+pub(super) fn all_in_turn(conditions: &[Expr]) -> Expr {
+    let unmet = conditions.iter().map(|test| (!test.clone().is_true(), Expr::FALSE));
+    Expr::Case { branches: unmet.collect(), otherwise: Box::new(Expr::TRUE) }
 }
 
 /// Which of the expressions that may fail get a guard.

@@ -3,20 +3,19 @@
 use std::sync::Arc;
 
 use pg_query::protobuf::{
-    InferClause, InsertStmt, MergeWhenClause, OnConflictAction, OnConflictClause, OverridingKind,
-    SelectStmt, SortByDir, SortByNulls,
+    InsertStmt, MergeWhenClause, OnConflictAction, OnConflictClause, OverridingKind, SelectStmt,
 };
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
 use weir_plan::{
-    Column, ConflictAction, Identity, Insert, OnConflict, Plan, Privilege, Returning, Table,
+    Column, ConflictAction, Identity, Insert, OnConflict, Plan, Privilege, Returning, Table, Top,
 };
-use weir_types::{Error, HashSet, IndexId, Result, SqlState, Type};
+use weir_types::{Error, Result, SqlState, Type};
 
+use super::Binder;
 use super::scope::{Field, Relation, Scope};
 use super::update::{check_draws, read_draws_with};
-use super::{Binder, Text};
-use crate::algebra::columns;
+use crate::algebra::{columns, extend};
 use crate::ast::{bail, cast, refuse};
 use crate::position;
 
@@ -295,70 +294,6 @@ impl Binder<'_> {
         })
     }
 
-    fn arbiters(&mut self, table: &Table, infer: Option<&InferClause>) -> Result<Vec<IndexId>> {
-        let mut unique =
-            self.catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
-        let Some(infer) = infer else { return Ok(unique.map(|index| index.id).collect()) };
-        if !infer.conname.is_empty() {
-            let Some(index) =
-                unique.find(|index| index.partial.is_none() && index.name == infer.conname)
-            else {
-                let (name, table) = (&infer.conname, &table.name);
-                bail!(
-                    UNDEFINED_OBJECT,
-                    "constraint \"{name}\" for table \"{table}\" does not exist"
-                );
-            };
-            return Ok(vec![index.id]);
-        }
-        let given = infer.where_clause.as_deref();
-        self.resolver.used_zone |= given.is_some();
-        let given = given.map(|node| Text::New(node, &self.resolver.zone, &self.viewpoint.path));
-        let given = given.map(|text| super::predicate(text, table, self.catalog)).transpose()?;
-        let given = Vec::from_iter(given.iter().flat_map(|(predicate, _)| predicate.conjuncts()));
-        let is_implied =
-            |predicate: &Expr| predicate.conjuncts().iter().all(|test| given.contains(test));
-        let mut wanted = HashSet::default();
-        for element in &infer.index_elems {
-            let element = cast!(element, IndexElem);
-            let plain = element.collation.is_empty() && element.opclass.is_empty();
-            refuse(!plain, "a collation or an operator class in the target of ON CONFLICT")?;
-            if element.ordering() != SortByDir::SortbyDefault
-                || element.nulls_ordering() != SortByNulls::SortbyNullsDefault
-            {
-                bail!(INVALID_COLUMN_REFERENCE, "ASC/DESC is not allowed in ON CONFLICT clause");
-            }
-            if let Some(node) = element.expr.as_deref() {
-                self.resolver.used_zone = true;
-                let text = Text::New(node, &self.resolver.zone, &self.viewpoint.path);
-                wanted.insert(super::computed::indexed(text, table, self.catalog)?.0.expr);
-                continue;
-            }
-            let Some(column) = table.column_named(&element.name) else {
-                bail!(UNDEFINED_COLUMN, "column \"{}\" does not exist", element.name);
-            };
-            wanted.insert(Expr::Column(column));
-        }
-        let element = |&number: &usize| match &table.columns[number] {
-            Column { hidden: true, generated: Some(held), .. } => held.expr.clone(),
-            _ => Expr::Column(number),
-        };
-        let matching = unique.filter(|index| {
-            wanted == index.columns.iter().map(element).collect()
-                && index.predicate().is_none_or(is_implied)
-        });
-        let arbiters: Vec<IndexId> = matching.map(|index| index.id).collect();
-        if arbiters.is_empty() {
-            bail!(
-                INVALID_COLUMN_REFERENCE,
-                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
-            );
-        }
-        Ok(arbiters)
-    }
-}
-
-impl Binder<'_> {
     /// The numbers of the columns in a list, or of all if it is empty.
     pub(super) fn listed_columns(&self, table: &Table, names: &[&str]) -> Result<Vec<usize>> {
         if names.is_empty() {
@@ -392,7 +327,7 @@ impl Binder<'_> {
 /// The `source` of an `INSERT` of several rows, with what `returning` reads of each one's draws. All rows are
 /// computed before any conflict is settled, and all are written before any is returned.
 fn keep_draws_with_rows(
-    mut source: Plan,
+    source: Plan,
     on_conflict: Option<&OnConflict>,
     returning: Option<&mut Returning>,
 ) -> Result<Plan> {
@@ -410,13 +345,48 @@ fn keep_draws_with_rows(
     let width = source.width();
     let mut row = columns(0..width);
     read_draws_with(&mut row, returning)?;
-    match &mut source {
-        _ if row.len() == width => {}
+    Ok(if row.len() == width { source } else { read_after_draws(source, row.split_off(width)) })
+}
+
+/// `plan` with more columns, which `reads` compute as soon as a row's draws have been made. A sort or a limit above those
+/// would first take later rows.
+fn read_after_draws(plan: Plan, reads: Vec<Expr>) -> Plan {
+    match plan {
         // A projection that draws gathers its input, unless it also reads what was drawn.
-        Plan::Project { exprs, .. } => exprs.extend(row.drain(width..)),
-        _ => source = source.project(row),
+        Plan::Project { input, exprs } if exprs.iter().any(Expr::draws) => {
+            input.project([exprs, reads].concat())
+        }
+        Plan::Project { input, exprs } => {
+            let added = columns(input.width()..input.width() + reads.len());
+            read_after_draws(*input, reads).project([exprs, added].concat())
+        }
+        Plan::Filter { input, predicate } if !predicate.draws() => {
+            read_after_draws(*input, reads).filter(predicate)
+        }
+        Plan::TopK { input, top }
+            if top.numbering.is_none() && !is_sorted_by_draw(&input, &top) =>
+        {
+            read_after_draws(*input, reads).top_k(top)
+        }
+        plan => extend(plan, reads).0,
     }
-    Ok(source)
+}
+
+/// Whether `top` sorts by a volatile value, so that in PostgreSQL too all rows are drawn for first.
+fn is_sorted_by_draw(input: &Plan, top: &Top) -> bool {
+    fn is_volatile(plan: &Plan, column: usize) -> bool {
+        match plan {
+            Plan::Project { input, exprs } => {
+                exprs[column].is_volatile()
+                    || exprs[column].as_column().is_some_and(|it| is_volatile(input, it))
+            }
+            Plan::Filter { input, .. } | Plan::TopK { input, .. } => {
+                column < input.width() && is_volatile(input, column)
+            }
+            _ => false,
+        }
+    }
+    top.order.iter().any(|key| is_volatile(input, key.column))
 }
 
 pub(super) fn is_default(node: &Node) -> bool {

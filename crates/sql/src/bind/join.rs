@@ -9,9 +9,9 @@ use weir_types::{Error, Result, SqlState, Type};
 use super::Binder;
 use super::deferred::Stage;
 use super::from::Source;
-use super::guard::is_plain_join;
 use super::order::Order;
 use super::scope::{Field, Relation, Scope};
+use super::volatile::{depending_on, is_plain_join};
 use crate::algebra::{columns, conjunction, extend, filter, truncate};
 use crate::ast::{self, bail};
 use crate::decorrelate::{Correlation, Spelling};
@@ -219,14 +219,19 @@ impl Binder<'_> {
     fn right_side(&mut self, left: &mut Source, item: &Node, base: usize) -> Result<Source> {
         let scope = Scope { hidden: true, ..left.scope.clone() };
         let bind = |binder: &mut Self| binder.within(scope, |binder| binder.item(item, base));
+        let calls = self.volatile_calls;
         let mut right = self.for_outer_rows(bind, |right| &right.plan)?;
         let level = Level(self.scopes.len());
         if level.is_in_plan(&right.plan) {
             self.guard_inner_rows(&left.plan, level, &mut right.plan);
-            if self.budget.is_volatile(&right.plan) && !is_plain_join(&right.plan, level) {
+            let is_join = calls == self.volatile_calls && is_plain_join(&right.plan, level);
+            if self.budget.is_volatile(&right.plan) && !is_join {
                 self.number_equal_rows(&mut left.plan, &mut left.order);
                 let keys = left.order.all();
-                self.for_each_row(&mut right.plan, keys.iter().map(|k| level.value(k.column)))?;
+                self.call_only_if(
+                    &mut right.plan,
+                    &depending_on(keys.iter().map(|k| level.value(k.column))),
+                )?;
             }
         }
         let width = left.plan.width();

@@ -1,6 +1,7 @@
 //! Syntax trees to plans: resolves names, checks types, and lowers SQL's many constructs to the few
 //! operators of [`Plan`](weir_plan::Plan).
 
+mod arbiter;
 mod arguments;
 mod call;
 mod chain;
@@ -23,6 +24,7 @@ mod insert;
 mod introspect;
 mod join;
 mod json_record;
+mod local;
 mod lock;
 mod locking;
 mod merge;
@@ -48,6 +50,7 @@ mod subquery;
 mod system;
 mod types;
 mod update;
+mod volatile;
 mod window;
 mod with;
 
@@ -235,6 +238,12 @@ struct Binder<'a> {
     inlined_before: &'a [Inlined],
     /// What they mean now.
     inlined: BTreeMap<RoutineId, Inlined>,
+    /// For a plain view or a default that is bound again for its use, who uses it.
+    caller: Option<local::Caller<'a>>,
+    /// A plain view that such a one has failed for the lack of.
+    missing_view: Option<&'a weir_plan::View>,
+    /// How many calls of volatile routines have become subqueries, apart from those in uncorrelated queries.
+    volatile_calls: usize,
     /// The calls whose bodies are being bound, outermost first.
     frames: Vec<routine::Frame>,
     /// For one that is being printed, the parts that may have to be written otherwise.
@@ -290,6 +299,9 @@ impl<'a> Binder<'a> {
             volatile_reads: Default::default(),
             inlined_before: &[],
             inlined: BTreeMap::new(),
+            caller: None,
+            missing_view: None,
+            volatile_calls: 0,
             frames: Vec::new(),
             sites: None,
             ignores_keys: false,

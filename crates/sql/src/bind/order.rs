@@ -262,9 +262,10 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// Whether rows of `plan` might tie in `order`. Only a materialized view has rows that no key tells apart.
+    /// Whether rows of `plan` might tie in `order`. Only a materialized view or a recursion has rows that no key tells apart.
     pub(super) fn may_have_equal_rows(&self, plan: &Plan, order: &Order) -> bool {
-        self.reads_materialized_view(plan)
+        let recurs = |it: &Plan| matches!(it, Plan::Recursive { .. } | Plan::WorkingTable { .. });
+        (self.reads_materialized_view(plan) || plan.operators().any(recurs))
             && !is_unique(&with_join_keys(plan), &order.columns(), self.catalog)
     }
 
@@ -294,9 +295,8 @@ impl Binder<'_> {
         if expected.is_empty() || !order.written().is_empty() {
             return Ok(expected);
         }
-        let positions = order.keys.iter().filter(|(_, origin)| *origin == Origin::Position);
-        let positions: Vec<usize> = positions.map(|(key, _)| key.column).collect();
-        let streams = streams_in_order(&self.optimize(plan.clone())?, &positions);
+        let keys = Vec::from_iter(order.keys.iter().map(|(key, origin)| (key.column, *origin)));
+        let streams = streams_in_order(&self.optimize(plan.clone())?, &keys);
         Ok(if streams { Vec::new() } else { expected })
     }
 
@@ -311,22 +311,35 @@ impl Binder<'_> {
     }
 }
 
-/// Whether the executor yields the rows of `plan` in the order of these columns of positions.
-fn streams_in_order(plan: &Plan, positions: &[usize]) -> bool {
+/// Whether the executor yields the rows of `plan` in the order of these columns. Of an arbitrary key, it is enough that
+/// equal values come together. The planner keeps to this (`exec/src/planner/sequence.rs`).
+fn streams_in_order(plan: &Plan, keys: &[(usize, Origin)]) -> bool {
+    let Some(last) = keys.iter().rposition(|(_, origin)| *origin == Origin::Position) else {
+        return true;
+    };
+    let keys = &keys[..=last];
     match plan {
-        _ if positions.is_empty() => true,
         Plan::Constant { .. } => true,
-        Plan::Filter { input, .. } => streams_in_order(input, positions),
+        Plan::Filter { input, .. } => streams_in_order(input, keys),
         Plan::Project { input, exprs } => {
-            let varying = positions.iter().map(|&c| &exprs[c]).filter(|expr| !expr.is_constant());
-            let below: Option<Vec<usize>> = varying.map(Expr::as_column).collect();
-            below.is_some_and(|below| streams_in_order(input, &below))
+            let varying = keys.iter().filter(|(column, _)| !exprs[*column].is_constant());
+            let below = varying.map(|&(column, origin)| Some((exprs[column].as_column()?, origin)));
+            below.collect::<Option<Vec<_>>>().is_some_and(|below| streams_in_order(input, &below))
         }
-        Plan::Union(inputs) => inputs.iter().all(|input| streams_in_order(input, positions)),
+        // The branches come one after another, so the first key must be their number.
+        Plan::Union(inputs) => {
+            let filled = inputs
+                .iter()
+                .filter(|it| !matches!(it, Plan::Constant { rows, .. } if rows.is_empty()));
+            let numbers = filled.map(|input| only_number(input, keys[0].0));
+            numbers.is_sorted_by(|a, b| a.is_some() && a < b)
+                && inputs.iter().all(|input| streams_in_order(input, keys))
+        }
         Plan::FlatMap { input, function } => {
-            let (below, own) = split_at_column(positions, input.width());
-            let is_number = |&column: &usize| function.ordinality && column + 1 == function.width();
-            own.is_some_and(|own| own.iter().all(is_number)) && streams_in_order(input, below)
+            let width = input.width();
+            let (below, own) = keys.split_at(keys.iter().take_while(|it| it.0 < width).count());
+            own.iter().all(|it| function.ordinality && it.0 + 1 == width + function.width())
+                && streams_in_order(input, below)
         }
         // The planner takes the sources of joins in any order, outer ones too, and may add a list to start from.
         // So it is asked for the order, and sorts only as far as its choice makes that necessary.
@@ -341,8 +354,15 @@ fn streams_in_order(plan: &Plan, positions: &[usize]) -> bool {
     }
 }
 
-/// The leading `columns` that are below `width`, and the rest counted from there, if none is below.
-fn split_at_column(columns: &[usize], width: usize) -> (&[usize], Option<Vec<usize>>) {
-    let (below, rest) = columns.split_at(columns.iter().take_while(|&&c| c < width).count());
-    (below, rest.iter().map(|column| column.checked_sub(width)).collect())
+/// The integer that all the rows of `plan` have in `column`, if that is plain to see.
+fn only_number(plan: &Plan, column: usize) -> Option<i64> {
+    match plan {
+        Plan::Filter { input, .. } => only_number(input, column),
+        Plan::Project { input, exprs } => match &exprs[column] {
+            Expr::Column(column) => only_number(input, *column),
+            value => value.as_literal()?.as_int(),
+        },
+        Plan::Constant { rows, .. } if rows.len() == 1 => rows[0][column].as_literal()?.as_int(),
+        _ => None,
+    }
 }

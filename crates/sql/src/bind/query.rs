@@ -88,7 +88,11 @@ impl Binder<'_> {
 
     pub(super) fn query_with(&mut self, select: &SelectStmt, ties: Ties) -> Result<Rows> {
         let bind = |binder: &mut Self| binder.reading(|binder| binder.query_body(select, ties));
+        let calls = self.volatile_calls;
         let ((rows, read), _) = self.apart(|it| it.for_outer_rows(bind, |(rows, _)| &rows.plan))?;
+        if calls != self.volatile_calls && innermost_level(&rows.plan).is_none() {
+            self.volatile_calls = calls;
+        }
         self.steps_read.extend(read);
         Ok(rows)
     }
@@ -196,10 +200,7 @@ impl Binder<'_> {
     pub(super) fn optimize(&self, plan: Plan) -> Result<Plan> {
         let definition = |id| Ok(self.plain_views.get(&id).map(|(query, _)| &query.plan));
         let mut plan = optimize(plan)?;
-        // A definition is written by a superuser, from whom nothing is hidden.
-        if self.environment.is_some() {
-            plan.raise_barriers(self.catalog, &|id| self.plain_views.contains_key(&id));
-        }
+        plan.raise_barriers(self.catalog, &|id| self.plain_views.contains_key(&id));
         inline(plan, &definition)
     }
 
@@ -378,7 +379,7 @@ impl Binder<'_> {
             plan = if top.offset.is_some() { plan.top_k(top) } else { plan };
             top = Top { order, limit, with_ties: true, ..Top::default() };
         }
-        Ok(Rows { plan: cut_before_locks(plan, &top).top_k(top), ..rows })
+        Ok(Rows { plan: cut_before_effects(plan, top), ..rows })
     }
 
     /// Whether `plan` may be answered from a materialized view's indexes, which give no more of an order than was
@@ -453,25 +454,26 @@ fn with_duplicates(plan: Plan) -> Plan {
     }
 }
 
-/// `plan`, with the locks of its select list taken only for the rows that `top` comes to, as in PostgreSQL.
-fn cut_before_locks(plan: Plan, top: &Top) -> Plan {
-    let locks = |expr: &Expr| expr.has_effect() && !expr.draws();
+/// The rows of `plan` that `top` keeps. As in PostgreSQL, its select list draws from sequences and takes locks only for
+/// the rows that `top` comes to.
+fn cut_before_effects(plan: Plan, top: Top) -> Plan {
     match (plan, &top.limit) {
-        (Plan::Project { input, exprs }, Some(limit))
-            if exprs.iter().any(locks)
+        (Plan::Project { input, mut exprs }, Some(limit))
+            if exprs.iter().any(Expr::has_effect)
                 && top.order.iter().all(|key| !exprs[key.column].is_volatile()) =>
         {
             let keys = top.order.iter().map(|key| exprs[key.column].clone());
             let (input, places) = crate::algebra::extend(*input, keys);
-            let order =
-                top.order.iter().zip(places).map(|(key, column)| SortKey { column, ..*key });
+            let order = top.order.iter().zip(places).map(|(key, column)| {
+                exprs[key.column] = Expr::Column(column);
+                SortKey { column, ..*key }
+            });
             let skipped = top.offset.iter().cloned();
             let skipped = skipped.map(|it| it.extreme(Ordering::Greater, Expr::literal(0_i64)));
             let limit = Some(skipped.fold(limit.clone(), Expr::plus));
-            input
-                .top_k(Top { order: order.collect(), limit, offset: None, ..top.clone() })
-                .project(exprs)
+            let reached = Top { order: order.collect(), limit, offset: None, ..top.clone() };
+            input.top_k(reached).project(exprs).top_k(top)
         }
-        (plan, _) => plan,
+        (plan, _) => plan.top_k(top),
     }
 }

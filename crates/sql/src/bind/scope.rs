@@ -115,6 +115,8 @@ pub(super) struct Scope {
     pub hidden: bool,
     /// Whether the clause being bound would see groups, if its query had any.
     pub may_be_grouped: bool,
+    /// Whether that query has grouping sets.
+    pub has_grouping_sets: bool,
 }
 
 impl Scope {

@@ -111,7 +111,9 @@ impl Binder<'_> {
         let windows = named_windows(&select.window_clause, &self.budget)?;
         let outer = std::mem::replace(&mut self.windows, windows);
         let stage = Stage::ordered(source.plan, source.order);
-        let scope = super::scope::Scope { may_be_grouped: true, ..source.scope };
+        let has_grouping_sets =
+            select.group_clause.iter().any(|it| matches!(it.node, Some(NodeEnum::GroupingSet(_))));
+        let scope = super::scope::Scope { may_be_grouped: true, has_grouping_sets, ..source.scope };
         let first = self.places.len();
         let rows = self.within(scope, |binder| binder.clauses(select, stage, &mut locked));
         let rows = rows.map_err(|error| self.mark_misplaced(first, error));
@@ -289,11 +291,17 @@ impl Binder<'_> {
         let Expr::Array(mut exprs) = self.realize(&mut stage, all)? else {
             unreachable!("realizing keeps an expression's shape")
         };
+        ast::refuse(
+            has_limit && stage.has_eager_effect,
+            "LIMIT or OFFSET above a subquery that calls nextval or takes a lock for each row",
+        )?;
         if exprs.iter().any(Expr::has_effect)
             && !sorted.iter().any(|key| exprs[key.column].is_volatile())
         {
             // PostgreSQL draws from a sequence, or takes a lock, after it has sorted.
             let columns = stage.columns(sorted.iter().map(|k| exprs[k.column].clone()).collect());
+            // The planner then sees that the rows are still in order, and sorts none that have been drawn for.
+            sorted.iter().zip(&columns).for_each(|(key, &at)| exprs[key.column] = Expr::Column(at));
             let keys = sorted.iter().zip(columns).map(|(key, column)| SortKey { column, ..*key });
             let order = stage.order.clone().sorted_by(&Vec::from_iter(keys));
             stage.then(|plan| self.in_order(plan, &order))?;
@@ -413,7 +421,17 @@ impl Binder<'_> {
             None => self.expr(node)?,
         };
         self.require_per_row(&value.0, "GROUP BY")?;
-        Ok(self.groupable(value)?.0)
+        let place = listed.or_else(|| targets.values.iter().position(|it| *it == value));
+        let (key, ty) = self.groupable(value)?;
+        // A set that leaves a constant out makes only its own target NULL. Two like targets are two keys.
+        let is_apart = |&column: &usize| {
+            key.as_literal().is_some() || targets.values[..column].iter().any(|it| it.0 == key)
+        };
+        let Some(column) = place.filter(|_| self.scope().has_grouping_sets).filter(is_apart) else {
+            return Ok(key);
+        };
+        targets.values[column] = (self.labelled(key, column)?, ty);
+        Ok(targets.values[column].0.clone())
     }
 
     /// The target that an item of `ORDER BY` or `DISTINCT ON` means, added if it is new.

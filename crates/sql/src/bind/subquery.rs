@@ -35,15 +35,15 @@ enum Question {
     Value,
     /// The values of the only row, which are realized as an array.
     Row,
-    /// Whether there is a row.
-    Exists,
+    /// Whether there is a row. PostgreSQL may make a join of that, unless a volatile routine is called for the rows.
+    Exists { may_be_join: bool },
     /// The `OR` of this test over all rows.
     Any(Expr),
 }
 
 impl Subquery {
-    pub fn is_exists(&self) -> bool {
-        self.question == Question::Exists
+    pub fn may_be_join(&self) -> bool {
+        self.question == Question::Exists { may_be_join: true }
     }
 }
 
@@ -58,12 +58,14 @@ impl Binder<'_> {
                 Ok((value, rows.columns[0].ty.clone()))
             }
             SubLinkType::ExistsSublink => {
+                let calls = self.volatile_calls;
                 // The select list is not computed, so it draws from no sequence either.
                 let plan = match without_limit(self.sublink_rows(select)?.plan) {
                     Plan::Project { input, .. } => input.select([]),
                     plan => plan.select([]),
                 };
-                Ok((self.defer_subquery(plan, Question::Exists, Vec::new())?, Type::Bool))
+                let question = Question::Exists { may_be_join: calls == self.volatile_calls };
+                Ok((self.defer_subquery(plan, question, Vec::new())?, Type::Bool))
             }
             SubLinkType::AnySublink => Ok((self.quantified(link, false)?, Type::Bool)),
             SubLinkType::AllSublink => Ok((!self.quantified(link, true)?, Type::Bool)),
@@ -190,7 +192,7 @@ impl Binder<'_> {
             };
             if let Some(deferred) = as_deferred(symbol).map(|index| self.deferred[index].clone())
                 && let Kind::Subquery(mut subquery) = deferred.kind
-                && matches!(subquery.question, Question::Exists | Question::Any(_))
+                && matches!(subquery.question, Question::Exists { .. } | Question::Any(_))
             {
                 let mut args = self.realize_all(stage, deferred.args)?;
                 self.guard(stage, &mut subquery, &mut args, &[])?;
@@ -245,7 +247,7 @@ impl Binder<'_> {
         match question {
             Question::Value => Ok(self.only_row(&mut site, plan)?.remove(0)),
             Question::Row => self.only_row(&mut site, plan).map(Expr::Array),
-            Question::Exists => self.exists(&mut site, plan),
+            Question::Exists { .. } => self.exists(&mut site, plan),
             Question::Any(test) => {
                 let unknown = self.unknown_unless_found(&mut site, &plan, &test)?;
                 let found = self.exists(&mut site, plan.filter(test))?;

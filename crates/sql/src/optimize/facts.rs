@@ -124,11 +124,14 @@ fn is_unique(plan: &Plan, mut fixed: Vec<usize>, catalog: &Catalog) -> bool {
     }
 }
 
-/// The plan that will be put in a view's place, if it is plain and the same in every time zone.
+/// The plan that will be put in a view's place, if it is plain and the same in every session.
 fn plain_view(id: ViewId, catalog: &Catalog) -> Option<&Plan> {
     let view = catalog.view(id)?;
-    (!view.materialized && !view.definition.uses_zone && !view.definition.uses_session)
-        .then_some(&view.query.plan)
+    (!view.materialized
+        && !view.definition.uses_zone
+        && !view.definition.uses_session
+        && !catalog.goes_by_path(view))
+    .then_some(&view.query.plan)
 }
 
 fn primary_key(table: TableId, catalog: &Catalog) -> &[usize] {

@@ -17,6 +17,7 @@ use weir_types::{Error, Result, RoutineId, SqlState, Type};
 use super::Call;
 use crate::ast::{self, bail, refuse};
 use crate::bind::definition::{expression, lost_column, names};
+use crate::bind::local::Caller;
 use crate::bind::query::Rows;
 use crate::bind::scope::{Field, Relation, Scope};
 use crate::bind::{AnySession, Binder, Text, ViewQuery, enums};
@@ -158,13 +159,12 @@ impl<'a> Binder<'a> {
         routine: &'a Routine,
         bind: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        let earlier = self.inlined_before.iter().find(|it| it.routine == routine.id);
+        let (earlier, callers) = self.called_from(routine);
         let is_current = |it: &&Inlined| it.revision == routine.revision;
         let kept: Option<&'a [Names]> = match routine.definition() {
             Some(definition) => Some(&definition.vocabulary),
             None => earlier.filter(is_current).map(|it| &*it.vocabulary),
         };
-        let callers = earlier.map_or(&self.viewpoint.path, |it| &it.path).clone();
         let viewpoint = Viewpoint::new(self.catalog, self.path_within(routine, &callers));
         let labels = enums::as_written(kept.unwrap_or_default(), self.catalog);
         let zone = routine.definition().map(|it| it.zone.clone());
@@ -202,12 +202,29 @@ impl<'a> Binder<'a> {
         bound
     }
 
-    /// Where a quoted body looks for names. In a definition it looks only once, and a dump makes its views under an
+    /// What the names in the body of `routine` are to go on meaning, if anything, and the path of its caller.
+    fn called_from(&self, routine: &Routine) -> (Option<&'a Inlined>, SearchPath) {
+        let among = |all: &'a [Inlined]| all.iter().find(|it| it.routine == routine.id);
+        let earlier = match &self.caller {
+            None => among(self.inlined_before),
+            Some(Caller { found: None, .. }) => None,
+            Some(Caller { found: Some(found), path }) => {
+                among(found).or(among(self.inlined_before).filter(|_| path.setting.is_empty()))
+            }
+        };
+        let outermost = self.caller.as_ref().filter(|_| self.frames.is_empty());
+        let own = outermost.map_or(&self.viewpoint.path, |it| &it.path);
+        (earlier, earlier.map_or(own, |it| &it.path).clone())
+    }
+
+    /// Where a quoted body looks for names. A definition needs them when it is made, and a dump makes its views under an
     /// empty path. So there it goes on to the schemas that the routine's later callers would most likely have.
     fn path_within(&self, routine: &Routine, callers: &SearchPath) -> SearchPath {
+        let is_run =
+            self.environment.is_some() || matches!(self.caller, Some(Caller { found: None, .. }));
         let setting = match &routine.own_path {
             Some(own) => own.clone(),
-            None if self.environment.is_some() => return callers.clone(),
+            None if is_run => return callers.clone(),
             None => {
                 let schema = quote_ident(self.viewpoint.name_of(routine.belongs.schema));
                 let lists = [&*callers.setting, &routine.makers_path, &schema, "public"];

@@ -50,7 +50,7 @@ impl<'a> Binder<'a> {
         let parts = self.deferred_in(&value, |_| true);
         let mut read = value.columns();
         read.extend(parts.iter().flat_map(|&it| &self.deferred[it].args).flat_map(Expr::columns));
-        args.push(Expr::TRUE);
+        args.push(self.tie_to_outer_rows(&args));
         self.substitute(&mut value, &args)?;
         limits::check_expr(&value)?;
         value.fold();
@@ -124,6 +124,7 @@ impl<'a> Binder<'a> {
         // Only a subquery that takes something from the row is run anew for each.
         if self.budget.is_volatile(&rows.plan) {
             rows.plan = rows.plan.filter(self.level().value(count));
+            self.volatile_calls += 1;
         }
         if !routine.returns_set {
             return Ok((self.only_value(rows.plan.project(vec![value]))?, ty));
@@ -190,9 +191,15 @@ impl<'a> Binder<'a> {
     /// The rows of a call whose arguments take nothing from the innermost scope.
     fn routine_rows(&mut self, call: Call<'a>) -> Result<Rows> {
         let (routine, level) = (call.routine, self.level());
-        let (mut rows, args) =
+        let (mut rows, mut args) =
             self.in_body(call, |binder, select, _| binder.body_rows(routine, select))?;
         args.iter().try_for_each(|arg| self.require_per_row(arg, "functions in FROM"))?;
+        let tie = self.tie_to_outer_rows(&args);
+        if self.budget.is_volatile(&rows.plan) && tie != Expr::TRUE {
+            rows.plan = rows.plan.filter(level.value(args.len()));
+            args.push(tie);
+            self.volatile_calls += 1;
+        }
         // What the body has not taken as a constant is computed once, as a row that it is joined to.
         if level.is_in_plan(&rows.plan) {
             let (mut stage, count) = (Stage::new(Plan::unit()), args.len());

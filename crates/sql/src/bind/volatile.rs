@@ -1,0 +1,129 @@
+//! Has a volatile subquery run as often as in PostgreSQL: once for each outer row that reaches it, if it is correlated.
+//!
+//! A subquery is computed as a join, once for each distinct value that it takes from the outer rows. So a volatile one is
+//! made to take what identifies a row. One that is run too often shows that only if it has an *effect*: it draws from
+//! a sequence, or takes a lock. Where such a one cannot be held to the rows that reach it, it is refused.
+
+use weir_expr::Expr;
+use weir_plan::{Plan, Top};
+use weir_types::Result;
+
+use super::Binder;
+use super::deferred::{Kind, Stage};
+use super::guard::all_in_turn;
+use super::subquery::Subquery;
+use crate::ast::refuse;
+use crate::optimize::has_at_most_one_row;
+use crate::symbol::{Level, Symbol};
+
+impl Binder<'_> {
+    /// Does that for a `subquery` which is reached only if each of `conditions` in turn is true. `args` are what it
+    /// takes from the rows of `stage`, and may gain some.
+    pub(super) fn run_for_each_row(
+        &mut self,
+        stage: &mut Stage,
+        subquery: &mut Subquery,
+        args: &mut Vec<Expr>,
+        conditions: &[Expr],
+    ) -> Result<()> {
+        let may_be_join = subquery.may_be_join();
+        let (plan, level) = (&mut subquery.plan, subquery.level);
+        let has_effect = self.has_effect(plan);
+        let is_guarded = has_effect && !conditions.is_empty();
+        if !level.is_in_plan(plan) || may_be_join && is_plain_join(plan, level) {
+            if !is_guarded {
+                return Ok(());
+            }
+            // It is to be run once if any row reaches it.
+            refuse(
+                !has_at_most_one_row(&stage.plan, self.catalog),
+                "an uncorrelated subquery that calls nextval or takes a lock, and that only some rows reach,",
+            )?;
+        }
+        if !stage.is_numbered && self.number_equal_rows(&mut stage.plan, &mut stage.order) {
+            (stage.is_numbered, stage.base) = (true, None);
+        }
+        if has_effect {
+            // The base still has the rows that earlier subqueries have dropped.
+            stage.base = None;
+            stage.has_eager_effect |= !has_at_most_one_row(&stage.plan, self.catalog);
+        }
+        let first = args.len();
+        args.extend(stage.order.all().iter().map(|key| Expr::Column(key.column)));
+        let mut reached = vec![depending_on((first..args.len()).map(|at| level.value(at)))];
+        if is_guarded {
+            reached.push(level.value(args.len()));
+            args.push(self.budget.repeat_expr(&all_in_turn(conditions))?);
+        }
+        self.call_only_if(plan, &Expr::and(reached))
+    }
+
+    /// Whether running `plan` draws from a sequence or takes a lock.
+    pub(super) fn has_effect(&self, plan: &Plan) -> bool {
+        let is_in = |plan: &Plan| plan.operators().flat_map(Plan::exprs).any(Expr::has_effect);
+        let is_in_view = |operator: &Plan| matches!(operator, Plan::View { id, .. } if self.plain_views.get(id).is_some_and(|it| is_in(&it.0.plan)));
+        is_in(plan) || plan.operators().any(is_in_view)
+    }
+
+    /// A test that is true, and takes from outer queries all that `args` do. A query that gives an outer value to a
+    /// volatile routine is run for each outer row, even if the body ignores that value.
+    pub(super) fn tie_to_outer_rows(&self, args: &[Expr]) -> Expr {
+        let parts = args.iter().flat_map(|arg| self.deferred_in(arg, |_| true));
+        let within = parts.flat_map(|part| {
+            let plan = match &self.deferred[part].kind {
+                Kind::Subquery(subquery) => Some(&subquery.plan),
+                _ => None,
+            };
+            plan.into_iter()
+                .flat_map(Plan::operators)
+                .flat_map(Plan::exprs)
+                .chain(&self.deferred[part].args)
+        });
+        let mut outer = Vec::new();
+        for expr in args.iter().chain(within) {
+            expr.visit(&mut |node| {
+                if matches!(Symbol::of(node), Some(Symbol::Outer { level, .. }) if level < self.level().0) {
+                    outer.push(node.clone());
+                }
+            });
+        }
+        depending_on(outer)
+    }
+
+    /// Has each volatile function of `plan` called only if `reached` is true, and so anew for each outer value that it takes.
+    pub(super) fn call_only_if(&mut self, plan: &mut Plan, reached: &Expr) -> Result<()> {
+        let mut waiting = vec![&mut *plan];
+        while let Some(plan) = waiting.pop() {
+            if let Plan::View { id, .. } = *plan
+                && self.budget.is_volatile(plan)
+            {
+                // No test is carried beneath a top-k, so the rows that the view hides stay hidden.
+                let all = Top { offset: Some(Expr::literal(0_i64)), ..Top::default() };
+                *plan = self.budget.copy(&self.plain_views[&id].0.plan)?.top_k(all);
+            }
+            for expr in plan.exprs_mut().into_iter().filter(|expr| expr.is_volatile()) {
+                expr.visit_mut(&mut |node| {
+                    if node.is_volatile() && !node.children().any(Expr::is_volatile) {
+                        *node = Expr::when(reached.clone(), node.clone(), Expr::NULL);
+                    }
+                });
+            }
+            waiting.extend(plan.children_mut());
+        }
+        crate::limits::check(plan)
+    }
+}
+
+/// Whether `plan` takes values of `level` only to filter, join and project, and calls nothing volatile to do so.
+/// PostgreSQL makes a join of such an `EXISTS` or `LATERAL` subquery, so a sample that it reads is drawn once.
+pub(super) fn is_plain_join(plan: &Plan, level: Level) -> bool {
+    !level.is_in_plan(plan)
+        || matches!(plan, Plan::Filter { .. } | Plan::Project { .. } | Plan::Join { .. })
+            && !plan.exprs().into_iter().any(Expr::is_volatile)
+            && plan.children().into_iter().all(|input| is_plain_join(input, level))
+}
+
+/// A test that is true, but is not known to be before these `values` are.
+pub(super) fn depending_on(values: impl IntoIterator<Item = Expr>) -> Expr {
+    Expr::and(values.into_iter().map(|value| value.clone().not_distinct(value)))
+}
