@@ -304,6 +304,8 @@ pub enum Command {
     Lead(Stamp),
     /// Changes a subscription to a PostgreSQL server.
     Subscription(SubscriptionId, SubscriptionCommand),
+    /// Takes a table off the [unverified](crate::ClusterState::unverified_tables).
+    Verified(weir_types::TableId),
 }
 
 impl Command {

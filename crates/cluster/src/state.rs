@@ -3,7 +3,7 @@
 //! The leader calls [`ClusterState::check`] before it appends a command; applying a checked
 //! command cannot fail.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,6 +63,9 @@ pub struct ClusterState {
     /// How often any sequence has been restarted, or altered.
     pub all_restarts: u64,
     courses: Arc<BTreeMap<SequenceId, Course>>,
+    /// The tables whose indexes release 0.2 may have left wrong, until those have been compared with their rows.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub unverified_tables: Arc<BTreeSet<TableId>>,
 }
 
 /// Settings of the whole cluster.
@@ -191,7 +194,7 @@ impl ClusterState {
             Command::Restart { sequence, .. } => {
                 expect(self.knows_draws_of(*sequence), "the sequence has been dropped")
             }
-            Command::Set(_) => Ok(()),
+            Command::Set(_) | Command::Verified(_) => Ok(()),
             Command::Subscription(id, command) => {
                 self.subscriptions.check(*id, command, &self.catalog)
             }
@@ -299,7 +302,17 @@ impl ClusterState {
             Command::Adjust { adjustments, .. } => {
                 Arc::make_mut(&mut self.placement).adjust(adjustments);
             }
-            Command::RaiseFormat { to, .. } => self.format = *to,
+            Command::RaiseFormat { to, .. } => {
+                if std::mem::replace(&mut self.format, *to) == Version::FIRST {
+                    let tables = self.catalog.all_tables().filter(|it| it.derivation.is_none());
+                    let is_indexed = |&id: &TableId| self.catalog.indexes_fed_by(id).count() > 1;
+                    self.unverified_tables =
+                        Arc::new(tables.map(|it| it.id).filter(is_indexed).collect());
+                }
+            }
+            Command::Verified(table) => {
+                _ = Arc::make_mut(&mut self.unverified_tables).remove(table)
+            }
             Command::Drain(address) => Arc::make_mut(&mut self.placement).drain(address),
             Command::Shrink(address) => Arc::make_mut(&mut self.placement).shrink(address),
             Command::Lead(start) => {

@@ -13,7 +13,7 @@ use weir_net::Address;
 use weir_txn::follow::{concurrent_change, cut_off};
 use weir_txn::relation_locks::{LEASE, LockTable};
 use weir_txn::schema::footprint;
-use weir_types::{IndexId, Result};
+use weir_types::{IndexId, Result, TableId};
 
 use crate::Migrations;
 
@@ -40,6 +40,8 @@ enum Job {
     /// Frees the indexes that overlapping changes each left to the other, and those that a learned read
     /// has replaced, in this catalog version.
     Sweep(u64),
+    /// Compares the indexes of a table with its rows, and rebuilds those that differ.
+    Verify(TableId),
 }
 
 impl Migrations {
@@ -88,6 +90,7 @@ impl Migrations {
                 Job::Correct(owner, _) => self.correct_locks(owner).await,
                 Job::Expire(owner) => self.expire_locks(owner).await,
                 Job::Sweep(_) => self.sweep().await,
+                Job::Verify(table) => self.verify_indexes(table).await,
             };
             let error = match outcome {
                 Ok(()) => return,
@@ -131,6 +134,7 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
     let Some(me) = placement.worker_at(address) else { return jobs };
     let leads = placement.up_workers().iter().min() == Some(&me);
     jobs.extend(leads.then(|| Job::Sweep(state.catalog.version())));
+    jobs.extend(state.unverified_tables.first().filter(|_| leads).copied().map(Job::Verify));
     for (&id, running) in &state.migrations {
         let unfinished = running.backfills.iter().filter(|(_, backfill)| leads && !backfill.done);
         jobs.extend(unfinished.map(|(&index, _)| Job::Watch(index)));

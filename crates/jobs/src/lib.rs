@@ -27,6 +27,7 @@ mod renewal;
 mod restage;
 mod split;
 mod staging;
+mod verify;
 mod wait;
 
 use std::sync::Arc;

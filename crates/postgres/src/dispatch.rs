@@ -31,8 +31,11 @@ impl Connection {
             Box::pin(self.await_turn(text)).await?;
         }
         // Others may be waiting for a commit, so it goes on once its wait has ended, for whatever reason.
-        if self.commits_changes(&message) && !self.session.try_start_running("") {
-            _ = Box::pin(self.await_turn("")).await;
+        if self.commits_changes(&message)
+            && !self.session.try_start_running("")
+            && Box::pin(self.await_turn("")).await.is_err()
+        {
+            Box::pin(self.session.pace_late_commit()).await;
         }
         if self.session.is_unnamed_shelved() && self.needs_unnamed(&message) {
             Box::pin(self.wire.meanwhile(self.session.restore_unnamed())).await?;

@@ -61,6 +61,13 @@ impl Session {
         Guard { deadline, ..self.guard.clone() }
     }
 
+    /// Waits until a commit may go on, although the worker has had no room for it.
+    pub async fn pace_late_commit(&mut self) {
+        let stream = self.worker.stream();
+        let next_entry = async { stream.wait_for(stream.head().position.next()).await };
+        self.worker.shares().running.pace_late_commit(next_entry).await;
+    }
+
     /// The room that `answer` needs, if any. That is what has been `awaited` for it, if it is enough.
     #[inline]
     pub(super) fn room_for(

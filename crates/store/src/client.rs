@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prometheus_client::metrics::counter::Counter;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use weir_cluster::{ClusterState, MigrationId};
 use weir_log::Stream;
 use weir_net::{Endpoint, Host};
@@ -27,6 +27,8 @@ use crate::{Backfills, Page, Priority, Shipment};
 
 /// How often it looks whether the store is short of memory.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// How often work that waits asks for its position to stay readable.
+const KEEP_POLL: Duration = Duration::from_millis(200);
 /// For a range with no key: the rows that each shard is asked for beyond its share, and at most.
 const SPARE_ROWS_PER_SHARD: usize = 3;
 const MAX_ROWS_PER_SHARD: usize = 256;
@@ -44,7 +46,7 @@ pub struct Shared {
     pub routing: Routing,
     /// The line of calls that have been refused a lease. Whoever holds it may do without one.
     pub overdraft: tokio::sync::Mutex<()>,
-    pub old_positions: Arc<OldPositions>,
+    old_positions: Arc<OldPositions>,
     shards_asked: Counter,
     pub next_request: AtomicU64,
     pub remote_requests: Counter,
@@ -211,6 +213,11 @@ impl Shards {
         self.0.old_positions.keep(at);
     }
 
+    /// Keeps it readable for as long as `work` takes.
+    pub async fn keep_during<T>(&self, at: Position, work: impl Future<Output = T>) -> T {
+        self.0.keep_during(at, work).await
+    }
+
     /// Like [`page`](Self::page), for several lookups in one batch.
     pub async fn pages(
         &self,
@@ -232,6 +239,16 @@ fn unless_failed(pages: Vec<Page>) -> Result<Vec<Page>> {
 }
 
 impl Shared {
+    pub async fn keep_during<T>(&self, at: Position, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        loop {
+            match timeout(KEEP_POLL, &mut work).await {
+                Ok(outcome) => return outcome,
+                Err(_) => self.old_positions.keep(at),
+            }
+        }
+    }
+
     async fn fetch(
         self: &Arc<Self>,
         at: Position,

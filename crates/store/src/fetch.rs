@@ -29,7 +29,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
 use tokio::sync::{MutexGuard, SemaphorePermit};
-use tokio::time::{Instant, Sleep, sleep_until, timeout};
+use tokio::time::{Instant, Sleep, sleep_until, timeout, timeout_at};
 use weir_cluster::WorkerId;
 use weir_net::{Address, MAX_TRANSIT};
 use weir_plan::{Lookup, Target};
@@ -264,14 +264,10 @@ impl<'a> Fetch<'a> {
             (self.gathered_bytes / answered * self.items.len()).max(2 * self.gathered_bytes);
         let questions = Vec::from_iter(self.items.drain(..).map(|it| (it.lookup, it.resume)));
         drop(self);
-        let mut turn = pin!(shared.overdraft.lock());
-        let turn = loop {
-            shared.old_positions.keep(at);
-            match timeout(ARRIVAL_POLL, &mut turn).await {
-                Ok(turn) => break turn,
-                Err(_) if is_patient(priority) || Instant::now() < deadline => {}
-                Err(_) => return Err(crowded()),
-            }
+        let turn = shared.keep_during(at, shared.overdraft.lock());
+        let turn = match is_patient(priority) {
+            true => turn.await,
+            false => timeout_at(deadline, turn).await.map_err(|_| crowded())?,
         };
         let mut fetch = Fetch::new(shared, at, priority, questions);
         fetch.overdraft = fetch.lease.resize(expected_bytes).is_err().then_some(turn);

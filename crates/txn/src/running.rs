@@ -26,6 +26,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(2);
 /// How long a statement takes to show in the size of the process.
 const GROWING: Duration = Duration::from_secs(1);
+/// While the log takes no entries, the commits that have got no place go on so far apart.
+const LATE_COMMIT_SPACING: Duration = Duration::from_millis(250);
 /// The reserve is one part in this many of what is assured, on top of that.
 const RESERVE_SHARE: usize = 4;
 /// So many parties can have their whole part of it at once.
@@ -50,6 +52,8 @@ pub struct RunningStatements {
     pool: Memory,
     assured: usize,
     line: Semaphore,
+    /// The line of commits that have got no place, and go on all the same.
+    late_commits: Semaphore,
     /// The sum of their estimates.
     bytes: AtomicUsize,
     /// As much of that as is in the size of the process by now.
@@ -79,6 +83,7 @@ impl RunningStatements {
             pool,
             assured,
             line,
+            late_commits: Semaphore::new(1),
             bytes,
             grown,
             least,
@@ -110,6 +115,13 @@ impl RunningStatements {
             }
         };
         timeout(PATIENCE, either).await.map_err(|_| crowded())
+    }
+
+    /// Holds back a commit that has got no place. Such commits go on one at a time, each when the log has taken another entry, as
+    /// `next_entry` tells. So they cannot pile up while the log stalls, and none waits for a statement that is waiting for it.
+    pub async fn pace_late_commit(&self, next_entry: impl Future) {
+        let _first = self.late_commits.acquire().await;
+        let _ = timeout(LATE_COMMIT_SPACING, next_entry).await;
     }
 
     async fn enter_reserve(&self, bytes: usize, party: Party) -> [OwnedSemaphorePermit; 2] {

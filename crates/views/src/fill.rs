@@ -26,26 +26,15 @@ use weir_types::{
 use crate::advice::IndexAdvice;
 use crate::answers::{Cached, Name};
 use crate::limits::{
-    CROWDED_PAUSE, FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, LONG_FILL_ROWS, LONG_PAGING_FILL_ROWS,
-    MAX_CROWDED_PAUSES, MAX_FILL_RESTARTS,
+    FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, LONG_FILL_ROWS, LONG_PAGING_FILL_ROWS,
 };
-use crate::read::NO_CEILING;
+use crate::restart::Restart;
 use crate::{Answer, Config, Keeping, ReadError, ViewQuery, Views};
 
 pub type Outcome = Result<Answer, ReadError>;
 
 /// The rows of an answer, unless they are too many to cache, and what was used for them.
 type Computed = (Result<Option<PackedRows>>, Used);
-
-/// For what a fill is given up, so that it can begin again.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Restart {
-    Never,
-    /// What it has advised has been learned.
-    ForPlan,
-    /// That, or a heavy key has become a cell only at a later position.
-    ForPlanOrKey,
-}
 
 /// The cells at one step, as one fill reads them.
 struct Recorder {
@@ -288,26 +277,7 @@ impl Views {
         name: Name,
         ceiling: Position,
     ) -> Outcome {
-        let mut restarts = if ceiling == NO_CEILING { MAX_FILL_RESTARTS } else { 0 };
-        let (mut floor, mut pauses) = (Position(0), 1..=MAX_CROWDED_PAUSES);
-        let cached = loop {
-            let step = self.step_within(floor, ceiling).await;
-            if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
-                return Err(ReadError::Outdated);
-            }
-            let restart = if restarts > 0 { Restart::ForPlanOrKey } else { Restart::ForPlan };
-            match self.answer_at(&query, params.clone(), &step, restart).await {
-                Err(ReadError::Unavailable(error)) if error.is_crowded_out() => {
-                    // A query of tables is better off as a one-off query, which has other memory. In the end so is any.
-                    let nth = pauses.next().filter(|_| query.admission.is_none());
-                    tokio::time::sleep(CROWDED_PAUSE * nth.ok_or(ReadError::TooLarge)?).await;
-                }
-                Err(ReadError::Unavailable(error)) if error == Asker::too_early() => {
-                    (restarts, floor) = (restarts - 1, self.0.homes.stream.head().position);
-                }
-                cached => break cached?,
-            }
-        };
+        let cached = self.attempt_fill(&query, params, ceiling).await?;
         let answer = cached.answer().ok_or(ReadError::TooLarge);
         // No other read will have the same time.
         if query.program.calls_now() {
@@ -321,7 +291,7 @@ impl Views {
     pub(crate) async fn answer_at(
         &self,
         query: &ViewQuery,
-        params: Row,
+        params: &Row,
         step: &Arc<Step>,
         restart: Restart,
     ) -> Result<Cached, ReadError> {
@@ -394,13 +364,13 @@ impl Views {
     async fn compute(
         &self,
         query: &ViewQuery,
-        params: Row,
+        params: &Row,
         step: &Arc<Step>,
         restart: Restart,
     ) -> Computed {
         let Config { fills, keeping, .. } = &self.0.config;
-        let now = query.own_time(&params).unwrap_or_else(|| query.time_at(step));
-        let context = Context::new(&params, now);
+        let now = query.own_time(params).unwrap_or_else(|| query.time_at(step));
+        let context = Context::new(params, now);
         let (step, used) = (step.clone(), Mutex::new(Used::new(keeping.max_dependencies())));
         let asker = if restart == Restart::ForPlanOrKey { Asker::Fill } else { Asker::Snapshot };
         let (views, memory) = (self.clone(), Account::unattended(fills));

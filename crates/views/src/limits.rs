@@ -66,10 +66,12 @@ pub const MAX_OVERDRAWING_FUEL: u64 = ROUND_FUEL / 3;
 pub const OVERDRAFT_FUEL: u64 = 3 * ROUND_FUEL;
 /// What a fill costs apart from its rows.
 pub const FILL_FUEL: u64 = 3_000;
-/// A fill begins again at most so often for its heavy keys. Then it has them computed at its own position.
-pub const MAX_FILL_RESTARTS: u32 = 4;
-/// One that others have crowded out of memory begins again at most so often, each time after so much longer a pause.
-pub const MAX_CROWDED_PAUSES: u32 = 10;
+/// A fill that has [begun again](crate::restart) so often may insist on its position, if fewer than so many others do.
+pub const RESTARTS_BEFORE_INSISTING: u32 = 3;
+pub const MAX_INSISTENT_FILLS: usize = 2;
+/// Otherwise it goes on trying for so long.
+pub const RESTART_PATIENCE: Duration = Duration::from_secs(20);
+/// One that others have crowded out of memory pauses for so much longer each time.
 pub const CROWDED_PAUSE: Duration = Duration::from_millis(150);
 /// How many fills may have outlasted their first turn, in all and for one view.
 pub const MAX_FLIGHTS: usize = 1024;

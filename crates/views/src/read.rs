@@ -51,7 +51,7 @@ enum Cause {
 
 /// A read's floor, and its ceiling.
 type Bounds = (Position, Position);
-pub(crate) const NO_CEILING: Position = Position(u64::MAX);
+const NO_CEILING: Position = Position(u64::MAX);
 
 enum Obstacle {
     /// The cells are behind its floor.

@@ -7,7 +7,7 @@ use weir_dataflow::{Dependency, Versions};
 use weir_log::Step;
 use weir_types::{PackedRows, Position, Result, Value};
 
-use crate::fill::Restart;
+use crate::restart::Restart;
 use crate::{ReadError, ViewQuery, Views};
 
 /// The rows of an answer, and the versions for as long as which they last. It has none if one has ended already.
@@ -23,7 +23,7 @@ impl Views {
     ) -> Result<Traced, ReadError> {
         let (views, own, params, step) = (self.clone(), query.clone(), params.into(), step.clone());
         let fill =
-            async move { views.answer_at(&own, params, &step, Restart::Never).await }.boxed();
+            async move { views.answer_at(&own, &params, &step, Restart::Never).await }.boxed();
         let cached = self.0.config.blocking.movable(Some(query.reader), fill).await?;
         let dependencies = (!cached.is_outdated).then_some(cached.dependencies);
         dependencies.iter().for_each(|used| self.versions().note_use(used));

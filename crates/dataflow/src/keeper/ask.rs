@@ -7,7 +7,6 @@
 //! Only at the first two keepers is a cell worth what computing it has cost. Any other copy saves no more than asking again,
 //! so the operator of a key that is seldom read is followed by those two alone.
 
-use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join};
@@ -19,7 +18,8 @@ use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
 use weir_types::{Position, Result};
 
-use super::limits::{COPY_COST, FILL_BRIDGE_ALLOWANCE, POLL, POSITION_PATIENCE};
+use super::flight::Audience;
+use super::limits::{COPY_COST, FILL_BRIDGE_ALLOWANCE, POSITION_PATIENCE};
 use super::messages::{Head, Purpose, Reply, Seek};
 use crate::asker::Asker;
 use crate::bridge::Effort;
@@ -93,9 +93,9 @@ impl Cells {
                 };
                 let bridge = hole.bridge(at, effort);
                 let reply = hole.backlog().reply.get_or_ask((range.rows, least_rows), at, ask);
-                self.keeping(at, join(Box::pin(bridge), reply)).await.1
+                self.shards.keep_during(at, join(Box::pin(bridge), reply)).await.1
             }
-            None => self.keeping(at, ask).await,
+            None => self.shards.keep_during(at, ask).await,
         };
         let head = match reply {
             Reply::Head(head) => Some(head),
@@ -128,7 +128,10 @@ impl Cells {
                 return Err(Asker::too_early());
             }
             None => {
-                let _turn = self.keeping(at, self.turn_to_compute(range)).await;
+                let _turn = self
+                    .shards
+                    .keep_during(at, self.turn_to_compute(range, Audience::OneReader))
+                    .await;
                 let Some(head) = self.compute_here(step, range).await? else {
                     return Ok(Had::Failed);
                 };
@@ -141,17 +144,6 @@ impl Cells {
             since: at,
             dependency: None,
         })))
-    }
-
-    /// Keeps a position readable in the store for as long as `work` takes.
-    async fn keeping<T>(&self, at: Position, work: impl Future<Output = T>) -> T {
-        let mut work = pin!(work);
-        loop {
-            match timeout(POLL, &mut work).await {
-                Ok(outcome) => return outcome,
-                Err(_) => self.shards.keep(at),
-            }
-        }
     }
 
     /// Asks each keeper in turn that has not been `tried`, for as long as it is at work.
@@ -193,7 +185,8 @@ impl Cells {
         timeout(POSITION_PATIENCE, self.stream.wait_for(head.at)).await.ok()?;
         let carry = async || {
             let _turn = self
-                .keeping(to, OptionFuture::from(hole.map(|it| it.backlog().flow_turn.lock())))
+                .shards
+                .keep_during(to, OptionFuture::from(hole.map(|it| it.backlog().flow_turn.lock())))
                 .await;
             let allowance = Effort::for_heavy_key(head.cost).cost;
             Box::pin(self.carry((range, head.prefix.clone()), (head.at, to), allowance)).await

@@ -31,7 +31,15 @@ pub struct Flights {
     budget: Budget,
     by_key: Mutex<HashMap<CellId, Arc<Flight>>>,
     /// Each length of key of each index has its own turns, so a cold ranking does not hold up the counts that it waits for.
-    turns: Mutex<BTreeMap<(IndexId, usize), Weak<Semaphore>>>,
+    /// Nor do computations for one reader hold up those that all share.
+    turns: Mutex<BTreeMap<(IndexId, usize, Audience), Weak<Semaphore>>>,
+}
+
+/// Whom a key is computed for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Audience {
+    Cluster,
+    OneReader,
 }
 
 struct Flight {
@@ -59,8 +67,9 @@ impl Flights {
     }
 
     /// Those for keys like that of `range`. If none is taken, there will be this `count`.
-    fn turns(&self, range: &Range, count: usize) -> Arc<Semaphore> {
-        let (kind, mut all) = ((range.index, range.key.columns().count()), self.turns.lock());
+    fn turns(&self, range: &Range, audience: Audience, count: usize) -> Arc<Semaphore> {
+        let (kind, mut all) =
+            ((range.index, range.key.columns().count(), audience), self.turns.lock());
         all.retain(|_, turns| turns.strong_count() > 0);
         all.get(&kind).and_then(Weak::upgrade).unwrap_or_else(|| {
             let turns = Arc::new(Semaphore::new(count));
@@ -221,21 +230,25 @@ impl Cells {
     }
 
     /// Waits until few enough keys like that of `range` are being computed here.
-    pub(super) async fn turn_to_compute(&self, range: &Range) -> OwnedSemaphorePermit {
+    pub(super) async fn turn_to_compute(
+        &self,
+        range: &Range,
+        audience: Audience,
+    ) -> OwnedSemaphorePermit {
         let reached = self.reached();
         // A crew leads as many computations as all workers would, since all help with those.
         let placement = &reached.state.placement;
         let crew = CellId::of(range).and_then(|id| self.crew(&id, &reached, placement));
         let share = crew.map_or(1, |crew| placement.up_workers().len() / crew.len().max(1));
         let count = COMPUTED_AT_ONCE * share.clamp(1, self.shards.cores());
-        let turns = self.keeper.flights.turns(range, count);
+        let turns = self.keeper.flights.turns(range, audience, count);
         turns.acquire_owned().await.expect("it is never closed")
     }
 
     /// Computes a key in its turn, makes a cell of it, and has the next keeper copy that.
     async fn compute_and_keep(self: &Arc<Self>, seek: &Seek) -> Option<Reply> {
         let range = &seek.range;
-        let _turn = self.turn_to_compute(range).await;
+        let _turn = self.turn_to_compute(range, Audience::Cluster).await;
         if let Some(head) = self.head_of(range, seek.least_rows) {
             return Some(Reply::Head(head));
         }

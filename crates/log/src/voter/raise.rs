@@ -14,6 +14,8 @@ use super::leadership::Leadership;
 use crate::protocol::{Envelope, Submit};
 
 const ASK_INTERVAL: Duration = Duration::from_secs(1);
+/// A new cluster should be in the newest format by its first statement.
+const PLACEMENT_POLL: Duration = Duration::from_millis(10);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Leadership {
@@ -26,9 +28,12 @@ impl Leadership {
             if state.format >= Version::NEWEST {
                 return std::future::pending().await;
             }
+            // The first workers have yet to join.
+            if !state.placement.is_placed() {
+                sleep(PLACEMENT_POLL).await;
+                continue;
+            }
             match common_format(endpoint, state, holdout.as_ref()).await {
-                // The first workers have yet to join.
-                Ok(_) if !state.placement.is_placed() => {}
                 Ok(to) => {
                     let id = CommitRequestId { origin: self.host.random(), sequence: 0 };
                     let commands = vec![Command::RaiseFormat { base: state.placement.version, to }];

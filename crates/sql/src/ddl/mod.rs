@@ -53,7 +53,7 @@ use weir_types::{Error, Notice, Result, SqlState};
 use self::editor::Editor;
 pub(crate) use self::editor::describe;
 pub use self::index::unused;
-pub use self::renew::{OldRows, renew};
+pub use self::renew::{OldRows, renew, renew_indexes};
 pub use self::restore::{
     MARKER as RESTORE_MARKER, backed_up, fence_of, image, restore_object, superseded,
 };

@@ -20,8 +20,14 @@ pub enum OldRows {
 
 /// `catalog`, with new indexes for `tables`.
 pub fn renew(catalog: &Catalog, tables: &[TableId], rows: OldRows) -> Catalog {
+    let indexes = tables.iter().flat_map(|&id| catalog.indexes_fed_by(id));
+    renew_indexes(catalog, &indexes.map(|index| index.id).collect(), rows)
+}
+
+/// `catalog`, with new indexes in place of these.
+pub fn renew_indexes(catalog: &Catalog, indexes: &BTreeSet<IndexId>, rows: OldRows) -> Catalog {
     let (mut ids, mut successors, mut edits) = (catalog.ids(), BTreeMap::new(), Vec::new());
-    for old in BTreeSet::from_iter(tables).into_iter().flat_map(|&id| catalog.indexes_fed_by(id)) {
+    for old in indexes.iter().filter_map(|&id| catalog.index(id)) {
         let id = IndexId(ids.allocate());
         successors.insert(old.id, id);
         let heir_of = (rows == OldRows::Kept).then(|| old.storage());

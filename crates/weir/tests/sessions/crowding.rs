@@ -306,6 +306,15 @@ fn statements_wait_to_start_once_the_running_ones_fill_the_worker_but_a_commit_d
 
 #[test]
 fn commits_that_wait_for_the_log_do_not_outgrow_the_worker() {
+    commit_in_a_crowd_while_the_log_stalls("0");
+}
+
+#[test]
+fn nor_do_commits_that_have_stopped_waiting_for_a_place() {
+    commit_in_a_crowd_while_the_log_stalls("300ms");
+}
+
+fn commit_in_a_crowd_while_the_log_stalls(statement_timeout: &str) {
     let usual = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: usual.maximum, ..usual }).unwrap();
     let (cluster, mut client) = small_worker();
@@ -323,6 +332,7 @@ fn commits_that_wait_for_the_log_do_not_outgrow_the_worker() {
     let mut crowd = Vec::from_iter((0..1000).map(|_| Client::connect(cluster.workers[0].sql())));
     for (id, writer) in (0..).step_by(97).zip(&mut crowd) {
         writer.must(&format!("BEGIN; UPDATE u SET n = n + 1 WHERE id = {id}"));
+        writer.must(&format!("SET statement_timeout = '{statement_timeout}'"));
     }
     cluster.voters[0].pause().unwrap();
     crowd.iter_mut().for_each(|writer| writer.send(&[query("COMMIT")]));
