@@ -10,4 +10,4 @@
 
 **Test.** `crates/weir/tests/sessions/crowding.rs`, `commits_that_wait_for_the_log_do_not_outgrow_the_worker`.
 
-**Cost.** On a full worker, a commit can wait 30 s if other written transactions of its role hold their part of the reserve. Commits whose wait has ended are not counted, so a log that stalls for longer, or than their `statement_timeout`, can still have the old effect.
+**Cost.** On a full worker, a commit can wait 30 s if other written transactions of its role hold their part of the reserve. Commits whose wait has ended are [paced](K14-late-commits-pass-memory.md).

@@ -63,7 +63,7 @@ pub struct ClusterState {
     /// How often any sequence has been restarted, or altered.
     pub all_restarts: u64,
     courses: Arc<BTreeMap<SequenceId, Course>>,
-    /// The tables whose indexes release 0.2 may have left wrong, until those have been compared with their rows.
+    /// The tables whose indexes and cached views release 0.2 may have left wrong, until their indexes have been verified.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub unverified_tables: Arc<BTreeSet<TableId>>,
 }
@@ -305,9 +305,8 @@ impl ClusterState {
             Command::RaiseFormat { to, .. } => {
                 if std::mem::replace(&mut self.format, *to) == Version::FIRST {
                     let tables = self.catalog.all_tables().filter(|it| it.derivation.is_none());
-                    let is_indexed = |&id: &TableId| self.catalog.indexes_fed_by(id).count() > 1;
                     self.unverified_tables =
-                        Arc::new(tables.map(|it| it.id).filter(is_indexed).collect());
+                        Arc::new(tables.map(|it| it.id).collect());
                 }
             }
             Command::Verified(table) => {

@@ -47,9 +47,10 @@ impl Cells {
     ) -> Option<Vec<Patch>> {
         (to.0 - from.0 <= effort.cost).then_some(())?;
         let steps = self.steps(from, to)?;
-        let [first, last] = [steps.first()?, steps.last()?].map(|step| &step.state.catalog);
-        let is_same = Arc::ptr_eq(first, last)
+        let [first, last] = [steps.first()?, steps.last()?].map(|step| &step.state);
+        let is_same = !Basis::may_differ(first, last)
             || Basis::of(shape.table, first) == Basis::of(shape.table, last);
+        let [first, last] = [first, last].map(|state| &state.catalog);
         (is_same && first.index(shape.index).is_some()).then_some(())?;
         let mut patches = Vec::new();
         if first.is_virtual(shape.table) {

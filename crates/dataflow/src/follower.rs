@@ -183,7 +183,8 @@ impl Cells {
     /// Takes in the hints of all `steps` but the first, if there is an operator to use them.
     fn take_in_hints(&self, following: &Following, steps: &[Arc<Step>]) {
         let (oldest, mut hints) = (self.pinned()[0].min(steps[0].position), self.hints.write());
-        if following.graph().is_none() {
+        let [first, last] = [0, steps.len() - 1].map(|nth| &steps[nth].state.unverified_tables);
+        if following.graph().is_none() || first != last {
             return hints.clear();
         }
         steps[1..].iter().for_each(|it| hints.take_in(it, oldest, self.churns(it.position, 1, 8)));

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
+use weir_cluster::ClusterState;
 use weir_log::Step;
 use weir_plan::Catalog;
 use weir_planted::Bug;
@@ -112,14 +113,20 @@ pub struct Operator {
 }
 
 /// The primary indexes of all that a table's rows come from. `TRUNCATE` and a bulk load replace one, and change
-/// rows that no entry tells of.
+/// rows that no entry tells of. Each is with whether its table is unverified, since what was computed until then may be wrong.
 #[derive(PartialEq)]
-pub struct Basis(Vec<Option<IndexId>>);
+pub struct Basis(Vec<Option<(IndexId, bool)>>);
 
 impl Basis {
-    pub fn of(table: TableId, catalog: &Catalog) -> Basis {
-        let primary = |id| Some(catalog.table(id)?.primary);
+    pub fn of(table: TableId, state: &ClusterState) -> Basis {
+        let ClusterState { catalog, unverified_tables, .. } = state;
+        let primary = |id| Some((catalog.table(id)?.primary, unverified_tables.contains(&id)));
         Basis(catalog.beneath(table).into_iter().map(primary).collect())
+    }
+
+    /// Whether any may differ between two states.
+    pub fn may_differ(a: &ClusterState, b: &ClusterState) -> bool {
+        !Arc::ptr_eq(&a.catalog, &b.catalog) || a.unverified_tables != b.unverified_tables
     }
 }
 
@@ -247,7 +254,7 @@ impl Live {
         let catalog = self.begun.state.catalog.clone();
         let index = catalog.index(index).filter(|index| index.ready)?;
         let operator = match catalog.is_virtual(index.table) {
-            true => Some(self.operator(index.table, &catalog)?),
+            true => Some(self.operator(index.table)?),
             false => None,
         };
         let frontier = self.versions.frontier(operator.as_ref().map(|it| &it.frontier))?;
@@ -273,13 +280,13 @@ impl Live {
     }
 
     /// The live operator of `table`, or else a new one.
-    fn operator(&self, table: TableId, catalog: &Catalog) -> Option<Arc<Operator>> {
+    fn operator(&self, table: TableId) -> Option<Arc<Operator>> {
         if let Some(known) = self.operators.get(&table) {
             return Some(known.clone());
         }
         Some(Arc::new(Operator {
             table,
-            basis: Basis::of(table, catalog),
+            basis: Basis::of(table, &self.begun.state),
             frontier: self.versions.frontier(None)?,
             pin: Mutex::default(),
             is_busy: false.into(),
@@ -325,8 +332,8 @@ impl Live {
     pub fn begin(&mut self, last: &Arc<Step>) -> (Arc<Following>, bool) {
         let (before, catalog) = (self.begun.state.catalog.clone(), &last.state.catalog);
         let count = self.shapes.len();
-        if !Arc::ptr_eq(&before, catalog) {
-            let is_renewed = |it: &&Arc<Operator>| it.basis != Basis::of(it.table, catalog);
+        if Basis::may_differ(&self.begun.state, &last.state) {
+            let is_renewed = |it: &&Arc<Operator>| it.basis != Basis::of(it.table, &last.state);
             for operator in Vec::from_iter(self.operators.values().filter(is_renewed).cloned()) {
                 if !Bug::KeepKeysOverTruncate.is_planted()
                     || catalog.table(operator.table).is_none()

@@ -371,8 +371,22 @@ impl Catalog {
             let derivation = self.table(id)?.derivation.as_ref()?;
             Some(derivation.can_fail() || self.sums_widened_column(derivation))
         };
-        self.is_virtual(table)
-            && self.beneath(table).into_iter().any(|id| can_fail(id) == Some(true))
+        // An upquery looks an expression up in any computed index that has it, and that fails with any of its other columns.
+        let has_unfit_index = |&id: &TableId| {
+            let mut computed = self.indexes_fed_by(id).filter(|index| index.table != id);
+            computed.any(|index| can_fail(index.table) == Some(true))
+        };
+        let has_expression = |&id: &TableId| {
+            self.table(id)
+                .and_then(|it| it.derivation.as_ref())
+                .is_some_and(|it| it.computes_a_column())
+        };
+        if !self.is_virtual(table) {
+            return false;
+        }
+        let beneath = self.beneath(table);
+        beneath.iter().any(|&id| can_fail(id) == Some(true))
+            || beneath.iter().any(has_expression) && beneath.iter().any(has_unfit_index)
     }
 
     /// Whether it has a sum that was made for a narrower type. Views that share its other columns keep it.

@@ -168,6 +168,18 @@ impl Derivation {
         exprs.into_iter().flat_map(Expr::columns).chain(timed).collect()
     }
 
+    /// Whether a column that its rows could be sought by is an expression, and not a copy or a constant.
+    pub fn computes_a_column(&self) -> bool {
+        let is_computed = |expr: &Expr| expr.as_column().is_none() && !expr.is_constant();
+        match self {
+            Derivation::Groups(groups) => groups.key.iter().any(is_computed),
+            Derivation::Join(join) => {
+                join.parts.iter().flat_map(|it| &it.columns).chain(&join.computed).any(is_computed)
+            }
+            Derivation::Pairs(_) => false,
+        }
+    }
+
     /// Whether one of its expressions could fail for some row.
     pub fn can_fail(&self) -> bool {
         let mut exprs: Vec<Expr> = match self {

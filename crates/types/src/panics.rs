@@ -1,7 +1,8 @@
 //! Keeps a bug in a pure computation from stopping the node.
 //!
 //! A panic usually does stop it, since what it broke off may have left shared state half changed. But the planner
-//! changes nothing, and any client chooses its input. A panic there fails only the statement.
+//! changes nothing, and any client chooses its input. A panic there fails only the statement. So does one in a function of SQL,
+//! which would otherwise stop every replica that computes an index for a row in the log, and again after each restart.
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,7 +19,8 @@ pub fn contain<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     let outcome = catch_unwind(AssertUnwindSafe(work));
     IS_CONTAINED.set(outer);
     outcome.unwrap_or_else(|_| {
-        let error = Error::new(SqlState::INTERNAL_ERROR, "Weir could not plan the statement");
+        let error =
+            Error::new(SqlState::INTERNAL_ERROR, "Weir could not plan or compute the statement");
         Err(error.with_hint("This is a bug in Weir. The worker's log says where."))
     })
 }

@@ -538,3 +538,64 @@ fn a_read_that_would_never_end_is_learned_meanwhile_and_begins_again() {
     let first = client.query_one("SELECT x FROM v WHERE k = 1 ORDER BY x LIMIT 1", &[]).unwrap();
     assert_eq!(first.get::<_, i32>(0), -40000);
 }
+
+fn run_each(client: &mut Client, script: &str) {
+    script.split(';').for_each(|statement| client.batch_execute(statement).unwrap());
+}
+
+fn count(client: &mut Client, sql: &str) -> i64 {
+    client.query_one(sql, &[]).unwrap().get("count")
+}
+
+/// Law 12.
+#[test]
+fn a_row_that_fails_one_view_does_not_fail_another_that_shares_its_index() {
+    let (_cluster, mut client) = start(options());
+    run_each(
+        &mut client,
+        "CREATE TABLE posts (id int PRIMARY KEY, parent int, likes int, views int);
+         CREATE MATERIALIZED VIEW rates WITH (key = 'thread') AS
+             SELECT coalesce(parent, id) AS thread, max(100 * likes / views) FROM posts GROUP BY 1;
+         CREATE MATERIALIZED VIEW counts WITH (key = 'thread') AS
+             SELECT coalesce(parent, id) AS thread, count(*) FROM posts GROUP BY 1",
+    );
+    for statement in
+        ["INSERT INTO posts VALUES (1, NULL, 1, 10), (2, 1, 0, 0)", "DROP MATERIALIZED VIEW rates"]
+    {
+        run_each(&mut client, statement);
+        for read in [
+            "SELECT * FROM counts WHERE thread = 1",
+            "SELECT * FROM counts",
+            "SELECT coalesce(parent, id), count(*) FROM posts GROUP BY 1 ORDER BY 1 LIMIT 1",
+        ] {
+            assert_eq!(count(&mut client, read), 2, "{read}");
+        }
+    }
+}
+
+#[test]
+fn an_expression_that_was_typed_for_a_narrower_column_stops_no_store_and_no_operator() {
+    let (_cluster, mut client) = start(options());
+    run_each(
+        &mut client,
+        "CREATE TABLE passes (id int PRIMARY KEY, shop int, email text, day date, days int);
+         INSERT INTO passes SELECT n, 1, 'a', '2020-01-01', 1 FROM generate_series(1, 500) n;
+         CREATE MATERIALIZED VIEW ends WITH (key = 'email') AS
+             SELECT lower(email) AS email, max(day + days) FROM passes GROUP BY 1;
+         CREATE MATERIALIZED VIEW by_email WITH (key = 'email') AS
+             SELECT lower(email) AS email, count(*) FROM passes GROUP BY 1;
+         CREATE MATERIALIZED VIEW late WITH (key = 'shop') AS
+             SELECT shop, count(*), count(*) FILTER (WHERE day + days::int > '2021-01-01') AS late FROM passes GROUP BY 1;
+         CREATE MATERIALIZED VIEW by_shop WITH (key = 'shop') AS SELECT shop, count(*) FROM passes GROUP BY 1;
+         DROP MATERIALIZED VIEW ends;
+         ALTER TABLE passes ALTER days TYPE bigint",
+    );
+    let reads =
+        ["SELECT * FROM by_email WHERE email = 'a'", "SELECT * FROM by_shop WHERE shop = 1"];
+    assert_eq!(reads.map(|read| count(&mut client, read)), [500; 2]);
+    run_each(
+        &mut client,
+        "INSERT INTO passes VALUES (0, 1, 'a', '2020-01-01', 9223372036854775807)",
+    );
+    assert_eq!(reads.map(|read| count(&mut client, read)), [501; 2]);
+}

@@ -84,7 +84,7 @@ impl Cells {
             }
         }
         let (_pin, mut hole) = (self.pin(at), self.open_ahead(range));
-        let ask = Box::pin(self.ask_keepers(range, step, least_rows, silent));
+        let ask = Box::pin(self.ask_keepers(range, step, least_rows, silent, asker));
         let reply = match &hole {
             Some(hole) => {
                 let effort = match asker {
@@ -113,6 +113,7 @@ impl Cells {
                 hole.fill(head.prefix, head.at, head.cost.min(max_price));
             }
         };
+        let has_come = head.is_some();
         if let Some(head) = head {
             let max_price = if is_keeper { u64::MAX } else { COPY_COST };
             // To be taken back and forth would shorten a head.
@@ -124,7 +125,7 @@ impl Cells {
         }
         let prefix = match moved {
             Some(prefix) => prefix,
-            None if matches!(asker, Asker::Fill) && self.head_of(range, least_rows).is_some() => {
+            None if has_come && matches!(asker, Asker::Fill) => {
                 return Err(Asker::too_early());
             }
             None => {
@@ -153,12 +154,15 @@ impl Cells {
         step: &Arc<Step>,
         least_rows: usize,
         mut tried: Vec<WorkerId>,
+        asker: Asker<'_>,
     ) -> Reply {
         let at = step.position;
         loop {
             let head = self.stream.head().outline();
             let placement = &head.state.placement;
-            let mut keepers = self.keepers_of(range, step, placement).into_iter();
+            // Fills come in crowds, so if no keeper answers they still share one flight, here.
+            let last_resort = self.me(placement).filter(|_| matches!(asker, Asker::Fill));
+            let mut keepers = self.keepers_of(range, step, placement).into_iter().chain(last_resort);
             let Some(keeper) = keepers.find(|it| !tried.contains(it)) else { return Reply::Absent };
             let (purpose, asker) = (Purpose::Read, self.me(placement));
             let seek = Seek { range: range.clone(), at, least_rows, purpose, asker };
