@@ -14,7 +14,7 @@ For each index it adds up the hashes of its rows, and of the same columns of the
 
 The first version stopped there, and its test still saw the wrong row. A view's key had been computed from the old index, and stayed cached. Restarting workers one at a time would not end that either, since each copies its peers' cells. So every operator above a table is evicted when that table leaves the list.
 
-A new cluster also begins in format 2, and used to be raised up to a second after its first statement. It is now raised within milliseconds of its shards being placed, so it has nothing to verify.
+A new cluster also begins in format 2, and used to be raised up to a second after its first statement. It is now raised within milliseconds of its shards being placed, and `weir init` waits for that, so it has nothing to verify.
 
 **Costs.** Every view is cold once more after the upgrade. Each index and, once for each index, its table pass through one worker. That was not timed at full size. A wrong index goes on serving until its rebuild ends. A computed index that has left out a row as too costly or failing may never match, and is then rebuilt three times for nothing.
 

@@ -305,8 +305,7 @@ impl ClusterState {
             Command::RaiseFormat { to, .. } => {
                 if std::mem::replace(&mut self.format, *to) == Version::FIRST {
                     let tables = self.catalog.all_tables().filter(|it| it.derivation.is_none());
-                    self.unverified_tables =
-                        Arc::new(tables.map(|it| it.id).collect());
+                    self.unverified_tables = Arc::new(tables.map(|it| it.id).collect());
                 }
             }
             Command::Verified(table) => {

@@ -17,6 +17,8 @@ use crate::voter::standing::{Force, Found, Inquire, Inspect, Standing};
 use crate::voter::types::term;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often `init` looks for the newest format. A cluster that has an older build is never raised to that.
+const RAISE_POLLS: u32 = 50;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A voter whose disk has taken this long over one write does not count as sound.
@@ -271,7 +273,7 @@ pub async fn init(endpoint: &Endpoint, voters: &[Address], workers: u32) -> Resu
     if workers == 0 || voters.is_empty() {
         return Err(invalid("a cluster needs a voter and a worker".into()));
     }
-    let mut placed = None;
+    let (mut placed, mut raise_polls) = (None, 0..RAISE_POLLS);
     loop {
         let (_, answers) = inquire_of_present(endpoint, &voters).await;
         let standings: Vec<_> = answers.into_iter().flatten().collect();
@@ -299,6 +301,10 @@ pub async fn init(endpoint: &Endpoint, voters: &[Address], workers: u32) -> Resu
                 )
                 .await;
             }
+            (_, Some((_, status)))
+                if status.shards > 0
+                    && status.format < weir_format::Version::NEWEST.0
+                    && raise_polls.next().is_some() => {}
             (_, Some((_, status))) if status.shards > 0 => {
                 let placed = *placed.get_or_insert(status.position);
                 let serving = status.workers.iter().filter(|w| w.up && w.applied >= placed);

@@ -162,7 +162,8 @@ impl Cells {
             let placement = &head.state.placement;
             // Fills come in crowds, so if no keeper answers they still share one flight, here.
             let last_resort = self.me(placement).filter(|_| matches!(asker, Asker::Fill));
-            let mut keepers = self.keepers_of(range, step, placement).into_iter().chain(last_resort);
+            let mut keepers =
+                self.keepers_of(range, step, placement).into_iter().chain(last_resort);
             let Some(keeper) = keepers.find(|it| !tried.contains(it)) else { return Reply::Absent };
             let (purpose, asker) = (Purpose::Read, self.me(placement));
             let seek = Seek { range: range.clone(), at, least_rows, purpose, asker };

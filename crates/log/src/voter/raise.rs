@@ -16,6 +16,8 @@ use crate::protocol::{Envelope, Submit};
 const ASK_INTERVAL: Duration = Duration::from_secs(1);
 /// A new cluster should be in the newest format by its first statement.
 const PLACEMENT_POLL: Duration = Duration::from_millis(10);
+/// A raise is refused if the placement has changed meanwhile, as it does at first.
+const OUTCOME_POLL: Duration = Duration::from_millis(100);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Leadership {
@@ -41,6 +43,8 @@ impl Leadership {
                         CommitRequest { commands, ..CommitRequest::new(id, position) };
                     // The next round sees the outcome.
                     self.submit(Submit(vec![Envelope::new(&commit_request, position)])).await;
+                    sleep(OUTCOME_POLL).await;
+                    continue;
                 }
                 Err(node) if holdout.as_ref() == Some(&node) => {}
                 Err(node) => {
