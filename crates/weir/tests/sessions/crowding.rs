@@ -311,10 +311,12 @@ fn commits_that_wait_for_the_log_do_not_outgrow_the_worker() {
 
 #[test]
 fn nor_do_commits_that_have_stopped_waiting_for_a_place() {
-    commit_in_a_crowd_while_the_log_stalls("300ms");
+    let grown_mib = commit_in_a_crowd_while_the_log_stalls("300ms");
+    assert!(grown_mib < 12, "the worker grew by {grown_mib} MiB");
 }
 
-fn commit_in_a_crowd_while_the_log_stalls(statement_timeout: &str) {
+/// Says by how many MiB the commits make the worker grow.
+fn commit_in_a_crowd_while_the_log_stalls(statement_timeout: &str) -> usize {
     let usual = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: usual.maximum, ..usual }).unwrap();
     let (cluster, mut client) = small_worker();
@@ -334,12 +336,20 @@ fn commit_in_a_crowd_while_the_log_stalls(statement_timeout: &str) {
         writer.must(&format!("BEGIN; UPDATE u SET n = n + 1 WHERE id = {id}"));
         writer.must(&format!("SET statement_timeout = '{statement_timeout}'"));
     }
+    let resident_mib = || {
+        let statm =
+            std::fs::read_to_string(format!("/proc/{}/statm", cluster.workers[0].pid().unwrap()));
+        let pages: usize = statm.unwrap().split(' ').nth(1).unwrap().parse().unwrap();
+        (pages * rustix::param::page_size()) >> 20
+    };
+    let before_mib = resident_mib();
     cluster.voters[0].pause().unwrap();
     crowd.iter_mut().for_each(|writer| writer.send(&[query("COMMIT")]));
     thread::sleep(std::time::Duration::from_millis(1500));
     let peak_mib = cluster.workers[0].peak_resident_bytes().unwrap() >> 20;
     println!("{peak_mib} MiB");
     assert!(peak_mib < 128, "{peak_mib} MiB");
+    resident_mib().saturating_sub(before_mib)
 }
 
 /// Those that wait give up after 30 s, and a short statement may then find room.
