@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use smallvec::SmallVec;
-use weir_types::{Error, Result, Row, SequenceId, SqlState, Value, check_size, fuel};
+use weir_types::{Error, Result, Row, SequenceId, SqlState, Value, check_size, fuel, panics};
 
 use crate::{Comparison, Expr};
 
@@ -187,13 +187,17 @@ impl Expr {
                 check_size(array.heap_size())?;
                 array
             }
-            Self::Cast(cast, operand) => cast.apply(eval(operand)?)?,
+            Self::Cast(cast, operand) => {
+                let value = eval(operand)?;
+                panics::contain(|| cast.apply(value))?
+            }
             Self::Call(function, args) => {
                 let mut values = SmallVec::<[Value; 3]>::new();
                 for arg in args {
                     values.push(arg.held(row, context, &mut room)?.into_owned());
                 }
-                function.call(&values, context)?
+                // A replica or an operator would otherwise meet the same panic after each restart.
+                panics::contain(|| function.call(&values, context))?
             }
         })
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use weir_session::{Outcome, Registration, Session, Worker, pace};
-use weir_types::{CACHE_LINE, Error, Lease, Result, SqlState, blocking, prefetch};
+use weir_types::{CACHE_LINE, Error, Lease, Result, SqlState, blocking, panics, prefetch};
 
 use crate::ending::{is_termination, terminated};
 use crate::extended::{Header, Unconfirmed};
@@ -55,6 +55,13 @@ fn no_room() -> Error {
         .with_hint("Use fewer connections, or raise --memory.")
 }
 
+/// Whether the code in a source `file` changes nothing that sessions share, and is never called by code that does.
+fn is_sessions_own(file: &str) -> bool {
+    let is_in = |folder| file.starts_with(folder);
+    ["crates/postgres/", "crates/session/", "crates/sql/"].into_iter().any(is_in)
+        && !is_in("crates/session/src/listen/")
+}
+
 impl Connection {
     /// Talks to a client until it leaves.
     pub(crate) async fn serve(wire: Wire, worker: Worker, arrival: Arrival, crowd: Arc<Crowd>) {
@@ -78,7 +85,13 @@ impl Connection {
         let outcome = match Box::pin(connection.open(&worker, arrival)).await {
             Ok(Some(opened)) => {
                 registration.replace(opened);
-                connection.converse().await
+                let conversation = pin!(connection.converse());
+                // After a panic, the output may have half a message, or replies that were to be taken back.
+                let Some(outcome) = panics::contain_task(is_sessions_own, conversation).await
+                else {
+                    return;
+                };
+                outcome
             }
             other => other.map(drop),
         };

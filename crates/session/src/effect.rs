@@ -10,7 +10,7 @@ use futures::FutureExt;
 use tokio::time::sleep;
 use weir_cluster::Command;
 use weir_plan::{ObjectId, Privilege, Role};
-use weir_sql::{Effect, Environment, Parsed};
+use weir_sql::{Effect, Environment, Statement};
 use weir_txn::outcome::{Outcome, Rows, after_effect};
 use weir_txn::statement::Prepared;
 use weir_types::{Error, Result, Row, SequenceId, SqlState, Value};
@@ -25,11 +25,15 @@ const MAX_SLEEP_S: f64 = 365.0 * 86_400.0;
 impl Session {
     pub(super) async fn perform(
         &mut self,
-        (effect, count): (Effect, usize),
-        arguments: &Parsed,
         statement: &Prepared,
         params: &[Value],
     ) -> Result<Outcome> {
+        let binding = statement.last_binding();
+        let Statement::Perform { effect, calls: count, arity, ref arguments, ref columns } =
+            binding.statement
+        else {
+            unreachable!("a statement keeps its kind")
+        };
         let is_write = matches!(effect, Effect::SetValue);
         if effect.is_deferred() {
             self.open_implicit();
@@ -39,9 +43,14 @@ impl Session {
             self.floor = self.floor.max(self.guard.run(self.worker.latest()).await?.position);
         }
         let query = self.bind_part(arguments, statement).await?;
+        // This is bound to today's schema, and from here on cannot change its columns without failing.
+        let found = query.columns().expect("it is a query");
+        let (width, others) = (found.len(), found.len() - count * arity);
+        if found[..others] != columns[..columns.len() - count] {
+            return Err(Prepared::outdated());
+        }
         // The arguments of a write must be as fresh as a locking read.
         let mut rows = self.query(&query, params, is_write, Company::Alone).await?;
-        let width = query.columns().expect("it is a query").len();
         // All are computed and have their memory first, so that neither can fail after a call has taken effect.
         let (mut lease, mut calls) = (self.lease(), Vec::<Row>::new());
         while let Some(call) = self.next_row(&mut rows, width).await? {
@@ -51,10 +60,9 @@ impl Session {
             self.confirm_freshness().await?;
         }
         // Each call's result takes the place of its arguments.
-        let others = statement.columns().map_or(0, |columns| columns.len() - count);
         for (nth, call) in calls.iter_mut().enumerate() {
             let mut row = call[..others].to_vec();
-            for arguments in call[others..].chunks((width - others) / count) {
+            for arguments in call[others..].chunks(arity) {
                 let result = self.call(effect, arguments).await;
                 super::pace(CALL_FUEL).await;
                 let has_written = is_write && (nth > 0 || row.len() > others);

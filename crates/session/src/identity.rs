@@ -1,15 +1,9 @@
-//! Whose session it is, and whether that role may run a statement.
-//!
-//! A session takes a binding only after checking its needs against the binding's own catalog. Grants
-//! are part of the catalog, so a `REVOKE` outdates every binding, and a read of a cached answer, which
-//! compares catalogs anyway, need check nothing more. A binding is also for one role, so `SET ROLE` outdates it.
+//! Whose session it is: logging in, and taking on other roles.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use weir_plan::{Catalog, ObjectId, Privilege, Role, RoleId, SearchPath};
-use weir_sql::{Needs, Statement};
-use weir_txn::statement::Binding;
 use weir_types::{Error, Notice, Result, SqlState};
 
 use super::Session;
@@ -136,83 +130,6 @@ impl Session {
                 let is_granted = |id| latest.allows(role, id, Privilege::Select);
                 role.superuser || relation.is_some_and(is_granted)
             })
-        }
-    }
-
-    /// Waits until this worker has every schema change that has completed. A statement that takes no
-    /// snapshot needs this, since the log checks neither its grants nor the views that it reads.
-    pub(super) async fn await_news(&mut self) -> Result<()> {
-        if !self.worker.stream().has_all_news() {
-            Box::pin(self.guard.run(self.worker.announced())).await?;
-        }
-        Ok(())
-    }
-
-    /// Like [`check_still_allowed`](Self::check_still_allowed), for work that goes on at an old snapshot. That
-    /// has shown nothing to be fresh, and a worker that is cut off may have missed a `REVOKE`.
-    pub(super) async fn confirm_allowed(&mut self, binding: &Binding) -> Result<()> {
-        self.await_news_of_role().await?;
-        self.check_still_allowed(binding)
-    }
-
-    /// Fails if the session's role has been dropped.
-    pub(super) async fn confirm_role(&mut self) -> Result<()> {
-        self.await_news_of_role().await?;
-        self.check_not_dropped()
-    }
-
-    fn check_not_dropped(&self) -> Result<()> {
-        let (head, first) = (self.worker.stream().head(), self.settings.initial().user());
-        let roles = [self.role()].into_iter().chain((first != self.role()).then_some(first));
-        let before = self.snapshot_catalog().filter(|_| self.has_changed_catalog());
-        let is_committed = |&role: &RoleId| before.is_none_or(|it| it.roles().get(role).is_some());
-        roles
-            .filter(is_committed)
-            .try_for_each(|role| Needs::default().check(role, &head.state.catalog))
-    }
-
-    async fn await_news_of_role(&mut self) -> Result<()> {
-        // Nothing can be taken from that one.
-        if [self.role(), self.settings.initial().user()] == [RoleId::ROOT; 2] {
-            Ok(())
-        } else {
-            self.await_news_for_read().await
-        }
-    }
-
-    /// Like [`await_news`](Self::await_news), but it also ends once a read could be served without the log.
-    pub(super) async fn await_news_for_read(&mut self) -> Result<()> {
-        if self.worker.stream().has_all_news() {
-            return Ok(());
-        }
-        let without_log = self.fresh_without_log();
-        tokio::select! {
-            biased;
-            result = self.await_news() => result,
-            _ = without_log => Ok(()),
-        }
-    }
-
-    /// Fails if the session's role is known to have been dropped, unless all that it asks is to roll back.
-    /// A `COMMIT` is checked as it is carried out, since it must end its block either way.
-    pub(super) fn check_role(&self, binding: &Binding) -> Result<()> {
-        if let Statement::Commit { .. } | Statement::Rollback { .. } = binding.statement {
-            return Ok(());
-        }
-        self.check_not_dropped()
-    }
-
-    /// Checks `binding` against the latest grants, for where its own catalog may be behind them.
-    pub(super) fn check_still_allowed(&self, binding: &Binding) -> Result<()> {
-        let (role, head) = (self.role(), self.worker.stream().head());
-        let check = |needs: &Needs| needs.check_since(role, &binding.catalog, &head.state.catalog);
-        match self.snapshot_catalog().filter(|_| self.has_changed_catalog()) {
-            // The latest catalog lacks what the transaction has made or granted, and nobody else can have revoked that.
-            Some(before) => match before.roles().get(role) {
-                Some(role) => check(&binding.needs.met_in(role, before)),
-                None => binding.needs.check(role, &self.catalog()),
-            },
-            None => check(&binding.needs),
         }
     }
 }

@@ -8,6 +8,7 @@
 //! notifications ride in their commit's entry, and all watchers of one answer share a *topic*.
 
 mod activity;
+mod admission;
 mod ahead;
 mod batch;
 mod configure;
@@ -309,10 +310,13 @@ impl Session {
             Box::pin(self.start_portals()).await?;
             self.start_clock();
         }
-        self.check_role(&binding)?;
+        self.check_role(&binding.statement)?;
         if binding.needs.is_administrative() {
             self.await_news().await?;
-            self.check_still_allowed(&binding)?;
+            // The query of such a statement is bound anew, and checked then.
+            if !matches!(binding.statement, Statement::Perform { .. }) {
+                self.check_still_allowed(&binding)?;
+            }
         }
         Ok(match &binding.statement {
             Statement::Query { locking, .. } => {
@@ -347,12 +351,14 @@ impl Session {
             Statement::Fetch { name, count, .. } => {
                 Box::pin(self.advance(name, *count, statement)).await?
             }
-            Statement::Perform { effect, calls, arguments, .. } => {
-                Box::pin(self.perform((*effect, *calls), arguments, statement, input.params()))
-                    .await?
-            }
+            Statement::Perform { .. } => Box::pin(self.perform(statement, input.params())).await?,
             Statement::Explain(..) => {
                 Outcome::Rows(Box::pin(self.explain(statement, input.params())).await?)
+            }
+            // Its names are looked up by the path and the schema of today.
+            Statement::SetConstraints { .. } => {
+                let binding = self.current_binding(statement).await?;
+                self.control(&binding.statement).await?
             }
             other => self.control(other).await?,
         })

@@ -428,6 +428,8 @@ impl Session {
         statement: &Prepared,
         catalog: &Arc<Catalog>,
     ) -> Result<Arc<Binding>> {
+        // It may have waited since its statement began.
+        self.check_identity(&self.worker.stream().head().state.catalog)?;
         let binding = statement.binding.lock().clone();
         if binding.suits(catalog, self.zone(), self.path()) {
             return Ok(binding);
@@ -456,7 +458,10 @@ impl Session {
         catalog: &Arc<Catalog>,
     ) -> Result<Arc<Binding>> {
         self.check_temporary_schema()?;
-        let binding = self.bind_for_anyone(source, catalog).await?;
+        // To a role that is gone, names seem to be missing.
+        let binding = self.bind_for_anyone(source, catalog).await.or_else(|error| {
+            self.check_identity(&self.worker.stream().head().state.catalog).and(Err(error))
+        })?;
         binding.needs.check(self.role(), catalog)?;
         Ok(binding)
     }

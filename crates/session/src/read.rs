@@ -70,10 +70,10 @@ impl Session {
         if company == Company::Batch || !self.batch_admits(binding, company) {
             return None;
         }
-        if let Some(row) = &binding.constant {
+        if binding.constant.is_some() {
             (self.is_alone(company) && self.ahead.is_empty()).then(|| self.find_horizon())??;
-            let suits = binding.suits(self.horizon.as_ref()?.catalog(), self.zone(), self.path());
-            return suits.then(|| Rows::cached(row.clone(), None));
+            let admitted = self.admit_at_hand(&**binding, self.horizon.as_ref()?.catalog())?;
+            return Some(Rows::cached(admitted.binding().constant.clone()?, None));
         }
         let ((read, floor), ceiling) = (self.wanted(binding)?, self.ceiling());
         let began = self.start_of_sample();
@@ -155,15 +155,14 @@ impl Session {
         &mut self,
         binding: &'a Binding,
     ) -> Option<(&'a Arc<ViewQuery>, Position)> {
-        let read = binding.view_read.as_ref()?;
-        if !matches!(binding.statement, Statement::Query { locking: false, .. }) {
+        if binding.view_read.is_none()
+            || !matches!(binding.statement, Statement::Query { locking: false, .. })
+        {
             return None;
         }
         self.find_horizon()?;
-        let horizon = self
-            .horizon
-            .as_ref()
-            .filter(|horizon| binding.suits(horizon.catalog(), self.zone(), self.path()))?;
+        let horizon = self.horizon.as_ref()?;
+        let read = self.admit_at_hand(binding, horizon.catalog())?.binding().view_read.as_ref()?;
         let is_latest = self.batch.as_ref().map_or(horizon.is_latest, |batch| batch.is_latest);
         (is_latest || !self.needs_latest(binding)).then_some(())?;
         let mut floor = self.floor_for(horizon.fresh).max(binding.since);

@@ -19,6 +19,8 @@ pub struct Needs {
     privileges: Vec<(ObjectId, Privilege)>,
     /// The relations that it locks. Any one of several privileges will do for each.
     locks: Vec<(ObjectId, LockMode)>,
+    /// What the owners of views need, where the latest catalog does not have those views as the statement does.
+    of_owners: Vec<(RoleId, ObjectId, Privilege)>,
     superuser: bool,
     /// Whether it changes the schema or a sequence, and is checked against their owners as it runs.
     is_for_owners: bool,
@@ -153,20 +155,35 @@ impl Needs {
 
     /// Something that a view of the statement uses, and that the view's owner may not.
     fn closed_to_an_owner(&self, catalog: &Catalog) -> Option<ObjectId> {
+        let is_lacked = |&&(owner, object, needed): &&_| !allows(owner, object, needed, catalog);
+        if let Some(&(_, object, _)) = self.of_owners.iter().find(is_lacked) {
+            return Some(object);
+        }
         // Most clusters have only superusers, and every statement comes this way.
         catalog.roles().iter().find(|role| !role.superuser && role.id != RoleId::PUBLIC)?;
         let views = views_beneath(self.privileges.iter().map(|(object, _)| *object), catalog);
         views.into_iter().find_map(|view| closed_to_owner(view, catalog))
     }
 
-    /// Those of its needs that `role` met in `catalog`. If it meets the others, its own transaction has seen to that.
+    /// Those of its needs in its transaction's `own` catalog that were met in `catalog`, from before that made any change.
+    /// If the others are met, the transaction has seen to that.
     #[must_use]
-    pub fn met_in(&self, role: &Role, catalog: &Catalog) -> Needs {
+    pub fn met_in(&self, role: &Role, (catalog, own): (&Catalog, &Catalog)) -> Needs {
         let mut met = self.clone();
         met.privileges.retain(|&(object, needed)| catalog.allows(role, object, needed));
         met.locks.retain(|&lock| may_lock(role, lock, catalog));
+        for view in views_beneath(self.privileges.iter().map(|(object, _)| *object), own) {
+            let uses =
+                view.uses.iter().map(to_use).map(|(it, needed)| (view.belongs.owner, it, needed));
+            met.of_owners
+                .extend(uses.filter(|&(owner, it, needed)| allows(owner, it, needed, catalog)));
+        }
         met
     }
+}
+
+fn allows(role: RoleId, object: ObjectId, privilege: Privilege, catalog: &Catalog) -> bool {
+    catalog.roles().get(role).is_some_and(|role| catalog.allows(role, object, privilege))
 }
 
 /// The views among `objects`, and all the views beneath those.

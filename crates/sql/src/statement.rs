@@ -189,6 +189,8 @@ pub enum Statement {
         effect: Effect,
         /// How many of the last items call it, each with as many arguments.
         calls: usize,
+        /// How many arguments that is.
+        arity: usize,
         /// A query with the other items and the arguments of each call, and the statement's parameters.
         arguments: Parsed,
         /// The columns of those items, and of the calls' results.

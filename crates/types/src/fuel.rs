@@ -254,11 +254,20 @@ impl Meter {
 /// Runs `work`, and has `budget` cover each large value before it is built. Gives a lease for what
 /// `work` [keeps](keep). If any memory was refused it fails, whatever `work` made of that error.
 pub fn on_lease<T>(budget: &Budget, work: impl FnOnce() -> T) -> Result<(T, Lease)> {
+    /// Puts the outer one back, even after a panic.
+    struct Outer(Option<Reservation>);
+
+    impl Drop for Outer {
+        fn drop(&mut self) {
+            RESERVATION.set(self.0.take());
+        }
+    }
+
     let fresh = Reservation { lease: budget.lease(), built: 0, held: 0, kept: 0, refusal: None };
-    let outer = RESERVATION.replace(Some(fresh));
+    let _outer = Outer(RESERVATION.replace(Some(fresh)));
     let result = work();
     let Reservation { mut lease, kept, refusal, .. } =
-        RESERVATION.replace(outer).expect("it was set above");
+        RESERVATION.take().expect("it was set above");
     refusal.map_or_else(|| lease.resize(kept), Err)?;
     Ok((result, lease))
 }

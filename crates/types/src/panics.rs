@@ -1,29 +1,76 @@
-//! Keeps a bug in a pure computation from stopping the node.
+//! Keeps a bug in one client's work from stopping the node.
 //!
-//! A panic usually does stop it, since what it broke off may have left shared state half changed. But the planner
-//! changes nothing, and any client chooses its input. A panic there fails only the statement.
+//! A panic usually does stop it, since what it broke off may have left shared state half changed. But the binder, the
+//! planner, a change of the schema and a built-in function only compute a value, from input that any client chooses. A
+//! panic there [fails that work](contain). One in the code of a session [ends that session](contain_task).
 
 use std::cell::Cell;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, Location, catch_unwind};
+use std::pin::Pin;
+use std::task::Poll;
 
 use crate::{Error, Result, SqlState};
 
+/// Says, by the path of a source file, whether a panic there leaves all that is shared as it should be.
+pub type IsHarmless = fn(&str) -> bool;
+
 thread_local! {
-    static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
+    static IS_HARMLESS: Cell<Option<IsHarmless>> = const { Cell::new(None) };
 }
 
 /// The result of `work`, or an internal error if it panics. It must change nothing that is used after it has failed.
+#[inline]
 pub fn contain<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
-    let outer = IS_CONTAINED.replace(true);
-    let outcome = catch_unwind(AssertUnwindSafe(work));
-    IS_CONTAINED.set(outer);
-    outcome.unwrap_or_else(|_| {
-        let error = Error::new(SqlState::INTERNAL_ERROR, "Weir could not plan the statement");
-        Err(error.with_hint("This is a bug in Weir. The worker's log says where."))
-    })
+    catch(|_| true, work).unwrap_or_else(|| Err(internal_error()))
 }
 
-/// Whether a panic on this thread would now be [contained](contain).
-pub fn is_contained() -> bool {
-    IS_CONTAINED.get()
+/// The output of `task`, or nothing if it panics in a file where that `is_harmless`.
+pub async fn contain_task<F: Future>(
+    is_harmless: IsHarmless,
+    mut task: Pin<&mut F>,
+) -> Option<F::Output> {
+    poll_fn(|context| match catch(is_harmless, || task.as_mut().poll(context)) {
+        Some(poll) => poll.map(Some),
+        None => Poll::Ready(None),
+    })
+    .await
+}
+
+#[inline]
+fn catch<T>(is_harmless: IsHarmless, work: impl FnOnce() -> T) -> Option<T> {
+    let outer = IS_HARMLESS.replace(Some(is_harmless));
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    IS_HARMLESS.set(outer);
+    outcome.ok()
+}
+
+#[cold]
+fn internal_error() -> Error {
+    Error::new(SqlState::INTERNAL_ERROR, "internal error")
+        .with_hint("This is a bug in Weir. The worker's log says where.")
+}
+
+/// Whether a panic on this thread, at `place`, would now be contained.
+pub fn is_contained(place: &Location) -> bool {
+    IS_HARMLESS.get().is_some_and(|is_harmless| is_harmless(place.file()))
+}
+
+#[test]
+fn a_task_contains_only_the_panics_of_its_own_files() {
+    use std::task::{Context, Waker};
+
+    let here = Location::caller();
+    let files: [(IsHarmless, _); 2] =
+        [(|it| it.starts_with("crates/types/"), true), (|it| it.starts_with("crates/sql/"), false)];
+    for (is_harmless, expected) in files {
+        let seen = Cell::new(None);
+        let task = std::pin::pin!(async {
+            seen.set(Some((is_contained(here), contain(|| Ok(is_contained(here))))));
+            panic!("a bug");
+        });
+        let task = std::pin::pin!(contain_task(is_harmless, task));
+        assert_eq!(task.poll(&mut Context::from_waker(Waker::noop())), Poll::Ready(None::<()>));
+        assert_eq!((seen.take(), is_contained(here)), (Some((expected, Ok(true))), false));
+    }
 }

@@ -33,9 +33,10 @@ pub fn start() -> Result<()> {
     }
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if !panics::is_contained() {
+        if !panic.location().is_some_and(panics::is_contained) {
             std::process::abort();
         }
+        tracing::error!("the panic was contained");
     }));
     Ok(())
 }

@@ -27,8 +27,10 @@ impl weir_txn::SystemTables for Tables {
         // A sequence is outside all transactions, so its value is not that of the snapshot.
         let latest = if table.shows_sequences() { worker.latest().await? } else { step.clone() };
         let value = |id| latest.state.sequence_state(id).map(|it| (it.last_value, it.is_called));
-        if let Some(rows) =
-            weir_types::blocking::if_long(|| table.rows(read, catalog, &value)).await?
+        if let Some(rows) = weir_types::blocking::if_long(|| {
+            weir_types::panics::contain(|| table.rows(read, catalog, &value))
+        })
+        .await?
         {
             return Ok(rows);
         }

@@ -206,7 +206,13 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            self.print_logs();
+            return self.print_logs();
+        }
+        // A node goes on after such a panic, and its client may have expected an error anyway.
+        for log in self.voters.iter().chain(&self.workers).map(Node::log) {
+            if let Some((before, _)) = log.split_once("the panic was contained") {
+                panic!("a node {}", &before[before.rfind("panicked").unwrap_or_default()..]);
+            }
         }
     }
 }

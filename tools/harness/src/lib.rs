@@ -11,6 +11,7 @@ mod network;
 mod node;
 mod oracle;
 mod ports;
+mod random_ddl;
 mod random_sql;
 mod redis;
 
@@ -26,6 +27,7 @@ pub use crate::metrics::{Metrics, http_get};
 pub use crate::node::Node;
 pub use crate::oracle::Postgres;
 pub use crate::ports::Ports;
+pub use crate::random_ddl::random_ddl;
 pub use crate::random_sql::RandomSql;
 pub use crate::redis::Redis;
 

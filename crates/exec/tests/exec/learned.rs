@@ -342,7 +342,7 @@ fn a_panic_of_the_planner_fails_only_its_statement() {
     let outcome =
         crate::differential::rows_of(&database.snapshot.begin(), &broken, &Default::default());
     assert_eq!(outcome.unwrap_err().code, weir_types::SqlState::INTERNAL_ERROR);
-    assert!(!weir_types::panics::is_contained());
+    assert!(!weir_types::panics::is_contained(std::panic::Location::caller()));
     assert_eq!(database.run("SELECT * FROM posts"), Ok(Vec::new()));
 }
 

@@ -142,7 +142,9 @@ impl<'a> Binder<'a> {
         if let Object::Sequence(sequence) = object {
             return self.sequence_item(sequence, alias);
         }
-        self.uses.insert(object.id());
+        if let (true, Object::View(view)) = (self.uses.insert(object.id()), object) {
+            crate::ddl::CircleSearch::check(view, self.catalog)?;
+        }
         self.note_relation(relation, object.id());
         match object {
             Object::Table(table) => self.table_item(table, relation),
@@ -153,7 +155,9 @@ impl<'a> Binder<'a> {
 
     pub(super) fn table_item(&self, table: &Table, relation: &RangeVar) -> Result<Source> {
         self.budget.charge(table.columns.len() / crate::limits::COPIED_NAMES_PER_NODE)?;
-        let key = self.catalog.primary_key(table).columns.clone();
+        // A table has no key while its own `CREATE TABLE` is being bound.
+        let key = self.catalog.index(table.primary).ok_or_else(|| no_such_relation(relation))?;
+        let key = key.columns.clone();
         let order = Order::arbitrary(key.iter().copied());
         let key = if self.ignores_keys { Vec::new() } else { key };
         let named =

@@ -93,7 +93,13 @@ impl Binder<'_> {
             self.part(&arguments, text)?
         };
         columns.splice(columns.len() - calls.len() * call.args.len().., results);
-        Ok(Some(Statement::Perform { effect, calls: calls.len(), arguments, columns }))
+        Ok(Some(Statement::Perform {
+            effect,
+            calls: calls.len(),
+            arity: call.args.len(),
+            arguments,
+            columns,
+        }))
     }
 }
 

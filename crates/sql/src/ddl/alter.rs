@@ -10,7 +10,7 @@ use weir_plan::{Catalog, Column, Edit, Index, Object, ObjectId, Sequence, Table,
 use weir_types::{Error, HashSet, MAX_MISSING_BYTES, Result, SqlState, TableId, Value, fuel};
 
 use super::constraint::Declared;
-use super::dependents::views_on_column;
+use super::dependents::{index_names, names_column, views_on_column};
 use super::drop::{Dependent, kind_named};
 use super::editor::{Editor, column_of, kind_of, wrong_kind};
 use super::table::check_width;
@@ -225,8 +225,11 @@ impl Editor {
         dependents.extend(views.iter().map(|view| Dependent::View(view.id)));
         let what = format!("column {} of table {}", table.columns[number].name, table.name);
         self.cascade(&what, dependents, behavior)?;
+        let mut checks = table.checks.clone();
+        checks
+            .retain(|it| !names_column((&it.expr, &it.definition), (table, number), &self.catalog));
         self.edit_table(table.id, |table| {
-            table.checks.retain(|check| !check.expr.columns().contains(&number));
+            table.checks = checks;
             table.foreign_keys.retain(|key| !key.columns.contains(&number));
             table.columns[number] = table.columns[number].placeholder();
         });
@@ -234,7 +237,8 @@ impl Editor {
         let stored = self.stored_above(table.id, Some(number));
         let lost = |&index: &weir_types::IndexId| {
             let is_lost = |i: &Arc<weir_plan::Index>| {
-                i.table == table.id && i.names(number) || stored.contains(&i.table)
+                i.table == table.id && index_names(i, number, &self.catalog)
+                    || stored.contains(&i.table)
             };
             let mut wider =
                 self.catalog.indexes_of(table.id).iter().filter(|it| it.replaces.contains(&index));

@@ -3,13 +3,14 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use pg_query::protobuf::{DropBehavior, DropStmt, ObjectType};
-use weir_expr::Expr;
 use weir_plan::{Index, Object, ObjectId, View};
 use weir_types::{Error, HashSet, ReaderId, Result, SequenceId, SqlState, TableId, ViewId, fuel};
 
-use super::dependents::views_above;
+use super::dependents::{index_names, views_above};
 use super::editor::{Editor, describe, kind_of, wrong_kind};
+use super::sequence::sequences_of_default;
 use crate::ast::{self, cast};
 use crate::viewpoint::{Named, qualified_name};
 
@@ -135,7 +136,8 @@ impl Editor {
     fn parts(&self, table: TableId, column: Option<usize>) -> Vec<Object> {
         let involved = |number: &usize| column.is_none_or(|column| column == *number);
         let indexes = self.catalog.indexes_of(table).iter();
-        let indexes = indexes.filter(|index| column.is_none_or(|column| index.names(column)));
+        let indexes = indexes
+            .filter(|index| column.is_none_or(|column| index_names(index, column, &self.catalog)));
         let sequences = self.catalog.sequences().filter(|sequence| {
             sequence.owner.is_some_and(|(owner, number)| owner == table && involved(&number))
         });
@@ -157,7 +159,11 @@ impl Editor {
             fuel::check_stop()?;
             dependents.extend(match part {
                 Object::Index(index) => self.foreign_keys_to(&index),
-                Object::Sequence(sequence) => self.defaults_from(sequence.id),
+                Object::Sequence(sequence) => {
+                    let views = views_above(&self.catalog, ObjectId::Sequence(sequence.id))?;
+                    let views = views.iter().map(|view| Dependent::View(view.id));
+                    views.chain(self.defaults_from(sequence.id)).collect()
+                }
                 _ => Vec::new(),
             });
         }
@@ -214,11 +220,10 @@ impl Editor {
     }
 
     fn defaults_from(&self, sequence: SequenceId) -> Vec<Dependent> {
-        let draws = |expr: &Expr| *expr == Expr::NextValue(sequence);
         let mut dependents = Vec::new();
         for table in self.catalog.tables() {
             for (number, column) in table.visible_columns() {
-                if column.default.as_ref().is_some_and(|default| default.contains(&draws)) {
+                if sequences_of_default(column).contains(&ObjectId::Sequence(sequence)) {
                     dependents.push(Dependent::Default(table.id, number));
                 }
             }
@@ -233,6 +238,7 @@ impl Editor {
         dependents: Vec<Dependent>,
         behavior: DropBehavior,
     ) -> Result<()> {
+        let dependents = Vec::from_iter(dependents.into_iter().unique());
         let names: Vec<String> = dependents.iter().map(|d| self.describe_dependent(d)).collect();
         self.announce_cascade(what, &names, behavior)?;
         for dependent in dependents {

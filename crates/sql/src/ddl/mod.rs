@@ -21,6 +21,7 @@ mod grant;
 mod hidden;
 mod identity;
 mod index;
+mod integrity;
 mod like;
 mod method;
 mod namespace;
@@ -48,11 +49,13 @@ use pg_query::protobuf::{AlterRoleSetStmt, DropBehavior, DropStmt, ObjectType, T
 use pg_query::{Node, NodeEnum};
 use weir_plan::{Advice, Catalog, Fill, Query, Reader, SearchPath, View};
 use weir_types::datetime::Zone;
-use weir_types::{Error, Notice, Result, SqlState};
+use weir_types::{Error, Notice, Result, SqlState, panics};
 
+pub(crate) use self::dependents::CircleSearch;
 use self::editor::Editor;
 pub(crate) use self::editor::describe;
 pub use self::index::unused;
+pub use self::integrity::check_integrity;
 pub use self::renew::{OldRows, renew};
 pub use self::restore::{
     MARKER as RESTORE_MARKER, backed_up, fence_of, image, restore_object, superseded,
@@ -292,7 +295,7 @@ impl Ddl {
 
     /// What the statement makes of `catalog`, at the time `now` in microseconds.
     pub fn apply(&self, catalog: &Catalog, now: i64, advise: Advise) -> Result<Applied> {
-        match self.try_apply(catalog, now, advise) {
+        match panics::contain(|| self.try_apply(catalog, now, advise)) {
             Err(error)
                 if self.tolerated.as_ref().is_some_and(|codes| codes.contains(&error.code)) =>
             {
@@ -389,6 +392,9 @@ impl Ddl {
         }
         let fill = editor.finish_rewrite(catalog)?.or(fill);
         let (after, notices) = editor.finish();
+        if !self.is_restore() {
+            check_integrity(catalog, &after)?;
+        }
         if !self.is_subscriptions {
             crate::subscription::check_change(catalog, &after, fill.as_ref())?;
         }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use pg_query::Node;
 use pg_query::protobuf::{AlterSeqStmt, CreateSeqStmt, DefElem};
-use weir_plan::{Belonging, Object, Restart, Sequence};
+use weir_expr::Expr;
+use weir_plan::{Belonging, Column, Object, ObjectId, Restart, Sequence};
 use weir_types::{Error, Result, SequenceId, SqlState, TableId, Type};
 
 use super::editor::{Editor, column_of, wrong_kind};
@@ -194,4 +195,24 @@ pub(super) fn greatest_of(ty: &Type) -> Result<i64> {
 
 fn invalid(message: impl Into<String>) -> Error {
     Error::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}
+
+/// The sequences that `expr` draws from.
+pub(super) fn drawn_by(expr: &Expr) -> Vec<ObjectId> {
+    let mut drawn = Vec::new();
+    expr.visit(&mut |node| {
+        if let Expr::NextValue(id) = node {
+            drawn.push(ObjectId::Sequence(*id));
+        }
+    });
+    drawn
+}
+
+/// The sequences that the default of `column` may draw from. One that asks about its session is bound anew for each,
+/// and may then take a branch that has been folded away here.
+pub(super) fn sequences_of_default(column: &Column) -> Vec<ObjectId> {
+    let rebound = column.default_definition.iter().filter(|it| it.uses_session || it.uses_zone);
+    let named = rebound.flat_map(|it| it.all_names()).map(|names| names.of);
+    let named = named.filter(|id| matches!(id, ObjectId::Sequence(_)));
+    column.default.iter().flat_map(drawn_by).chain(named).collect()
 }

@@ -13,10 +13,10 @@ use weir_plan::{
     Belonging, Catalog, IndexClauses, LearnedRead, Object, ObjectId, Query, Reader, View,
 };
 use weir_types::datetime::Zone;
-use weir_types::{Error, ReaderId, Result, SqlState, ViewId, fuel};
+use weir_types::{Error, ReaderId, Result, SqlState, ViewId, fuel, panics};
 
 use super::Advise;
-use super::dependents::views_above;
+use super::dependents::{CircleSearch, views_above};
 use super::editor::{Editor, describe, wrong_kind};
 use super::index::{check_key_types, clauses, numbers};
 use super::table::duplicate_column;
@@ -151,15 +151,7 @@ impl Editor {
     }
 
     fn check_replaceable(&self, old: &View, new: &View) -> Result<()> {
-        let id = ObjectId::View(old.id);
-        let above = views_above(&self.catalog, id)?;
-        let circular = |used: &ObjectId| {
-            *used == id || above.iter().any(|view| *used == ObjectId::View(view.id))
-        };
-        if new.uses.iter().any(circular) {
-            let message = format!("view \"{}\" would depend on itself", new.name);
-            return Err(Error::new(SqlState::INVALID_OBJECT_DEFINITION, message));
-        }
+        CircleSearch::check(new, &self.catalog)?;
         if !new.materialized && !new.query.columns.starts_with(&old.query.columns) {
             let message = "cannot drop, rename or change the type of a view's columns";
             return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
@@ -200,6 +192,7 @@ impl Editor {
                 ViewQuery { query: new.query, key_origins: new.key_origins, uses: new.uses },
                 new.definition,
             ) = bind::view(text, old.materialized, &self.catalog)?;
+            CircleSearch::check(&new, &self.catalog)?;
             let names: Vec<&str> = old.query.columns.iter().map(|c| c.name.as_str()).collect();
             assert_eq!(new.query.columns.len(), names.len(), "`*` is expanded only once");
             name_columns(&mut new.query, &names)?;
@@ -290,7 +283,11 @@ impl Editor {
     /// Puts `view` in the catalog, with the indexes and the materializations that its readers need.
     pub(super) fn put_view(&mut self, mut view: View) -> Result<()> {
         fuel::check_stop()?;
-        if view.materialized {
+        // A backup may have such a view. Nothing can read it, so it needs nothing.
+        if view.materialized && CircleSearch::check(&view, &self.catalog).is_err() {
+            self.put(view);
+            return Ok(());
+        } else if view.materialized {
             // This bounds its size.
             inline_views(&view.query.plan, &self.catalog)?;
         }
@@ -330,7 +327,7 @@ pub fn learn(
         let (mut editor, mut view) = (Editor::new(catalog, 0, advise), View::clone(view));
         let own = view.readers.iter_mut().find(|own| own.id == reader).expect("it is the view's");
         own.learned.push(LearnedRead { is_thorough, ..read.clone() });
-        editor.put_view(view)?;
+        panics::contain(|| editor.put_view(view))?;
         let learned = editor.finish().0;
         if learned.indexes().any(|index| catalog.index(index.id).is_none()) {
             return Ok(Some(learned));
@@ -353,6 +350,9 @@ fn check_unique(view: &View, reader: &Reader, catalog: &Catalog) -> Result<()> {
 }
 
 fn breaks(what: &str, cause: Error) -> Error {
+    if cause.code == SqlState::INVALID_OBJECT_DEFINITION {
+        return cause;
+    }
     Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, format!("the change would break {what}"))
         .with_detail(cause.message.clone())
 }

@@ -12,7 +12,7 @@ use weir_plan::{Catalog, Column, Definition, Index, Object, ObjectId, Partial, P
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, Value, fuel};
 
 use super::constraint::check_comparable;
-use super::dependents::views_on_column;
+use super::dependents::{names_column, views_on_column};
 use super::editor::Editor;
 use super::index::check_key_types;
 use crate::ast::{self, refuse};
@@ -246,11 +246,10 @@ impl Editor {
             let default = bind::default(Text::Kept(definition), column, &self.catalog)?;
             new.columns[number].set_default(Some(default));
         }
-        for check in new
-            .checks
-            .iter_mut()
-            .filter(|check| check.domain.is_none() && check.expr.columns().contains(&number))
-        {
+        for check in new.checks.iter_mut().filter(|check| {
+            check.domain.is_none()
+                && names_column((&check.expr, &check.definition), (&old, number), &self.catalog)
+        }) {
             (check.expr, check.definition) =
                 bind::check(Text::Kept(&check.definition), &old, &self.catalog)?;
         }
@@ -261,7 +260,15 @@ impl Editor {
     fn retype_predicates(&mut self, id: TableId, number: usize) -> Result<()> {
         let table = self.table(id);
         for index in self.catalog.indexes_of(id).to_vec() {
-            let Some(old) = index.partial.as_ref().filter(|_| index.reads(number)) else {
+            let is_affected = |it: &&Partial| {
+                index.reads(number)
+                    || names_column(
+                        (&it.predicate, &it.definition),
+                        (&table, number),
+                        &self.catalog,
+                    )
+            };
+            let Some(old) = index.partial.as_ref().filter(is_affected) else {
                 continue;
             };
             let text = Text::Kept(&old.definition);

@@ -5,6 +5,7 @@ mod definitions;
 mod frames;
 mod functions;
 mod image;
+mod integrity;
 mod limits;
 mod oracle;
 mod qualified;

@@ -13,7 +13,7 @@ use weir_plan::{
 use weir_sql::ddl::{Applied, Ddl, OldRows};
 use weir_sql::{Bound, Environment, Needs, Statement};
 use weir_types::datetime::Zone;
-use weir_types::{Error, Notice, ReaderId, Result, SqlState, TableId};
+use weir_types::{Error, Notice, ReaderId, Result, SqlState, TableId, panics};
 
 use crate::follow::concurrent_change;
 use crate::schema::footprint::Footprint;
@@ -71,7 +71,8 @@ impl Request {
     /// The request that a `statement` in the log stands for.
     pub fn of(statement: &WaitingStatement, catalog: &Catalog) -> Result<Request> {
         let parsed = weir_sql::parse(&statement.text)?.pop().unwrap_or_default();
-        match weir_sql::bind(&parsed, catalog, &[], &WaitingSession(statement))? {
+        let session = WaitingSession(statement);
+        match panics::contain(|| weir_sql::bind(&parsed, catalog, &[], &session))? {
             Bound { statement: Statement::Ddl(ddl), needs, .. } => {
                 check_temporary_schema(&ddl, &statement.path, catalog)?;
                 Ok(Request { ddl, role: statement.path.role, needs, statement: None })
@@ -121,6 +122,8 @@ pub struct Draft {
     fill: Option<Arc<Fill>>,
     /// The tables that have been filled for it.
     shadows: Vec<ShadowLease>,
+    /// Whether it brings back a backup, with any faults that the schema of that has.
+    is_restore: bool,
 }
 
 /// Keeps a table that has been filled from being swept away, for as long as some draft names it.
@@ -172,6 +175,7 @@ impl Draft {
             skipped,
             fill,
             shadows,
+            is_restore: false,
         }
     }
 
@@ -188,11 +192,21 @@ impl Draft {
         let Applied { catalog, notices, fill } = ddl.apply(&self.catalog, now, advise)?;
         self.fill = fill.map(Arc::new);
         if ddl.is_restore() {
+            self.is_restore = true;
             let added = Constraint::added(&self.catalog, &catalog).into_iter();
             self.settled.extend(added.filter(|added| matches!(added, Constraint::Check(..))));
         }
         self.catalog = Arc::new(catalog);
         Ok(notices)
+    }
+
+    /// Fails unless its catalog may be logged. Each statement has been checked, so a fault comes of meeting another change.
+    pub(crate) fn check_integrity(&self) -> Result<()> {
+        if self.is_restore {
+            return Ok(());
+        }
+        weir_sql::ddl::check_integrity(&self.base, &self.catalog)
+            .map_err(|fault| concurrent_change().with_detail(fault.message.clone()))
     }
 
     /// The rows that its last statement's table must be given before it can be used.
@@ -341,7 +355,11 @@ impl Draft {
     pub fn merged_into(&self, step: &Arc<Step>) -> Result<Draft> {
         assert!(self.has_reserved_its_ids());
         self.requests.iter().try_for_each(|request| request.authorize(&step.state.catalog))?;
-        let mut merged = Draft { settled: self.settled.clone(), ..Draft::new(step) };
+        let mut merged = Draft {
+            settled: self.settled.clone(),
+            is_restore: self.is_restore,
+            ..Draft::new(step)
+        };
         let mut ours = written(&self.base, &self.catalog);
         let theirs = difference(&self.base, &merged.base);
         if !Footprint::can_follow(&ours, &theirs, &self.base) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use weir_cluster::{Command, Migration};
 use weir_plan::{Catalog, Column, Constraint, Edit, Index, Object, ObjectId, Table};
-use weir_types::{Error, Result, TableId};
+use weir_types::{Error, Result, TableId, panics};
 
 use crate::schema::draft::Draft;
 use crate::schema::footprint;
@@ -23,8 +23,12 @@ pub struct Phases {
 }
 
 impl Phases {
-    /// Divides `draft`.
+    /// Divides `draft`, if its catalog is sound.
     pub fn of(draft: &Draft) -> Result<Phases> {
+        panics::contain(|| draft.check_integrity().and_then(|()| Phases::divide(draft)))
+    }
+
+    fn divide(draft: &Draft) -> Result<Phases> {
         let (base, mut target) = (draft.base(), Catalog::clone(draft.catalog()));
         // A learned read takes no lock on its view, so open transactions may be using what it replaces.
         if !draft.is_learned() {

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use weir_plan::{Catalog, Consulted, SearchPath};
 use weir_sql::{Bound, Environment, Parsed, Statement};
 use weir_types::datetime::Zone;
-use weir_types::{Lease, Position, Result, Type};
+use weir_types::{Lease, Position, Result, Type, panics};
 use weir_views::ViewQuery;
 
 use super::binding::{Binding, constant_row, query_of, reads_data};
@@ -87,6 +87,15 @@ impl Source {
 
     /// Binds it to `catalog`, which is known to be in force from `since`.
     pub fn bind(
+        &self,
+        catalog: Arc<Catalog>,
+        since: Position,
+        environment: &dyn Environment,
+    ) -> Result<Binding> {
+        panics::contain(|| self.try_bind(catalog, since, environment))
+    }
+
+    fn try_bind(
         &self,
         catalog: Arc<Catalog>,
         since: Position,

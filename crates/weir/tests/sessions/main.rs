@@ -1,6 +1,7 @@
 //! What one connection can observe of a real cluster: the protocol, transactions and their promises.
 
 mod activity;
+mod admission;
 mod bindings;
 mod client;
 mod commits;
