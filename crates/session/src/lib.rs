@@ -298,10 +298,7 @@ impl Session {
             && matches!(binding.statement, Statement::Query { locking: false, .. });
         if !only_reads || company == Company::Batch {
             self.promote_batch();
-            let has_rows_to_delete = || {
-                binding.statement.writes()
-                    && !self.temporary_tables(weir_plan::OnCommit::DeleteRows).is_empty()
-            };
+            let has_rows_to_delete = || binding.statement.writes() && self.deletes_rows_at_commit();
             if company != Company::Alone || has_rows_to_delete() {
                 self.open_implicit();
             }

@@ -159,6 +159,11 @@ impl Session {
             .collect()
     }
 
+    /// Whether its writes must each end as a transaction does, for the sake of `ON COMMIT DELETE ROWS`.
+    pub(crate) fn deletes_rows_at_commit(&self) -> bool {
+        !self.temporary_tables(OnCommit::DeleteRows).is_empty()
+    }
+
     /// Has the open transaction empty the tables that say `ON COMMIT DELETE ROWS`. So their rows never reach the log.
     pub(crate) async fn delete_rows_at_commit(&mut self) -> Result<()> {
         let tables =

@@ -16,6 +16,7 @@ use weir_txn::writes::{Job, Recency, Verdict};
 use weir_types::{Position, Result, SqlState};
 
 use super::{Input, Session};
+use crate::admission::Admitted;
 use crate::transaction::large_write::max_logged_rows;
 
 /// The most writes that go alone after others have failed to commit together.
@@ -179,16 +180,21 @@ impl Session {
 
     /// Whether a statement could be given to [`write_together`](Self::write_together) now.
     pub fn can_write_together(&self, statement: &Prepared) -> bool {
+        self.admit_together(statement).is_some()
+    }
+
+    fn admit_together(&self, statement: &Prepared) -> Option<Admitted<Arc<Binding>>> {
         use Statement::{Delete, Insert, Update};
-        let binding = statement.binding.lock();
-        matches!(binding.statement, Insert(_) | Update(_) | Delete(_))
-            && binding.suits(&binding.catalog, self.zone(), self.path())
-            && binding.followed.is_none()
+        let binding = statement.last_binding();
+        let is_plain = matches!(binding.statement, Insert(_) | Update(_) | Delete(_))
+            && !needs_transaction(&binding)
             && self.transaction.is_none()
             && self.batch.is_none()
             && self.batching.apart == 0
             && !self.is_read_only()
             && !self.locks.locker.has_locks()
+            && !self.deletes_rows_at_commit();
+        is_plain.then(|| self.admit_at_hand(binding, &self.catalog()))?
     }
 
     /// Runs consecutive lone writes, and returns the results of the first few, perhaps of none. The
@@ -204,9 +210,11 @@ impl Session {
         self.start_clock();
         let saved = self.last_values.save();
         let job = |(statement, input): (Arc<Prepared>, Input)| {
-            self.job(statement.binding.lock().clone(), input, &saved)
+            Some(self.job(self.admit_together(&statement)?.binding(), input, &saved))
         };
-        let jobs: Vec<Job> = writes.into_iter().map(job).collect();
+        let Some(jobs) = writes.into_iter().map(job).collect::<Option<Vec<_>>>() else {
+            return Vec::new();
+        };
         // Alone, a write can wait for its locks.
         if !jobs.iter().all(|job| self.relation_locks.try_share(&job.binding.relations)) {
             self.relation_locks.release();

@@ -307,7 +307,11 @@ impl Gateway {
         let Ok(attempt) = self.attempt(&jobs, recency).await else { return Some(Vec::new()) };
         // A job must not overtake one that is to be run again, nor fail for another's size.
         let must_wait = |verdict: &Verdict| match verdict {
-            Verdict::Settled { result: Err(error), .. } => error.code == SqlState::OUT_OF_MEMORY,
+            Verdict::Settled { result: Err(error), .. } => {
+                // Alone, it would wait for memory, be staged as a large write, or be run with locks.
+                [SqlState::OUT_OF_MEMORY, SqlState::PROGRAM_LIMIT_EXCEEDED].contains(&error.code)
+                    || error.message == weir_exec::needs_locks().message
+            }
             Verdict::Settled { .. } => false,
             Verdict::Outdated | Verdict::Awaits(_) | Verdict::Locked(..) => true,
         };

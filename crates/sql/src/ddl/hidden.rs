@@ -9,7 +9,7 @@ use weir_expr::Expr;
 use weir_plan::{Column, Generated, Index, ObjectId, Table};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
 
-use super::dependents::views_above;
+use super::dependents::{names_column, views_above};
 use super::editor::Editor;
 use super::index::check_key_types;
 use super::table::check_width;
@@ -133,9 +133,13 @@ impl Editor {
         source: usize,
         behavior: DropBehavior,
     ) -> Result<()> {
-        for (number, _) in
-            table.generated_columns().filter(|(_, it)| it.columns().contains(&source))
-        {
+        for (number, column) in table.columns.iter().enumerate() {
+            let Some(Generated { expr, definition }) = &column.generated else { continue };
+            // Two generated columns can name each other only in parts that are ignored.
+            let is_peer = !column.hidden && table.columns[source].generated.is_some();
+            if is_peer || !names_column((expr, definition), (table, source), &self.catalog) {
+                continue;
+            }
             if !table.columns[number].hidden && behavior != DropBehavior::DropCascade {
                 let [source, dependent] = [source, number]
                     .map(|it| format!("column {} of table {}", table.columns[it].name, table.name));

@@ -106,6 +106,19 @@ fn faults(object: &Object, catalog: &Catalog, circles: &mut CircleSearch) -> BTr
     found
 }
 
+/// Fails if a part of `table` has outlived a column that it reads, and so cannot be copied.
+pub(super) fn check_reads_no_dropped_column(table: &Table, catalog: &Catalog) -> Result<()> {
+    let predicates = catalog.indexes_of(table.id).iter().filter_map(|index| index.predicate());
+    let mut read = columns_used_by(table).chain(predicates.flat_map(|it| it.columns()));
+    if read.any(|column| table.columns[column].is_vacant()) {
+        let message =
+            format!("a part of table {} reads a column that has been dropped", table.name);
+        return Err(Error::new(SqlState::UNDEFINED_COLUMN, message)
+            .with_hint("Drop that check, index or generated column."));
+    }
+    Ok(())
+}
+
 /// The columns that the constraints and the generated columns of `table` read.
 fn columns_used_by(table: &Table) -> impl Iterator<Item = usize> {
     let checks = table.checks.iter().map(|check| &check.expr);

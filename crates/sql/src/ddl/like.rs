@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use pg_query::protobuf::{CreateTableAsStmt, TableLikeClause};
 use weir_expr::Expr;
 use weir_plan::{
-    Check, Column, Definition, Fill, FillSource, Generated, Index, Object, ObjectId, OutputColumn,
-    Partial, Privilege, Query, Sequence,
+    Check, Column, Definition, Edit, Fill, FillSource, Generated, Index, Object, ObjectId,
+    OutputColumn, Partial, Privilege, Query, Sequence,
 };
 use weir_types::{IndexId, Result, TableId, fuel};
 
@@ -60,7 +60,11 @@ impl Editor {
         id: TableId,
         like: &TableLikeClause,
     ) -> Result<Option<Likeness>> {
+        // The new table must not hide a model of the same name that is later on the path.
+        let new = self.table(id);
+        self.remove(ObjectId::Table(id));
         let model = self.relation(like.relation.as_ref())?;
+        self.put(Edit::Put(Object::Table(new)));
         self.require(Privilege::Select, model.id())?;
         let model = match model {
             Object::Table(model) => model,
@@ -69,6 +73,7 @@ impl Editor {
             }
             other => return Err(wrong_kind(other.name(), "table or view")),
         };
+        super::integrity::check_reads_no_dropped_column(&model, &self.catalog)?;
         let includes = |what: u32| like.options & what != 0;
         let places =
             model.visible_columns().map(|(number, _)| number).zip(self.table(id).columns.len()..);
@@ -90,7 +95,8 @@ impl Editor {
             match self.identity_sequence(&model, number) {
                 Some(sequence) if includes(IDENTITY) => {
                     let own = self.generate((id, likeness.places[&number]), &mut column, &[])?;
-                    self.put(Sequence { id: own.id, name: own.name, owner: own.owner, ..sequence });
+                    let Sequence { id, name, belongs, owner, .. } = own;
+                    self.put(Sequence { id, name, belongs, owner, restart: None, ..sequence });
                     column.identity = old.identity;
                 }
                 None if includes(DEFAULTS) => {
