@@ -17,6 +17,8 @@ use crate::{WEIR, build};
 /// This build, with a field of a new format in the cluster's state.
 static NEXT: LazyLock<PathBuf> = LazyLock::new(|| build("next").unwrap());
 
+const RELEASE_0_2: &str = "7dcebcae";
+
 /// Three voters, and then three workers.
 const NODES: usize = 6;
 
@@ -76,6 +78,23 @@ impl Operator<'_> {
         })
     }
 
+    /// Takes a cluster of the `released` binary to this build, with one step back on the way.
+    fn upgrade_from(&mut self, released: &Path) -> Result<()> {
+        let new = Path::new(WEIR);
+        for (index, binary) in
+            [(3, new), (0, new), (4, new), (3, released), (1, new), (2, new), (3, new)]
+        {
+            self.replace(index, binary)?;
+            ensure!(self.status("cluster/format")? == Version::FIRST.0);
+        }
+        self.replace(5, new)?;
+        wait_for("the new format", || {
+            ensure!(self.status("cluster/format")? == Version::NEWEST.0);
+            Ok(())
+        })?;
+        self.until_serving()
+    }
+
     fn upgrade(&mut self) -> Result<()> {
         let (old, format) = (Path::new(WEIR), Version::NEWEST.0);
         // All but a worker go forward, and back. Then all but a voter go forward.
@@ -121,15 +140,30 @@ impl Operator<'_> {
 
 #[test]
 fn nodes_go_to_a_new_format_one_at_a_time_and_can_go_back_until_the_last_has_gone() -> Result<()> {
+    under_load(Path::new(WEIR), 3 * NODES, |operator| operator.upgrade())
+}
+
+#[test]
+fn a_cluster_of_release_0_2_is_upgraded_one_node_at_a_time() -> Result<()> {
+    let released = build(RELEASE_0_2)?;
+    under_load(&released, NODES, |operator| operator.upgrade_from(&released))
+}
+
+/// Starts a cluster of `binary`, and checks a load of `least_rounds` or more while `work` is done to it.
+fn under_load(
+    binary: &Path,
+    least_rounds: usize,
+    work: impl FnOnce(&mut Operator) -> Result<()> + Send,
+) -> Result<()> {
     LazyLock::force(&NEXT);
-    let (mut cluster, rounds) = (Cluster::start(Options::new(WEIR))?, AtomicU64::new(0));
+    let (mut cluster, rounds) = (Cluster::start(Options::new(binary))?, AtomicU64::new(0));
     let workers = Workers([0, 1, 2].map(|worker| cluster.workers[worker].sql()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let workload = Workload::new(workers, Config::new(1));
     runtime.block_on(workload.set_up())?;
     let upgraded = std::thread::scope(|scope| {
         let operator =
-            scope.spawn(|| Operator { cluster: &mut cluster, rounds: &rounds }.upgrade());
+            scope.spawn(|| work(&mut Operator { cluster: &mut cluster, rounds: &rounds }));
         runtime.block_on(workload.run(|| {
             rounds.store(workload.report().counts.rounds, SeqCst);
             operator.is_finished()
@@ -140,5 +174,5 @@ fn nodes_go_to_a_new_format_one_at_a_time_and_can_go_back_until_the_last_has_gon
     upgraded.unwrap();
     let report = runtime.block_on(workload.settle());
     println!("{:?}", report.counts);
-    Ok(report.verdict(3 * NODES as u64)?)
+    Ok(report.verdict(least_rounds as u64)?)
 }
