@@ -1,4 +1,4 @@
-"""The log goes back to before a worker was removed, and goes on with that worker alone. The other one has heard from no voter
+"""The log goes back to before a worker was removed, and is forced to go on with that worker alone. The other one has heard from no voter
 since, and serves a view that has been replaced, under a raised staleness bound."""
 import time
 
@@ -18,6 +18,9 @@ def attack(cluster):
     for node, disk in disks.items():
         node.restore_disk(disk)
         node.start()
+    assert eventually(lambda: "1 silent" in str(cluster.status()), 30)
+    time.sleep(2)
+    assert cluster.command("force-recovery", voter.listen).returncode == 0
     assert eventually(lambda: cluster.status().get("leader"), 30)
     other = cluster.connect(1)
     assert eventually(lambda: not attempt(other, "CREATE OR REPLACE VIEW edition AS SELECT 2 n"), 30)

@@ -93,8 +93,9 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
         );
     } else if status.problems.iter().any(|problem| problem.contains(NEEDS_WORKERS)) {
         advice.push(
-            "Start the workers, with their folders. Only if some shard has none left, run `weir \
-             force-recovery` on the voters that wait for them: read docs/failures.md first."
+            "Start the workers, with their folders. In place of one that is lost, start an empty \
+             one at its address. Only if you cannot, run `weir force-recovery` on \
+             the voters that wait for them: read docs/failures.md first."
                 .into(),
         );
     } else if status.problems.iter().any(|problem| problem.contains(LOG_IS_GONE)) {

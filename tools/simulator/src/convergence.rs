@@ -10,6 +10,7 @@ use weir_store::{Bucket, Engine};
 use weir_types::{IndexId, Row, RowCodec};
 
 use crate::node::{Disk, Node};
+use crate::rollback::force_past;
 use crate::world::World;
 
 /// A store's keys start with an index, which is zero for its own records, and then a shard.
@@ -23,6 +24,7 @@ type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 pub fn await_health(world: &mut World) -> Result<()> {
     let since = world.now();
     world.until(100, |world| {
+        force_past(world, &[]);
         let status = world.status_since(since).context("there is no status")?;
         ensure!(status.healthy, "the cluster is not healthy: {:#?}", status.problems);
         let cluster = status.cluster.context("there is no leader")?;

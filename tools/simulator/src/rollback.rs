@@ -37,6 +37,21 @@ pub fn restore(world: &mut World, disks: Vec<(Name, Disk)>) {
     }
 }
 
+/// Does as `weir status` advises, and forces each voter that waits only for workers which are destroyed or `given_up`.
+pub fn force_past(world: &mut World, given_up: &[Name]) {
+    let awaited = world.workers().into_iter().filter(|name| !given_up.contains(name));
+    let awaited = Vec::from_iter(awaited.map(|name| name.address().to_string()));
+    let problems = world.status_since(0).map(|status| status.problems).unwrap_or_default();
+    for voter in world.voters().into_iter().map(|name| name.address()) {
+        let own = problems.iter().filter(|it| it.starts_with(&format!("voter {voter} ")));
+        let mut silent = own.filter_map(|it| Some(it.split_once(" silent: ")?.1));
+        if silent.any(|silent| !awaited.iter().any(|worker| silent.contains(worker))) {
+            let endpoint = world.endpoint.clone();
+            world.outside.spawn(async move { weir_log::force_recovery(&endpoint, &voter).await });
+        }
+    }
+}
+
 pub fn rolled_back_log(world: &mut World) -> Result<String> {
     world.node(Name::Worker(3)).kill();
     world.run_for(2000);
@@ -60,6 +75,8 @@ pub fn diverged_worker(world: &mut World) -> Result<String> {
     world.run_for(FLUSHING);
     world.node(diverged).kill();
     restore(world, old);
+    world.run_for(5000);
+    force_past(world, &[diverged]);
     world.run_for(5000);
     insert(world, 2)?;
     world.run_for(FLUSHING);

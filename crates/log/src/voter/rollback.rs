@@ -6,8 +6,10 @@
 //! **It asks the workers.** A worker's head is committed, so it is a log that may be more up to date than any
 //! voter's. A store cannot go back, so if one is ahead, the log starts anew from there. That is done only at a
 //! head where every shard is durable, since the log will have nothing from before it. Workers that are behind
-//! copy their shards, as after any long absence. If some shard is held by no worker that has spoken, the
-//! voter waits: going on could leave every copy of that shard in a history that has ended. It also
+//! copy their shards, as after any long absence.
+//!
+//! **It waits for every member that it knows of,** since the one that is silent may be the only one that is ahead. Those are
+//! the members at the position that it would go on from, but for any that had been drained or given up on. It also
 //! waits rather than give up the furthest head, until all the members of that head have had their say.
 //!
 //! **It listens for the full time, whoever has spoken.** The log and any worker may be older than some of the members,
@@ -42,8 +44,11 @@ const LISTENING: Duration = Duration::from_millis(1500);
 const LEVELLING: Duration = Duration::from_secs(30);
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The most silent workers that a status names.
+const MAX_NAMED: usize = 8;
+
 pub const NEEDS_WORKERS: &str =
-    "to be sure that the workers are not ahead of its log, it needs a replica of every shard";
+    "to be sure that the workers are not ahead of its log, it must hear from them";
 pub const LOG_IS_GONE: &str = "it has no log, but the workers have a cluster";
 pub const TWO_HISTORIES: &str = "two histories";
 pub const REPLACE_FOLDER: &str = "move its folder aside, and start it empty";
@@ -124,10 +129,9 @@ impl Heads {
         }
         let covers = |held: BTreeSet<ShardId>| held.len() >= shards;
         let is_saved = |head: &CompareHead| head.progress.durable >= head.head.position;
-        let all_spoke = heads().all(|head| head.members <= self.latest.len())
-            && placement.workers.values().all(|member| self.latest.contains_key(&member.address));
+        let is_whole_roll = heads().all(|head| head.members <= self.latest.len());
         // With no shards anywhere the cluster is new: it has waited above, or in `allow_founding`.
-        let has_listened = listened >= LISTENING || (shards == 0 && all_spoke);
+        let has_listened = listened >= LISTENING || (shards == 0 && is_whole_roll);
 
         let mut ahead = Vec::from_iter(heads().filter(|head| head.head > last));
         ahead.sort_by_key(|head| std::cmp::Reverse(head.head));
@@ -155,12 +159,29 @@ impl Heads {
         let is_served = covers(
             within.flat_map(|it| it.progress.heirs(&it.progress.serving, shards as u16)).collect(),
         );
-        let has_all = all_spoke && heads().all(|head| has(head.head));
+        let has_all = heads().all(|head| has(head.head));
+        self.check_all_spoke(placement)?;
         if ((has_all || is_served) && has_listened) || self.is_forced {
             return Ok(Start::OwnEnd);
         }
         self.is_stuck = true;
         Err(NEEDS_WORKERS.into())
+    }
+
+    /// Names the members of `placement` that are silent, if there are any and the operator has not said to go on.
+    fn check_all_spoke(&mut self, placement: &Placement) -> Result<(), String> {
+        let members = placement.workers.iter();
+        let awaited = members.filter(|(id, it)| {
+            (it.up && !it.draining) || placement.shards_of(**id).next().is_some()
+        });
+        let silent = awaited.map(|(_, it)| &it.address).filter(|it| !self.latest.contains_key(it));
+        let silent = Vec::from_iter(silent.map(Address::to_string));
+        if silent.is_empty() || self.is_forced {
+            return Ok(());
+        }
+        self.is_stuck = true;
+        let named = silent[..silent.len().min(MAX_NAMED)].join(", ");
+        Err(format!("{NEEDS_WORKERS} ({} silent: {named})", silent.len()))
     }
 
     /// Checks that `lineage` is later than a log that ends at `last`, and than every worker, whatever clocks have said.
@@ -210,6 +231,9 @@ impl Shared {
             Start::OwnEnd => None,
             Start::HeadOf(worker, head) => Some(self.copy_head(&worker, head).await?),
         };
+        if let Some(base) = &base {
+            self.heads.lock().check_all_spoke(&base.state.placement)?;
+        }
         let vote = self.storage.contents().vote.map(|vote| term(vote.leader_id));
         let known = vote.max(base.as_ref().map(|base| stamp(base.id).term)).unwrap_or_default();
         let Term { number, .. } =
@@ -262,8 +286,7 @@ impl Shared {
         Ok(Checkpoint { cluster, voters: state.voters.clone(), id: log_id(head), time, state })
     }
 
-    /// The first placement in the log that has shards, or else its last. That tells whom to expect without
-    /// replaying it all, and the workers know of any later members.
+    /// The placement at the end of the log, which tells whom to expect.
     async fn placement_up_to(&self, last: LogId) -> Option<Arc<Placement>> {
         if let Some((_, known)) = self.heads.lock().placement.clone().filter(|(at, _)| *at == last)
         {
@@ -271,7 +294,7 @@ impl Shared {
         }
         let base = self.storage.contents().base.clone()?;
         let (mut state, mut next) = (ClusterState::clone(&base.state), base.id.index + 1);
-        while !state.placement.is_placed() && next <= last.index {
+        while next <= last.index {
             let entries = self.storage.read(next..last.index + 1).await.ok()?;
             next = entries.last()?.log_id.index + 1;
             for proposal in entries.into_iter().filter_map(proposal_of) {

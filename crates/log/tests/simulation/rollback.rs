@@ -214,11 +214,19 @@ fn fork(cluster: &mut Cluster, lead: Duration) -> (Record, SimulatedDisk) {
     ended
 }
 
+/// Has `v0`, which has just restarted, go on without the worker that it waits for.
+fn pass_the_silent_worker(cluster: &mut Cluster) {
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.status().problems.concat().contains("1 silent: w1"));
+    force(cluster, &["v0"]);
+}
+
 /// Begins more terms than a state remembers.
 fn outlast_the_lineage(cluster: &mut Cluster) {
     for _ in 0..130 {
         let term = cluster.record().state().lineage.term();
         cluster.restart("v0");
+        pass_the_silent_worker(cluster);
         cluster.run_until("a new term", |cluster| cluster.record().state().lineage.term() > term);
     }
 }
@@ -239,6 +247,7 @@ fn a_worker_of_an_ended_history_is_not_taken_back_after_many_terms() {
     let (mut ended, _) = fork(&mut cluster, Duration::ZERO);
     let store = ended.saved.remove("w1").unwrap();
     ["v0", "w0"].iter().for_each(|node| cluster.restart(node));
+    pass_the_silent_worker(&mut cluster);
     cluster.run_until("the log pass it", |cluster| cluster.record().received() > store.0);
     outlast_the_lineage(&mut cluster);
     cluster.record().saved.insert("w1".into(), store.clone());
@@ -417,4 +426,34 @@ fn workers_of_one_epoch_and_two_histories_exchange_nothing() {
         });
     }
     simulation.run().unwrap();
+}
+
+#[test]
+fn a_log_that_may_have_gone_back_waits_for_every_worker_that_it_knows() {
+    for is_forced in [false, true] {
+        let mut cluster = Cluster::running(35, 1, 3);
+        cluster.run_for(2 * SECOND);
+        let stores = ["w0", "w1"].map(|it| (it.to_owned(), cluster.record().saved[it].clone()));
+        let old = cluster.disk("v0").copy();
+        cluster.run_for(10 * SECOND);
+        cluster.crash_voters_with_nothing_to_tell();
+        cluster.nodes().iter().for_each(|node| cluster.crash(node));
+        if !is_forced {
+            cluster.disk("v0").restore(&old);
+            cluster.record().saved.extend(stores);
+        }
+        ["v0", "w0", "w1"].iter().for_each(|node| cluster.restart(node));
+        cluster.run_for(20 * SECOND);
+        let status = cluster.status();
+        assert!(
+            status.leader.is_none() && status.problems.concat().contains("1 silent: w2"),
+            "{status:?}"
+        );
+        if is_forced {
+            force(&mut cluster, &["v0"]);
+            cluster.run_for(10 * SECOND);
+            assert!(cluster.status().leader.is_some());
+        }
+        cluster.converge();
+    }
 }

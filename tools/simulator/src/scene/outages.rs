@@ -8,7 +8,7 @@ use super::{execute, expect_refusal};
 use crate::convergence::await_health;
 use crate::network::Name;
 use crate::node::Disk;
-use crate::rollback::{back_up, restore};
+use crate::rollback::{back_up, force_past, restore};
 use crate::sql;
 use crate::world::World;
 
@@ -124,7 +124,9 @@ pub fn after_lost_excuse(world: &mut World) -> Result<String> {
     // The voters forget that they excused the third, and hear from no other.
     keep_with_the_log(world, &[2]);
     restore(world, old);
-    world.run_for(10_000);
+    world.run_for(5000);
+    force_past(world, &[Name::Worker(0), Name::Worker(1)]);
+    world.run_for(5000);
     execute(world, 2, "INSERT INTO quiet VALUES (0, 0)")?;
     let is_changed = succeeds(execute(world, 2, &define(2)), &[SqlState::CANNOT_CONNECT_NOW])?;
     execute(world, 0, &read(if is_changed { 2 } else { 1 }))?;
