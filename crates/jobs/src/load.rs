@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use weir_cluster::{Absorption, Command, CommitRequest, Loaded, Migration, MigrationId};
-use weir_exec::{Lease, duplicate, orphan};
+use weir_exec::{LastValues, Lease, duplicate, orphan};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, CopyIn, LockMode, ObjectId, Read, Relations};
@@ -53,6 +53,7 @@ pub struct Load {
     shipment: Shipment,
     flights: Lease,
     now: i64,
+    last_values: LastValues,
     /// When the log was last told of its progress, and of how many rows.
     reported: (Instant, u64),
 }
@@ -201,7 +202,13 @@ impl Load {
             hold,
             observed,
             now,
+            last_values: LastValues::default(),
         }))
+    }
+
+    /// The same, with its defaults drawn for the session that has these `last_values`.
+    pub fn drawing_for(self, last_values: &LastValues) -> Load {
+        Load { last_values: last_values.clone(), ..self }
     }
 
     /// Stages some lines of the `COPY`.
@@ -253,6 +260,7 @@ impl Load {
     async fn rows_of(&mut self, lines: &[Row], head: Arc<Step>) -> Result<Vec<Row>> {
         let Workspace { mut transaction, .. } =
             Workspace::within(self.grant.clone(), &self.worker, head, Purpose::Writing);
+        transaction.draw_for(&self.last_values);
         let mut turn = self.grant.turn_to_write();
         loop {
             let copy = self.copy.as_ref().expect("only a COPY has lines");

@@ -154,7 +154,7 @@ impl Session {
             )
             .await?
             {
-                return Ok(load);
+                return Ok(load.drawing_for(&self.last_values));
             }
         }
     }

@@ -58,11 +58,16 @@ impl Session {
             return Ok(true);
         }
         let mut is_due = !is_exempt && self.lock_relations(binding).await?;
+        let keeps_snapshot = self.is_read_only() && !self.is_read_committed();
         let Some(data) = self.transaction.as_mut().and_then(|open| open.data.as_mut()) else {
             return Ok(Arc::ptr_eq(&binding.catalog, &self.catalog())
                 || !Relations::changed(&binding.catalog, &self.catalog())
                     .conflicts_with(&binding.relations));
         };
+        // The system tables would go on showing the old schema, beside rows that a migration has moved since.
+        if is_lock && keeps_snapshot && !data.has_written() {
+            return Ok(true);
+        }
         if data.draft.is_some() {
             is_due |= Box::pin(self.lock_for_draft(&binding.relations)).await?;
         }

@@ -265,3 +265,19 @@ fn an_operator_can_find_and_end_what_holds_up_a_migration() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_dump_that_waits_for_a_migration_keeps_the_rows_of_the_schema_that_it_saw() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut dump) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(SCHEMA)?;
+    admin.batch_execute("BEGIN; ALTER TABLE b ADD m int; UPDATE b SET m = n, n = NULL")?;
+    dump.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; TABLE pg_class")?;
+    let dumped = until_blocked(&cluster, move || {
+        dump.batch_execute("LOCK b IN ACCESS SHARE MODE").unwrap();
+        rows(&mut dump, "SELECT id, n FROM b").unwrap()
+    })?;
+    admin.batch_execute("COMMIT")?;
+    assert_eq!(dumped.join().unwrap(), "1,1");
+    Ok(())
+}

@@ -98,3 +98,17 @@ fn blocks_of_ddl_and_loads_of_one_table_all_succeed() -> Result<()> {
     assert_eq!(rows(&mut loader, "SELECT count(*) FROM u")?, loaded.to_string());
     Ok(())
 }
+
+#[test]
+fn a_staged_load_leaves_its_last_draw_as_currval() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute("CREATE TABLE t (id serial PRIMARY KEY, n int)")?;
+    client.batch_execute("INSERT INTO t (n) VALUES (0); SET weir.copy = 'staged'")?;
+    let mut copy = client.copy_in("COPY t (n) FROM STDIN")?;
+    (0..100).try_for_each(|n| writeln!(copy, "{n}"))?;
+    copy.finish()?;
+    let check = "SELECT currval('t_id_seq') = max(id), lastval() = max(id) FROM t";
+    assert_eq!(rows(&mut client, check)?, "t,t");
+    Ok(())
+}
