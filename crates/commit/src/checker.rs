@@ -187,7 +187,10 @@ impl Batch<'_> {
         self.check_own_locks(&mut commit_request)?;
         let mut conflict =
             self.conflict(&commit_request).filter(|_| !Bug::SkipConflictCheck.is_planted());
+        let snapshot = commit_request.snapshot;
+        // A redo has what its statement was bound to written in, such as an enum's labels or a function's body.
         if conflict.is_some()
+            && self.after(snapshot).all(|span| span.catalog <= snapshot)
             && let Some(amended) =
                 self.checker.latest.amend(&commit_request, &self.checker.state.catalog)
             && self.conflict(&amended).is_none()

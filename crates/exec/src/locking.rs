@@ -1,28 +1,26 @@
 //! Which rows and keys a statement must lock.
 //!
 //! A statement runs first, and its locks are then taken in one request. If a row has changed meanwhile, the
-//! statement is undone and run again. Only `SKIP LOCKED` asks while it runs, since the answer chooses its rows.
+//! statement is undone and run again. Only [`SKIP LOCKED`](crate::skip_locked) asks while it runs.
+//!
+//! The locks are in the order in which the statement came to their rows, since applications avoid deadlocks by that.
+//! Where SQL gives the rows no order, it is that of their primary keys, whatever the plan.
+
+use std::ops::Range;
+use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{
-    JoinKey, JoinKind, KeyLock, LockStrength, LockTarget, LockingQuery, Plan, Read, Top, WaitPolicy,
+    Index, KeyLock, KeyLockKind, LockStrength, LockTarget, LockingQuery, Read, Top, WaitPolicy,
 };
 use weir_types::{IndexId, Key, Result, Row};
 
-use crate::lock_calls::{LockCalls, Locks, needs_locks};
+use crate::lock_calls::{LockCalls, Locks};
 use crate::reads::Reads;
 use crate::scope::Scope;
 use crate::slices::pace;
 use crate::step::Limit;
 use crate::{Savepoint, Transaction, Written};
-
-/// How many more candidates than it needs `SKIP LOCKED` first offers, and how that grows if all are taken.
-const SPARE_CANDIDATES: usize = 48;
-const CANDIDATE_GROWTH: usize = 4;
-/// The most that it offers in one request.
-const MAX_CANDIDATES: usize = 4096;
-/// A write does not wait for more rows than this that it leaves unchanged. It then comes before their holders.
-const MAX_LOCKS_WITHOUT_CHANGES: usize = 1024;
 
 /// A statement whose client has not been told of it. Until it is kept or undone, the transaction's reads are its own.
 pub struct Trial {
@@ -38,6 +36,19 @@ pub struct WantedLocks {
     pub waiting: Vec<KeyLock>,
     /// Those of `NOWAIT`.
     pub nowait: Vec<KeyLock>,
+    /// The [vacancies](KeyLockKind::Vacancy) of the keys that it has found taken. It only waits until nobody has those.
+    pub vacancies: Vec<KeyLock>,
+}
+
+/// What statements have noted about their locks, beyond the rows that they have written.
+#[derive(Default)]
+pub(crate) struct NotedLocks {
+    /// Each with how many writes of rows came before it.
+    waiting: Vec<(usize, KeyLock)>,
+    nowait: Vec<KeyLock>,
+    vacancies: Vec<KeyLock>,
+    /// The runs of writes that SQL gives no order.
+    unordered: Vec<Range<usize>>,
 }
 
 impl Transaction {
@@ -54,7 +65,7 @@ impl Transaction {
 
     /// Begins a statement that may be undone without a trace.
     pub fn begin_trial(&mut self) -> Trial {
-        self.wanted_locks = WantedLocks::default();
+        self.noted_locks = NotedLocks::default();
         let earlier_reads = self.scope.shared.reads.lock().set_aside(&self.scope.shared.budget);
         Trial { start: self.savepoint(), earlier_reads, leased: self.lease.used() }
     }
@@ -83,16 +94,34 @@ impl Transaction {
     /// The locks that the last statement has asked for, and those for all writes since `start`. What the
     /// transaction has itself created needs none.
     pub async fn take_wanted_locks(&mut self, start: &Savepoint) -> WantedLocks {
-        let mut wanted = std::mem::take(&mut self.wanted_locks);
+        let NotedLocks { waiting: noted, nowait, vacancies, unordered } =
+            std::mem::take(&mut self.noted_locks);
         let Scope { catalog, overlay, shared, .. } = &self.scope;
-        for (at, (id, _)) in self.undo[start.writes..].iter().enumerate() {
+        let mut written = Vec::from_iter(self.undo[start.writes..].iter().map(|(id, _)| id));
+        for run in unordered.into_iter().filter(|run| run.start >= start.writes) {
+            // Those of a statement that has failed are gone.
+            let run = written.get_mut(run.start - start.writes..run.end - start.writes);
+            run.unwrap_or_default().sort_unstable();
+        }
+        let (mut noted, mut waiting) = (noted.into_iter().peekable(), Vec::new());
+        for (at, id) in (start.writes..).zip(written) {
+            while let Some((_, lock)) = noted.next_if(|(writes, _)| *writes <= at) {
+                waiting.push(lock);
+            }
             if let (Some(table), Some(version)) = (catalog.table(id.0), overlay.get(id)) {
-                let rows = (version.before.as_ref(), version.after.as_ref());
-                KeyLock::of_change((table, catalog), rows, &mut wanted.waiting);
+                let (before, after) = (version.before.as_ref(), version.after.as_ref());
+                if version.has_lost_key && after.is_some() {
+                    KeyLock::of_change((table, catalog), (before, None), &mut waiting);
+                }
+                KeyLock::of_change((table, catalog), (before, after), &mut waiting);
             }
             pace(at).await;
         }
-        for locks in [&mut wanted.waiting, &mut wanted.nowait] {
+        waiting.extend(noted.map(|(_, lock)| lock));
+        // Foreign keys are checked when the statement ends.
+        waiting.sort_by_key(KeyLock::is_on_referent);
+        let mut wanted = WantedLocks { waiting, nowait, vacancies };
+        for locks in [&mut wanted.waiting, &mut wanted.nowait, &mut wanted.vacancies] {
             locks.retain(|lock| shared.stored.index(lock.index.id).is_some());
         }
         wanted
@@ -114,15 +143,19 @@ impl Transaction {
             true => self.first_rows(&self.source(), locking, end, context).await?,
             false => self.pick(locking, &skipping, end, context).await?,
         };
-        for target in targets {
-            for (at, row) in rows.iter().enumerate() {
+        let mut in_order = Vec::from_iter(&rows);
+        if query.order.is_empty() {
+            in_order.sort_by_cached_key(|row| row.key(&targets[0].key));
+        }
+        for (at, row) in in_order.into_iter().enumerate() {
+            for target in targets {
                 self.want(self.lock_of(target, row)?, target.wait)?;
-                pace(at).await;
             }
-            if target.strength == LockStrength::Update {
-                let keys = Vec::from_iter(rows.iter().map(|row| row.key(&target.key)));
-                self.lock_referred_keys(target, keys, context).await?;
-            }
+            pace(at).await;
+        }
+        for target in targets.iter().filter(|target| target.strength == LockStrength::Update) {
+            let keys = Vec::from_iter(rows.iter().map(|row| row.key(&target.key)));
+            self.lock_referred_keys(target, keys, context).await?;
         }
         let rows =
             Vec::from_iter(rows.iter().skip(offset).map(|row| row[..query.columns.len()].into()));
@@ -131,32 +164,53 @@ impl Transaction {
 
     /// Notes a lock that the running statement needs.
     pub(crate) fn want(&mut self, lock: KeyLock, wait: WaitPolicy) -> Result<()> {
-        self.lease.grow(size_of::<KeyLock>() + size_of::<Read>() + lock.key.heap_size())?;
+        self.lease.grow(bytes_of(&lock))?;
         match wait {
-            WaitPolicy::NoWait => self.wanted_locks.nowait.push(lock),
-            WaitPolicy::Wait | WaitPolicy::Skip => self.wanted_locks.waiting.push(lock),
+            WaitPolicy::NoWait => self.noted_locks.nowait.push(lock),
+            WaitPolicy::Wait | WaitPolicy::Skip => {
+                self.noted_locks.waiting.push((self.undo.len(), lock));
+            }
         }
         Ok(())
     }
 
-    /// The locks that its statements need, but have not taken, on rows that they have left as they were. The leader
-    /// works out all the others from the changes.
-    pub fn locks_without_changes(&self) -> Vec<(IndexId, Key, LockStrength)> {
-        let Scope { overlay, shared, .. } = &self.scope;
-        let wanted = self.wanted_locks.waiting.iter().filter(|lock| lock.is_on_row);
-        let wanted = wanted.map(|lock| (lock.index.id, lock.key.clone(), lock.strength));
-        let rewritten = overlay.unchanged().filter_map(|(table, key)| {
-            Some((shared.stored.table(*table)?.primary, key.clone(), LockStrength::NoKeyUpdate))
-        });
-        wanted.chain(rewritten).take(MAX_LOCKS_WITHOUT_CHANGES).collect()
+    /// Notes that the running statement has found `key` taken. Another transaction may be about to give it up.
+    pub(crate) fn note_taken(&mut self, index: &Arc<Index>, key: Key) -> Result<()> {
+        let lock = KeyLock::on_vacancy(index, key, LockStrength::KeyShare);
+        self.lease.grow(bytes_of(&lock))?;
+        self.noted_locks.vacancies.push(lock);
+        Ok(())
     }
 
-    fn lock_of(&self, target: &LockTarget, row: &Row) -> Result<KeyLock> {
+    /// Notes that SQL gives no order to the writes after the first `start`.
+    pub(crate) fn note_unordered(&mut self, start: usize) {
+        let run = start..self.undo.len();
+        self.noted_locks.unordered.extend((run.len() > 1).then_some(run));
+    }
+
+    /// The locks that its statements need, and that its net changes do not show. The leader works out all the others.
+    pub fn locks_without_changes(&self) -> Vec<(IndexId, Key, LockStrength)> {
+        let (Scope { overlay, shared, .. }, noted) = (&self.scope, &self.noted_locks);
+        let on_rows = noted.waiting.iter().map(|it| &it.1).filter(|it| it.kind == KeyLockKind::Row);
+        let noted = on_rows.chain(&noted.vacancies);
+        let noted = noted.map(|lock| (lock.index.id, lock.key.clone(), lock.strength));
+        let rewritten = overlay.iter().filter_map(|((table, key), version)| {
+            let strength = match (&version.before, &version.after) {
+                (Some(_), Some(_)) if version.has_lost_key => LockStrength::Update,
+                (before, after) if before == after => LockStrength::NoKeyUpdate,
+                _ => return None,
+            };
+            Some((shared.stored.table(*table)?.primary, key.clone(), strength))
+        });
+        noted.chain(rewritten).collect()
+    }
+
+    pub(crate) fn lock_of(&self, target: &LockTarget, row: &Row) -> Result<KeyLock> {
         let primary = self.scope.catalog.primary_key(self.scope.table(target.table)?);
         Ok(KeyLock::on_row(primary, row.key(&target.key), target.strength))
     }
 
-    async fn first_rows(
+    pub(crate) async fn first_rows(
         &mut self,
         scope: &Scope,
         LockingQuery { query, .. }: &LockingQuery,
@@ -172,75 +226,8 @@ impl Transaction {
             scope.plan_cached(self.plans.as_deref(), (&plan, &query.order), context).await?;
         planned.evaluate().collect(&mut self.lease).await
     }
+}
 
-    /// The first `count` rows that are free in the `skipping` tables, which it locks there.
-    ///
-    /// Any of its rows would have done as well, so those that it passes over do not count as read. Otherwise the
-    /// workers of a queue would all conflict.
-    async fn pick(
-        &mut self,
-        locking: &LockingQuery,
-        skipping: &[&LockTarget],
-        count: Option<usize>,
-        context: &Context<'_>,
-    ) -> Result<Vec<Row>> {
-        let scope = Scope { records_reads: false, ..self.source() };
-        let calls = scope.lock_calls.as_ref().ok_or_else(needs_locks)?;
-        let (mut picked, mut offered) = (Vec::new(), weir_types::HashSet::default());
-        let mut window = count.map(|count| count.saturating_add(SPARE_CANDIDATES));
-        let count = count.unwrap_or(usize::MAX);
-        while picked.len() < count {
-            let mut rows = self.first_rows(&scope, locking, window, context).await?;
-            let is_last = window.is_none_or(|window| rows.len() < window);
-            // They are known by their keys, since `ORDER BY random()` gives each window another order.
-            let keys =
-                |row: &Row| Vec::from_iter(locking.targets.iter().map(|it| row.key(&it.key)));
-            rows.retain(|row| !offered.contains(&keys(row)));
-            for rows in rows.chunks(MAX_CANDIDATES) {
-                let locks =
-                    rows.iter().flat_map(|row| skipping.iter().map(|it| self.lock_of(it, row)));
-                let (locks, missing) = (locks.collect::<Result<Vec<_>>>()?, count - picked.len());
-                if missing > 0 {
-                    let taken = calls.locks.pick(&locks, skipping.len(), missing).await?;
-                    picked.extend(taken.into_iter().map(|at| rows[at].clone()));
-                }
-            }
-            if is_last || picked.len() == count {
-                break;
-            }
-            offered.extend(rows.iter().map(keys));
-            window = window.map(|window| window.saturating_mul(CANDIDATE_GROWTH));
-        }
-        if self.records_queries && !picked.is_empty() {
-            self.read_again(&locking.query.plan, skipping[0], &picked, context).await?;
-        }
-        Ok(picked)
-    }
-
-    /// Records what it takes for the `picked` rows of `target` to be among those of `plan`.
-    async fn read_again(
-        &mut self,
-        plan: &Plan,
-        target: &LockTarget,
-        picked: &[Row],
-        context: &Context<'_>,
-    ) -> Result<()> {
-        let is_relation = |it: &&Plan| matches!(it, Plan::Table { .. } | Plan::View { .. });
-        if plan.operators().filter(is_relation).count() == 1 {
-            for row in picked {
-                let KeyLock { index, key, .. } = self.lock_of(target, row)?;
-                self.scope.shared.reads.lock().key(&index, &key);
-            }
-            return Ok(());
-        }
-        let literals =
-            |row: &Row| target.key.iter().map(|&c| Expr::Literal(row[c].clone())).collect();
-        let keys =
-            Plan::Constant { rows: picked.iter().map(literals).collect(), width: target.key.len() };
-        let pair = |(right, &left)| JoinKey { left, right, null_safe: false };
-        let on = target.key.iter().enumerate().map(pair).collect();
-        let (scope, plan) = (self.source(), plan.clone().join(JoinKind::Semi, keys, on, None));
-        let mut lease = scope.shared.budget.lease();
-        scope.plan(&plan, &[], context).await?.evaluate().collect(&mut lease).await.map(drop)
-    }
+fn bytes_of(lock: &KeyLock) -> usize {
+    size_of::<(usize, KeyLock)>() + size_of::<Read>() + lock.key.heap_size()
 }

@@ -227,7 +227,7 @@ impl Snapshot for Uncommitted {
 }
 
 impl Scope {
-    fn records_any(&self) -> bool {
+    pub(crate) fn records_any(&self) -> bool {
         self.records_reads && self.shared.records_reads
     }
 
@@ -237,18 +237,7 @@ impl Scope {
         if !is_private || !step.reads_materialization() {
             return self.clone();
         }
-        let (snapshot, ours) = (Arc::new(Uncommitted(self.clone())), &*self.shared);
-        let shared = Shared {
-            snapshot,
-            stored: ours.stored.clone(),
-            budget: ours.budget.clone(),
-            records_reads: ours.records_reads,
-            reads: ours.reads.clone(),
-            stock: ours.stock.clone(),
-            has_taken: ours.has_taken.clone(),
-            fuel_since_yield: 0.into(),
-        };
-        Scope { shared: Arc::new(shared), ..self.clone() }
+        self.reading(Arc::new(Uncommitted(self.clone())), self.shared.reads.clone())
     }
 
     /// A plan for the rows of `compiled` that cannot prove unfit once some of them have been given. They are computed

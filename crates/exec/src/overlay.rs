@@ -18,6 +18,8 @@ pub(crate) struct Version {
     pub after: Option<Row>,
     /// How many writes of rows came before the one that made it.
     pub nth: usize,
+    /// Whether a write has deleted the row or changed one of its keys, whatever later ones have put in its place.
+    pub has_lost_key: bool,
 }
 
 impl Version {
@@ -124,9 +126,8 @@ impl Overlay {
         }
     }
 
-    /// The rows that have been written, and are as they were.
-    pub fn unchanged(&self) -> impl Iterator<Item = &RowId> {
-        self.versions.iter().filter(|(_, it)| it.before == it.after).map(|(id, _)| id)
+    pub fn iter(&self) -> impl Iterator<Item = (&RowId, &Version)> {
+        self.versions.iter()
     }
 
     /// The net change to each row of the tables that still exist.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::channel::mpsc;
 use futures::{FutureExt, SinkExt, StreamExt, stream};
@@ -373,7 +373,7 @@ impl Hasher for Fingerprinter {
 
 /// A query with its parameters and its snapshot. Every run sees its transaction as it was at first.
 pub struct Planned {
-    compiled: Arc<Compiled>,
+    pub(crate) compiled: Arc<Compiled>,
     params: Row,
     now: i64,
     /// The memory of the constants among its parameters, and of those that were written into its plan.
@@ -381,7 +381,9 @@ pub struct Planned {
     _folded: Option<Lease>,
     /// That of the rows which were computed for it beforehand.
     _shared: Option<Lease>,
-    scope: Scope,
+    pub(crate) scope: Scope,
+    /// Whether a run has computed its last row.
+    pub(crate) has_ended: AtomicBool,
     /// How many of its columns are visible.
     width: usize,
 }
@@ -502,6 +504,7 @@ impl Scope {
             _folded: None,
             _shared: None,
             scope,
+            has_ended: AtomicBool::new(false),
             width,
         })
     }
@@ -531,6 +534,7 @@ impl Planned {
                 move |row: Row| if row.len() == width { row } else { row[..width].into() };
             while let Some(batch) = evaluation.next_batch().await.transpose() {
                 let failed = batch.is_err();
+                self.has_ended.store(!failed && evaluation.has_ended(), Relaxed);
                 let batch = batch.map(|rows| rows.into_iter().map(visible).collect());
                 if sender.send(batch).await.is_err() || failed {
                     break;

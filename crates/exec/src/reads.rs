@@ -127,6 +127,13 @@ impl Reads {
         let _ = self.lease.grow(bytes);
     }
 
+    /// Adds `others`, which were counted apart from these.
+    pub fn add_all(&mut self, mut others: Reads) {
+        others.query_keys += self.query_keys;
+        others.revision_count += self.revision_count;
+        self.absorb(others);
+    }
+
     /// Forgets the reads of some tables.
     pub fn forget(&mut self, tables: &BTreeSet<TableId>, catalog: &Catalog) {
         self.reads.retain(|read, _| !is_of(read, tables, catalog));

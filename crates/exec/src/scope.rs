@@ -116,6 +116,22 @@ impl Scope {
         }
     }
 
+    /// The same, but it reads `snapshot`, and records that in `reads`.
+    pub fn reading(&self, snapshot: Arc<dyn Snapshot>, reads: Arc<Mutex<Reads>>) -> Scope {
+        let ours = &*self.shared;
+        let shared = Shared {
+            snapshot,
+            stored: ours.stored.clone(),
+            budget: ours.budget.clone(),
+            records_reads: ours.records_reads,
+            reads,
+            stock: ours.stock.clone(),
+            has_taken: ours.has_taken.clone(),
+            fuel_since_yield: 0.into(),
+        };
+        Scope { shared: Arc::new(shared), ..self.clone() }
+    }
+
     /// Takes note that `key` is about to be read, and says whether the snapshot has its table at all.
     pub fn record_read(&self, access: &Access, key: &Key) -> bool {
         if !self.shared.records_reads {

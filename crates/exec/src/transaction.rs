@@ -72,7 +72,8 @@ pub struct Transaction {
     /// See [`record_queries`](Self::record_queries).
     pub(crate) records_queries: bool,
     /// What the running statement must lock, besides the rows that it writes.
-    pub(crate) wanted_locks: crate::WantedLocks,
+    pub(crate) noted_locks: crate::locking::NotedLocks,
+    pub(crate) open_queries: crate::open_queries::OpenQueries,
     /// Those of the running write.
     pub(crate) plans: Option<Arc<PlanCache>>,
 }
@@ -93,7 +94,8 @@ impl Transaction {
             duplicates: Default::default(),
             lease,
             records_queries: true,
-            wanted_locks: Default::default(),
+            noted_locks: Default::default(),
+            open_queries: Default::default(),
             plans: None,
         }
     }
@@ -230,11 +232,6 @@ impl Transaction {
         &self.scope.catalog
     }
 
-    /// Whether a query of it may go on reading its snapshot.
-    pub fn has_open_query(&self) -> bool {
-        Arc::strong_count(&self.scope.shared) > 1
-    }
-
     /// Takes back its reads of `tables`, on which nothing that it has done or shown may depend.
     pub fn forget_reads(&self, tables: &BTreeSet<TableId>) {
         self.scope.shared.reads.lock().forget(tables, &self.scope.shared.stored);
@@ -369,25 +366,29 @@ impl Transaction {
 
     /// What must be unchanged since the snapshot, and the net change to each row.
     pub fn finish(&self) -> (Vec<Read>, Vec<Change>) {
-        (self.reads(), self.scope.overlay.changes(&self.scope.catalog))
+        (self.reads_to_validate(), self.scope.overlay.changes(&self.scope.catalog))
     }
 
-    /// Makes `after` the row with this primary key, which is now `current`.
+    /// Makes `after` the row with this primary key, which is now `current`. The write `loses_key` if it is a
+    /// delete, or changes a key that could be referred to.
     pub(crate) fn put(
         &mut self,
         id: RowId,
         current: Option<&Row>,
         after: Option<Row>,
+        loses_key: bool,
     ) -> Result<()> {
         let Scope { catalog, overlay, .. } = &mut self.scope;
         let entries = catalog.indexes_of(id.0).len() + 2;
         let rows = current.into_iter().chain(&after).map(Row::heap_size).sum::<usize>();
         self.lease.grow(entries * (size_of::<(RowId, Version)>() + id.1.heap_size()) + rows)?;
-        let before = overlay.get(&id).map_or(current, |version| version.before.as_ref()).cloned();
+        let earlier = overlay.get(&id);
+        let before = earlier.map_or(current, |version| version.before.as_ref()).cloned();
+        let has_lost_key = loses_key || earlier.is_some_and(|version| version.has_lost_key);
         let replaced = Arc::make_mut(overlay).set(
             catalog,
             id.clone(),
-            Some(Version { before, after, nth: self.undo.len() }),
+            Some(Version { before, after, nth: self.undo.len(), has_lost_key }),
         );
         self.undo.push((id, replaced));
         Ok(())

@@ -77,7 +77,7 @@ pub use route::{
     Way,
 };
 pub use routine::{Inlined, Parameter, ParameterMode, Returns, Routine, RoutineBody};
-pub use row_lock::{KeyLock, LockStrength, LockTarget, LockingQuery, WaitPolicy};
+pub use row_lock::{KeyLock, KeyLockKind, LockStrength, LockTarget, LockingQuery, WaitPolicy};
 pub use sequence::{Restart, Sequence, SequenceState};
 pub use shared_map::SharedMap;
 pub use table_function::{TableFunction, TableFunctionKind};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
-use weir_types::{Key, Row, TableId, fuel};
+use weir_types::{Key, Row, TableId, Value, fuel};
 
 use crate::{Catalog, Index, Query, Read, Table};
 
@@ -51,6 +51,16 @@ impl LockStrength {
         }
     }
 
+    /// That of the lock on a row of `table` which is changed so.
+    pub fn of_change(
+        table: (&Table, &Catalog),
+        (before, after): (Option<&Row>, Option<&Row>),
+    ) -> LockStrength {
+        before.zip(after).map_or(LockStrength::Update, |(old, new)| {
+            LockStrength::of_update(table, |c| old[c].sql_cmp(&new[c]).is_ne())
+        })
+    }
+
     /// The clause that asks for it.
     pub fn clause(self) -> &'static str {
         ["FOR KEY SHARE", "FOR SHARE", "FOR NO KEY UPDATE", "FOR UPDATE"][self as usize]
@@ -77,31 +87,56 @@ pub struct KeyLock {
     pub key: Key,
     /// How much it excludes.
     pub strength: LockStrength,
-    /// Whether it is for a row that is changed or selected, and not for a constraint.
-    pub is_on_row: bool,
+    /// What it stands for.
+    pub kind: KeyLockKind,
+}
+
+/// What a [`KeyLock`] stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyLockKind {
+    /// A row that is changed or selected.
+    Row,
+    /// A key that a constraint has looked up.
+    Constraint,
+    /// That a row is giving the key up. A write that finds the key taken waits for this, and so, as in PostgreSQL, not
+    /// for a transaction that has only locked the row.
+    Vacancy,
 }
 
 impl KeyLock {
     /// A constraint's lock on `key` of `index`.
     pub fn new(index: &Arc<Index>, key: Key, strength: LockStrength) -> KeyLock {
-        KeyLock { index: index.clone(), key, strength, is_on_row: false }
+        KeyLock { index: index.clone(), key, strength, kind: KeyLockKind::Constraint }
     }
 
     /// A lock on the row with this `key` of its `primary` index.
     pub fn on_row(primary: &Arc<Index>, key: Key, strength: LockStrength) -> KeyLock {
-        KeyLock { is_on_row: true, ..KeyLock::new(primary, key, strength) }
+        KeyLock { kind: KeyLockKind::Row, ..KeyLock::new(primary, key, strength) }
+    }
+
+    /// A lock on the [vacancy](KeyLockKind::Vacancy) of `key`.
+    pub fn on_vacancy(index: &Arc<Index>, mut key: Key, strength: LockStrength) -> KeyLock {
+        // With a column too many, it is no row's key.
+        key.extend(&Key::of([Value::Null]));
+        KeyLock { kind: KeyLockKind::Vacancy, ..KeyLock::new(index, key, strength) }
+    }
+
+    /// Whether it only keeps the parent of a foreign key from going.
+    pub fn is_on_referent(&self) -> bool {
+        (self.kind, self.strength) == (KeyLockKind::Constraint, LockStrength::KeyShare)
     }
 
     /// The read that stays true for as long as the lock is held.
-    pub fn read(&self) -> Read {
-        match self.strength {
+    pub fn read(&self) -> Option<Read> {
+        (self.kind != KeyLockKind::Vacancy).then(|| match self.strength {
             LockStrength::KeyShare => Read::Presence(self.index.id, self.key.clone()),
             _ => Read::Key(self.index.id, self.key.clone()),
-        }
+        })
     }
 
     /// Adds to `locks` those that it takes to change a row of `table`: on the row, on each unique key that it
-    /// loses or gains, and on each row that it comes to refer to.
+    /// loses or gains, and on each row that it comes to refer to. The row comes first, or a transaction that waits for
+    /// it would hold a key which its holder may yet need.
     ///
     /// Transactions take these, and the leader holds back a commit that needs one which another has. Both must
     /// use this function, or a lock would not protect its row.
@@ -111,27 +146,28 @@ impl KeyLock {
         locks: &mut Vec<KeyLock>,
     ) {
         let key = |row: &Row, columns| Some(row.key(columns)).filter(|key| !key.has_null());
-        let strength = match before.zip(after) {
-            Some((old, new)) => {
-                LockStrength::of_update((table, catalog), |c| old[c].sql_cmp(&new[c]).is_ne())
-            }
-            None => LockStrength::Update,
-        };
+        let strength = LockStrength::of_change((table, catalog), (before, after));
+        if let Some(before) = before {
+            let primary = catalog.primary_key(table);
+            locks.push(KeyLock::on_row(primary, before.key(&primary.columns), strength));
+        }
         for index in catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive()) {
             let [old, new] = [before, after].map(|row| {
                 Some(row.filter(|row| may_cover(index, row))?.key(&index.columns))
                     .filter(|key| index.constrains(key))
             });
             let is_kept = old == new;
-            if index.id != table.primary && (!is_kept || strength == LockStrength::Update) {
-                locks.extend(old.map(|key| KeyLock::new(index, key, LockStrength::Update)));
+            // Nothing refers to a deferrable key, and a transaction that has repeated it may be counting on this change.
+            if index.id != table.primary
+                && !index.is_deferrable()
+                && (!is_kept || strength == LockStrength::Update)
+            {
+                locks.extend(old.clone().map(|key| KeyLock::new(index, key, LockStrength::Update)));
             }
+            let lost = old.filter(|_| !is_kept);
+            locks.extend(lost.map(|key| KeyLock::on_vacancy(index, key, LockStrength::Update)));
             let gained = new.filter(|_| !is_kept);
             locks.extend(gained.map(|key| KeyLock::new(index, key, LockStrength::NoKeyUpdate)));
-        }
-        if let Some(before) = before {
-            let primary = catalog.primary_key(table);
-            locks.push(KeyLock::on_row(primary, before.key(&primary.columns), strength));
         }
         for foreign in &table.foreign_keys {
             let [old, new] = [before, after].map(|row| key(row?, &foreign.columns));

@@ -333,7 +333,7 @@ impl Connection {
     pub(crate) fn can_repeat(&self, has_ended: bool) -> bool {
         !self.session.in_block()
             && !self.transcript.incomplete
-            && self.session.has_run_in_order()
+            && self.session.can_run_again()
             && (has_ended || !self.transcript.has_suspended)
     }
 

@@ -106,6 +106,12 @@ impl Connection {
             if implicit {
                 self.transcript.begin(&mut self.session);
             }
+            if self.session.must_lock_batch(statement)
+                && let Err(error) = Box::pin(self.wire.meanwhile(self.session.lock_batch())).await
+            {
+                Box::pin(self.start_over(error, false)).await?;
+                continue;
+            }
             let interrupt = statement.is_abandonable().then(|| self.session.interrupt().clone());
             let watched = {
                 // Whoever takes a future by value makes room for it twice.

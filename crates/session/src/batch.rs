@@ -206,11 +206,13 @@ impl Session {
     /// Where the open batch computes a read from the tables, and at what time.
     pub(super) fn batch_workspace(&mut self) -> (&Workspace, i64) {
         self.fix_batch_snapshot();
-        let locks = self.statement_locks(self.ceiling());
+        let (locks, records_queries) =
+            (self.statement_locks(self.ceiling()), !self.is_read_committed());
         let batch = self.batch.as_mut().expect("a batch is open");
         let now = batch.now();
         let workspace = batch.workspace.as_mut().expect("it has a snapshot");
         workspace.transaction.lock_by(locks);
+        workspace.transaction.record_queries(records_queries);
         (workspace, now)
     }
 

@@ -129,7 +129,6 @@ impl Portals {
     }
 
     pub(super) fn end_transaction(&mut self) {
-        self.close("");
         self.keep_only_held();
         (self.epoch, self.is_interleaved) = (self.epoch + 1, false);
     }
@@ -286,12 +285,15 @@ impl Session {
     }
 
     /// Whether each reply of the batch came from one run of one statement, so that they can be made again.
-    pub fn has_run_in_order(&self) -> bool {
+    pub(crate) fn has_run_in_order(&self) -> bool {
         !self.portals.is_interleaved
     }
 
     /// Runs an earlier statement of the batch again. The portals that are open were bound after it.
     pub async fn repeat(&mut self, statement: &Arc<Prepared>, input: &Input) -> Result<Outcome> {
+        if self.must_lock_batch(statement) {
+            Box::pin(self.lock_batch()).await?;
+        }
         let later = std::mem::take(&mut self.portals);
         let result = self.execute(statement, input, Company::Batch).await;
         self.portals = later;

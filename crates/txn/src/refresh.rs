@@ -42,7 +42,11 @@ impl Workspace {
         // Its rows are locked, so its updates need not be kept fit for being redone.
         if also.tables.is_empty()
             && self.locker.as_ref().is_some_and(Locker::is_in_transaction)
-            && is_unchanged(&self.transaction.reads(), (self.step(), step), self.worker().stream())
+            && is_unchanged(
+                &self.transaction.reads_to_validate(),
+                (self.step(), step),
+                self.worker().stream(),
+            )
         {
             return Ok(Vec::new());
         }

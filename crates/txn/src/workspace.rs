@@ -205,6 +205,7 @@ impl Workspace {
             true => self.transaction.plan_cached(query, binding.plans.as_deref(), context).await?,
             false => Box::pin(self.transaction.plan_after(shared, query, context)).await?,
         };
+        self.transaction.note_open(&planned);
         let rows = self.snapshot.grant.stream(move || planned.clone().run());
         Ok(match &binding.view_read {
             Some(read) => read.observe(context.params, rows),
@@ -271,7 +272,7 @@ impl Workspace {
 
     /// What has been read so far, and at which position.
     pub fn observed(&self) -> Observed {
-        let (reads, step) = (self.transaction.reads(), self.step());
+        let (reads, step) = (self.transaction.reads_to_validate(), self.step());
         Observed {
             notifications: Vec::new(),
             locker: self.locker.clone(),
@@ -284,7 +285,7 @@ impl Workspace {
 
     /// Asks the log only whether the rows that have been read so far are still current.
     pub fn validation(&self) -> CommitRequest {
-        let reads = self.transaction.reads();
+        let reads = self.transaction.reads_to_validate();
         let holder = self.locker.as_ref().and_then(|locker| locker.ticket(false).holder);
         CommitRequest { reads, reads_any_schema: true, holder, ..self.snapshot.commit_request() }
     }

@@ -26,6 +26,7 @@ const LEASE_MICROS: i64 = 10_000_000;
 const GRACE_MICROS: i64 = 1_000_000;
 /// A pause of the leader, or a jump of the clock, ages nothing by more than this.
 const MAX_STEP_MICROS: i64 = 200_000;
+const DEADLOCK_SEARCH_MICROS: i64 = 1_000_000;
 /// A request for so few locks may fill the table to twice its capacity, so large transactions cannot fail small ones.
 const FEW_LOCKS: usize = 64;
 /// Commits that released locks are remembered in so many slots. Locks that share one only wait a little longer.
@@ -116,6 +117,9 @@ impl LockService {
                 self.end_lease(&worker);
             }
             self.table.expire();
+        }
+        if now / DEADLOCK_SEARCH_MICROS != earlier / DEADLOCK_SEARCH_MICROS {
+            self.table.break_all_deadlocks();
         }
         let has_all = |grace: &Grace| grace.awaited.iter().all(|it| self.leases.contains_key(it));
         if let Some(grace) = self.grace.take_if(|grace| now >= GRACE_MICROS || has_all(grace)) {

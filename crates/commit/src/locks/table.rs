@@ -49,7 +49,7 @@ pub(super) struct Waiting {
     /// How many of its locks it has.
     next: usize,
     /// Its place in the queue for the next.
-    ticket: Option<u64>,
+    pub ticket: Option<u64>,
     /// Whether it passes the queues, and holders of write locks, because they would be its deadlock.
     pub overtakes: bool,
 }
@@ -182,18 +182,25 @@ impl LockTable {
         let ahead = wanted.resource.overlapping().flat_map(move |range| {
             let is_one_queue = range.start() == range.end();
             let queue = self.queues.range((*range.start(), 0)..(*range.end(), ticket)).rev();
-            // One that wants the same lock waits for all those before it, so they need no edges of their own.
+            // One that wants the same lock, and keeps its turn, waits for all those before it. They need no edges of their own.
             let mut is_covered = false;
             queue
                 .filter(move |((_, at), (lock, _))| *at < ticket && wanted.excludes(lock))
-                .take_while(move |(_, (lock, _))| {
-                    !std::mem::replace(&mut is_covered, is_one_queue && *lock == wanted)
+                .take_while(move |(_, (lock, other))| {
+                    let covers = is_one_queue && *lock == wanted && self.keeps_turn(*other, wanted);
+                    !std::mem::replace(&mut is_covered, covers)
                 })
                 .map(|(_, &(_, owner))| Blocker { owner, is_soft: true })
         });
-        // Those in the queue may be waiting for it already, if it only wants a stronger lock than it has.
-        let ahead = ahead.take_while(move |_| !self.has_some_lock(owner, wanted.resource));
+        let ahead = ahead.take_while(move |_| self.keeps_turn(owner, wanted));
         holders.chain(ahead).filter(move |blocker| !(overtakes && blocker.is_soft))
+    }
+
+    /// Whether `owner` waits for those ahead of it in the queue for `wanted`. They may be waiting for it already, if it
+    /// only wants a stronger lock than it has.
+    fn keeps_turn(&self, owner: LockOwner, wanted: Lock) -> bool {
+        !self.owners[&owner].waiting.as_ref().is_some_and(|it| it.overtakes)
+            && !self.has_some_lock(owner, wanted.resource)
     }
 
     fn has_some_lock(&self, owner: LockOwner, resource: Resource) -> bool {
@@ -300,7 +307,7 @@ impl LockTable {
         }
     }
 
-    /// Notes that the `checked` keys which `owner` has locked by request `serial` have not changed after `position`.
+    /// Notes that the `checked` keys and tables which `owner` has locked by request `serial` have not changed after `position`.
     pub(super) fn vouch(
         &mut self,
         (owner, serial): (LockOwner, u64),
@@ -309,10 +316,8 @@ impl LockTable {
     ) {
         let held = self.owners.get(&owner).into_iter().flat_map(|it| it.held.iter().rev());
         for Held { lock, .. } in held.take_while(|held| held.serial == serial) {
-            let is_checked = |table| checked.contains(&lock.resource) || checked.contains(&table);
-            if lock.purpose == Purpose::Transaction
-                && lock.resource.parent().is_some_and(is_checked)
-            {
+            let mut covering = [lock.resource].into_iter().chain(lock.resource.parent());
+            if lock.purpose == Purpose::Transaction && covering.any(|it| checked.contains(&it)) {
                 self.holders.insert((*lock, owner), position);
             }
         }

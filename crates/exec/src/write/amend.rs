@@ -132,19 +132,13 @@ fn assigned(redo: &Redo) -> impl Iterator<Item = &(usize, Expr)> {
 }
 
 impl Transaction {
-    /// Those of its [redos](Self::redos) whose expressions mean the same in the later `catalog`.
+    /// Those of its [redos](Self::redos) that can be redone on a later snapshot, which has `catalog`. Under any other
+    /// than their own, the statements might mean something else.
     pub fn redos_valid_in(&self, catalog: &Catalog) -> Vec<Redo> {
         let is_valid = |redo: &Redo| {
-            let tables = self.scope.catalog.table(redo.table).zip(catalog.table(redo.table));
-            let Some((old, new)) = tables else { return false };
-            let filters = redo.revisions.iter().map(|revision| &revision.filter);
-            let exprs = filters.chain(assigned(redo).map(|(_, expr)| expr));
-            let mut columns = exprs.flat_map(Expr::columns).chain(assigned(redo).map(|it| it.0));
             // Of one that matched nothing, it is not known whether it needs the row to be there.
             self.scope.overlay.get(&(redo.table, redo.key.clone())).is_some()
-                && old.primary == new.primary
-                && columns
-                    .all(|c| !new.columns[c].dropped && old.columns[c].ty == new.columns[c].ty)
+                && self.scope.catalog.version() == catalog.version()
         };
         self.redos().into_iter().filter(is_valid).collect()
     }

@@ -296,7 +296,9 @@ impl Writer<'_> {
 
     async fn apply(&mut self, table: &Arc<Table>, mut edits: Vec<Edit>) -> Result<()> {
         self.put_in_order(table, &mut edits);
+        let start = self.transaction.undo.len();
         let edits = self.store(table, edits).await?;
+        self.transaction.note_unordered(start);
         self.settle(table, &edits).await
     }
 
@@ -334,7 +336,7 @@ impl Writer<'_> {
                             message,
                         ));
                     } else if let Some(holder) = self.holder(index, &row.key(&index.columns)) {
-                        return Ok(Some(holder));
+                        return Ok(Some((index, holder)));
                     }
                 }
                 Ok(None)
@@ -342,15 +344,18 @@ impl Writer<'_> {
             let existing = shared.compute(find).await?.0;
             let edit = match (existing, &on_conflict.action) {
                 (None, _) => edit,
-                (Some(_), ConflictAction::Nothing) => continue,
-                (Some(old), _)
+                (Some((index, _)), ConflictAction::Nothing) => {
+                    self.transaction.note_taken(index, row.key(&index.columns))?;
+                    continue;
+                }
+                (Some((_, old)), _)
                     if let key = old.key(&primary.columns)
                         && (affected.contains(&key)
                             || self.transaction.is_spent(&(table.id, key))) =>
                 {
                     return Err(violation::affected_twice());
                 }
-                (Some(old), ConflictAction::Update { row: exprs, filter }) => {
+                (Some((_, old)), ConflictAction::Update { row: exprs, filter }) => {
                     self.lock_conflicting(table, &old, exprs)?;
                     let scope = &self.transaction.scope;
                     let context = Context { effects: Some(scope), ..*self.context };

@@ -165,6 +165,11 @@ impl<'a> Writer<'a> {
                 |left, index| if left { Ok(true) } else { edit.leaves(index) },
             )
         };
+        let loses_key = |edit: &Edit| {
+            let rows = (edit.old.as_ref(), edit.new.as_ref());
+            edit.old.is_some()
+                && LockStrength::of_change((table, &catalog), rows) == LockStrength::Update
+        };
         let overlay = &self.transaction.scope.overlay;
         if overlay.touches(table.id) {
             for (at, edit) in edits.iter_mut().enumerate() {
@@ -179,7 +184,7 @@ impl<'a> Writer<'a> {
             let vacate = |at: usize| {
                 let Some(old) = &edits[at].old else { return Ok(()) };
                 match leaves(&edits[at])? {
-                    true => self.transaction.put(id(old), Some(old), None),
+                    true => self.transaction.put(id(old), Some(old), None, loses_key(&edits[at])),
                     false => Ok(()),
                 }
             };
@@ -200,9 +205,7 @@ impl<'a> Writer<'a> {
                     None => false,
                 };
                 if is_taken {
-                    // Another transaction may be about to give the key up.
-                    let lock = KeyLock::new(index, new.key(&index.columns), LockStrength::KeyShare);
-                    self.transaction.wanted_locks.waiting.push(lock);
+                    self.transaction.note_taken(index, new.key(&index.columns))?;
                     if !index.is_deferrable() || self.defers_nothing {
                         return Err(violation::duplicate(table, index, new));
                     }
@@ -212,7 +215,7 @@ impl<'a> Writer<'a> {
             let current = if is_vacated { None } else { edit.old.as_ref() };
             // The search for a holder may have been cut short.
             fuel::spend(0)?;
-            self.transaction.put(id(new), current, Some(new.clone()))
+            self.transaction.put(id(new), current, Some(new.clone()), loses_key(edit))
         };
         shared.for_each(0..edits.len(), occupy).await?;
         Ok(edits)

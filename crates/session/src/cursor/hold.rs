@@ -34,8 +34,14 @@ impl Portals {
         self.named.retain(|_, portal| portal.hold != Hold::Asked);
     }
 
-    pub(super) fn keep_only_held(&mut self) {
+    /// Closes those that end with their transaction.
+    pub(crate) fn close_unheld(&mut self) {
+        self.close("");
         self.named.retain(|_, portal| portal.hold != Hold::No);
+    }
+
+    pub(super) fn keep_only_held(&mut self) {
+        self.close_unheld();
         self.named.values_mut().for_each(|portal| portal.hold = Hold::Held);
     }
 

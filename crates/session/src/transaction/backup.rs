@@ -75,6 +75,6 @@ impl Session {
         }
         self.check_only_reads(&binding)?;
         let context = Context::new(params, self.now());
-        self.begin_statement().query(binding.form(false), &context).await.map(Rows::streamed)
+        self.begin_statement(false).query(binding.form(false), &context).await.map(Rows::streamed)
     }
 }

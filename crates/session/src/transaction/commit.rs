@@ -24,6 +24,7 @@ impl Session {
         }
         // The client may have taken its time since the last statement.
         self.start_clock();
+        self.portals.close_unheld();
         self.commit().await
     }
 
@@ -79,7 +80,8 @@ impl Session {
         let actions = self.transaction.take().map(|open| open.actions);
         self.floor = self.floor.max(self.locks.locker.floor());
         self.locks.locker.end_transaction();
-        self.locks.is_batch_locking = false;
+        self.release_unlocked().await;
+        (self.locks.is_batch_locking, self.locks.is_batch_final) = (false, false);
         self.relation_locks.release();
         self.lost_locks = Default::default();
         self.note_present();

@@ -38,10 +38,12 @@ impl Session {
         self.isolation() == Isolation::ReadCommitted
     }
 
-    /// The workspace, ready for a statement to be run on it.
-    pub(super) fn begin_statement(&mut self) -> &mut Workspace {
+    /// The workspace, ready for a statement to be run on it. One that `is_write` may be run again.
+    pub(super) fn begin_statement(&mut self, is_write: bool) -> &mut Workspace {
         let snapshot = self.data().workspace.step().position;
-        let (locks, records_queries) = (self.statement_locks(snapshot), !self.is_read_committed());
+        let (mut locks, records_queries) =
+            (self.statement_locks(snapshot), !self.is_read_committed());
+        locks.defers_unlocks |= is_write;
         let workspace = &mut self.data().workspace;
         workspace.transaction.lock_by(locks);
         workspace.transaction.record_queries(records_queries);

@@ -1,14 +1,13 @@
 //! The [read refresh](weir_txn::refresh) of an open transaction. Its savepoints, cursors, deferred checks and DDL come along.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_log::Step;
-use weir_plan::{Catalog, ObjectId, Redo};
+use weir_plan::{Catalog, Redo};
 use weir_txn::follow::concurrent_change;
 use weir_txn::refresh::Validation;
 use weir_txn::schema::draft::Draft;
-use weir_types::{Result, SqlState, TableId};
+use weir_types::{Result, SqlState};
 
 use super::{Transaction, expired};
 use crate::Session;
@@ -42,7 +41,6 @@ impl Session {
         }
         let now = self.now();
         self.data().account_for_view_reads(now).await?;
-        let mut whole = self.tables_of_cursors();
         let open = self.transaction.as_mut().expect("a transaction is open");
         let draft = open.data.as_ref().and_then(|data| data.draft.as_ref());
         let drafts = match draft.is_some_and(Draft::has_skipped) {
@@ -54,12 +52,12 @@ impl Session {
         // The early check of a constraint recorded no reads. It is repeated if it can be, and otherwise validated.
         let repeats_checks =
             data.draft.as_ref().is_some_and(|it| data.provisional.are_all_kept(it));
-        whole.extend(data.provisional.tables().filter(|_| !repeats_checks));
+        let mut whole = Vec::from_iter(data.provisional.tables().filter(|_| !repeats_checks));
         whole.retain(|&table| data.workspace.step().state.catalog.table(table).is_some());
         // A rollback could bring back a version of the row that was made from the older one.
         let (is_plain, has_savepoints) = (data.draft.is_none(), !open.savepoints.is_empty());
         let may_redo = |it: &Redo| is_plain && (!has_savepoints || it.revisions.len() == 1);
-        let validation = Validation { tables: &Vec::from_iter(whole), may_redo: &may_redo };
+        let validation = Validation { tables: &whole, may_redo: &may_redo };
         let redos = data.workspace.validate(&step, &validation).await?;
 
         self.floor = self.floor.max(step.position);
@@ -73,16 +71,6 @@ impl Session {
         data.is_torn = false;
         Ok(())
     }
-
-    /// The tables that its open cursors may yet read. Those stay at the old snapshot, so the two must not differ there.
-    fn tables_of_cursors(&mut self) -> BTreeSet<TableId> {
-        let is_open =
-            !self.is_read_committed() && self.data().workspace.transaction.has_open_query();
-        let relations =
-            self.portals.started().filter(|_| is_open).flat_map(|it| it.relations.ids());
-        let table = |id| if let ObjectId::Table(table) = id { Some(table) } else { None };
-        relations.filter_map(table).collect()
-    }
 }
 
 fn catalog_of(draft: &Option<Draft>, step: &Step) -> Arc<Catalog> {
@@ -95,7 +83,7 @@ impl Transaction {
         let data = self.data.as_ref().expect("it has a snapshot");
         let transaction = &data.workspace.transaction;
         // A cursor that stays behind would draw the same values from a sequence that only this transaction has.
-        let may_draw = transaction.has_open_query()
+        let may_draw = transaction.has_unfinished_query()
             && data.draft.as_ref().is_some_and(Draft::makes_a_sequence);
         if may_draw || data.is_torn || data.load.is_some() || !data.seen_later.is_empty() {
             return Err(concurrent_change());

@@ -7,12 +7,14 @@
 //! A batch whose client has seen nothing can be run again as a whole. So it takes no lock for its writes, until its
 //! client asks for their replies or it has lost.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use weir_exec::{SavedValues, Savepoint, WantedLocks};
-use weir_plan::{KeyLock, Read, WaitPolicy};
+use weir_log::locks::{Lock, Resource};
+use weir_plan::{KeyLock, KeyLockKind, Read, WaitPolicy};
 use weir_sql::Statement;
 use weir_txn::contention::{MAX_IDLE, are_wide};
 use weir_txn::locks::{RowRequest, RowsLocked, SessionLocks};
@@ -42,11 +44,19 @@ fn are_all_locked(
     wanted: &WantedLocks,
 ) -> bool {
     let is_insert = matches!(binding.statement, Statement::Insert(_));
-    let locked = HashSet::from_iter(wanted.waiting.iter().map(KeyLock::read));
+    let locked = HashSet::from_iter(wanted.waiting.iter().filter_map(KeyLock::read));
     result.is_ok()
         && is_by_key(&binding.statement, &binding.catalog)
-        && (is_insert || wanted.waiting.iter().any(|lock| lock.is_on_row))
+        && (is_insert || wanted.waiting.iter().any(|lock| lock.kind == KeyLockKind::Row))
         && reads.iter().all(|read| locked.contains(read))
+}
+
+/// Those of the `locks` of abandoned runs on whose rows the last run has not `wanted` any.
+fn unwanted(mut locks: BTreeSet<Lock>, wanted: &WantedLocks) -> BTreeSet<Lock> {
+    let wanted = wanted.waiting.iter().chain(&wanted.nowait);
+    let wanted = HashSet::from_iter(wanted.map(|lock| Resource::key(&lock.index, &lock.key)));
+    locks.retain(|lock| !wanted.contains(&lock.resource));
+    locks
 }
 
 impl Session {
@@ -87,7 +97,8 @@ impl Session {
         let (guard, now) = (self.guard.clone(), self.now());
         let (mut turn, began) = (self.grant.turn_to_write(), Instant::now());
         let (last_values, saved) = (self.last_values.clone(), self.last_values.save());
-        let workspace = self.begin_statement();
+        let (locker, advisory) = (self.locks.locker.clone(), self.locks.locker.session_locks());
+        let workspace = self.begin_statement(true);
         let write = async {
             loop {
                 last_values.restore(&saved);
@@ -95,6 +106,7 @@ impl Session {
                     Err(error) => Box::pin(turn.wait_after(error)).await?,
                     done => return done,
                 }
+                locker.rewind(&advisory);
             }
         };
         let result = guard.run(write).await;
@@ -111,13 +123,19 @@ impl Session {
         let before = (self.last_values.save(), self.locks.locker.session_locks());
         let is_serializable = !self.is_read_committed();
         // A batch is run again if its commit loses, but the client of any other transaction may not do that.
-        let most_checked =
-            if self.in_block() { RUNS_BEFORE_READ_LOCKS + RUNS_WITH_READ_LOCKS } else { 1 };
+        let most_checked = match self.in_block() || !self.can_run_again() {
+            true => RUNS_BEFORE_READ_LOCKS + RUNS_WITH_READ_LOCKS,
+            false => 1,
+        };
+        let (mark, mut of_all_runs) = (self.locks.locker.mark(), BTreeSet::<Lock>::new());
         for runs in 1.. {
             let transaction = &mut self.data().workspace.transaction;
             let (start, trial, began) =
                 (transaction.savepoint(), transaction.begin_trial(), Instant::now());
+            self.locks.locker.begin_run();
             let result = self.run_once(&binding, input).await;
+            let of_run = self.locks.locker.end_run();
+            of_all_runs.extend(&of_run);
             let (run, transaction) = (began.elapsed(), &mut self.data().workspace.transaction);
             if result.as_ref().is_err_and(|error| !depends_on_rows(error)) {
                 transaction.undo(trial);
@@ -146,14 +164,23 @@ impl Session {
                 continue;
             }
             let is_checked = !is_serializable || runs <= most_checked;
-            let insists = is_serializable
-                && match runs {
-                    1 => !is_fresh && wanted.waiting.is_empty(),
-                    _ => are_wide(&reads),
-                };
+            let insists = match runs {
+                // A lock keeps what it stands for only from its grant on.
+                _ if !is_serializable => {
+                    self.floor_of_locks() > self.data().workspace.step().position
+                }
+                1 => !is_fresh && wanted.waiting.is_empty() || !of_run.is_empty(),
+                _ => are_wide(&reads) || !of_run.is_empty(),
+            };
             let checked = if is_checked { &reads[..] } else { &[] };
             let changed = match self.lock_wanted(&wanted, checked, insists).await {
                 Ok(RowsLocked { changed: None, reads: of_locks }) => {
+                    if of_all_runs.len() > of_run.len() {
+                        self.locks
+                            .locker
+                            .give_back(unwanted(&of_all_runs - &of_run, &wanted), mark);
+                        self.locks.locker.flush().await;
+                    }
                     let workspace = &mut self.data().workspace;
                     workspace.transaction.keep(trial, is_serializable);
                     if is_serializable && is_fresh {
@@ -200,20 +227,18 @@ impl Session {
         let step = self.data().workspace.step().clone();
         let snapshot = (step.position, &*step.state.catalog);
         let lock = async {
-            let first = RowRequest {
-                wanted: &wanted.nowait,
-                nowait: true,
-                snapshot,
-                reads,
-                insists: false,
-            };
-            let first = locker.lock_rows(first, &guard).await?;
+            let request =
+                |wanted, nowait, insists| RowRequest { wanted, nowait, snapshot, reads, insists };
+            let mut first = locker.lock_rows(request(&wanted.nowait, true, false), &guard).await?;
+            if first.changed.is_none() {
+                first.changed =
+                    locker.outlast(request(&wanted.vacancies, false, false), &guard).await?;
+            }
             if first.changed.is_some() {
                 return Ok(first);
             }
-            let rest =
-                RowRequest { wanted: &wanted.waiting, nowait: false, snapshot, reads, insists };
-            let mut all = locker.lock_rows(rest, &guard).await?;
+            let mut all =
+                locker.lock_rows(request(&wanted.waiting, false, insists), &guard).await?;
             all.reads.extend(first.reads);
             Ok(all)
         };
@@ -231,7 +256,7 @@ impl Session {
     }
 
     /// Locks what a batch has written so far without locks. Fails with `40001` if it must be run again for that.
-    pub(super) async fn lock_earlier_writes(&mut self) -> Result<()> {
+    pub(crate) async fn lock_earlier_writes(&mut self) -> Result<()> {
         let data = self.data();
         if !data.has_unlocked_writes {
             return Ok(());
@@ -249,6 +274,14 @@ impl Session {
     /// batch locks what it has written, and for a moment the rows that it has looked up and may yet write. That
     /// moment lasts `until` a time that the first call sets. Fails, and stays open, if they have changed already.
     pub async fn lock_before_reply(&mut self, until: &mut Option<Instant>) -> Result<()> {
+        self.lock_for_moment(until).await?;
+        self.release_unlocked().await;
+        // Another run would let go of that, though its client has been told that it has it.
+        self.locks.is_batch_final |= self.locks.locker.has_more_than(&self.locks.before_batch);
+        Ok(())
+    }
+
+    async fn lock_for_moment(&mut self, until: &mut Option<Instant>) -> Result<()> {
         if self.is_read_committed() {
             self.promote_batch();
             return Ok(());

@@ -50,7 +50,7 @@ impl Session {
             return answer.rows.map(|rows| Rows::cached(rows, room));
         }
         self.worker.metrics().one_off_reads.inc();
-        self.begin_statement().query(&binding, &context).await.map(Rows::streamed)
+        self.begin_statement(false).query(&binding, &context).await.map(Rows::streamed)
     }
 
     pub(crate) async fn write_in_transaction(
@@ -108,7 +108,14 @@ impl Session {
             // A constraint may have been broken only by rows that are gone by now.
             Err(error) if depends_on_rows(&error) => {
                 let data = self.data();
-                let (validation, run) = (data.workspace.validation(), data.run());
+                // One that has only read takes its place in the order at its snapshot, where the error was true.
+                if !data.has_written() {
+                    return Err(error);
+                }
+                let (mut validation, run) = (data.workspace.validation(), data.run());
+                if data.has_unlocked_writes {
+                    validation.unchanged = data.workspace.transaction.locks_without_changes();
+                }
                 // A batch is run again until this holds, which on a busy table takes read locks.
                 let refusal = match self.in_block() {
                     true => self.worker.submit(validation).await,

@@ -2,6 +2,9 @@
 //!
 //! A session's locks are kept like a transaction's, and all its commits rely on them. If they are lost, the session
 //! is ended, since that is the only way in which an application expects to lose one.
+//!
+//! A release cannot be taken back. So while work that was done under a lock may yet be run again, an unlock only
+//! counts, and the session [releases](Locker::release_unlocked) the lock once that run is final.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,6 +27,13 @@ use crate::interrupt::Guard;
 #[derive(Clone, Default)]
 pub struct SessionLocks(HashMap<Lock, u64>);
 
+impl SessionLocks {
+    /// Whether `lock` is among them.
+    pub fn has(&self, lock: &Lock) -> bool {
+        self.0.contains_key(lock)
+    }
+}
+
 /// A [`Locker`], as one statement uses it.
 pub struct StatementLocks {
     /// Its session's.
@@ -36,6 +46,8 @@ pub struct StatementLocks {
     pub database: NamespaceId,
     /// Where it reads.
     pub snapshot: Position,
+    /// Whether what it unlocks must stay held for now.
+    pub defers_unlocks: bool,
 }
 
 fn advisory(
@@ -65,12 +77,12 @@ impl Locks for StatementLocks {
             }
             LockFunction::Unlock { is_shared } => {
                 let was_held = self.locker.unlock(advisory(key, is_shared, Purpose::Session));
-                self.locker.flush().await;
+                self.after_unlock().await;
                 was_held.into()
             }
             LockFunction::UnlockAll => {
-                self.locker.rewind(&SessionLocks::default());
-                self.locker.flush().await;
+                self.locker.unlock_all();
+                self.after_unlock().await;
                 void()
             }
             LockFunction::BlockingPids => {
@@ -89,6 +101,13 @@ impl Locks for StatementLocks {
 }
 
 impl StatementLocks {
+    async fn after_unlock(&self) {
+        if !self.defers_unlocks {
+            self.locker.release_unlocked();
+            self.locker.flush().await;
+        }
+    }
+
     /// Says whether it has got `lock`.
     async fn take(&self, lock: Lock, only_tries: bool) -> Result<bool> {
         let StatementLocks { locker, gateway, guard, .. } = self;
@@ -115,9 +134,11 @@ impl StatementLocks {
             std::mem::forget(withdrawal);
             locker.0.state.lock().floor = step.position;
         }
+        let state = &mut *locker.0.state.lock();
         if lock.purpose == Purpose::Session {
-            let state = &mut *locker.0.state.lock();
             locker.set_count(state, lock, state.of_session.get(&lock).map_or(1, |count| count + 1));
+        } else {
+            state.note_asked(lock);
         }
         Ok(true)
     }
@@ -137,8 +158,9 @@ impl Locker {
     /// Says whether the session had `lock`.
     fn unlock(&self, lock: Lock) -> bool {
         let state = &mut *self.0.state.lock();
-        if let Some(&count) = state.of_session.get(&lock) {
-            self.set_count(state, lock, count - 1);
+        if let Some(count @ 1..) = state.of_session.get_mut(&lock) {
+            *count -= 1;
+            state.unlocked.extend((*count == 0).then_some(lock));
         } else if let Some(count @ 1..) = state.unlocked_earlier.get_mut(&lock) {
             *count -= 1;
         } else {
@@ -153,19 +175,47 @@ impl Locker {
         true
     }
 
+    fn unlock_all(&self) {
+        let state = &mut *self.0.state.lock();
+        state.unlocked_earlier.clear();
+        state.of_session.values_mut().for_each(|count| *count = 0);
+        state.unlocked.extend(state.of_session.keys());
+    }
+
+    /// Whether it may still hold a lock that has been unlocked.
+    pub fn has_unlocked(&self) -> bool {
+        !self.0.state.lock().unlocked.is_empty()
+    }
+
+    /// Releases the locks that have been unlocked, and gives them.
+    pub fn release_unlocked(&self) -> Vec<Lock> {
+        let state = &mut *self.0.state.lock();
+        let unlocked = std::mem::take(&mut state.unlocked).into_iter();
+        let released = Vec::from_iter(unlocked.filter(|it| state.of_session.get(it) == Some(&0)));
+        released.iter().for_each(|&lock| self.set_count(state, lock, 0));
+        released
+    }
+
+    /// Whether the session has a lock that is not among `saved`.
+    pub fn has_more_than(&self, saved: &SessionLocks) -> bool {
+        self.0.state.lock().of_session.keys().any(|lock| !saved.has(lock))
+    }
+
     /// The session's locks, for a statement that may have to be run again.
     pub fn session_locks(&self) -> SessionLocks {
         SessionLocks(self.0.state.lock().of_session.clone())
     }
 
-    /// Undoes the calls that were made since `saved`. A lock that they gave up is not taken back, but the same
+    /// Undoes the calls that were made since `saved`. A lock that has been released is not taken back, but the same
     /// calls will again say that the session had it.
     pub fn rewind(&self, SessionLocks(saved): &SessionLocks) {
         let state = &mut *self.0.state.lock();
         state.unlocked_earlier.clone_from(saved);
         for lock in Vec::from_iter(state.of_session.keys().copied()) {
-            let count = state.unlocked_earlier.remove(&lock).unwrap_or(0);
-            self.set_count(state, lock, count);
+            match state.unlocked_earlier.remove(&lock) {
+                Some(count) => _ = state.of_session.insert(lock, count),
+                None => self.set_count(state, lock, 0),
+            }
         }
     }
 
@@ -177,6 +227,7 @@ impl Locker {
     /// Releases all but the session's locks, when nothing is left that could be run again.
     pub fn end_batch(&self) {
         self.0.state.lock().unlocked_earlier.clear();
+        self.release_unlocked();
         self.end_transaction();
     }
 }

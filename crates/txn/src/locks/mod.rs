@@ -6,6 +6,7 @@
 mod advisory;
 mod rows;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -20,7 +21,7 @@ use weir_log::locks::{
 };
 use weir_log::{OnLoss, Refusal, Stream};
 use weir_plan::{LockStrength, Read};
-use weir_types::{Error, HashMap, Notice, Position, Result, SqlState};
+use weir_types::{Error, HashMap, Notice, Position, Result, SqlState, TableId};
 
 use crate::Gateway;
 use crate::activity::LockWait;
@@ -52,8 +53,14 @@ struct State {
     serial: u64,
     /// The transaction's locks, each with the serial number of its request.
     held: HashMap<Lock, u64>,
-    /// The session's, each with how often it has been taken.
+    /// About how many of those are on keys of each table.
+    keys_held: HashMap<TableId, usize>,
+    /// The transaction's locks that the last run of a write has taken, or found held, while it ran.
+    of_run: Option<BTreeSet<Lock>>,
+    /// The session's, each with how often it has been taken. At zero it is unlocked, but the leader is yet to be told.
     of_session: HashMap<Lock, u64>,
+    /// Those that have been at zero.
+    unlocked: BTreeSet<Lock>,
     /// How often each of the session's was given up by a run that is being repeated.
     unlocked_earlier: HashMap<Lock, u64>,
     notices: Vec<Notice>,
@@ -115,6 +122,10 @@ impl State {
         !self.held.is_empty() || !self.of_session.is_empty()
     }
 
+    fn note_asked(&mut self, lock: Lock) {
+        self.of_run.iter_mut().for_each(|asked| _ = asked.insert(lock));
+    }
+
     fn is_lost(&self) -> bool {
         self.identity.as_ref().is_some_and(|it| it.flags.is_lost.load(Relaxed))
     }
@@ -173,7 +184,7 @@ impl Locker {
     pub fn committed(&self, ticket: Ticket) {
         let Some(holder) = ticket.holder.filter(|holder| holder.ends) else { return };
         let mut state = self.0.state.lock();
-        (state.held, state.has_brief) = Default::default();
+        (state.held, state.keys_held, state.has_brief) = Default::default();
         state.transaction += 1;
         self.0.stream.locks().committed((holder.owner, state.transaction), ticket.lease);
     }
@@ -187,7 +198,30 @@ impl Locker {
     pub fn roll_back_to(&self, LockMark(serial): LockMark) {
         let mut state = self.0.state.lock();
         if state.held.extract_if(|_, taken| *taken > serial).count() > 0 {
+            let left = state.held.len();
+            state.keys_held.values_mut().for_each(|count| *count = left.min(*count));
             self.send_release(&mut state, Release::After(serial));
+        }
+    }
+
+    /// To be called before a run of a write.
+    pub fn begin_run(&self) {
+        self.0.state.lock().of_run = Some(BTreeSet::new());
+    }
+
+    /// The locks which that run has asked for while it ran: by `SKIP LOCKED`, or as advisory locks of the transaction.
+    pub fn end_run(&self) -> BTreeSet<Lock> {
+        self.0.state.lock().of_run.take().unwrap_or_default()
+    }
+
+    /// Releases those of `locks` that the transaction has taken since `mark`.
+    pub fn give_back(&self, locks: BTreeSet<Lock>, LockMark(serial): LockMark) {
+        let mut state = self.0.state.lock();
+        for lock in locks {
+            if state.held.get(&lock).is_some_and(|&taken| taken > serial) {
+                state.held.remove(&lock);
+                self.send_release(&mut state, Release::Lock(lock));
+            }
         }
     }
 
@@ -195,6 +229,7 @@ impl Locker {
     pub fn end_transaction(&self) {
         let mut state = self.0.state.lock();
         state.transaction += 1;
+        state.keys_held.clear();
         if !std::mem::take(&mut state.held).is_empty() {
             self.send_release(&mut state, Release::After(0));
         }
@@ -264,6 +299,7 @@ impl Locker {
         let state = &mut *self.0.state.lock();
         for lock in locks.into_iter().filter(|lock| lock.purpose == Purpose::Transaction) {
             state.held.entry(lock).or_insert(state.serial);
+            state.note_asked(lock);
             if lock.strength == LockStrength::Update {
                 state.full_floor = grant.position;
             }

@@ -1,17 +1,17 @@
 //! Locks the rows and keys of a statement that has run.
 //!
-//! The leader's memory is bounded, so a transaction can have only so many. Beyond that, it locks the whole of a table
-//! whose rows it changes or selects. New keys, and the rows that they refer to, go without a lock: the commit checks
-//! them all the same, and two large loads need not wait for each other.
+//! The leader's memory is bounded, so a transaction can lock only so many keys of a table. Beyond that, it locks the table.
+//! Two large loads of one table would then deadlock, though their keys differ. So the one that would close the cycle goes
+//! on without locks on its new keys and their parents. Its commit checks those all the same.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 
 use weir_log::locks::{Acquire, Lock, OnConflict, Outcome, Purpose, Resource};
-use weir_plan::{Catalog, KeyLock, LockStrength, Read};
-use weir_types::{Error, Position, Result, SqlState, TableId};
+use weir_plan::{Catalog, KeyLock, KeyLockKind, LockStrength, Read};
+use weir_types::{Error, HashMap, Position, Result, SqlState, TableId};
 
-use super::{Locker, State};
+use super::{Locker, State, Withdrawal};
 use crate::interrupt::Guard;
 
 const MAX_KEY_LOCKS: usize = 32 << 10;
@@ -20,7 +20,7 @@ const FEW_KEY_LOCKS: usize = 16;
 
 /// What a statement has turned out to need.
 pub struct RowRequest<'a> {
-    /// The locks, perhaps with repeats, and with some that are held already.
+    /// The locks in their order, perhaps with repeats, and with some that are held already.
     pub wanted: &'a [KeyLock],
     /// Whether it fails if one is taken.
     pub nowait: bool,
@@ -40,6 +40,24 @@ pub struct RowsLocked {
     pub reads: Vec<Read>,
 }
 
+/// The locks that a request lacks.
+#[derive(Default)]
+struct Missing {
+    locks: Vec<Lock>,
+    /// What all its locks stand for, those that are held included.
+    reads: Vec<Read>,
+    tables: BTreeMap<TableId, Share>,
+}
+
+/// The part of those that is in one table.
+#[derive(Default)]
+struct Share {
+    keys: usize,
+    strongest: Option<LockStrength>,
+    has_rows: bool,
+    is_too_large: bool,
+}
+
 impl State {
     fn covers(&self, lock: &Lock) -> bool {
         let mut resources = [lock.resource].into_iter().chain(lock.resource.parent());
@@ -49,40 +67,50 @@ impl State {
         })
     }
 
-    /// The locks that are missing for `wanted`, and the reads that all of those stand for. No table has over `most`.
-    fn missing(
-        &self,
-        wanted: &[KeyLock],
-        most: usize,
-        catalog: &Catalog,
-    ) -> (Vec<Lock>, Vec<Read>) {
-        let mut tables = BTreeMap::<TableId, Vec<&KeyLock>>::new();
-        wanted.iter().for_each(|lock| tables.entry(lock.index.table).or_default().push(lock));
-        let (mut locks, mut reads) = (Vec::new(), Vec::new());
-        for (table, wanted) in tables {
-            let primary = catalog.table(table).map(|table| table.primary);
-            let keys = wanted
-                .iter()
-                .map(|it| (Some(it.index.id) != primary, Lock::of_key(it, Purpose::Transaction)));
-            let mut keys = Vec::from_iter(keys.filter(|(_, it)| !self.covers(it)).take(most + 1));
-            let of_rows = wanted.iter().filter(|it| it.is_on_row).map(|it| it.strength).max();
-            if keys.len() <= most {
-                locks.append(&mut keys);
-            } else if let Some(strength) = of_rows {
-                let (resource, purpose) = (Resource::table(table), Purpose::Transaction);
-                locks.push((false, Lock { resource, strength, purpose }));
-                if strength > LockStrength::KeyShare {
-                    reads.push(Read::Table(table));
-                    continue;
+    /// What is missing for `wanted`, with at most `most` keys of a table. Unless it `escalates_keys`, it locks a whole
+    /// table only for the sake of rows.
+    fn missing(&self, wanted: &[KeyLock], most: usize, escalates_keys: bool) -> Missing {
+        let (mut missing, mut places) = (Missing::default(), HashMap::<Resource, usize>::default());
+        let mut locks = Vec::<(TableId, Lock)>::new();
+        for key in wanted {
+            let lock = Lock::of_key(key, Purpose::Transaction);
+            if self.covers(&lock) {
+                continue;
+            }
+            let share = missing.tables.entry(key.index.table).or_default();
+            share.strongest = share.strongest.max(Some(lock.strength));
+            share.has_rows |= key.kind == KeyLockKind::Row;
+            match places.entry(lock.resource) {
+                Entry::Occupied(place) => {
+                    let (_, first) = &mut locks[*place.get()];
+                    first.strength = first.strength.max(lock.strength);
+                }
+                Entry::Vacant(place) => {
+                    place.insert(locks.len());
+                    locks.push((key.index.table, lock));
+                    share.keys += usize::from(key.kind != KeyLockKind::Vacancy);
                 }
             }
-            reads.extend(wanted.into_iter().map(KeyLock::read));
         }
-        // Two statements that take their locks in the same order cannot deadlock. Rows come before their other keys,
-        // or one that waits for a row would hold a key which that row's holder may yet need.
-        locks.sort_unstable_by_key(|(is_other, it)| (*is_other, it.resource, Reverse(it.strength)));
-        locks.dedup_by_key(|(_, lock)| lock.resource);
-        (locks.into_iter().map(|(_, lock)| lock).filter(|lock| !self.covers(lock)).collect(), reads)
+        for (table, share) in &mut missing.tables {
+            let held = self.keys_held.get(table).copied().unwrap_or(0);
+            share.is_too_large =
+                most == 0 || share.keys > most || held + share.keys > MAX_KEY_LOCKS;
+        }
+        for (table, lock) in locks {
+            let share = missing.tables.get_mut(&table).expect("it was counted");
+            if !share.is_too_large {
+                missing.locks.push(lock);
+            } else if let Some(strength) = share.strongest.take()
+                && (share.has_rows || escalates_keys)
+            {
+                missing.locks.push(Lock { resource: Resource::table(table), strength, ..lock });
+            }
+        }
+        missing.reads.extend(wanted.iter().filter_map(KeyLock::read));
+        missing.reads.sort_unstable();
+        missing.reads.dedup();
+        missing
     }
 }
 
@@ -96,22 +124,64 @@ impl Locker {
     pub async fn lock_rows(&self, request: RowRequest<'_>, guard: &Guard) -> Result<RowsLocked> {
         let RowRequest { wanted, nowait, snapshot: (snapshot, catalog), insists, .. } = request;
         let on_conflict = if nowait { OnConflict::Fail } else { OnConflict::Wait };
-        let room = MAX_KEY_LOCKS.saturating_sub(self.0.state.lock().held.len());
-        for most in [room, FEW_KEY_LOCKS.min(room), 0] {
-            let (locks, reads) = self.0.state.lock().missing(wanted, most, catalog);
+        let mut limits = [MAX_KEY_LOCKS, FEW_KEY_LOCKS, 0].into_iter().peekable();
+        let mut escalates_keys = true;
+        while let Some(&most) = limits.peek() {
+            let Missing { locks, reads, tables } =
+                self.0.state.lock().missing(wanted, most, escalates_keys);
             if locks.is_empty() && (!insists || request.reads.is_empty()) {
                 return Ok(RowsLocked { changed: None, reads });
             }
-            let asked = abridged(reads.iter().chain(request.reads), catalog);
+            let is_whole =
+                |table: &TableId| locks.iter().any(|it| it.resource == Resource::table(*table));
+            let whole = Vec::from_iter(tables.keys().copied().filter(is_whole).map(Read::Table));
+            let asked = abridged(reads.iter().chain(request.reads).chain(&whole), catalog);
             let acquire =
                 Acquire { locks, on_conflict, snapshot, reads: asked, ..Acquire::default() };
-            match self.acquire(acquire, guard).await? {
-                Ok(grant) => return Ok(RowsLocked { changed: grant.changed, reads }),
-                Err(Outcome::Busy(lock)) => return Err(not_available(lock.resource, catalog)),
-                Err(_) => {}
+            match self.acquire(acquire, guard).await {
+                Ok(Ok(grant)) => {
+                    let held = &mut self.0.state.lock().keys_held;
+                    for (table, share) in tables.into_iter().filter(|(_, it)| !it.is_too_large) {
+                        *held.entry(table).or_default() += share.keys;
+                    }
+                    return Ok(RowsLocked { changed: grant.changed, reads });
+                }
+                Ok(Err(Outcome::Busy(lock))) => return Err(not_available(lock.resource, catalog)),
+                Ok(Err(_)) => _ = limits.next(),
+                Err(error)
+                    if error.code == SqlState::DEADLOCK_DETECTED
+                        && escalates_keys
+                        && tables.values().any(|it| it.is_too_large && !it.has_rows) =>
+                {
+                    escalates_keys = false;
+                }
+                Err(error) => return Err(error),
             }
         }
         unreachable!("the leader always has room for the locks of tables")
+    }
+
+    /// Waits until nobody else has the locks of `request`, and takes none. If its statement must then be run again, gives
+    /// the earliest snapshot for that.
+    pub async fn outlast(
+        &self,
+        request: RowRequest<'_>,
+        guard: &Guard,
+    ) -> Result<Option<Position>> {
+        let RowRequest { mut wanted, snapshot: (snapshot, catalog), reads, .. } = request;
+        let (mut most, mut changed) = (MAX_KEY_LOCKS, None);
+        while !wanted.is_empty() && most > 0 {
+            let (part, rest) = wanted.split_at(wanted.len().min(most));
+            let locks = part.iter().map(|lock| Lock::of_key(lock, Purpose::Write)).collect();
+            let reads = abridged(reads.iter().filter(|_| rest.is_empty()), catalog);
+            let acquire = Acquire { locks, snapshot, reads, ..Acquire::default() };
+            match self.acquire(acquire, guard).await? {
+                Ok(grant) => (wanted, changed) = (rest, grant.changed),
+                Err(_) => most = part.len() / 2,
+            }
+            drop(Withdrawal(self, self.mark().0));
+        }
+        Ok(changed)
     }
 
     /// Locks the first `count` of some candidates that nobody has locked, or changed since `snapshot`. Each has
@@ -126,7 +196,7 @@ impl Locker {
             locks: candidates.iter().map(|lock| Lock::of_key(lock, Purpose::Transaction)).collect(),
             on_conflict: OnConflict::Skip { width, count },
             snapshot,
-            reads: candidates.iter().map(KeyLock::read).collect(),
+            reads: candidates.iter().filter_map(KeyLock::read).collect(),
             ..Acquire::default()
         };
         self.acquire(request, guard).await?.map(|grant| grant.taken).map_err(|_| too_many_locks())
@@ -139,12 +209,11 @@ fn abridged<'a>(reads: impl Iterator<Item = &'a Read>, catalog: &Catalog) -> Vec
     reads.sort_unstable();
     reads.dedup();
     let table = |read: &Read| read.table(catalog);
-    let by_table = reads.chunk_by(|a, b| table(a) == table(b));
-    let abridge = |reads: &[&Read]| match table(reads[0]) {
-        Some(table) if reads.len() > MAX_KEY_LOCKS => vec![Read::Table(table)],
-        _ => reads.iter().copied().cloned().collect(),
-    };
-    by_table.flat_map(abridge).collect()
+    let mut counts = BTreeMap::<TableId, usize>::new();
+    reads.iter().filter_map(|it| table(it)).for_each(|it| *counts.entry(it).or_default() += 1);
+    counts.retain(|_, count| *count > MAX_KEY_LOCKS);
+    reads.retain(|read| table(read).is_none_or(|table| !counts.contains_key(&table)));
+    reads.into_iter().cloned().chain(counts.into_keys().map(Read::Table)).collect()
 }
 
 fn not_available(resource: Resource, catalog: &Catalog) -> Error {

@@ -102,3 +102,54 @@ fn a_statement_that_is_run_again_takes_its_lock_once() {
          d: SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2)  => (t, t)",
     );
 }
+
+#[test]
+fn a_batch_unlocks_only_after_the_writes_before_that() {
+    let script = |rest| {
+        format!(
+            "a: SELECT pg_advisory_lock(1)
+             c: BEGIN; UPDATE t SET n = 1 WHERE id = 2
+             b: SELECT pg_advisory_lock(1)  => waits
+             a: UPDATE t SET n = 5 WHERE id IN (2, 3); SELECT pg_advisory_unlock(1) {rest} => waits
+             d: SELECT pg_blocking_pids( :b ) = ARRAY[ :a ]  => (t)
+             c: COMMIT
+             a: => (t)
+             b: => ()
+             b: UPDATE t SET n = n + 1 WHERE id = 3 RETURNING n  => (6)"
+        )
+    };
+    at_both_levels(&["", "; SELECT true"].map(script).join("\n\n"));
+}
+
+#[test]
+fn a_batch_has_unlocked_by_the_time_that_it_waits_for_something_else() {
+    at_both_levels(
+        "a: SELECT pg_advisory_lock(1)
+         b: SELECT pg_advisory_lock(2)
+         a: UPDATE t SET n = 5; SELECT pg_advisory_unlock(1); SELECT pg_advisory_lock(2)  => waits
+         b: SELECT pg_try_advisory_lock(1)       => (t)
+         b: SELECT FROM t FOR SHARE NOWAIT       => 55P03
+         b: SELECT pg_advisory_unlock(2)
+         a: => ()
+
+         -- An error does not undo it.
+         a: SELECT pg_advisory_lock(1), pg_advisory_lock(2)
+         a: UPDATE t SET n = 5; SELECT pg_advisory_unlock(1); SELECT 1 / (n - 5) FROM t  => 22012
+         b: SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2)  => (t, f)
+         a: SELECT FROM t; SELECT pg_advisory_unlock(id) FROM t WHERE id = 2  => (t)
+         b: SELECT pg_try_advisory_lock(2)  => (t)",
+    );
+}
+
+#[test]
+fn a_run_that_is_abandoned_has_locked_and_unlocked_nothing() {
+    at_both_levels(
+        "a: SELECT pg_advisory_lock(1)
+         b: BEGIN; UPDATE t SET n = 1
+         a: BEGIN; WITH u AS (UPDATE t SET n = 2 WHERE id = 1 AND n = 0 RETURNING id) \
+            SELECT pg_advisory_unlock(1), pg_advisory_xact_lock(2) FROM u  => waits
+         b: COMMIT
+         a: => SELECT 0
+         b: SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2)  => (f, t)",
+    );
+}

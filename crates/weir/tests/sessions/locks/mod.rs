@@ -16,7 +16,9 @@ mod advisory;
 mod crowds;
 mod failures;
 mod isolation;
+mod order;
 mod rows;
+mod validation;
 
 use std::net::SocketAddr;
 

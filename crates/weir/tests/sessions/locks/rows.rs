@@ -455,3 +455,35 @@ fn the_next_holder_of_a_key_finds_whatever_the_last_has_left_there() {
     ];
     on_weir(&[READ_COMMITTED, SERIALIZABLE], &cases.map(script).join("\n\n"));
 }
+
+#[test]
+fn a_key_that_is_taken_waits_for_a_transaction_that_is_giving_it_up_and_for_no_other() {
+    let mut scripts = Vec::new();
+    for before in ["", "BEGIN;", "SELECT FROM t;"] {
+        for (clause, refusal) in [("ON CONFLICT DO NOTHING", "INSERT 0 0"), ("", "23505")] {
+            let insert = format!("b: {before} INSERT INTO t VALUES (1, 7) {clause}");
+            scripts.push(format!(
+                "a: BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE
+                 {insert}  => {refusal}
+                 a: DELETE FROM t WHERE id = 1
+                 b: ROLLBACK
+                 {insert}  => waits
+                 a: COMMIT
+                 b: => INSERT 0 1"
+            ));
+        }
+    }
+    at_both_levels(&scripts.join("\n\n"));
+}
+
+#[test]
+fn a_deferred_duplicate_does_not_hold_up_the_update_that_frees_its_key() {
+    like_postgresql(
+        &[READ_COMMITTED],
+        "a: UPDATE t SET n = id
+         a: ALTER TABLE t ADD UNIQUE (n) INITIALLY DEFERRED
+         a: BEGIN; INSERT INTO t VALUES (4, 1)
+         b: UPDATE t SET n = 9 WHERE id = 1  => UPDATE 1
+         a: COMMIT => COMMIT",
+    );
+}
