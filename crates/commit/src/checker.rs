@@ -190,7 +190,7 @@ impl Batch<'_> {
         let snapshot = commit_request.snapshot;
         // A redo has what its statement was bound to written in, such as an enum's labels or a function's body.
         if conflict.is_some()
-            && self.after(snapshot).all(|span| span.catalog <= snapshot)
+            && self.after(snapshot).all(|span| span.meanings <= snapshot)
             && let Some(amended) =
                 self.checker.latest.amend(&commit_request, &self.checker.state.catalog)
             && self.conflict(&amended).is_none()

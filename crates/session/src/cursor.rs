@@ -106,15 +106,6 @@ impl Portals {
         }
     }
 
-    /// The queries that have been started.
-    pub(super) fn started(&self) -> impl Iterator<Item = &Binding> {
-        let all = self.unnamed.iter().chain(self.named.values());
-        all.filter_map(|portal| match &portal.progress {
-            Progress::Started(_, binding) => Some(&**binding),
-            _ => None,
-        })
-    }
-
     /// Closes those that are within `depth` savepoints or more.
     pub(super) fn close_from(&mut self, depth: usize) {
         self.unnamed.take_if(|portal| portal.depth >= depth);

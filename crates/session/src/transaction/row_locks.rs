@@ -17,7 +17,7 @@ use weir_log::locks::{Lock, Resource};
 use weir_plan::{KeyLock, KeyLockKind, Read, WaitPolicy};
 use weir_sql::Statement;
 use weir_txn::contention::{MAX_IDLE, are_wide};
-use weir_txn::locks::{RowRequest, RowsLocked, SessionLocks};
+use weir_txn::locks::{LockMark, RowRequest, RowsLocked, SessionLocks};
 use weir_txn::outcome::{Outcome, Secured};
 use weir_txn::refresh::MAX_LOST_SNAPSHOTS;
 use weir_txn::statement::{Binding, Prepared};
@@ -49,14 +49,6 @@ fn are_all_locked(
         && is_by_key(&binding.statement, &binding.catalog)
         && (is_insert || wanted.waiting.iter().any(|lock| lock.kind == KeyLockKind::Row))
         && reads.iter().all(|read| locked.contains(read))
-}
-
-/// Those of the `locks` of abandoned runs on whose rows the last run has not `wanted` any.
-fn unwanted(mut locks: BTreeSet<Lock>, wanted: &WantedLocks) -> BTreeSet<Lock> {
-    let wanted = wanted.waiting.iter().chain(&wanted.nowait);
-    let wanted = HashSet::from_iter(wanted.map(|lock| Resource::key(&lock.index, &lock.key)));
-    locks.retain(|lock| !wanted.contains(&lock.resource));
-    locks
 }
 
 impl Session {
@@ -122,12 +114,8 @@ impl Session {
     ) -> Result<Outcome> {
         let before = (self.last_values.save(), self.locks.locker.session_locks());
         let is_serializable = !self.is_read_committed();
-        // A batch is run again if its commit loses, but the client of any other transaction may not do that.
-        let most_checked = match self.in_block() || !self.can_run_again() {
-            true => RUNS_BEFORE_READ_LOCKS + RUNS_WITH_READ_LOCKS,
-            false => 1,
-        };
         let (mark, mut of_all_runs) = (self.locks.locker.mark(), BTreeSet::<Lock>::new());
+        let is_first_change = !self.has_changed_anything();
         for runs in 1.. {
             let transaction = &mut self.data().workspace.transaction;
             let (start, trial, began) =
@@ -136,6 +124,11 @@ impl Session {
             let result = self.run_once(&binding, input).await;
             let of_run = self.locks.locker.end_run();
             of_all_runs.extend(&of_run);
+            // It will be staged under a lock on its table, which the waiters for its rows would keep it from.
+            if is_first_change && let Some(error) = self.excess(&binding.statement, &result) {
+                self.data().workspace.transaction.undo(trial);
+                return Err(error);
+            }
             let (run, transaction) = (began.elapsed(), &mut self.data().workspace.transaction);
             if result.as_ref().is_err_and(|error| !depends_on_rows(error)) {
                 transaction.undo(trial);
@@ -163,24 +156,17 @@ impl Session {
                 binding = self.admit(statement, Some(input)).await?;
                 continue;
             }
-            let is_checked = !is_serializable || runs <= most_checked;
+            let is_checked = !is_serializable || runs <= self.most_checked_runs();
             let insists = match runs {
                 // A lock keeps what it stands for only from its grant on.
-                _ if !is_serializable => {
-                    self.floor_of_locks() > self.data().workspace.step().position
-                }
+                _ if !is_serializable => self.floor_of_locks() > self.snapshot(),
                 1 => !is_fresh && wanted.waiting.is_empty() || !of_run.is_empty(),
                 _ => are_wide(&reads) || !of_run.is_empty(),
             };
             let checked = if is_checked { &reads[..] } else { &[] };
             let changed = match self.lock_wanted(&wanted, checked, insists).await {
                 Ok(RowsLocked { changed: None, reads: of_locks }) => {
-                    if of_all_runs.len() > of_run.len() {
-                        self.locks
-                            .locker
-                            .give_back(unwanted(&of_all_runs - &of_run, &wanted), mark);
-                        self.locks.locker.flush().await;
-                    }
+                    self.give_back(&of_all_runs - &of_run, &wanted, mark).await;
                     let workspace = &mut self.data().workspace;
                     workspace.transaction.keep(trial, is_serializable);
                     if is_serializable && is_fresh {
@@ -208,6 +194,31 @@ impl Session {
             binding = self.admit(statement, Some(input)).await?;
         }
         unreachable!("the runs have no end")
+    }
+
+    fn snapshot(&mut self) -> Position {
+        self.data().workspace.step().position
+    }
+
+    /// How many runs of a serializable statement ask whether its reads have changed. A batch is run again if its commit
+    /// loses, but the client of any other transaction may not do that.
+    fn most_checked_runs(&self) -> u32 {
+        match self.in_block() || !self.can_run_again() {
+            true => RUNS_BEFORE_READ_LOCKS + RUNS_WITH_READ_LOCKS,
+            false => 1,
+        }
+    }
+
+    /// Releases the `locks` that only abandoned runs have taken, since `mark`, unless the last run has `wanted` their rows.
+    async fn give_back(&mut self, mut locks: BTreeSet<Lock>, wanted: &WantedLocks, mark: LockMark) {
+        if locks.is_empty() {
+            return;
+        }
+        let wanted = wanted.waiting.iter().chain(&wanted.nowait);
+        let wanted = HashSet::from_iter(wanted.map(|lock| Resource::key(&lock.index, &lock.key)));
+        locks.retain(|lock| !wanted.contains(&lock.resource));
+        self.locks.locker.give_back(locks, mark);
+        self.locks.locker.flush().await;
     }
 
     /// Has the next run of a statement start from the same draws and advisory locks as the first.

@@ -294,7 +294,8 @@ impl Session {
         let (guard, now) = (self.guard.clone(), self.now());
         let data = self.data();
         guard.run(data.account_for_view_reads(now)).await.map_err(expired)?;
-        Ok(data.workspace.observed())
+        // Its cursors may be closed before they read any more. If they are not, the commit sees to them.
+        Ok(Observed { reads: data.workspace.transaction.reads(), ..data.workspace.observed() })
     }
 
     pub(crate) fn keep_load(&mut self, load: Load) {

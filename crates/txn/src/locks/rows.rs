@@ -107,7 +107,16 @@ impl State {
                 missing.locks.push(Lock { resource: Resource::table(table), strength, ..lock });
             }
         }
-        missing.reads.extend(wanted.iter().filter_map(KeyLock::read));
+        let is_kept = |it: &&Lock| it.resource.is_table() && it.strength > LockStrength::KeyShare;
+        let whole = Vec::from_iter(missing.locks.iter().filter(is_kept).map(|it| it.resource));
+        missing.reads.extend(wanted.iter().filter_map(|key| {
+            let table = key.index.table;
+            if whole.contains(&Resource::table(table)) {
+                Some(Read::Table(table))
+            } else {
+                key.read()
+            }
+        }));
         missing.reads.sort_unstable();
         missing.reads.dedup();
         missing
