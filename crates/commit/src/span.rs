@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::{Backfill, ClusterState, Command, CommitRequestId};
-use weir_plan::{Catalog, Constraint, Index, LockMode, ObjectId, Read, Relations, Table};
+use weir_plan::{Catalog, Constraint, Index, LockMode, Object, ObjectId, Read, Relations, Table};
 use weir_planted::Bug;
 use weir_types::{Change, HashMap, IndexId, Key, PackedRow, Position, TableId};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -83,6 +83,8 @@ pub struct Span {
     pub last: Position,
     /// The last position at which the catalog changed in any way.
     pub catalog: Position,
+    /// The last at which a type, a function or a schema did, so that an expression might be bound differently.
+    pub meanings: Position,
     pub schemas: HashMap<TableId, Position>,
     /// The relations that were [changed](Relations::changed) in a way that even a reader could tell.
     pub redefined: HashMap<ObjectId, Position>,
@@ -185,6 +187,12 @@ impl Span {
             return;
         }
         self.catalog = self.last;
+        let is_used_by_expressions =
+            |it: &&Object| matches!(it, Object::Enum(_) | Object::Domain(_) | Object::Routine(_));
+        let [old, new] = [before, after].map(|it| it.objects().filter(is_used_by_expressions));
+        if before.namespaces() != after.namespaces() || !old.eq(new) {
+            self.meanings = self.last;
+        }
         if Bug::SkipCheckOfRelations.is_planted() {
             return;
         }
@@ -248,6 +256,7 @@ impl Span {
     pub fn absorb(&mut self, next: Self, catalog: &Catalog) {
         self.last = next.last;
         self.catalog = self.catalog.max(next.catalog);
+        self.meanings = self.meanings.max(next.meanings);
         self.redefined.extend(next.redefined);
         self.redefined.retain(|&relation, _| catalog.object(relation).is_some());
         for (ours, theirs) in [

@@ -106,15 +106,6 @@ impl Portals {
         }
     }
 
-    /// The queries that have been started.
-    pub(super) fn started(&self) -> impl Iterator<Item = &Binding> {
-        let all = self.unnamed.iter().chain(self.named.values());
-        all.filter_map(|portal| match &portal.progress {
-            Progress::Started(_, binding) => Some(&**binding),
-            _ => None,
-        })
-    }
-
     /// Closes those that are within `depth` savepoints or more.
     pub(super) fn close_from(&mut self, depth: usize) {
         self.unnamed.take_if(|portal| portal.depth >= depth);
@@ -129,7 +120,6 @@ impl Portals {
     }
 
     pub(super) fn end_transaction(&mut self) {
-        self.close("");
         self.keep_only_held();
         (self.epoch, self.is_interleaved) = (self.epoch + 1, false);
     }
@@ -286,12 +276,15 @@ impl Session {
     }
 
     /// Whether each reply of the batch came from one run of one statement, so that they can be made again.
-    pub fn has_run_in_order(&self) -> bool {
+    pub(crate) fn has_run_in_order(&self) -> bool {
         !self.portals.is_interleaved
     }
 
     /// Runs an earlier statement of the batch again. The portals that are open were bound after it.
     pub async fn repeat(&mut self, statement: &Arc<Prepared>, input: &Input) -> Result<Outcome> {
+        if self.must_lock_batch(statement) {
+            Box::pin(self.lock_batch()).await?;
+        }
         let later = std::mem::take(&mut self.portals);
         let result = self.execute(statement, input, Company::Batch).await;
         self.portals = later;

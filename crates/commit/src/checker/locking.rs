@@ -227,6 +227,9 @@ fn lock_that_keeps(
     let (id, key, strength) = match read {
         Read::Key(id, key) => (*id, key, LockStrength::Share),
         Read::Presence(id, key) => (*id, key, LockStrength::KeyShare),
+        Read::Table(table) if !is_of_row => {
+            return Some((Resource::table(*table), LockStrength::Share));
+        }
         _ => return None,
     };
     let index = catalog.index(id)?;
