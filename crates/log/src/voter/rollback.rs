@@ -159,7 +159,7 @@ impl Heads {
         let is_served = covers(
             within.flat_map(|it| it.progress.heirs(&it.progress.serving, shards as u16)).collect(),
         );
-        let has_all = heads().all(|head| has(head.head));
+        let has_all = is_whole_roll && heads().all(|head| has(head.head));
         self.check_all_spoke(placement)?;
         if ((has_all || is_served) && has_listened) || self.is_forced {
             return Ok(Start::OwnEnd);
