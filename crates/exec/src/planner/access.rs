@@ -10,7 +10,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use weir_expr::{Expr, SortKey};
 use weir_plan::{Derivation, Index, RowOrder, Table};
-use weir_types::{Result, TableId, Type, Value, fuel};
+use weir_types::{Error, Result, SqlState, TableId, Type, Value, fuel};
 
 use super::estimate::{
     CATEGORY_ROWS, FILTER_SHARE, FLAG_ROWS, KEY_ROWS, LOOKED_UP_ROW_COST, MATERIALIZED_SHARE,
@@ -90,7 +90,7 @@ impl Planner<'_> {
             want,
             read: read.collect(),
         };
-        let (fit, rows) = self.best_fit(&request);
+        let (fit, rows) = self.best_fit(&request)?;
         let rows = rows * if risky.is_empty() { 1.0 } else { FILTER_SHARE };
         let Fit { cost, ordered, is_single, .. } = fit;
         let mut rivals = self.rival_fits(&request, &fit);
@@ -259,7 +259,7 @@ impl Planner<'_> {
     }
 
     /// The best index, which is made if that is allowed and none will do. Also guesses the rows.
-    fn best_fit(&mut self, request: &Request) -> (Fit, f64) {
+    fn best_fit(&mut self, request: &Request) -> Result<(Fit, f64)> {
         let table = request.table;
         let indexes = self.catalog.indexes_of(table.id).iter().filter(|i| self.is_complete(i));
         let mut fits = indexes.map(|index| self.fit(request, index)).collect_vec();
@@ -286,7 +286,10 @@ impl Planner<'_> {
         let weight =
             |fit: &Fit| effort((rows, fit.cost * widening(fit), 1.0), fit.ordered, request.want);
         let best = fits.into_iter().min_by(|a, b| weight(a).total_cmp(&weight(b)));
-        (best.expect("a primary key is complete"), rows)
+        // `EXPLAIN` plans by its transaction's catalog, on a later snapshot that may have none of those indexes.
+        let outdated =
+            || Error::new(SqlState::SERIALIZATION_FAILURE, "the table has been rewritten");
+        Ok((best.ok_or_else(outdated)?, rows))
     }
 
     fn fit(&self, request: &Request, index: &Arc<Index>) -> Fit {

@@ -78,11 +78,15 @@ impl Block<'_> {
             for (column, value) in table.generated_columns() {
                 // An outer join pads the column with NULL, which the expression need not be.
                 let is_padded = source.kind != JoinKind::Inner && owner != Some(nth);
+                // A copy of a column must not keep that from its own indexes.
+                let has_index =
+                    |own| catalog.indexes_of(id).iter().any(|it| it.columns.contains(&own));
                 // A constant belongs to no one source.
                 if table.columns[column].hidden
                     && column < width
                     && (!is_padded || value.propagates_null(&|_| true))
                     && !value.is_constant()
+                    && !value.as_column().is_some_and(has_index)
                 {
                     let indexes = catalog.indexes_of(id).iter();
                     let indexes = indexes.filter(|it| it.reads(column) && !value.takes_any_value());

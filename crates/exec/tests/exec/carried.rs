@@ -1,8 +1,9 @@
 //! A program outlasts the changes of the schema that would not change its plan, and no others.
 
 use weir_exec::Program;
+use weir_plan::{Catalog, Edit, Index, ObjectId, Table};
 use weir_sql::Statement;
-use weir_types::Value;
+use weir_types::{IndexId, SqlState, Value};
 
 use crate::database::{Database, bind};
 
@@ -60,4 +61,23 @@ fn only_the_reads_that_a_change_could_affect_are_planned_again() {
         let change = |database: &mut Database| drop(database.run(step).unwrap());
         assert_eq!(replanned(&mut database, change), expected, "{step}");
     }
+}
+
+#[test]
+fn a_catalog_from_before_a_truncation_does_not_make_the_planner_panic() {
+    let mut database = Database::after("CREATE TABLE t (id int PRIMARY KEY)");
+    let old = database.snapshot.catalog().clone();
+    let table = old.tables().next().unwrap();
+    let (index, mut renewed) = (old.primary_key(table), Catalog::clone(&old));
+    let primary = IndexId(old.ids().allocate());
+    renewed.apply(&[
+        Edit::Remove(ObjectId::Index(index.id)),
+        Index { id: primary, ..Index::clone(index) }.into(),
+        Table { primary, ..Table::clone(table) }.into(),
+    ]);
+    database.snapshot.set_catalog(renewed.into());
+    let mut open = database.begin();
+    open.transaction.set_catalog(old.clone());
+    open.catalog = old;
+    assert_eq!(open.run("SELECT * FROM t").unwrap_err().code, SqlState::SERIALIZATION_FAILURE);
 }

@@ -41,6 +41,8 @@ pub struct Resolver {
     pub is_ascii: bool,
     /// The enums that its types may refer to.
     pub enums: Enums,
+    /// If present, it gains each value that is converted implicitly, with its new type.
+    pub conversions: Option<Vec<(Typed, Type)>>,
 }
 
 /// Functions whose arguments are names and values by turns.
@@ -87,6 +89,12 @@ impl Resolver {
 
     /// Converts to a type. Fails with 42846 if the context does not allow that.
     pub fn cast(&mut self, (expr, from): Typed, to: &Type, context: CastContext) -> Result<Expr> {
+        if let Some(conversions) = &mut self.conversions
+            && context == CastContext::Implicit
+            && from.base() != to.base()
+        {
+            conversions.push(((expr.clone(), from.clone()), to.base()));
+        }
         match (&expr, &from) {
             (&Expr::Param(index), Type::Unknown) => {
                 if self.param(index).1 == Type::Unknown {

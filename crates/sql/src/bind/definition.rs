@@ -17,6 +17,7 @@ use weir_types::datetime::Zone;
 use weir_types::{Error, Result, SqlState, Type, fuel};
 
 use super::Binder;
+use super::domain::Declared;
 use super::from::Source;
 use super::order::{Order, Origin};
 use super::scope::{Field, Relation, Scope};
@@ -282,7 +283,11 @@ impl<'a> Binder<'a> {
                 let are_ascii = columns.iter().map(|column| column.is_ascii);
                 let columns = columns.iter().map(|c| (c.name.clone(), c.ty.clone()));
                 let schema = self.viewpoint.name_of(view.belongs.schema).to_owned();
-                Relation { schema, ..Relation::new(&view.name, columns).collated(are_ascii) }
+                let domains = (0..).map(|column| Some(Declared::InView(view.id, column)));
+                Relation {
+                    schema,
+                    ..Relation::new(&view.name, columns).collated(are_ascii).of_domains(domains)
+                }
             }
             // A view that has been replaced may have its columns in another order, or lack some.
             Some(known) => {
@@ -295,7 +300,8 @@ impl<'a> Binder<'a> {
                         width + lost.len() - 1
                     });
                     let is_ascii = found.is_some_and(|column| columns[column].is_ascii);
-                    fields.push(Field { name: name.clone(), ty, column, is_ascii });
+                    let domain = found.map(|column| Declared::InView(view.id, column));
+                    fields.push(Field { name: name.clone(), ty, column, is_ascii, domain });
                 }
                 (plan, _) = crate::algebra::extend(plan, lost);
                 // PostgreSQL cannot replace a materialized view, and so has no other answer for one.
@@ -348,8 +354,7 @@ impl<'a> Binder<'a> {
         let fields = known.columns.iter().enumerate().filter_map(|(column, name)| {
             // A hidden column has no name, and may be gone.
             let name = name.clone()?;
-            let weir_plan::Column { ty, is_ascii, .. } = &table.columns[column];
-            Some(Field { name, ty: ty.clone(), column, is_ascii: *is_ascii })
+            Some(Field { name, ..Field::of_table(column, &table.columns[column]) })
         });
         let present = table.visible_columns().map(|(_, column)| &column.name);
         let is_outdated = !known.columns.iter().flatten().eq(present);

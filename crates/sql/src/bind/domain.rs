@@ -4,11 +4,19 @@ use std::sync::Arc;
 
 use weir_expr::{Expr, Typed};
 use weir_plan::{Catalog, Column, Definition, Domain, ObjectId};
-use weir_types::Result;
+use weir_types::{DomainId, Result, ViewId};
 
 use super::definition::expression;
 use super::scope::{Relation, Scope};
 use super::{Binder, Text};
+
+/// The domain that a value is of. Its type is only the base of that.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Declared {
+    As(DomainId),
+    /// Whichever this column of a view has, if any. The catalog does not say.
+    InView(ViewId, usize),
+}
 
 /// A `CHECK` of a domain with this `base`.
 pub(crate) fn domain_check(
@@ -36,6 +44,22 @@ impl<'a> Binder<'a> {
             ObjectId::Domain(id) => self.catalog.domain(id),
             _ => None,
         })
+    }
+
+    /// The domain that `declared` comes to.
+    pub(super) fn domain_of(&self, mut declared: Option<Declared>) -> Option<DomainId> {
+        loop {
+            let (view, column) = match declared? {
+                Declared::As(id) => return Some(id),
+                Declared::InView(id, column) => (self.catalog.view(id)?, column),
+            };
+            self.budget.charge(view.definition.sql.len()).ok()?;
+            let text = Text::Kept(&view.definition);
+            let mut binder =
+                Binder { may_lack_session: true, ..Binder::for_text(text, self.catalog) };
+            let (rows, _) = binder.define(text, |it, node| it.subselect(node)).ok()?;
+            declared = rows.columns.get(column)?.domain;
+        }
     }
 
     /// `value` as the base of `domain`, or a failure if it breaks a constraint of that.

@@ -44,14 +44,34 @@ impl<'a> Binder<'a> {
 
     /// Whether a `regtype` may stand for a type that only the catalog can name.
     pub(super) fn has_own_types(&self) -> bool {
-        self.environment.is_some()
-            && (!self.resolver.enums.current.is_empty()
-                || self.catalog.domains().next().is_some()
-                || self.viewpoint.extension_types().next().is_some())
+        if self.environment.is_none() {
+            return !self.resolver.enums.used.is_empty();
+        }
+        !self.resolver.enums.current.is_empty()
+            || self.catalog.domains().next().is_some()
+            || self.viewpoint.extension_types().next().is_some()
     }
 
     /// The name of the type with this `oid`. That of a built-in one is `otherwise`.
     pub(super) fn name_of_type(&mut self, oid: Expr, otherwise: Expr) -> Result<Expr> {
+        if self.environment.is_none() {
+            // A definition knows the enums that it depends on, and is bound again when they change. It has no path.
+            let names = self
+                .resolver
+                .enums
+                .used
+                .iter()
+                .filter_map(|&id| self.catalog.enum_type(id))
+                .flat_map(|of| {
+                    let name = match self.viewpoint.name_of(NamespaceId(of.schema)) {
+                        "public" => weir_expr::quote_ident(&of.name),
+                        _ => self.viewpoint.full_name(NamespaceId(of.schema), &of.name),
+                    };
+                    [(of.id.array_oid(), format!("{name}[]")), (of.id.0, name)]
+                });
+            let name = Expr::Coalesce(vec![search(oid, names), otherwise]);
+            return self.budget.charge_made(&name).map(|()| name);
+        }
         let types =
             self.viewpoint.enums().map(|of| of.ty()).chain(self.viewpoint.extension_types());
         let names = types
@@ -65,6 +85,9 @@ impl<'a> Binder<'a> {
 
     /// The oid of the type with this `name`. That of a built-in one is `otherwise`.
     fn oid_of_type(&mut self, name: Expr, otherwise: Expr) -> Result<Expr> {
+        if self.environment.is_none() {
+            return Ok(otherwise);
+        }
         let mut spellings = Vec::new();
         let mut add = |oid: u32, (schema, is_visible): (NamespaceId, bool), name: String| {
             spellings.extend(is_visible.then(|| (vec![Value::text(&name)], oid)));

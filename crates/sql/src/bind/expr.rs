@@ -9,6 +9,7 @@ use weir_expr::{CastContext, Expr, Resolver, Typed};
 use weir_plan::Column;
 use weir_types::{Error, Result, SqlState, Type};
 
+use super::domain::Declared;
 use super::{Binder, record, types};
 use crate::ast::{self, bail, cast};
 use crate::{limits, position};
@@ -29,7 +30,18 @@ pub(super) enum Mention {
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Typed> {
-        self.operand(|binder| binder.bare_expr(node).map_err(|error| binder.blame(node, error)))
+        self.begin_operand();
+        let value = self
+            .operand(|binder| binder.bare_expr(node).map_err(|error| binder.blame(node, error)))?;
+        // Each of these has said what its domain is.
+        if !matches!(
+            node.node,
+            Some(NodeEnum::ColumnRef(_) | NodeEnum::TypeCast(_) | NodeEnum::SubLink(_))
+        ) {
+            self.last_domain = None;
+        }
+        self.end_operand(node, &value);
+        Ok(value)
     }
 
     /// Reports `error` at `node`, unless it has a place already.
@@ -162,13 +174,19 @@ impl Binder<'_> {
     /// A call of a built-in function. The resolver writes a few of those out with an operand repeated, which is paid for.
     pub(super) fn resolved_call(&mut self, name: &str, args: Vec<Typed>) -> Result<Typed> {
         let given: usize = args.iter().map(|(arg, _)| limits::size(arg)).sum();
+        if let ("pg_typeof", [(_, ty)]) = (name, &args[..]) {
+            self.resolver.enums.used.extend(ty.enums());
+        }
         let call = self.resolver.function(name, args)?;
         self.budget.charge(limits::size(&call.0).saturating_sub(given + 1)).map(|()| call)
     }
 
     fn column_reference(&mut self, reference: &ColumnRef) -> Result<Typed> {
         match star_qualifier(reference) {
-            Some(qualifier) => self.relation_as_value(&ast::names(qualifier)?),
+            Some(qualifier) => {
+                self.last_domain = None;
+                self.relation_as_value(&ast::names(qualifier)?)
+            }
             None => {
                 let parts = ast::names(&reference.fields)?;
                 self.places.extend(
@@ -205,7 +223,8 @@ impl Binder<'_> {
         let negated = test.nulltesttype() == NullTestType::IsNotNull;
         let operand = ast::required(&test.arg)?;
         let NodeEnum::RowExpr(row) = ast::node(operand)? else {
-            return Ok(Resolver::null_test(self.expr(operand)?, negated));
+            let test = Resolver::null_test(self.expr(operand)?, negated);
+            return self.written_as(test, "IS NULL");
         };
         let operands = self.row_values(&row.args)?.into_iter();
         Ok(Expr::and(operands.map(|(e, _)| if negated { !e.is_null() } else { e.is_null() })))
@@ -240,6 +259,11 @@ impl Binder<'_> {
                 }
                 _ => self.expr(operand)?,
             };
+            // A value of the domain is not checked again, and an outer join may have made it NULL.
+            let declared = self.last_domain.replace(Declared::As(domain.id));
+            if self.domain_of(declared) == Some(domain.id) {
+                return Ok(value);
+            }
             let (value, ty) = self.cast_to_domain(value, domain)?;
             return Ok((self.written_as(value, &domain.name)?, ty));
         }
@@ -248,6 +272,7 @@ impl Binder<'_> {
             return Ok((self.array_of(element, &array.elements)?, ty));
         }
         let value = self.expr(operand)?;
+        self.last_domain = None;
         let before = (self.may_be_key() && value.1 != ty).then(|| value.0.clone());
         let mut value = self.explicit_cast(value, &ty)?;
         if before.as_ref() == Some(&value) {
@@ -267,6 +292,7 @@ impl Binder<'_> {
                 _ => self.expr(item)?,
             });
         }
+        self.last_domain = None;
         let is_nested = values.iter().any(|(_, ty)| ty.element().is_some());
         let to = if is_nested { &array } else { element };
         let exprs =

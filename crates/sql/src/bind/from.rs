@@ -35,8 +35,11 @@ impl Source {
         alias: Option<&pg_query::protobuf::Alias>,
     ) -> Result<Source> {
         let are_ascii = Vec::from_iter(rows.columns.iter().map(|column| column.is_ascii));
+        let domains = Vec::from_iter(rows.columns.iter().map(|column| column.domain));
         let columns = rows.columns.into_iter().map(|column| (column.name, column.ty));
-        let scope = Scope::of(Relation::new(name, columns).collated(are_ascii).aliased(alias)?);
+        let scope = Scope::of(
+            Relation::new(name, columns).collated(are_ascii).of_domains(domains).aliased(alias)?,
+        );
         Ok(Source { plan: rows.plan, scope, order: rows.order })
     }
 }
@@ -179,9 +182,10 @@ impl<'a> Binder<'a> {
             let rows = self.query(&query?)?;
             return Source::of_rows(rows, name, item.alias.as_ref());
         }
-        let mut are_ascii = Vec::new();
+        let (mut are_ascii, mut check) = (Vec::new(), None);
         let (kind, args, types, fields) = match self.json_record(node, &item.coldeflist)? {
-            Some((objects, fields)) => {
+            Some((objects, fields, test)) => {
+                check = test;
                 (Some(TableFunctionKind::Unnest), vec![objects], vec![Type::Json], Some(fields))
             }
             None => {
@@ -214,7 +218,7 @@ impl<'a> Binder<'a> {
         if let Some(mut fields) = fields {
             let order = kind.map_or_else(Order::default, |_| Order::position(fields.len()));
             let number = (kind.is_some() || ordinality).then_some(Expr::Column(1));
-            let plan = plan
+            let plan = crate::algebra::filter(plan, check)
                 .project(fields.iter().map(|(_, (expr, _))| expr.clone()).chain(number).collect());
             fields.extend(ordinality.then(|| ("ordinality".to_owned(), (Expr::NULL, Type::Int8))));
             let relation =

@@ -41,10 +41,14 @@ impl Binder<'_> {
             return Ok(());
         }
         if conditions.iter().any(Expr::is_volatile) || !self.can_guard(&stage.plan, plan) {
-            return Ok(());
+            return if args.iter().any(Expr::has_effect) {
+                Err(crate::limits::volatile_twice())
+            } else {
+                Ok(())
+            };
         }
         let reached = all_in_turn(conditions);
-        for arg in args.iter_mut().filter(|arg| may_fail(arg)) {
+        for arg in args.iter_mut().filter(|arg| may_fail(arg) || arg.has_effect()) {
             *arg = Expr::when(self.budget.repeat_expr(&reached)?, arg.clone(), Expr::NULL);
         }
         let reach = if self.environment.is_some() { Reach::All } else { Reach::Cheap };

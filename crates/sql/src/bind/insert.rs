@@ -106,12 +106,7 @@ impl Binder<'_> {
         let on_conflict = on_conflict.transpose()?;
         // Applications tell by this whether an upsert has updated. It is zero if it has inserted.
         let (mut scope, width) = (scope, table.columns.len());
-        scope.relations[0].system_fields.push(Field {
-            name: "xmax".to_owned(),
-            ty: Type::Int8,
-            column: width,
-            is_ascii: false,
-        });
+        scope.relations[0].system_fields.push(Field::new("xmax", Type::Int8, width));
         let mut returning =
             self.within(scope, |binder| binder.returning(&insert.returning_clause))?;
         let reads_xmax =

@@ -124,8 +124,10 @@ impl Binder<'_> {
             _ => both.left.clone(),
         });
         let (plan, places) = extend(plan, values);
-        let field =
-            |((Shared { name, ty, .. }, column), is_ascii)| Field { name, ty, column, is_ascii };
+        let field = |((Shared { name, ty, .. }, column), is_ascii)| Field {
+            is_ascii,
+            ..Field::new(name, ty, column)
+        };
         let fields: Vec<Field> = shared.into_iter().zip(places).zip(are_ascii).map(field).collect();
         scope.fields.splice(0..0, fields.clone());
         if let Some(alias) = &join.join_using_alias {

@@ -22,12 +22,13 @@ pub(super) fn takes(name: &str) -> Option<(Type, bool)> {
 type Fields = Vec<(String, Typed)>;
 
 impl Binder<'_> {
-    /// If an item of `FROM` is such a call: the array of its objects, and each column as a function of one of them.
+    /// If an item of `FROM` is such a call: the array of its objects, each column as a function of one of them, and a test
+    /// that fails if one breaks the domain of a column.
     pub(super) fn json_record(
         &mut self,
         function: &Node,
         columns: &[Node],
-    ) -> Result<Option<(Expr, Fields)>> {
+    ) -> Result<Option<(Expr, Fields, Option<Expr>)>> {
         let other = || refuse(!columns.is_empty(), "a column definition list").map(|()| None);
         let NodeEnum::FuncCall(call) = ast::node(function)? else { return other() };
         let name = ast::builtin_name(&call.funcname).unwrap_or_default();
@@ -45,7 +46,7 @@ impl Binder<'_> {
             true => internal("rows of json_array_elements(json)", [document]),
             false => Expr::Array(vec![document]),
         };
-        let mut fields = Fields::new();
+        let (mut fields, mut checked) = (Fields::new(), Vec::new());
         for column in columns {
             let ty = column.ty.clone();
             let is_document = matches!(ty.element().unwrap_or(&ty), Type::Json | Type::Jsonb);
@@ -56,9 +57,17 @@ impl Binder<'_> {
                 (internal(&reader, [Expr::Column(0), Expr::literal(&*column.name)]), Type::Text);
             let read = (self.cast(text, &ty.base(), CastContext::Explicit)?, ty.base());
             let value = self.cast(read, &ty, CastContext::Assignment)?;
-            fields.push((column.name.clone(), (column.rounded(value), ty)));
+            let value = (column.rounded(value), ty);
+            if let Some(domain) = column.domain.and_then(|id| self.catalog.domain(id)) {
+                checked.push(self.cast_to_domain(value.clone(), domain)?.0);
+            }
+            fields.push((column.name.clone(), value));
         }
-        Ok(Some((objects, fields)))
+        // Every field is checked, whichever are read. A NULL document has none.
+        let is_checked = |value: Expr| Expr::when(value.is_null(), Expr::TRUE, Expr::TRUE);
+        let test = crate::algebra::conjunction(checked.into_iter().map(is_checked));
+        let test = test.map(|all| Expr::or([Expr::Column(0).is_null(), all]));
+        Ok(Some((objects, fields, test)))
     }
 
     fn listed_fields(&mut self, list: &[Node]) -> Result<Vec<Column>> {

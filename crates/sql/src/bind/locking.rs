@@ -208,6 +208,7 @@ impl Binder<'_> {
                 name: String::new(),
                 ty: Type::Unknown,
                 open: None,
+                domain: None,
                 is_ascii: false,
             });
         }

@@ -14,6 +14,7 @@ mod deferred;
 mod definition;
 mod domain;
 mod enums;
+mod explicit;
 mod expr;
 mod frame;
 mod from;
@@ -74,6 +75,7 @@ pub(crate) use self::definition::{
     Text, ViewQuery, check, default, is_untyped, new_view, predicate, view, write,
 };
 pub(crate) use self::domain::domain_check;
+pub(crate) use self::explicit::with_casts_written;
 use self::name::Headings;
 use self::order::Order;
 pub(crate) use self::qualify::{Subject, qualify_expression};
@@ -224,6 +226,10 @@ struct Binder<'a> {
     headings: Headings,
     /// The strongest among the operands, so far, of the call that is being bound.
     collation: std::cell::Cell<collation::Collation>,
+    /// The domain of the expression that was bound last, if it has one.
+    last_domain: Option<domain::Declared>,
+    /// If its implicit casts are being written out, those that it has met.
+    implicit_casts: Option<explicit::ImplicitCasts>,
     /// The relations that it takes rows or values from.
     uses: BTreeSet<ObjectId>,
     /// Those that the bodies of its routines do.
@@ -242,7 +248,7 @@ struct Binder<'a> {
     caller: Option<local::Caller<'a>>,
     /// A plain view that such a one has failed for the lack of.
     missing_view: Option<&'a weir_plan::View>,
-    /// How many calls of volatile routines have become subqueries, apart from those in uncorrelated queries.
+    /// How many volatile routines and subqueries are run for each row, apart from those in uncorrelated queries.
     volatile_calls: usize,
     /// The calls whose bodies are being bound, outermost first.
     frames: Vec<routine::Frame>,
@@ -292,6 +298,8 @@ impl<'a> Binder<'a> {
             takes_whole_rows: false.into(),
             headings: Headings::default(),
             collation: Default::default(),
+            last_domain: None,
+            implicit_casts: None,
             uses: BTreeSet::new(),
             mentions: BTreeSet::new(),
             vocabulary: None,

@@ -56,7 +56,7 @@ impl Binder<'_> {
             AexprNotBetweenSym => !self.between(operation, left, right, true)?,
             Undefined => return Err(ast::malformed()),
         };
-        Ok((test, Type::Bool))
+        Ok((self.written_as(test, "a test in words")?, Type::Bool))
     }
 
     /// The values of a row constructor, or else the one value of an expression.

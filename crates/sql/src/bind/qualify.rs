@@ -123,7 +123,7 @@ fn tree(sql: &str) -> Result<Node> {
 }
 
 /// `sql`, with the edit of each site that is not within another.
-fn edited(sql: &str, sites: &Sites) -> Option<String> {
+pub(super) fn edited(sql: &str, sites: &Sites) -> Option<String> {
     let tokens = pg_query::scan_tokens(sql).ok()?;
     let edits = sites.iter().map(|(&at, site)| match site {
         Site::Prefix(prefix) => Some((at as usize..at as usize, prefix.clone())),
@@ -176,7 +176,7 @@ fn span_of(node: &Node, sql: &str, tokens: &[ScanToken]) -> Option<(Range<usize>
 }
 
 /// An expression as SQL that can stand beside any operator.
-fn operand(node: &Node) -> Result<String> {
+pub(super) fn operand(node: &Node) -> Result<String> {
     let select = write(node)?;
     let text = select.strip_prefix("SELECT ").ok_or_else(ast::malformed)?;
     let is_name = matches!(node.node, Some(NodeEnum::ColumnRef(_)));

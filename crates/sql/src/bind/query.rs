@@ -10,6 +10,7 @@ use weir_types::{Result, Type};
 
 use super::Binder;
 use super::deferred::Stage;
+use super::domain::Declared;
 use super::order::{Branches, Order, Origin};
 use super::scope::{Relation, Scope};
 use super::select::{Targets, require_groupable};
@@ -35,6 +36,7 @@ pub(super) struct Output {
     pub open: Option<Expr>,
     /// Whether it has collation `C`.
     pub is_ascii: bool,
+    pub domain: Option<Declared>,
 }
 
 impl Rows {
@@ -44,6 +46,7 @@ impl Rows {
             name: name.to_owned(),
             ty,
             open: None,
+            domain: None,
             is_ascii: false,
         };
         let columns: Vec<Output> = columns.into_iter().map(output).collect();

@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 
 use pg_query::protobuf::Alias;
 use weir_expr::{Expr, Resolver, Typed};
-use weir_plan::Table;
+use weir_plan::{Column, Table};
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
 use super::collation::Collation;
+use super::domain::Declared;
 use super::select::Target;
 use crate::ast::{self, bail};
 use crate::limits::{COMPARED_NAMES_PER_NODE, ROW_FIELD_NODES, STAR_FIELD_NODES};
@@ -26,6 +27,22 @@ pub(super) struct Field {
     pub column: usize,
     /// Whether it has collation `C`.
     pub is_ascii: bool,
+    pub domain: Option<Declared>,
+}
+
+impl Field {
+    pub fn new(name: impl Into<String>, ty: Type, column: usize) -> Field {
+        Field { name: name.into(), ty, column, is_ascii: false, domain: None }
+    }
+
+    /// The `column` of a table that has this `definition`.
+    pub fn of_table(column: usize, definition: &Column) -> Field {
+        Field {
+            is_ascii: definition.is_ascii,
+            domain: definition.domain.map(Declared::As),
+            ..Field::new(&definition.name, definition.ty.clone(), column)
+        }
+    }
 }
 
 /// A table or the like, under the name that the query gave it.
@@ -56,7 +73,7 @@ pub(super) struct Relation {
 impl Relation {
     /// A relation whose columns are numbered from zero.
     pub fn new(name: &str, columns: impl IntoIterator<Item = (String, Type)>) -> Relation {
-        let field = |(column, (name, ty))| Field { name, ty, column, is_ascii: false };
+        let field = |(column, (name, ty))| Field::new(name, ty, column);
         let fields = columns.into_iter().enumerate().map(field).collect();
         Relation { name: name.to_owned(), fields, ..Relation::default() }
     }
@@ -67,13 +84,14 @@ impl Relation {
         self
     }
 
+    /// Gives their `domains` to the first fields.
+    pub fn of_domains(mut self, domains: impl IntoIterator<Item = Option<Declared>>) -> Relation {
+        self.fields.iter_mut().zip(domains).for_each(|(field, domain)| field.domain = domain);
+        self
+    }
+
     pub fn of_table(table: &Table) -> Relation {
-        let fields = table.visible_columns().map(|(column, definition)| Field {
-            name: definition.name.clone(),
-            ty: definition.ty.clone(),
-            column,
-            is_ascii: definition.is_ascii,
-        });
+        let fields = table.visible_columns().map(|(column, it)| Field::of_table(column, it));
         let name = table.name.clone();
         Relation { name, fields: fields.collect(), ..Relation::default() }
     }
@@ -220,7 +238,14 @@ impl Binder<'_> {
     }
 
     /// The column with this name, qualified or not.
-    pub(super) fn column(&self, parts: &[&str]) -> Result<Typed> {
+    pub(super) fn column(&mut self, parts: &[&str]) -> Result<Typed> {
+        let found = self.field(parts)?.map(|(level, it)| (self.reference(level, it), it.domain));
+        self.last_domain = found.as_ref().and_then(|(_, domain)| *domain);
+        found.map_or_else(|| self.relation_as_value(parts), |(value, _)| Ok(value))
+    }
+
+    /// Its field, unless the name is that of a whole relation.
+    fn field(&self, parts: &[&str]) -> Result<Option<(Level, &Field)>> {
         let (name, qualifier) = parts.split_last().ok_or_else(ast::malformed)?;
         if !qualifier.is_empty() {
             let (level, relation) = self.qualifier(qualifier)?;
@@ -231,21 +256,21 @@ impl Binder<'_> {
                 refuse_system_column(name)?;
                 bail!(UNDEFINED_COLUMN, "column {}.{name} does not exist", relation.name);
             };
-            return Ok(self.reference(level, field));
+            return Ok(Some((level, field)));
         }
         for (level, scope) in self.visible_scopes() {
             self.budget.charge(scope.fields.len() / COMPARED_NAMES_PER_NODE)?;
             let mut system = scope.relations.iter().flat_map(|it| &it.system_fields);
             let found = find(&scope.fields, name)?;
             if let Some(field) = found.or_else(|| system.find(|it| it.name == *name)) {
-                return Ok(self.reference(level, field));
+                return Ok(Some((level, field)));
             }
         }
         if self.qualifier(parts).is_err() {
             refuse_system_column(name)?;
             bail!(UNDEFINED_COLUMN, "column \"{name}\" does not exist");
         }
-        self.relation_as_value(parts)
+        Ok(None)
     }
 
     /// What `t` or `t.*` is as one value: a record, or the result of a function that has only one column.
@@ -267,7 +292,7 @@ impl Binder<'_> {
             Some(place) => !self.reference(level, &relation.fields[place]).0.is_null(),
             // A row id is no field.
             None if let Some(&column) = relation.key.first().or(relation.marker.as_ref()) => {
-                let row_id = Field { name: String::new(), ty: Type::Uuid, column, is_ascii: false };
+                let row_id = Field::new("", Type::Uuid, column);
                 !self.reference(level, &row_id).0.is_null()
             }
             None => {
@@ -302,6 +327,7 @@ impl Binder<'_> {
             name: field.name.clone(),
             value: self.reference(level, field),
             is_ascii: field.is_ascii,
+            domain: field.domain,
         };
         Ok(fields.iter().map(target).collect())
     }

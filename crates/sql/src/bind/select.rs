@@ -10,6 +10,7 @@ use weir_types::{HashMap, Result, Type};
 
 use super::call::sort_key;
 use super::deferred::{Kind, Stage};
+use super::domain::Declared;
 use super::expr::star_qualifier;
 use super::order::{Order, Origin};
 use super::query::{Output, Rows};
@@ -28,6 +29,7 @@ pub(super) struct Target {
     pub value: Typed,
     /// Whether it has collation `C`.
     pub is_ascii: bool,
+    pub domain: Option<Declared>,
 }
 
 /// What a `SELECT` computes: its visible columns, then whatever else it sorts or groups by.
@@ -129,7 +131,7 @@ impl Binder<'_> {
         locked: &mut [LockTarget],
     ) -> Result<Rows> {
         let (targets, read) = self.reading(|binder| binder.target_list(&select.target_list))?;
-        let are_ascii = Vec::from_iter(targets.iter().map(|target| target.is_ascii));
+        let traits = Vec::from_iter(targets.iter().map(|target| (target.is_ascii, target.domain)));
         let mut targets = Targets::new(targets.into_iter().map(|it| (it.name, it.value)).collect());
         let level = self.level().0;
         self.scopes[level].may_be_grouped = false;
@@ -162,14 +164,15 @@ impl Binder<'_> {
             locks && merges_rows,
             "FOR UPDATE or FOR SHARE with groups, DISTINCT or windows",
         )?;
-        let output = |((name, (expr, ty)), is_ascii): ((String, &Typed), bool)| Output {
+        let output = |((name, (expr, ty)), (is_ascii, domain)): ((String, &Typed), _)| Output {
+            domain,
             name,
             is_ascii,
             ty: ty.clone(),
             open: (*ty == Type::Unknown).then(|| expr.clone()),
         };
         let columns =
-            targets.names.into_iter().zip(&targets.values).zip(are_ascii).map(output).collect();
+            targets.names.into_iter().zip(&targets.values).zip(traits).map(output).collect();
         let mut exprs: Vec<Expr> = targets.values.into_iter().map(|(expr, _)| expr).collect();
         for column in locked.iter_mut().flat_map(|target| &mut target.key) {
             let place = exprs.len();
@@ -222,13 +225,18 @@ impl Binder<'_> {
                 );
                 self.note_star(reference.location, &qualifier)?;
             } else if let Some(fields) = self.expanded_fields(node)? {
-                let target = |(name, value)| Target { name, value, is_ascii: false };
+                let target = |(name, value)| Target { name, value, is_ascii: false, domain: None };
                 targets.extend(fields.into_iter().map(target));
             } else {
                 let (value, is_ascii) = self.column_value(node)?;
                 let name =
                     if target.name.is_empty() { self.headings.of(node) } else { &target.name };
-                targets.push(Target { name: name.to_owned(), value, is_ascii });
+                targets.push(Target {
+                    name: name.to_owned(),
+                    value,
+                    is_ascii,
+                    domain: self.last_domain,
+                });
             }
             check_count(targets.len())?;
         }

@@ -67,6 +67,7 @@ impl Binder<'_> {
                 name: String::new(),
                 ty: Type::Bool,
                 open: None,
+                domain: None,
                 is_ascii: false,
             });
         }

@@ -50,12 +50,13 @@ impl Subquery {
 impl Binder<'_> {
     pub(super) fn sublink(&mut self, link: &SubLink) -> Result<Typed> {
         let select = ast::required(&link.subselect)?;
-        match link.sub_link_type() {
+        let value = match link.sub_link_type() {
             SubLinkType::ExprSublink => {
                 let rows = self.single_column(select)?;
                 self.headings.record(link, &rows.columns[0].name);
                 let value = self.only_value(rows.plan.select([0]))?;
-                Ok((value, rows.columns[0].ty.clone()))
+                self.last_domain = rows.columns[0].domain;
+                return Ok((value, rows.columns[0].ty.clone()));
             }
             SubLinkType::ExistsSublink => {
                 let calls = self.volatile_calls;
@@ -74,7 +75,9 @@ impl Binder<'_> {
                 self.array_of_rows(rows)
             }
             _ => Err(ast::malformed()),
-        }
+        };
+        self.last_domain = None;
+        value
     }
 
     /// Each value of the one row of a subquery that stands for a row.

@@ -26,12 +26,7 @@ impl Binder<'_> {
         let plan = self.system_rows(table)?.project([columns(0..width), vec![oid]].concat());
         let relation = Relation {
             schema: self.viewpoint.name_of(table.schema).to_owned(),
-            system_fields: vec![Field {
-                is_ascii: false,
-                name: "tableoid".to_owned(),
-                ty: Type::Oid,
-                column: width,
-            }],
+            system_fields: vec![Field::new("tableoid", Type::Oid, width)],
             ..Relation::new(name, table.columns().map(|it| (it.name.to_owned(), it.ty.clone())))
         };
         Ok(Source::new(plan, Scope::of(relation.declared_as(alias)?)))

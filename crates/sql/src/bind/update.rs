@@ -178,7 +178,9 @@ impl Binder<'_> {
         let Some(clause) = clause else { return Ok(None) };
         refuse(!clause.options.is_empty(), "RETURNING WITH")?;
         let mut returning = Returning { exprs: Vec::new(), columns: Vec::new() };
-        for super::select::Target { name, value, is_ascii } in self.target_list(&clause.exprs)? {
+        for super::select::Target { name, value, is_ascii, .. } in
+            self.target_list(&clause.exprs)?
+        {
             let (expr, ty) = self.resolver.settle(value)?;
             self.require_simple(&expr, "RETURNING")?;
             returning.exprs.push(expr);

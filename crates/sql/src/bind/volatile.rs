@@ -48,6 +48,7 @@ impl Binder<'_> {
             stage.base = None;
             stage.has_eager_effect |= !has_at_most_one_row(&stage.plan, self.catalog);
         }
+        self.volatile_calls += 1;
         let first = args.len();
         args.extend(stage.order.all().iter().map(|key| Expr::Column(key.column)));
         let mut reached = vec![depending_on((first..args.len()).map(|at| level.value(at)))];

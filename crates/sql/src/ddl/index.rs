@@ -48,7 +48,9 @@ impl Editor {
                 });
                 let predicate = predicate.transpose()?;
                 let condition = predicate.as_ref().map(|(condition, _)| condition);
-                let keys = elements.iter().map(|it| self.indexed_column(&table, it, condition));
+                let keys = elements
+                    .iter()
+                    .map(|it| self.indexed_column(&table, it, create.unique, condition));
                 let keys: Vec<usize> = keys.collect::<Result<_>>()?;
                 let table = self.table(table.id);
                 let typed = keys.iter().map(|&it| (it, &table.columns[it].ty));
@@ -73,14 +75,19 @@ impl Editor {
         &mut self,
         table: &Table,
         element: &IndexElem,
+        unique: bool,
         predicate: Option<&Expr>,
     ) -> Result<usize> {
         let Some(expr) = element.expr.as_deref() else {
             return Ok(numbers(&[&element.name], |name| table.column_named(name))?[0]);
         };
-        let held =
+        let (held, ty) =
             computed::indexed(Text::New(expr, &self.zone, &self.path), table, &self.catalog)?;
-        self.column_for(table.id, held, predicate)
+        // A cast that changes no value now still says what is unique once the column has another type.
+        if unique && held.expr.as_column().is_some_and(|it| table.columns[it].ty != ty) {
+            return self.add_holder(table.id, held, ty);
+        }
+        self.column_for(table.id, (held, ty), predicate)
     }
 
     fn index_table(

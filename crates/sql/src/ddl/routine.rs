@@ -2,6 +2,7 @@
 //!
 //! Whatever calls a routine holds a copy of its body, and so is [bound again](super::users) when that changes.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use pg_query::protobuf::{
@@ -135,8 +136,13 @@ impl Editor {
             // What it calls is inlined anew wherever it is called itself.
             definition.inlined.clear();
             new.body = RoutineBody::Standard(definition);
-        } else if checks_bodies {
-            routine::check_body(&new, (&self.zone, &self.path), &self.catalog)?;
+        } else {
+            if checks_bodies {
+                routine::check_body(&new, (&self.zone, &self.path), &self.catalog)?;
+            }
+            // This gives their instants an offset.
+            let made = (&new, &self.catalog, &self.zone);
+            new = routine::carry_defaults(made, (&new, &self.catalog)).unwrap_or(new);
         }
         self.replace_used(Object::Routine(new.into()))
     }
@@ -215,11 +221,54 @@ impl Editor {
         before: &Catalog,
         behavior: DropBehavior,
     ) -> Result<()> {
-        while let Some((routine, cause)) = self.broken_routine(before)? {
+        loop {
+            let (routine, cause) = match self.broken_routine(before)? {
+                Some(broken) => broken,
+                None if let Some(broken) = self.carry_defaults(before) => broken,
+                None => return Ok(()),
+            };
             self.announce_cascade(&describe(cause), &[describe(&routine)], behavior)?;
             self.drop_used(&routine, behavior)?;
         }
-        Ok(())
+    }
+
+    /// Has the defaults of quoted bodies go on meaning what they did `before`. If one cannot, changes none, and gives
+    /// its routine and what it lacks.
+    fn carry_defaults<'b>(&mut self, before: &'b Catalog) -> Option<(Object, &'b Object)> {
+        let after = self.catalog.clone();
+        let changed = LazyCell::new(|| {
+            let is_shared = |it: &Object, other: &Catalog| {
+                other.object(it.id()).is_some_and(|own| own.is_shared_with(it))
+            };
+            let objects = before.objects().filter(|it| !is_shared(it, &after));
+            let objects = objects.chain(after.objects().filter(|it| !is_shared(it, before)));
+            Vec::from_iter(objects.map(|it| (it.id(), letters(it.name()))))
+        });
+        let have_schemas_changed =
+            LazyCell::new(|| !before.namespaces().edits_to(after.namespaces()).is_empty());
+        let mut rewritten = Vec::new();
+        for new in after.routines().filter(|it| it.definition().is_none()) {
+            let may_change = |parameter: &Parameter| {
+                let Some(text) = parameter.default.as_deref().map(letters) else { return false };
+                let is_its_type =
+                    |id| parameter.ty.enums().into_iter().any(|it| ObjectId::Enum(it) == id);
+                *have_schemas_changed
+                    || changed.iter().any(|(id, name)| {
+                        *id == ObjectId::Routine(new.id) || is_its_type(*id) || text.contains(name)
+                    })
+            };
+            // One that the statement has replaced has new defaults.
+            let old = before.routine(new.id).filter(|old| old.revision == new.revision);
+            let Some(old) = old.filter(|_| new.parameters.iter().any(may_change)) else { continue };
+            match routine::carry_defaults((old, before, &self.zone), (new, &after)) {
+                Ok(carried) => rewritten.extend((carried != **new).then_some(carried)),
+                Err(routine::Lacking(id)) => {
+                    return Some((Object::Routine(new.clone()), before.object(id)?));
+                }
+            }
+        }
+        rewritten.into_iter().for_each(|routine| self.put(routine));
+        None
     }
 
     /// One of those, and the object that it cannot do without.
@@ -244,6 +293,11 @@ impl Editor {
         }
         Ok(None)
     }
+}
+
+/// What is the same in every way of writing a name.
+fn letters(text: &str) -> String {
+    text.replace(['"', '\'', '\\'], "").to_ascii_lowercase()
 }
 
 fn invalid(message: impl Into<String>) -> Error {

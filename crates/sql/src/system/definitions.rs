@@ -109,6 +109,10 @@ fn of_row(
 /// The expression of a generated column, or of the hidden one that holds an index's expression.
 pub(crate) fn generated(column: &Column, table: &Table, at: &Viewpoint, pretty: bool) -> Printed {
     let own = column.generated.as_ref().ok_or(None)?;
+    if let (true, Some(cast)) = (column.hidden, own.expr.as_column()) {
+        let (name, ty) = (quote_ident(&table.columns[cast].name), at.type_name(&column.ty));
+        return Ok(if pretty { format!("{name}::{ty}") } else { format!("({name})::{ty}") });
+    }
     let meaning = |text: Text| match column.hidden {
         true => Ok(bind::computed::indexed(text, table, at.catalog)?.0.expr),
         false => Ok(bind::computed::generated(text, (table, column), at.catalog)?.expr),

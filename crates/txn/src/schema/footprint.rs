@@ -404,7 +404,10 @@ fn extends(new: &Object, old: &Object) -> bool {
         (Object::Table(new), Object::Table(old)) => {
             let mut pairs = old.columns[..old.published_width()].iter().zip(&new.columns);
             new.primary == old.primary
-                && pairs.all(|(old, new)| (&old.ty, old.dropped) == (&new.ty, new.dropped))
+                && pairs.all(|(old, new)| {
+                    (&old.ty, old.is_ascii, old.domain, old.dropped)
+                        == (&new.ty, new.is_ascii, new.domain, new.dropped)
+                })
         }
         (Object::View(new), Object::View(old)) => {
             (&new.query, &new.definition) == (&old.query, &old.definition)

@@ -8,7 +8,7 @@ use pg_query::protobuf::SelectStmt;
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Typed, quote_ident};
 use weir_plan::{
-    Catalog, Column, Definition, Inlined, Names, Object, ObjectId, Returns, Routine, RoutineBody,
+    Catalog, Definition, Inlined, Names, Object, ObjectId, Returns, Routine, RoutineBody,
     SearchPath,
 };
 use weir_types::datetime::Zone;
@@ -16,7 +16,7 @@ use weir_types::{Error, Result, RoutineId, SqlState, Type};
 
 use super::Call;
 use crate::ast::{self, bail, refuse};
-use crate::bind::definition::{expression, lost_column, names};
+use crate::bind::definition::{lost_column, names};
 use crate::bind::local::Caller;
 use crate::bind::query::Rows;
 use crate::bind::scope::{Field, Relation, Scope};
@@ -63,6 +63,13 @@ fn without_position(mut error: Error) -> Error {
 pub(super) fn wrong_result(detail: impl Into<String>) -> Error {
     Error::new(SqlState::INVALID_FUNCTION_DEFINITION, "return type mismatch in function")
         .with_detail(detail)
+}
+
+/// The schemas that are listed `first`, and then those that the maker of `routine` had or would most likely have had.
+pub(super) fn likely_path(first: &str, routine: &Routine, viewpoint: &Viewpoint) -> String {
+    let schema = quote_ident(viewpoint.name_of(routine.belongs.schema));
+    let lists = [first, &routine.makers_path, &schema, "public"];
+    lists.iter().filter(|list| !list.trim().is_empty()).join(", ")
 }
 
 /// The standard body `text` of `routine`, bound for any arguments.
@@ -225,17 +232,13 @@ impl<'a> Binder<'a> {
         let setting = match &routine.own_path {
             Some(own) => own.clone(),
             None if is_run => return callers.clone(),
-            None => {
-                let schema = quote_ident(self.viewpoint.name_of(routine.belongs.schema));
-                let lists = [&*callers.setting, &routine.makers_path, &schema, "public"];
-                lists.iter().filter(|list| !list.trim().is_empty()).join(", ")
-            }
+            None => likely_path(&callers.setting, routine, &self.viewpoint),
         };
         SearchPath { setting: setting.into(), ..callers.clone() }
     }
 
     /// Runs `bind` with the parameters of `routine` for the only columns in reach.
-    fn in_frame<T>(
+    pub(super) fn in_frame<T>(
         &mut self,
         routine: &Routine,
         (args, expected): (&[Expr], Vec<Field>),
@@ -269,30 +272,6 @@ impl<'a> Binder<'a> {
         Ok(bound?.0)
     }
 
-    fn with_defaults(&mut self, routine: &Routine, args: Vec<Option<Expr>>) -> Result<Vec<Expr>> {
-        let mut all = Vec::new();
-        for (arg, parameter) in args.into_iter().zip(routine.inputs()) {
-            let (None, Some(text)) = (&arg, &parameter.default) else {
-                all.push(arg.unwrap_or(Expr::NULL));
-                continue;
-            };
-            self.budget.charge(text.len())?;
-            let select = NodeEnum::SelectStmt(Box::new(parse_body(&format!("SELECT {text}"))?));
-            let select = Node { node: Some(select) };
-            let bare = Routine { parameters: Vec::new(), ..routine.clone() };
-            let value =
-                self.in_frame(&bare, (&[], Vec::new()), |it| it.expr(expression(&select)?))?;
-            self.require_simple(&value.0, "DEFAULT expressions")?;
-            all.push(
-                self.assign(
-                    value,
-                    &Column::new(&parameter.name, self.present_type(&parameter.ty)),
-                )?,
-            );
-        }
-        Ok(all)
-    }
-
     /// The columns of the result, as the text that is being bound knows them. Those of a relation keep their numbers.
     pub(super) fn result_fields(&mut self, routine: &Routine) -> Result<Vec<Field>> {
         let columns: Vec<(String, &Type)> = match &routine.returns {
@@ -322,12 +301,7 @@ impl<'a> Binder<'a> {
         };
         let known = self.known_names(id).cloned().unwrap_or_else(|| names(object, &self.viewpoint));
         let field = |name: String| match view.query.columns.iter().position(|it| it.name == name) {
-            Some(column) => Ok(Field {
-                name,
-                ty: view.query.columns[column].ty.clone(),
-                column,
-                is_ascii: false,
-            }),
+            Some(column) => Ok(Field::new(name, view.query.columns[column].ty.clone(), column)),
             None => Err(lost_column(&view.name, &name)),
         };
         known.columns.into_iter().flatten().map(field).collect()

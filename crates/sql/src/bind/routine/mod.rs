@@ -5,6 +5,7 @@
 
 mod body;
 mod choose;
+mod defaults;
 
 use pg_query::protobuf::{RangeFunction, SelectStmt};
 use pg_query::{Node, NodeEnum};
@@ -18,6 +19,7 @@ use weir_types::{Error, Result, TableId, Type};
 pub(super) use self::body::Frame;
 pub(crate) use self::body::{check_body, define_body, parse_body};
 pub(crate) use self::choose::routine_of;
+pub(crate) use self::defaults::{Lacking, carry_defaults};
 use super::Binder;
 use super::deferred::{Deferred, Kind, Stage};
 use super::from::Source;
@@ -180,7 +182,7 @@ impl<'a> Binder<'a> {
         relation.scalar = is_scalar && !item.ordinality;
         if item.ordinality {
             let (name, column) = ("ordinality".to_owned(), plan.width());
-            relation.fields.push(Field { name, ty: Type::Int8, column, is_ascii: false });
+            relation.fields.push(Field::new(name, Type::Int8, column));
             let numbering = Some(Numbering::RowNumber);
             plan = plan.top_k(Top { order: order.decisive(), numbering, ..Top::default() });
             order = Order::position(column);

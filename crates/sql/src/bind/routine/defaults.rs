@@ -1,0 +1,118 @@
+//! The defaults of a routine's parameters, which mean what they did when it was made.
+//!
+//! A standard body has recorded their names with its own. A quoted body has no such record. So its defaults are read by its
+//! maker's path, and each change of the schema that would make their text mean something else writes that anew.
+
+use std::mem::{replace, take};
+
+use pg_query::{Node, NodeEnum};
+use weir_expr::Expr;
+use weir_plan::{Catalog, Column, NamespaceId, ObjectId, Parameter, Routine, SearchPath};
+use weir_types::Result;
+use weir_types::datetime::Zone;
+
+use super::body::{likely_path, parse_body};
+use crate::bind::definition::expression;
+use crate::bind::scope::Scope;
+use crate::bind::{AnySession, Binder, Text, restate_expression, write};
+use crate::viewpoint::Viewpoint;
+
+/// Something that a default cannot do without.
+pub(crate) struct Lacking(pub ObjectId);
+
+/// `new`, with defaults that mean in the catalog `after` what those of `old` meant in the one `before`, and in `zone`.
+pub(crate) fn carry_defaults(
+    (old, before, zone): (&Routine, &Catalog, &Zone),
+    (new, after): (&Routine, &Catalog),
+) -> std::result::Result<Routine, Lacking> {
+    let (then, now) = (makers_viewpoint(old, before), makers_viewpoint(new, after));
+    let mut carried = new.clone();
+    for parameter in &mut carried.parameters {
+        let Some(Ok(node)) = parameter.default.as_deref().map(parse) else { continue };
+        let bind = |text: Text, catalog| {
+            let mut binder = Binder::for_text(text, catalog);
+            binder.environment = Some(&AnySession);
+            binder.session = binder.environment;
+            binder.resolver.is_definition = false;
+            binder.define(text, |it, node| {
+                it.within(Scope::default(), |it| it.given_default(node, parameter))
+            })
+        };
+        let Ok((_, definition)) = bind(Text::New(&node, zone, &then.path), before) else {
+            continue;
+        };
+        let mut named = definition.vocabulary.iter().map(|it| it.of);
+        if let Some(gone) = named.clone().find(|&id| after.object(id).is_none()) {
+            return Err(Lacking(gone));
+        }
+        let meaning = |text: Text| Ok(bind(text, after)?.0);
+        let text = restate_expression(&definition, String::new(), &now, (None, &meaning));
+        match text.and_then(|it| write(&parse(&it).ok()?).ok()) {
+            Some(mut text) => parameter.default = Some(text.split_off("SELECT ".len())),
+            None if meaning(Text::New(&node, zone, &now.path))
+                == meaning(Text::Kept(&definition)) => {}
+            None => named.try_for_each(|id| Err(Lacking(id)))?,
+        }
+    }
+    Ok(carried)
+}
+
+fn parse(default: &str) -> Result<Node> {
+    let select = parse_body(&format!("SELECT {default}"))?;
+    Ok(Node { node: Some(NodeEnum::SelectStmt(Box::new(select))) })
+}
+
+fn makers_viewpoint<'a>(routine: &Routine, catalog: &'a Catalog) -> Viewpoint<'a> {
+    let schema = catalog.namespaces().get(routine.belongs.schema);
+    let database = schema.and_then(|it| it.database).unwrap_or(NamespaceId::WEIR);
+    let path = SearchPath { database, role: routine.belongs.owner, ..SearchPath::default() };
+    let setting = likely_path("", routine, &Viewpoint::new(catalog, path.clone())).into();
+    Viewpoint::new(catalog, SearchPath { setting, ..path })
+}
+
+impl Binder<'_> {
+    /// `args`, with the default in the place of each that is absent.
+    pub(super) fn with_defaults(
+        &mut self,
+        routine: &Routine,
+        args: Vec<Option<Expr>>,
+    ) -> Result<Vec<Expr>> {
+        let filled = args.into_iter().zip(routine.inputs()).map(|(arg, parameter)| {
+            match (arg, &parameter.default) {
+                (None, Some(text)) => self.default_of_parameter(routine, parameter, text),
+                (arg, _) => Ok(arg.unwrap_or(Expr::NULL)),
+            }
+        });
+        filled.collect()
+    }
+
+    fn default_of_parameter(
+        &mut self,
+        routine: &Routine,
+        parameter: &Parameter,
+        text: &str,
+    ) -> Result<Expr> {
+        self.budget.charge(text.len())?;
+        let (node, bare) = (parse(text)?, Routine { parameters: Vec::new(), ..routine.clone() });
+        let bind = |this: &mut Self| {
+            this.in_frame(&bare, (&[], Vec::new()), |it| it.given_default(&node, parameter))
+        };
+        if routine.definition().is_some() {
+            return bind(self);
+        }
+        let outer = (
+            replace(&mut self.viewpoint, makers_viewpoint(routine, self.catalog)),
+            take(&mut self.vocabulary),
+            take(&mut self.resolver.enums.as_written),
+        );
+        let value = bind(self);
+        (self.viewpoint, self.vocabulary, self.resolver.enums.as_written) = outer;
+        value
+    }
+
+    fn given_default(&mut self, node: &Node, parameter: &Parameter) -> Result<Expr> {
+        let value = self.expr(expression(node)?)?;
+        self.require_simple(&value.0, "DEFAULT expressions")?;
+        self.assign(value, &Column::new(&parameter.name, self.present_type(&parameter.ty)))
+    }
+}
