@@ -12,7 +12,7 @@ use itertools::{EitherOrBoth, Itertools};
 use weir_plan::{Catalog, Index, Object, Plan, Table};
 use weir_types::{TableId, ViewId};
 
-use crate::step::Step;
+use crate::step::Access;
 
 /// The relations that a plan was made from.
 pub(crate) struct Basis {
@@ -22,10 +22,9 @@ pub(crate) struct Basis {
 }
 
 impl Basis {
-    /// That of `step`, which computes `plan` in `catalog`.
-    pub fn of(plan: &Plan, step: &Step, catalog: &Catalog) -> Basis {
-        let read = step.accesses().into_iter();
-        let tables = read.flat_map(|access| catalog.beneath(access.table)).collect();
+    /// That of the steps that compute `plan` in `catalog`, by these `accesses`.
+    pub fn of(plan: &Plan, accesses: &[&Access], catalog: &Catalog) -> Basis {
+        let tables = accesses.iter().flat_map(|access| catalog.beneath(access.table)).collect();
         let (mut basis, mut unvisited) = (Basis { views: BTreeSet::new(), tables }, vec![plan]);
         while let Some(plan) = unvisited.pop() {
             for operator in plan.operators() {

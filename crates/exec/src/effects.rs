@@ -257,6 +257,12 @@ impl Scope {
         Ok(())
     }
 
+    /// Gives up the values that earlier statements reserved and did not use. Other sessions may have drawn later ones
+    /// since, or set the sequence.
+    pub fn drop_spare_draws(&self) {
+        self.shared.stock.lock().draws.clear();
+    }
+
     pub fn in_stock(&self, id: SequenceId) -> usize {
         self.shared.stock.lock().draws.get(&id).map_or(0, VecDeque::len)
     }

@@ -80,19 +80,20 @@ impl Program {
         let tables = plans.iter().flat_map(|plans| tables_of(&plans.query.plan));
         let indexes = tables.flat_map(|table| catalog.indexes_fed_by(table));
         indexes.filter(|index| index.ready).for_each(|index| index.id.hash(&mut hasher));
+        let accesses = all_accesses(&compiled, plans.as_deref());
         // Likewise for the indexes that its upqueries read, on whose cells it may depend.
-        for access in compiled.step.accesses().into_iter().filter(|it| it.is_virtual) {
+        for access in accesses.iter().filter(|it| it.is_virtual) {
             let index = catalog.index(access.index)?;
             weir_plan::Route::indexes_beneath(index, access.key.len(), catalog).hash(&mut hasher);
         }
         let fingerprint = *hasher.0.finalize().first_chunk().expect("a digest is longer");
-        let reads_windows = compiled.step.accesses().iter().any(|a| catalog.is_windowed(a.table));
+        let reads_windows = accesses.iter().any(|a| catalog.is_windowed(a.table));
         // Each row that it gives may take one from each of its tables, but a sort can always be spared.
         let reads_per_row = match compiled.step.all().any(crate::caveat::sorts_for_limit) {
             true => 1,
             false => compiled.step.all().filter(|step| step.access().is_some()).count(),
         };
-        let basis = Arc::new(Basis::of(&query.plan, &compiled.step, catalog));
+        let basis = Arc::new(Basis::of(&query.plan, &accesses, catalog));
         let catalog = catalog.clone();
         let calls_now = query.plan.operators().flat_map(Plan::exprs).any(Expr::uses_now);
         let lacks_columns =
@@ -193,7 +194,9 @@ impl Program {
 
     /// The tables of SQL that its rows come from.
     pub fn tables(&self) -> BTreeSet<TableId> {
-        let read = self.compiled.step.accesses().into_iter().map(|access| access.table);
+        let read = all_accesses(&self.compiled, self.plans.as_deref())
+            .into_iter()
+            .map(|access| access.table);
         let beneath = read.flat_map(|table| self.catalog.beneath(table));
         beneath
             .filter(|&id| self.catalog.table(id).is_some_and(|t| t.derivation.is_none()))
@@ -346,6 +349,15 @@ impl Program {
     }
 }
 
+/// What a program can read, by its `general` plan or by any of its other `plans`.
+fn all_accesses<'a>(
+    general: &'a Compiled,
+    plans: Option<&'a QueryPlans>,
+) -> Vec<&'a crate::step::Access> {
+    let keyed = plans.into_iter().flat_map(|plans| &plans.keyed).map(|plan| &*plan.compiled);
+    keyed.chain([general]).flat_map(|plan| plan.step.accesses()).collect()
+}
+
 /// What a run of a step has come to.
 enum Ran {
     /// As [`Program::run`] gives them.
@@ -488,6 +500,7 @@ impl Scope {
         width: usize,
         context: &Context<'_>,
     ) -> Result<Planned> {
+        self.drop_spare_draws();
         let (params, mut lease) = self.arguments(&compiled, context).await?;
         let scope = self.for_reading(&compiled.step);
         if compiled.plain.is_some() {

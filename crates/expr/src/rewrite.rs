@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use weir_types::{Type, Value, fuel};
 
+use crate::cast::Method;
 use crate::eval::NODE_FUEL;
 use crate::function::Slot;
 use crate::{Comparison, Context, Expr};
@@ -131,6 +132,21 @@ impl Expr {
     /// in caches that count only their text, so a plan must stay in proportion to that.
     pub fn fold(&mut self) {
         self.visit_mut(&mut Self::fold_node);
+    }
+
+    /// The same with its constants computed, and with no trace of which casts were written out.
+    #[must_use]
+    pub fn canonical(mut self) -> Self {
+        self.fold();
+        self.visit_mut(&mut |expr| {
+            if let Self::Cast(cast, _) = expr
+                && cast.method == Method::Truncate
+                && cast.to == cast.to.base()
+            {
+                cast.method = Method::Assign;
+            }
+        });
+        self
     }
 
     pub(crate) fn fold_node(&mut self) {

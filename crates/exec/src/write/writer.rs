@@ -130,6 +130,7 @@ impl Drop for Writer<'_> {
 
 impl<'a> Writer<'a> {
     pub fn new(transaction: &'a mut Transaction, context: &'a Context<'a>) -> Writer<'a> {
+        transaction.scope.drop_spare_draws();
         let (lease, start) = (transaction.scope.shared.budget.lease(), transaction.savepoint());
         let (fetched, referents) = Default::default();
         Writer {

@@ -81,3 +81,26 @@ fn a_catalog_from_before_a_truncation_does_not_make_the_planner_panic() {
     open.catalog = old;
     assert_eq!(open.run("SELECT * FROM t").unwrap_err().code, SqlState::SERIALIZATION_FAILURE);
 }
+
+#[test]
+fn a_query_is_planned_again_when_a_view_that_served_some_of_its_parameters_is_dropped() {
+    let mut database = Database::after(
+        "CREATE TABLE products (id int PRIMARY KEY, shop int, price int);
+         CREATE TABLE coupons (id int PRIMARY KEY, off int);
+         CREATE TABLE items (id int PRIMARY KEY, product int, coupon int, quantity int, status int);
+         CREATE INDEX ON products (shop); CREATE INDEX ON items (product, status); CREATE INDEX ON items (coupon);
+         CREATE MATERIALIZED VIEW sold WITH (key = 'product') AS
+           SELECT product, count(*) FROM items WHERE status = 1 GROUP BY product;
+         CREATE MATERIALIZED VIEW revenue WITH (key = 'shop') AS
+           SELECT p.shop, sum(i.quantity * p.price) AS gross, sum(i.quantity * c.off) AS off
+           FROM items i JOIN products p ON p.id = i.product LEFT JOIN coupons c ON c.id = i.coupon
+           WHERE i.status = 1 GROUP BY p.shop",
+    );
+    let sql = "SELECT sum(i.quantity * p.price) FROM items i JOIN products p ON p.id = i.product
+        WHERE i.status = $1 AND p.shop = $2";
+    let program =
+        Program::of(&crate::learned::query(&database, sql), database.snapshot.catalog()).unwrap();
+    assert_eq!(program.serving_reader().unwrap().0.name, "revenue");
+    database.run("DROP MATERIALIZED VIEW revenue").unwrap();
+    assert!(program.carried_to(database.snapshot.catalog()).is_none());
+}

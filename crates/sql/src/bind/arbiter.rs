@@ -51,7 +51,9 @@ impl Binder<'_> {
             if let Some(node) = element.expr.as_deref() {
                 self.resolver.used_zone = true;
                 let text = Text::New(node, &self.resolver.zone, &self.viewpoint.path);
-                wanted.insert(folded(super::computed::indexed(text, table, self.catalog)?.0.expr));
+                wanted.insert(
+                    super::computed::indexed(text, table, self.catalog)?.0.expr.canonical(),
+                );
                 continue;
             }
             let Some(column) = table.column_named(&element.name) else {
@@ -60,7 +62,7 @@ impl Binder<'_> {
             wanted.insert(Expr::Column(column));
         }
         let element = |&number: &usize| match &table.columns[number] {
-            Column { hidden: true, generated: Some(held), .. } => folded(held.expr.clone()),
+            Column { hidden: true, generated: Some(held), .. } => held.expr.clone().canonical(),
             _ => Expr::Column(number),
         };
         let mut arbiters = Vec::new();
@@ -107,19 +109,16 @@ impl Binder<'_> {
 
     /// Whether `wanted` is true of every row that `given` is true of. "No" may mean "cannot tell".
     fn is_implied(&self, wanted: Expr, given: Expr) -> Result<bool> {
-        let (wanted, given) =
-            (self.normalized(folded(wanted), false)?, self.normalized(folded(given), false)?);
+        let (wanted, given) = (
+            self.normalized(wanted.canonical(), false)?,
+            self.normalized(given.canonical(), false)?,
+        );
         if wanted == given {
             return Ok(true);
         }
         self.budget.charge(size(&wanted).saturating_mul(size(&given)) / COMPARED_NAMES_PER_NODE)?;
         Ok(implies(&given, &wanted))
     }
-}
-
-fn folded(mut expr: Expr) -> Expr {
-    expr.fold();
-    expr
 }
 
 fn items_of(list: &Expr) -> Option<Vec<Expr>> {

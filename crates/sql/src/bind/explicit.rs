@@ -33,9 +33,9 @@ pub(crate) fn with_casts_written(
         (binder.implicit_casts, binder.resolver.conversions) =
             (Some(Default::default()), Some(Vec::new()));
         let scope = Scope::of(binder.table_relation(table));
-        let ((mut expr, _), _) =
+        let ((expr, _), _) =
             binder.define(text, |it, node| it.within(scope, |it| it.expr(expression(node)?)))?;
-        expr.fold();
+        let expr = expr.canonical();
         let found = binder.implicit_casts.take().unwrap_or_default().found.into_iter();
         Ok((
             expr,

@@ -262,6 +262,7 @@ impl Binder<'_> {
             // A value of the domain is not checked again, and an outer join may have made it NULL.
             let declared = self.last_domain.replace(Declared::As(domain.id));
             if self.domain_of(declared) == Some(domain.id) {
+                self.mentions.insert(weir_plan::ObjectId::Domain(domain.id));
                 return Ok(value);
             }
             let (value, ty) = self.cast_to_domain(value, domain)?;

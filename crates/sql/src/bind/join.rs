@@ -31,6 +31,12 @@ struct Shared {
     is_right_unchanged: bool,
 }
 
+impl Shared {
+    fn into_field(self, column: usize, is_ascii: bool) -> Field {
+        Field { is_ascii, ..Field::new(self.name, self.ty, column) }
+    }
+}
+
 /// What a pair of rows must pass, and the order that tells the pairs apart. Both are over `left ++ right`.
 #[derive(Clone)]
 struct Condition<'o> {
@@ -124,10 +130,7 @@ impl Binder<'_> {
             _ => both.left.clone(),
         });
         let (plan, places) = extend(plan, values);
-        let field = |((Shared { name, ty, .. }, column), is_ascii)| Field {
-            is_ascii,
-            ..Field::new(name, ty, column)
-        };
+        let field = |((both, column), is_ascii)| Shared::into_field(both, column, is_ascii);
         let fields: Vec<Field> = shared.into_iter().zip(places).zip(are_ascii).map(field).collect();
         scope.fields.splice(0..0, fields.clone());
         if let Some(alias) = &join.join_using_alias {

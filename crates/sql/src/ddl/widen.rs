@@ -47,6 +47,9 @@ impl Editor {
         {
             using = None;
         }
+        if ty.base() != old.ty.base() {
+            self.write_out_casts(table, number)?;
+        }
         let digits = |precision: Option<u8>| precision.unwrap_or(MAX_TIME_DIGITS);
         // What was computed from the column, or checked, went by its old collation.
         let reads_it = |expr: &Expr| expr.columns().contains(&number);
@@ -157,6 +160,27 @@ impl Editor {
         };
         Ok(matches!(operand, NodeEnum::ColumnRef(it)
             if ast::names(&it.fields).is_ok_and(|names| names == [column])))
+    }
+
+    /// Has the checks and the indexes that read a column keep the conversions that its present type calls for.
+    fn write_out_casts(&mut self, table: &Table, number: usize) -> Result<()> {
+        let (catalog, mut new) = (self.catalog.clone(), table.clone());
+        let written = |kept: &Definition| bind::with_casts_written(kept, (table, number), &catalog);
+        let checks =
+            new.checks.iter_mut().filter(|it| it.domain.is_none()).map(|it| &mut it.definition);
+        let held = new.columns.iter_mut().filter(|it| it.hidden).flat_map(|it| &mut it.generated);
+        for kept in checks.chain(held.map(|it| &mut it.definition)) {
+            *kept = written(kept)?;
+        }
+        self.put(new);
+        for index in catalog.indexes_of(table.id) {
+            let Some(old) = &index.partial else { continue };
+            let partial = Partial { definition: written(&old.definition)?, ..old.clone() };
+            if partial != *old {
+                self.put(Index { partial: Some(partial), ..Index::clone(index) });
+            }
+        }
+        Ok(())
     }
 
     /// PostgreSQL keeps the conversions that a column's old type called for: of a constant beside it to `real`,

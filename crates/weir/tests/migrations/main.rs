@@ -342,6 +342,25 @@ fn a_backfill_can_be_watched_slowed_passed_and_cancelled() -> Result<()> {
 }
 
 #[test]
+fn a_change_of_collation_waits_for_a_view_that_is_being_built() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = connect(&cluster, 1)?;
+    load(&mut client, 20_000)?;
+    client.batch_execute(r#"ALTER TABLE t ADD name text COLLATE "C" DEFAULT 'É'"#)?;
+    let view = "CREATE MATERIALIZED VIEW v WITH (key = 'b') AS SELECT b, lower(name) FROM t";
+    let (_, _, statement) = stalled(&cluster, view)?;
+    let change = "ALTER TABLE t ALTER name TYPE text";
+    client.batch_execute("SET statement_timeout = 2000")?;
+    assert_eq!(code(client.batch_execute(change)), "57014");
+    client.batch_execute("RESET statement_timeout")?;
+    client.batch_execute("ALTER SYSTEM RESET weir.max_backfill_rate")?;
+    assert_eq!(statement.join().unwrap(), "ok");
+    client.batch_execute(change)?;
+    assert_eq!(client.query_one("SELECT lower FROM v WHERE b = 1", &[])?.get::<_, &str>(0), "é");
+    Ok(())
+}
+
+#[test]
 fn a_constraint_that_is_never_published_fails_no_write() -> Result<()> {
     let cluster = cluster()?;
     let mut client = connect(&cluster, 1)?;

@@ -35,6 +35,22 @@ fn ids_rise_without_gaps_and_take_few_entries_of_the_log() {
 }
 
 #[test]
+fn values_that_a_statement_reserved_and_did_not_use_go_to_no_later_one() {
+    let cluster = crate::cluster();
+    let [mut writer, mut other] = [0, 1].map(|index| Client::connect(cluster.workers[index].sql()));
+    writer.must("CREATE SEQUENCE s; CREATE TABLE t (id bigint DEFAULT nextval('s'))");
+    writer.must("BEGIN ISOLATION LEVEL READ COMMITTED");
+    let spares = "SELECT coalesce(n, nextval('s')) FROM generate_series(1, 3) n";
+    for earlier in [spares.to_owned(), format!("INSERT INTO t {spares}")] {
+        for later in ["SELECT nextval('s')", "INSERT INTO t DEFAULT VALUES RETURNING id"] {
+            writer.must(&earlier);
+            let between = next(&mut other);
+            assert!(number(&writer.ask(later)).unwrap() > between, "{earlier}; {later}");
+        }
+    }
+}
+
+#[test]
 fn an_insert_that_is_run_again_keeps_its_id_unless_the_sequence_has_been_set_meanwhile() {
     let cluster = crate::cluster();
     let [mut holder, mut waiter, mut operator] =
