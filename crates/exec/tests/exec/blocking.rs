@@ -14,6 +14,11 @@ thread_local! {
     static POLLS: Cell<(u64, usize)> = const { Cell::new((0, 0)) };
 }
 
+/// Forgets the polls so far. Those of many cases together could pass for one that gets no further.
+pub fn start_counting() {
+    POLLS.take();
+}
+
 /// Runs `task` as a worker would, but with one thread in both parts.
 pub fn block_on<T>(task: impl Future<Output = T>) -> T {
     let (mut task, context) = (pin!(task), &mut Context::from_waker(Waker::noop()));

@@ -300,6 +300,7 @@ fn every_plan_gives_the_same_rows() {
         let (random, script) = (&mut StdRng::seed_from_u64(seed), vec![format!("-- seed {seed}")]);
         let mut case =
             Case { postgres, bare: Database::default(), indexed: Database::default(), script };
+        crate::blocking::start_counting();
         case.set_up(random);
         for _ in 0..QUERIES {
             let statement = Statement::new("<query>", random);

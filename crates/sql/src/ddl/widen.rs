@@ -47,9 +47,6 @@ impl Editor {
         {
             using = None;
         }
-        if ty.base() != old.ty.base() {
-            self.write_out_casts(table, number)?;
-        }
         let digits = |precision: Option<u8>| precision.unwrap_or(MAX_TIME_DIGITS);
         // What was computed from the column, or checked, went by its old collation.
         let reads_it = |expr: &Expr| expr.columns().contains(&number);
@@ -66,6 +63,9 @@ impl Editor {
                     (precision, is_ascii);
             });
         } else {
+            if ty.base() != old.ty.base() {
+                self.write_out_casts(table, number)?;
+            }
             self.convert(
                 (original, number),
                 Column { ty, precision, is_ascii, ..old.clone() },
@@ -133,6 +133,7 @@ impl Editor {
             self.check_conditions_keep_meaning(table, &after)?;
         }
         if changes_answers {
+            self.write_out_casts(table, number)?;
             self.keep_type_of_default(table, number)?;
         }
         self.change_beneath(&views, true, |editor| {
