@@ -7,7 +7,9 @@ use pg_query::protobuf::{
     AlterSubscriptionStmt, AlterSubscriptionType, CreateSubscriptionStmt, DropBehavior,
 };
 use weir_expr::Expr;
-use weir_plan::{Catalog, Column, Fill, LockMode, NamespaceId, Object, Relations, Table};
+use weir_plan::{
+    Catalog, Column, Fill, Generated, LockMode, NamespaceId, Object, Relations, Table,
+};
 use weir_types::{Error, HashMap, Result, SqlState, Value};
 
 use crate::ast::{self, bail, cast, refuse};
@@ -180,6 +182,11 @@ fn essence<'a>(table: &'a Table, catalog: &'a Catalog) -> impl PartialEq + 'a {
     let plain = |(_, column): (usize, &Column)| Column {
         comment: None,
         missing: Value::Null,
+        // Its definition names the table by an id, which a new index on an expression changes.
+        generated: column
+            .generated
+            .clone()
+            .map(|it| Generated { definition: Default::default(), ..it }),
         ..column.clone()
     };
     let name_of = |schema| catalog.namespaces().get(schema).map(|it| &it.name);

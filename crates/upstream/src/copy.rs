@@ -23,17 +23,18 @@ use weir_txn::size::check_changed_rows;
 use weir_txn::workspace::Observed;
 use weir_types::{Change, Error, Result};
 
-use crate::catalog::{Dependents, Shape, literals, qualified, quoted};
+use crate::catalog::{Dependents, LEAVE_OUT, Shape, check_names, literals, qualified, quoted};
 use crate::editor::Editor;
 use crate::limits::{
     BATCHES_HELD, CHANGE_BYTES, LOCK_WAIT, MIN_STAGED_BYTES, PROGRESS_INTERVAL, RANGE_PAGES,
     batch_bytes, copy_connections,
 };
+use crate::pairing::Pairing;
 use crate::rows::{RowMaker, failed_index};
-use crate::snapshot::{POSTPONED, Reader, Snapshot, altered};
+use crate::snapshot::{Reader, Snapshot};
 use crate::term::{self, Haste, Term};
 use crate::wire::{Connection, DATA_ROW, Message, READY, malformed, number};
-use crate::{is_passing, mirror};
+use crate::{POSTPONED, altered, is_passing, mirror, unfit};
 
 /// One table is read while another's rows are being sorted at the shards.
 const TABLES_AT_ONCE: usize = 3;
@@ -72,8 +73,18 @@ struct Query {
     origins: Arc<[(u32, i16)]>,
 }
 
-/// Copies `shapes`, which must be listed as unreadable. Says of each where it goes on from, or why it has stopped.
-pub async fn copy(term: &Term, snapshot: Snapshot, shapes: &[Shape]) -> Result<UnreadableTables> {
+/// Copies those of a snapshot's `shapes` that are `listed` as unreadable. Says of each where it goes on from, or why it has stopped.
+pub async fn copy(
+    term: &Term,
+    snapshot: Snapshot,
+    mut shapes: Vec<Shape>,
+    listed: &UnreadableTables,
+) -> Result<UnreadableTables> {
+    // A table that has been renamed waits until the applier has renamed Weir's.
+    let moving = Pairing::new(term.editor().await?.catalog(), term.id, &shapes)?.moving();
+    shapes.retain(|it| {
+        listed.contains_key(&it.name()) && !moving.contains(&it.name()) && !it.is_unpublished
+    });
     let grant = term.gateway.shares().migrations.grant();
     let _lease = grant.charge_in_turn(BATCHES_HELD * batch_bytes(&term.gateway)).await?;
     let end = snapshot.end;
@@ -94,8 +105,19 @@ pub async fn copy(term: &Term, snapshot: Snapshot, shapes: &[Shape]) -> Result<U
         outcomes.insert(name, state);
         Ok(())
     };
-    let mut jobs = Vec::new();
-    for shape in shapes {
+    let (mut jobs, mut failed) = (Vec::new(), Vec::new());
+    for shape in &shapes {
+        match copier.prepare(shape, &[]).await {
+            Ok(job) => jobs.push(Arc::new(job)),
+            Err(error) => {
+                failed.extend(
+                    (error.code != POSTPONED && shape.obstacle().is_none()).then_some(shape),
+                );
+                note(shape.name(), Err(error))?
+            }
+        }
+    }
+    for shape in copier.rebuild_together(&failed).await? {
         match copier.prepare(shape, &[]).await {
             Ok(job) => jobs.push(Arc::new(job)),
             Err(error) => note(shape.name(), Err(error))?,
@@ -126,7 +148,7 @@ pub async fn copy(term: &Term, snapshot: Snapshot, shapes: &[Shape]) -> Result<U
         term.record(ApplierCommand::Copied(rows, if is_done { rows } else { expected.max(rows) }))
             .await?;
     }
-    excuse_altered(term, shapes, &mut outcomes).await.map(|()| outcomes)
+    excuse_altered(term, &shapes, &mut outcomes).await.map(|()| outcomes)
 }
 
 /// A query finds a table as it is defined now, whatever its snapshot. So one that the upstream has altered meanwhile
@@ -140,8 +162,7 @@ async fn excuse_altered(
         |shape: &&Shape| matches!(outcomes.get(&shape.name()), Some(Unreadable::Stopped(_)));
     let stopped = Vec::from_iter(shapes.iter().filter(is_stopped));
     if !stopped.is_empty() {
-        let latest =
-            Shape::fetch_all(&mut term.connect().await?, &term.definition.publications).await?;
+        let latest = Shape::fetch_all(&mut term.connect().await?, &term.definition).await?;
         let latest = Vec::from_iter(latest.iter().map(Shape::encode));
         let altered = stopped.into_iter().filter(|shape| !latest.contains(&shape.encode()));
         outcomes.extend(altered.map(|shape| (shape.name(), Unreadable::Copying)));
@@ -150,11 +171,38 @@ async fn excuse_altered(
 }
 
 impl Copier {
+    /// Gives those of the tables which have `failed` to be rebuilt alone that now have been, together.
+    async fn rebuild_together<'a>(&self, failed: &[&'a Shape]) -> Result<Vec<&'a Shape>> {
+        let (mut described, id) = (Vec::new(), self.term.id);
+        for &shape in failed.iter().filter(|_| failed.len() > 1) {
+            let mut reader = self.snapshot.reader().await?;
+            described.extend(
+                Dependents::fetch(&mut reader.connection, shape).await.map(|it| (shape, it)),
+            );
+            self.snapshot.put_back(reader).await;
+        }
+        let rebuild = |editor: &mut Editor| {
+            let mut tables = Vec::from_iter(described.iter().map(|(shape, it)| (*shape, it)));
+            loop {
+                let mut trial = editor.clone();
+                match mirror::rebuild_together(&mut trial, &tables, id) {
+                    Ok(()) => break *editor = trial,
+                    Err(nth) => drop(tables.remove(nth)),
+                }
+            }
+            Ok(Vec::from_iter(tables.into_iter().map(|(shape, _)| shape)))
+        };
+        match self.term.alter(Haste::MayWait, rebuild).await {
+            Err(error) if !is_passing(&error) => Ok(Vec::new()),
+            outcome => outcome,
+        }
+    }
+
     /// Makes an empty table for `shape`, without the indexes that have `failed`.
     async fn prepare(&self, shape: &Shape, failed: &[String]) -> Result<Job> {
         shape.obstacle().map_or(Ok(()), Err)?;
         let (term, mut reader) = (&self.term, self.snapshot.reader().await?);
-        let dependents = Dependents::fetch(&mut reader.connection, &shape.name()).await;
+        let dependents = Dependents::fetch(&mut reader.connection, shape).await;
         let dependents = dependents.map_err(|error| reader.explain(error))?;
         let source = self.divide(shape, &mut reader.connection).await;
         let source = source.map_err(|error| reader.explain(error))?;
@@ -175,8 +223,9 @@ impl Copier {
         let step = term.gateway.stream().head().outline();
         term.check(&step)?;
         let table = Editor::new(&step, &term.definition).table(shape)?;
-        let published = shape.columns.iter().filter(|column| !column.is_generated);
-        let columns = published
+        let columns = shape
+            .columns
+            .iter()
             .map(|it| table.column_named(&it.name))
             .collect::<Option<_>>()
             .ok_or_else(concurrent_change)?;
@@ -193,10 +242,12 @@ impl Copier {
                 literals(&self.term.definition.publications)
             );
             [filter] = connection.values(&sql).await?;
+            check_names(connection, shape).await?;
         }
-        let published = shape.columns.iter().filter(|column| !column.is_generated);
         // With `ctid`, even a table that has no columns shows which it is.
-        let names = Vec::from_iter(published.map(|it| it.name.clone()).chain(["ctid".to_owned()]));
+        let names = Vec::from_iter(
+            shape.columns.iter().map(|it| it.name.clone()).chain(["ctid".to_owned()]),
+        );
         let (list, mut source) = (names.iter().map(|it| quoted(it)).join(", "), Source::default());
         let sql = format!(
             "SELECT oid, oid::regclass, coalesce(pg_relation_size(oid) / current_setting('block_size')::int, 0), \
@@ -370,15 +421,23 @@ impl Job {
 
     fn decode(&self, mut maker: RowMaker, messages: &[Message]) -> Result<Vec<Change>> {
         let (mut row, mut changes) = (maker.blank(), Vec::with_capacity(messages.len()));
+        let is_generated = |column: &usize| self.table.columns[*column].generated.is_some();
+        let generated = Vec::from_iter(self.columns.iter().copied().filter(is_generated));
         for message in messages {
             for (&column, text) in self.columns.iter().zip(message.fields()?) {
                 row[column] = maker.read(column, text?)?;
             }
-            changes.push(Change {
-                table: self.table.id,
-                before: None,
-                after: Some(maker.finish(&mut row, None)?),
-            });
+            let expected = Vec::from_iter(generated.iter().map(|&column| row[column].clone()));
+            let after = Some(maker.finish(&mut row, None)?);
+            if let Some((&column, _)) =
+                generated.iter().zip(expected).find(|(it, value)| row[**it] != *value)
+            {
+                let name = &self.table.columns[column].name;
+                let message =
+                    format!("Weir computes other values than the upstream for column \"{name}\"");
+                return Err(unfit(message).with_hint(LEAVE_OUT));
+            }
+            changes.push(Change { table: self.table.id, before: None, after });
         }
         check_changed_rows(&changes, &self.step.state.catalog, &self.step.state.placement)
             .map(|()| changes)

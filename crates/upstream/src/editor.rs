@@ -5,7 +5,7 @@ use std::sync::Arc;
 use weir_cluster::{Migration, SubscriptionDefinition, WaitingStatement};
 use weir_expr::quote_ident;
 use weir_log::Step;
-use weir_plan::{Catalog, Edit, Followed, Object, RoleId, SearchPath, Table};
+use weir_plan::{Catalog, Edit, Followed, Index, Object, RoleId, SearchPath, Table};
 use weir_sql::ddl::{OldRows, check_size};
 use weir_txn::Gateway;
 use weir_txn::schema::draft::{Draft, Request};
@@ -13,15 +13,16 @@ use weir_txn::schema::phases::{Phases, difference};
 use weir_types::datetime::Zone;
 use weir_types::{Result, TableId, panics};
 
-use crate::catalog::Shape;
+use crate::catalog::{Shape, qualified};
 use crate::unfit;
 
 /// A draft of the catalog, as the owner of a subscription sees it.
+#[derive(Clone)]
 pub struct Editor {
     draft: Draft,
     path: SearchPath,
-    /// A table that is known to have no rows, so that no change of it has anything to copy, index or check.
-    pub empty_table: Option<TableId>,
+    /// Tables that are known to have no rows, so that no change of them has anything to copy, index or check.
+    pub empty_tables: Vec<TableId>,
     has_truncated: bool,
 }
 
@@ -47,7 +48,7 @@ pub fn request(sql: &str, path: &SearchPath, catalog: &Catalog) -> Result<Reques
 impl Editor {
     pub fn new(step: &Arc<Step>, definition: &SubscriptionDefinition) -> Editor {
         let path = path_of(definition, &step.state.catalog);
-        Editor { draft: Draft::new(step), path, empty_table: None, has_truncated: false }
+        Editor { draft: Draft::new(step), path, empty_tables: Vec::new(), has_truncated: false }
     }
 
     pub fn draft(&self) -> &Draft {
@@ -69,11 +70,34 @@ impl Editor {
             // Nobody who gets this has seen the statement.
             error.position = None;
             return Err(error);
-        } else if next.fill().is_some() && self.empty_table.is_none() {
+        } else if next.fill().is_some() && self.empty_tables.is_empty() {
             return Err(unfit("it would have to be rewritten"));
         }
         self.draft = next;
         Ok(())
+    }
+
+    /// Stages all that `edit` does, or nothing if it fails.
+    pub fn attempt<T>(&mut self, edit: impl FnOnce(&mut Editor) -> Result<T>) -> Result<T> {
+        let mut next = self.clone();
+        edit(&mut next).inspect(|_| *self = next)
+    }
+
+    /// Gives a table or a type, which is the `kind`, another schema and name. It may clash with nothing on its way.
+    pub fn rename(&mut self, kind: &str, from: (&str, &str), to: (&str, &str)) -> Result<()> {
+        const PASSING: &str = "weir_moving";
+        let mut name = from.1;
+        if from.0 != to.0 {
+            self.rename(kind, from, (from.0, PASSING))?;
+            self.ensure_schema(to.0)?;
+            self.run(&format!(
+                "ALTER {kind} {} SET SCHEMA {}",
+                qualified(from.0, PASSING),
+                quote_ident(to.0)
+            ))?;
+            name = PASSING;
+        }
+        self.run(&format!("ALTER {kind} {} RENAME TO {}", qualified(to.0, name), quote_ident(to.1)))
     }
 
     /// Stages a change that SQL cannot express.
@@ -112,6 +136,14 @@ impl Editor {
         }
     }
 
+    /// The index of that table which has this `name`.
+    pub fn index(&self, shape: &Shape, name: &str) -> Option<Arc<Index>> {
+        match self.named(&shape.schema, name)? {
+            Object::Index(index) if index.table == self.table(shape).ok()?.id => Some(index),
+            _ => None,
+        }
+    }
+
     /// What the log is to be sent.
     pub fn phases(&self, gateway: &Gateway) -> Result<Phases> {
         let (base, running) = (self.draft.base(), self.draft.origin().state.migrations.values());
@@ -123,12 +155,11 @@ impl Editor {
         let phases = Phases::of(&self.draft)?;
         // A migration would wait for the locks of the table's readers, which are waiting for its rows.
         let has_no_work = |migration: &Migration| {
-            let Some(empty) = self.empty_table else { return false };
-            migration
-                .backfill
-                .iter()
-                .all(|&id| self.catalog().indexes_fed_by(empty).any(|it| it.id == id))
-                && migration.constraints.iter().all(|it| it.table() == empty)
+            let empty = &self.empty_tables;
+            let indexes = || empty.iter().flat_map(|&table| self.catalog().indexes_fed_by(table));
+            !empty.is_empty()
+                && migration.backfill.iter().all(|&id| indexes().any(|it| it.id == id))
+                && migration.constraints.iter().all(|it| empty.contains(&it.table()))
         };
         Ok(match phases.migration {
             Some(migration) if has_no_work(&migration) => {

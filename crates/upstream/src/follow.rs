@@ -80,7 +80,7 @@ async fn start(
         publication::extend(&mut term.connect_impatiently().await?, &term.definition).await?;
     }
     catalog::check_publications(&mut connection, &term.definition.publications).await?;
-    let mut replication = term.server.connect_for_replication(&term.gateway).await?;
+    let mut replication = term.connect_for_replication().await?;
     let (history, end) = slot::identify(&mut replication).await?;
     let name = subscription.slot.as_ref().map(|slot| slot.name.as_str());
     slot::take_over(term, &mut connection, name).await?;
@@ -110,12 +110,13 @@ async fn start(
 
 /// The states that a new term takes the unreadable tables to be in.
 ///
-/// The upstream's history has been checked only as far as the subscription's position. A table whose copy is ahead of
-/// that may hold transactions which the upstream has since lost, so it is copied again.
+/// The upstream's history has been checked only as far as the subscription's position. A table whose copy or definition
+/// is ahead of that may have what the upstream has since lost, and its former shapes have gone with the last applier.
+/// So it is copied again. One that only waits for the rest of a transaction goes on.
 fn resumed_states(subscription: &Subscription) -> UnreadableTables {
     let mut states = UnreadableTables::clone(&subscription.unreadable);
     for state in states.values_mut() {
-        if matches!(state, Unreadable::CatchingUp { from, .. } if *from > subscription.position.lsn)
+        if matches!(state, Unreadable::CatchingUp { until, rewritten_by, .. } if until.0 > subscription.position.lsn.0 + 1 || rewritten_by.is_some())
         {
             *state = Unreadable::Copying;
         }
@@ -140,7 +141,7 @@ async fn copy_all(
     let mut unreadable = UnreadableTables::from_iter(names.map(|name| (name, Unreadable::Copying)));
     let slot = Arc::new(ReplicationSlot { name: new.name.clone(), history });
     term.record(ApplierCommand::Restart(slot, new.start, Arc::new(unreadable.clone()))).await?;
-    unreadable.extend(copy::copy(term, snapshot, &shapes).await?);
+    unreadable.extend(copy::copy(term, snapshot, shapes, &unreadable).await?);
     Ok((new.name, UpstreamPosition { lsn: new.start, changes: 0 }, unreadable))
 }
 

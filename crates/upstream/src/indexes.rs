@@ -2,19 +2,21 @@
 //! cutover. A backfill may take long, so this runs beside the applier.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use weir_cluster::Unreadable;
-use weir_plan::{Followed, Object};
+use weir_plan::Followed;
 use weir_txn::interrupt::Guard;
-use weir_types::{Result, SqlState};
+use weir_types::{Error, Result};
 
-use crate::catalog::{DIGEST, Dependents, Shape, qualified};
+use crate::catalog::{DIGEST, Dependents, Shape, UpstreamIndex, qualified};
 use crate::editor::{self, Editor};
-use crate::limits::INDEX_INTERVAL;
+use crate::limits::{INDEX_INTERVAL, MAX_MEND_PAUSE};
+use crate::publication::{self, Extent};
 use crate::term::{Haste, Term};
 use crate::wire::Connection;
-use crate::{is_passing, publication};
+use crate::{POSTPONED, altered, is_passing, mirror};
 
 /// Changes with whatever `dependents.sql` reads, and [`DIGEST`] does not.
 const MORE_DIGEST: &str = "SELECT concat(count(*), ' ', sum(xmin::text::int8)) FROM (
@@ -25,6 +27,8 @@ const MORE_DIGEST: &str = "SELECT concat(count(*), ' ', sum(xmin::text::int8)) F
 /// Runs until the connection fails or the term ends.
 pub async fn follow(term: Term) -> Result<Infallible> {
     let (mut connection, mut seen) = (term.connect_impatiently().await?, None);
+    // Each try at a table that is in use holds up its other users for a moment, so tries get rarer.
+    let (mut mend_at, mut pause) = (None, INDEX_INTERVAL);
     loop {
         sleep(INDEX_INTERVAL).await;
         let catalog = term.gateway.stream().head().state.catalog.clone();
@@ -33,21 +37,23 @@ pub async fn follow(term: Term) -> Result<Infallible> {
             Vec::from_iter(catalog.followed_by(term.id).map(|(_, mark)| mark.shape.clone()));
         let schemas = Some((connection.query(&format!("{DIGEST}; {MORE_DIGEST}")).await?, shapes));
         if seen != schemas {
-            let mut is_done = true;
-            if term.definition.manages_publication {
-                let left_out = publication::extend(&mut connection, &term.definition).await?;
-                is_done =
-                    left_out.iter().all(|(_, error)| error.code != SqlState::LOCK_NOT_AVAILABLE);
-            }
-            is_done &= refresh(&term, &mut connection).await?;
-            seen = schemas.filter(|_| is_done);
+            mend_at = mend_at.or_else(|| term.definition.manages_publication.then(Instant::now));
+            let failures = refresh(&term, &mut connection).await?;
+            seen = schemas.filter(|_| failures.iter().all(|(_, error)| error.code != POSTPONED));
+        }
+        if mend_at.take_if(|due| *due <= Instant::now()).is_some() {
+            let left_out =
+                publication::mend(&mut connection, &term.definition, Extent::All).await?;
+            let is_done = left_out.iter().all(|(_, error)| error.code != POSTPONED);
+            mend_at = (!is_done).then(|| Instant::now() + pause);
+            pause = if is_done { INDEX_INTERVAL } else { (2 * pause).min(MAX_MEND_PAUSE) };
         }
     }
 }
 
-/// Brings every table that is not being copied up to date. Says whether none was locked at the upstream.
-pub async fn refresh(term: &Term, connection: &mut Connection) -> Result<bool> {
-    let (state, mut is_done) = (term.gateway.latest().await?.state.clone(), true);
+/// Brings every table that is not being copied up to date. Gives those for which that has failed, with the reasons.
+pub async fn refresh(term: &Term, connection: &mut Connection) -> Result<Vec<(Arc<str>, Error)>> {
+    let (state, mut failures) = (term.gateway.latest().await?.state.clone(), Vec::new());
     let marks = Vec::from_iter(state.catalog.followed_by(term.id).map(|(_, mark)| mark.clone()));
     for mark in marks {
         let unreadable =
@@ -55,42 +61,76 @@ pub async fn refresh(term: &Term, connection: &mut Connection) -> Result<bool> {
         if let None | Some(Unreadable::CatchingUp { .. }) = unreadable {
             match refresh_table(term, &mark, connection).await {
                 Err(error) if is_passing(&error) => return Err(error),
-                Err(error) => is_done &= error.code != SqlState::LOCK_NOT_AVAILABLE,
-                Ok(()) => {}
+                outcome => failures.extend(outcome.err().map(|error| (mark.name.clone(), error))),
             }
         }
     }
-    Ok(is_done)
+    Ok(failures)
+}
+
+/// Whether the table of `shape` has an index with the name, the keys and the predicate of `wanted`. A name alone proves
+/// nothing: an index that was made here may have it.
+pub fn has_index(editor: &Editor, shape: &Shape, wanted: &UpstreamIndex) -> bool {
+    const MODEL: &str = "weir_trial";
+    let Some(namesake) = editor.index(shape, &wanted.name) else { return false };
+    let mut trial = editor.clone();
+    trial.empty_tables.push(namesake.table);
+    let _ = trial.run(&wanted.plain_definition(MODEL, shape));
+    let [found, model] = [&wanted.name, MODEL].map(|name| {
+        trial
+            .index(shape, name)
+            .map(|it| (it.columns.clone(), it.partial.clone().map(|it| it.predicate)))
+    });
+    found == model
 }
 
 async fn refresh_table(term: &Term, mark: &Followed, connection: &mut Connection) -> Result<()> {
-    let (shape, old, new) =
-        (Shape::of(mark)?, Dependents::of(mark), Dependents::fetch(connection, &mark.name).await?);
-    let has_index = |name: &str| {
-        let editor = Editor::new(&term.gateway.stream().head(), &term.definition);
-        let table = editor.table(&shape).ok().map(|table| table.id);
-        matches!(editor.named(&shape.schema, name), Some(Object::Index(index)) if Some(index.table) == table)
-    };
-    for index in &old.indexes {
-        if !new.indexes.contains(index) && has_index(&index.name) {
-            migrate(term, &format!("DROP INDEX {}", qualified(&shape.schema, &index.name))).await?;
+    let (shape, old) = (Shape::of(mark)?, Dependents::of(mark));
+    let new = match Dependents::fetch(connection, &shape).await {
+        Err(error)
+            if error.code == POSTPONED
+                && Dependents::fetch_version(connection, &shape).await? == old.version =>
+        {
+            old.clone()
         }
-    }
+        fetched => Dependents { positions: old.positions.clone(), ..fetched? },
+    };
+    let note = |editor: &mut Editor| {
+        let latest = editor.table(&shape).ok().and_then(|table| table.followed.clone());
+        let noted = Followed { dependents: new.encode(), ..mark.clone() };
+        if latest.as_deref() != Some(mark) {
+            return if latest.as_deref() == Some(&noted) { Ok(()) } else { Err(altered()) };
+        }
+        for index in
+            old.indexes.iter().filter(|old| new.indexes.iter().all(|it| it.name != old.name))
+        {
+            if editor.index(&shape, &index.name).is_some() {
+                editor.run(&format!("DROP INDEX {}", qualified(&shape.schema, &index.name)))?;
+            }
+        }
+        for index in new.indexes.iter().filter(|it| !old.indexes.contains(it)) {
+            if !has_index(editor, &shape, index) {
+                mirror::free_index_name(editor, &shape.schema, &index.name)?;
+            }
+        }
+        editor.mark(&*editor.table(&shape)?, Some(noted));
+        Ok(())
+    };
     if new.encode() != mark.dependents {
-        let note = |editor: &mut Editor| {
-            let table = editor.table(&shape)?;
-            let noted = table
-                .followed
-                .as_deref()
-                .map(|it| Followed { dependents: new.encode(), ..it.clone() });
-            editor.mark(&table, noted);
-            Ok(())
-        };
         term.alter(Haste::MayWait, note).await?;
     }
-    for index in &new.indexes {
-        if !has_index(&index.name)
-            && let Err(error) = migrate(term, &index.plain_definition()).await
+    build(term, &shape, &new.indexes).await
+}
+
+/// Makes those of `indexes` that the table of `shape` lacks, and can have.
+pub async fn build(term: &Term, shape: &Shape, indexes: &[UpstreamIndex]) -> Result<()> {
+    for index in indexes {
+        let editor = Editor::new(&term.gateway.stream().head().outline(), &term.definition);
+        let mark = editor.table(shape).ok().and_then(|table| table.followed.clone());
+        if !mark.is_some_and(|mark| Shape::of(&mark).is_ok_and(|it| it.oid == shape.oid)) {
+            return Err(altered());
+        } else if editor.index(shape, &index.name).is_none()
+            && let Err(error) = migrate(term, &index.plain_definition(&index.name, shape)).await
             && is_passing(&error)
         {
             return Err(error);

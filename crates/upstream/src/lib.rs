@@ -17,11 +17,12 @@ mod copy;
 mod cutover;
 mod driver;
 mod editor;
+mod enums;
 mod follow;
 mod indexes;
 mod limits;
-mod losses;
 mod mirror;
+mod pairing;
 mod publication;
 mod reads;
 mod recopy;
@@ -44,7 +45,7 @@ use weir_txn::Gateway;
 use weir_types::{Error, Position, SqlState};
 
 pub use self::catalog::literal;
-pub use self::losses::{CUTOVER_WITHOUT, Waivers};
+pub use self::cutover::{CUTOVER_WITHOUT, Waivers};
 pub use self::reads::Freshness;
 pub use self::wire::{ConnectionOptions, Server};
 
@@ -91,6 +92,14 @@ fn is_passing(error: &Error) -> bool {
             | SqlState::SNAPSHOT_TOO_OLD
             | SqlState::STATEMENT_COMPLETION_UNKNOWN
     )
+}
+
+/// The code of an error which says that something is in the way of one table, and will not be for long.
+const POSTPONED: SqlState = SqlState::LOCK_NOT_AVAILABLE;
+
+/// The error for a table that is no longer defined as Weir last saw it.
+fn altered() -> Error {
+    Error::new(POSTPONED, "the upstream has altered it meanwhile")
 }
 
 /// The error for something that cannot be followed as it is.

@@ -30,6 +30,8 @@ pub const MAX_WAITERS: usize = 4096;
 
 /// How often the upstream's indexes and new tables are looked for.
 pub const INDEX_INTERVAL: Duration = Duration::from_millis(500);
+/// The longest pause before a managed publication is tried again with a table that was in use.
+pub const MAX_MEND_PAUSE: Duration = Duration::from_secs(8);
 /// How often a copy tells the log how far it has come.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// The pause before stopped tables are tried again. It doubles up to the second.

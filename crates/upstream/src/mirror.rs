@@ -4,17 +4,18 @@
 
 use itertools::Itertools;
 use weir_expr::quote_ident;
-use weir_plan::{Followed, NamespaceId, Object, SubscriptionId, Table};
+use weir_plan::{Column, Followed, Object, SubscriptionId, Table};
 use weir_types::{Error, Result, SqlState};
 
-use crate::catalog::{ColumnShape, Dependents, EnumShape, Identity, Shape, literal, qualified};
+use crate::catalog::{ColumnShape, Dependents, Identity, LEAVE_OUT, Shape, literal, qualified};
 use crate::editor::Editor;
-use crate::unfit;
+use crate::{enums, unfit};
+
+/// A column of an old shape, and the one that it becomes.
+type Kept<'a> = (&'a ColumnShape, &'a ColumnShape);
 
 /// So many columns are nearly always enough to find a row that has no key.
 const MAX_IDENTITY_COLUMNS: usize = 16;
-/// Begins the name of an enum that has [stepped aside](ensure_enum).
-const REPLACED_ENUM: &str = "weir_replaced_";
 
 /// The name of the index by which a table's changed rows are found, if that is not its primary key.
 pub fn identity_index(shape: &Shape) -> String {
@@ -38,6 +39,56 @@ pub fn check_name(editor: &Editor, shape: &Shape, id: SubscriptionId) -> Result<
     }
 }
 
+/// Frees the `name` of an index of the upstream, if an index of a followed table has it here. That one was made here, or
+/// else the upstream has renamed or dropped it.
+pub fn free_index_name(editor: &mut Editor, schema: &str, name: &str) -> Result<()> {
+    let Some(Object::Index(index)) = editor.named(schema, name) else { return Ok(()) };
+    let Some(mark) = editor.catalog().table(index.table).and_then(|it| it.followed.clone()) else {
+        return Ok(());
+    };
+    let is_upstreams =
+        !index.constraint && Dependents::of(&mark).indexes.iter().any(|it| it.name == name);
+    let name = qualified(schema, name);
+    editor.run(&match is_upstreams {
+        true => format!("DROP INDEX {name}"),
+        false => format!("ALTER INDEX {name} RENAME TO weir_displaced_{}", index.id.0),
+    })
+}
+
+/// Gives the table of each old shape the name of the new one.
+pub fn rename(editor: &mut Editor, moves: &[(Shape, Shape)]) -> Result<()> {
+    // Any two may have swapped their names.
+    let passing = |nth| format!("weir_renamed_table_{nth}");
+    for (nth, (old, _)) in moves.iter().enumerate() {
+        editor.rename("TABLE", (&old.schema, &old.table), (&old.schema, &passing(nth)))?;
+    }
+    for (nth, (old, new)) in moves.iter().enumerate() {
+        if let Some(Object::Table(table)) = editor.named(&old.schema, &passing(nth))
+            && old.schema != new.schema
+        {
+            for index in editor.catalog().clone().indexes_of(table.id) {
+                free_index_name(editor, &new.schema, &index.name)?;
+            }
+        }
+        editor.rename("TABLE", (&old.schema, &passing(nth)), (&new.schema, &new.table))?;
+        mark_as(editor, &old.named(&new.schema, &new.table))?;
+    }
+    Ok(())
+}
+
+fn mark_as(editor: &mut Editor, shape: &Shape) -> Result<()> {
+    let (table, name, shape) = (editor.table(shape)?, shape.name(), shape.encode());
+    editor.mark(&table, table.followed.as_deref().map(|it| Followed { name, shape, ..it.clone() }));
+    Ok(())
+}
+
+/// Makes a table that is yet to be copied, so that its readers wait for it. Its generated columns are plain until then.
+pub fn announce(editor: &mut Editor, shape: &Shape, id: SubscriptionId) -> Result<()> {
+    let mut shape = shape.clone();
+    shape.columns.iter_mut().for_each(|it| (it.is_generated, it.generation) = (false, None));
+    editor.attempt(|editor| rebuild(editor, &shape, &Dependents::default(), id))
+}
+
 /// Makes the table, or alters the one that is there, which must be empty.
 pub fn rebuild(
     editor: &mut Editor,
@@ -46,63 +97,126 @@ pub fn rebuild(
     id: SubscriptionId,
 ) -> Result<()> {
     check_name(editor, shape, id)?;
-    editor.empty_table = editor.table(shape).ok().map(|table| table.id);
-    editor.ensure_schema(&shape.schema)?;
-    ensure_enums(editor, shape, true)?;
+    editor.empty_tables.extend(editor.table(shape).map(|table| table.id));
+    ensure_types(editor, shape)?;
     let name = shape.name();
     match editor.table(shape).ok().and_then(|table| table.followed.clone()) {
         Some(mark) => {
-            reshape(editor, (&Shape::of(&mark)?, &Dependents::of(&mark)), (shape, dependents))?
+            let (old, had) = (Shape::of(&mark)?, Dependents::of(&mark));
+            for index in had.indexes.iter().map(|it| &it.name).chain([&identity_index(&old)]) {
+                if editor.index(shape, index).is_some() {
+                    editor.run(&format!("DROP INDEX {}", qualified(&old.schema, index)))?;
+                }
+            }
+            let mut attempt = |by_name_first| {
+                let kept = kept_columns((&old, &had), (shape, dependents), by_name_first);
+                editor.attempt(|editor| reshape(editor, (&old, shape), &kept, dependents))
+            };
+            // If a view needs a column that is gone, one that has taken its name may serve.
+            attempt(false).or_else(|error| attempt(true).map_err(|_| error))?
         }
         None => {
+            shape
+                .primary_key_name
+                .iter()
+                .try_for_each(|it| free_index_name(editor, &shape.schema, it))?;
             let columns = shape.columns.iter().map(|column| definition(column, dependents));
             let elements = columns.chain(primary_key(shape)).join(", ");
-            editor.run(&format!("CREATE TABLE {name} ({elements})")).map_err(|error| {
-                error.with_hint(
-                    "A publication's list of columns can leave out one that Weir cannot have.",
-                )
-            })?;
+            editor
+                .run(&format!("CREATE TABLE {name} ({elements})"))
+                .map_err(|error| error.with_hint(LEAVE_OUT))?;
+            editor.empty_tables.push(editor.table(shape)?.id);
         }
     }
     for index in &dependents.indexes {
-        // One that Weir cannot have changes no answer. Users are warned of it, with all else that is left behind.
-        let _ = editor.run(&index.plain_definition());
+        free_index_name(editor, &shape.schema, &index.name)?;
+        // One that Weir cannot have changes no answer until the cutover, which names it.
+        let _ = editor.run(&index.plain_definition(&index.name, shape));
     }
     let table = editor.table(shape)?;
     if let Some(columns) = identity_columns(shape, &table) {
         if columns.is_empty() {
             return Err(unfit("it has neither a key nor a column that can be indexed"));
         }
+        free_index_name(editor, &shape.schema, &identity_index(shape))?;
         editor.run(&format!("CREATE INDEX {} ON {name} ({columns})", identity_index(shape)))?;
     }
     let mark =
         Followed { subscription: id, name, shape: shape.encode(), dependents: dependents.encode() };
     editor.mark(&*editor.table(shape)?, Some(mark));
-    let catalog = editor.catalog().clone();
-    for old in catalog.enums().filter(|it| it.name.starts_with(REPLACED_ENUM)) {
-        let schema = catalog.namespaces().get(NamespaceId(old.schema)).map_or("", |it| &it.name);
-        // It stays for as long as anything uses it.
-        let _ = editor.run(&format!("DROP TYPE {}", qualified(schema, &old.name)));
-    }
+    enums::drop_replaced(editor);
     Ok(())
+}
+
+/// Rebuilds empty tables that cannot be rebuilt one by one, since a view joins columns whose types have changed together.
+/// Fails with the place of one that is in the way.
+pub fn rebuild_together(
+    editor: &mut Editor,
+    tables: &[(&Shape, &Dependents)],
+    id: SubscriptionId,
+) -> Result<(), usize> {
+    let failed = tables.iter().position(|(shape, it)| retype(editor, shape, it).is_err());
+    failed
+        .or_else(|| tables.iter().position(|(shape, it)| rebuild(editor, shape, it, id).is_err()))
+        .map_or(Ok(()), Err)
+}
+
+/// Gives the columns of an empty table their new types. Its views are bound again only when it is rebuilt.
+fn retype(editor: &mut Editor, shape: &Shape, dependents: &Dependents) -> Result<()> {
+    ensure_types(editor, shape)?;
+    let mut table = Table::clone(&*editor.table(shape)?);
+    let mark = table.followed.clone().ok_or_else(|| unfit("it is not followed"))?;
+    let old = Shape::of(&mark)?;
+    for (was, column) in kept_columns((&old, &Dependents::of(&mark)), (shape, dependents), false) {
+        if let Some(number) = table.column_named(&was.name).filter(|_| !column.has_type_of(was)) {
+            table.columns[number].ty = typed(editor, shape, column)?.ty;
+        }
+    }
+    editor.empty_tables.push(table.id);
+    editor.put(table);
+    Ok(())
+}
+
+/// A column of Weir's with the type that `column` of `shape` is to have.
+fn typed(editor: &Editor, shape: &Shape, column: &ColumnShape) -> Result<Column> {
+    let (mut trial, shape) = (editor.clone(), shape.named(&shape.schema, "weir_trial"));
+    trial.run(&format!("CREATE TABLE {} (value {})", shape.name(), column.local_type()))?;
+    let table = trial.table(&shape)?;
+    Ok(table.columns[table.column_named("value").expect("it was made so")].clone())
+}
+
+/// Whether the enum that Weir has in `column`, if any, is still the one that goes by its name.
+fn has_current_enum(editor: &Editor, shape: &Shape, column: &ColumnShape) -> Result<bool> {
+    let named = column.enumeration.as_ref().and_then(|it| editor.named(&it.schema, &it.name));
+    let (Some(Object::Enum(current)), table) = (named, editor.table(shape)?) else {
+        return Ok(true);
+    };
+    Ok(table
+        .column_named(&column.name)
+        .is_some_and(|it| table.columns[it].ty.enums().contains(&current.id)))
+}
+
+fn ensure_types(editor: &mut Editor, shape: &Shape) -> Result<()> {
+    editor.ensure_schema(&shape.schema)?;
+    for (name, schema) in shape.columns.iter().flat_map(|it| &it.extension).unique() {
+        editor.ensure_schema(schema)?;
+        editor.run(&format!(
+            "CREATE EXTENSION IF NOT EXISTS {} SCHEMA {}",
+            quote_ident(name),
+            quote_ident(schema)
+        ))?;
+    }
+    enums::ensure(editor, shape)
 }
 
 /// Alters a table that [keeps its rows](Shape::keeps_rows_of).
 pub fn evolve(editor: &mut Editor, old: &Shape, new: &Shape) -> Result<()> {
-    if old.table != new.table {
-        editor.run(&format!("ALTER TABLE {} RENAME TO {}", old.name(), quote_ident(&new.table)))?;
-    }
-    if old.schema != new.schema {
-        editor.ensure_schema(&new.schema)?;
-        let renamed = qualified(&old.schema, &new.table);
-        editor.run(&format!("ALTER TABLE {renamed} SET SCHEMA {}", quote_ident(&new.schema)))?;
-    }
-    ensure_enums(editor, new, false)?;
+    ensure_types(editor, new)?;
+    let kept =
+        Vec::from_iter(old.columns.iter().filter_map(|it| Some((it, new.column(it.number)?))));
+    keep_only(editor, old, &kept)?;
     let name = new.name();
     let mut alter = |action: String| editor.run(&format!("ALTER TABLE {name} {action}"));
-    for was in old.columns.iter().filter(|it| new.column(it.number).is_none()).rev() {
-        alter(format!("DROP COLUMN {}", quote_ident(&was.name)))?;
-    }
     for column in &new.columns {
         let (name, ty) = (quote_ident(&column.name), column.local_type());
         let Some(was) = old.column(column.number) else {
@@ -112,9 +226,6 @@ pub fn evolve(editor: &mut Editor, old: &Shape, new: &Shape) -> Result<()> {
             alter(format!("ALTER COLUMN {name} DROP DEFAULT"))?;
             continue;
         };
-        if was.name != column.name {
-            alter(format!("RENAME COLUMN {} TO {name}", quote_ident(&was.name)))?;
-        }
         if was.local_type() != ty {
             alter(format!("ALTER COLUMN {name} TYPE {ty}"))?;
         }
@@ -122,48 +233,20 @@ pub fn evolve(editor: &mut Editor, old: &Shape, new: &Shape) -> Result<()> {
             alter(format!("ALTER COLUMN {name} DROP NOT NULL"))?;
         }
     }
-    if let (Some(was), Some(key)) = (&old.primary_key_name, &new.primary_key_name)
-        && was != key
-    {
-        alter(format!("RENAME CONSTRAINT {} TO {}", quote_ident(was), quote_ident(key)))?;
-    }
+    name_primary_key(editor, new)?;
     let table = editor.table(new)?;
-    if identity_columns(new, &table).is_some()
-        && editor.named(&new.schema, &identity_index(new)).is_none()
+    if identity_columns(new, &table).is_some() && editor.index(new, &identity_index(new)).is_none()
     {
         return Err(unfit("the index that finds its rows has gone with a column"));
     }
-    let mark = table.followed.as_deref().map(|mark| Followed {
-        name,
-        shape: new.encode(),
-        ..mark.clone()
-    });
-    editor.mark(&table, mark);
-    Ok(())
+    mark_as(editor, new)
 }
 
-/// Alters an empty table in any way at all. Columns that are still in their order stay, so views of them do too.
-fn reshape(
-    editor: &mut Editor,
-    (old, had): (&Shape, &Dependents),
-    (new, dependents): (&Shape, &Dependents),
-) -> Result<()> {
-    for index in had.indexes.iter().map(|it| &it.name).chain([&identity_index(old)]) {
-        editor.run(&format!("DROP INDEX IF EXISTS {}", qualified(&old.schema, index)))?;
-    }
-    let kept = kept_columns((old, had), (new, dependents));
-    let successor =
-        |number: &i16| kept.iter().find(|(was, _)| was.number == *number).map(|(_, it)| it.number);
-    let keeps_key =
-        old.primary_key.iter().map(successor).eq(new.primary_key.iter().copied().map(Some))
-            && old.primary_key_name == new.primary_key_name;
-
-    let name = new.name();
+/// Drops the columns of `old` that are not `kept`, and gives the others their new names.
+fn keep_only(editor: &mut Editor, old: &Shape, kept: &[Kept]) -> Result<()> {
+    let name = old.name();
     let mut alter = |action: String| editor.run(&format!("ALTER TABLE {name} {action}"));
-    if let Some(key) = old.primary_key_name.as_ref().filter(|_| !keeps_key) {
-        alter(format!("DROP CONSTRAINT {}", quote_ident(key)))?;
-    }
-    let gone = old.columns.iter().filter(|it| successor(&it.number).is_none());
+    let gone = old.columns.iter().filter(|it| kept.iter().all(|(was, _)| was.number != it.number));
     for was in gone.sorted_by_key(|it| !it.is_generated) {
         alter(format!("DROP COLUMN {}", quote_ident(&was.name)))?;
     }
@@ -172,53 +255,102 @@ fn reshape(
     for (was, _) in renamed() {
         alter(format!("RENAME COLUMN {} TO weir_renamed_{}", quote_ident(&was.name), was.number))?;
     }
-    for (was, column) in renamed() {
-        alter(format!(
-            "RENAME COLUMN weir_renamed_{} TO {}",
-            was.number,
-            quote_ident(&column.name)
-        ))?;
+    renamed().try_for_each(|(was, column)| {
+        alter(format!("RENAME COLUMN weir_renamed_{} TO {}", was.number, quote_ident(&column.name)))
+    })
+}
+
+fn name_primary_key(editor: &mut Editor, shape: &Shape) -> Result<()> {
+    let present = editor.catalog().primary_key(&*editor.table(shape)?).name.clone();
+    let Some(wanted) = shape.primary_key_name.as_ref().filter(|it| **it != present) else {
+        return Ok(());
+    };
+    free_index_name(editor, &shape.schema, wanted)?;
+    let (present, wanted) = (quote_ident(&present), quote_ident(wanted));
+    editor.run(&format!("ALTER TABLE {} RENAME CONSTRAINT {present} TO {wanted}", shape.name()))
+}
+
+/// Alters an empty table in any way at all. The `kept` columns stay, so views of them do too.
+fn reshape(
+    editor: &mut Editor,
+    (old, new): (&Shape, &Shape),
+    kept: &[Kept],
+    dependents: &Dependents,
+) -> Result<()> {
+    let successor =
+        |number: &i16| kept.iter().find(|(was, _)| was.number == *number).map(|(_, it)| it.number);
+    let keeps_key =
+        old.primary_key.iter().map(successor).eq(new.primary_key.iter().copied().map(Some));
+    let alter = format!("ALTER TABLE {}", new.name());
+    if !keeps_key {
+        if old.primary_key_name.is_some() {
+            let key = quote_ident(&editor.catalog().primary_key(&*editor.table(old)?).name);
+            editor.run(&format!("{alter} DROP CONSTRAINT {key}"))?;
+        }
+        new.primary_key_name.iter().try_for_each(|it| free_index_name(editor, &new.schema, it))?;
     }
-    for (was, column) in &kept {
-        let (name, ty) = (quote_ident(&column.name), column.local_type());
-        // An enum may have been replaced by another of the same name.
-        if was.local_type() != ty || column.enumeration.is_some() && !column.is_generated {
-            alter(format!("ALTER COLUMN {name} TYPE {ty} USING NULL"))?;
+    for (was, _) in kept.iter().filter(|(was, column)| was.is_generated && !column.is_generated) {
+        editor.run(&format!("{alter} ALTER {} DROP EXPRESSION", quote_ident(&was.name)))?;
+    }
+    keep_only(editor, old, kept)?;
+    // They share a statement, since a view may compare two of the columns.
+    let mut actions = Vec::new();
+    for (was, column) in kept {
+        let name = quote_ident(&column.name);
+        if !column.has_type_of(was) || !has_current_enum(editor, new, column)? {
+            actions.push(format!("ALTER {name} TYPE {} USING NULL", column.local_type()));
         }
         if was.not_null != column.not_null {
-            alter(format!(
-                "ALTER COLUMN {name} {} NOT NULL",
+            actions.push(format!(
+                "ALTER {name} {} NOT NULL",
                 if column.not_null { "SET" } else { "DROP" }
-            ))?;
+            ));
         }
     }
     let added =
         new.columns[kept.len()..].iter().map(|it| format!("COLUMN {}", definition(it, dependents)));
-    let added = added
-        .chain(primary_key(new).filter(|_| !keeps_key))
-        .map(|it| format!("ADD {it}"))
-        .join(", ");
-    if added.is_empty() { Ok(()) } else { alter(added) }
+    let added = added.chain(primary_key(new).filter(|_| !keeps_key)).map(|it| format!("ADD {it}"));
+    for actions in [actions, added.collect()].iter().filter(|it| !it.is_empty()) {
+        editor.run(&format!("{alter} {}", actions.join(", "))).map_err(|error| {
+            match error.hint {
+                None => error.with_hint(LEAVE_OUT),
+                Some(_) => error,
+            }
+        })?;
+    }
+    name_primary_key(editor, new)
 }
 
-/// The first columns of `new`, each with the one of `old` that it can be made from.
+/// The first columns of `new`, each with the one of `old` that it can be made from: itself, or else one that had its name.
 fn kept_columns<'a>(
     (old, had): (&'a Shape, &Dependents),
     (new, dependents): (&'a Shape, &Dependents),
-) -> Vec<(&'a ColumnShape, &'a ColumnShape)> {
-    let is_same =
-        |was: &ColumnShape, column: &ColumnShape| old.oid == new.oid && was.number == column.number;
-    let is_heir = |was: &ColumnShape, column: &ColumnShape| {
-        let is_namesake = was.name == column.name && !new.columns.iter().any(|it| is_same(was, it));
-        let is_plain = !was.is_generated && !column.is_generated;
-        (is_same(was, column) || is_namesake)
-            && (is_plain || definition(was, had) == definition(column, dependents))
-    };
-    let mut rest = old.columns.iter();
-    new.columns
-        .iter()
-        .map_while(|column| Some((rest.find(|was| is_heir(was, column))?, column)))
-        .collect()
+    by_name_first: bool,
+) -> Vec<Kept<'a>> {
+    let is_same_table = new.is_same_table(old) || old.server.is_empty() && old.oid == new.oid;
+    let (mut kept, mut rest) = (Vec::<Kept>::new(), &old.columns[..]);
+    for column in &new.columns {
+        let itself = rest.iter().position(|was| is_same_table && was.number == column.number);
+        let is_gone = |was: &ColumnShape| !is_same_table || new.column(was.number).is_none();
+        let namesake = rest.iter().position(|was| was.name == column.name && is_gone(was));
+        let place = if by_name_first { namesake.or(itself) } else { itself.or(namesake) };
+        let Some([was, after @ ..]) = place.map(|place| &rest[place..]) else { break };
+        kept.push((was, column));
+        rest = after;
+    }
+    // A generated column stays only with its expression, and with the columns that it reads.
+    while let Some(first) = kept.iter().position(|(was, column)| {
+        let is_same =
+            is_same_table && was.generation.is_some() && was.generation == column.generation;
+        let is_kept =
+            |input: &i16| kept.iter().any(|(was, it)| it.number == *input && it.has_type_of(was));
+        column.is_generated
+            && !((is_same || definition(was, had) == definition(column, dependents))
+                && column.generation.iter().flat_map(|it| &it.inputs).all(is_kept))
+    }) {
+        kept.truncate(first);
+    }
+    kept
 }
 
 fn definition(column: &ColumnShape, dependents: &Dependents) -> String {
@@ -254,46 +386,4 @@ fn identity_columns(shape: &Shape, table: &Table) -> Option<String> {
             Some(usable.take(MAX_IDENTITY_COLUMNS).map(|it| quote_ident(&it.name)).join(", "))
         }
     }
-}
-
-fn ensure_enums(editor: &mut Editor, shape: &Shape, may_replace: bool) -> Result<()> {
-    shape
-        .columns
-        .iter()
-        .flat_map(|it| &it.enumeration)
-        .try_for_each(|it| ensure_enum(editor, it, may_replace))
-}
-
-/// Makes the enum, or adds the labels that it lacks. One that has other labels steps aside under another name, since
-/// tables that are yet to be copied again still hold its values.
-fn ensure_enum(editor: &mut Editor, wanted: &EnumShape, may_replace: bool) -> Result<()> {
-    let name = qualified(&wanted.schema, &wanted.name);
-    let labels = Vec::from_iter(wanted.labels.iter().map(|(_, label)| label.as_str()));
-    if let Some(Object::Enum(found)) = editor.named(&wanted.schema, &wanted.name) {
-        let has = Vec::from_iter(found.in_order().into_iter().map(|it| it.text.as_str()));
-        if labels.iter().filter(|label| has.contains(label)).eq(&has) {
-            for (place, label) in
-                labels.iter().enumerate().filter(|(_, label)| !has.contains(label))
-            {
-                let next = labels[place..].iter().find(|next| has.contains(next));
-                let before =
-                    next.map(|next| format!("BEFORE {}", literal(next))).unwrap_or_default();
-                editor.run(&format!("ALTER TYPE {name} ADD VALUE {} {before}", literal(label)))?;
-            }
-            return Ok(());
-        }
-        let own_tables = editor.catalog().tables().filter(|table| table.followed.is_none());
-        let is_weirs = own_tables
-            .flat_map(|it| it.visible_columns())
-            .any(|(_, it)| it.ty.enums().contains(&found.id));
-        if is_weirs || !may_replace {
-            return Err(unfit(format!("type {name} exists already, with other labels")));
-        }
-        editor.run(&format!("ALTER TYPE {name} RENAME TO {REPLACED_ENUM}{}", found.id.0))?;
-    }
-    editor.ensure_schema(&wanted.schema)?;
-    editor.run(&format!(
-        "CREATE TYPE {name} AS ENUM ({})",
-        labels.into_iter().map(literal).join(", ")
-    ))
 }

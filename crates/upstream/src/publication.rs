@@ -1,50 +1,141 @@
 //! A publication that Weir manages, for `weir up --follow`.
 //!
-//! PostgreSQL refuses to update or delete from a published table that has no replica identity. So `FOR ALL TABLES`
-//! could break the application, today or at its next migration, and it takes a superuser. Instead each table is added
-//! by name, and one without a key is first given `REPLICA IDENTITY FULL`.
+//! PostgreSQL refuses to update or delete from a published table that has no replica identity. So nothing may become
+//! published by itself, as under `FOR ALL TABLES` or beneath a partitioned table: each table and each partition is
+//! added by name. And a key is no safe identity, since a migration may drop it, so each gets `REPLICA IDENTITY FULL`.
+//! The publication's comment has the identities that they had, which they get back in the end.
 
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
 use weir_cluster::SubscriptionDefinition;
-use weir_expr::quote_ident;
 use weir_types::{Error, Result, SqlState};
 
-use crate::catalog::literal;
+use crate::catalog::{about_publications, documents, literal, quoted};
 use crate::is_passing;
-use crate::wire::{Connection, malformed};
+use crate::wire::Connection;
 
-/// Each table that needs something done, with the statements that do it.
-const WANTED: &str = "
-WITH RECURSIVE tree AS (
-    SELECT oid AS root, oid FROM pg_class c
-    WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence = 'p' AND NOT relispartition
-      AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
-    UNION ALL
-    SELECT t.root, c.oid FROM tree t JOIN pg_inherits i ON i.inhparent = t.oid JOIN pg_class c ON c.oid = i.inhrelid
-    WHERE c.relispartition
-)
-SELECT root::regclass, string_agg(statement, '; ' ORDER BY step) FROM (
-    SELECT root, 1 AS step, format('ALTER TABLE ONLY %s REPLICA IDENTITY FULL', oid::regclass) AS statement
-    FROM tree JOIN pg_class c USING (oid)
-    WHERE relkind = 'r' AND relreplident <> 'f' AND NOT EXISTS (
-        SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate AND indisvalid
-          AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)
-    UNION ALL
-    SELECT root, 2, format('ALTER PUBLICATION %I ADD TABLE ONLY %s', pubname, root::regclass)
-    FROM tree t, pg_publication p
-    WHERE t.oid = root AND pubname = :name AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = root)
-) steps GROUP BY root ORDER BY root";
+/// Begins the comment. `identity.sql` looks for it.
+const COMMENT: &str = "Managed by Weir. The former replica identities of its tables: ";
+
+/// Each table's `relreplident`, with the name of its index if it has one.
+type Identities = BTreeMap<u32, (char, Option<String>)>;
+
+/// A table that the publication has, or is to have.
+#[derive(Deserialize)]
+struct Member {
+    oid: u32,
+    /// As SQL.
+    name: String,
+    is_partitioned: bool,
+    is_listed: bool,
+    identity: (char, Option<String>),
+    /// Whether its identity is a key, which exists.
+    has_key: bool,
+    /// Whether its user publishes it too, so that it needs an identity anyway.
+    is_shared: bool,
+    /// Whether any other publication names it.
+    is_listed_elsewhere: bool,
+    /// Whether the upstream would refuse to update it under `REPLICA IDENTITY FULL`.
+    refuses_whole_rows: bool,
+}
+
+/// Which tables to attend to.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Extent {
+    /// Those that cannot be followed or updated until then.
+    Urgent,
+    All,
+}
+
+impl Member {
+    fn logs_whole_rows(&self) -> bool {
+        self.identity.0 == 'f'
+    }
+
+    fn wants_whole_rows(&self) -> bool {
+        let needs_none = self.is_partitioned || self.has_key && self.is_shared;
+        !(needs_none || self.logs_whole_rows() || self.refuses_whole_rows)
+    }
+
+    /// A statement that fails unless its name is still its own.
+    fn guard(&self) -> String {
+        format!("SELECT 1 / ({}::regclass::oid = {})::int", literal(&self.name), self.oid)
+    }
+
+    fn set_identity(&self, clause: &str) -> String {
+        format!("ALTER TABLE ONLY {} REPLICA IDENTITY {clause}", self.name)
+    }
+
+    /// The statement that gives it back its identity, if Weir has changed that.
+    fn restoration(&self, former: &Identities) -> Option<String> {
+        Some(self.set_identity(&match former.get(&self.oid).filter(|_| self.logs_whole_rows())? {
+            (_, Some(index)) => format!("USING INDEX {}", quoted(index)),
+            ('n', None) => "NOTHING".to_owned(),
+            _ => "DEFAULT".to_owned(),
+        }))
+    }
+
+    /// The transactions that would put it right, of which the first that succeeds is enough.
+    fn remedies(&self, publication: &str, former: &Identities, extent: Extent) -> Vec<String> {
+        let [add, remove] = ["ADD", "DROP"]
+            .map(|verb| format!("ALTER PUBLICATION {publication} {verb} TABLE ONLY {}", self.name));
+        // A transaction that is writing to the table would have only its later changes published.
+        let add = format!("LOCK TABLE ONLY {} IN SHARE MODE; {add}", self.name);
+        let is_safe = self.has_key || self.logs_whole_rows() && !self.refuses_whole_rows;
+        let (full, mut remedies) = (self.set_identity("FULL"), Vec::new());
+        if self.is_partitioned {
+            remedies.extend(self.is_listed.then_some(remove));
+        } else if !self.is_listed {
+            remedies.extend(self.wants_whole_rows().then(|| format!("{full}; {add}")));
+            remedies.extend(is_safe.then_some(add));
+        } else if !is_safe || extent == Extent::All {
+            remedies.extend(self.wants_whole_rows().then_some(full));
+            remedies
+                .extend(self.restoration(former).into_iter().chain([remove]).filter(|_| !is_safe));
+        }
+        remedies
+    }
+
+    async fn run(&self, connection: &mut Connection, sql: &str) -> Result<()> {
+        let sql = format!("SET LOCAL lock_timeout = '100ms'; {sql}; {}", self.guard());
+        connection.query(&sql).await.map(drop)
+    }
+}
 
 fn name_of(definition: &SubscriptionDefinition) -> &str {
     &definition.publications[0]
+}
+
+/// Its comment, if it exists.
+async fn comment(
+    connection: &mut Connection,
+    definition: &SubscriptionDefinition,
+) -> Result<Option<String>> {
+    let name = literal(name_of(definition));
+    let sql = format!(
+        "SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = {name}"
+    );
+    Ok(connection.query(&sql).await?.concat().pop())
 }
 
 pub async fn exists(
     connection: &mut Connection,
     definition: &SubscriptionDefinition,
 ) -> Result<bool> {
-    let sql =
-        format!("SELECT 1 FROM pg_publication WHERE pubname = {}", literal(name_of(definition)));
-    Ok(!connection.query(&sql).await?.is_empty())
+    Ok(comment(connection, definition).await?.is_some())
+}
+
+async fn survey(
+    connection: &mut Connection,
+    definition: &SubscriptionDefinition,
+) -> Result<(Vec<Member>, Identities)> {
+    let Some(comment) = comment(connection, definition).await? else {
+        return Ok(Default::default());
+    };
+    let former = comment.strip_prefix(COMMENT).and_then(|it| serde_json::from_str(it).ok());
+    let sql = about_publications(include_str!("catalog/members.sql"), &definition.publications);
+    Ok((documents(connection, &sql).await?, former.unwrap_or_default()))
 }
 
 /// Makes the publication if need be, and adds the tables that it lacks. Gives those that could not be added, with the reasons.
@@ -52,32 +143,78 @@ pub async fn extend(
     connection: &mut Connection,
     definition: &SubscriptionDefinition,
 ) -> Result<Vec<(String, Error)>> {
+    let name = name_of(definition);
     if !exists(connection, definition).await? {
-        connection.query(&format!("CREATE PUBLICATION {}", quote_ident(name_of(definition)))).await.map_err(|error| {
+        connection.query(&format!("CREATE PUBLICATION {0}; COMMENT ON PUBLICATION {0} IS '{COMMENT}'", quoted(name))).await.map_err(|error| {
             error.with_hint("Connect as the owner of the database and its tables, or name a publication that exists.")
         })?;
     }
-    add_tables(connection, definition).await
+    // From version 18 on, whole rows are an identity only if their generated columns are published.
+    let sql = format!(
+        "SELECT to_jsonb(p) ->> 'pubgencols' FROM pg_publication p WHERE pubname = {}",
+        literal(name)
+    );
+    if connection.values(&sql).await? == ["n"] {
+        connection
+            .query(&format!(
+                "ALTER PUBLICATION {} SET (publish_generated_columns = stored)",
+                quoted(name)
+            ))
+            .await?;
+    }
+    mend(connection, definition, Extent::Urgent).await
 }
 
-/// The same for a publication that exists. Others may be doing so too.
-pub async fn add_tables(
+/// Gives the tables of a publication that exists what they need. Others may be doing so too.
+pub async fn mend(
     connection: &mut Connection,
     definition: &SubscriptionDefinition,
+    extent: Extent,
 ) -> Result<Vec<(String, Error)>> {
-    let mut left_out = Vec::new();
-    for row in connection.query(&WANTED.replace(":name", &literal(name_of(definition)))).await? {
-        let [table, statements] = <[String; 2]>::try_from(row).map_err(|_| malformed())?;
-        match connection.query(&statements).await {
-            Err(error) if is_passing(&error) => return Err(error),
-            Err(error) if error.code == SqlState::DUPLICATE_OBJECT => {}
-            outcome => left_out.extend(outcome.err().map(|error| (table, error))),
+    let ((members, recorded), name) =
+        (survey(connection, definition).await?, quoted(name_of(definition)));
+    let identity = |it: &Member| match it.wants_whole_rows() {
+        true => Some((it.oid, it.identity.clone())),
+        false => Some((it.oid, recorded.get(&it.oid)?.clone())),
+    };
+    let (former, mut left_out) =
+        (Identities::from_iter(members.iter().filter_map(identity)), Vec::new());
+    if former != recorded {
+        let text = literal(&format!("{COMMENT}{}", serde_json::json!(former)));
+        // It fails if another connection is recording the same.
+        let noted = connection.query(&format!("COMMENT ON PUBLICATION {name} IS {text}")).await;
+        noted.err().filter(is_passing).map_or(Ok(()), Err)?;
+    }
+    for member in members {
+        let mut failure = None;
+        for remedy in member.remedies(&name, &former, extent) {
+            failure = member.run(connection, &remedy).await.err();
+            match failure.take_if(|it| is_passing(it) || it.code == SqlState::DUPLICATE_OBJECT) {
+                Some(error) if is_passing(&error) => return Err(error),
+                _ if failure.is_none() => break,
+                _ => {}
+            }
         }
+        left_out.extend(failure.map(|error| (member.name, error)));
     }
     Ok(left_out)
 }
 
-/// The statement that drops it.
-pub fn removal(definition: &SubscriptionDefinition) -> String {
-    format!("DROP PUBLICATION IF EXISTS {}", quote_ident(name_of(definition)))
+/// Drops the publication, and gives its tables back their identities. Names those that are in use, and so keep Weir's.
+pub async fn remove(
+    connection: &mut Connection,
+    definition: &SubscriptionDefinition,
+) -> Result<Vec<String>> {
+    let ((members, former), mut kept) = (survey(connection, definition).await?, Vec::new());
+    connection
+        .query(&format!("DROP PUBLICATION IF EXISTS {}", quoted(name_of(definition))))
+        .await?;
+    for member in members.into_iter().filter(|it| !it.is_shared && !it.is_listed_elsewhere) {
+        if let Some(restoration) = member.restoration(&former)
+            && member.run(connection, &restoration).await.is_err()
+        {
+            kept.push(member.name);
+        }
+    }
+    Ok(kept)
 }

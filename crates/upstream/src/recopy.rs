@@ -125,14 +125,13 @@ async fn copy_and_catch_up(term: Term, names: Names) -> Result<Applier> {
     };
     term.gateway.latest().await?;
     follow::until(term.gateway.stream(), is_listed).await?;
-    let mut replication = term.server.connect_for_replication(&term.gateway).await?;
+    let mut replication = term.connect_for_replication().await?;
     let new = slot::create(&term, &mut replication, Lifetime::Connection).await?;
     let snapshot = Snapshot::take_over(&term, &new, &mut replication).await?;
-    let mut shapes = snapshot.shapes().await?;
-    shapes.retain(|shape| names.contains(&shape.name()));
+    let shapes = snapshot.shapes().await?;
     let mut unreadable =
         UnreadableTables::from_iter(names.iter().map(|name| (name.clone(), Unreadable::Copying)));
-    unreadable.extend(copy::copy(&term, snapshot, &shapes).await?);
+    unreadable.extend(copy::copy(&term, snapshot, shapes, &unreadable).await?);
 
     let position = UpstreamPosition { lsn: new.start, changes: 0 };
     let feed = Feed::start(&term, replication, &new.name, position).await?;

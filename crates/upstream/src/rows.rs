@@ -38,13 +38,9 @@ impl RowMaker {
         }
     }
 
-    /// A row in which each column is as in a row that is older than it.
+    /// A row of NULLs.
     pub fn blank(&self) -> Vec<Value> {
-        self.table
-            .columns
-            .iter()
-            .map(|it| if it.dropped { Value::Null } else { it.missing.clone() })
-            .collect()
+        vec![Value::Null; self.table.columns.len()]
     }
 
     /// The value that `text` stands for in a column.

@@ -117,7 +117,7 @@ pub async fn fault(
             // A server that is put back from a copy of its disk keeps its timeline, and its slot goes back no more than
             // a crash might take it. So what has been applied since the slot's position must be found there again.
             let start = UpstreamPosition { lsn: confirmed, changes: 0 };
-            let replication = term.server.connect_for_replication(&term.gateway).await?;
+            let replication = term.connect_for_replication().await?;
             let feed = Feed::start(term, replication, &slot.name, start).await?;
             let found = feed.find_last_commit(subscription.position).await?;
             take_over(term, connection, Some(&slot.name)).await?;

@@ -13,21 +13,14 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use weir_cluster::Lsn;
-use weir_types::{Error, Result, SqlState};
+use weir_types::{Error, Result};
 
+use crate::POSTPONED;
 use crate::catalog::{Shape, literal};
 use crate::limits::{MAX_OBSTRUCTION, WATCH_INTERVAL};
 use crate::slot::{self, NewSlot};
 use crate::term::Term;
 use crate::wire::{Connection, lost, number};
-
-/// The code of an error which says that a table cannot be read from this snapshot, but may be from the next.
-pub const POSTPONED: SqlState = SqlState::LOCK_NOT_AVAILABLE;
-
-/// The error for a table that is no longer defined as it is in the snapshot.
-pub fn altered() -> Error {
-    Error::new(POSTPONED, "the upstream has altered it meanwhile")
-}
 
 /// Each reader's process at the upstream, with whether it has been ended for being in the way.
 type Processes = Arc<Mutex<BTreeMap<u32, bool>>>;
@@ -106,8 +99,8 @@ impl Snapshot {
 
     /// Those of all the published tables.
     pub async fn shapes(&self) -> Result<Vec<Shape>> {
-        let (mut reader, publications) = (self.reader().await?, &self.term.definition.publications);
-        let shapes = Shape::fetch_all(&mut reader.connection, publications).await?;
+        let mut reader = self.reader().await?;
+        let shapes = Shape::fetch_all(&mut reader.connection, &self.term.definition).await?;
         self.put_back(reader).await;
         Ok(shapes)
     }

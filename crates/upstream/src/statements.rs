@@ -1,15 +1,12 @@
-//! `CREATE`, `ALTER` and `DROP SUBSCRIPTION`. Each puts one command in the log and waits for the applier, so it
+//! `CREATE` and `ALTER SUBSCRIPTION`. Each puts one command in the log and waits for the applier, so it
 //! goes on if its client or its worker goes away.
 
 use std::sync::Arc;
 
-use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 use weir_cluster::{
     ConnectionString, Subscription, SubscriptionCommand, SubscriptionDefinition, Unreadable,
 };
 use weir_log::Step;
-use weir_net::Request;
 use weir_plan::SubscriptionId;
 use weir_txn::follow;
 use weir_txn::followed::FollowedTables;
@@ -17,36 +14,16 @@ use weir_txn::interrupt::{Guard, canceled};
 use weir_types::{Error, Notice, Position, Result, SqlState};
 
 use crate::catalog::{self, Shape};
-use crate::driver::applier_at;
 use crate::editor::Editor;
-use crate::limits::{LOGIN_TIMEOUT, READ_WAITS, RETRY_PAUSE};
-use crate::losses::{Kind, Loss, Waivers};
 use crate::term::{IMPATIENCE, submit, superseded};
 use crate::wire::{Connection, Server};
-use crate::{Freshness, Upstreams, cutover, is_passing, mirror, publication, unfit};
+use crate::{Freshness, Upstreams, cutover, is_passing, mirror, publication};
 
-/// Asks the worker that has ended a subscription for the warnings.
-#[derive(Serialize, Deserialize)]
-struct CutoverWarnings(SubscriptionId);
-
-impl Request for CutoverWarnings {
-    const METHOD: &'static str = "upstream.warnings";
-    type Reply = Option<Vec<String>>;
-}
-
-fn warning(message: String) -> Notice {
+pub(crate) fn warning(message: String) -> Notice {
     Notice::warning(SqlState::WARNING, message)
 }
 
 impl Upstreams {
-    pub(crate) fn serve_warnings(&self) {
-        let this = self.clone();
-        self.0.gateway.endpoint().serve(move |CutoverWarnings(id)| {
-            let last = this.0.warnings.lock().clone().filter(|(ended, _)| *ended == id);
-            std::future::ready(last.map(|(_, warnings)| warnings))
-        });
-    }
-
     /// Makes a subscription, and returns once its tables can be read. If it fails or is stopped before that, they are dropped again.
     pub async fn subscribe(
         &self,
@@ -103,13 +80,13 @@ impl Upstreams {
         let examined =
             examine_tables(&mut connection, &Editor::new(&step, definition), id, definition).await;
         if examined.is_err() && definition.manages_publication {
-            connection.query(&publication::removal(definition)).await?;
+            publication::remove(&mut connection, definition).await?;
         }
         examined
     }
 
     /// A connection to a server that can be followed by that role.
-    async fn try_out(&self, connection: &ConnectionString) -> Result<Connection> {
+    pub(crate) async fn try_out(&self, connection: &ConnectionString) -> Result<Connection> {
         let (gateway, server) = (&self.0.gateway, Server::parse(connection)?);
         let mut connection = server.connect(gateway).await?;
         catalog::check_server(&mut connection).await?;
@@ -173,8 +150,10 @@ impl Upstreams {
                 .last_error
                 .as_deref()
                 .filter(|error| it.is_failing && it.slot.is_none() && !is_passing(error));
-            let is_copied =
-                it.as_of.is_some() && !it.unreadable.values().contains(&Unreadable::Copying);
+            let is_copied = it.as_of.is_some()
+                && it.unreadable.iter().all(|(name, state)| {
+                    *state != Unreadable::Copying || is_unpublished(step, id, name)
+                });
             failure.cloned().map(Err).or(is_copied.then_some(Ok(())))
         };
         follow::reach(self.0.gateway.stream(), created).await?;
@@ -182,7 +161,11 @@ impl Upstreams {
         outcome(&step).expect("it has one").map(|()| step.outline())
     }
 
-    async fn until_removed(&self, id: SubscriptionId, after: Position) -> Result<Arc<Step>> {
+    pub(crate) async fn until_removed(
+        &self,
+        id: SubscriptionId,
+        after: Position,
+    ) -> Result<Arc<Step>> {
         let stream = self.0.gateway.stream();
         follow::reach(stream, after).await?;
         let step = follow::until(stream, |step| step.state.subscriptions.get(id).is_none())
@@ -191,85 +174,11 @@ impl Upstreams {
         stream.everywhere(step.position).await.map(|()| step)
     }
 
-    /// Ends a subscription once it has all that the upstream has committed, and returns when its tables can be written.
-    pub async fn unsubscribe(
+    /// Extends a managed publication now, which the applier would do only in a moment.
+    pub(crate) async fn publish_new_tables(
         &self,
         id: SubscriptionId,
-        (cascade, waivers): (bool, Waivers),
-        guard: &Guard,
-    ) -> Result<(Position, Vec<Notice>)> {
-        let gateway = &self.0.gateway;
-        let left_out =
-            guard.run(async { Ok(self.publish_new_tables(id).await.unwrap_or_default()) }).await?;
-        let (ended, mut notices) = loop {
-            let is_drained = guard.run(self.drain(id, cascade)).await?;
-            let step = gateway.latest().await?.outline();
-            let Some(subscription) = step.state.subscriptions.get(id).filter(|it| !it.is_ending)
-            else {
-                break (step.position, Vec::new());
-            };
-            let unreadable = &subscription.unreadable;
-            let list = unreadable.keys().sorted().join(", ");
-            let is_coming = |state: &Unreadable| match state {
-                Unreadable::CatchingUp { .. } => true,
-                Unreadable::Copying => !cascade,
-                Unreadable::Stopped(_) => false,
-            };
-            if is_drained && unreadable.values().any(is_coming) {
-                tokio::time::sleep(RETRY_PAUSE).await;
-                continue;
-            } else if !unreadable.is_empty() && !cascade {
-                return Err(unfit(format!("cannot drop the subscription, because some tables lack rows: {list}"))
-                    .with_hint("See weir_subscription_tables. DROP SUBSCRIPTION ... CASCADE drops those tables, and their views."));
-            }
-            let has_rest = step
-                .state
-                .catalog
-                .followed_by(id)
-                .any(|(_, it)| !unreadable.contains_key(&it.name));
-            let may_lack_commits = !is_drained && (has_rest || subscription.as_of.is_some());
-            let losses = Vec::from_iter(may_lack_commits.then(|| lost_commits(subscription)));
-            waivers.check(&losses)?;
-            let mut notices = Vec::from_iter(losses.into_iter().map(|it| warning(it.message)));
-            notices.extend(
-                (!list.is_empty()).then(|| Notice::new(format!("drop cascades to {list}"))),
-            );
-            match submit(
-                gateway,
-                id,
-                SubscriptionCommand::End { drops_unreadable: !list.is_empty() },
-            )
-            .await
-            {
-                Ok(position) => break (position, notices),
-                Err(lost) if lost.code == SqlState::SERIALIZATION_FAILURE => {}
-                Err(error) => return Err(error),
-            }
-        };
-        notices.extend(left_out.iter().map(|(table, error)| {
-            warning(format!("table {table} was never followed: {}", error.message))
-        }));
-        // It can no longer be undone, so a client that stops waiting is told no more than that.
-        let step =
-            guard.run(self.until_removed(id, ended)).await.map_err(|_| follow::in_doubt())?;
-        let warnings = match applier_at(&step) {
-            Some(applier) => gateway
-                .endpoint()
-                .call(applier, CutoverWarnings(id), LOGIN_TIMEOUT)
-                .await
-                .ok()
-                .flatten(),
-            None => None,
-        };
-        let elsewhere = || {
-            vec!["any warnings of the cutover are in the log of the worker that made it".to_owned()]
-        };
-        notices.extend(warnings.unwrap_or_else(elsewhere).into_iter().map(warning));
-        Ok((step.position, notices))
-    }
-
-    /// Extends a managed publication now, which the applier would do only in a moment.
-    async fn publish_new_tables(&self, id: SubscriptionId) -> Result<Vec<(String, Error)>> {
+    ) -> Result<Vec<(String, Error)>> {
         let state = self.0.gateway.stream().head().state.clone();
         let managed = state
             .subscriptions
@@ -279,47 +188,14 @@ impl Upstreams {
         let mut connection =
             Server::parse(&definition.connection)?.connect(&self.0.gateway).await?;
         connection.query(IMPATIENCE).await?;
-        publication::add_tables(&mut connection, definition).await
-    }
-
-    /// Waits for all that the upstream has committed, as long as the applier gets on. Says whether that has come.
-    async fn drain(&self, id: SubscriptionId, cascade: bool) -> Result<bool> {
-        let (stream, none) = (self.0.gateway.stream(), FollowedTables::default());
-        let mut worked = tokio::time::Instant::now();
-        // A copy of all tables is not waited for if it has yet to begin, or if they are to be dropped.
-        let is_worthwhile = |it: &Subscription| it.as_of.is_some() || it.slot.is_some() && !cascade;
-        while stream.head().state.subscriptions.get(id).is_some_and(is_worthwhile) {
-            if self.await_readable((&none, id), Position(0), Freshness::Latest).await.is_ok() {
-                return Ok(true);
-            }
-            if stream.head().state.subscriptions.get(id).is_some_and(|it| !it.is_failing) {
-                worked = tokio::time::Instant::now();
-            }
-            if worked.elapsed() >= READ_WAITS[2] || !self.is_reachable(id).await {
-                break;
-            }
-        }
-        Ok(false)
-    }
-
-    /// Whether the applier's failure is one that is about to pass, since the upstream lets this worker in and is fit to be followed.
-    async fn is_reachable(&self, id: SubscriptionId) -> bool {
-        let state = self.0.gateway.stream().head().state.clone();
-        let Some(Subscription { definition, .. }) = state.subscriptions.get(id) else {
-            return false;
-        };
-        let Ok(mut connection) = self.try_out(&definition.connection).await else { return false };
-        catalog::check_publications(&mut connection, &definition.publications).await.is_ok()
+        publication::mend(&mut connection, definition, publication::Extent::Urgent).await
     }
 }
 
-fn lost_commits(subscription: &Subscription) -> Loss {
-    let failure = subscription.last_error.as_ref().filter(|_| subscription.is_failing);
-    Kind::Upstream.loss(format!(
-        "the tables lack any of the upstream's commits after {}: {}",
-        subscription.position.lsn,
-        failure.map_or("it does not answer", |it| &it.message)
-    ))
+/// Whether the table `name` has never been published, since it has been in use at the upstream.
+fn is_unpublished(step: &Step, id: SubscriptionId, name: &str) -> bool {
+    let mark = step.state.catalog.followed_by(id).find(|(_, mark)| *mark.name == *name);
+    mark.is_some_and(|(_, mark)| Shape::of(mark).is_ok_and(|it| it.is_unpublished))
 }
 
 async fn examine_tables(
@@ -333,7 +209,7 @@ async fn examine_tables(
         connection.query(IMPATIENCE).await?;
         left_out = publication::extend(connection, definition).await?;
     }
-    for shape in Shape::fetch_all(connection, &definition.publications).await? {
+    for shape in Shape::fetch_all(connection, definition).await? {
         mirror::check_name(editor, &shape, id)?;
     }
     let notice = |(table, error): (String, Error)| {
@@ -370,6 +246,7 @@ fn describe(
             )));
         }
     }
-    notices.extend(cutover::rehearse(step, id, definition)?.into_iter().map(Notice::new));
+    notices
+        .extend(cutover::foresee(Editor::new(step, definition), id)?.into_iter().map(Notice::new));
     Ok(notices)
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use tokio::task::JoinSet;
 use weir_cluster::{
-    ApplierCommand, Command, CommitRequest, SubscriptionCommand, SubscriptionDefinition,
+    ApplierCommand, Command, CommitRequest, Subscription, SubscriptionCommand,
+    SubscriptionDefinition,
 };
 use weir_jobs::Migrations;
 use weir_log::{Refusal, Step};
@@ -19,7 +20,7 @@ use weir_types::{Change, Error, Position, Result, SqlState};
 
 use crate::editor::Editor;
 use crate::wire::{Connection, Server};
-use crate::{Upstreams, unfit};
+use crate::{POSTPONED, Upstreams};
 
 /// Has a connection's queries fail rather than wait behind the upstream's own migrations.
 pub const IMPATIENCE: &str = "SET lock_timeout = '100ms'";
@@ -32,7 +33,6 @@ pub struct Term {
     pub id: SubscriptionId,
     pub number: u64,
     pub definition: Arc<SubscriptionDefinition>,
-    pub server: Arc<Server>,
 }
 
 /// Whether a change of the schema may wait for other migrations, and be one itself.
@@ -69,11 +69,22 @@ impl Term {
             latest.state.subscriptions.get(id).filter(|_| upstreams.applies_at(&latest));
         let subscription = subscription.ok_or_else(superseded)?;
         let (number, definition) = (subscription.term + 1, subscription.definition.clone());
-        let server = Arc::new(Server::parse(&definition.connection)?);
         let claimed = submit(&gateway, id, SubscriptionCommand::Claim(number)).await?;
         let step = gateway.reach(claimed).await?.outline();
-        let term = Term { gateway, migrations, id, number, definition, server };
+        let term = Term { gateway, migrations, id, number, definition };
         term.check(&step).map(|()| (term, step))
+    }
+
+    /// Joins the latest term of a `subscription`, to work beside its applier.
+    pub fn join(upstreams: &Upstreams, id: SubscriptionId, subscription: &Subscription) -> Term {
+        let (gateway, migrations) = (upstreams.0.gateway.clone(), upstreams.0.migrations.clone());
+        let (number, definition) = (subscription.term, subscription.definition.clone());
+        Term { gateway, migrations, id, number, definition }
+    }
+
+    /// The latest catalog, to read or to try changes on.
+    pub async fn editor(&self) -> Result<Editor> {
+        Ok(Editor::new(&self.gateway.latest().await?.outline(), &self.definition))
     }
 
     /// Fails if it is over by `step`.
@@ -84,7 +95,12 @@ impl Term {
 
     /// A new connection to the upstream.
     pub async fn connect(&self) -> Result<Connection> {
-        self.server.connect(&self.gateway).await
+        Server::parse(&self.definition.connection)?.connect(&self.gateway).await
+    }
+
+    /// The same, for the commands of logical replication.
+    pub async fn connect_for_replication(&self) -> Result<Connection> {
+        Server::parse(&self.definition.connection)?.connect_for_replication(&self.gateway).await
     }
 
     /// The same, with [`IMPATIENCE`].
@@ -116,6 +132,14 @@ impl Term {
         Ok(self.commit(command, Vec::new(), self.gateway.stream().head().position).await?)
     }
 
+    /// Submits commands that are not about the subscription itself.
+    pub async fn submit(&self, commands: Vec<Command>) -> Result<()> {
+        let stream = self.gateway.stream();
+        let mut commit_request = self.commit_request(ApplierCommand::Fence, stream.head().position);
+        commit_request.commands.extend(commands);
+        Ok(stream.submit(commit_request).await.map(drop)?)
+    }
+
     /// Submits `command` with `changes`, which were made for the tables as they are defined at `snapshot`. No reads go
     /// with them, since nobody else writes those tables.
     pub async fn commit(
@@ -142,6 +166,16 @@ impl Term {
         haste: Haste,
         edit: impl Fn(&mut Editor) -> Result<T>,
     ) -> Result<T> {
+        self.alter_with(ApplierCommand::Fence, haste, edit).await
+    }
+
+    /// The same, in one entry with `command`, unless there is nothing to change.
+    pub async fn alter_with<T>(
+        &self,
+        command: ApplierCommand,
+        haste: Haste,
+        edit: impl Fn(&mut Editor) -> Result<T>,
+    ) -> Result<T> {
         let stream = self.gateway.stream();
         for _ in 0..MAX_ATTEMPTS {
             let step = self.gateway.latest().await?;
@@ -154,12 +188,12 @@ impl Term {
             if phases.result().is_empty() {
                 return Ok(outcome);
             } else if haste == Haste::AtOnce && (is_migration || blocker.is_some()) {
-                return Err(unfit("it cannot be altered without a wait"));
+                return Err(Error::new(POSTPONED, "it cannot be altered without a wait"));
             } else if let Some(id) = blocker {
                 follow::outlast(stream, id).await?;
                 continue;
             }
-            let mut commit_request = self.commit_request(ApplierCommand::Fence, step.position);
+            let mut commit_request = self.commit_request(command.clone(), step.position);
             commit_request.commands.push(phases.declaration(draft));
             match stream.submit(commit_request).await.map_err(Error::from) {
                 Ok(position) => drop(follow::reach(stream, position).await?),

@@ -215,8 +215,8 @@ const KEYWORDS: &str = "\
     interval into is isnull join lateral leading least left like limit localtime localtimestamp national natural \
     nchar none normalize not notnull null nullif numeric offset on only or order out outer overlaps overlay \
     placing position precision primary real references returning right row select session_user setof similar \
-    smallint some substring symmetric table tablesample then time timestamp to trailing treat trim true union \
-    unique user using values varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement \
+    smallint some substring symmetric system_user table tablesample then time timestamp to trailing treat trim true \
+    union unique user using values varchar variadic verbose when where window with xmlattributes xmlconcat xmlelement \
     xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
 
 /// An identifier, in quotes if it needs them.

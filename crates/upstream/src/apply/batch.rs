@@ -155,15 +155,13 @@ impl<'a> Batch<'a> {
         Ok(self.overlays.len() - 1)
     }
 
-    /// Stops following a table for `error`. If it has only lost track of the rows, or an index is in the way, a copy will mend that.
+    /// Has a table copied again for `error`. The row at fault may be gone by now. If not, the copy stops the table.
     fn give_up(&mut self, name: &Arc<str>, error: Error) -> Result<()> {
         match error.code {
             _ if is_passing(&error) => return Err(error),
             DIVERGED => self.tables.copy_again(name, &error.message),
-            _ if crate::rows::failed_index(&error).is_some() => {
-                self.tables.copy_again(name, "the expression of an index has failed")
-            }
-            _ => self.tables.stop(name, &error),
+            // Its message may quote the row.
+            _ => self.tables.copy_again(name, "a row cannot be stored"),
         }
         Ok(())
     }

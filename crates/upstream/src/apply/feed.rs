@@ -34,7 +34,8 @@ const DATA_HEADER_BYTES: usize = 24;
 #[derive(Default)]
 pub struct Relation {
     pub oid: u32,
-    pub columns: Vec<Arc<str>>,
+    /// The name of each, and whether it is in the replica identity.
+    pub columns: Vec<(Arc<str>, bool)>,
 }
 
 /// An insert, an update, a delete or a `TRUNCATE`.
@@ -113,7 +114,7 @@ impl Feed {
         start: UpstreamPosition,
     ) -> Result<Feed> {
         let names = literal(&term.definition.publications.iter().map(|it| quoted(it)).join(","));
-        let options = format!("proto_version '1', publication_names {names}");
+        let options = format!("proto_version '1', messages 'true', publication_names {names}");
         connection
             .start(&format!("START_REPLICATION SLOT {slot} LOGICAL {} ({options})", start.lsn))
             .await?;
@@ -221,13 +222,15 @@ impl Feed {
 
     /// Rows stay as they came until they are applied, since they take far less room that way.
     fn take_data(&mut self, message: Bytes, is_cut: bool) -> Result<()> {
-        use message_types::{DELETE, INSERT, TRUNCATE, UPDATE};
+        use message_types::{DELETE, INSERT, MESSAGE, TRUNCATE, UPDATE};
         let relation = match message[0] {
             INSERT | UPDATE | DELETE => {
                 let oid = (&message[1..]).try_get_u32().map_err(|_| malformed())?;
                 Some(self.relations.get(&oid).ok_or_else(malformed)?.clone())
             }
             TRUNCATE => None,
+            // Only its transaction matters, as a witness of the history.
+            MESSAGE => return Ok(()),
             _ => return decode(message).map(|decoded| self.take_frame(decoded)),
         };
         let (xid, next) = self.transaction.as_mut().ok_or_else(malformed)?;
@@ -258,7 +261,7 @@ impl Feed {
                 self.reach(Lsn(end_lsn));
             }
             Decoded::Relation { relation_id: oid, columns, .. } => {
-                let columns = columns.into_iter().map(|column| column.name).collect();
+                let columns = columns.into_iter().map(|it| (it.name, it.flags & 1 == 1)).collect();
                 self.relations.insert(oid, Arc::new(Relation { oid, columns }));
                 self.described = Some(oid);
             }

@@ -6,6 +6,8 @@
 
 mod batch;
 mod feed;
+mod layout;
+mod names;
 mod overlay;
 mod probe;
 mod schema;
@@ -147,7 +149,7 @@ impl Applier {
             it.end > probe.flushed && (!it.waiters.is_empty() || it.set.elapsed() >= FLUSH_WAIT)
         };
         if self.goals.iter().any(is_overdue) {
-            self.prober.force_flush().await?;
+            self.prober.commit_nothing().await?;
         }
         self.goals.push_back(goal);
         if self.goals.iter().any(|goal| !goal.waiters.is_empty()) {
@@ -212,6 +214,21 @@ impl Applier {
         .await
     }
 
+    fn advance(
+        &self,
+        (to, as_of): (UpstreamPosition, Option<i64>),
+        unreadable: Option<&UnreadableTables>,
+    ) -> ApplierCommand {
+        let (from, last_commit) = (self.recorded.position, self.feed.last_commit(to));
+        ApplierCommand::Advance {
+            from,
+            to,
+            last_commit,
+            as_of,
+            unreadable: unreadable.cloned().map(Arc::new),
+        }
+    }
+
     /// Commits `changes`, which were made at `snapshot` and lead `to` a position. If there are none, and no table's
     /// state changes, the log is told only now and then.
     async fn commit(
@@ -233,17 +250,7 @@ impl Applier {
             let command = match self.tables.scope {
                 // Its tables are listed as being copied until it hands them over.
                 Scope::Only(_) => ApplierCommand::Fence,
-                Scope::AllBut(_) => {
-                    let unreadable = is_news.then(|| Arc::new(unreadable.clone()));
-                    let last_commit = self.feed.last_commit(to);
-                    ApplierCommand::Advance {
-                        from: self.recorded.position,
-                        to,
-                        last_commit,
-                        as_of,
-                        unreadable,
-                    }
-                }
+                Scope::AllBut(_) => self.advance((to, as_of), is_news.then_some(&unreadable)),
             };
             let committed = self.term.commit(command, changes, snapshot).await.map_err(retried)?;
             self.feed.forget_commits(to);

@@ -12,10 +12,10 @@ use weir_plan::{Index, Prefix, Range, RowOrder};
 use weir_txn::Gateway;
 use weir_types::{Change, HashMap, Key, PackedRow, Result, Value};
 
-use super::diverged;
 use super::feed::{Published, Relation};
-use super::tables::{ColumnMap, Mirrored};
-use crate::catalog::Identity;
+use super::tables::Mirrored;
+use super::{diverged, layout};
+use crate::catalog::{Doubt, Identity, Shape};
 use crate::limits::CHANGE_BYTES;
 use crate::mirror::identity_index;
 use crate::rows::RowMaker;
@@ -43,10 +43,22 @@ pub struct Overlay {
     finder: Arc<Index>,
     order: RowOrder,
     compares_whole_rows: bool,
-    layouts: Vec<(Arc<Relation>, ColumnMap)>,
+    layouts: Vec<Layout>,
     groups: HashMap<Key, Group>,
     /// About what it holds.
     pub bytes: usize,
+}
+
+/// How to read the changes to a relation that may be of so many former shapes.
+struct Layout {
+    relation: Arc<Relation>,
+    former_shapes: usize,
+    /// The table's column for each of the relation's, unless that has been dropped since or is computed here.
+    columns: Vec<Option<(usize, Option<Doubt>)>>,
+    /// A row with the values of the columns that were added later.
+    blank: Vec<Value>,
+    /// Whether its replica identity was enough to find a row by.
+    identifies_rows: bool,
 }
 
 /// The rows that have one key in the finder.
@@ -101,13 +113,52 @@ impl Overlay {
         })
     }
 
+    fn layout(&self, relation: &Arc<Relation>, former: &[&Shape]) -> Result<Layout> {
+        let Mirrored { table, shape, .. } = &*self.mirrored;
+        let untraced = || diverged("its columns have changed in a way that cannot be traced");
+        let traced = layout::trace(shape, former, relation.oid, relation.columns.len())
+            .ok_or_else(untraced)?;
+        let (mut blank, mut columns) = (self.maker.blank(), vec![None; traced.len()]);
+        // The identity of a root says nothing of its partitions'.
+        let (is_root, mut identifies_rows) =
+            (shape.is_partitioned && relation.oid == shape.oid, shape.identity() != Identity::None);
+        for column in shape.columns.iter().filter(|it| !it.is_generated) {
+            let number = table.column_named(&column.name).ok_or_else(untraced)?;
+            let Some(place) =
+                traced.iter().position(|it| it.is_some_and(|it| it.number == column.number))
+            else {
+                blank[number] =
+                    self.maker.read(number, column.missing.first().map(String::as_bytes))?;
+                continue;
+            };
+            let (name, is_key) = &relation.columns[place];
+            if former.is_empty() && **name != *column.name {
+                return Err(untraced());
+            }
+            identifies_rows &= is_root
+                || *is_key
+                || !self.compares_whole_rows && !self.finder.columns.contains(&number);
+            columns[place] = Some((number, column.doubt.clone()));
+        }
+        Ok(Layout {
+            relation: relation.clone(),
+            former_shapes: former.len(),
+            columns,
+            blank,
+            identifies_rows,
+        })
+    }
+
     /// Reads the values of a `change` to `relation`.
     pub fn read(&mut self, change: &Published, relation: &Arc<Relation>) -> Result<Edit> {
-        let known = self.layouts.iter().position(|(known, _)| Arc::ptr_eq(known, relation));
+        let former = Vec::from_iter(self.mirrored.former_at(change.at.lsn));
+        let fits =
+            |it: &Layout| Arc::ptr_eq(&it.relation, relation) && it.former_shapes == former.len();
+        let known = self.layouts.iter().position(fits);
         if known.is_none() {
-            self.layouts.push((relation.clone(), self.mirrored.layout(relation)?));
+            self.layouts.push(self.layout(relation, &former)?);
         }
-        let layout = &self.layouts[known.unwrap_or(self.layouts.len() - 1)].1;
+        let layout = (&self.layouts[known.unwrap_or(self.layouts.len() - 1)], change.xid);
         let decoded = change.decode()?;
         let (old, new) = match &decoded {
             Decoded::Insert { tuple, .. } => (None, Some(tuple)),
@@ -121,6 +172,9 @@ impl Overlay {
         // An update that leaves the key alone has no old row.
         let keyed =
             old.as_ref().or(new.as_ref()).filter(|_| !matches!(decoded, Decoded::Insert { .. }));
+        if keyed.is_some() && !layout.0.identifies_rows {
+            return Err(diverged("it has had another replica identity"));
+        }
         let key = keyed.map(|row| Key::of(self.finder.columns.iter().map(|&column| &row[column])));
         let old = old.filter(|_| self.compares_whole_rows).unwrap_or_default();
         Ok(Edit { old: key.map(|key| (key, old)), new, unchanged })
@@ -129,21 +183,23 @@ impl Overlay {
     fn values(
         &self,
         tuple: &TupleData,
-        layout: &[Option<usize>],
+        (layout, xid): (&Layout, u32),
         unchanged: &mut Vec<usize>,
     ) -> Result<Vec<Value>> {
-        if tuple.columns.len() != layout.len() {
+        if tuple.columns.len() != layout.columns.len() {
             return Err(diverged("a row has other columns than its table"));
         }
-        let mut row = self.maker.blank();
-        for (field, &column) in tuple.columns.iter().zip(layout) {
+        let mut row = layout.blank.clone();
+        for (field, column) in tuple.columns.iter().zip(&layout.columns) {
             match column {
-                Some(column) if field.is_unchanged() => unchanged.push(column),
-                Some(column) => {
-                    row[column] =
-                        self.maker.read(column, (!field.is_null()).then(|| field.as_bytes()))?
+                Some((column, _)) if field.is_unchanged() => unchanged.push(*column),
+                Some((column, doubt)) if !field.is_null() => {
+                    if doubt.as_ref().is_some_and(|it| it.covers(xid, field.as_bytes())) {
+                        return Err(diverged("a new label may have had another's name"));
+                    }
+                    row[*column] = self.maker.read(*column, Some(field.as_bytes()))?
                 }
-                None => {}
+                _ => {}
             }
         }
         Ok(row)

@@ -21,7 +21,7 @@ pub struct Probe {
     /// The upstream sends nothing past this yet.
     pub flushed: Lsn,
     /// The transactions whose DDL it may have missed: those from the first on, and the others.
-    next_xid: u32,
+    pub next_xid: u32,
     running: Vec<u32>,
 }
 
@@ -88,8 +88,8 @@ impl Prober {
         })
     }
 
-    /// Has the upstream flush its log, by committing a transaction that changes nothing.
-    pub async fn force_flush(&mut self) -> Result<()> {
+    /// Commits a transaction that changes nothing, but that the stream has. The upstream flushes its log for that.
+    pub async fn commit_nothing(&mut self) -> Result<()> {
         let flush = self.connection.query("SELECT pg_logical_emit_message(true, 'weir', '')");
         timeout(PROBE_TIMEOUT, flush).await.map_err(lost)?.map(drop)
     }

@@ -10,16 +10,15 @@ use pg_walstream::LogicalReplicationMessage as Decoded;
 use weir_cluster::{Lsn, Unreadable};
 use weir_types::{Result, SqlState};
 
-use super::Applier;
 use super::feed::Event;
 use super::probe::Probe;
+use super::{Applier, Scope};
 use crate::catalog::Shape;
 use crate::editor::Editor;
+use crate::publication::{self, Extent};
 use crate::term::Haste;
 use crate::wire::malformed;
-use crate::{is_passing, mirror, unfit};
-
-type Shapes = BTreeMap<Arc<str>, Shape>;
+use crate::{POSTPONED, enums, is_passing, mirror, unfit};
 
 impl Applier {
     /// Probes the upstream, and makes the tables match the schema that the probe saw.
@@ -34,59 +33,109 @@ impl Applier {
             self.digest = None;
             // Shapes that were read between two probes that agree are those of both.
             if let Some((_, shapes)) = described.filter(|(before, _)| *before == digest) {
-                self.reconcile(shapes, probe.end).await?;
+                self.reconcile(shapes, &probe).await?;
                 self.digest = Some(digest);
                 return Ok(probe);
             }
-            let shapes =
-                Shape::fetch_all(&mut self.prober.connection, &self.term.definition.publications)
-                    .await?;
-            described =
-                Some((digest, Shapes::from_iter(shapes.into_iter().map(|it| (it.name(), it)))));
+            let (connection, definition) = (&mut self.prober.connection, &self.term.definition);
+            if definition.manages_publication {
+                publication::mend(connection, definition, Extent::Urgent).await?;
+            }
+            described = Some((digest, Shape::fetch_all(connection, definition).await?));
+            // The stream has no trace of DDL or of a copy's snapshot. An upstream that loses either loses this too.
+            self.prober.commit_nothing().await?;
         }
     }
 
-    /// Makes the tables match `upstream`, which is how they were defined when its log ended at `end`. The changes
-    /// before that are of no known shape, so a table that differs is hidden until they have been applied.
-    async fn reconcile(&mut self, upstream: Shapes, end: Lsn) -> Result<()> {
-        let step = self.term.gateway.latest().await?;
-        let marks = step.state.catalog.followed_by(self.term.id).map(|(_, mark)| mark);
-        let mut local: Shapes =
-            marks.map(|mark| Ok((mark.name.clone(), Shape::of(mark)?))).collect::<Result<_>>()?;
+    /// Makes the tables match `upstream`, which is how `probe` found them. The changes before that are of no known
+    /// shape, so a table that differs is hidden until they have been applied.
+    async fn reconcile(&mut self, mut upstream: Vec<Shape>, probe: &Probe) -> Result<()> {
+        let is_main = matches!(self.tables.scope, Scope::AllBut(_));
+        let fit = upstream.iter().filter(|it| it.obstacle().is_none() && !it.is_unpublished);
+        self.published = fit.map(Shape::name).collect();
+        let mut unsettled = BTreeSet::new();
+        if is_main {
+            unsettled = self.follow_names(&upstream, probe.end).await?;
+        }
+        let catalog = self.term.editor().await?.catalog().clone();
+        let marks =
+            catalog.followed_by(self.term.id).map(|(_, it)| Ok((it.name.clone(), Shape::of(it)?)));
+        let local = marks.collect::<Result<BTreeMap<_, _>>>()?;
+        let names = BTreeSet::from_iter(upstream.iter().map(Shape::name));
         let scope = &self.tables.scope;
-        local.retain(|name, _| scope.has(name));
         self.tables.unreadable.retain(|name, _| {
-            !scope.has(name) || local.contains_key(name) || upstream.contains_key(name)
+            !is_main || !scope.has(name) || local.contains_key(name) || names.contains(name)
         });
-        self.published =
-            upstream.values().filter(|it| it.obstacle().is_none()).map(Shape::name).collect();
-
-        for (name, new) in &upstream {
-            let is_renamed =
-                |old: &&Shape| old.oid == new.oid && !upstream.contains_key(&old.name());
-            let old = local.get(name).or_else(|| local.values().find(is_renamed));
-            let old = old.filter(|old| self.tables.is_followed(&old.name())).cloned();
-            if let Some(obstacle) = new.obstacle().filter(|_| self.tables.scope.has(name)) {
-                self.tables.stop(name, &obstacle);
-            } else if self.tables.is_followed(name)
-                && old.as_ref().is_none_or(|old| old.encode() != new.encode())
-            {
-                match self.evolve(old.as_ref(), new, end).await {
-                    Ok(()) => drop(old.and_then(|old| local.remove(&old.name()))),
-                    Err(error) if is_passing(&error) => return Err(error),
-                    Err(error) => self.tables.copy_again(name, &error.message),
-                }
+        for name in local.keys().filter(|name| !names.contains(*name)) {
+            if self.tables.is_followed(name) {
+                self.tables.copy_again(name, "it has lost its name");
             }
         }
-        for name in local.into_keys().filter(|name| !upstream.contains_key(name)).collect_vec() {
-            self.drop_table(&name).await?;
+
+        let (mut changed, mut new) = (Vec::new(), Vec::new());
+        for shape in &mut upstream {
+            let (name, old) = (shape.name(), local.get(&shape.name()));
+            if let Some(old) = old {
+                shape.inherit_doubts(
+                    old,
+                    probe.next_xid,
+                    !self.tables.unreadable.contains_key(&name),
+                );
+            }
+            let is_own = self.tables.scope.has(&name) && !unsettled.contains(&name);
+            match (shape.obstacle(), old) {
+                _ if !is_own => {}
+                (Some(obstacle), _) => self.tables.stop(&name, &obstacle),
+                _ if shape.is_unpublished => {
+                    self.tables.copy_again(&name, "it is yet to be published")
+                }
+                (None, None) if self.tables.is_followed(&name) => {
+                    self.tables.copy_again(&name, "it is new")
+                }
+                _ => {}
+            }
+            if old.is_none_or(|old| old.encode() != shape.encode()) {
+                if is_own {
+                    self.tables.hide_until(&name, probe.end, None);
+                }
+                new.extend((is_own && old.is_none()).then_some(&*shape));
+                changed.push(&*shape);
+            }
+        }
+        if changed.is_empty() {
+            return Ok(());
+        }
+        self.commit_unreadable().await?;
+        if is_main {
+            self.rename_enums(&changed).await?;
+            self.announce(&new).await?;
+        }
+        for shape in changed {
+            let name = shape.name();
+            let Some(old) = local.get(&name).filter(|_| self.tables.is_followed(&name)) else {
+                continue;
+            };
+            match self.evolve(old, shape, probe.end).await {
+                Ok(()) => {}
+                Err(error) if is_passing(&error) => return Err(error),
+                Err(error) => self.tables.copy_again(&name, &error.message),
+            }
         }
         Ok(())
     }
 
+    async fn rename_enums(&mut self, shapes: &[&Shape]) -> Result<()> {
+        let Err(error) =
+            self.term.alter(Haste::AtOnce, |editor| enums::rename(editor, shapes)).await
+        else {
+            return Ok(());
+        };
+        let mut users = shapes.iter().filter(|shape| shape.enums().next().is_some());
+        users.try_for_each(|shape| self.hold_back(&shape.name(), &error))
+    }
+
     /// Alters a table in place, or fails if it has to be copied.
-    async fn evolve(&mut self, old: Option<&Shape>, new: &Shape, end: Lsn) -> Result<()> {
-        let old = old.ok_or_else(|| unfit("it is new"))?;
+    async fn evolve(&mut self, old: &Shape, new: &Shape, end: Lsn) -> Result<()> {
         let provisos = new
             .keeps_rows_of(old)
             .ok_or_else(|| unfit("its rows may have changed with its definition"))?;
@@ -101,30 +150,9 @@ impl Applier {
             }
         }
         self.tables.hide_until(&new.name(), end, provisos.rewritten_by);
-        if old.name() != new.name() && self.tables.unreadable.contains_key(&old.name()) {
-            return Err(unfit("it was renamed while it was catching up"));
-        }
         self.commit_unreadable().await?;
         self.term.alter(Haste::AtOnce, |editor| mirror::evolve(editor, old, new)).await?;
         self.tables.remember(old.clone(), end);
-        Ok(())
-    }
-
-    /// Drops a table that is no longer published. If views depend on it, it stays, and cannot be read.
-    async fn drop_table(&mut self, name: &Arc<str>) -> Result<()> {
-        let gone = unfit("the upstream has dropped it, or no longer publishes it")
-            .with_hint("Weir drops it too, once no view depends on it.");
-        self.tables.stop(name, &gone);
-        self.commit_unreadable().await?;
-        match self
-            .term
-            .alter(Haste::AtOnce, |editor| editor.run(&format!("DROP TABLE {name}")))
-            .await
-        {
-            Ok(()) => drop(self.tables.unreadable.remove(name)),
-            Err(error) if is_passing(&error) => return Err(error),
-            Err(_) => {}
-        }
         Ok(())
     }
 
@@ -158,7 +186,12 @@ impl Applier {
         };
         match self.term.alter(Haste::AtOnce, empty).await {
             Ok(()) => emptied.iter().for_each(|it| self.tables.note_truncation(&it.name, xid)),
-            Err(error) if error.code != SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE => {
+            Err(error)
+                if !matches!(
+                    error.code,
+                    POSTPONED | SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+                ) =>
+            {
                 return Err(error);
             }
             Err(error) => {

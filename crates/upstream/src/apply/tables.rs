@@ -7,20 +7,16 @@ use weir_cluster::{Lsn, Unreadable, UnreadableTables, abridged};
 use weir_plan::{Catalog, SubscriptionId, Table};
 use weir_types::{Error, HashMap, Result};
 
-use super::diverged;
-use super::feed::Relation;
 use crate::catalog::Shape;
-
-/// A table's column for each of a relation's, unless that has been dropped since or is computed here.
-pub type ColumnMap = Box<[Option<usize>]>;
 
 /// A table of Weir's, with the shape that it was made to match.
 pub struct Mirrored {
     pub name: Arc<str>,
     pub table: Arc<Table>,
     pub shape: Shape,
-    /// The shapes that it had before, and that changes which are yet to be applied may still have.
-    pub former: Vec<Shape>,
+    /// The shapes that it had before, and that changes which are yet to be applied may still have, oldest first. Each has
+    /// a position after which no change has it.
+    former: Vec<(Shape, Lsn)>,
 }
 
 /// The tables that an applier has to do with.
@@ -42,23 +38,9 @@ pub struct Tables {
 }
 
 impl Mirrored {
-    pub fn layout(&self, relation: &Relation) -> Result<ColumnMap> {
-        let number_of = |name: &Arc<str>| {
-            let columns =
-                [&self.shape].into_iter().chain(&self.former).flat_map(|shape| &shape.columns);
-            let mut numbers =
-                columns.filter(|column| column.name == **name).map(|column| column.number);
-            numbers.next().filter(|&first| numbers.all(|other| other == first))
-        };
-        let numbers: Option<Vec<i16>> = relation.columns.iter().map(number_of).collect();
-        // A partition may have its columns in any order.
-        let numbers = numbers.filter(|numbers| self.shape.is_partitioned || numbers.is_sorted());
-        let numbers = numbers
-            .ok_or_else(|| diverged("its columns have changed in a way that cannot be traced"))?;
-        let column = |number| {
-            self.table.column_named(&self.shape.column(number).filter(|it| !it.is_generated)?.name)
-        };
-        Ok(numbers.into_iter().map(column).collect())
+    /// The former shapes that a change which commits at `lsn` may be as old as.
+    pub fn former_at(&self, lsn: Lsn) -> impl Iterator<Item = &Shape> {
+        self.former.iter().filter(move |(_, until)| lsn < *until).map(|(shape, _)| shape)
     }
 }
 
@@ -89,13 +71,8 @@ impl Tables {
                 continue;
             }
             let shape = Shape::of(mark)?;
-            let former = self
-                .former
-                .iter()
-                .map(|(it, _)| it)
-                .filter(|it| it.oid == shape.oid)
-                .cloned()
-                .collect();
+            let former =
+                self.former.iter().filter(|(it, _)| it.oid == shape.oid).cloned().collect();
             let mirrored =
                 Arc::new(Mirrored { name: mark.name.clone(), table: table.clone(), shape, former });
             self.by_oid

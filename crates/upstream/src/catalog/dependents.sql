@@ -1,50 +1,109 @@
 -- The `Dependents` of one table. PostgreSQL prints their definitions under a lock on that table.
+WITH RECURSIVE tree AS (
+    SELECT :table::oid AS oid
+    UNION ALL
+    SELECT c.oid FROM tree t JOIN pg_inherits i ON i.inhparent = t.oid JOIN pg_class c ON c.oid = i.inhrelid WHERE c.relispartition
+), part AS NOT MATERIALIZED (
+    -- What a partition has of its own holds only for the rows in its `bounds`.
+    SELECT oid, oid = :table AS is_root, left(relname, 30) AS name,
+           CASE WHEN oid <> :table THEN pg_get_partition_constraintdef(oid) END AS bounds
+    FROM tree JOIN pg_class USING (oid)
+), typed AS (
+    -- Each type within that of a column, and whether a value of the column is one of that type.
+    SELECT attname, attnum, atttypid AS oid, true AS is_whole FROM pg_attribute WHERE attrelid = :table AND attnum > 0 AND NOT attisdropped
+    UNION
+    SELECT n.attname, n.attnum, inside.oid, n.is_whole AND inside.oid = t.typbasetype FROM typed n JOIN pg_type t USING (oid), LATERAL (
+        VALUES (t.typelem), (t.typbasetype) UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid) inside (oid)
+    WHERE inside.oid <> 0
+), indexes AS (
+    SELECT p.is_root, x.oid, json_build_object(
+        'name', x.relname,
+        'definition', pg_get_indexdef(x.oid) || coalesce(CASE WHEN i.indpred IS NULL THEN ' WHERE ' ELSE ' AND ' END || p.bounds, ''),
+        'is_unique', i.indisunique,
+        'timing', CASE WHEN i.indimmediate THEN 'NotDeferrable' WHEN k.condeferred THEN 'InitiallyDeferred' ELSE 'InitiallyImmediate' END,
+        'is_constraint', k.oid IS NOT NULL AND p.bounds IS NULL,
+        'columns', ARRAY(
+            SELECT attname FROM pg_attribute WHERE attrelid = p.oid AND (attnum = ANY (i.indkey::int2[]) OR attnum IN (
+                SELECT refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = x.oid AND refobjid = p.oid))
+            ORDER BY attnum),
+        'breach', CASE WHEN i.indisunique AND (i.indexprs IS NOT NULL OR i.indpred IS NOT NULL OR EXISTS (
+                           SELECT FROM unnest(i.indclass::oid[]) class WHERE class >= 16384)) THEN (
+            SELECT format('WHERE %s GROUP BY %s HAVING count(*) > 1', concat_ws(' AND ', 'true', p.bounds, pg_get_expr(i.indpred, p.oid),
+                              string_agg(format('(%s) IS NOT NULL', key), ' AND ') FILTER (WHERE NOT i.indnullsnotdistinct)), string_agg(key, ', '))
+            FROM generate_series(1, i.indnkeyatts) n, pg_get_indexdef(x.oid, n, false) key) END) AS document
+    FROM part p JOIN pg_index i ON i.indrelid = p.oid JOIN pg_class x ON x.oid = i.indexrelid
+    LEFT JOIN pg_constraint k ON k.conrelid = p.oid AND k.conindid = x.oid AND k.contype IN ('p', 'u')
+    WHERE i.indisvalid AND NOT i.indisexclusion AND CASE
+        WHEN p.is_root THEN NOT (i.indisprimary AND i.indimmediate)
+        ELSE i.indisunique AND NOT EXISTS (SELECT FROM pg_inherits JOIN pg_index above ON above.indexrelid = inhparent
+                                           WHERE inhrelid = x.oid AND above.indisvalid) END
+), constraints (name, definition, is_foreign_key, columns, breach) AS (
+    SELECT CASE WHEN p.is_root THEN k.conname::text ELSE concat_ws('_', p.name, left(k.conname, 20), k.oid) END,
+           CASE WHEN p.bounds IS NULL THEN pg_get_constraintdef(k.oid)
+                WHEN k.contype = 'c' THEN format('CHECK (NOT %s OR %s) %s', p.bounds, pg_get_expr(k.conbin, p.oid),
+                                                 CASE WHEN NOT k.convalidated THEN 'NOT VALID' END) END,
+           k.contype = 'f',
+           ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = p.oid AND attnum = ANY (k.conkey) ORDER BY attnum),
+           CASE WHEN k.contype = 'c' AND k.convalidated THEN concat('WHERE ', p.bounds || ' AND ', 'NOT ', pg_get_expr(k.conbin, p.oid)) END
+    FROM part p JOIN pg_constraint k ON k.conrelid = p.oid
+    WHERE (k.contype IN ('c', 'f', 'x', 't') OR k.contype = 'n' AND NOT k.convalidated
+           OR k.contype IN ('p', 'u') AND EXISTS (SELECT FROM pg_index WHERE indexrelid = k.conindid AND indisexclusion))
+      AND (p.is_root OR k.coninhcount = 0)
+      AND NOT EXISTS (SELECT FROM pg_constraint above WHERE above.oid = k.conparentid AND above.conrelid IN (TABLE tree))
+    UNION ALL
+    SELECT concat_ws('_', p.name, p.oid, v.attnum, 'not_null'),
+           format('CHECK (NOT %s OR %I IS NOT NULL)', coalesce(p.bounds, 'true'), v.attname), false, '{}', NULL
+    FROM part p JOIN pg_attribute v ON v.attrelid = p.oid JOIN pg_attribute a ON a.attrelid = :table AND a.attname = v.attname
+    WHERE v.attnotnull AND NOT a.attnotnull
+    UNION ALL
+    SELECT concat_ws('_', left(t.typname, 30), t.oid, n.attnum, 'not_null'),
+           CASE WHEN n.is_whole THEN format('CHECK (%I IS NOT NULL)', n.attname) END, false, '{}', NULL
+    FROM typed n JOIN pg_type t USING (oid) WHERE t.typnotnull
+    UNION ALL
+    SELECT concat_ws('_', left(k.conname, 40), k.oid, n.attnum),
+           'CHECK (' || test || ')' || CASE WHEN k.convalidated THEN '' ELSE ' NOT VALID' END, false, ARRAY[n.attname],
+           CASE WHEN k.convalidated THEN 'WHERE NOT ' || test END
+    FROM typed n JOIN pg_constraint k ON k.contypid = n.oid AND k.contype = 'c', LATERAL (
+        SELECT string_agg(CASE token[1] WHEN 'VALUE' THEN quote_ident(n.attname) ELSE token[1] END, '' ORDER BY place) AS test
+        FROM regexp_matches(pg_get_expr(k.conbin, 0), $$'[^']*'|"[^"]*"|\w+|.$$, 'g') WITH ORDINALITY tokens (token, place)
+        WHERE n.is_whole) tests
+), draws AS (
+    SELECT objid AS oid, refobjsubid AS attnum, true AS is_owned FROM pg_depend
+    WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = :table
+    UNION ALL
+    SELECT p.refobjid, d.adnum, false FROM pg_attrdef d JOIN pg_depend p ON p.objid = d.oid
+    WHERE d.adrelid = :table AND p.classid = 'pg_attrdef'::regclass AND p.refclassid = 'pg_class'::regclass
+    UNION ALL
+    SELECT p.refobjid, n.attnum, false FROM typed n JOIN pg_depend p ON p.objid = n.oid
+    WHERE p.classid = 'pg_type'::regclass AND p.refclassid = 'pg_class'::regclass
+), expressions AS (
+    SELECT a.attnum, a.attname, coalesce(pg_get_expr(d.adbin, d.adrelid), pg_get_expr(t.typdefaultbin, 0), '') AS expression
+    FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
+    WHERE a.attrelid = :table AND (d.oid IS NOT NULL OR t.typdefaultbin IS NOT NULL)
+)
 SELECT json_build_object(
-    'indexes', ARRAY(
-        SELECT json_build_object(
-            'name', x.relname,
-            'definition', pg_get_indexdef(x.oid),
-            'is_unique', i.indisunique,
-            'timing', CASE WHEN i.indimmediate THEN 'NotDeferrable'
-                WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND conindid = x.oid AND condeferred) THEN 'InitiallyDeferred'
-                ELSE 'InitiallyImmediate' END,
-            'is_constraint', EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND conindid = x.oid AND contype IN ('p', 'u')))
-        FROM pg_index i JOIN pg_class x ON x.oid = i.indexrelid
-        WHERE i.indrelid = c.oid AND i.indisvalid AND NOT i.indisexclusion AND NOT (i.indisprimary AND i.indimmediate)
-          AND pg_get_indexdef(x.oid) IS NOT NULL
-        ORDER BY x.oid),
+    'version', (:version),
+    'indexes', ARRAY(SELECT document FROM indexes WHERE is_root AND document ->> 'definition' IS NOT NULL ORDER BY oid),
+    'partition_keys', ARRAY(SELECT document FROM indexes WHERE NOT is_root AND document ->> 'definition' IS NOT NULL ORDER BY oid),
     'constraints', ARRAY(
-        SELECT json_build_object('name', conname, 'definition', coalesce(pg_get_constraintdef(oid), ''), 'is_foreign_key', contype = 'f')
-        FROM pg_constraint WHERE conrelid = c.oid AND contype IN ('c', 'f', 'x') AND conparentid = 0 ORDER BY oid),
-    'expressions', (
-        SELECT coalesce(json_object_agg(a.attname, coalesce(pg_get_expr(d.adbin, d.adrelid), pg_get_expr(t.typdefaultbin, 0), '')), '{}')
-        FROM pg_attribute a
-        JOIN pg_type t ON t.oid = a.atttypid
-        LEFT JOIN pg_attrdef d ON d.adrelid = c.oid AND d.adnum = a.attnum
-        WHERE a.attrelid = c.oid AND (d.oid IS NOT NULL OR t.typdefaultbin IS NOT NULL)),
+        SELECT json_build_object(
+            'name', name, 'definition', coalesce(definition, ''), 'is_foreign_key', is_foreign_key, 'columns', columns, 'breach', breach)
+        FROM constraints ORDER BY name),
+    'expressions', (SELECT coalesce(json_object_agg(attname, expression), '{}') FROM expressions),
     'sequences', ARRAY(
-        SELECT json_build_object('column', a.attname, 'identity', a.attidentity, 'is_owned', uses.is_owned, 'sequence', s.sequence)
-        FROM (SELECT oid, attnum, bool_or(is_owned) AS is_owned FROM (
-                  SELECT objid AS oid, refobjsubid AS attnum, true AS is_owned FROM pg_depend
-                  WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = c.oid
-                  UNION ALL
-                  SELECT p.refobjid, d.adnum, false FROM pg_attrdef d JOIN pg_depend p ON p.objid = d.oid
-                  WHERE d.adrelid = c.oid AND p.classid = 'pg_attrdef'::regclass AND p.refclassid = 'pg_class'::regclass
-              ) ways GROUP BY oid, attnum) uses
+        SELECT json_build_object(
+            'column', a.attname, 'identity', a.attidentity, 'is_owned', uses.is_owned, 'sequence', s.sequence,
+            'is_legible', coalesce(e.expression ~ $re$^\(*('[^'0-9]*'::text \|\| )?\(*nextval\('[^']*'::regclass\)+(::(text|integer|bigint))?\)*$$re$,
+                                   a.attidentity <> ''))
+        FROM (SELECT oid, attnum, bool_or(is_owned) AS is_owned FROM draws GROUP BY oid, attnum) uses
         JOIN (:sequences) s USING (oid)
-        JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = uses.attnum
+        JOIN pg_attribute a ON a.attrelid = :table AND a.attnum = uses.attnum
+        LEFT JOIN expressions e ON e.attnum = a.attnum
         ORDER BY a.attnum, uses.oid),
     'left_behind', ARRAY(
-        SELECT 'trigger ' || quote_ident(tgname) FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal
+        SELECT 'trigger ' || quote_ident(tgname) FROM pg_trigger WHERE tgrelid IN (TABLE tree) AND tgconstraint = 0
         UNION
-        SELECT 'policy ' || quote_ident(polname) FROM pg_policy WHERE polrelid = c.oid
+        SELECT 'policy ' || quote_ident(polname) FROM pg_policy WHERE polrelid = :table
         UNION
-        SELECT 'rule ' || quote_ident(rulename) FROM pg_rewrite WHERE ev_class = c.oid
-        UNION
-        SELECT 'the deferral of constraint ' || quote_ident(conname) FROM pg_constraint
-        WHERE conrelid = c.oid AND condeferrable AND contype IN ('p', 'u')
-        UNION
-        SELECT 'the constraint of domain ' || format_type(t.oid, NULL) FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
-        WHERE a.attrelid = c.oid AND (t.typnotnull OR EXISTS (SELECT FROM pg_constraint WHERE contypid = t.oid))
+        SELECT 'rule ' || quote_ident(rulename) FROM pg_rewrite WHERE ev_class = :table
         ORDER BY 1))
-FROM pg_class c WHERE c.oid = to_regclass(:table)

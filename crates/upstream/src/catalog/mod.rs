@@ -8,8 +8,11 @@ use serde::de::DeserializeOwned;
 use weir_expr::quote_ident;
 use weir_types::{Error, Result, SqlState};
 
-pub use self::dependents::{Dependents, SequenceUse, UpstreamIndex, UpstreamSequence};
-pub use self::shape::{ColumnShape, EnumShape, Identity, Shape};
+pub use self::dependents::{
+    Dependents, Meaning, SequenceUse, UpstreamConstraint, UpstreamIndex, UpstreamSequence,
+    check_names,
+};
+pub use self::shape::{ColumnShape, Doubt, EnumShape, Identity, LEAVE_OUT, Shape};
 use crate::unfit;
 use crate::wire::{Connection, number};
 
@@ -41,8 +44,26 @@ pub fn qualified(schema: &str, name: &str) -> String {
     format!("{}.{}", quote_ident(schema), quote_ident(name))
 }
 
+/// `template` with each `:name` of `arguments` replaced. An argument is never searched in turn, since it may hold a user's text.
+pub fn fill(template: &str, arguments: &[(&str, &str)]) -> String {
+    match arguments {
+        [] => template.to_owned(),
+        [(name, value), rest @ ..] => template.split(name).map(|part| fill(part, rest)).join(value),
+    }
+}
+
+/// `template` with `:publications`, and with the queries `:wanted` and `:identity`.
+pub fn about_publications(template: &str, publications: &[String]) -> String {
+    let queries =
+        [(":wanted", include_str!("wanted.sql")), (":identity", include_str!("identity.sql"))];
+    fill(template, &queries).replace(":publications", &literals(publications))
+}
+
 /// The rows of a query that gives one JSON document in each.
-async fn documents<T: DeserializeOwned>(connection: &mut Connection, sql: &str) -> Result<Vec<T>> {
+pub async fn documents<T: DeserializeOwned>(
+    connection: &mut Connection,
+    sql: &str,
+) -> Result<Vec<T>> {
     let read = |text: &String| {
         serde_json::from_str(text)
             .map_err(|error| unfit(format!("cannot read the upstream's catalog: {error}")))

@@ -2,16 +2,23 @@
 //!
 //! Logical replication carries no DDL, and some DDL changes rows without a word: a rewrite, or a partition that is
 //! detached. So two shapes are compared, and the table is copied again unless its rows are sure to be the same.
+//! Names prove nothing: a table is known by its oid, a column by its number, and a label by its oid.
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use weir_cluster::SubscriptionDefinition;
 use weir_plan::Followed;
 use weir_types::{Error, Result, Type};
 
-use super::{check_publications, documents, literals, qualified};
+use super::{about_publications, check_publications, documents, fill, qualified};
 use crate::unfit;
 use crate::wire::Connection;
+
+/// The hint for a column that Weir cannot have.
+pub const LEAVE_OUT: &str =
+    "A publication's list of columns can leave out one that Weir cannot have.";
 
 /// A published table. A partitioned one is a single table here, however it is published.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,13 +26,25 @@ pub struct Shape {
     pub schema: String,
     pub table: String,
     pub oid: u32,
+    /// The server and the database that its oids belong to. Release 0.2 did not record this.
+    #[serde(default)]
+    pub server: String,
+    /// The transaction that made it. A server that is put back gives the same oids again.
+    #[serde(default)]
+    made_by: u32,
+    /// Whether a managed publication has yet to be given it, or one of its partitions.
+    #[serde(default)]
+    pub is_unpublished: bool,
+    /// Whether its changes would be sent as another table's, if it were that one's partition for a moment.
+    #[serde(default)]
+    may_hide_in_root: bool,
     /// Changes if it leaves a publication or loses its primary key, even for a moment.
     lineage: String,
     /// Whether only some of its rows are published.
     pub is_filtered: bool,
     pub is_partitioned: bool,
     /// How many columns it has ever had.
-    width: i16,
+    pub width: i16,
     /// Its published columns.
     pub columns: Vec<ColumnShape>,
     /// Changes whenever any column is altered, even to the type that it had.
@@ -51,20 +70,59 @@ pub struct Shape {
 pub struct ColumnShape {
     pub number: i16,
     pub name: String,
+    /// The transaction that last altered it.
+    #[serde(default)]
+    version: u32,
     type_oid: u32,
     pub type_name: String,
     /// Changes with any label or attribute within its type.
     #[serde(default)]
     type_versions: u64,
+    /// The name and the schema of the extension that has its type, if Weir has that too.
+    pub extension: Option<(String, String)>,
     is_ascii: bool,
+    /// Whether its collation takes some different strings for equal.
+    #[serde(default)]
+    is_nondeterministic: bool,
     pub not_null: bool,
     /// The values of a generated column are not published, so Weir computes them.
     pub is_generated: bool,
+    pub generation: Option<Generation>,
     /// Its value in the rows that are older than it, unless that is NULL. Partitions may differ in this.
-    #[serde(default, skip_serializing)]
+    #[serde(default)]
     pub missing: Vec<String>,
     /// Its type, or that of its elements, if that is an enum.
     pub enumeration: Option<EnumShape>,
+    /// What Weir could not prove when the column or its type last changed.
+    pub doubt: Option<Doubt>,
+}
+
+/// The expression of a generated column.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Generation {
+    version: String,
+    /// Whether the stream has its values after all.
+    is_sent: bool,
+    pub inputs: Vec<i16>,
+    needs_locale: bool,
+}
+
+/// The stream spells a label as it was when the row was written. Labels that Weir saw for the first time together may
+/// have swapped their names before that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The transactions from this one on began too late for that.
+    next_xid: u32,
+    /// If there are none, every value is in doubt.
+    labels: Vec<String>,
+}
+
+impl Doubt {
+    /// Whether the transaction `xid` may have meant another value by `text`.
+    pub fn covers(&self, xid: u32, text: &[u8]) -> bool {
+        (xid.wrapping_sub(self.next_xid) as i32) < 0
+            && (self.labels.is_empty() || self.labels.iter().any(|it| it.as_bytes() == text))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,13 +139,15 @@ pub struct EnumShape {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PartShape {
     pub oid: u32,
-    /// The transaction that made it a partition.
+    /// Changes if it is detached or leaves a publication, even for a moment.
     attached_by: String,
     /// Its `relfilenode`. That is its oid at first, and zero if it is partitioned.
     file: u32,
     /// The transaction that last changed its row in `pg_class`.
     #[serde(default, skip_serializing)]
     written_by: u32,
+    /// The numbers of its root's columns, if it has them in another order.
+    pub order: Option<Vec<i16>>,
 }
 
 /// What an update or a delete says of the row that it is about.
@@ -112,14 +172,26 @@ pub struct Provisos {
 }
 
 impl Shape {
-    /// Those of all the tables of some publications.
+    /// Those of all the tables of a subscription.
     pub async fn fetch_all(
         connection: &mut Connection,
-        publications: &[String],
+        definition: &SubscriptionDefinition,
     ) -> Result<Vec<Shape>> {
-        check_publications(connection, publications).await?;
-        let sql = include_str!("shapes.sql").replace(":publications", &literals(publications));
-        documents(connection, &sql).await
+        check_publications(connection, &definition.publications).await?;
+        let may_ask = "SELECT has_function_privilege('pg_control_system()', 'EXECUTE')";
+        let system = match connection.values(may_ask).await? == ["t"] {
+            true => "(SELECT system_identifier FROM pg_control_system())",
+            false => "0",
+        };
+        let is_managed = definition.manages_publication.to_string();
+        let sql =
+            fill(include_str!("shapes.sql"), &[(":system", system), (":is_managed", &is_managed)]);
+        documents(connection, &about_publications(&sql, &definition.publications)).await
+    }
+
+    /// Whether both are of one table of the upstream, whatever its names.
+    pub fn is_same_table(&self, other: &Shape) -> bool {
+        (self.oid, self.made_by, &self.server) == (other.oid, other.made_by, &other.server)
     }
 
     /// The one that a table was last made to match.
@@ -138,8 +210,18 @@ impl Shape {
         qualified(&self.schema, &self.table).into()
     }
 
+    /// The same under another name.
+    pub fn named(&self, schema: &str, table: &str) -> Shape {
+        Shape { schema: schema.to_owned(), table: table.to_owned(), ..self.clone() }
+    }
+
     pub fn column(&self, number: i16) -> Option<&ColumnShape> {
         self.columns.iter().find(|column| column.number == number)
+    }
+
+    /// Those of its columns.
+    pub fn enums(&self) -> impl Iterator<Item = &EnumShape> {
+        self.columns.iter().flat_map(|it| &it.enumeration)
     }
 
     pub fn identity(&self) -> Identity<'_> {
@@ -163,27 +245,65 @@ impl Shape {
         } else if keys.any(|&number| self.column(number).is_none_or(|it| it.is_generated)) {
             Some(unfit("a column of its key is not published"))
         } else {
-            None
+            self.columns.iter().find_map(|column| {
+                let message = format!("column \"{}\" {}", column.name, self.fault_of(column)?);
+                Some(unfit(message).with_hint(LEAVE_OUT))
+            })
+        }
+    }
+
+    fn fault_of(&self, column: &ColumnShape) -> Option<String> {
+        if column.is_nondeterministic {
+            return Some("has a nondeterministic collation, which Weir lacks".to_owned());
+        }
+        let generation = column.generation.as_ref()?;
+        let inputs = generation.inputs.iter().filter_map(|&number| self.column(number));
+        match inputs.chain([column]).find(|it| it.becomes_text()) {
+            Some(it) => Some(format!("is generated with type {}, which Weir lacks", it.type_name)),
+            None => generation
+                .needs_locale
+                .then(|| "is generated under a collation that Weir lacks".to_owned()),
+        }
+    }
+
+    /// Takes over the doubts of `old`, and adds those about the labels that it lacked. The transactions from `next_xid`
+    /// on began after this shape came about. Unless `is_caught_up`, changes from before `old` are yet to come too.
+    pub fn inherit_doubts(&mut self, old: &Shape, next_xid: u32, is_caught_up: bool) {
+        for column in &mut self.columns {
+            let was = old.column(column.number);
+            let known = was.iter().flat_map(|it| &it.enumeration).flat_map(|it| &it.labels);
+            let all = column.enumeration.iter().flat_map(|it| &it.labels);
+            let new = all.filter(|label| !known.clone().contains(label));
+            let mut labels = Vec::from_iter(new.map(|(_, label)| label.clone()));
+            column.doubt = was.and_then(|it| it.doubt.clone());
+            // A lone new label has had no other to swap with. Its former names are no labels now, and so fail to be read.
+            let is_proved = match column.enumeration {
+                Some(_) => labels.len() <= usize::from(is_caught_up),
+                None => was.is_some() || column.type_versions == 0,
+            };
+            if !is_proved {
+                labels.extend(column.doubt.take().into_iter().flat_map(|it| it.labels));
+                labels.retain(|_| !column.type_name.ends_with("[]"));
+                column.doubt = Some(Doubt { next_xid, labels });
+            }
         }
     }
 
     /// `None` unless the rows of `old`, and the changes that have been published since, make the rows of this.
     pub fn keeps_rows_of(&self, old: &Shape) -> Option<Provisos> {
-        let is_same_table = (self.oid, &self.lineage, &self.primary_key, self.identity())
-            == (old.oid, &old.lineage, &old.primary_key, old.identity());
-        // A column that came and went may have left values in the stream, under a name that another has now.
-        let added = self.columns.iter().filter(|column| column.number > old.width).count();
-        let has_all_added = added == 0 || added as i16 == self.width - old.width;
-        let keeps_column = |new: &ColumnShape| {
-            let is_name_reused =
-                old.columns.iter().any(|it| it.name == new.name && it.number != new.number);
-            !is_name_reused
-                && match old.column(new.number) {
-                    Some(old) => new.keeps_values_of(old),
-                    None => new.number > old.width && !new.is_generated && new.missing.len() <= 1,
-                }
+        let is_same_stream = self.is_same_table(old)
+            && (&self.lineage, &self.primary_key, self.identity())
+                == (&old.lineage, &old.primary_key, old.identity());
+        // Attaching a table alters all of its columns.
+        let is_untouched =
+            |it: &ColumnShape| old.column(it.number).is_some_and(|was| was.version == it.version);
+        let may_have_hidden = self.may_hide_in_root && !self.columns.iter().any(is_untouched);
+        let keeps_column = |new: &ColumnShape| match old.column(new.number) {
+            Some(old) => new.keeps_values_of(old),
+            None => new.number > old.width && !new.is_generated && new.missing.len() <= 1,
         };
-        (is_same_table && has_all_added && self.columns.iter().all(keeps_column)).then_some(())?;
+        (is_same_stream && !may_have_hidden && self.columns.iter().all(keeps_column))
+            .then_some(())?;
 
         let mut provisos = Provisos::default();
         for was in &old.parts {
@@ -219,9 +339,14 @@ impl ColumnShape {
         Type::from_oid(self.type_oid).filter(|ty| self.type_oid < 16384 && is_storable(ty))
     }
 
+    /// Whether the stream's rows have it.
+    pub fn is_sent(&self) -> bool {
+        self.generation.as_ref().is_none_or(|it| it.is_sent)
+    }
+
     /// Whether Weir lacks its type, and keeps its values as text.
     pub fn becomes_text(&self) -> bool {
-        self.enumeration.is_none() && self.builtin_type().is_none()
+        self.enumeration.is_none() && self.extension.is_none() && self.builtin_type().is_none()
     }
 
     /// The type that Weir gives it, as SQL.
@@ -234,6 +359,17 @@ impl ColumnShape {
         }
     }
 
+    /// Whether Weir gives both the same type. An enum may have been renamed, or replaced by another of its name.
+    pub fn has_type_of(&self, old: &ColumnShape) -> bool {
+        match (&old.enumeration, &self.enumeration) {
+            (Some(was), Some(now)) => {
+                let is_kept = |(oid, _): &(u32, _)| now.labels.iter().any(|it| it.0 == *oid);
+                self.type_oid == old.type_oid && was.labels.iter().all(is_kept)
+            }
+            _ => self.local_type() == old.local_type(),
+        }
+    }
+
     /// Whether values that have not been rewritten since it was `old` are printed as they were.
     fn keeps_values_of(&self, old: &ColumnShape) -> bool {
         let is_text =
@@ -243,7 +379,7 @@ impl ColumnShape {
             _ => self.type_versions == old.type_versions,
         };
         (self.type_oid == old.type_oid || is_text(self) && is_text(old))
-            && self.is_generated == old.is_generated
+            && (&self.generation, &self.missing) == (&old.generation, &old.missing)
             && keeps_labels
     }
 }

@@ -1,23 +1,37 @@
 -- A `Shape` for each published table. It takes no lock on any of them, so no migration at the upstream holds it up.
 WITH RECURSIVE publication AS (
-    SELECT oid, concat(oid, '.', xmin) AS version, puballtables FROM pg_publication WHERE pubname IN (:publications)
+    SELECT oid, concat(oid, '.', xmin) AS version, puballtables, pubviaroot, to_jsonb(p) ->> 'pubgencols' = 's' AS sends_generated
+    FROM pg_publication p WHERE pubname IN (:publications)
 ), listed AS (
-    SELECT r.*, concat(p.version, '.', r.oid) AS version FROM publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
-), member AS (
-    SELECT oid, string_agg(version, ' ' ORDER BY version) AS versions, bool_and(is_filtered) AS is_filtered
-    FROM (SELECT prrelid AS oid, version, prqual IS NOT NULL AS is_filtered FROM listed
+    SELECT r.*, p.pubviaroot, concat(p.version, '.', r.oid) AS version FROM publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
+), way AS (
+    -- Once any publication sends a table's changes as its root's, the upstream goes only by those that do.
+    SELECT ways.*, c.relkind = 'r' OR pubviaroot = bool_or(pubviaroot) OVER (PARTITION BY oid) AS counts
+    FROM (SELECT prrelid AS oid, version, pubviaroot, prqual IS NOT NULL AS is_filtered, prattrs::int2[] AS list FROM listed
           UNION ALL
-          SELECT c.oid, p.version, false FROM publication p, pg_class c WHERE p.puballtables
+          SELECT c.oid, p.version, pubviaroot, false, NULL FROM publication p, pg_class c WHERE p.puballtables
           UNION ALL
-          SELECT c.oid, concat(p.version, '.', n.oid), false
-          FROM publication p JOIN pg_publication_namespace n ON n.pnpubid = p.oid JOIN pg_class c ON c.relnamespace = n.pnnspid
+          SELECT c.oid, p.version, pubviaroot, false, NULL FROM publication p, (:wanted) c
+          WHERE :is_managed AND c.oid NOT IN (SELECT prrelid FROM listed)
+          UNION ALL
+          -- The row that ties a table to its schema changes whenever it moves, even if it comes back.
+          SELECT d.objid, concat(p.version, '.', n.oid, '.', d.xmin), pubviaroot, false, NULL
+          FROM publication p JOIN pg_publication_namespace n ON n.pnpubid = p.oid
+          JOIN pg_depend d ON d.classid = 'pg_class'::regclass AND d.refclassid = 'pg_namespace'::regclass AND d.refobjid = n.pnnspid
          ) ways JOIN pg_class c USING (oid)
     WHERE oid >= 16384 AND c.relkind IN ('r', 'p') AND c.relpersistence = 'p'
-    GROUP BY oid
+), member AS (
+    SELECT oid, string_agg(version, ' ' ORDER BY version) AS versions, bool_and(is_filtered) FILTER (WHERE counts) AS is_filtered,
+           min(list) FILTER (WHERE counts) AS list,
+           count(DISTINCT array_to_string(coalesce(list, ARRAY(
+               SELECT attnum FROM pg_attribute WHERE attrelid = way.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY 1
+           )), ' ')) FILTER (WHERE counts) AS lists
+    FROM way GROUP BY oid
 ), tree AS (
     SELECT oid AS root, oid, '' AS attached_by FROM member
     UNION ALL
-    SELECT t.root, i.inhrelid, i.xmin::text
+    SELECT t.root, i.inhrelid, concat_ws(' ', i.xmin, (
+        SELECT sum(r.oid::int8) FROM pg_publication_rel r JOIN publication p ON p.oid = r.prpubid WHERE r.prrelid = i.inhrelid))
     FROM tree t JOIN pg_inherits i ON i.inhparent = t.oid JOIN pg_class c ON c.oid = i.inhrelid
     WHERE c.relispartition AND NOT i.inhdetachpending
 ), part AS (
@@ -36,12 +50,23 @@ WITH RECURSIVE publication AS (
         UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid
         UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) inside (oid)
     WHERE inside.oid >= 16384
+), locale AS NOT MATERIALIZED (
+    SELECT o.oid, o.collisdeterministic AS is_deterministic, coalesce(l.whole, o.collctype, d.datctype) AS cases,
+           coalesce(l.whole, o.collcollate, d.datcollate) ~* '^(C|POSIX|C\.utf-?8|PG_UNICODE_FAST)$' AS is_by_code_point
+    FROM pg_collation o, pg_database d, LATERAL (
+        SELECT CASE WHEN o.collprovider = 'i' OR o.collprovider = 'd' AND d.datlocprovider = 'i' THEN 'icu'
+                    WHEN o.collprovider = 'b' THEN to_jsonb(o) ->> 'colllocale'
+                    WHEN o.collprovider = 'd' AND d.datlocprovider = 'b' THEN to_jsonb(d) ->> 'datlocale' END) l (whole)
+    WHERE d.datname = current_database()
 )
 SELECT json_build_object(
     'schema', n.nspname,
     'table', c.relname,
     'oid', c.oid::int8,
-    'lineage', concat(m.versions, ' ', k.oid),
+    'server', concat(:system, '.', (SELECT oid FROM pg_database WHERE datname = current_database())),
+    'made_by', (SELECT xmin::text::int8 FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1),
+    'lineage', concat(m.versions, ' key ', k.oid),
+    'may_hide_in_root', EXISTS (SELECT FROM publication WHERE pubviaroot),
     'is_filtered', m.is_filtered,
     'is_partitioned', c.relkind = 'p',
     'width', c.relnatts,
@@ -54,20 +79,46 @@ SELECT json_build_object(
         SELECT json_build_object(
             'number', a.attnum,
             'name', a.attname,
+            'version', a.xmin::text::int8,
             'type_oid', t.oid::int8,
             'type_name', format_type(t.oid, coalesce(b.modifier, a.atttypmod)),
             'type_versions', (
                 SELECT coalesce(sum(v.xmin::text::int8), 0) FROM nested x JOIN pg_type i USING (oid), LATERAL (
                     SELECT xmin FROM pg_enum WHERE enumtypid = i.oid
                     UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = i.typrelid) v
-                WHERE a.atttypid >= 16384 AND x.root = a.atttypid),
-            'is_ascii', a.attcollation IN (SELECT oid FROM pg_collation WHERE collname IN ('C', 'POSIX')),
-            'not_null', a.attnotnull,
+                WHERE a.atttypid >= 16384 AND x.root = a.atttypid) + CASE WHEN 'regclass'::regtype IN (t.oid, t.typelem) THEN (
+                SELECT sum(hashtext(concat(r.oid, r.relname, '.', s.nspname))::int8 & 4294967295)
+                FROM pg_class r JOIN pg_namespace s ON s.oid = r.relnamespace
+                WHERE r.relpersistence <> 't' AND s.nspname <> 'pg_toast') ELSE 0 END,
+            'extension', (
+                SELECT json_build_array(x.extname, s.nspname)
+                FROM pg_depend d JOIN pg_extension x ON x.oid = d.refobjid JOIN pg_namespace s ON s.oid = x.extnamespace
+                WHERE d.classid = 'pg_type'::regclass AND d.objid IN (t.oid, t.typelem) AND d.deptype = 'e'
+                  AND x.extname IN ('citext', 'hstore') LIMIT 1),
+            'is_ascii', coalesce((SELECT cases IN ('C', 'POSIX') FROM locale WHERE oid = a.attcollation), false),
+            'is_nondeterministic', coalesce((SELECT NOT is_deterministic FROM locale WHERE oid = a.attcollation), false),
+            'not_null', a.attnotnull AND NOT EXISTS (
+                SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'n' AND NOT convalidated AND a.attnum = ANY (conkey)),
             'is_generated', a.attgenerated <> '',
+            'generation', (
+                SELECT json_build_object(
+                    'version', concat(g.oid, '.', g.xmin),
+                    'is_sent', a.attgenerated = 's' AND (m.list IS NOT NULL OR EXISTS (SELECT FROM publication WHERE sends_generated)),
+                    'inputs', ARRAY(SELECT DISTINCT v[1]::int FROM regexp_matches(g.adbin::text, ':varattno (\d+)', 'g') v ORDER BY 1),
+                    -- Whether it orders text, or tells letters and their cases, by other rules than Weir would.
+                    'needs_locale', EXISTS (
+                        SELECT FROM regexp_matches(g.adbin::text, '\{([^{}]*) :inputcollid (\d+)', 'g') node
+                        JOIN locale l ON l.oid = node[2]::oid
+                        LEFT JOIN pg_proc f ON f.oid = substring(node[1], 'funcid (\d+)')::oid
+                        WHERE NOT l.is_by_code_point AND (node[1] ~ '^MINMAX' OR f.proname ~ '(_|bpchar|text)(lt|le|gt|ge|cmp|larger|smaller)$')
+                           OR f.proname ~ '^(lower|upper|initcap|casefold)$|icn?like|regex|citext'
+                              AND (l.cases ~ '^(icu|tr|az|PG_UNICODE)'
+                                   OR l.oid = 100 AND l.cases IN ('C', 'POSIX') AND g.adbin::text ~ ':varcollid 0 ')))
+                FROM pg_attrdef g WHERE a.attgenerated <> '' AND g.adrelid = c.oid AND g.adnum = a.attnum),
             'missing', ARRAY(
                 SELECT DISTINCT array_to_string(v.attmissingval, '')
                 FROM part p JOIN pg_attribute v ON v.attrelid = p.oid AND v.attname = a.attname
-                WHERE (a.atthasmissing OR c.relkind = 'p') AND p.root = c.oid AND v.atthasmissing),
+                WHERE (a.atthasmissing OR c.relkind = 'p') AND p.root = c.oid AND v.atthasmissing ORDER BY 1),
             'enumeration', (
                 SELECT json_build_object(
                     'schema', en.nspname,
@@ -79,11 +130,14 @@ SELECT json_build_object(
                 WHERE e.oid IN (t.oid, t.typelem) AND e.typtype = 'e'))
         FROM pg_attribute a LEFT JOIN base b ON b.oid = a.atttypid JOIN pg_type t ON t.oid = coalesce(b.base, a.atttypid)
         WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
-          AND NOT EXISTS (SELECT FROM listed WHERE prrelid = c.oid AND a.attnum <> ALL (prattrs::int2[]))
+          AND (m.list IS NULL OR a.attnum = ANY (m.list))
         ORDER BY a.attnum),
     'parts', ARRAY(
         SELECT json_build_object(
-            'oid', p.oid::int8, 'attached_by', p.attached_by, 'file', p.relfilenode::int8, 'written_by', p.xmin::text::int8)
+            'oid', p.oid::int8, 'attached_by', p.attached_by, 'file', p.relfilenode::int8, 'written_by', p.xmin::text::int8,
+            'order', (SELECT nullif(array_agg(a.attnum ORDER BY v.attnum), array_agg(a.attnum ORDER BY a.attnum))
+                      FROM pg_attribute v JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = v.attname
+                      WHERE p.oid <> c.oid AND v.attrelid = p.oid AND v.attnum > 0 AND NOT v.attisdropped))
         FROM part p WHERE p.root = c.oid ORDER BY p.oid),
     'logs_whole_rows', EXISTS (SELECT FROM part p WHERE p.root = c.oid AND p.relkind = 'r' AND p.relreplident = 'f'),
     'logged_keys', (
@@ -94,7 +148,11 @@ SELECT json_build_object(
             WHERE v.attrelid = p.oid AND v.attnum = ANY ((i.indkey::int2[])[0:i.indnkeyatts - 1])) keys
         WHERE p.root = c.oid AND p.relkind = 'r' AND i.indimmediate
           AND CASE p.relreplident WHEN 'd' THEN i.indisprimary WHEN 'i' THEN i.indisreplident END),
+    'is_unpublished', u.is_unpublished,
     'obstacle', CASE
+        WHEN m.lists > 1 THEN 'its publications list different columns'
+        WHEN u.is_anothers THEN 'only its owner can publish it'
+        WHEN u.is_unfit THEN 'it has no key, and the upstream would refuse to update it if it were published'
         WHEN c.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
             THEN 'other tables inherit from it'
         WHEN EXISTS (SELECT FROM part p WHERE p.root = c.oid AND (p.relkind = 'f' OR p.relpersistence <> 'p'))
@@ -106,6 +164,11 @@ SELECT json_build_object(
 FROM member m
 JOIN pg_class c USING (oid)
 JOIN pg_namespace n ON n.oid = c.relnamespace
+CROSS JOIN LATERAL (
+    SELECT count(*) > 0 AS is_unpublished, bool_or(NOT pg_has_role(r.relowner, 'USAGE')) AS is_anothers,
+           bool_or(NOT has_key AND refuses_whole_rows) AS is_unfit
+    FROM part r, LATERAL (:identity) i
+    WHERE :is_managed AND r.root = c.oid AND r.relkind = 'r' AND r.relpersistence = 'p' AND r.oid NOT IN (SELECT prrelid FROM listed)) u
 LEFT JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p' AND NOT k.condeferrable
 WHERE NOT EXISTS (SELECT FROM tree t WHERE t.oid = c.oid AND t.root <> c.oid)
 ORDER BY c.oid

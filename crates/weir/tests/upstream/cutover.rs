@@ -88,3 +88,68 @@ fn it_is_refused_while_the_applier_cannot_get_the_last_commits() {
     pair.here("DROP SUBSCRIPTION site");
     pair.assert_same(&["t"]);
 }
+
+#[test]
+fn the_rules_of_partitions_domains_and_expressions_come_too() {
+    let mut pair = Pair::managing(
+        "CREATE DOMAIN code AS text NOT NULL CHECK (VALUE <> 'VALUE'); CREATE DOMAIN short AS code CHECK (length(VALUE) < 6);
+         CREATE TABLE a (id int, k int, n int) PARTITION BY LIST (k); CREATE TABLE rest PARTITION OF a DEFAULT;
+         CREATE TABLE a1 PARTITION OF a (PRIMARY KEY (id), CHECK (id > 0), n NOT NULL) FOR VALUES IN (1);
+         CREATE TABLE b (x short, y text, size int GENERATED ALWAYS AS (length(y)) STORED); CREATE UNIQUE INDEX one ON b (upper(x))",
+    );
+    pair.here("CREATE INDEX namesake ON b (lower(x))");
+    pair.there("CREATE UNIQUE INDEX namesake ON b (lower(y))");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.refused("INSERT INTO a VALUES (1, 1, NULL)", "23514");
+    pair.assert_alike(&[
+        "INSERT INTO a VALUES (1, 1, 0), (1, 1, 0)",
+        "INSERT INTO a VALUES (0, 1, 0)",
+        "INSERT INTO a VALUES (1, 1, 0), (1, 2, NULL), (1, NULL, 0), (0, 2, 0)",
+        "INSERT INTO b VALUES ('p', 'q'), ('r', 'Q')",
+        "INSERT INTO b VALUES ('p', 'q'), ('P', 'r')",
+        "INSERT INTO b VALUES (NULL)",
+        "INSERT INTO b VALUES ('VALUE')",
+        "INSERT INTO b VALUES ('longer')",
+        "INSERT INTO b VALUES ('x')",
+    ]);
+}
+
+#[test]
+fn it_is_refused_for_what_it_would_lose_until_that_is_given_up() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE SEQUENCE codes; CREATE SEQUENCE numbers; CREATE SEQUENCE lone;
+         CREATE TABLE t (id serial PRIMARY KEY, label text DEFAULT 'I' || nextval('numbers'), code text DEFAULT to_hex(nextval('codes')),
+             span int4range, paid money, due money, CONSTRAINT apart EXCLUDE USING gist (span WITH &&), CONSTRAINT owes CHECK (paid < due));
+         INSERT INTO t DEFAULT VALUES; CREATE PUBLICATION site FOR TABLE t; CREATE ROLE app LOGIN REPLICATION; GRANT SELECT ON t TO app",
+    );
+    pair.here(&pair.subscription().replace("weir@", "app@"));
+    let refusal = pair.refused("DROP SUBSCRIPTION site CASCADE", "55000");
+    assert!(["apart", "owes", "codes", "lone"].iter().all(|it| refusal.contains(it)), "{refusal}");
+    pair.there("INSERT INTO t DEFAULT VALUES");
+    pair.assert_same(&["t"]);
+    for (list, code) in [("all", "22023"), ("constraints", "55000"), ("sequences", "55000")] {
+        pair.here(&format!("SET weir.cutover_without = '{list}'"));
+        pair.refused("DROP SUBSCRIPTION site", code);
+    }
+    pair.here("SET weir.cutover_without = 'constraints, sequences'");
+    pair.here("DROP SUBSCRIPTION site");
+    assert_eq!(pair.here("INSERT INTO t DEFAULT VALUES RETURNING id, label, code"), "3|I3|NULL");
+}
+
+#[test]
+fn each_sequence_goes_on_from_the_upstreams_though_its_tables_are_locked() {
+    let mut pair = Pair::managing(
+        "CREATE SEQUENCE turn MAXVALUE 100 CYCLE; CREATE TABLE tickets (turn int DEFAULT nextval('turn'));
+         INSERT INTO tickets SELECT FROM generate_series(1, 140);
+         CREATE TABLE people (id serial PRIMARY KEY); INSERT INTO people VALUES (DEFAULT), (2147483647);
+         CREATE SCHEMA o; CREATE SEQUENCE o.lone; CREATE SEQUENCE spent START 2 MAXVALUE 2; SELECT nextval('o.lone'), nextval('spent')",
+    );
+    pair.there("BEGIN; LOCK tickets, people");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.there("COMMIT");
+    pair.assert_alike(&[
+        "SELECT nextval('turn'), nextval('people_id_seq'), nextval('o.lone')",
+        "SELECT nextval('spent')",
+    ]);
+}

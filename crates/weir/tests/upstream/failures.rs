@@ -403,3 +403,21 @@ fn the_time_of_a_commit_proves_nothing_fresh() {
     pair.here("SET weir.max_staleness = '1s'");
     assert_eq!(pair.here("TABLE latest"), "100");
 }
+
+#[test]
+fn a_migration_that_the_upstream_has_lost_is_lost_here_too() {
+    for migration in ["ADD n int DEFAULT ?", "ALTER id TYPE int USING id * 10 + ?"] {
+        let mut pair = Pair::following(
+            small(),
+            "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)",
+        );
+        let [lost, second] =
+            ["1", "2"].map(|it| format!("ALTER TABLE t {}", migration.replace('?', it)));
+        restart_after(&mut pair, SAVE_DISK);
+        pair.there(&lost);
+        pair.assert_same(&["t"]);
+        pair.cluster.workers[0].kill().unwrap();
+        resume_on_the_old_disk(&mut pair, &second);
+        pair.assert_same(&["t"]);
+    }
+}

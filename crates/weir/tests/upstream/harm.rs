@@ -53,3 +53,27 @@ fn no_commit_waits_for_weir_as_for_a_synchronous_standby() {
         pair.assert_same(&["t"]);
     }
 }
+
+#[test]
+fn a_managed_publication_fails_no_update_even_while_weir_is_away() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (1);
+         CREATE TABLE visits (day int) PARTITION BY LIST (day); CREATE TABLE first PARTITION OF visits FOR VALUES IN (1)",
+    );
+    pair.while_away(|pair| {
+        pair.there("ALTER TABLE a DROP CONSTRAINT a_pkey, ADD n bigint; UPDATE a SET n = id; ALTER TABLE a ADD PRIMARY KEY (n)");
+        pair.there("CREATE TABLE second PARTITION OF visits DEFAULT; INSERT INTO visits VALUES (1), (2), (3); DELETE FROM visits WHERE day = 2");
+    });
+    pair.assert_same(&["a", "visits"]);
+    let copies = pair.recopies();
+    for change in [
+        "CREATE TABLE third PARTITION OF visits FOR VALUES IN (4)",
+        "UPDATE visits SET day = day + 1",
+    ] {
+        pair.there(change);
+        pair.assert_same(&["visits"]);
+    }
+    assert_eq!(pair.recopies(), copies);
+    pair.here("DROP SUBSCRIPTION site");
+    assert_eq!(pair.there("SELECT relname FROM pg_class WHERE relreplident = 'f'"), "");
+}

@@ -6,6 +6,8 @@
 mod cutover;
 mod failures;
 mod harm;
+mod identity;
+mod migrations;
 mod reads;
 mod rows;
 mod schema;
@@ -56,6 +58,31 @@ impl Pair {
             Pair::apart(options, &format!("{sql}; CREATE PUBLICATION site FOR ALL TABLES"));
         pair.subscribe();
         pair
+    }
+
+    /// The same, through a publication that Weir manages.
+    fn managing(sql: &str) -> Pair {
+        let mut pair = Pair::apart(small(), sql);
+        pair.here(&format!("{} WITH (manage_publication)", pair.subscription()));
+        pair
+    }
+
+    /// Runs `act` while the only worker is dead, so that it finds all of that at once.
+    fn while_away(&mut self, act: impl FnOnce(&mut Pair)) {
+        self.cluster.workers[0].kill().unwrap();
+        act(self);
+        self.cluster.workers[0].start().unwrap();
+        self.weir = wait_for("the worker", || self.cluster.workers[0].connect()).unwrap();
+    }
+
+    /// Asserts that each of `statements` gives the same rows, or the same code, in both.
+    #[track_caller]
+    fn assert_alike(&mut self, statements: &[&str]) {
+        for sql in statements {
+            let [ours, theirs] = [&mut self.weir, &mut self.upstream]
+                .map(|it| answer(it, sql).map_err(|error| error.code().clone()));
+            assert_eq!(ours, theirs, "{sql}\n{}", self.states());
+        }
     }
 
     fn subscription(&self) -> String {

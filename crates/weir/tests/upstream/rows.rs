@@ -249,3 +249,25 @@ fn an_index_whose_expression_fails_is_dropped_and_its_table_goes_on() {
     pair.there("INSERT INTO t VALUES (4, 0, 'c')");
     pair.assert_same(&["t"]);
 }
+
+#[test]
+fn a_type_or_a_collation_keeps_its_meaning_or_stops_its_table() {
+    let mut pair = Pair::managing(
+        "CREATE EXTENSION citext; CREATE SCHEMA x; CREATE EXTENSION hstore SCHEMA x;
+         CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+         CREATE TABLE a (id int PRIMARY KEY, e citext UNIQUE, l citext[], h x.hstore); INSERT INTO a VALUES (1, 'Al', '{B}', 'bb=>1,c=>NULL');
+         CREATE TABLE bag (e citext); INSERT INTO bag VALUES ('a'), ('A'), ('b'), ('B');
+         CREATE TABLE fine (v text, g text GENERATED ALWAYS AS (lower(v)) STORED); INSERT INTO fine VALUES ('É');
+         CREATE TABLE loose (e text COLLATE caseless);
+         CREATE TABLE debts (paid money, due money, owes bool GENERATED ALWAYS AS (paid < due) STORED);
+         CREATE TABLE sorted (v text COLLATE \"und-x-icu\", is_early bool GENERATED ALWAYS AS (v < 'B') STORED)",
+    );
+    pair.there("DELETE FROM bag WHERE e::text IN ('a', 'B')");
+    pair.assert_same(&["a", "bag", "fine"]);
+    for table in ["loose", "debts", "sorted"] {
+        pair.refused(&format!("TABLE {table}"), "55000");
+    }
+    pair.assert_alike(&["SELECT id FROM a WHERE e = 'al' AND 'b' = ANY (l)"]);
+    pair.here("DROP SUBSCRIPTION site CASCADE");
+    pair.assert_alike(&["INSERT INTO a VALUES (2, 'AL')"]);
+}

@@ -1,10 +1,12 @@
 //! What a cutover could lose. It is refused unless its user has agreed to go without each kind of thing that it would.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 
 use itertools::Itertools;
 use weir_types::{Error, Result, SqlState};
 
+use crate::catalog::Shape;
 use crate::unfit;
 
 /// The setting that lists those kinds.
@@ -42,6 +44,17 @@ pub struct Loss {
     /// There is none if it takes only a warning, as a plain index does.
     pub kind: Option<Kind>,
     pub message: String,
+}
+
+impl Loss {
+    /// That of `what` the table of `shape` has at the upstream.
+    pub fn of(kind: Option<Kind>, shape: &Shape, what: impl Display, reason: &str) -> Loss {
+        Loss { kind, message: format!("table {} goes without {what}: {reason}", shape.name()) }
+    }
+
+    pub fn warning(message: String) -> Loss {
+        Loss { kind: None, message }
+    }
 }
 
 /// The kinds of thing that a cutover may go without.

@@ -1,0 +1,201 @@
+//! The constraints and unique indexes that the cutover gives to tables.
+
+use std::fmt;
+
+use weir_expr::quote_ident;
+use weir_plan::{Index, Timing};
+use weir_types::{Error, Result};
+
+use super::losses::{Kind, Loss};
+use super::{Described, query};
+use crate::catalog::{Dependents, Meaning, Shape, UpstreamConstraint, UpstreamIndex};
+use crate::editor::Editor;
+use crate::indexes::has_index;
+use crate::term::{Haste, Term};
+use crate::{is_passing, unfit};
+
+/// The most unique indexes of single partitions that a table is given. Here each of them holds all of its rows.
+const MAX_PARTITION_KEYS: usize = 16;
+
+/// A rule that a table is to be given.
+#[derive(Clone)]
+pub enum Rule {
+    Unique(UpstreamIndex),
+    NotNull(String),
+    Constraint(UpstreamConstraint),
+}
+
+/// The unique indexes of single partitions that a table can have.
+pub fn partition_keys(dependents: &Dependents) -> &[UpstreamIndex] {
+    Some(&dependents.partition_keys[..])
+        .filter(|it| it.len() <= MAX_PARTITION_KEYS)
+        .unwrap_or_default()
+}
+
+/// The foreign keys of `tables`, or their other rules. A foreign key may refer to any unique key, and so comes later.
+pub fn of(tables: &[Described], are_foreign_keys: bool) -> Vec<(&Shape, Rule)> {
+    let mut rules = Vec::new();
+    for (shape, dependents) in tables {
+        let constraints =
+            dependents.constraints.iter().filter(|it| it.is_foreign_key == are_foreign_keys);
+        rules.extend(constraints.map(|it| (shape, Rule::Constraint(it.clone()))));
+        if !are_foreign_keys {
+            let indexes = dependents.indexes.iter().chain(&dependents.partition_keys);
+            rules.extend(
+                indexes.filter(|it| it.is_unique).map(|it| (shape, Rule::Unique(it.clone()))),
+            );
+            let required = shape.columns.iter().filter(|it| it.not_null);
+            rules.extend(required.map(|it| (shape, Rule::NotNull(it.name.clone()))));
+        }
+    }
+    rules
+}
+
+/// Stages `rules`, and gives those that Weir cannot have.
+pub fn stage(editor: &mut Editor, rules: &[(&Shape, Rule)]) -> Vec<Loss> {
+    rules
+        .iter()
+        .filter_map(|(shape, rule)| Some(rule.loss(shape, &rule.stage(editor, shape).err()?)))
+        .collect()
+}
+
+/// The primary keys that compare text here, and values of another type at the upstream.
+pub fn weakened_keys(tables: &[Described]) -> impl Iterator<Item = Loss> {
+    tables.iter().filter_map(|(shape, _)| {
+        let names = shape.primary_key.iter().filter_map(|&it| Some(shape.column(it)?.name.clone()));
+        let error = check_types(shape, &Vec::from_iter(names)).err()?;
+        Some(Loss::of(
+            Some(Kind::Constraints),
+            shape,
+            "the meaning of its primary key",
+            &error.message,
+        ))
+    })
+}
+
+/// The rules that the upstream's rows meet there, and break here.
+pub async fn broken(term: &Term, tables: &[Described]) -> Result<Vec<Loss>> {
+    let mut losses = Vec::new();
+    for (shape, rule) in of(tables, false) {
+        let Some(breach) = rule.meaning().and_then(|it| it.breach.as_ref()) else { continue };
+        match query::rows(term, &format!("SELECT 1 FROM {} {breach} LIMIT 1", shape.name())).await {
+            Ok(rows) if rows.is_empty() => {}
+            Ok(_) => {
+                losses.push(rule.loss(shape, &unfit("as Weir computes it, some rows break it")))
+            }
+            Err(error) if is_passing(&error) => return Err(error),
+            Err(error) => losses.push(rule.loss(shape, &error)),
+        }
+    }
+    Ok(losses)
+}
+
+/// Adds `rules`, which are checked against the rows. They share one migration, unless some row breaks one.
+pub async fn impose(term: &Term, rules: &[(&Shape, Rule)]) -> Result<Vec<Loss>> {
+    let (mut parts, mut losses) = (vec![rules], Vec::new());
+    while let Some(part) = parts.pop() {
+        match (term.alter(Haste::MayWait, |editor| Ok(stage(editor, part))).await, part) {
+            (Ok(more), _) => losses.extend(more),
+            (Err(error), _) if is_passing(&error) || part.is_empty() => return Err(error),
+            (Err(error), [(shape, rule)]) => {
+                losses.push(impose_on_new_rows(term, shape, rule, &error).await?)
+            }
+            (Err(_), _) => parts.extend(part.chunks(part.len().div_ceil(2)).rev()),
+        }
+    }
+    Ok(losses)
+}
+
+/// Some row breaks `rule` with `error`, as it may if the upstream's triggers were off, or if a filter has left out its parent.
+async fn impose_on_new_rows(
+    term: &Term,
+    shape: &Shape,
+    rule: &Rule,
+    error: &Error,
+) -> Result<Loss> {
+    let Rule::Constraint(mut constraint) = rule.clone() else { return Ok(rule.loss(shape, error)) };
+    constraint.definition += " NOT VALID";
+    let weaker = Rule::Constraint(constraint);
+    match term.alter(Haste::MayWait, |editor| weaker.stage(editor, shape)).await {
+        Ok(()) => Ok(Loss::warning(format!(
+            "{rule} of table {} is NOT VALID: {}",
+            shape.name(),
+            error.message
+        ))),
+        Err(failure) if is_passing(&failure) => Err(failure),
+        Err(_) => Ok(rule.loss(shape, error)),
+    }
+}
+
+/// Fails if any of `columns` is text only here.
+fn check_types(shape: &Shape, columns: &[String]) -> Result<()> {
+    match shape.columns.iter().find(|it| it.becomes_text() && columns.contains(&it.name)) {
+        Some(it) => Err(unfit(format!(
+            "column \"{}\" is text, since Weir lacks type {}",
+            it.name, it.type_name
+        ))),
+        None => Ok(()),
+    }
+}
+
+impl Rule {
+    fn meaning(&self) -> Option<&Meaning> {
+        match self {
+            Rule::Unique(index) => Some(&index.meaning),
+            Rule::Constraint(constraint) => Some(&constraint.meaning),
+            Rule::NotNull(_) => None,
+        }
+    }
+
+    fn loss(&self, shape: &Shape, error: &Error) -> Loss {
+        Loss::of(Some(Kind::Constraints), shape, self, &error.message)
+    }
+
+    /// Does nothing if the table has the rule already.
+    fn stage(&self, editor: &mut Editor, shape: &Shape) -> Result<()> {
+        self.meaning().map_or(Ok(()), |it| check_types(shape, &it.columns))?;
+        let (table, alter) = (editor.table(shape)?, format!("ALTER TABLE {}", shape.name()));
+        match self {
+            Rule::NotNull(column)
+                if table.visible_columns().any(|(_, it)| it.name == *column && it.not_null) => {}
+            Rule::NotNull(column) => {
+                editor.run(&format!("{alter} ALTER {} SET NOT NULL", quote_ident(column)))?
+            }
+            Rule::Constraint(wanted) if table.checks.iter().any(|it| it.name == wanted.name) => {}
+            Rule::Constraint(wanted)
+                if table.foreign_keys.iter().any(|it| it.name == wanted.name) => {}
+            Rule::Constraint(wanted) if wanted.definition.is_empty() => {
+                return Err(unfit("it holds for only one partition, or for a part of a value"));
+            }
+            Rule::Constraint(UpstreamConstraint { name, definition, .. }) => {
+                editor
+                    .run(&format!("{alter} ADD CONSTRAINT {} {definition}", quote_ident(name)))?;
+            }
+            Rule::Unique(wanted) => {
+                let index =
+                    editor.index(shape, &wanted.name).filter(|_| has_index(editor, shape, wanted));
+                let mut index =
+                    Index::clone(&*index.ok_or_else(|| unfit("Weir could not make that index"))?);
+                *index.partial.as_mut().map_or(&mut index.unique, |partial| &mut partial.unique) =
+                    wanted.timing == Timing::NotDeferrable;
+                if index.partial.is_some() && wanted.timing != Timing::NotDeferrable {
+                    return Err(unfit("it is deferrable, and holds for only one partition"));
+                }
+                (index.clauses.timing, index.clauses.equates_nulls) =
+                    (wanted.timing, wanted.equates_nulls());
+                editor.put(Index { constraint: wanted.is_constraint, ..index });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Rule {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Rule::Unique(index) => write!(f, "the uniqueness of {}", quote_ident(&index.name)),
+            Rule::NotNull(column) => write!(f, "NOT NULL on column {}", quote_ident(column)),
+            Rule::Constraint(it) => write!(f, "constraint {}", quote_ident(&it.name)),
+        }
+    }
+}

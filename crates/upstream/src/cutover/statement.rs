@@ -1,0 +1,268 @@
+//! `DROP SUBSCRIPTION`. Until it has found that nothing would be lost, the subscription goes on as before.
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use weir_cluster::{Subscription, SubscriptionCommand, Unreadable};
+use weir_net::Request;
+use weir_plan::{Followed, SubscriptionId};
+use weir_txn::follow;
+use weir_txn::followed::FollowedTables;
+use weir_txn::interrupt::Guard;
+use weir_types::{Error, Notice, Position, Result, SqlState};
+
+use super::losses::{Kind, Loss, Waivers};
+use super::sequences::{self, Positions};
+use super::{rehearse, rules, tables_of};
+use crate::catalog::{self, Dependents};
+use crate::driver::applier_at;
+use crate::editor::Editor;
+use crate::limits::{LOGIN_TIMEOUT, READ_WAITS, RETRY_PAUSE};
+use crate::statements::warning;
+use crate::term::{Haste, Term, submit, superseded};
+use crate::{Freshness, POSTPONED, Upstreams, indexes, is_passing, unfit};
+
+/// Asks the worker that has ended a subscription for the warnings.
+#[derive(Serialize, Deserialize)]
+struct CutoverWarnings(SubscriptionId);
+
+impl Request for CutoverWarnings {
+    const METHOD: &'static str = "upstream.warnings";
+    type Reply = Option<Vec<String>>;
+}
+
+impl Upstreams {
+    pub(crate) fn serve_warnings(&self) {
+        let this = self.clone();
+        self.0.gateway.endpoint().serve(move |CutoverWarnings(id)| {
+            let last = this.0.warnings.lock().clone().filter(|(ended, _)| *ended == id);
+            std::future::ready(last.map(|(_, warnings)| warnings))
+        });
+    }
+
+    /// Ends a subscription once it has all that the upstream has committed, and returns when its tables can be written.
+    pub async fn unsubscribe(
+        &self,
+        id: SubscriptionId,
+        (cascade, waivers): (bool, Waivers),
+        guard: &Guard,
+    ) -> Result<(Position, Vec<Notice>)> {
+        let (gateway, mut first_failure) = (&self.0.gateway, None);
+        let (ended, mut notices) = loop {
+            let (drops_unreadable, notices) = match guard
+                .run(Box::pin(self.approve(id, cascade, &waivers)))
+                .await
+            {
+                Ok(Some(approved)) => approved,
+                Ok(None) => break (gateway.latest().await?.position, Vec::new()),
+                Err(error) if !is_passing(&error) && error.code != POSTPONED => return Err(error),
+                Err(error)
+                    if first_failure.get_or_insert_with(Instant::now).elapsed() > READ_WAITS[1] =>
+                {
+                    return Err(unfit(format!(
+                        "cannot drop the subscription yet: {}",
+                        error.message
+                    )));
+                }
+                Err(_) => {
+                    sleep(RETRY_PAUSE).await;
+                    continue;
+                }
+            };
+            match submit(gateway, id, SubscriptionCommand::End { drops_unreadable }).await {
+                Ok(position) => break (position, notices),
+                Err(lost) if lost.code == SqlState::SERIALIZATION_FAILURE => {}
+                Err(error) => return Err(error),
+            }
+        };
+        // It can no longer be undone, so a client that stops waiting is told no more than that.
+        let step =
+            guard.run(self.until_removed(id, ended)).await.map_err(|_| follow::in_doubt())?;
+        let warnings = match applier_at(&step) {
+            Some(applier) => gateway
+                .endpoint()
+                .call(applier, CutoverWarnings(id), LOGIN_TIMEOUT)
+                .await
+                .ok()
+                .flatten(),
+            None => None,
+        };
+        let elsewhere = || {
+            vec!["any warnings of the cutover are in the log of the worker that made it".to_owned()]
+        };
+        notices.extend(warnings.unwrap_or_else(elsewhere).into_iter().map(warning));
+        Ok((step.position, notices))
+    }
+
+    /// Fails if a cutover would lose what its user has not given up. Otherwise says whether it drops some tables, with
+    /// its notices, unless it has begun already.
+    async fn approve(
+        &self,
+        id: SubscriptionId,
+        cascade: bool,
+        waivers: &Waivers,
+    ) -> Result<Option<(bool, Vec<Notice>)>> {
+        let Some((before, was_drained)) = self.settle(id, cascade).await? else { return Ok(None) };
+        let term = Term::join(self, id, &before);
+        let editor = term.editor().await?;
+        let keeps_tables = editor
+            .catalog()
+            .followed_by(id)
+            .any(|(_, it)| !before.unreadable.contains_key(&it.name));
+        let may_lack_commits = !was_drained && (keeps_tables || before.as_of.is_some());
+        let mut losses = Vec::from_iter(may_lack_commits.then(|| lost_commits(&before)));
+        let mut notices = Vec::from_iter(losses.iter().map(|it| warning(it.message.clone())));
+        waivers.check(&losses)?;
+        losses.extend(prepare(&term, &before, was_drained).await?);
+        waivers.check(&losses)?;
+        // That may have taken long.
+        if was_drained {
+            let after = self.settle(id, cascade).await?;
+            let is_alike = |it: &Subscription| it.unreadable.keys().eq(before.unreadable.keys());
+            after
+                .filter(|(after, is_drained)| *is_drained && is_alike(after))
+                .ok_or_else(superseded)?;
+        }
+        let doomed = before.unreadable.keys().join(", ");
+        notices.extend(
+            (!doomed.is_empty()).then(|| Notice::new(format!("drop cascades to {doomed}"))),
+        );
+        Ok(Some((!doomed.is_empty(), notices)))
+    }
+
+    /// Waits for the commits and the copies that are coming. Gives the subscription, unless it is ending, and whether
+    /// it has all commits. Fails if a table lacks rows, unless that is to be dropped.
+    async fn settle(
+        &self,
+        id: SubscriptionId,
+        cascade: bool,
+    ) -> Result<Option<(Subscription, bool)>> {
+        let left_out = self.publish_new_tables(id).await.unwrap_or_default();
+        loop {
+            let is_drained = self.drain(id, cascade).await?;
+            let state = self.0.gateway.latest().await?.state.clone();
+            let Some(subscription) = state.subscriptions.get(id).filter(|it| !it.is_ending) else {
+                return Ok(None);
+            };
+            let unreadable = &subscription.unreadable;
+            let is_coming = |state: &Unreadable| match state {
+                Unreadable::CatchingUp { .. } => true,
+                Unreadable::Copying => !cascade,
+                Unreadable::Stopped(_) => false,
+            };
+            let busy = left_out.iter().find(|(_, error)| error.code == POSTPONED);
+            if let Some((table, _)) = busy.filter(|_| !cascade && !unreadable.is_empty()) {
+                return Err(Error::new(
+                    POSTPONED,
+                    format!("table {table} is in use, and has yet to be published"),
+                ));
+            } else if is_drained && unreadable.values().any(is_coming) {
+                sleep(RETRY_PAUSE).await;
+            } else if unreadable.is_empty() || cascade {
+                return Ok(Some((subscription.clone(), is_drained)));
+            } else {
+                let list = unreadable.keys().join(", ");
+                return Err(unfit(format!("cannot drop the subscription, because some tables lack rows: {list}"))
+                    .with_hint("See weir_subscription_tables. DROP SUBSCRIPTION ... CASCADE drops those tables, and their views."));
+            }
+        }
+    }
+
+    /// Waits for all that the upstream has committed, as long as the applier gets on. Says whether that has come.
+    async fn drain(&self, id: SubscriptionId, cascade: bool) -> Result<bool> {
+        let (stream, none) = (self.0.gateway.stream(), FollowedTables::default());
+        let mut worked = Instant::now();
+        // A copy of all tables is not waited for if it has yet to begin, or if they are to be dropped.
+        let is_worthwhile = |it: &Subscription| it.as_of.is_some() || it.slot.is_some() && !cascade;
+        while stream.head().state.subscriptions.get(id).is_some_and(is_worthwhile) {
+            if self.await_readable((&none, id), Position(0), Freshness::Latest).await.is_ok() {
+                return Ok(true);
+            }
+            if stream.head().state.subscriptions.get(id).is_some_and(|it| !it.is_failing) {
+                worked = Instant::now();
+            }
+            if worked.elapsed() >= READ_WAITS[2] || !self.is_reachable(id).await {
+                break;
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the applier's failure is one that is about to pass, since the upstream lets this worker in and is fit to be followed.
+    async fn is_reachable(&self, id: SubscriptionId) -> bool {
+        let state = self.0.gateway.stream().head().state.clone();
+        let Some(Subscription { definition, .. }) = state.subscriptions.get(id) else {
+            return false;
+        };
+        let Ok(mut connection) = self.try_out(&definition.connection).await else { return false };
+        catalog::check_publications(&mut connection, &definition.publications).await.is_ok()
+    }
+}
+
+fn lost_commits(subscription: &Subscription) -> Loss {
+    let failure = subscription.last_error.as_ref().filter(|_| subscription.is_failing);
+    Kind::Upstream.loss(format!(
+        "the tables lack any of the upstream's commits after {}, and any sequence that no column uses: {}",
+        subscription.position.lsn,
+        failure.map_or("it does not answer", |it| &it.message)
+    ))
+}
+
+/// Has the log keep all that the cutover needs of the upstream, which may be gone by then. Gives what it would lose.
+async fn prepare(term: &Term, subscription: &Subscription, is_drained: bool) -> Result<Vec<Loss>> {
+    let kept = |editor: &mut Editor| {
+        for (shape, _) in tables_of(editor, term.id)? {
+            if subscription.unreadable.contains_key(&shape.name()) {
+                editor.run(&format!("DROP TABLE {} CASCADE", shape.name()))?;
+            }
+        }
+        tables_of(editor, term.id)
+    };
+    let ask = async {
+        // The upstream's tables may be locked, to keep writers out.
+        let mut connection = term.connect_impatiently().await?;
+        if let Some((table, mut error)) =
+            indexes::refresh(term, &mut connection).await?.pop().filter(|_| is_drained)
+        {
+            error.message =
+                format!("the constraints of table {table} cannot be read: {}", error.message);
+            return Err(error);
+        }
+        let mut editor = term.editor().await?;
+        sequences::read(
+            &mut connection,
+            &Guard::default().run_blocking(|| kept(&mut editor)).await?,
+        )
+        .await
+    };
+    let positions =
+        ask.await.or_else(|error| if is_drained { Err(error) } else { Ok(Positions::new()) })?;
+    let known = Vec::from_iter(
+        positions.iter().filter_map(|(it, position)| Some((it.clone(), (*position)?))),
+    );
+    let note = |editor: &mut Editor| {
+        let (mut known, mut tables) = (known.clone(), tables_of(editor, term.id)?);
+        tables.retain(|(shape, _)| !subscription.unreadable.contains_key(&shape.name()));
+        for (shape, dependents) in tables {
+            let dependents =
+                Dependents { positions: std::mem::take(&mut known), ..dependents }.encode();
+            let table = editor.table(&shape)?;
+            if let Some(mark) = table.followed.as_deref().filter(|it| it.dependents != dependents) {
+                editor.mark(&table, Some(Followed { dependents, ..mark.clone() }));
+            }
+        }
+        Ok(())
+    };
+    term.alter(Haste::MayWait, note).await?;
+
+    let mut editor = term.editor().await?;
+    let tables = Guard::default().run_blocking(|| kept(&mut editor)).await?;
+    let (drawn, mut losses) = sequences::survey(term, &tables, positions).await?;
+    losses
+        .extend(Guard::default().run_blocking(|| rehearse(editor.clone(), &tables, &drawn)).await?);
+    // A rule that Weir cannot have would be named twice.
+    if losses.iter().all(|it| it.kind != Some(Kind::Constraints)) {
+        losses.extend(rules::broken(term, &tables).await?);
+    }
+    Ok(losses)
+}
