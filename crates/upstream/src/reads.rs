@@ -4,6 +4,7 @@
 //! asked. No clock comes into that. The reads that wait at one worker share one call.
 
 use std::collections::btree_map::Entry;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -64,9 +65,11 @@ impl Upstreams {
         freshness: Freshness,
     ) -> Result<Position> {
         let stream = self.0.gateway.stream();
+        let is_proved = AtomicBool::new(false);
         let ready = async {
             let floor = floor.max(self.prove(id, freshness).await);
             let mut head = stream.wait_for(floor).await.position;
+            is_proved.store(true, Relaxed);
             loop {
                 match tables.first_readable(stream, id, floor, None) {
                     Some(position) => return position,
@@ -77,7 +80,7 @@ impl Upstreams {
         tokio::select! {
             biased;
             position = ready => Ok(position),
-            error = self.until_hopeless(tables, id) => Err(error),
+            error = self.until_hopeless(tables, id, &is_proved) => Err(error),
         }
     }
 
@@ -110,8 +113,14 @@ impl Upstreams {
         }
     }
 
-    /// Ends when a read has waited long enough, with the reason.
-    async fn until_hopeless(&self, tables: &FollowedTables, id: SubscriptionId) -> Error {
+    /// Ends when a read has waited long enough, with the reason. Until its freshness `is_proved`, a table that has
+    /// stopped may have been mended at the upstream.
+    async fn until_hopeless(
+        &self,
+        tables: &FollowedTables,
+        id: SubscriptionId,
+        is_proved: &AtomicBool,
+    ) -> Error {
         let [after_failure, without_progress, in_all] = READ_WAITS;
         let (began, mut progress) = (Instant::now(), (None, Instant::now()));
         loop {
@@ -125,7 +134,8 @@ impl Upstreams {
             }
             let is_failing = subscription.is_some_and(|it| it.is_failing);
             let patience = if is_failing { after_failure } else { without_progress };
-            let is_stopped = matches!(unreadable, Some((_, Unreadable::Stopped(_))));
+            let is_stopped = matches!(unreadable, Some((_, Unreadable::Stopped(_))))
+                && (is_proved.load(Relaxed) || began.elapsed() >= after_failure);
             if is_stopped || progress.1.elapsed() >= patience || began.elapsed() >= in_all {
                 return tables.check(&head).err().unwrap_or_else(|| behind(subscription));
             }

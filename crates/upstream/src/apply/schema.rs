@@ -52,6 +52,7 @@ impl Applier {
     async fn reconcile(&mut self, mut upstream: Vec<Shape>, probe: &Probe) -> Result<()> {
         let is_main = matches!(self.tables.scope, Scope::AllBut(_));
         let fit = upstream.iter().filter(|it| it.obstacle().is_none() && !it.is_unpublished);
+        let seen = std::mem::replace(&mut self.seen, fit.clone().map(Shape::encode).collect());
         self.published = fit.map(Shape::name).collect();
         let mut unsettled = BTreeSet::new();
         if is_main {
@@ -75,6 +76,9 @@ impl Applier {
         let (mut changed, mut new) = (Vec::new(), Vec::new());
         for shape in &mut upstream {
             let (name, old) = (shape.name(), local.get(&shape.name()));
+            let is_stopped =
+                matches!(self.tables.unreadable.get(&name), Some(Unreadable::Stopped(_)));
+            let may_be_mended = is_stopped && !seen.contains(&shape.encode());
             if let Some(old) = old {
                 shape.inherit_doubts(
                     old,
@@ -88,6 +92,9 @@ impl Applier {
                 (Some(obstacle), _) => self.tables.stop(&name, &obstacle),
                 _ if shape.is_unpublished => {
                     self.tables.copy_again(&name, "it is yet to be published")
+                }
+                _ if may_be_mended => {
+                    self.tables.copy_again(&name, "it has changed since it stopped")
                 }
                 (None, None) if self.tables.is_followed(&name) => {
                     self.tables.copy_again(&name, "it is new")

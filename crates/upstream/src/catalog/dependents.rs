@@ -31,6 +31,9 @@ pub struct Dependents {
     pub indexes: Vec<UpstreamIndex>,
     /// Those that no index stands for, with those of its partitions and its domains.
     pub constraints: Vec<UpstreamConstraint>,
+    /// The columns whose domains are `NOT NULL`.
+    #[serde(default)]
+    pub required: Vec<String>,
     /// The default of each column that has one, or what it is generated from.
     pub expressions: BTreeMap<String, String>,
     pub sequences: Vec<SequenceUse>,

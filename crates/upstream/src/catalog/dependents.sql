@@ -56,9 +56,8 @@ WITH RECURSIVE tree AS (
     FROM part p JOIN pg_attribute v ON v.attrelid = p.oid JOIN pg_attribute a ON a.attrelid = :table AND a.attname = v.attname
     WHERE v.attnotnull AND NOT a.attnotnull
     UNION ALL
-    SELECT concat_ws('_', left(t.typname, 30), t.oid, n.attnum, 'not_null'),
-           CASE WHEN n.is_whole THEN format('CHECK (%I IS NOT NULL)', n.attname) END, false, '{}', NULL
-    FROM typed n JOIN pg_type t USING (oid) WHERE t.typnotnull
+    SELECT concat_ws('_', t.typname, n.attname, 'not_null'), NULL, false, '{}', NULL
+    FROM typed n JOIN pg_type t USING (oid) WHERE t.typnotnull AND NOT n.is_whole
     UNION ALL
     SELECT concat_ws('_', left(k.conname, 40), k.oid, n.attnum),
            'CHECK (' || test || ')' || CASE WHEN k.convalidated THEN '' ELSE ' NOT VALID' END, false, ARRAY[n.attname],
@@ -89,6 +88,7 @@ SELECT json_build_object(
         SELECT json_build_object(
             'name', name, 'definition', coalesce(definition, ''), 'is_foreign_key', is_foreign_key, 'columns', columns, 'breach', breach)
         FROM constraints ORDER BY name),
+    'required', ARRAY(SELECT DISTINCT attname FROM typed JOIN pg_type USING (oid) WHERE typnotnull AND is_whole ORDER BY 1),
     'expressions', (SELECT coalesce(json_object_agg(attname, expression), '{}') FROM expressions),
     'sequences', ARRAY(
         SELECT json_build_object(

@@ -44,7 +44,10 @@ pub fn of(tables: &[Described], are_foreign_keys: bool) -> Vec<(&Shape, Rule)> {
             rules.extend(
                 indexes.filter(|it| it.is_unique).map(|it| (shape, Rule::Unique(it.clone()))),
             );
-            let required = shape.columns.iter().filter(|it| it.not_null);
+            let required = shape
+                .columns
+                .iter()
+                .filter(|it| it.not_null || dependents.required.contains(&it.name));
             rules.extend(required.map(|it| (shape, Rule::NotNull(it.name.clone()))));
         }
     }
