@@ -26,7 +26,7 @@ fn counterpart(editor: &Editor, server: &str, wanted: &EnumShape) -> Option<(Enu
                 .labels
                 .iter()
                 .find(|(oid, _)| known.labels.first().is_some_and(|it| it.0 == *oid))?;
-            let id = *table.columns[table.column_named(&column.name)?].ty.enums().iter().next()?;
+            let id = *table.columns[table.column_named(&column.name)?].ty.enums().first()?;
             let local = catalog.enum_type(id).filter(|it| !it.name.starts_with(REPLACED))?;
             Some((Enum::clone(local), known))
         }));

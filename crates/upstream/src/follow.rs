@@ -112,12 +112,13 @@ async fn start(
 ///
 /// The upstream's history has been checked only as far as the subscription's position. A table whose copy or definition
 /// is ahead of that may have what the upstream has since lost, and its former shapes have gone with the last applier.
-/// So it is copied again. One that only waits for the rest of a transaction goes on.
+/// So it is copied again, as is one that had stopped. One that only waits for the rest of a transaction goes on.
 fn resumed_states(subscription: &Subscription) -> UnreadableTables {
     let mut states = UnreadableTables::clone(&subscription.unreadable);
     for state in states.values_mut() {
-        if matches!(state, Unreadable::CatchingUp { until, rewritten_by, .. } if until.0 > subscription.position.lsn.0 + 1 || rewritten_by.is_some())
-        {
+        let goes_on = matches!(state, Unreadable::CatchingUp { until, rewritten_by: None, .. }
+            if until.0 <= subscription.position.lsn.0 + 1);
+        if !goes_on {
             *state = Unreadable::Copying;
         }
     }

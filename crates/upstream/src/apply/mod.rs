@@ -52,7 +52,7 @@ pub struct Applier {
     /// The published tables that can be followed, as far as their definitions tell.
     pub published: BTreeSet<Arc<str>>,
     /// Their shapes as they were last seen. One that has stopped gets another copy as soon as that changes.
-    seen: BTreeSet<Arc<str>>,
+    seen: Option<BTreeSet<Arc<str>>>,
     /// The digest of the schema that the tables have been made to match.
     pub digest: Option<String>,
     /// All before this is in the log, though the log may not say so yet.
@@ -98,7 +98,7 @@ impl Applier {
             prober: Prober::connect(term).await?,
             tables,
             published: BTreeSet::new(),
-            seen: BTreeSet::new(),
+            seen: None,
             digest: None,
             position,
             as_of: None,

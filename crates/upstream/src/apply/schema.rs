@@ -52,7 +52,7 @@ impl Applier {
     async fn reconcile(&mut self, mut upstream: Vec<Shape>, probe: &Probe) -> Result<()> {
         let is_main = matches!(self.tables.scope, Scope::AllBut(_));
         let fit = upstream.iter().filter(|it| it.obstacle().is_none() && !it.is_unpublished);
-        let seen = std::mem::replace(&mut self.seen, fit.clone().map(Shape::encode).collect());
+        let seen = self.seen.replace(fit.clone().map(Shape::encode).collect());
         self.published = fit.map(Shape::name).collect();
         let mut unsettled = BTreeSet::new();
         if is_main {
@@ -78,7 +78,8 @@ impl Applier {
             let (name, old) = (shape.name(), local.get(&shape.name()));
             let is_stopped =
                 matches!(self.tables.unreadable.get(&name), Some(Unreadable::Stopped(_)));
-            let may_be_mended = is_stopped && !seen.contains(&shape.encode());
+            let may_be_mended =
+                is_stopped && seen.as_ref().is_some_and(|it| !it.contains(&shape.encode()));
             if let Some(old) = old {
                 shape.inherit_doubts(
                     old,
