@@ -45,6 +45,8 @@ pub const NEW_SLOT_PAUSE: (Duration, Duration) = (Duration::from_secs(1), Durati
 pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a query of a copy may keep such a session waiting.
 pub const MAX_OBSTRUCTION: Duration = Duration::from_secs(1);
+/// How long a copy that begins no query may keep its snapshot from such a session.
+pub const MAX_STALL: Duration = Duration::from_secs(30);
 /// How long a copy waits for a table that the upstream has locked, before it leaves that table for later.
 pub const LOCK_WAIT: Duration = Duration::from_secs(2);
 

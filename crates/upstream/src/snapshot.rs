@@ -17,7 +17,7 @@ use weir_types::{Error, Result};
 
 use crate::POSTPONED;
 use crate::catalog::{Shape, literal};
-use crate::limits::{MAX_OBSTRUCTION, WATCH_INTERVAL};
+use crate::limits::{MAX_OBSTRUCTION, MAX_STALL, WATCH_INTERVAL};
 use crate::slot::{self, NewSlot};
 use crate::term::Term;
 use crate::wire::{Connection, lost, number};
@@ -33,6 +33,8 @@ pub struct Snapshot {
     name: String,
     idle: Mutex<Vec<Reader>>,
     processes: Processes,
+    /// When it was last given a query.
+    used: Arc<Mutex<Instant>>,
     _watcher: JoinSet<Result<Infallible>>,
 }
 
@@ -60,18 +62,21 @@ impl Snapshot {
         let [name] = holder.values(&export).await.map_err(|it| lost(&it.message))?;
         slot::identify(replication).await?;
         let (idle, processes) = (Mutex::default(), Processes::default());
-        watcher.spawn(watch(holder, processes.clone()));
+        let used = Arc::new(Mutex::new(Instant::now()));
+        watcher.spawn(watch(holder, processes.clone(), used.clone()));
         Ok(Snapshot {
             term: term.clone(),
             end: slot.start,
             name,
             idle,
             processes,
+            used,
             _watcher: watcher,
         })
     }
 
     pub async fn reader(&self) -> Result<Reader> {
+        *self.used.lock() = Instant::now();
         let idle = self.idle.lock().pop();
         let mut reader = match idle {
             Some(reader) => reader,
@@ -127,11 +132,20 @@ impl Drop for Reader {
 }
 
 /// Ends the `processes` that keep others waiting for a table. Whoever waits only for a transaction to end, as
-/// `CREATE INDEX CONCURRENTLY` does, has nobody queued behind it.
-async fn watch(mut connection: Connection, processes: Processes) -> Result<Infallible> {
+/// `CREATE INDEX CONCURRENTLY` does, has nobody queued behind it. The snapshot is given up for that only if it is not being `used`.
+async fn watch(
+    mut connection: Connection,
+    processes: Processes,
+    used: Arc<Mutex<Instant>>,
+) -> Result<Infallible> {
     let mut obstacles = BTreeMap::<u32, Instant>::new();
     loop {
         sleep(WATCH_INTERVAL).await;
+        let waiters = "SELECT 1 FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
+        let is_stalled = used.lock().elapsed() >= MAX_STALL;
+        if is_stalled && !connection.query(waiters).await?.is_empty() {
+            return Err(lost("a copy that had stalled was in the way"));
+        }
         let sql = "SELECT DISTINCT unnest(pg_blocking_pids(pid)) FROM pg_locks \
             WHERE NOT granted AND locktype = 'relation' AND mode = 'AccessExclusiveLock'";
         let pids: Vec<u32> =

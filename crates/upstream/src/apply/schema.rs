@@ -118,12 +118,22 @@ impl Applier {
             self.rename_enums(&changed).await?;
             self.announce(&new).await?;
         }
+        self.evolve_all(&local, &changed, probe.end).await
+    }
+
+    /// Takes each table that is still followed from its `local` shape to the `changed` one, if need be by a copy.
+    async fn evolve_all(
+        &mut self,
+        local: &BTreeMap<Arc<str>, Shape>,
+        changed: &[&Shape],
+        end: Lsn,
+    ) -> Result<()> {
         for shape in changed {
             let name = shape.name();
             let Some(old) = local.get(&name).filter(|_| self.tables.is_followed(&name)) else {
                 continue;
             };
-            match self.evolve(old, shape, probe.end).await {
+            match self.evolve(old, shape, end).await {
                 Ok(()) => {}
                 Err(error) if is_passing(&error) => return Err(error),
                 Err(error) => self.tables.copy_again(&name, &error.message),
