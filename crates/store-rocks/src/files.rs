@@ -317,8 +317,11 @@ mod tests {
             };
             engine.snapshot().scan_between((&[8], &[9]), true, &mut visit).unwrap();
             assert_eq!(seen, Vec::from_iter((0..rows).rev()));
-            let compared = counts.metric(PerfMetric::UserKeyComparisonCount);
-            assert!((1..1000).contains(&compared), "{compared} comparisons for {rows} rows");
+            // Comparisons would vary with the random heights in the memtable's skip list.
+            use PerfMetric::{NextOnMemtableCount, PrevOnMemtableCount, SeekOnMemtableCount};
+            let moves = [SeekOnMemtableCount, NextOnMemtableCount, PrevOnMemtableCount];
+            let moves: u64 = moves.into_iter().map(|it| counts.metric(it)).sum();
+            assert!((1..100).contains(&moves), "{moves} moves for {rows} rows");
         }
     }
 }
