@@ -169,6 +169,9 @@ impl Batch<'_> {
         }
         let verdict = match envelope.is_withdrawn {
             true => Err(Refusal::withdrawn()),
+            false if envelope.expires.is_some_and(|at| at < self.entry.time) => {
+                Err(Refusal::Deferred)
+            }
             false => self
                 .admit(envelope.commit_request.decode()?, envelope.born)
                 .map(|()| self.span.last),

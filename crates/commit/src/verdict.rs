@@ -21,7 +21,8 @@ pub enum Refusal {
     Unavailable,
     /// It may have taken effect, or may yet.
     Unknown,
-    /// It has no verdict yet, because of a read lock or a new leader's grace, or since the room on the disks is in doubt. A
+    /// It has no verdict yet, because of a read lock or a new leader's grace, since the room on the disks is in doubt,
+    /// or since this copy has expired. A
     /// [`Stream`](crate::Stream) never gives this out, but sends the commit request again.
     Deferred,
     /// It would change rows that others have locked. It had no effect, and must wait for these locks.
@@ -93,6 +94,10 @@ pub struct Envelope {
     pub is_withdrawn: bool,
     /// Whether it ends a transaction that has locks.
     pub releases_locks: bool,
+    /// The time on the cluster's clock after which this copy is only deferred. Its sender may have given up by then, and
+    /// told its client to check.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub expires: Option<i64>,
     /// The [`CommitRequest`].
     pub commit_request: Encoded,
 }
@@ -111,6 +116,7 @@ impl Envelope {
             has_commands,
             is_withdrawn: false,
             releases_locks,
+            expires: None,
             commit_request,
         }
     }

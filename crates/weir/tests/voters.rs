@@ -160,3 +160,25 @@ fn five_voters_wait_for_one_that_is_away_once_two_more_have_restarted_and_status
     cluster.voters[0].start().unwrap();
     write(&cluster, 2);
 }
+
+#[test]
+fn a_write_whose_outcome_was_called_unknown_is_not_admitted_afterwards() -> anyhow::Result<()> {
+    let cluster =
+        Cluster::start(Options { voters: 1, ..Options::new(env!("CARGO_BIN_EXE_weir")) })?;
+    let mut client = cluster.workers[0].connect()?;
+    client.batch_execute("CREATE TABLE t (id int PRIMARY KEY)")?;
+    wait_for("the newest format", || {
+        ensure!(cluster.status()?["cluster"]["format"] != weir_format::Version::FIRST.0);
+        Ok(())
+    })?;
+    client.batch_execute("BEGIN; INSERT INTO t VALUES (1)")?;
+    cluster.voters[0].pause()?;
+    let error = client.batch_execute("COMMIT").unwrap_err();
+    assert_eq!(error.code().map(|code| code.code()), Some("40003"));
+    cluster.voters[0].resume()?;
+    wait_for("a later write", || {
+        Ok(client.batch_execute("INSERT INTO t VALUES (2) ON CONFLICT DO NOTHING")?)
+    })?;
+    assert!(client.query("SELECT FROM t WHERE id = 1", &[])?.is_empty());
+    Ok(())
+}

@@ -29,6 +29,7 @@ use weir_cluster::{
     ClusterState, Command, CommitRequest, CommitRequestId, Connectivity, Placement, Progress,
     Report, Room, Stamp,
 };
+use weir_format::Version;
 use weir_net::{Address, Endpoint, Host};
 use weir_types::{Error, Position, Result, SqlState};
 use window::Window;
@@ -57,7 +58,11 @@ const IN_TOUCH: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// How long to wait for a leader before calling an outcome unknown.
-const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(10);
+const PATIENCE_IN_DOUBT: Duration = COPY_LIFETIME.saturating_add(EXPIRY_MARGIN);
+/// How long after the newest proof a copy of a commit request expires, on top of the time that an earlier copy took.
+const COPY_LIFETIME: Duration = Duration::from_secs(5);
+/// An outcome is called unknown only this long after every copy has expired, since the cluster's clock may lose as much.
+const EXPIRY_MARGIN: Duration = Duration::from_micros(MAX_LEAD_MICROS as u64);
 
 /// The pause before a deferred commit request is sent again, which doubles each time.
 const MIN_DEFERRAL: Duration = Duration::from_millis(2);
@@ -501,13 +506,14 @@ impl Stream {
         let envelope = Envelope { head: Some(head), ..envelope };
         let size = CommitRequestSize { bytes: envelope.commit_request.size(), ..size };
         size.check(&self.head().state.placement).map_err(Refusal::Rejected)?;
+        let lifetime = Mutex::new(COPY_LIFETIME);
         tokio::select! {
             biased;
             Some(()) = async { Box::pin(shared.overtaken(id, base?, head.position)).await } => {
                 Err(Refusal::overtaken())
             }
-            verdict = shared.insist(envelope, stop) => verdict,
-            () = shared.out_of_touch() => Err(Refusal::Unknown),
+            verdict = shared.insist(envelope, &lifetime, stop) => verdict,
+            () = shared.out_of_touch(&lifetime) => Err(Refusal::Unknown),
         }
     }
 }
@@ -517,13 +523,25 @@ impl Shared {
         self.window.head().stamp().term.epoch()
     }
 
-    async fn insist(&self, mut envelope: Envelope, stop: impl Future<Output = Error>) -> Verdict {
+    async fn insist(
+        &self,
+        mut envelope: Envelope,
+        lifetime: &Mutex<Duration>,
+        stop: impl Future<Output = Error>,
+    ) -> Verdict {
         let (mut pause, mut stop, mut reason) = (MIN_DEFERRAL, std::pin::pin!(stop), None);
         loop {
-            let sent_after = self.window.head().position;
+            let (head, sent) = (self.window.head(), Instant::now());
+            let proof = self.proofs.newest().filter(|_| head.state.format >= Version(3));
+            envelope.expires = proof.map(|it| it.time + lifetime.lock().as_micros() as i64);
+            let sent_after = head.position;
+            drop(head);
             match Ticket::take(envelope.clone(), &self.commit_requests).await.await {
                 Ok(Err(Refusal::Deferred)) => {
                     envelope.unjudged = envelope.unjudged.max(sent_after);
+                    // A slow link or a long queue must not outlast every copy.
+                    let longest = (COPY_LIFETIME + sent.elapsed()).max(*lifetime.lock());
+                    *lifetime.lock() = longest;
                     match reason {
                         None => reason = timeout(pause, &mut stop).await.ok(),
                         Some(_) => sleep(pause).await,
@@ -555,9 +573,11 @@ impl Shared {
         (!step.entry.ids.contains(&id)).then_some(())
     }
 
-    async fn out_of_touch(&self) {
-        sleep(PATIENCE_IN_DOUBT).await;
-        while self.proofs.any_within(PATIENCE_IN_DOUBT) {
+    /// Ends when there has been no leader for so long that no copy with this `lifetime` could still be admitted.
+    async fn out_of_touch(&self, lifetime: &Mutex<Duration>) {
+        let patience = || *lifetime.lock() + EXPIRY_MARGIN;
+        sleep(patience()).await;
+        while self.proofs.any_within(patience()) {
             sleep(IN_TOUCH).await;
         }
     }

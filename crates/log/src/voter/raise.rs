@@ -14,6 +14,8 @@ use super::leadership::Leadership;
 use crate::protocol::{Envelope, Submit};
 
 const ASK_INTERVAL: Duration = Duration::from_secs(1);
+/// A new cluster is raised as soon as its first workers have joined, since some guarantees need the newest format.
+const FOUNDING_POLL: Duration = Duration::from_millis(5);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Leadership {
@@ -25,10 +27,11 @@ impl Leadership {
             let (state, position) = (&applied.state, applied.position());
             if state.format >= Version::NEWEST {
                 return std::future::pending().await;
+            } else if !state.placement.is_placed() {
+                sleep(FOUNDING_POLL).await;
+                continue;
             }
             match common_format(endpoint, state, holdout.as_ref()).await {
-                // The first workers have yet to join.
-                Ok(_) if !state.placement.is_placed() => {}
                 Ok(to) => {
                     let id = CommitRequestId { origin: self.host.random(), sequence: 0 };
                     let commands = vec![Command::RaiseFormat { base: state.placement.version, to }];
