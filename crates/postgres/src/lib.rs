@@ -33,6 +33,8 @@ mod task_pool;
 mod tentative;
 mod wire;
 
+pub use copy::CopyReader;
+
 use std::time::Duration;
 
 use prometheus_client::metrics::gauge::Gauge;

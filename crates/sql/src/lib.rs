@@ -28,6 +28,7 @@ mod parse;
 mod position;
 mod rescan;
 pub mod script;
+mod secrets;
 mod shape;
 mod statement;
 mod subscription;
@@ -41,10 +42,11 @@ pub use footprint::footprint;
 pub use needs::Needs;
 pub use optimize::inline_views;
 pub use parse::{Parsed, parse};
+pub use secrets::before_secrets;
 pub use shape::{shape_of, views_for};
 pub use statement::{
     Bound, ChainKind, Effect, ExplainFormat, Isolation, Statement, TransactionModes,
 };
-pub use subscription::{SubscriptionStatement, before_connection_string};
+pub use subscription::SubscriptionStatement;
 pub use system::SystemTable;
 pub use viewpoint::{ALL_DATABASES, BACKUP_SHARE, name_in_cluster};

@@ -92,7 +92,7 @@ fn trees(text: &str) -> Result<Vec<RawStmt>> {
         let mut error = refusal(error);
         error.position = position::of_syntax_error(text, &error.message);
         if let Some(end) = error.message.find(" at or near ")
-            && crate::before_connection_string(text).len() < text.len()
+            && crate::before_secrets(text).len() < text.len()
         {
             error.message.truncate(end);
         }

@@ -110,7 +110,7 @@ impl Sessions {
         let guards = self.guards();
         let copy = |guard: &Guard| {
             let mut status = guard.activity.inspect(Status::clone);
-            let shown = weir_sql::before_connection_string(&status.query);
+            let shown = weir_sql::before_secrets(&status.query);
             status.query.truncate(shown.floor_char_boundary(text_bytes / guards.len()));
             status.query.shrink_to_fit();
             status

@@ -17,6 +17,10 @@ use weir_upstream::ConnectionOptions;
 pub const LOCAL_URL: &str = "postgresql://weir@127.0.0.1:5455/weir";
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
 const POSTGRES_PORT: u16 = 5432;
+const PLAIN_SETTINGS: &str = r#"SET statement_timeout = 0; SET lock_timeout = 0;
+    SET idle_in_transaction_session_timeout = 0; SET ROLE NONE; SET search_path = "$user", public;
+    SET timezone = 'UTC'; SET synchronous_commit = on; SET weir.consistency = 'auto';
+    SET default_transaction_read_only = off; SET default_transaction_isolation = 'serializable'"#;
 
 /// A worker, and what to show it.
 pub struct Gateway<'a> {
@@ -58,10 +62,11 @@ impl<'a> Gateway<'a> {
         Ok(client)
     }
 
-    /// A session that can name the relations of every database, if its role is a superuser.
+    /// A session that can name the relations of every database, if its role is a superuser. No setting that
+    /// the database or the role has stored for applications bears on it.
     pub async fn connect_to_all_databases(&self) -> Result<Client> {
         let client = self.connect().await?;
-        let set = format!("SET {} = on", weir_sql::ALL_DATABASES);
+        let set = format!("{PLAIN_SETTINGS}; SET {} = on", weir_sql::ALL_DATABASES);
         client.batch_execute(&set).await.map_err(explain).map(|()| client)
     }
 

@@ -782,3 +782,88 @@ fn the_largest_schema_is_restored_on_the_smallest_nodes() -> Result<()> {
     run_all(client, &["DROP TABLE t0"]);
     Ok(())
 }
+
+const ODD_TABLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/0.2-odd-tables");
+
+#[test]
+fn the_tables_that_release_0_2_could_not_restore_are_restored_from_its_backup() -> Result<()> {
+    let target = cluster(1)?;
+    succeeds(weir("restore", &Path::new(ODD_TABLES).join("backup"), &addresses(&target)).output());
+    releases::assert_answers_like(ODD_TABLES, target.workers[0].sql());
+    let (again, dir) = (cluster(1)?, tempfile::tempdir()?);
+    succeeds(weir("backup", dir.path(), &addresses(&target)).output());
+    succeeds(weir("restore", dir.path(), &addresses(&again)).output());
+    releases::assert_answers_like(ODD_TABLES, again.workers[0].sql());
+    let client = &mut again.workers[0].connect()?;
+    assert_eq!(code(client, "CREATE TABLE more AS SELECT orders FROM orders"), "0A000");
+    Ok(())
+}
+
+#[test]
+fn a_check_reads_the_rows_and_the_schema_and_not_only_their_checksums() -> Result<()> {
+    use sha2::{Digest, Sha256};
+    let (dir, _) = backup_of(&["CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)"])?;
+    let (path, hash) =
+        (dir.path().join("manifest.json"), |text: &str| format!("{:x}", Sha256::digest(text)));
+    // No string of this manifest has a colon and a space.
+    let whole = String::from_iter(
+        fs::read_to_string(&path)?.lines().map(|it| it.trim().replace("\": ", "\":")),
+    );
+    let backup = whole.split_once("\"backup\":").unwrap().1.strip_suffix('}').unwrap();
+    let check = |backup: &str| {
+        fs::write(
+            &path,
+            format!(r#"{{"format":1,"sha256":"{}","backup":{backup}}}"#, hash(backup)),
+        )?;
+        weir("restore", dir.path(), &[]).arg("--check").output()
+    };
+    succeeds(check(backup));
+    fails(check(&backup.replace("\"image\":\"", "\"image\":\"9")), "the schema cannot be restored");
+    fs::write(dir.path().join("000000.copy"), "x\n")?;
+    fails(
+        check(&backup.replace(&hash("1\n"), &hash("x\n"))),
+        "invalid input syntax for type integer",
+    );
+    Ok(())
+}
+
+#[test]
+fn a_role_gains_nothing_by_the_name_of_the_marker() -> Result<()> {
+    let (dir, expected) = backup_of(&[
+        "CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app",
+        "SET ROLE app",
+        "CREATE SEQUENCE weir_unfinished_restore; CREATE TABLE weir_restore_1 (id int8 PRIMARY KEY)",
+        "CREATE TABLE weir_unfinished_restore_ AS SELECT 7 AS id",
+        "RESET ROLE",
+    ])?;
+    let target = cluster(1)?;
+    let (mut interrupted, _never) =
+        held_at("weir_finish_restore", dir.path(), addresses(&target)[0])?;
+    interrupted.kill()?;
+    interrupted.wait()?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    let client = &mut target.workers[0].connect()?;
+    assert_holds(client, &expected)?;
+    run_all(client, &["SET ROLE app", "BEGIN; DROP SEQUENCE weir_unfinished_restore"]);
+    for n in 0..8 {
+        client.batch_execute(&format!(
+            "CREATE TABLE t{n} (a int); COMMENT ON TABLE t{n} IS '{}'",
+            "x".repeat(1 << 20)
+        ))?;
+    }
+    assert_eq!(code(client, "COMMIT"), "54000");
+    Ok(())
+}
+
+#[test]
+fn the_settings_that_are_stored_for_applications_do_not_bind_a_backup() -> Result<()> {
+    let (source, dir) = (cluster(1)?, tempfile::tempdir()?);
+    let client = &mut source.workers[0].connect()?;
+    run_all(client, BANK);
+    add_ballast(client)?;
+    for setting in ["statement_timeout = '1s'", "idle_in_transaction_session_timeout = '1ms'"] {
+        client.batch_execute(&format!("ALTER DATABASE weir SET {setting}"))?;
+    }
+    succeeds(weir("backup", dir.path(), &addresses(&source)).arg("--max-rate=6MiB").output());
+    Ok(())
+}

@@ -210,6 +210,7 @@ fn a_prepared_statement_has_the_same_source_columns_and_a_plan_in_json() {
 /// Runs a file that has this name and these bytes. Gives what is said of its failure, if it fails.
 fn migrate(cluster: &Cluster, name: &str, bytes: &[u8], options: &[&str]) -> Result<(), String> {
     let folder = tempfile::tempdir().unwrap();
+    std::fs::create_dir_all(folder.path().join(name).parent().unwrap()).unwrap();
     std::fs::write(folder.path().join(name), bytes).unwrap();
     let url = format!("--url=postgresql://weir@{}/weir", cluster.workers[0].sql());
     let output = Command::new(WEIR)
@@ -271,4 +272,170 @@ fn migrate_reads_files_as_psql_does() {
     migrate(&cluster, "x.sql", latin, &["--encoding=latin1"]).unwrap();
     let client = &mut cluster.workers[0].connect().unwrap();
     assert_eq!(rows(client, "SELECT s FROM t ORDER BY id"), "it's; -- NULL from stdin;\n\\x café");
+}
+
+/// A cluster whose table `t` has one amount, which is 5.
+fn with_an_amount() -> (Cluster, postgres::Client) {
+    let cluster = start();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client
+        .batch_execute("CREATE TABLE t (id int PRIMARY KEY, n bigint); INSERT INTO t VALUES (0, 5)")
+        .unwrap();
+    (cluster, client)
+}
+
+#[track_caller]
+fn assert_refused(outcome: Result<(), String>, why: &str) {
+    let said = outcome.unwrap_err();
+    assert!(said.contains(why), "{said}");
+}
+
+const CENTS: &str = "UPDATE t SET n = n * 100;";
+
+#[test]
+fn migrate_tells_files_of_one_name_from_edits_of_one_file() {
+    let (cluster, mut client) = with_an_amount();
+    let run = |name: &str, text: &str| migrate(&cluster, name, text.as_bytes(), &[]);
+    for _ in 0..2 {
+        run("1/up.sql", &format!("SET lock_timeout = 1000; SELECT 1; {CENTS}")).unwrap();
+        run("2/up.sql", "UPDATE t SET n = n + 1").unwrap();
+    }
+    for _ in 0..2 {
+        run("1/up.sql", &format!("{} SELECT 2; UPDATE t SET n = n + 10", CENTS.to_lowercase()))
+            .unwrap();
+    }
+    assert_refused(run("1/up.sql", "UPDATE t SET n = n * 100 WHERE true"), "an edited copy");
+    assert_refused(run("3/up.sql", &format!("CREATE TABLE u (a int); {CENTS}")), "an edited copy");
+    assert_refused(
+        run("3/up.sql", &format!("SET search_path = public; {CENTS}")),
+        "an edited copy",
+    );
+    assert_eq!(rows(&mut client, "SELECT n FROM t"), "511");
+    for _ in 0..2 {
+        migrate(&cluster, "1/up.sql", b"UPDATE t SET n = -n", &["--new"]).unwrap();
+    }
+    assert_eq!(rows(&mut client, "SELECT n FROM t"), "-511");
+}
+
+#[test]
+fn migrate_counts_the_history_that_release_0_2_wrote() {
+    let (cluster, mut client) = with_an_amount();
+    let history = "CREATE TABLE weir_migrate_history (file text, statement bigint, checksum text NOT NULL,
+          run_at timestamptz NOT NULL DEFAULT now(), PRIMARY KEY (file, statement));
+        INSERT INTO weir_migrate_history VALUES ('up.sql', 1, '56eb14dcef66e303c26d9ee4f6d14b5b0676ff45cc2283aa97b03b3f721a89c9')";
+    client.batch_execute(history).unwrap();
+    let run = |name: &str, text: &str| migrate(&cluster, name, text.as_bytes(), &[]);
+    let patient = format!("SET lock_timeout = 0; {CENTS}");
+    assert_refused(run("1/up.sql", &patient), "by release 0.2");
+    run("1/up.sql", CENTS).unwrap();
+    run("1/up.sql", &patient).unwrap();
+    run("2/up.sql", "UPDATE t SET n = n + 1").unwrap();
+    assert_eq!(rows(&mut client, "SELECT n FROM t"), "6");
+}
+
+#[test]
+fn migrate_resumes_with_the_session_that_the_file_had_or_not_at_all() {
+    let (cluster, mut client) = with_an_amount();
+    client.batch_execute("CREATE ROLE maker; GRANT CREATE ON SCHEMA public TO maker").unwrap();
+    let files = [
+        ("CREATE TEMP TABLE t AS SELECT * FROM public.t", "DELETE FROM t", false),
+        ("CREATE TEMP TABLE a (id int); ALTER TABLE a RENAME TO t", "DELETE FROM t", false),
+        ("CREATE TEMP TABLE t (id int); BEGIN; DROP TABLE t; ROLLBACK", "DELETE FROM t", false),
+        ("CREATE TEMP TABLE t (id int); PREPARE p AS DELETE FROM t; ANALYZE", "EXECUTE p", false),
+        ("SELECT set_config('my.time', now()::text, false); ANALYZE", "DELETE FROM t", false),
+        ("CREATE TEMP TABLE t (id int); DROP TABLE t", "UPDATE t SET n = n + 1", true),
+        ("PREPARE p AS UPDATE t SET n = n + 10; EXECUTE p", "EXECUTE p", true),
+        ("CREATE TABLE b (id int); PREPARE p AS DELETE FROM b; DROP TABLE b", "ANALYZE", true),
+        (
+            "SET ROLE maker; CREATE TABLE c (id int)",
+            "BEGIN; CREATE TABLE d (id int); COMMIT; CREATE TABLE e (id int)",
+            true,
+        ),
+        (
+            "SET SESSION AUTHORIZATION maker; CREATE TABLE f (id int)",
+            "CREATE TABLE g (id int)",
+            true,
+        ),
+        ("BEGIN READ ONLY; WITH w AS (SELECT 1) SELECT * FROM w; COMMIT", "ANALYZE", true),
+    ];
+    for (nth, (first, rest, resumes)) in files.into_iter().enumerate() {
+        let run = |divisor| {
+            migrate(
+                &cluster,
+                &format!("{nth}.sql"),
+                format!("{first}; SELECT 1 / {divisor}; {rest}").as_bytes(),
+                &[],
+            )
+        };
+        assert_refused(run(0), "division by zero");
+        match resumes {
+            true => assert_eq!([run(1), run(1)], [Ok(()), Ok(())], "{first}"),
+            false => assert_refused(run(1), "ended with the session"),
+        }
+    }
+    assert_eq!(rows(&mut client, "SELECT n FROM t"), "26");
+    assert_eq!(
+        rows(&mut client, "SELECT tablename FROM pg_tables WHERE tableowner = 'maker' ORDER BY 1"),
+        "c d e f g"
+    );
+}
+
+#[test]
+fn migrate_runs_once_a_change_that_cannot_share_a_transaction() {
+    let (cluster, mut client) = with_an_amount();
+    client.batch_execute("CREATE TABLE log (n int)").unwrap();
+    let file = "SET weir.copy = 'staged';\nCOPY log FROM stdin;\n1\n\\.\n\
+        BEGIN;\nCOPY log FROM stdin;\n2\n\\.\nCOMMIT;\nCREATE INDEX CONCURRENTLY ON t (n);";
+    let run = || migrate(&cluster, "a.sql", file.as_bytes(), &[]);
+    let outcomes =
+        std::thread::scope(|scope| [(); 3].map(|()| scope.spawn(run)).map(|it| it.join().unwrap()));
+    assert_eq!(outcomes, [Ok(()), Ok(()), Ok(())]);
+    assert_eq!(rows(&mut client, "SELECT n FROM log ORDER BY 1"), "1 2");
+    assert_eq!(rows(&mut client, "SELECT count(*) FROM pg_indexes WHERE tablename = 't'"), "2");
+}
+
+#[test]
+fn migrate_waits_for_the_change_of_a_killed_run() -> anyhow::Result<()> {
+    let ((cluster, mut client), folder) = (with_an_amount(), tempfile::tempdir()?);
+    client.batch_execute("INSERT INTO t SELECT generate_series(1, 20000)")?;
+    client.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 100")?;
+    let (path, file) = (folder.path().join("a.sql"), b"CREATE INDEX CONCURRENTLY ON t (n)");
+    std::fs::write(&path, file)?;
+    let url = format!("--url=postgresql://weir@{}/weir", cluster.workers[0].sql());
+    let mut killed = Command::new(WEIR).arg("migrate").arg(path).arg(url).spawn()?;
+    weir_harness::wait_for("the backfill", || {
+        Ok(client.query_one("SELECT FROM weir_migrations WHERE phase = 'backfilling'", &[])?)
+    })?;
+    killed.kill()?;
+    killed.wait()?;
+    client.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 0")?;
+    migrate(&cluster, "a.sql", file, &[]).unwrap();
+    weir_harness::wait_for("one index", || {
+        Ok(client.query_one("SELECT FROM pg_indexes WHERE indexname LIKE 't_n%'", &[])?)
+    })?;
+    Ok(())
+}
+
+#[test]
+fn migrate_does_not_guess_how_a_change_ended_that_it_could_not_record() {
+    let (cluster, mut client) = with_an_amount();
+    migrate(&cluster, "log.sql", b"CREATE TABLE log (n int)", &[]).unwrap();
+    let run = || {
+        migrate(
+            &cluster,
+            "a.sql",
+            b"SET weir.copy = 'staged';\nCOPY log FROM stdin;\n1\n\\.\n",
+            &[],
+        )
+    };
+    // As if it had been killed just after the load.
+    client.batch_execute("ALTER TABLE weir_migrate_history ADD CONSTRAINT c CHECK (file <> 'a.sql' OR NOT is_done)").unwrap();
+    assert_refused(run(), "violates check");
+    client.batch_execute("ALTER TABLE weir_migrate_history DROP CONSTRAINT c").unwrap();
+    let said = run().unwrap_err();
+    client
+        .batch_execute(said.lines().find_map(|it| it.strip_prefix("If so:")).expect(&said))
+        .unwrap();
+    run().unwrap();
+    assert_eq!(rows(&mut client, "SELECT n FROM log"), "1");
 }

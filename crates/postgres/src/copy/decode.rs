@@ -397,7 +397,8 @@ impl<'a> Decoder<'a> {
                 Err(error) => return Err(showing(error, Some(&column.name), Some(field))),
             }
         }
-        if rest.is_some() { Err(extra()) } else { Ok(values) }
+        // A row with no columns is an empty line.
+        if rest.is_some() && !line.is_empty() { Err(extra()) } else { Ok(values) }
     }
 
     fn value(&self, place: usize, written: &[u8], field: &[u8]) -> Result<Value> {
@@ -413,6 +414,7 @@ impl<'a> Decoder<'a> {
             false if format.compact && written.starts_with(COMPACT_MARKER) => {
                 Value::parse_compact(ty, &field[1..])
             }
+            false if format.compact => Value::parse_backed_up(ty, utf8(field)?),
             false => Value::parse_text_in(ty, utf8(field)?, &self.zone),
         }
     }

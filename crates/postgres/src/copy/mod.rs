@@ -5,6 +5,7 @@ mod blame;
 mod decode;
 mod encode;
 mod fields;
+mod reader;
 
 use pgwire::messages::copy::{CopyInResponse, CopyOutResponse};
 use weir_plan::{CopyEncoding, CopyFormat, CopyIn};
@@ -14,6 +15,7 @@ use weir_types::{Error, Result, Row, SqlState, blocking, compact_row};
 pub(crate) use self::blame::Batch;
 use self::decode::Decoder;
 use self::encode::Encoder;
+pub use self::reader::CopyReader;
 use crate::backend::Signal;
 use crate::connection::Connection;
 use crate::frontend::{BYTE_FUEL, Message, violation};

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{CopyStmt, DefElem};
-use weir_expr::Expr;
+use weir_expr::{Expr, quote_ident};
 use weir_plan::{CopyEncoding, CopyFormat, CopyIn, ObjectId, OutputColumn, Privilege, Sequence};
-use weir_types::{Charset, Error, Result};
+use weir_types::{Charset, Error, Result, Type};
 
 use super::Binder;
 use super::query::Rows;
 use crate::Statement;
 use crate::ast::{self, bail, cast, refuse};
+use crate::viewpoint::Viewpoint;
 
 const MAX_NULL_BYTES: usize = 256;
 const ONLY_CSV: [&str; 5] = ["quote", "escape", "force_quote", "force_null", "force_not_null"];
@@ -26,6 +27,7 @@ impl Binder<'_> {
         if copy.is_from {
             return self.copy_in(copy).map(Statement::CopyIn);
         }
+        let is_for_backup = is_compact(copy)?;
         let rows = match (&copy.relation, copy.query.as_deref().map(ast::node).transpose()?) {
             (_, Some(NodeEnum::SelectStmt(select))) => self.query(select)?,
             (Some(relation), _) => {
@@ -42,7 +44,11 @@ impl Binder<'_> {
                 })?;
                 self.uses.iter().for_each(|&object| self.need_first(object, Privilege::Select));
                 let exprs = columns.iter().map(|(_, (expr, _))| expr.clone()).collect();
-                let columns = columns.iter().map(|(name, (_, ty))| (&**name, ty.clone()));
+                // A restore keeps every oid, whereas a type's name depends on the session.
+                let columns = columns.iter().map(|(name, (_, ty))| match ty {
+                    Type::RegType if is_for_backup => (&**name, Type::Oid),
+                    _ => (&**name, ty.clone()),
+                });
                 Rows::new(source.plan.project(exprs), columns)
             }
             _ => return Err(Error::unsupported("COPY of the rows that a write returns")),
@@ -66,17 +72,40 @@ impl Binder<'_> {
         self.need_first(ObjectId::Table(table.id), Privilege::Insert);
         for number in listed {
             let column = &table.columns[number];
-            row[number] = column.rounded(Expr::Column(fields.len()));
+            let (field, mut ty) =
+                (Expr::Column(fields.len()), column.ty.refreshed(&self.resolver.enums.current));
+            row[number] = if ty == Type::RegType && self.has_own_types() && !is_binary(copy)? {
+                ty = Type::Text;
+                self.type_named_by(field, is_compact(copy)?)?
+            } else {
+                column.rounded(field)
+            };
             fields.push(OutputColumn {
                 source: Default::default(),
                 name: column.name.clone(),
-                ty: column.ty.refreshed(&self.resolver.enums.current),
+                ty,
                 is_ascii: column.is_ascii,
             });
         }
         let format = format(copy, &fields)?;
         let sequences = self.sequences_of(&row);
         Ok(CopyIn { table: table.id, bound: table.clone(), fields, row, sequences, format })
+    }
+
+    /// The `regtype` that `COPY TO` wrote as `name`.
+    ///
+    /// Backups of 0.2 have names too, and do not say under which `search_path`. So for those, every schema is tried.
+    fn type_named_by(&mut self, name: Expr, is_backed_up: bool) -> Result<Expr> {
+        let mut path = self.viewpoint.path.clone();
+        if is_backed_up {
+            let schemas = self.catalog.namespaces().within(Some(path.database));
+            let more = String::from_iter(schemas.map(|it| format!(", {}", quote_ident(&it.name))));
+            path.setting = format!("{}{more}", path.setting).into();
+        }
+        let own = std::mem::replace(&mut self.viewpoint, Viewpoint::new(self.catalog, path));
+        let oid = self.explicit_cast((name, Type::Text), &Type::RegType);
+        self.viewpoint = own;
+        oid
     }
 
     /// The sequences that `row` draws from.
@@ -108,6 +137,22 @@ fn copied_columns<'a>(table: &'a weir_plan::Table, listed: Vec<&'a str>) -> Resu
     Ok(if listed.is_empty() { all } else { listed })
 }
 
+fn option<'a>(copy: &'a CopyStmt, name: &str) -> Option<&'a DefElem> {
+    copy.options.iter().find_map(|node| match &node.node {
+        Some(NodeEnum::DefElem(option)) if option.defname == name => Some(&**option),
+        _ => None,
+    })
+}
+
+/// Whether it is part of a backup or a restore.
+fn is_compact(copy: &CopyStmt) -> Result<bool> {
+    option(copy, "weir_compact").map_or(Ok(false), ast::option_flag)
+}
+
+fn is_binary(copy: &CopyStmt) -> Result<bool> {
+    option(copy, "format").map_or(Ok(false), |it| Ok(ast::option_text(it)? == "binary"))
+}
+
 fn format(copy: &CopyStmt, fields: &[OutputColumn]) -> Result<CopyFormat> {
     let mut options: Vec<&DefElem> = Vec::new();
     for node in &copy.options {
@@ -118,7 +163,7 @@ fn format(copy: &CopyStmt, fields: &[OutputColumn]) -> Result<CopyFormat> {
         }
         options.push(option);
     }
-    let given = |name: &str| options.iter().copied().find(|option| option.defname == name);
+    let given = |name: &str| option(copy, name);
     let text = |name: &str| given(name).map(ast::option_text).transpose();
     let byte = |name: &str, default: u8| match text(name)?.as_deref().map(str::as_bytes) {
         None => Ok(default),
@@ -163,7 +208,7 @@ fn format(copy: &CopyStmt, fields: &[OutputColumn]) -> Result<CopyFormat> {
     let listed = |name| given(name).map_or(Ok(Vec::new()), |option| listed_fields(option, fields));
     let (force_quote, force_null, force_not_null) =
         (listed("force_quote")?, listed("force_null")?, listed("force_not_null")?);
-    let compact = given("weir_compact").map(ast::option_flag).transpose()?.unwrap_or(false);
+    let compact = is_compact(copy)?;
     refuse(compact && options.len() > 1, "weir_compact with another COPY option")?;
     Ok(CopyFormat {
         encoding,

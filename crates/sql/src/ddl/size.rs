@@ -4,7 +4,7 @@ use serde::Serialize;
 use weir_plan::{Catalog, Edit, Object};
 use weir_types::{Error, Result, SqlState};
 
-use super::restore::{MARKER, restore_object};
+use super::restore::marker;
 use crate::footprint::TEXT_COPIES;
 use crate::limits::{MAX_CATALOG_GROWTH, MAX_TEXT_BYTES, RESTORE_CALL_BYTES};
 
@@ -61,7 +61,7 @@ pub fn check_size<'a>(
     parsing_bytes: usize,
 ) -> Result<()> {
     // What a restore brings has been accepted once. Its views may share less here than they did there.
-    if restore_object(before, MARKER).is_some() != restore_object(after, MARKER).is_some() {
+    if marker(before).is_some() != marker(after).is_some() {
         return Ok(());
     }
     let (new, mut more) = (Size::of(after), Size::default());

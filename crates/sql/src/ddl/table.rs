@@ -207,6 +207,9 @@ pub(super) fn check_column_type(ty: Type) -> Result<Type> {
             let message = format!("a column cannot have pseudo-type {ty}");
             Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message))
         }
+        // No dump could declare such a column.
+        ty if ty.has_record() => Err(Error::unsupported("a column of records")
+            .with_hint("Select the fields as columns, or use to_jsonb.")),
         // Its text is a name, which `COPY` could not read back from a backup.
         ty if ty.element().unwrap_or(&ty).names_object() => {
             Err(Error::unsupported(format!("a column of type {ty}")).with_hint("Use oid or text."))

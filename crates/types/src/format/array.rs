@@ -50,6 +50,42 @@ pub(super) fn write_field(out: &mut impl Write, ty: &Type, field: &Value) -> fmt
     }
 }
 
+/// Takes what [`write_field`] wrote: its text unless it is NULL, and which of the `ends` follows it.
+pub(super) fn take_field(rest: &mut &str, ends: &[char]) -> Option<(Option<String>, char)> {
+    let (mut chars, mut text, mut is_quoted) =
+        (rest.char_indices().peekable(), String::new(), false);
+    loop {
+        match chars.next()? {
+            (at, end) if !is_quoted && ends.contains(&end) => {
+                *rest = &rest[at + 1..];
+                return Some(((at > 0).then_some(text), end));
+            }
+            (_, '\\') => text.push(chars.next()?.1),
+            (_, '"') if is_quoted && chars.next_if(|it| it.1 == '"').is_some() => text.push('"'),
+            (_, '"') => is_quoted = !is_quoted,
+            (_, other) => text.push(other),
+        }
+    }
+}
+
+/// Reads a record of a backup.
+pub(super) fn parse_record(text: &str, fields: &[(String, Type)]) -> Result<Value> {
+    let malformed = || {
+        let message = format!("malformed record literal: \"{text}\"");
+        Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+    };
+    let mut rest =
+        text.strip_prefix(if fields.is_empty() { "()" } else { "(" }).ok_or_else(malformed)?;
+    let read = |(nth, (_, ty)): (usize, &(String, Type))| {
+        let field = take_field(&mut rest, &[',', ')']);
+        let (field, _) =
+            field.filter(|it| (it.1 == ')') == (nth == fields.len())).ok_or_else(malformed)?;
+        field.map_or(Ok(Value::Null), |text| Value::parse_backed_up(ty, &text))
+    };
+    let values = (1..).zip(fields).map(read).collect::<Result<_>>()?;
+    if rest.is_empty() { Ok(Value::Record(values)) } else { Err(malformed()) }
+}
+
 /// Reads an array, each of whose elements `read` makes of its text.
 pub(super) fn parse(text: &str, read: &dyn Fn(&str) -> Result<Value>) -> Result<Value> {
     let mut parser = Parser { text, rest: text, read, size: 0, failure: None };

@@ -4,7 +4,7 @@ use std::fmt::{self, Write};
 
 use bytes::{Buf, BufMut, BytesMut};
 
-use super::array::write_field;
+use super::array::{take_field, write_field};
 use super::binary::{malformed, take_item, write_item};
 use super::is_space;
 use crate::{Bound, Error, Range, Result, SqlState, Type, Value};
@@ -15,6 +15,8 @@ const LOWER_INCLUSIVE: u8 = 2;
 const UPPER_INCLUSIVE: u8 = 4;
 const NO_LOWER: u8 = 8;
 const NO_UPPER: u8 = 16;
+/// What ends a bound in the text format.
+const ENDS: &[char] = &[',', ')', ']'];
 
 /// Reads a range of `subtype`, whose bounds `read` reads.
 pub(super) fn parse(
@@ -29,7 +31,7 @@ pub(super) fn parse(
     let opening = rest.chars().next();
     rest = rest.get(1..).unwrap_or_default();
     let (Some(opening @ ('[' | '(')), Some((lower, ',')), Some((upper, closing @ (']' | ')'))), "") =
-        (opening, take_bound(&mut rest), take_bound(&mut rest), rest)
+        (opening, take_field(&mut rest, ENDS), take_field(&mut rest, ENDS), rest)
     else {
         let message = format!("malformed range literal: \"{text}\"");
         return Err(Error::new(SqlState::INVALID_TEXT_REPRESENTATION, message));
@@ -37,24 +39,6 @@ pub(super) fn parse(
     let read = |bound: Option<String>| bound.map_or(Ok(Value::Null), |text| read(&text));
     let lower = Bound::lower(read(lower)?, opening == '[');
     Range { lower, upper: Bound::upper(read(upper)?, closing == ']') }.checked(subtype)
-}
-
-/// The text of a bound unless it is missing, and the character that ends it.
-fn take_bound(rest: &mut &str) -> Option<(Option<String>, char)> {
-    let (mut chars, mut text, mut is_quoted) =
-        (rest.char_indices().peekable(), String::new(), false);
-    loop {
-        match chars.next()? {
-            (at, end @ (',' | ')' | ']')) if !is_quoted => {
-                *rest = &rest[at + 1..];
-                return Some(((at > 0).then_some(text), end));
-            }
-            (_, '\\') => text.push(chars.next()?.1),
-            (_, '"') if is_quoted && chars.next_if(|it| it.1 == '"').is_some() => text.push('"'),
-            (_, '"') => is_quoted = !is_quoted,
-            (_, other) => text.push(other),
-        }
-    }
 }
 
 pub(super) fn write(out: &mut impl Write, subtype: &Type, fields: &[Value]) -> fmt::Result {

@@ -20,6 +20,7 @@ impl Value {
         let invalid = || Error::invalid_input(ty, text);
         let value = match ty {
             Type::Bool => Self::Bool(parse_bool(text).ok_or_else(invalid)?),
+            Type::RegType if text == "-" => Self::Int(0),
             Type::RegType
                 if !text.starts_with(|c: char| c.is_ascii_digit())
                     || text.parse::<u64>().is_err() =>
@@ -79,6 +80,15 @@ impl Value {
             }
         };
         value.fit(ty, false)
+    }
+
+    /// Like [`parse_text`](Self::parse_text), and reads what Weir prints but takes from no client, such as a record.
+    pub fn parse_backed_up(ty: &Type, text: &str) -> Result<Value> {
+        match ty {
+            Type::Array(element) => array::parse(text, &|it| Self::parse_backed_up(element, it)),
+            _ if let Some(fields) = ty.fields() => array::parse_record(text, &fields),
+            _ => Self::parse_text(ty, text),
+        }
     }
 
     /// Like [`parse_text`](Self::parse_text), for a session in `zone`.

@@ -6,6 +6,7 @@
 //! its scans their lowest priority.
 
 mod archive;
+mod check;
 mod reader;
 mod restore;
 mod workers;
@@ -20,6 +21,7 @@ use bytesize::ByteSize;
 use futures::future::try_join_all;
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 use tokio_postgres::{Client, Row};
+use weir_plan::Catalog;
 
 use self::archive::{Archive, Manifest};
 use self::reader::{PositionLost, Reader};
@@ -54,6 +56,8 @@ struct Begun {
     cluster: String,
     /// But for its parts.
     manifest: Manifest,
+    /// What a restore would load the rows into.
+    catalog: Catalog,
 }
 
 impl Backup {
@@ -85,9 +89,8 @@ impl Backup {
             image: row.try_get("image")?,
         };
         // A backup that could not be restored must not seem to succeed.
-        weir_sql::parse(&restore::begin(&manifest, i64::MAX, i64::MAX))
-            .context("the schema is too large to be restored")?;
-        Ok(Begun { clients, cluster: row.try_get("cluster")?, manifest })
+        let catalog = check::schema(&manifest)?;
+        Ok(Begun { clients, cluster: row.try_get("cluster")?, manifest, catalog })
     }
 
     /// Fills and seals the archive, at the position that was `begun` or else at a later one.
@@ -95,7 +98,7 @@ impl Backup {
         let (mut attempts, max_rate) =
             (1..MAX_ATTEMPTS, self.max_rate.and_then(|it| NonZeroU64::new(it.as_u64())));
         loop {
-            let Begun { clients, cluster, manifest } = begun;
+            let Begun { clients, cluster, manifest, catalog } = begun;
             out!("Backing up {} tables at position {}", manifest.tables.len(), manifest.position)?;
             match Reader::run(&clients, (archive, &manifest, &cluster), max_rate).await {
                 Err(error) if error.is::<PositionLost>() && attempts.next().is_some() => {
@@ -105,6 +108,8 @@ impl Backup {
                 }
                 parts => {
                     let manifest = Manifest { parts: parts?, ..manifest };
+                    drop(clients);
+                    check::rows(archive, &manifest, &catalog).await?;
                     let summary = summary(&manifest);
                     archive.seal(manifest)?;
                     return Ok(out!("Backed up {summary}")?);

@@ -22,13 +22,16 @@ use weir_net::Host;
 use weir_sql::ddl::{RESTORE_MARKER, fence_of};
 
 use super::archive::{Archive, Manifest, Part};
-use super::{Workers, bar, summary, unless_stopped};
+use super::{Workers, bar, check, summary, unless_stopped};
 use crate::client::explain;
 use crate::migrate::show_progress;
 use crate::output::out;
 
+/// The marker is newer than anything of the backup's that looks like it.
 const CURRENT_RUN: &str = "SELECT seqstart FROM pg_catalog.pg_sequence
-    JOIN pg_catalog.pg_class ON oid = seqrelid WHERE relname = $1";
+    JOIN pg_catalog.pg_class marker ON marker.oid = seqrelid
+    JOIN pg_catalog.pg_class fence ON fence.relname = 'weir_restore_' || seqstart
+    WHERE rtrim(marker.relname, '_') = $1 ORDER BY marker.oid DESC LIMIT 1";
 /// Few enough for their names to fit in one statement.
 const TABLES_PER_TRUNCATE: usize = 1000;
 /// How often a part is sent. It can conflict with the other parts of its table.
@@ -38,7 +41,8 @@ const STAGED_BYTES: u64 = 256 << 10;
 /// Long enough for the load of a worker that has gone to be undone.
 const BUSY_PATIENCE: Duration = Duration::from_secs(30);
 const BUSY_POLL: Duration = Duration::from_millis(100);
-const BAR: &str = "{prefix:.bold} {bar:30} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
+pub(super) const BAR: &str =
+    "{prefix:.bold} {bar:30} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
 const UNFINISHED: &str = "the restore did not finish. Keep clients away, and once weir_migrations \
                           is empty run this again";
 
@@ -49,7 +53,7 @@ pub struct Restore {
     dir: PathBuf,
     #[command(flatten)]
     pub workers: Workers,
-    /// Only checks that the backup is complete and undamaged. It needs no cluster.
+    /// Only checks that the backup is complete and undamaged, and that its schema and rows can be read. It needs no cluster.
     #[arg(long)]
     check: bool,
 }
@@ -57,7 +61,7 @@ pub struct Restore {
 impl Restore {
     pub async fn run(self) -> Result<()> {
         let (archive, manifest) = Archive::open(&self.dir)?;
-        verify(&archive, &manifest).await?;
+        check::rows(&archive, &manifest, &check::schema(&manifest)?).await?;
         out!("Checked {}", summary(&manifest))?;
         if self.check {
             return Ok(());
@@ -103,8 +107,16 @@ async fn wait_until_idle(watcher: &Client) -> Result<()> {
 }
 
 /// The statement that makes `run` the current run, if `previous` still is. Zero stands for none.
-pub(super) fn begin(manifest: &Manifest, run: i64, previous: i64) -> String {
+pub(super) fn begin_call(manifest: &Manifest, run: i64, previous: i64) -> String {
     format!("CALL weir_begin_restore('{}', '{run}', '{previous}')", manifest.image)
+}
+
+pub(super) fn finish_call(manifest: &Manifest, run: i64) -> String {
+    format!("CALL weir_finish_restore('{}', '{run}')", manifest.image)
+}
+
+pub(super) fn copy_of(part: &Part) -> String {
+    format!("COPY {} FROM STDIN (weir_compact)", part.table)
 }
 
 /// Begins a run, which ends any earlier one, and gives its number.
@@ -114,7 +126,7 @@ async fn take_over(client: &Client, manifest: &Manifest) -> Result<i64> {
     let previous = previous.map_or(Ok(0), |row| row.try_get(0))?;
     // A count would not tell this run from one in another cluster.
     let run = (Host::real().random() >> 1).max(1) as i64;
-    execute(client, &begin(manifest, run, previous)).await?;
+    execute(client, &begin_call(manifest, run, previous)).await?;
     Ok(run)
 }
 
@@ -125,19 +137,6 @@ fn read_fence(run: i64) -> String {
 
 async fn execute(client: &Client, sql: &str) -> Result<()> {
     client.batch_execute(sql).await.map_err(explain)
-}
-
-async fn verify(archive: &Archive, manifest: &Manifest) -> Result<()> {
-    let bar = bar(Some(manifest.bytes()), BAR).with_prefix("Checking");
-    for part in &manifest.parts {
-        let count = async |chunk: bytes::Bytes| {
-            bar.inc(chunk.len() as u64);
-            Ok(())
-        };
-        archive.read(part, count).await?;
-    }
-    bar.finish_and_clear();
-    Ok(())
 }
 
 /// Empties the tables of what an earlier run left, and fills them through all of `clients`.
@@ -193,7 +192,7 @@ async fn send_once(
     bar: &ProgressBar,
 ) -> Result<()> {
     client.batch_execute(&format!("BEGIN; {}", read_fence(run))).await?;
-    let copy = format!("COPY {} FROM STDIN (weir_compact)", part.table);
+    let copy = copy_of(part);
     let mut sink = pin!(client.copy_in(&copy).await?);
     let pass_on = async |chunk: bytes::Bytes| {
         bar.inc(chunk.len() as u64);
@@ -211,7 +210,7 @@ async fn finish(client: &Client, watcher: &Client, manifest: &Manifest, run: i64
         execute(client, statement).await.context(statement.clone())?;
     }
     out!("Adding foreign keys, views and roles")?;
-    let call = format!("CALL weir_finish_restore('{}', '{run}')", manifest.image);
+    let call = finish_call(manifest, run);
     let mut work = pin!(execute(client, &call));
     tokio::select! {
         outcome = &mut work => outcome,

@@ -1,112 +1,265 @@
 //! What `weir migrate` has run, kept in a table of the cluster.
 //!
-//! Each transaction that changes something adds a row, which commits or fails with it. The row has a
-//! checksum of every statement of the file so far, without spacing and comments.
+//! Each transaction that changes something adds a row, which commits or fails with it. A change that cannot share a
+//! transaction gets its row first, as not yet done. So no change takes effect without its row, and the table's key
+//! refuses a second run of it. A lock makes runs of one name take turns, but nothing depends on that.
+//!
+//! Files of one name are told apart by what they hold. Their rows are under `up.sql`, `up.sql/2` and so on.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
-use sha2::{Digest, Sha256};
-use tokio_postgres::Client;
+use anyhow::{Context, Result, bail, ensure};
+use postgres_protocol::escape::escape_literal;
 use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Error};
 use weir_sql::script::{Entry, Kind};
 
+use super::POLL;
+use super::checksums::{Checksums, number_of};
 use crate::client::explain;
+use crate::output::out;
 
 const TABLE: &str = "public.weir_migrate_history";
-const COLUMNS: &str = "file text, statement bigint, checksum text NOT NULL, \
+const FIRST_COLUMNS: &str = "file text, statement bigint, checksum text NOT NULL, \
                        run_at timestamptz NOT NULL DEFAULT now(), PRIMARY KEY (file, statement)";
+/// What a table that release 0.2 made lacks.
+const LATER_COLUMNS: [&str; 3] =
+    ["effect text", "fingerprints bigint[]", "is_done boolean NOT NULL DEFAULT true"];
 
-/// The history of one file, which is known by its name without its folder.
+/// The history of one file.
 pub struct History<'a> {
-    /// That name, as a literal.
-    file: String,
+    /// Its name without its folder, and what its rows have for `file`.
+    name: String,
+    key: String,
     statements: &'a [Entry<'a>],
-    checksums: Vec<String>,
-    is_in_transaction: bool,
-    has_changes: bool,
+    checksums: Checksums<'a>,
+    /// Added to a statement's number in its row, so that rows stay in order when a read before them is deleted.
+    shift: i64,
+}
+
+/// A row of the table.
+struct Row {
+    statement: i64,
+    checksum: String,
+    /// Missing, as the fingerprints are, if release 0.2 wrote it.
+    effect: Option<String>,
+    fingerprints: Vec<i64>,
+    is_done: bool,
+}
+
+/// The SQL for the row of one change.
+pub struct Record {
+    values: String,
+    condition: String,
+}
+
+impl Record {
+    pub fn insert(&self, is_done: bool) -> String {
+        let columns = "file, statement, checksum, effect, fingerprints, is_done";
+        format!("INSERT INTO {TABLE} ({columns}) VALUES ({}, {is_done})", self.values)
+    }
+
+    /// Settles a row that was inserted as not done.
+    pub fn settle(&self, took_effect: bool) -> String {
+        settle(&self.condition, took_effect)
+    }
+}
+
+fn condition(key: &str, statement: i64) -> String {
+    format!("file = {} AND statement = {statement}", escape_literal(key))
+}
+
+fn settle(condition: &str, took_effect: bool) -> String {
+    match took_effect {
+        true => format!("UPDATE {TABLE} SET is_done = true WHERE {condition}"),
+        false => format!("DELETE FROM {TABLE} WHERE {condition}"),
+    }
 }
 
 impl<'a> History<'a> {
-    pub fn of(file: &Path, statements: &'a [Entry<'a>]) -> History<'a> {
-        let mut hash = Sha256::new();
-        let checksum = |statement: &Entry| {
-            for part in
-                statement.tokens().map(|(_, token)| token).chain(statement.data).chain([";"])
-            {
-                hash.update(part.replace("\r\n", "\n") + "\0");
-            }
-            format!("{:x}", hash.clone().finalize())
-        };
-        let checksums = statements.iter().map(checksum).collect();
-        let file = format!(
-            "'{}'",
-            file.file_name().unwrap_or_default().to_string_lossy().replace('\'', "''")
+    pub fn of(file: &Path, statements: &'a [Entry<'a>]) -> Result<History<'a>> {
+        let name_of =
+            |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let folder = std::path::absolute(file)?.parent().map(name_of).unwrap_or_default();
+        let (name, checksums) = (name_of(file), Checksums::of(statements, folder));
+        Ok(History { key: name.clone(), name, statements, checksums, shift: 0 })
+    }
+
+    /// Waits for any other run of a file of this name to end.
+    pub async fn take_turn(&self, client: &Client) -> Result<()> {
+        let lock = format!(
+            "SELECT pg_catalog.pg_try_advisory_lock('{}'::int8)",
+            number_of(&[TABLE, &self.name])
         );
-        History { file, statements, checksums, is_in_transaction: false, has_changes: false }
-    }
-
-    /// How many of the statements have been run. A file that differs from the start is another file of the same name.
-    pub async fn resume(&self, client: &Client, place: impl Fn(&Entry) -> String) -> Result<usize> {
-        let rows = self.rows(client).await.map_err(explain);
-        let rows = rows
-            .with_context(|| format!("cannot use {TABLE}. With --no-history it is not needed"))?;
-        let is_same = |(number, checksum): &&(usize, String)| {
-            self.checksums.get(number.wrapping_sub(1)) == Some(checksum)
-        };
-        let same = rows.iter().take_while(is_same).count();
-        let done = rows[..same].last().map_or(0, |(number, _)| *number);
-        match self.statements.get(done) {
-            Some(_) if same == 0 && !rows.is_empty() => {
-                let forget = format!("DELETE FROM {TABLE} WHERE file = {}", self.file);
-                client.batch_execute(&forget).await.map_err(explain)?;
+        let mut is_announced = false;
+        // A wait at the worker would be subject to the role's timeouts.
+        while !client.query_typed(&lock, &[]).await.map_err(explain)?.iter().any(|row| row.get(0)) {
+            if !std::mem::replace(&mut is_announced, true) {
+                out!("Waiting for another run of {}", self.name)?;
             }
-            Some(next) if same < rows.len() => bail!(
-                "{}: the statements from here on have been edited since they were run. Put the change in a new \
-                 file, or at the end of this one",
-                place(next)
-            ),
-            _ => {}
+            tokio::time::sleep(POLL).await;
         }
-        Ok(done)
+        Ok(())
     }
 
-    async fn rows(&self, client: &Client) -> Result<Vec<(usize, String)>, tokio_postgres::Error> {
+    /// How many of the statements have been run. Fails if that is in doubt, unless the file `is_new` by its user's word.
+    pub async fn resume(
+        &mut self,
+        client: &Client,
+        is_new: bool,
+        place: impl Fn(&Entry) -> String,
+    ) -> Result<usize> {
+        let unusable = || format!("cannot use {TABLE}. With --no-history it is not needed");
+        let files = self.files(client).await.map_err(explain).with_context(unusable)?;
+        let matches =
+            Vec::from_iter(files.iter().map(|(key, rows)| (key, rows, self.ends_of(rows))));
+        let done_by = |ends: &[usize]| ends.last().copied().unwrap_or(0);
+        let next_change =
+            |done: usize| self.statements[done..].iter().find(|it| it.kind == Kind::Change);
+        // An older, shorter version of a file has nothing left to do.
+        let fitting = matches.iter().filter(|(_, rows, ends)| {
+            ends.len() == rows.len() || next_change(done_by(ends)).is_none()
+        });
+        let fitting = fitting.max_by_key(|(.., ends)| done_by(ends));
+        let furthest = matches.iter().map(|(.., ends)| done_by(ends)).max().unwrap_or(0);
+        if let Some((key, rows, ends)) =
+            fitting.filter(|(.., ends)| is_new || done_by(ends) == furthest)
+        {
+            if let Some((row, end)) = rows.iter().zip(ends).find(|(row, _)| !row.is_done) {
+                let condition = condition(key, row.statement);
+                bail!(
+                    "{}: an earlier run began this change, and never learned how it ended. Once it is in neither \
+                     pg_stat_activity nor weir_migrations, see whether it took effect.\nIf so:  {};\nIf not: {};",
+                    place(&self.statements[end - 1]),
+                    settle(&condition, true),
+                    settle(&condition, false),
+                );
+            }
+            (self.key, self.shift) =
+                ((*key).clone(), rows[ends.len() - 1].statement - done_by(ends) as i64);
+            self.complete(client, rows, ends).await.map_err(explain).with_context(unusable)?;
+            return Ok(done_by(ends));
+        }
+        if !is_new {
+            let place = place(next_change(furthest).expect("a file with no change left would fit"));
+            ensure!(
+                furthest == 0,
+                "{place}: the statements from here on have been edited since they were run. Put the change in a new \
+                 file, or at the end of this one"
+            );
+            self.check_is_new(files.values().flatten()).context(place)?;
+        }
+        let keys = std::iter::once(self.name.clone())
+            .chain((2..).map(|nth| format!("{}/{nth}", self.name)));
+        self.key = { keys }.find(|key| !files.contains_key(key)).expect("there is no end of them");
+        Ok(0)
+    }
+
+    /// Fails if the file may be an edited copy of one that left these `rows`.
+    fn check_is_new<'r>(&self, rows: impl Iterator<Item = &'r Row>) -> Result<()> {
+        let own = self.checksums.fingerprints(0..self.statements.len(), false);
+        for row in rows {
+            let doubt = match row.effect {
+                None => {
+                    "by release 0.2, which recorded too little to tell whether this is an edited copy"
+                }
+                Some(_) if row.fingerprints.iter().any(|it| own.contains(it)) => {
+                    "and this looks like an edited copy"
+                }
+                Some(_) => continue,
+            };
+            bail!(
+                "another {} has been run, {doubt}. If it is, undo the edit. If all of it is to be run, rename it or say --new",
+                self.name
+            );
+        }
+        Ok(())
+    }
+
+    /// For each of the first `rows` that are of this file, how many statements had been run when it was written.
+    fn ends_of(&self, rows: &[Row]) -> Vec<usize> {
+        let mut end = 0;
+        let find = |row: &Row| {
+            let (all, wanted) = match &row.effect {
+                Some(effect) => (&self.checksums.effect, effect),
+                None => (&self.checksums.exact, &row.checksum),
+            };
+            end += all[end..].iter().position(|it| it == wanted)?;
+            Some(end)
+        };
+        rows.iter().map_while(find).collect()
+    }
+
+    /// Gives the rows of release 0.2 what they lack, now that their file is known.
+    async fn complete(&self, client: &Client, rows: &[Row], ends: &[usize]) -> Result<(), Error> {
+        let parts = [0].iter().chain(ends).zip(ends).map(|(&start, &end)| start..end);
+        for (row, part) in rows.iter().zip(parts).filter(|(row, _)| row.effect.is_none()) {
+            let (values, condition) =
+                (self.later_values(part), condition(&self.key, row.statement));
+            client
+                .batch_execute(&format!(
+                    "UPDATE {TABLE} SET (effect, fingerprints) = ({values}) WHERE {condition}"
+                ))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// The rows of each file of this name, in order.
+    async fn files(&self, client: &Client) -> Result<BTreeMap<String, Vec<Row>>, Error> {
         // A locking read sees every write that has been acknowledged, on any worker.
         let query = format!(
-            "SELECT statement, checksum FROM {TABLE} WHERE file = {} ORDER BY 1 FOR SHARE",
-            self.file
+            "SELECT file, statement, checksum, effect, fingerprints, is_done FROM {TABLE}
+             WHERE pg_catalog.split_part(file, '/', 1) = {} ORDER BY statement FOR SHARE",
+            escape_literal(&self.name)
         );
-        match client.query_typed(&query, &[]).await {
-            Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => {
-                client
-                    .batch_execute(&format!("CREATE TABLE IF NOT EXISTS {TABLE} ({COLUMNS})"))
-                    .await?;
-                Ok(Vec::new())
+        let mut outcome = client.query_typed(&query, &[]).await;
+        let create = format!(
+            "CREATE TABLE IF NOT EXISTS {TABLE} ({FIRST_COLUMNS}, {})",
+            LATER_COLUMNS.join(", ")
+        );
+        let extend = format!(
+            "ALTER TABLE {TABLE} {}",
+            LATER_COLUMNS.map(|it| format!("ADD IF NOT EXISTS {it}")).join(", ")
+        );
+        for (code, remedy) in
+            [(SqlState::UNDEFINED_TABLE, create), (SqlState::UNDEFINED_COLUMN, extend)]
+        {
+            if outcome.as_ref().is_err_and(|error| error.code() == Some(&code)) {
+                client.batch_execute(&remedy).await?;
+                outcome = client.query_typed(&query, &[]).await;
             }
-            rows => rows?
-                .iter()
-                .map(|row| Ok((row.try_get::<_, i64>(0)? as usize, row.try_get(1)?)))
-                .collect(),
         }
+        let mut files = BTreeMap::<_, Vec<_>>::new();
+        for row in outcome? {
+            files.entry(row.try_get("file")?).or_default().push(Row {
+                statement: row.try_get("statement")?,
+                checksum: row.try_get("checksum")?,
+                effect: row.try_get("effect")?,
+                fingerprints: row.try_get::<_, Option<_>>("fingerprints")?.unwrap_or_default(),
+                is_done: row.try_get("is_done")?,
+            });
+        }
+        Ok(files)
     }
 
-    /// The SQL that records the statement with this `number`, if that commits a change. It is asked for each in turn.
-    pub fn record(&mut self, number: usize) -> Option<String> {
-        let commits_change = match self.statements[number - 1].kind {
-            Kind::End { commits, chains } => {
-                self.is_in_transaction = chains;
-                std::mem::take(&mut self.has_changes) && commits
-            }
-            Kind::Change if !self.is_in_transaction => true,
-            kind => {
-                self.is_in_transaction |= kind == Kind::Begin;
-                self.has_changes |= kind == Kind::Change;
-                false
-            }
-        };
-        let (file, checksum) = (&self.file, &self.checksums[number - 1]);
-        commits_change
-            .then(|| format!("INSERT INTO {TABLE} VALUES ({file}, {number}, '{checksum}')"))
+    fn later_values(&self, part: Range<usize>) -> String {
+        let effect = &self.checksums.effect[part.end];
+        let fingerprints =
+            Vec::from_iter(self.checksums.fingerprints(part, true).iter().map(i64::to_string));
+        format!("'{effect}', '{{{}}}'", fingerprints.join(","))
+    }
+
+    /// The row of the transaction that has this `part` of the statements.
+    pub fn record(&self, part: Range<usize>) -> Record {
+        let (statement, checksum) = (part.end as i64 + self.shift, &self.checksums.exact[part.end]);
+        let values = format!(
+            "{}, {statement}, '{checksum}', {}",
+            escape_literal(&self.key),
+            self.later_values(part)
+        );
+        Record { values, condition: condition(&self.key, statement) }
     }
 }

@@ -3,14 +3,16 @@
 //! It is an ordinary client. It stops at the first error, and an interrupt cancels the statement.
 //! It keeps a [`history`], so a file that is run again goes on from where it stopped.
 
+mod checksums;
 mod history;
+mod session;
+mod transaction;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::SinkExt;
 use indicatif::{HumanCount, HumanDuration, MultiProgress, ProgressBar, ProgressStyle};
 use tokio_postgres::error::{ErrorPosition, SqlState};
 use tokio_postgres::{Client, NoTls};
@@ -25,16 +27,6 @@ const POLL: Duration = Duration::from_millis(250);
 const PROGRESS: &str = "SELECT id, objects, phase, rows_done, rows_expected, rows_per_second, \
                         seconds_left FROM pg_catalog.weir_migrations";
 const HEADLINE_CHARS: usize = 70;
-const COPY_MESSAGE_BYTES: usize = 64 << 10;
-/// The errors of statements that cannot share a transaction, such as `CREATE INDEX CONCURRENTLY` or a very large `COPY`.
-const MAY_SUCCEED_ALONE: [SqlState; 6] = [
-    SqlState::ACTIVE_SQL_TRANSACTION,
-    SqlState::FEATURE_NOT_SUPPORTED,
-    SqlState::OUT_OF_MEMORY,
-    SqlState::PROGRAM_LIMIT_EXCEEDED,
-    SqlState::SNAPSHOT_TOO_OLD,
-    SqlState::T_R_SERIALIZATION_FAILURE,
-];
 
 #[derive(clap::Args)]
 pub struct Migrate {
@@ -53,6 +45,9 @@ pub struct Migrate {
     /// Run every statement, and neither read nor write the table weir_migrate_history.
     #[arg(long)]
     no_history: bool,
+    /// The file is not an edited copy of another of its name, however much it looks like one.
+    #[arg(long, conflicts_with = "no_history")]
+    new: bool,
 }
 
 impl Migrate {
@@ -65,22 +60,49 @@ impl Migrate {
         })?;
         let gateway = Gateway::new(&self.url, self.certs.as_deref())?;
         let (client, watcher) = (gateway.connect().await?, gateway.connect().await?);
-        let mut stop = std::pin::pin!(crate::stop_requested()?);
-        let mut history = History::of(&self.file, &statements);
-        let is_kept = !self.no_history && statements.iter().any(|it| it.kind == Kind::Change);
-        let done =
-            if is_kept { history.resume(&client, |at| place(start_of(at))).await? } else { 0 };
+        let mut history = History::of(&self.file, &statements)?;
+        let has_change = |part: &[Entry]| part.iter().any(|it| it.kind == Kind::Change);
+        let mut done = 0;
+        if !self.no_history && has_change(&statements) {
+            history.take_turn(&client).await?;
+            done = history.resume(&client, self.new, |at| place(start_of(at))).await?;
+        }
         if done > 0 {
             out!("{done} of the {} statements of {file} have been run before", statements.len())?;
-        }
-        for (number, statement) in (1..).zip(&statements) {
-            let record = history.record(number).filter(|_| is_kept && number > done);
-            if number <= done && matches!(statement.kind, Kind::Change | Kind::Read) {
-                continue;
+            let (before, rest) = statements.split_at(done);
+            let repeated = match session::to_repeat(before, rest) {
+                _ if rest.is_empty() => return Ok(()),
+                Ok(repeated) => repeated,
+                Err(_) if !has_change(rest) => return Ok(()),
+                Err(lost) => bail!(
+                    "{}: what this made ended with the session of an earlier run, and the rest of the file may need \
+                     it. Nothing was run. Put the statements from {} on in a new file, with what they need",
+                    place(start_of(lost)),
+                    place(start_of(&rest[0])),
+                ),
+            };
+            for statement in repeated {
+                let failed = || {
+                    format!(
+                        "{}: cannot be run again, as the rest of the file needs",
+                        place(start_of(statement))
+                    )
+                };
+                transaction::run(&client, statement).await.map_err(explain).with_context(failed)?;
             }
+        }
+        let mut stop = std::pin::pin!(crate::stop_requested()?);
+        let steps = statements.iter().zip(transaction::committed_by_each(&statements));
+        for (number, (statement, committed)) in (1..).zip(steps).skip(done) {
             let name = format!("[{number}/{}] {}", statements.len(), headline(statement.text));
             let (began, mut interrupted) = (Instant::now(), false);
-            let mut work = std::pin::pin!(run_recorded(&client, statement, record));
+            let mut work = std::pin::pin!(async {
+                let Some(part) = committed.filter(|_| !self.no_history) else {
+                    return transaction::run(&client, statement).await;
+                };
+                let record = history.record(part.clone());
+                transaction::commit(&client, &watcher, &statements[part], &record).await
+            });
             let outcome = tokio::select! {
                 outcome = &mut work => outcome,
                 () = show_progress(&watcher) => work.await,
@@ -94,9 +116,7 @@ impl Migrate {
                 let place = place(offset_of(&error, statement, &text));
                 return Err(explain(error).context(name).context(place));
             }
-            if number > done {
-                out!("{name} ({:.1?})", began.elapsed())?;
-            }
+            out!("{name} ({:.1?})", began.elapsed())?;
             ensure!(!interrupted, "interrupted");
         }
         // Only a transaction can have a savepoint.
@@ -122,45 +142,6 @@ impl Migrate {
         })?;
         Ok(text.strip_prefix('\u{feff}').map(str::to_owned).unwrap_or(text))
     }
-}
-
-/// Runs `statement`, in one transaction with the SQL that is to `record` it.
-async fn run_recorded(
-    client: &Client,
-    statement: &Entry<'_>,
-    record: Option<String>,
-) -> Result<(), tokio_postgres::Error> {
-    let Some(record) = record else { return run(client, statement).await };
-    if statement.kind != Kind::Change {
-        client.batch_execute(&record).await?;
-        return run(client, statement).await;
-    }
-    let together = async {
-        if statement.data.is_none() {
-            // The statements of one message are one transaction, which the server runs again if it conflicts.
-            return client.batch_execute(&format!("{}\n; {record}", statement.text)).await;
-        }
-        client.batch_execute(&format!("BEGIN; {record}")).await?;
-        let copied = run(client, statement).await;
-        let end = if copied.is_ok() { "COMMIT" } else { "ROLLBACK" };
-        copied.and(client.batch_execute(end).await)
-    };
-    match together.await {
-        Err(error) if error.code().is_some_and(|code| MAY_SUCCEED_ALONE.contains(code)) => {
-            run(client, statement).await?;
-            client.batch_execute(&record).await
-        }
-        outcome => outcome,
-    }
-}
-
-async fn run(client: &Client, statement: &Entry<'_>) -> Result<(), tokio_postgres::Error> {
-    let Some(data) = statement.data else { return client.batch_execute(statement.text).await };
-    let mut sink = std::pin::pin!(client.copy_in(statement.text).await?);
-    for piece in data.as_bytes().chunks(COPY_MESSAGE_BYTES) {
-        sink.send(bytes::Bytes::copy_from_slice(piece)).await?;
-    }
-    sink.finish().await.map(drop)
 }
 
 /// The line of `text` that `offset` is in, counted from one.
@@ -221,9 +202,8 @@ pub async fn show_progress(watcher: &Client) {
 
 /// The start of a statement, on one line, and short of any password.
 fn headline(sql: &str) -> String {
-    let code = weir_sql::before_connection_string(sql)
-        .lines()
-        .filter(|line| !line.trim_start().starts_with("--"));
+    let code =
+        weir_sql::before_secrets(sql).lines().filter(|line| !line.trim_start().starts_with("--"));
     let words = code.flat_map(str::split_whitespace);
     let words: Vec<&str> = words.take_while(|w| !w.to_lowercase().contains("password")).collect();
     words.join(" ").chars().take(HEADLINE_CHARS).collect()

@@ -1,5 +1,8 @@
 //! A schema as text: `format:checksum:bytes`, with the bytes in base 64.
 //!
+//! One that would not fit in a statement has `lz4:` before its bytes, which are compressed. A schema that an
+//! earlier release accepted can be that large, since the catalog's types grow.
+//!
 //! An image is read by the names of fields and variants, so the catalog's types may grow in the ways that
 //! [`tagged`] lists. Functions are named by their signatures. Formats 5 and 6 had no tags, so their layouts are
 //! recorded here, and must never change.
@@ -12,11 +15,14 @@ use weir_format::tagged::{self, Layout};
 use weir_plan::{Catalog, Ids, Index, IndexClauses, Namespaces, Object, Reader, Role, Table, View};
 use weir_types::{Error, Result, SqlState};
 
-use super::{MARKER, out_of_turn, restore_object};
+use super::{marker, out_of_turn};
+use crate::limits::{MAX_TEXT_BYTES, RESTORE_CALL_BYTES};
 
 /// Raised by each release whose images can hold something new, which an older release would otherwise skip.
 const FORMAT: u32 = 7;
 const FIRST_TAGGED: u32 = 7;
+const COMPRESSED: &str = "lz4:";
+const MAX_EXPANDED_BYTES: usize = 4 * MAX_TEXT_BYTES;
 
 /// All that users have made. Materializations and implicit indexes are left out, and derived again.
 #[derive(Serialize, Deserialize)]
@@ -43,7 +49,7 @@ pub(super) struct Key {
 
 /// The argument with which the two calls restore `catalog`, in which no migration has a part.
 pub fn image(catalog: &Catalog) -> Result<String> {
-    if restore_object(catalog, MARKER).is_some() {
+    if marker(catalog).is_some() {
         return Err(out_of_turn("the cluster holds an unfinished restore"));
     }
     let is_on_row_id = |index: &Index| {
@@ -85,7 +91,12 @@ pub fn image(catalog: &Catalog) -> Result<String> {
 impl Image {
     fn encode(&self) -> String {
         let bytes = tagged::encode(self).expect("a catalog can be encoded");
-        format!("{FORMAT}:{}:{}", crc32fast::hash(&bytes), BASE64_STANDARD.encode(bytes))
+        let (mark, bytes) = match bytes.len().div_ceil(3) * 4 > MAX_TEXT_BYTES - RESTORE_CALL_BYTES
+        {
+            true => (COMPRESSED, lz4_flex::compress_prepend_size(&bytes)),
+            false => ("", bytes),
+        };
+        format!("{FORMAT}:{}:{mark}{}", crc32fast::hash(&bytes), BASE64_STANDARD.encode(&bytes))
     }
 
     /// Release 0.1 knew only ASCII's cases and classes. Its rows met its checks and its partial indexes in that
@@ -121,8 +132,10 @@ impl Image {
             }
         };
         let (checksum, body) = rest.split_once(':').ok_or_else(damaged)?;
-        let bytes = BASE64_STANDARD.decode(body).ok();
+        let compressed = body.strip_prefix(COMPRESSED);
+        let bytes = BASE64_STANDARD.decode(compressed.unwrap_or(body)).ok();
         let bytes = bytes.filter(|bytes| checksum.parse() == Ok(crc32fast::hash(bytes)));
+        let bytes = if compressed.is_some() { bytes.and_then(|it| expand(&it)) } else { bytes };
         let bytes = bytes.ok_or_else(damaged)?;
         let image = match layout {
             Some(json) => Layout::parse(json)
@@ -132,4 +145,19 @@ impl Image {
         };
         image.map_err(|error| damaged().with_detail(format!("It cannot be read: {error}.")))
     }
+}
+
+fn expand(compressed: &[u8]) -> Option<Vec<u8>> {
+    let (size, block) = lz4_flex::block::uncompressed_size(compressed).ok()?;
+    (size <= MAX_EXPANDED_BYTES).then(|| lz4_flex::decompress(block, size).ok())?
+}
+
+#[test]
+fn an_image_that_has_outgrown_a_statement_is_compressed_to_fit() {
+    let sequence = weir_plan::Sequence::new(weir_types::SequenceId(1), "s".repeat(MAX_TEXT_BYTES));
+    let mut large = Image::decode(&image(&Catalog::default()).unwrap()).unwrap();
+    large.stored.push(Object::Sequence(sequence.into()));
+    let text = large.encode();
+    assert!(text.len() < MAX_TEXT_BYTES - RESTORE_CALL_BYTES);
+    assert!(Image::decode(&text).unwrap().stored == large.stored);
 }

@@ -30,6 +30,7 @@ use crate::ast::{self, bail};
 const BEGIN: &str = "weir_begin_restore";
 const FINISH: &str = "weir_finish_restore";
 /// A sequence that exists from the first call to the second. It starts at the current run's number.
+/// Underscores are added to the name for as long as the backup has an object of that name.
 pub const MARKER: &str = "weir_unfinished_restore";
 /// The marker, and the current run's table with its index.
 const OWN_OBJECTS: usize = 3;
@@ -49,9 +50,22 @@ fn own_schema(catalog: &Catalog) -> Option<NamespaceId> {
     Some(catalog.namespaces().named(Some(NamespaceId::WEIR), "public")?.id)
 }
 
-/// The marker or the fence with this name.
+/// The fence with this name.
 pub fn restore_object<'a>(catalog: &'a Catalog, name: &str) -> Option<&'a Object> {
     catalog.named(own_schema(catalog)?, name)
+}
+
+/// The marker of an unfinished restore. Any role may use its name, but only a restore gives it and its fence to `weir`.
+pub(super) fn marker(catalog: &Catalog) -> Option<&Sequence> {
+    let names = (0..).map(|underscores| format!("{MARKER}{}", "_".repeat(underscores)));
+    names.map_while(|name| restore_object(catalog, &name)).find_map(|object| {
+        let Object::Sequence(marker) = object else { return None };
+        let fence = restore_object(catalog, &fence_of(marker.start))?;
+        [object, fence]
+            .iter()
+            .all(|it| catalog.belonging(it).owner == RoleId::ROOT)
+            .then_some(&**marker)
+    })
 }
 
 impl Image {
@@ -70,9 +84,8 @@ impl Image {
             (Object::Routine(_), _) => catalog.object(object.id()) == Some(object),
             (old, new) => Some(old) == new,
         };
-        let marker = restore_object(catalog, MARKER);
         let mut early = self.stored.iter().filter(|object| late_index(object).is_none());
-        marker.is_some_and(|marker| marker.id().oid() == self.ids.clone().allocate())
+        marker(catalog).is_some_and(|marker| marker.id.0 == self.ids.clone().allocate())
             && catalog.objects().count() == early.clone().count() + OWN_OBJECTS
             && catalog.roles().iter().count() == Catalog::default().roles().iter().count()
             && early.all(is_there)
@@ -119,11 +132,7 @@ impl Editor {
 
     /// The number of the current run, or zero if no restore is unfinished.
     fn current_run(&self) -> i64 {
-        if let Some(Object::Sequence(it)) = restore_object(&self.catalog, MARKER) {
-            it.start
-        } else {
-            0
-        }
+        marker(&self.catalog).map_or(0, |it| it.start)
     }
 
     /// Makes `run` the current run, in place of `previous`. It leaves that one's rows in the tables.
@@ -158,7 +167,13 @@ impl Editor {
             lent
         });
         let belongs = Belonging { schema, owner: RoleId::ROOT };
-        self.put(Sequence { belongs, start: run, ..Sequence::new(id, MARKER) });
+        let mut name = MARKER.to_owned();
+        while restore_object(&self.catalog, &name)
+            .is_some_and(|it| it.id() != ObjectId::Sequence(id))
+        {
+            name.push('_');
+        }
+        self.put(Sequence { belongs, start: run, ..Sequence::new(id, &name) });
         self.put_fence(run, belongs)
     }
 

@@ -1,10 +1,13 @@
 //! A file of SQL, read as `psql` reads one: statements, the data that follows a `COPY ... FROM stdin`,
 //! and the few backslash commands that `pg_dump` writes.
 
+mod kind;
+
 use pg_query::NodeEnum;
-use pg_query::protobuf::{Token, TransactionStmtKind};
+use pg_query::protobuf::Token;
 use weir_types::Error;
 
+pub use self::kind::{Kind, Subject};
 use crate::{Parsed, parse};
 
 /// One statement of a file.
@@ -16,28 +19,12 @@ pub struct Entry<'a> {
     pub offset: usize,
     /// What it does.
     pub kind: Kind,
+    /// Whether running it a second time does no more than the first did.
+    pub is_idempotent: bool,
+    /// What it makes, drops or writes.
+    pub subject: Subject,
     /// For a `COPY ... FROM stdin`, its lines.
     pub data: Option<&'a str>,
-}
-
-/// What a statement does, as far as running a file again is concerned.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// Starts a transaction.
-    Begin,
-    /// Ends one.
-    End {
-        /// Whether it is a `COMMIT`.
-        commits: bool,
-        /// Whether it starts the next.
-        chains: bool,
-    },
-    /// Changes only the session.
-    Session,
-    /// Changes nothing.
-    Read,
-    /// May change the database.
-    Change,
 }
 
 /// The statements of a file, or an error and the offset of its cause.
@@ -104,7 +91,20 @@ fn statements(file: &str, part: std::ops::Range<usize>) -> Result<Vec<Entry<'_>>
         let offset = part.start + parsed.origin.bytes_before;
         let takes_data = matches!(parsed.node.as_deref(), Some(NodeEnum::CopyStmt(copy)) if copy.is_from && copy.filename.is_empty());
         let text = &file[offset..][..parsed.text().len()];
-        Entry { text, offset, kind: kind_of(parsed), data: takes_data.then_some("") }
+        let data = takes_data.then_some("");
+        let mut entry = Entry {
+            text,
+            offset,
+            kind: Kind::Read,
+            is_idempotent: true,
+            subject: Subject::None,
+            data,
+        };
+        if let Some(node) = parsed.node.as_deref() {
+            (entry.kind, entry.is_idempotent) = kind::of(node, &entry);
+            entry.subject = Subject::of(node).unwrap_or(Subject::None);
+        }
+        entry
     };
     Ok(parsed.iter().map(entry).collect())
 }
@@ -113,37 +113,6 @@ fn statements(file: &str, part: std::ops::Range<usize>) -> Result<Vec<Entry<'_>>
 pub fn offset_of(text: &str, position: u32) -> usize {
     let nth = position.saturating_sub(1) as usize;
     text.char_indices().nth(nth).map_or(text.trim_end().len(), |(offset, _)| offset)
-}
-
-fn kind_of(parsed: &Parsed) -> Kind {
-    use TransactionStmtKind::*;
-    let calls = |function| parsed.text().to_ascii_lowercase().contains(function);
-    match parsed.node.as_deref() {
-        Some(NodeEnum::TransactionStmt(statement)) => match statement.kind() {
-            TransStmtBegin | TransStmtStart => Kind::Begin,
-            kind @ (TransStmtCommit | TransStmtRollback) => {
-                Kind::End { commits: kind == TransStmtCommit, chains: statement.chain }
-            }
-            _ => Kind::Session,
-        },
-        Some(
-            NodeEnum::VariableSetStmt(_) | NodeEnum::PrepareStmt(_) | NodeEnum::DeallocateStmt(_),
-        ) => Kind::Session,
-        Some(NodeEnum::SelectStmt(select))
-            if select.with_clause.is_none()
-                && select.into_clause.is_none()
-                && !calls("setval")
-                && !calls("nextval") =>
-        {
-            if calls("set_config") {
-                Kind::Session
-            } else {
-                Kind::Read
-            }
-        }
-        Some(NodeEnum::VariableShowStmt(_)) => Kind::Read,
-        _ => Kind::Change,
-    }
 }
 
 impl<'a> Entry<'a> {

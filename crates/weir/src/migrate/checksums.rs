@@ -1,0 +1,74 @@
+//! How the statements of a file are recognized when it is run again. Spacing and comments never count.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use sha2::{Digest, Sha256};
+use weir_sql::script::{Entry, Kind, Subject};
+
+/// Bounds a row of the history, since one transaction may have any number of statements.
+const MAX_FINGERPRINTED: usize = 500;
+
+pub struct Checksums<'a> {
+    statements: &'a [Entry<'a>],
+    folder: String,
+    /// For each count of statements, a checksum of all of them. Release 0.2 recorded only this.
+    pub exact: Vec<String>,
+    /// Likewise, of what decides their effect: not of reads, timeouts or the case of keywords.
+    pub effect: Vec<String>,
+}
+
+impl<'a> Checksums<'a> {
+    /// `folder` is the name of the one that holds the file.
+    pub fn of(statements: &'a [Entry<'a>], folder: String) -> Checksums<'a> {
+        let hex = |hash: &Sha256| format!("{:x}", hash.clone().finalize());
+        let (mut of_all, mut of_effect) = (Sha256::new(), Sha256::new());
+        let (mut exact, mut effect) = (vec![hex(&of_all)], vec![hex(&of_effect)]);
+        for statement in statements {
+            for part in
+                statement.tokens().map(|(_, token)| token).chain(statement.data).chain([";"])
+            {
+                of_all.update(part.replace("\r\n", "\n") + "\0");
+            }
+            if !matches!(statement.kind, Kind::Read | Kind::Limit) {
+                of_effect.update(normal_form(statement));
+            }
+            exact.push(hex(&of_all));
+            effect.push(hex(&of_effect));
+        }
+        Checksums { statements, folder, exact, effect }
+    }
+
+    /// What an edited copy of the file would be likely to share with these of its statements: the file's first change,
+    /// each change that must not be repeated, and each kind of write to a table from this folder.
+    pub fn fingerprints(&self, part: Range<usize>, is_for_row: bool) -> BTreeSet<i64> {
+        let is_change = |it: &&Entry| it.kind == Kind::Change;
+        let first = self.statements.iter().find(is_change).map(|it| it.offset);
+        let most = if is_for_row { MAX_FINGERPRINTED } else { usize::MAX };
+        let mut all = BTreeSet::new();
+        for change in self.statements[part].iter().filter(is_change).take(most) {
+            let form = normal_form(change);
+            all.extend((first == Some(change.offset)).then(|| number_of(&["first", &form])));
+            all.extend((!change.is_idempotent).then(|| number_of(&["change", &form])));
+            if let Subject::Writes(table) = &change.subject {
+                let verb = form.split('\0').next().unwrap_or_default();
+                all.insert(number_of(&["write", &self.folder, verb, table]));
+            }
+        }
+        all
+    }
+}
+
+fn normal_form(statement: &Entry) -> String {
+    let words = statement.tokens().map(|(_, token)| match token.contains(['\'', '"', '$']) {
+        true => token.to_owned(),
+        false => token.to_ascii_lowercase(),
+    });
+    let parts = words.chain(statement.data.map(str::to_owned)).chain([";".to_owned()]);
+    parts.map(|part| part.replace("\r\n", "\n") + "\0").collect()
+}
+
+/// A hash that fits in a `bigint`.
+pub fn number_of(parts: &[&str]) -> i64 {
+    i64::from_be_bytes(*Sha256::digest(parts.join("\0")).first_chunk().expect("it has 32 bytes"))
+}
