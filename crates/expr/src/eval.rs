@@ -196,6 +196,7 @@ impl Expr {
                 for arg in args {
                     values.push(arg.held(row, context, &mut room)?.into_owned());
                 }
+                // A replica or an operator would otherwise meet the same panic after each restart.
                 panics::contain(|| function.call(&values, context))?
             }
         })

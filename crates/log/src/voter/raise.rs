@@ -14,8 +14,8 @@ use super::leadership::Leadership;
 use crate::protocol::{Envelope, Submit};
 
 const ASK_INTERVAL: Duration = Duration::from_secs(1);
-/// A new cluster should be in the newest format by its first statement.
-const PLACEMENT_POLL: Duration = Duration::from_millis(10);
+/// A new cluster is raised as soon as its first workers have joined, since some guarantees need the newest format.
+const FOUNDING_POLL: Duration = Duration::from_millis(5);
 /// A raise is refused if the placement has changed meanwhile, as it does at first.
 const OUTCOME_POLL: Duration = Duration::from_millis(100);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,10 +29,8 @@ impl Leadership {
             let (state, position) = (&applied.state, applied.position());
             if state.format >= Version::NEWEST {
                 return std::future::pending().await;
-            }
-            // The first workers have yet to join.
-            if !state.placement.is_placed() {
-                sleep(PLACEMENT_POLL).await;
+            } else if !state.placement.is_placed() {
+                sleep(FOUNDING_POLL).await;
                 continue;
             }
             match common_format(endpoint, state, holdout.as_ref()).await {
