@@ -8,7 +8,7 @@
 
 **Cause.** Upqueries draw on the budget of fills, and not on their session's account. So a statement whose upquery was refused could not tell that others had the memory, and took the blame. For the same reason a passing lack of memory ended a watch as "too large".
 
-**Fix.** Each fill and upquery has an account of its own, whose refusals say whether they are due to others (`Error::crowded_out`). A fill then pauses and begins again, a statement waits in a line and runs again, and a watch is computed later. A client never sees that error: after 20 s it gets `57P03`.
+**Fix.** Each fill and upquery has an account of its own, whose refusals say whether they are due to others (`Error::crowded_out`). A fill or a statement then waits in a line and runs again, and a watch is computed later. A client never sees that error: after 20 s it gets `57P03`.
 
 **Cost.** One small allocation for each fill.
 

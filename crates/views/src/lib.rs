@@ -36,7 +36,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 pub use weir_dataflow::{BlockingPool, Movable};
 use weir_dataflow::{Cache, Cells, ENTRY_BYTES, Weigh};
@@ -55,8 +55,8 @@ use crate::home::Homes;
 pub use crate::keeping::Keeping;
 pub use crate::limits::MAX_ANSWER_BYTES;
 use crate::limits::{
-    ANSWERS_SHARE, CACHE_PARTS, COPIED_CELLS_SHARE, MAX_ANSWERS_COUNTED, MAX_INSISTENT_FILLS,
-    REGROWTH_DELAY, RESIZE_INTERVAL,
+    ANSWERS_SHARE, CACHE_PARTS, COPIED_CELLS_SHARE, MAX_ANSWERS_COUNTED, REGROWTH_DELAY,
+    RESIZE_INTERVAL,
 };
 use crate::metrics::Metrics;
 pub use crate::query::ViewQuery;
@@ -137,8 +137,7 @@ struct Parts {
     /// The fills that have had to wait.
     flights: Mutex<HashMap<Name, Departure>>,
     scheduler: Arc<Scheduler>,
-    /// For the fills that have heavy keys computed for them alone.
-    insistent_fills: Semaphore,
+    restarts: restart::Restarts,
     advice: Mutex<AdviceQueue>,
     has_advice: Notify,
     failures: failures::Failures,
@@ -163,7 +162,7 @@ impl Views {
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),
             flights: Mutex::default(),
             scheduler: Scheduler::start(config.threads),
-            insistent_fills: Semaphore::new(MAX_INSISTENT_FILLS),
+            restarts: restart::Restarts::new(),
             advice: Mutex::default(),
             has_advice: Notify::new(),
             failures: Default::default(),

@@ -71,7 +71,7 @@ pub const RESTARTS_BEFORE_INSISTING: u32 = 3;
 pub const MAX_INSISTENT_FILLS: usize = 2;
 /// Otherwise it goes on trying for so long.
 pub const RESTART_PATIENCE: Duration = Duration::from_secs(20);
-/// One that others have crowded out of memory pauses for so much longer each time.
+/// One that is crowded out of memory even in its turn pauses for so long.
 pub const CROWDED_PAUSE: Duration = Duration::from_millis(150);
 /// How many fills may have outlasted their first turn, in all and for one view.
 pub const MAX_FLIGHTS: usize = 1024;
