@@ -95,11 +95,14 @@ pub async fn copy(
         copied_rows: AtomicU64::new(0),
     });
     let mut outcomes = UnreadableTables::new();
-    let mut note = |name, outcome: Result<()>| {
+    let mut note = |name: Arc<str>, outcome: Result<()>| {
         let state = match outcome {
             Ok(()) => Unreadable::CatchingUp { from: end, until: end, rewritten_by: None },
             Err(error) if is_passing(&error) => return Err(error),
-            Err(error) if error.code == POSTPONED => Unreadable::Copying,
+            Err(error) if error.code == POSTPONED => {
+                tracing::info!(table = %name, reason = error.message, "a table is left for the next copy");
+                Unreadable::Copying
+            }
             Err(error) => Unreadable::Stopped(abridged(&error)),
         };
         outcomes.insert(name, state);

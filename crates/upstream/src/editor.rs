@@ -87,7 +87,9 @@ impl Editor {
     pub fn rename(&mut self, kind: &str, from: (&str, &str), to: (&str, &str)) -> Result<()> {
         const PASSING: &str = "weir_moving";
         let mut name = from.1;
-        if from.0 != to.0 {
+        if from == to {
+            return Ok(());
+        } else if from.0 != to.0 {
             self.rename(kind, from, (from.0, PASSING))?;
             self.ensure_schema(to.0)?;
             self.run(&format!(

@@ -166,15 +166,21 @@ fn retype(editor: &mut Editor, shape: &Shape, dependents: &Dependents) -> Result
     ensure_types(editor, shape)?;
     let mut table = Table::clone(&*editor.table(shape)?);
     let mark = table.followed.clone().ok_or_else(|| unfit("it is not followed"))?;
-    let old = Shape::of(&mark)?;
+    let (old, mut recorded) = (Shape::of(&mark)?, Shape::of(&mark)?);
     for (was, column) in kept_columns((&old, &Dependents::of(&mark)), (shape, dependents), false) {
         if let Some(number) = table.column_named(&was.name).filter(|_| !column.has_type_of(was)) {
             table.columns[number].ty = typed(editor, shape, column)?.ty;
+            let record = recorded.columns.iter_mut().find(|it| it.number == was.number);
+            if let (Some(known), Some(wanted)) =
+                (record.and_then(|it| it.enumeration.as_mut()), &column.enumeration)
+            {
+                known.oid = wanted.oid;
+            }
         }
     }
     editor.empty_tables.push(table.id);
     editor.put(table);
-    Ok(())
+    mark_as(editor, &recorded)
 }
 
 /// A column of Weir's with the type that `column` of `shape` is to have.

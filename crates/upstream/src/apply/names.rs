@@ -137,7 +137,7 @@ impl Applier {
     }
 
     /// Makes the tables that are `new`, and listed as unreadable. If that fails, their copies will tell why.
-    pub(super) async fn announce(&mut self, new: &[&Shape]) -> Result<()> {
+    pub(super) async fn announce(&mut self, new: &[Shape]) -> Result<()> {
         let make = |editor: &mut Editor| {
             new.iter().for_each(|shape| _ = mirror::announce(editor, shape, self.term.id));
             Ok(())

@@ -106,16 +106,15 @@ impl Applier {
                 if is_own {
                     self.tables.hide_until(&name, probe.end, None);
                 }
-                new.extend((is_own && old.is_none()).then_some(&*shape));
-                changed.push(&*shape);
+                new.extend((is_own && old.is_none()).then(|| shape.clone()));
+                changed.push(shape.clone());
             }
         }
-        if changed.is_empty() {
-            return Ok(());
+        if !changed.is_empty() {
+            self.commit_unreadable().await?;
         }
-        self.commit_unreadable().await?;
         if is_main {
-            self.rename_enums(&changed).await?;
+            self.rename_enums(&upstream).await?;
             self.announce(&new).await?;
         }
         self.evolve_all(&local, &changed, probe.end).await
@@ -125,7 +124,7 @@ impl Applier {
     async fn evolve_all(
         &mut self,
         local: &BTreeMap<Arc<str>, Shape>,
-        changed: &[&Shape],
+        changed: &[Shape],
         end: Lsn,
     ) -> Result<()> {
         for shape in changed {
@@ -142,14 +141,18 @@ impl Applier {
         Ok(())
     }
 
-    async fn rename_enums(&mut self, shapes: &[&Shape]) -> Result<()> {
+    async fn rename_enums(&mut self, shapes: &[Shape]) -> Result<()> {
         let Err(error) =
             self.term.alter(Haste::AtOnce, |editor| enums::rename(editor, shapes)).await
         else {
             return Ok(());
         };
-        let mut users = shapes.iter().filter(|shape| shape.enums().next().is_some());
-        users.try_for_each(|shape| self.hold_back(&shape.name(), &error))
+        let users = shapes.iter().filter(|shape| shape.enums().next().is_some()).map(Shape::name);
+        let waiting = users.filter(|name| self.tables.unreadable.contains_key(name)).collect_vec();
+        if is_passing(&error) {
+            return Err(error);
+        }
+        waiting.iter().try_for_each(|name| self.hold_back(name, &error))
     }
 
     /// Alters a table in place, or fails if it has to be copied.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use weir_plan::{Followed, SequenceState};
 use weir_types::Result;
 
-use super::{Shape, documents, fill, qualified, quoted};
+use super::{Shape, about_locales, documents, fill, qualified, quoted};
 use crate::altered;
 use crate::wire::Connection;
 
@@ -69,6 +69,9 @@ pub struct Meaning {
     /// The names of the columns that it reads.
     #[serde(default)]
     pub columns: Vec<String>,
+    /// Whether it goes by a collation that Weir lacks.
+    #[serde(default)]
+    pub needs_locale: bool,
     /// The end of a query for the rows that break it, if Weir might judge them otherwise than the upstream.
     pub breach: Option<String>,
 }
@@ -112,7 +115,7 @@ impl Dependents {
     /// Those of the table of `shape`.
     pub async fn fetch(connection: &mut Connection, shape: &Shape) -> Result<Dependents> {
         let sql = fill(
-            include_str!("dependents.sql"),
+            &about_locales(include_str!("dependents.sql")),
             &[(":sequences", SEQUENCES), (":version", VERSION)],
         );
         let found = documents(connection, &sql.replace(":table", &shape.oid.to_string())).await;

@@ -26,6 +26,7 @@ WITH RECURSIVE tree AS (
             SELECT attname FROM pg_attribute WHERE attrelid = p.oid AND (attnum = ANY (i.indkey::int2[]) OR attnum IN (
                 SELECT refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = x.oid AND refobjid = p.oid))
             ORDER BY attnum),
+        'needs_locale', (SELECT EXISTS (:needs_locale) FROM concat(i.indexprs, i.indpred) nodes),
         'breach', CASE WHEN i.indisunique AND (i.indexprs IS NOT NULL OR i.indpred IS NOT NULL OR EXISTS (
                            SELECT FROM unnest(i.indclass::oid[]) class WHERE class >= 16384)) THEN (
             SELECT format('WHERE %s GROUP BY %s HAVING count(*) > 1', concat_ws(' AND ', 'true', p.bounds, pg_get_expr(i.indpred, p.oid),
@@ -37,14 +38,15 @@ WITH RECURSIVE tree AS (
         WHEN p.is_root THEN NOT (i.indisprimary AND i.indimmediate)
         ELSE i.indisunique AND NOT EXISTS (SELECT FROM pg_inherits JOIN pg_index above ON above.indexrelid = inhparent
                                            WHERE inhrelid = x.oid AND above.indisvalid) END
-), constraints (name, definition, is_foreign_key, columns, breach) AS (
+), constraints (name, definition, is_foreign_key, columns, breach, nodes) AS (
     SELECT CASE WHEN p.is_root THEN k.conname::text ELSE concat_ws('_', p.name, left(k.conname, 20), k.oid) END,
            CASE WHEN p.bounds IS NULL THEN pg_get_constraintdef(k.oid)
                 WHEN k.contype = 'c' THEN format('CHECK (NOT %s OR %s) %s', p.bounds, pg_get_expr(k.conbin, p.oid),
                                                  CASE WHEN NOT k.convalidated THEN 'NOT VALID' END) END,
            k.contype = 'f',
            ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = p.oid AND attnum = ANY (k.conkey) ORDER BY attnum),
-           CASE WHEN k.contype = 'c' AND k.convalidated THEN concat('WHERE ', p.bounds || ' AND ', 'NOT ', pg_get_expr(k.conbin, p.oid)) END
+           CASE WHEN k.contype = 'c' AND k.convalidated THEN concat('WHERE ', p.bounds || ' AND ', 'NOT ', pg_get_expr(k.conbin, p.oid)) END,
+           k.conbin::text
     FROM part p JOIN pg_constraint k ON k.conrelid = p.oid
     WHERE (k.contype IN ('c', 'f', 'x', 't') OR k.contype = 'n' AND NOT k.convalidated
            OR k.contype IN ('p', 'u') AND EXISTS (SELECT FROM pg_index WHERE indexrelid = k.conindid AND indisexclusion))
@@ -52,16 +54,16 @@ WITH RECURSIVE tree AS (
       AND NOT EXISTS (SELECT FROM pg_constraint above WHERE above.oid = k.conparentid AND above.conrelid IN (TABLE tree))
     UNION ALL
     SELECT concat_ws('_', p.name, p.oid, v.attnum, 'not_null'),
-           format('CHECK (NOT %s OR %I IS NOT NULL)', coalesce(p.bounds, 'true'), v.attname), false, '{}', NULL
+           format('CHECK (NOT %s OR %I IS NOT NULL)', coalesce(p.bounds, 'true'), v.attname), false, '{}', NULL, NULL
     FROM part p JOIN pg_attribute v ON v.attrelid = p.oid JOIN pg_attribute a ON a.attrelid = :table AND a.attname = v.attname
     WHERE v.attnotnull AND NOT a.attnotnull
     UNION ALL
-    SELECT concat_ws('_', t.typname, n.attname, 'not_null'), NULL, false, '{}', NULL
+    SELECT concat_ws('_', t.typname, n.attname, 'not_null'), NULL, false, '{}', NULL, NULL
     FROM typed n JOIN pg_type t USING (oid) WHERE t.typnotnull AND NOT n.is_whole
     UNION ALL
     SELECT concat_ws('_', left(k.conname, 40), k.oid, n.attnum),
            'CHECK (' || test || ')' || CASE WHEN k.convalidated THEN '' ELSE ' NOT VALID' END, false, ARRAY[n.attname],
-           CASE WHEN k.convalidated THEN 'WHERE NOT ' || test END
+           CASE WHEN k.convalidated THEN 'WHERE NOT ' || test END, k.conbin::text
     FROM typed n JOIN pg_constraint k ON k.contypid = n.oid AND k.contype = 'c', LATERAL (
         SELECT string_agg(CASE token[1] WHEN 'VALUE' THEN quote_ident(n.attname) ELSE token[1] END, '' ORDER BY place) AS test
         FROM regexp_matches(pg_get_expr(k.conbin, 0), $$'[^']*'|"[^"]*"|\w+|.$$, 'g') WITH ORDINALITY tokens (token, place)
@@ -86,7 +88,8 @@ SELECT json_build_object(
     'partition_keys', ARRAY(SELECT document FROM indexes WHERE NOT is_root AND document ->> 'definition' IS NOT NULL ORDER BY oid),
     'constraints', ARRAY(
         SELECT json_build_object(
-            'name', name, 'definition', coalesce(definition, ''), 'is_foreign_key', is_foreign_key, 'columns', columns, 'breach', breach)
+            'name', name, 'definition', coalesce(definition, ''), 'is_foreign_key', is_foreign_key, 'columns', columns,
+            'needs_locale', EXISTS (:needs_locale), 'breach', breach)
         FROM constraints ORDER BY name),
     'required', ARRAY(SELECT DISTINCT attname FROM typed JOIN pg_type USING (oid) WHERE typnotnull AND is_whole ORDER BY 1),
     'expressions', (SELECT coalesce(json_object_agg(attname, expression), '{}') FROM expressions),

@@ -52,6 +52,13 @@ pub fn fill(template: &str, arguments: &[(&str, &str)]) -> String {
     }
 }
 
+/// `template` with the queries `:needs_locale` and `:locales`.
+fn about_locales(template: &str) -> String {
+    template
+        .replace(":needs_locale", include_str!("needs_locale.sql"))
+        .replace(":locales", include_str!("locales.sql"))
+}
+
 /// `template` with `:publications`, and with the queries `:wanted` and `:identity`.
 pub fn about_publications(template: &str, publications: &[String]) -> String {
     let queries =

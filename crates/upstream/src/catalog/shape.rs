@@ -12,7 +12,7 @@ use weir_cluster::SubscriptionDefinition;
 use weir_plan::Followed;
 use weir_types::{Error, Result, Type};
 
-use super::{about_publications, check_publications, documents, fill, qualified};
+use super::{about_locales, about_publications, check_publications, documents, fill, qualified};
 use crate::unfit;
 use crate::wire::Connection;
 
@@ -127,6 +127,8 @@ impl Doubt {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EnumShape {
+    #[serde(default)]
+    pub oid: u32,
     pub schema: String,
     pub name: String,
     /// In their order, each with its oid.
@@ -184,8 +186,10 @@ impl Shape {
             false => "0",
         };
         let is_managed = definition.manages_publication.to_string();
-        let sql =
-            fill(include_str!("shapes.sql"), &[(":system", system), (":is_managed", &is_managed)]);
+        let sql = fill(
+            &about_locales(include_str!("shapes.sql")),
+            &[(":system", system), (":is_managed", &is_managed)],
+        );
         documents(connection, &about_publications(&sql, &definition.publications)).await
     }
 
@@ -382,4 +386,13 @@ impl ColumnShape {
             && (&self.generation, &self.missing) == (&old.generation, &old.missing)
             && keeps_labels
     }
+}
+
+#[test]
+fn a_table_that_release_0_2_has_followed_is_copied_again() {
+    let recorded = r#"{"schema": "public", "table": "t", "oid": 16384, "lineage": "", "is_filtered": false, "is_partitioned": false,
+        "width": 0, "columns": [], "column_versions": 0, "primary_key": [], "parts": [], "logs_whole_rows": true, "logged_keys": []}"#;
+    let old: Shape = serde_json::from_str(recorded).unwrap();
+    let new = Shape { server: "7.5".to_owned(), ..old.clone() };
+    assert!(new.keeps_rows_of(&new).is_some() && new.keeps_rows_of(&old).is_none());
 }

@@ -51,13 +51,7 @@ WITH RECURSIVE publication AS (
         UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) inside (oid)
     WHERE inside.oid >= 16384
 ), locale AS NOT MATERIALIZED (
-    SELECT o.oid, o.collisdeterministic AS is_deterministic, coalesce(l.whole, o.collctype, d.datctype) AS cases,
-           coalesce(l.whole, o.collcollate, d.datcollate) ~* '^(C|POSIX|C\.utf-?8|PG_UNICODE_FAST)$' AS is_by_code_point
-    FROM pg_collation o, pg_database d, LATERAL (
-        SELECT CASE WHEN o.collprovider = 'i' OR o.collprovider = 'd' AND d.datlocprovider = 'i' THEN 'icu'
-                    WHEN o.collprovider = 'b' THEN to_jsonb(o) ->> 'colllocale'
-                    WHEN o.collprovider = 'd' AND d.datlocprovider = 'b' THEN to_jsonb(d) ->> 'datlocale' END) l (whole)
-    WHERE d.datname = current_database()
+    :locales
 )
 SELECT json_build_object(
     'schema', n.nspname,
@@ -105,22 +99,15 @@ SELECT json_build_object(
                     'version', concat(g.oid, '.', g.xmin),
                     'is_sent', a.attgenerated = 's' AND (m.list IS NOT NULL OR EXISTS (SELECT FROM publication WHERE sends_generated)),
                     'inputs', ARRAY(SELECT DISTINCT v[1]::int FROM regexp_matches(g.adbin::text, ':varattno (\d+)', 'g') v ORDER BY 1),
-                    -- Whether it orders text, or tells letters and their cases, by other rules than Weir would.
-                    'needs_locale', EXISTS (
-                        SELECT FROM regexp_matches(g.adbin::text, '\{([^{}]*) :inputcollid (\d+)', 'g') node
-                        JOIN locale l ON l.oid = node[2]::oid
-                        LEFT JOIN pg_proc f ON f.oid = substring(node[1], 'funcid (\d+)')::oid
-                        WHERE NOT l.is_by_code_point AND (node[1] ~ '^MINMAX' OR f.proname ~ '(_|bpchar|text)(lt|le|gt|ge|cmp|larger|smaller)$')
-                           OR f.proname ~ '^(lower|upper|initcap|casefold)$|icn?like|regex|citext'
-                              AND (l.cases ~ '^(icu|tr|az|PG_UNICODE)'
-                                   OR l.oid = 100 AND l.cases IN ('C', 'POSIX') AND g.adbin::text ~ ':varcollid 0 ')))
-                FROM pg_attrdef g WHERE a.attgenerated <> '' AND g.adrelid = c.oid AND g.adnum = a.attnum),
+                    'needs_locale', EXISTS (:needs_locale))
+                FROM pg_attrdef g, CAST(g.adbin AS text) nodes WHERE a.attgenerated <> '' AND g.adrelid = c.oid AND g.adnum = a.attnum),
             'missing', ARRAY(
                 SELECT DISTINCT array_to_string(v.attmissingval, '')
                 FROM part p JOIN pg_attribute v ON v.attrelid = p.oid AND v.attname = a.attname
                 WHERE (a.atthasmissing OR c.relkind = 'p') AND p.root = c.oid AND v.atthasmissing ORDER BY 1),
             'enumeration', (
                 SELECT json_build_object(
+                    'oid', e.oid::int8,
                     'schema', en.nspname,
                     'name', e.typname,
                     'versions', ARRAY(SELECT json_build_array(oid::int8, xmin::text::int8) FROM pg_enum WHERE enumtypid = e.oid ORDER BY oid),

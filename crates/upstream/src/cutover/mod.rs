@@ -127,7 +127,7 @@ fn tables_of(editor: &Editor, id: SubscriptionId) -> Result<Vec<Described>> {
 
 /// Stages the defaults, and takes the subscription's mark off the tables.
 fn make_writable(editor: &mut Editor, tables: &[Described], drawn: &Drawn) -> Result<Vec<Loss>> {
-    let mut losses = Vec::from_iter(rules::weakened_keys(tables));
+    let mut losses = rules::weakened(tables);
     for (shape, dependents) in tables {
         for column in shape.columns.iter().filter(|column| !column.is_generated) {
             let Some(default) = dependents.expressions.get(&column.name) else { continue };

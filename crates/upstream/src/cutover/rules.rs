@@ -62,18 +62,31 @@ pub fn stage(editor: &mut Editor, rules: &[(&Shape, Rule)]) -> Vec<Loss> {
         .collect()
 }
 
-/// The primary keys that compare text here, and values of another type at the upstream.
-pub fn weakened_keys(tables: &[Described]) -> impl Iterator<Item = Loss> {
-    tables.iter().filter_map(|(shape, _)| {
-        let names = shape.primary_key.iter().filter_map(|&it| Some(shape.column(it)?.name.clone()));
-        let error = check_types(shape, &Vec::from_iter(names)).err()?;
-        Some(Loss::of(
+/// The keys and the rules that Weir can have, but that may judge some new row otherwise than the upstream would.
+pub fn weakened(tables: &[Described]) -> Vec<Loss> {
+    let loss = |shape, what: &dyn fmt::Display, error: Error| {
+        Loss::of(
             Some(Kind::Constraints),
             shape,
-            "the meaning of its primary key",
+            format!("the exact meaning of {what}"),
             &error.message,
-        ))
-    })
+        )
+    };
+    let keys = tables.iter().filter_map(|(shape, _)| {
+        let names = shape.primary_key.iter().filter_map(|&it| Some(shape.column(it)?.name.clone()));
+        Some(loss(shape, &"its primary key", check_types(shape, &Vec::from_iter(names)).err()?))
+    });
+    let rules =
+        [false, true].into_iter().flat_map(|it| of(tables, it)).filter_map(|(shape, rule)| {
+            let error = match rule.meaning()? {
+                meaning if meaning.needs_locale => unfit("Weir lacks its collation"),
+                meaning => {
+                    check_types(shape, &meaning.columns).err().filter(|_| !rule.is_check())?
+                }
+            };
+            Some(loss(shape, &rule, error))
+        });
+    keys.chain(rules).collect()
 }
 
 /// The rules that the upstream's rows meet there, and break here.
@@ -150,13 +163,20 @@ impl Rule {
         }
     }
 
+    /// A key over text that stands for another type still stops most duplicates. A check would refuse valid rows.
+    fn is_check(&self) -> bool {
+        matches!(self, Rule::Constraint(it) if !it.is_foreign_key)
+    }
+
     fn loss(&self, shape: &Shape, error: &Error) -> Loss {
         Loss::of(Some(Kind::Constraints), shape, self, &error.message)
     }
 
     /// Does nothing if the table has the rule already.
     fn stage(&self, editor: &mut Editor, shape: &Shape) -> Result<()> {
-        self.meaning().map_or(Ok(()), |it| check_types(shape, &it.columns))?;
+        self.meaning()
+            .filter(|_| self.is_check())
+            .map_or(Ok(()), |it| check_types(shape, &it.columns))?;
         let (table, alter) = (editor.table(shape)?, format!("ALTER TABLE {}", shape.name()));
         match self {
             Rule::NotNull(column)

@@ -120,12 +120,16 @@ fn it_is_refused_for_what_it_would_lose_until_that_is_given_up() {
         small(),
         "CREATE SEQUENCE codes; CREATE SEQUENCE numbers; CREATE SEQUENCE lone;
          CREATE TABLE t (id serial PRIMARY KEY, label text DEFAULT 'I' || nextval('numbers'), code text DEFAULT to_hex(nextval('codes')),
+             name text COLLATE \"und-x-icu\" CONSTRAINT early CHECK (name < 'M'),
              span int4range, paid money, due money, CONSTRAINT apart EXCLUDE USING gist (span WITH &&), CONSTRAINT owes CHECK (paid < due));
          INSERT INTO t DEFAULT VALUES; CREATE PUBLICATION site FOR TABLE t; CREATE ROLE app LOGIN REPLICATION; GRANT SELECT ON t TO app",
     );
     pair.here(&pair.subscription().replace("weir@", "app@"));
     let refusal = pair.refused("DROP SUBSCRIPTION site CASCADE", "55000");
-    assert!(["apart", "owes", "codes", "lone"].iter().all(|it| refusal.contains(it)), "{refusal}");
+    assert!(
+        ["apart", "early", "owes", "codes", "lone"].iter().all(|it| refusal.contains(it)),
+        "{refusal}"
+    );
     pair.there("INSERT INTO t DEFAULT VALUES");
     pair.assert_same(&["t"]);
     for (list, code) in [("all", "22023"), ("constraints", "55000"), ("sequences", "55000")] {

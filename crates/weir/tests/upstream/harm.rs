@@ -1,31 +1,48 @@
 //! Weir never makes the upstream's own statements fail, or wait without bound.
 
 use anyhow::{Context, ensure};
-use weir_harness::{PATIENCE, wait_for};
+use weir_harness::{Options, PATIENCE, wait_for};
 
 use crate::{Pair, answer, small};
 
 #[test]
 fn a_copy_gives_way_to_a_migration() {
-    let mut pair = Pair::apart(
-        small(),
-        "CREATE TABLE a AS SELECT n, md5(n::text) FROM generate_series(1, 300000) n; CREATE TABLE b (id int);
-         CREATE PUBLICATION site FOR ALL TABLES",
-    );
+    let tables = ["a", "b", "c", "d"];
+    let create = |(name, n)| {
+        format!(
+            "CREATE TABLE {name} AS SELECT n, md5(n::text) FROM generate_series(1, {n} * 15000) n;"
+        )
+    };
+    let sql = String::from_iter(tables.into_iter().zip(8..).map(create))
+        + "CREATE PUBLICATION site FOR ALL TABLES";
+    let mut pair = Pair::apart(Options { threads: 2, ..small() }, &sql);
     let (mut maker, create) = (pair.cluster.workers[0].connect().unwrap(), pair.subscription());
-    let making = std::thread::spawn(move || answer(&mut maker, &create));
-    let reading =
-        "SELECT FROM pg_stat_activity WHERE query LIKE '%ctid >=%' AND application_name = 'weir'";
-    while !making.is_finished() && pair.there(&format!("SELECT EXISTS ({reading})")) == "f" {}
-    // With its log paused, the copy cannot end before the migration does.
-    pair.cluster.voters[0].pause().unwrap();
-    pair.there(&format!("SET lock_timeout = {}", PATIENCE.as_millis().min(20_000)));
-    let migrated =
-        answer(&mut pair.upstream, "ALTER TABLE a ADD note text; ALTER TABLE b ADD note text");
-    pair.cluster.voters[0].resume().unwrap();
-    migrated.unwrap();
-    let _ = making.join().unwrap();
-    assert_eq!(pair.here("SELECT count(*), count(note) FROM a"), "300000|0");
+    let mut idle = Vec::from(tables.map(|table| (table, pair.postgres.connect().unwrap())));
+    let (making, mut migrations) =
+        (std::thread::spawn(move || answer(&mut maker, &create)), Vec::new());
+    while !idle.is_empty() {
+        let read = pair.there(
+            "SELECT relation::regclass FROM pg_locks JOIN pg_stat_activity USING (pid)
+             WHERE application_name = 'weir' AND granted AND query LIKE '%ctid >=%'",
+        );
+        let is_due = |table| making.is_finished() || read.lines().any(|it| it == table);
+        for (table, mut client) in idle.extract_if(.., |(table, _)| is_due(*table)) {
+            let sql = format!(
+                "SET lock_timeout = {}; ALTER TABLE {table} ADD note text",
+                PATIENCE.as_millis()
+            );
+            migrations.push(std::thread::spawn(move || answer(&mut client, &sql)));
+        }
+    }
+    for statement in migrations.into_iter().chain([making]) {
+        statement.join().unwrap().unwrap();
+    }
+    for table in tables {
+        pair.assert_alike(&[
+            &format!("SELECT count(*) FROM {table}"),
+            &format!("SELECT count(note) FROM {table}"),
+        ]);
+    }
 }
 
 #[test]
@@ -76,4 +93,14 @@ fn a_managed_publication_fails_no_update_even_while_weir_is_away() {
     assert_eq!(pair.recopies(), copies);
     pair.here("DROP SUBSCRIPTION site");
     assert_eq!(pair.there("SELECT relname FROM pg_class WHERE relreplident = 'f'"), "");
+}
+
+#[test]
+fn a_table_gets_its_identity_back_if_another_publication_needs_that() {
+    let mut pair =
+        Pair::managing("CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1)");
+    for change in ["CREATE PUBLICATION ids FOR TABLE a (id)", "UPDATE a SET n = 1"] {
+        pair.there(change);
+        pair.assert_same(&["a"]);
+    }
 }

@@ -134,3 +134,19 @@ fn a_name_that_passes_to_a_new_table_is_never_missing() {
     pair.there("DROP TABLE events; ALTER TABLE events_1 RENAME TO events");
     assert_eq!(pair.here("TABLE latest"), "0");
 }
+
+#[test]
+fn an_enum_is_not_taken_for_another_that_had_its_name_and_labels() {
+    let mut pair = Pair::managing(
+        "CREATE TYPE e AS ENUM ('1'); CREATE TYPE f AS ENUM ('1'); CREATE TABLE gone (m e)",
+    );
+    pair.here("CREATE VIEW keeps_it AS TABLE gone");
+    pair.there(&format!(
+        "DROP TABLE gone; {}; CREATE TABLE a AS SELECT '1'::e",
+        swap("ALTER TYPE ? RENAME", "e", "f", "x")
+    ));
+    pair.await_state("a", "following");
+    pair.there("CREATE TABLE b AS SELECT '1'::f");
+    pair.await_state("b", "following");
+    pair.assert_alike(&["SELECT pg_typeof(e), pg_typeof(f) FROM a, b"]);
+}

@@ -42,8 +42,8 @@ const STEPS: [&str; 36] = [
     "ALTER TABLE $T RENAME $C TO $D",
     "ALTER TABLE $T RENAME $C TO $D; ALTER TABLE $T ADD $C $Y",
     "ALTER TABLE $T RENAME $C TO x; ALTER TABLE $T RENAME $D TO $C; ALTER TABLE $T RENAME x TO $D",
-    "ALTER TABLE $T ALTER $C TYPE text",
-    "ALTER TABLE $T ALTER $C TYPE $Y USING $L",
+    "ALTER TABLE $T ALTER $C DROP DEFAULT, ALTER $C TYPE text",
+    "ALTER TABLE $T ALTER $C DROP DEFAULT, ALTER $C TYPE $Y USING $L",
     "ALTER TABLE $T ALTER $C DROP NOT NULL",
     "ALTER TABLE $T ALTER $C DROP EXPRESSION",
     "ALTER TABLE $T DROP CONSTRAINT $U_pkey",
@@ -139,6 +139,7 @@ fn compare(pair: &mut Pair, viewed: &mut BTreeSet<String>) {
             }
         }
     }
+    pair.here(&format!("SET statement_timeout = {}", PATIENCE.as_millis()));
     pair.here("ALTER SUBSCRIPTION site REFRESH PUBLICATION");
     for (oid, name) in &tables {
         pair.assert_same(&[name]);
