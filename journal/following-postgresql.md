@@ -71,7 +71,7 @@ An audit then found wrong rows by hand, in what those runs never drew:
 ## An upstream that is put back
 
 A server that is restored from a disk snapshot keeps its identifier, its timeline and the slot. If its log has grown past Weir's position before Weir connects, Weir keeps the lost commits and skips the new ones, with no error.
-This is open. The fixes that were weighed:
+The last of these fixes was built, and [13.13](bugs/13.13-undone-migration-stays.md) gave DDL a witness too:
 
 - **Copy again if the slot's confirmed position has gone back, or the server has restarted.** PostgreSQL saves that position lazily, so either test is also met by an ordinary crash. Each would then make all tables unreadable for a whole copy.
 - **Record the slot's `restart_lsn`,** which is saved whenever it moves, and copy again if that has gone back. It moves only every 15 s or so, and not at all during a long transaction, so a recent snapshot would pass.
