@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::channel::mpsc;
 use futures::{FutureExt, SinkExt, StreamExt, stream};
@@ -80,19 +80,20 @@ impl Program {
         let tables = plans.iter().flat_map(|plans| tables_of(&plans.query.plan));
         let indexes = tables.flat_map(|table| catalog.indexes_fed_by(table));
         indexes.filter(|index| index.ready).for_each(|index| index.id.hash(&mut hasher));
+        let accesses = all_accesses(&compiled, plans.as_deref());
         // Likewise for the indexes that its upqueries read, on whose cells it may depend.
-        for access in compiled.step.accesses().into_iter().filter(|it| it.is_virtual) {
+        for access in accesses.iter().filter(|it| it.is_virtual) {
             let index = catalog.index(access.index)?;
             weir_plan::Route::indexes_beneath(index, access.key.len(), catalog).hash(&mut hasher);
         }
         let fingerprint = *hasher.0.finalize().first_chunk().expect("a digest is longer");
-        let reads_windows = compiled.step.accesses().iter().any(|a| catalog.is_windowed(a.table));
+        let reads_windows = accesses.iter().any(|a| catalog.is_windowed(a.table));
         // Each row that it gives may take one from each of its tables, but a sort can always be spared.
         let reads_per_row = match compiled.step.all().any(crate::caveat::sorts_for_limit) {
             true => 1,
             false => compiled.step.all().filter(|step| step.access().is_some()).count(),
         };
-        let basis = Arc::new(Basis::of(&query.plan, &compiled.step, catalog));
+        let basis = Arc::new(Basis::of(&query.plan, &accesses, catalog));
         let catalog = catalog.clone();
         let calls_now = query.plan.operators().flat_map(Plan::exprs).any(Expr::uses_now);
         let lacks_columns =
@@ -193,7 +194,9 @@ impl Program {
 
     /// The tables of SQL that its rows come from.
     pub fn tables(&self) -> BTreeSet<TableId> {
-        let read = self.compiled.step.accesses().into_iter().map(|access| access.table);
+        let read = all_accesses(&self.compiled, self.plans.as_deref())
+            .into_iter()
+            .map(|access| access.table);
         let beneath = read.flat_map(|table| self.catalog.beneath(table));
         beneath
             .filter(|&id| self.catalog.table(id).is_some_and(|t| t.derivation.is_none()))
@@ -346,6 +349,15 @@ impl Program {
     }
 }
 
+/// What a program can read, by its `general` plan or by any of its other `plans`.
+fn all_accesses<'a>(
+    general: &'a Compiled,
+    plans: Option<&'a QueryPlans>,
+) -> Vec<&'a crate::step::Access> {
+    let keyed = plans.into_iter().flat_map(|plans| &plans.keyed).map(|plan| &*plan.compiled);
+    keyed.chain([general]).flat_map(|plan| plan.step.accesses()).collect()
+}
+
 /// What a run of a step has come to.
 enum Ran {
     /// As [`Program::run`] gives them.
@@ -373,7 +385,7 @@ impl Hasher for Fingerprinter {
 
 /// A query with its parameters and its snapshot. Every run sees its transaction as it was at first.
 pub struct Planned {
-    compiled: Arc<Compiled>,
+    pub(crate) compiled: Arc<Compiled>,
     params: Row,
     now: i64,
     /// The memory of the constants among its parameters, and of those that were written into its plan.
@@ -381,7 +393,9 @@ pub struct Planned {
     _folded: Option<Lease>,
     /// That of the rows which were computed for it beforehand.
     _shared: Option<Lease>,
-    scope: Scope,
+    pub(crate) scope: Scope,
+    /// Whether a run has computed its last row.
+    pub(crate) has_ended: AtomicBool,
     /// How many of its columns are visible.
     width: usize,
 }
@@ -488,6 +502,7 @@ impl Scope {
         width: usize,
         context: &Context<'_>,
     ) -> Result<Planned> {
+        self.drop_spare_draws();
         let (params, mut lease) = self.arguments(&compiled, context).await?;
         let scope = self.for_reading(&compiled.step);
         if compiled.plain.is_some() {
@@ -502,6 +517,7 @@ impl Scope {
             _folded: None,
             _shared: None,
             scope,
+            has_ended: AtomicBool::new(false),
             width,
         })
     }
@@ -531,6 +547,7 @@ impl Planned {
                 move |row: Row| if row.len() == width { row } else { row[..width].into() };
             while let Some(batch) = evaluation.next_batch().await.transpose() {
                 let failed = batch.is_err();
+                self.has_ended.store(!failed && evaluation.has_ended(), Relaxed);
                 let batch = batch.map(|rows| rows.into_iter().map(visible).collect());
                 if sender.send(batch).await.is_err() || failed {
                     break;
