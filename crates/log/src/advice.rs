@@ -3,7 +3,7 @@
 use weir_cluster::{Status, WorkerStatus};
 use weir_net::Address;
 
-use crate::voter::{LOG_IS_GONE, NEEDS_WORKERS, TWO_HISTORIES};
+use crate::voter::{LOG_IS_GONE, LOG_IS_SHORT, NEEDS_WORKERS, TWO_HISTORIES};
 use crate::{LogStatus, VoterRole};
 
 /// A longer list of addresses is cut short.
@@ -96,6 +96,12 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
             "Start the workers, with their folders. In place of one that is lost, start an empty \
              one at its address. Only if you cannot, run `weir force-recovery` on \
              the voters that wait for them: read docs/failures.md first."
+                .into(),
+        );
+    } else if status.problems.iter().any(|problem| problem.contains(LOG_IS_SHORT)) {
+        advice.push(
+            "The end of the voter's log is damaged. Stop it and restore its files if you can. Otherwise \
+             run `weir force-recovery` on it, which gives up those writes: read docs/failures.md first."
                 .into(),
         );
     } else if status.problems.iter().any(|problem| problem.contains(LOG_IS_GONE)) {

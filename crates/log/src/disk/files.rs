@@ -21,6 +21,8 @@ const _: () = assert!(SEGMENT_BYTES.is_multiple_of(STRIDE_BYTES));
 /// Zeros are written a page at a time. The kernel would keep more as one unit, and go through all of it at each fsync.
 const PAGE_BYTES: u64 = 4 << 10;
 const SUFFIX: &str = ".log";
+/// The file that has a page for each slot.
+const WATERMARK: &str = "watermark";
 /// The machine, or the process, has too many open files. These have no `io::ErrorKind`.
 const ENFILE: i32 = 23;
 const EMFILE: i32 = 24;
@@ -130,6 +132,31 @@ impl LogDisk for FileDisk {
             sync_directory(directory)
         })
         .await
+    }
+
+    async fn watermarks(&self) -> io::Result<[Vec<u8>; 2]> {
+        let path = self.directory.join(WATERMARK);
+        let mut first = match self.host.blocking(move || patiently(|| fs::read(&path))).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            read => read?,
+        };
+        let second = first.split_off(first.len().min(PAGE_BYTES as usize));
+        Ok([first, second])
+    }
+
+    async fn set_watermark(&self, slot: usize, bytes: Vec<u8>) -> io::Result<()> {
+        let directory = self.directory.clone();
+        let write = move || {
+            let path = directory.join(WATERMARK);
+            let file =
+                patiently(|| File::options().write(true).create(true).truncate(false).open(&path))?;
+            if file.metadata()?.len() == 0 {
+                sync_directory(&directory)?;
+            }
+            file.write_all_at(&bytes, slot as u64 * PAGE_BYTES)?;
+            file.sync_data().map_err(failed_sync)
+        };
+        self.host.blocking(write).await
     }
 }
 

@@ -1,4 +1,4 @@
-//! Where a voter keeps its log: numbered files that only grow, until they are removed whole.
+//! Where a voter keeps its log: numbered files that only grow, until they are removed whole, and two small slots.
 //!
 //! A change is durable when its call returns. A crash during an append may leave any part of it.
 
@@ -40,4 +40,10 @@ pub trait LogDisk: Send + Sync + 'static {
 
     /// Removes a segment.
     async fn remove(&self, segment: u64) -> io::Result<()>;
+
+    /// What the two slots for watermarks hold. One that has never been written is empty, or zeros.
+    async fn watermarks(&self) -> io::Result<[Vec<u8>; 2]>;
+
+    /// Overwrites the start of one of them, which shares no sector with the other or with a segment. It fails as an append does.
+    async fn set_watermark(&self, slot: usize, bytes: Vec<u8>) -> io::Result<()>;
 }

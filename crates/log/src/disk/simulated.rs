@@ -22,6 +22,7 @@ pub struct SimulatedDisk(Arc<Mutex<Contents>>);
 
 struct Contents {
     segments: BTreeMap<u64, Vec<u8>>,
+    watermarks: [Vec<u8>; 2],
     random: StdRng,
     fault: Option<io::ErrorKind>,
     delay: Duration,
@@ -41,13 +42,14 @@ impl Contents {
 impl SimulatedDisk {
     /// An empty disk, whose delays and tears follow from `seed`.
     pub fn new(seed: u64) -> Self {
-        Self::sound(BTreeMap::new(), StdRng::seed_from_u64(seed))
+        Self::sound(BTreeMap::new(), Default::default(), StdRng::seed_from_u64(seed))
     }
 
-    fn sound(segments: BTreeMap<u64, Vec<u8>>, random: StdRng) -> Self {
+    fn sound(segments: BTreeMap<u64, Vec<u8>>, watermarks: [Vec<u8>; 2], random: StdRng) -> Self {
         let (fault, delay, is_hung, capacity, fails_next_sync, only_cached) = Default::default();
         let contents = Contents {
             segments,
+            watermarks,
             random,
             fault,
             delay,
@@ -68,18 +70,21 @@ impl SimulatedDisk {
         {
             lost.fill(0);
         }
-        Self::sound(segments, contents.random.clone())
+        Self::sound(segments, contents.watermarks.clone(), contents.random.clone())
     }
 
     /// Goes back to what an earlier [`copy`](Self::copy) holds.
     pub fn restore(&self, copy: &Self) {
         let segments = copy.0.lock().segments.clone();
-        self.0.lock().segments = segments;
+        let watermarks = copy.0.lock().watermarks.clone();
+        let contents = &mut *self.0.lock();
+        (contents.segments, contents.watermarks) = (segments, watermarks);
     }
 
     /// Loses everything.
     pub fn wipe(&self) {
-        self.0.lock().segments.clear();
+        let contents = &mut *self.0.lock();
+        (contents.segments, contents.watermarks) = Default::default();
     }
 
     /// Makes appends fail with this kind of error, or work again.
@@ -190,6 +195,15 @@ impl LogDisk for SimulatedDisk {
 
     async fn remove(&self, segment: u64) -> io::Result<()> {
         self.0.lock().segments.remove(&segment);
+        Ok(())
+    }
+
+    async fn watermarks(&self) -> io::Result<[Vec<u8>; 2]> {
+        Ok(self.0.lock().watermarks.clone())
+    }
+
+    async fn set_watermark(&self, slot: usize, bytes: Vec<u8>) -> io::Result<()> {
+        self.0.lock().watermarks[slot] = bytes;
         Ok(())
     }
 }

@@ -28,6 +28,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 pub(crate) mod types;
+mod watermark;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -43,7 +44,7 @@ use parking_lot::Mutex;
 use peers::Peers;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use rollback::Heads;
-pub(crate) use rollback::{LOG_IS_GONE, NEEDS_WORKERS, TWO_HISTORIES};
+pub(crate) use rollback::{LOG_IS_GONE, LOG_IS_SHORT, NEEDS_WORKERS, TWO_HISTORIES};
 use storage::Storage;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};

@@ -12,6 +12,8 @@
 //! the members at the position that it would go on from, but for any that had been drained or given up on. It also
 //! waits rather than give up the furthest head, until all the members of that head have had their say.
 //!
+//! **It gives up nothing that it knows it has acknowledged.** If neither its log nor the workers reach its [watermark](super::watermark), it waits to be forced.
+//!
 //! **It listens for the full time, whoever has spoken.** The log and any worker may be older than some of the members,
 //! so no list of theirs shows that everyone has been heard. Only time does: a running worker speaks within [`LISTENING`].
 //!
@@ -50,6 +52,7 @@ const MAX_NAMED: usize = 8;
 pub const NEEDS_WORKERS: &str =
     "to be sure that the workers are not ahead of its log, it must hear from them";
 pub const LOG_IS_GONE: &str = "it has no log, but the workers have a cluster";
+pub const LOG_IS_SHORT: &str = "its log has lost acknowledged entries, which the workers lack too";
 pub const TWO_HISTORIES: &str = "two histories";
 pub const REPLACE_FOLDER: &str = "move its folder aside, and start it empty";
 
@@ -67,6 +70,9 @@ pub struct Heads {
     /// Whether it waits for workers that have not spoken, and whether it has been told not to.
     is_stuck: bool,
     is_forced: bool,
+    /// Likewise for entries that it knows to be lost.
+    is_short: bool,
+    may_lose: bool,
 }
 
 /// Where the log is to go on from.
@@ -108,9 +114,10 @@ impl Heads {
         self.heard_since.take_if(|_| self.latest.is_empty());
     }
 
-    /// An operator who forces past missing voters has not yet been told of missing workers.
+    /// An operator who forces past missing voters has not yet been told of missing workers, nor then of a loss.
     pub fn force(&mut self) {
         self.is_forced |= self.is_stuck;
+        self.may_lose |= self.is_short;
     }
 
     /// Chooses, for a log that ends at `last`, has had `placement`, and holds the entries that `has` says.
@@ -184,6 +191,15 @@ impl Heads {
         Err(format!("{NEEDS_WORKERS} ({} silent: {named})", silent.len()))
     }
 
+    /// Checks that a log that goes on from `start` has what was `acknowledged`, unless the operator has given that up.
+    fn check_reach(&mut self, start: LogId, acknowledged: Option<LogId>) -> Result<(), String> {
+        let Some(lost) = acknowledged.filter(|&id| id > start && !self.may_lose) else {
+            return Ok(());
+        };
+        self.is_short = true;
+        Err(format!("{LOG_IS_SHORT} (after position {}, up to {})", start.index, lost.index))
+    }
+
     /// Checks that `lineage` is later than a log that ends at `last`, and than every worker, whatever clocks have said.
     fn check_descent(&mut self, lineage: &Lineage, last: Stamp) -> Result<(), String> {
         let is_apart = |stamp: Stamp| !lineage.has_epoch(stamp.term.epoch());
@@ -234,7 +250,10 @@ impl Shared {
         if let Some(base) = &base {
             self.heads.lock().check_all_spoke(&base.state.placement)?;
         }
-        let vote = self.storage.contents().vote.map(|vote| term(vote.leader_id));
+        let acknowledged = self.storage.acknowledged();
+        self.heads.lock().check_reach(base.as_ref().map_or(last, |base| base.id), acknowledged)?;
+        let vote = self.storage.contents().vote.map(|vote| vote.leader_id);
+        let vote = vote.max(acknowledged.map(|id| id.leader_id)).map(term);
         let known = vote.max(base.as_ref().map(|base| stamp(base.id).term)).unwrap_or_default();
         let Term { number, .. } =
             known.in_new_epoch(self.host.wall_clock_micros(), self.host.random());

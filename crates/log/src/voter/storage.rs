@@ -9,7 +9,7 @@
 //!
 //! Each append begins with a mark that all before it is durable, by which damage can be told from a
 //! write that a crash has torn. A lone voter has nobody to get a record back from, so it calls nothing
-//! durable until such a mark follows it on the disk. That takes one more fsync.
+//! durable until such a mark follows it on the disk, and its [`Watermark`] covers it. That takes two more fsyncs, side by side.
 
 use std::ops::{Bound, Range, RangeBounds};
 use std::{
@@ -34,6 +34,7 @@ use super::contents::{Contents, Place, Slot};
 use super::loans::Loans;
 use super::record::{HEADER, Record, damaged};
 use super::types::{Checkpoint, LogId, RaftEntry, Types, Vote};
+use super::watermark::Watermark;
 use crate::LogDisk;
 use crate::protocol::BATCH_BYTES;
 use crate::size::MAX_COMMIT_REQUEST_BYTES;
@@ -57,6 +58,7 @@ pub struct Storage(Arc<Shared>);
 
 struct Shared {
     disk: Box<dyn LogDisk>,
+    acknowledged: Option<LogId>,
     state: Mutex<State>,
     loans: OnceLock<Loans>,
     has_work: Notify,
@@ -98,10 +100,12 @@ enum Job {
 impl Storage {
     pub async fn open(disk: Box<dyn LogDisk>) -> io::Result<Self> {
         let contents = Contents::recover(&*disk).await?;
+        let watermark = Watermark::read(&*disk).await?;
         let base = contents.base.clone();
         let state = Mutex::new(State { contents, ..State::default() });
         let storage = Self(Arc::new(Shared {
             disk,
+            acknowledged: watermark.id,
             state,
             loans: OnceLock::new(),
             has_work: Notify::new(),
@@ -109,9 +113,14 @@ impl Storage {
         }));
         // The last life may have ended between saving a base and dropping what it replaces.
         base.inspect(|base| storage.start_from(base));
-        tokio::spawn(storage.clone().write_behind());
+        tokio::spawn(storage.clone().write_behind(watermark));
         tokio::spawn(storage.clone().measure_space());
         Ok(storage)
+    }
+
+    /// The last entry that an earlier life may have acknowledged as a lone voter. A log that ends before it is damaged.
+    pub fn acknowledged(&self) -> Option<LogId> {
+        self.0.acknowledged
     }
 
     /// From now on, the large entries that it is sending take turns to have this much memory.
@@ -276,36 +285,26 @@ impl Storage {
         Ok(slots.iter().map(decode).collect())
     }
 
-    async fn write_behind(self) {
-        let mut awaiting_mark = Vec::new();
+    async fn write_behind(self, mut watermark: Watermark) {
+        let (mut awaiting_mark, mut durable) = (Vec::new(), None);
         loop {
             self.0.has_work.notified().await;
-            let (jobs, callbacks, needs_mark, end) = {
+            let (jobs, callbacks, needs_mark, end, last) = {
                 let state = &mut *self.0.state.lock();
                 (
                     std::mem::take(&mut state.jobs),
                     std::mem::take(&mut state.callbacks),
                     std::mem::take(&mut state.has_records) && !state.contents.has_peers(),
                     state.contents.end,
+                    state.contents.last(),
                 )
             };
-            for job in jobs {
-                self.0.state.lock().busy_since = Some(Instant::now());
-                let (bytes, done) = match job {
-                    Job::Append(place, bytes) => {
-                        (bytes.len(), self.append_patiently(place, bytes.freeze()).await)
-                    }
-                    Job::Remove(segment) => (0, self.0.disk.remove(segment).await),
-                };
-                done.unwrap_or_else(|error| panic!("the log's disk has failed: {error}"));
-                let state = &mut *self.0.state.lock();
-                state.written_bytes += bytes as u64;
-                state.last_took = state.busy_since.take().expect("it was set above").elapsed();
-            }
+            let raise = self.patiently(|| watermark.raise(&*self.0.disk, durable));
+            (watermark, ()) = futures::future::join(raise, self.carry_out(jobs)).await;
             // These jobs began with the mark that the last round's callbacks were waiting for.
             let mut due = std::mem::take(&mut awaiting_mark);
             if needs_mark {
-                awaiting_mark = callbacks;
+                (awaiting_mark, durable) = (callbacks, last);
                 self.0.state.lock().begin_append();
                 self.0.has_work.notify_one();
             } else {
@@ -316,10 +315,31 @@ impl Storage {
         }
     }
 
-    async fn append_patiently(&self, place: Place, bytes: Vec<Bytes>) -> io::Result<()> {
+    async fn carry_out(&self, jobs: Vec<Job>) {
+        let disk = &self.0.disk;
+        for job in jobs {
+            self.0.state.lock().busy_since = Some(Instant::now());
+            let bytes = match job {
+                Job::Append(Place { segment, offset }, bytes) => {
+                    let (length, pieces) = (bytes.len(), bytes.freeze());
+                    self.patiently(|| disk.append(segment, offset, pieces.clone())).await;
+                    length
+                }
+                Job::Remove(segment) => {
+                    self.patiently(|| disk.remove(segment)).await;
+                    0
+                }
+            };
+            let state = &mut *self.0.state.lock();
+            state.written_bytes += bytes as u64;
+            state.last_took = state.busy_since.take().expect("it was set above").elapsed();
+        }
+    }
+
+    async fn patiently<T, F: Future<Output = io::Result<T>>>(&self, write: impl Fn() -> F) -> T {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         loop {
-            match self.0.disk.append(place.segment, place.offset, bytes.clone()).await {
+            match write().await {
                 Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
                     tracing::error!("the log's disk is full; waiting for space");
                     self.0.state.lock().is_full = true;
@@ -327,7 +347,8 @@ impl Storage {
                 }
                 done => {
                     self.0.state.lock().is_full = false;
-                    return done;
+                    return done
+                        .unwrap_or_else(|error| panic!("the log's disk has failed: {error}"));
                 }
             }
         }
