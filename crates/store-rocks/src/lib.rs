@@ -8,6 +8,7 @@
 //! memory is spare.
 
 mod ballast;
+mod deleted;
 mod direct;
 mod disk_watch;
 mod files;
@@ -31,10 +32,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rust_rocksdb::{
-    BottommostLevelCompaction, CompactOptions, ErrorKind, Options, Range, ReadOptions, WriteBatch,
-    properties,
-};
+use rust_rocksdb::{ErrorKind, Options, ReadOptions, WriteBatch, properties};
 use weir_store::engine::{
     Batch, BulkLimits, Engine, EngineError, Parcel, Scratch, Snapshot, Space, Write,
 };
@@ -278,6 +276,7 @@ impl Engine for RocksEngine {
             ),
         }
         self.generations.hold_room();
+        generation.seal_compactions();
     }
 
     fn resize_cache(&self, bytes: usize) -> Option<usize> {
@@ -313,19 +312,17 @@ impl Engine for RocksEngine {
         let Generation { db, deleted, .. } = &*generation;
         let is_unseen = |(_, deletion): &mut (Vec<u8>, u64)| generation.is_unseen(*deletion);
         for (prefix, _) in std::iter::from_fn(|| deleted.lock().pop_front_if(is_unseen)) {
-            let end = end_of(&prefix);
-            let sizes = db.get_approximate_sizes(&[Range::new(&prefix, &end)]);
-            if sizes.is_ok_and(|sizes| sizes[0] >= WORTH_RECLAIMING) {
-                let mut options = CompactOptions::default();
-                options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
-                self.make_room_to_compact();
-                db.compact_range_opt(Some(prefix), Some(end), &options);
-            }
+            self.free_range(&generation, &prefix, &end_of(&prefix));
         }
         if self.generations.is_tight() {
             // The output of a compaction that failed while an older job ran is left until RocksDB next
             // searches its folder, which may be in hours. This has it search now.
             let _ = db.disable_file_deletions().and_then(|()| db.enable_file_deletions());
+            self.compact_tombstones(&generation);
+            return;
+        }
+        generation.has_freed_gaps.call_once(|| self.free_gaps(&generation));
+        if self.has_many_deleted_rows(&generation) {
             self.compact_tombstones(&generation);
         }
     }

@@ -331,14 +331,16 @@ fn a_store_that_was_set_aside_keeps_its_number() {
     // As a crash just after the rename leaves it.
     fs::rename(root.path().join("1"), root.path().join("corrupt-1")).unwrap();
     drop(RocksEngine::open(root.path(), MEMORY).unwrap());
-    files(root.path()).iter().for_each(|store| fs::remove_file(store.join("CURRENT")).unwrap());
+    for name in ["CURRENT", "SEAL"] {
+        files(root.path()).iter().for_each(|store| fs::remove_file(store.join(name)).unwrap());
+    }
     RocksEngine::open(root.path(), MEMORY).unwrap();
     assert_eq!(files(root.path()).len(), 3);
 }
 
 #[test]
 fn a_store_too_damaged_to_open_is_set_aside() {
-    let root = damaged(|name| name.starts_with("MANIFEST"));
+    let root = damaged(|name| name.starts_with("MANIFEST") || name == "SEALED");
     let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
     assert_eq!(contents(&engine), Ok(Model::new()));
     assert!(root.path().join("corrupt-1").is_dir());
@@ -349,7 +351,9 @@ fn a_store_too_damaged_to_open_is_set_aside() {
 fn a_store_with_a_file_missing_starts_empty() {
     for missing in [".sst", "MANIFEST", "CURRENT"] {
         let root = damaged(|_| false);
-        let is_missing = |file: &PathBuf| file.to_str().unwrap().contains(missing);
+        // With its seal, a manifest or its name would be put back.
+        let is_missing =
+            |file: &PathBuf| file.to_str().unwrap().contains(missing) || file.ends_with("SEAL");
         files(&root.path().join("1"))
             .into_iter()
             .filter(is_missing)

@@ -9,15 +9,17 @@ use weir_store_rocks::RocksEngine;
 const MEMORY: u64 = 8 << 20;
 /// Too few for a compaction.
 const TABLES: u8 = 3;
+/// The manifest and its copy.
+const BOTH: &[&str] = &["MANIFEST", "SEALED"];
 
 fn files(directory: &Path, part: &str) -> Vec<PathBuf> {
     let all = fs::read_dir(directory).unwrap().map(Result::unwrap);
     all.filter(|it| it.file_name().to_str().unwrap().contains(part)).map(|it| it.path()).collect()
 }
 
-/// Flushes some tables, has `alter` change a file, and opens the store again. Says whether that set it aside.
+/// Flushes some tables, has `alter` change some files, and opens the store again. Says whether that set it aside.
 /// `alter` is also given the manifest's length before each flush.
-fn is_set_aside(key_bytes: usize, file: &str, alter: impl FnOnce(&mut Vec<u8>, &[usize])) -> bool {
+fn is_set_aside(key_bytes: usize, names: &[&str], alter: impl Fn(&mut Vec<u8>, &[usize])) -> bool {
     let root = tempfile::tempdir().unwrap();
     let open = || RocksEngine::open(root.path(), MEMORY).unwrap();
     let (engine, store, mut starts) = (open(), root.path().join("1"), Vec::new());
@@ -28,10 +30,11 @@ fn is_set_aside(key_bytes: usize, file: &str, alter: impl FnOnce(&mut Vec<u8>, &
         engine.flush().unwrap();
     }
     drop(engine);
-    let path = &files(&store, file)[0];
-    let mut bytes = fs::read(path).unwrap();
-    alter(&mut bytes, &starts);
-    fs::write(path, bytes).unwrap();
+    for path in names.iter().filter_map(|name| files(&store, name).into_iter().min()) {
+        let mut bytes = fs::read(&path).unwrap();
+        alter(&mut bytes, &starts);
+        fs::write(path, bytes).unwrap();
+    }
 
     let (rows, aside) = (open().snapshot(), root.path().join("corrupt-1"));
     let kept = match aside.exists() {
@@ -45,7 +48,7 @@ fn is_set_aside(key_bytes: usize, file: &str, alter: impl FnOnce(&mut Vec<u8>, &
 #[test]
 fn a_record_that_seems_too_long_is_no_torn_tail() {
     for flush in 0..usize::from(TABLES) {
-        assert!(is_set_aside(1, "MANIFEST", |bytes, starts| bytes[starts[flush] + 5] ^= 0x40));
+        assert!(is_set_aside(1, BOTH, |bytes, starts| bytes[starts[flush] + 5] ^= 0x40));
     }
 }
 
@@ -53,17 +56,33 @@ fn a_record_that_seems_too_long_is_no_torn_tail() {
 fn nor_is_a_flush_that_has_been_zeroed_or_cut_off() {
     // With long keys, records span the manifest's blocks.
     for key_bytes in [1, 10_000] {
-        assert!(is_set_aside(key_bytes, "MANIFEST", |bytes, starts| bytes[starts[2]..].fill(0)));
-        assert!(is_set_aside(key_bytes, "MANIFEST", |bytes, starts| bytes.truncate(starts[2])));
+        assert!(is_set_aside(key_bytes, BOTH, |bytes, starts| bytes[starts[2]..].fill(0)));
+        assert!(is_set_aside(key_bytes, BOTH, |bytes, starts| bytes.truncate(starts[2])));
     }
 }
 
 #[test]
 fn what_a_crash_can_leave_is_no_damage() {
     for key_bytes in [1, 10_000] {
-        assert!(!is_set_aside(key_bytes, "MANIFEST", |bytes, _| bytes.extend_from_within(..9)));
-        assert!(!is_set_aside(key_bytes, "MANIFEST", |bytes, _| bytes.extend([0; 100])));
+        assert!(!is_set_aside(key_bytes, &["MANIFEST"], |bytes, _| bytes.extend_from_within(..9)));
+        assert!(!is_set_aside(key_bytes, &["MANIFEST"], |bytes, _| bytes.extend([0; 100])));
     }
-    assert!(!is_set_aside(1, "SEAL", |bytes, _| bytes.clear()));
-    assert!(!is_set_aside(1, "SEAL", |bytes, _| bytes[8] ^= 1));
+    assert!(!is_set_aside(1, &["SEAL"], |bytes, _| bytes.clear()));
+    assert!(!is_set_aside(1, &["SEAL"], |bytes, _| bytes[8] ^= 1));
+}
+
+#[test]
+fn a_damaged_manifest_is_repaired_from_its_copy() {
+    for (key_bytes, name) in [(1, "MANIFEST"), (10_000, "MANIFEST"), (1, "SEALED")] {
+        assert!(!is_set_aside(key_bytes, &[name], |bytes, starts| bytes[starts[1] + 5] ^= 0x40));
+        assert!(!is_set_aside(key_bytes, &[name], |bytes, starts| bytes[starts[2]..].fill(0)));
+        assert!(!is_set_aside(key_bytes, &[name], |bytes, _| bytes.clear()));
+    }
+}
+
+#[test]
+fn so_is_the_file_that_names_it() {
+    for at in [0, 10, 15] {
+        assert!(!is_set_aside(1, &["CURRENT"], |bytes, _| bytes[at] ^= 1));
+    }
 }

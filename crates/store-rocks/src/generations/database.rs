@@ -40,6 +40,8 @@ pub struct Generation {
     pub large_value_bytes: AtomicUsize,
     /// Prefixes that may still take room, oldest first, each with the number of its deletion.
     pub deleted: Mutex<VecDeque<(Vec<u8>, u64)>>,
+    /// Completes when the ranges that were deleted before it was opened have been compacted.
+    pub has_freed_gaps: Once,
     /// The number of the last write that deleted anything.
     pub last_tombstone: AtomicU64,
     /// The one up to which tombstones have been compacted for room, and when that was last tried.
@@ -50,7 +52,7 @@ pub struct Generation {
     pub parcel_files: AtomicU64,
     pub(super) faults: Arc<Faults>,
     compaction_pause: Mutex<CompactionPause>,
-    seal: Mutex<manifest::Seal>,
+    seal: Mutex<manifest::Sealer>,
     /// Declared after `db`, so that the database is closed first.
     pub directory: Directory,
 }
@@ -89,6 +91,7 @@ impl Generation {
             large_values: OnceLock::new(),
             large_value_bytes: usize::MAX.into(),
             has_grown: Once::new(),
+            has_freed_gaps: Once::new(),
             last_tombstone: db.latest_sequence_number().into(),
             tombstones_compacted: Mutex::new((0, Instant::now())),
             db,
@@ -140,6 +143,13 @@ impl Generation {
     fn seal_manifest(&self) {
         if let Err(error) = self.seal.lock().extend(&self.directory.path) {
             tracing::warn!(%error, "could not seal the store's manifest; the next flush will try again");
+        }
+    }
+
+    /// Seals what compactions have recorded, since their inputs are gone. A failure is left for the next flush to report.
+    pub fn seal_compactions(&self) {
+        if let Some(mut seal) = self.seal.try_lock() {
+            let _ = seal.extend(&self.directory.path);
         }
     }
 

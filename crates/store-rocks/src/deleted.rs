@@ -1,0 +1,73 @@
+//! Finds the room that deleted rows still take, from the files alone, so that a restart forgets none of it.
+//!
+//! RocksDB compacts by the size of what is written, and a tombstone is small however much it deletes.
+
+use rust_rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile, Range, ReadOptions};
+
+use crate::tombstones::files;
+use crate::{Generation, RocksEngine, WORTH_RECLAIMING};
+
+/// Deleted rows may take one part in this many of the store, or of the room that is left if that is less.
+const WASTE_DIVISOR: u64 = 8;
+
+impl RocksEngine {
+    /// Compacts a range that has been deleted, unless it takes little room.
+    pub(super) fn free_range(&self, generation: &Generation, start: &[u8], end: &[u8]) {
+        let sizes = generation.db.get_approximate_sizes(&[Range::new(start, end)]);
+        if sizes.is_ok_and(|sizes| sizes[0] >= WORTH_RECLAIMING) {
+            let mut options = CompactOptions::default();
+            options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+            self.make_room_to_compact();
+            generation.db.compact_range_opt(Some(start), Some(end), &options);
+        }
+    }
+
+    /// Frees each range with no rows in which a file begins or ends. Any other is less than one file of each level.
+    pub(super) fn free_gaps(&self, generation: &Generation) {
+        let bounds = files(generation).flat_map(|file| [file.start_key, file.end_key]).flatten();
+        let mut reached = Vec::new();
+        for key in std::collections::BTreeSet::from_iter(bounds) {
+            if key > reached
+                && let Some((start, end)) = gap_around(generation, &key)
+            {
+                self.free_range(generation, &start, &end);
+                reached = end;
+            }
+        }
+    }
+
+    /// Whether the rows that have been deleted one by one are worth a compaction.
+    pub(super) fn has_many_deleted_rows(&self, generation: &Generation) -> bool {
+        let files = Vec::from_iter(files(generation));
+        let stored: u64 = files.iter().map(|file| file.size as u64).sum();
+        let allowed = stored.min(self.generations.space().for_rows) / WASTE_DIVISOR;
+        let deleting = files.iter().filter(|file| file.num_deletions > 0);
+        deleting.map(|file| deleted_bytes(file, &files)).sum::<u64>()
+            >= allowed.max(WORTH_RECLAIMING)
+    }
+}
+
+/// The keys of the rows on either side of `key`, unless it has a row itself, or they cannot be read.
+fn gap_around(generation: &Generation, key: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    let (_turn, mut options) = (generation.turn_to_iterate(), ReadOptions::default());
+    options.set_total_order_seek(true);
+    options.fill_cache(false);
+    let mut rows = generation.db.raw_iterator_opt(options);
+    rows.seek(key);
+    rows.status().ok().filter(|()| rows.key() != Some(key))?;
+    let end = rows.key().unwrap_or(&[u8::MAX]).to_vec();
+    rows.seek_for_prev(key);
+    rows.status().ok().map(|()| (rows.key().unwrap_or_default().to_vec(), end))
+}
+
+/// About how much the tombstones of `file` delete, if each takes an average row of the files that it may cover.
+fn deleted_bytes(file: &LiveFile, all: &[LiveFile]) -> u64 {
+    // RocksDB learns the counts of twenty more files at each flush or compaction.
+    let covered = all.iter().filter(|it| it.num_entries > 0).filter(|it| {
+        it.level >= file.level && it.start_key <= file.end_key && file.start_key <= it.end_key
+    });
+    let (bytes, rows) = covered.fold((0, 0), |(bytes, rows), it| {
+        (bytes + it.size as u64, rows + it.num_entries.saturating_sub(it.num_deletions))
+    });
+    bytes / rows.max(file.num_deletions) * file.num_deletions
+}
