@@ -3,10 +3,12 @@
 //! Otherwise a table would be scanned once for each worker. The workers that pull one shard for the same
 //! indexes form a *convoy*: a page is kept until they have all had their part of it, and the first
 //! of them wait for the last, however slow, unless that is down, stuck or done with the shard. To leave it would make the backfill no
-//! shorter, and its scans would slow others until those fell behind too. Whoever is left gets scans of
-//! its own, and is not waited for until it pulls again. So a convoy only saves work, and nothing is lost with one.
+//! shorter, and its scans would slow others until those fell behind too.
+//!
+//! Whoever is left is not waited for until it pulls again. The convoy then goes back for it: the next page is always the first that the
+//! last member lacks, and those ahead wait. So latecomers share their scans too, and nobody overtakes. A convoy only saves work, and nothing is lost with one.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +16,11 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use weir_cluster::{ClusterState, Placement, WorkerId};
 use weir_log::Stream;
 use weir_net::Endpoint;
-use weir_types::IndexId;
+use weir_types::{IndexId, ShardId};
 
 use super::scan::{PAGE_BYTES, Pull, Rows};
 use super::{Source, Sources, WillPull};
@@ -66,10 +68,9 @@ struct Shared {
 }
 
 struct Convoy {
-    members: BTreeSet<WorkerId>,
-    /// Where the next page starts, unless the last has been read.
-    frontier: Option<Bytes>,
-    pages: VecDeque<Kept>,
+    /// The key from which each member needs rows.
+    members: BTreeMap<WorkerId, Bytes>,
+    pages: Vec<Kept>,
     /// When the last page was read, or a member was last excused.
     advanced: Instant,
 }
@@ -77,36 +78,63 @@ struct Convoy {
 struct Kept {
     from: Bytes,
     rows: Rows,
-    awaited: BTreeSet<WorkerId>,
     _room: OwnedSemaphorePermit,
 }
 
+impl Kept {
+    fn ends_after(&self, key: &Bytes) -> bool {
+        self.rows.resume.as_ref().is_none_or(|end| key < end)
+    }
+
+    fn covers(&self, key: &Bytes) -> bool {
+        self.from <= key && self.ends_after(key)
+    }
+}
+
 impl Convoy {
-    /// The asker's part of a kept page that it can use. That makes it a member, if it was none.
-    fn serve(&mut self, asker: WorkerId, pull: &Pull) -> Option<Rows> {
-        let fits = |page: &&mut Kept| {
-            let reaches = page.rows.resume.as_ref().is_none_or(|end| pull.from < end);
-            let is_recent = page.rows.at >= pull.not_before && page.rows.baseline >= pull.since;
-            page.from <= pull.from && reaches && is_recent
+    /// The asker's part of a kept page that it can use.
+    fn part_for(&self, pull: &Pull) -> Option<Rows> {
+        let is_recent = |rows: &&Rows| rows.at >= pull.not_before && rows.baseline >= pull.since;
+        let covering = self.pages.iter().filter(|page| page.covers(&pull.from));
+        Some(covering.map(|page| &page.rows).find(is_recent)?.only(&pull.shards))
+    }
+
+    /// Where the next page starts: at the first key that the last member needs and no page has, if there is one.
+    fn frontier(&self) -> Option<Bytes> {
+        let mut key = self.members.values().min()?;
+        while let Some(page) = self.pages.iter().find(|page| page.covers(key)) {
+            key = page.rows.resume.as_ref()?;
+        }
+        Some(key.clone())
+    }
+
+    /// Takes note that `worker` needs the rows from `cursor` on, or no more, and wakes those who may have waited for that.
+    fn place(&mut self, worker: WorkerId, cursor: Option<Bytes>, changed: &Notify) {
+        let before = (self.frontier(), self.pages.len());
+        match cursor {
+            Some(cursor) => self.members.insert(worker, cursor),
+            None => self.members.remove(&worker),
         };
-        let rows = self.pages.iter_mut().find(fits)?.rows.only(&pull.shards);
-        self.members.insert(asker);
-        self.pass(asker, &pull.from);
-        Some(rows)
+        self.drop_passed_pages();
+        if (self.frontier(), self.pages.len()) != before {
+            changed.notify_waiters();
+        }
     }
 
-    /// Takes note that `worker` needs no page that starts at `cursor` or before.
-    fn pass(&mut self, worker: WorkerId, cursor: &Bytes) {
-        self.pages.retain_mut(|page| {
-            page.awaited.retain(|&other| other != worker || page.from > cursor);
-            !page.awaited.is_empty()
-        });
+    fn drop_passed_pages(&mut self) {
+        let last = self.members.values().min();
+        self.pages.retain(|page| last.is_some_and(|key| page.ends_after(key)));
     }
 
-    /// Those who have had time enough to take the oldest page.
+    /// The last members, if they have had time enough to take a page.
     fn overdue(&self, placement: &Placement) -> Vec<WorkerId> {
-        let oldest = self.pages.front().filter(|_| self.advanced.elapsed() > patience(placement));
-        oldest.into_iter().flat_map(|page| page.awaited.iter().copied()).collect()
+        let last =
+            self.members.values().min().filter(|_| self.advanced.elapsed() > patience(placement));
+        self.members
+            .iter()
+            .filter(|(_, key)| Some(*key) == last)
+            .map(|(&worker, _)| worker)
+            .collect()
     }
 
     /// `is_coming` gives the answers of those who have been asked.
@@ -119,14 +147,11 @@ impl Convoy {
         if overdue.iter().any(|&worker| is_coming(worker) == Some(true)) {
             self.advanced = Instant::now();
         }
-        let is_left = |w: &WorkerId| {
+        let is_left = |w: &WorkerId, _: &mut Bytes| {
             !placement.is_up(*w) || overdue.contains(w) && is_coming(*w) == Some(false)
         };
-        let left = self.members.extract_if(.., is_left).collect();
-        self.pages.retain_mut(|page| {
-            page.awaited.retain(|worker| self.members.contains(worker));
-            !page.awaited.is_empty()
-        });
+        let left = self.members.extract_if(.., is_left).map(|(worker, _)| worker).collect();
+        self.drop_passed_pages();
         left
     }
 }
@@ -154,48 +179,57 @@ impl Convoys {
         let _ = timeout(HOLD, self.stream.wait_for(pull.not_before)).await;
         let Some((asker, shared)) = self.join(&pull) else { return self.alone(pull).await };
         let deadline = Instant::now() + HOLD;
-        let workers = self.stream.head().state.placement.up_workers().len();
+        let placement = self.stream.head().state.placement.clone();
+        if !placement.is_up(asker) {
+            // No convoy waits for it, so each of its pages would be a scan of its own.
+            sleep_until(deadline).await;
+            return Err(Declined::Overloaded);
+        }
+        let workers = placement.up_workers().len();
         let bytes = (workers * PAGE_BYTES_PER_WORKER).clamp(PAGE_BYTES, self.max_page_bytes);
         loop {
             let mut convoy = shared.convoy.lock().await;
-            let kept = convoy.pages.len();
-            let served = convoy.serve(asker, &pull);
-            convoy.pass(asker, &pull.from);
-            if convoy.pages.len() < kept {
-                shared.changed.notify_waiters();
-            }
-            if let Some(rows) = served {
+            if let Some(rows) = convoy.part_for(&pull) {
+                convoy.place(asker, rows.resume.clone(), &shared.changed);
                 return Ok(rows);
             }
-            if convoy.frontier.as_ref().is_none_or(|frontier| pull.from < frontier) {
-                break;
-            }
-            let is_full = convoy.pages.len() == PAGES_PER_CONVOY;
-            let room = self.room.clone().try_acquire_many_owned(bytes as u32);
-            let Some(mut _room) = room.ok().filter(|_| !is_full) else {
+            convoy.place(asker, Some(pull.from.clone()), &shared.changed);
+            // One that is too old for the asker is read again, for all who have yet to take it.
+            convoy.pages.retain(|page| !page.covers(&pull.from));
+            let lead = convoy.pages.iter().filter(|page| page.from < pull.from).count();
+            // Half of the room is for convoys that have no page, which the others may be waiting for.
+            let is_roomy = self.room.available_permits() >= self.max_page_bytes * MIN_PAGES / 2;
+            let is_due = convoy.frontier().as_ref() == Some(&pull.from)
+                && lead < if is_roomy { PAGES_PER_CONVOY } else { 1 };
+            let room = is_due.then(|| self.room.clone().try_acquire_many_owned(bytes as u32));
+            let Some(Ok(mut _room)) = room else {
+                if is_due {
+                    // The pages from before it went back may be what takes the room.
+                    convoy.pages.retain(|page| page.from < pull.from);
+                }
                 if Instant::now() >= deadline {
                     // The room may be full of later shards' pages, which wait for this very asker.
-                    if convoy.pages.is_empty() && self.has_gone_on_without(&pull) {
-                        convoy.members.remove(&asker);
+                    if is_due && lead == 0 && self.has_gone_on_without(&pull) {
+                        convoy.place(asker, None, &shared.changed);
                         break;
                     }
                     return Err(Declined::Overloaded);
                 }
                 let changed = shared.changed.notified();
                 drop(convoy);
-                let _ = timeout_at(
-                    if is_full { deadline } else { Instant::now() + ROOM_POLL },
-                    changed,
-                )
-                .await;
+                let until = if is_due { Instant::now() + ROOM_POLL } else { deadline };
+                let _ = timeout_at(until, changed).await;
                 continue;
             };
-            let rows = self.server.clone().rows_for(pull.clone(), Some(bytes)).await?;
+            let rows = self.server.clone().rows_for(pull.clone(), Some(bytes)).await;
+            // The asker may turn to another replica then.
+            let rows = rows.inspect_err(|_| convoy.place(asker, None, &shared.changed))?;
             drop(_room.split(bytes.saturating_sub(rows.chunks.heap_size() + LEAST_PAGE_BYTES)));
-            let (part, awaited) = (rows.only(&pull.shards), convoy.members.clone());
-            (convoy.frontier, convoy.advanced) = (rows.resume.clone(), Instant::now());
-            convoy.pages.push_back(Kept { from: pull.from.clone(), rows, awaited, _room });
-            convoy.pass(asker, &pull.from);
+            let part = rows.only(&pull.shards);
+            convoy.advanced = Instant::now();
+            convoy.pages.push(Kept { from: pull.from.clone(), rows, _room });
+            convoy.place(asker, part.resume.clone(), &shared.changed);
+            shared.changed.notify_waiters();
             return Ok(part);
         }
         self.alone(pull).await
@@ -216,9 +250,9 @@ impl Convoys {
         let answers = self.ask_the_overdue(&state.placement).await;
         let idle = IDLE + patience(&state.placement);
         let (mut convoys, mut stragglers) = (self.convoys.lock(), self.stragglers.lock());
-        convoys.retain(|(indexes, _), (shared, used)| {
+        convoys.retain(|(indexes, shard), (shared, used)| {
             let is_empty = || shared.convoy.try_lock().is_ok_and(|it| it.pages.is_empty());
-            (used.elapsed() < idle || !is_empty()) && is_backfilling(indexes, state)
+            (used.elapsed() < idle || !is_empty()) && self.is_shared(indexes, *shard, state)
         });
         stragglers.retain(|(indexes, _)| is_backfilling(indexes, state));
         for ((indexes, shard), (shared, _)) in convoys.iter() {
@@ -250,12 +284,17 @@ impl Convoys {
         join_all(overdue.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
-    /// The convoy for a pull. There is none once the log calls the index complete, since only a few
-    /// latecomers pull then, nor at a replica that is asked only because the shard's home has failed.
+    /// Whether a shard has a convoy here. There is none once the log calls the index complete, since only a few
+    /// latecomers pull then, nor at a replica that is not the shard's home, or is so no longer.
+    fn is_shared(&self, indexes: &[IndexId], shard: ShardId, state: &ClusterState) -> bool {
+        let home = state.placement.shard_home(shard).map(|home| state.placement.address(home));
+        home == Some(self.endpoint.address()) && is_backfilling(indexes, state)
+    }
+
+    /// The convoy for a pull.
     fn join(&self, pull: &Pull) -> Option<(WorkerId, Arc<Shared>)> {
         let state = &self.stream.head().state;
-        let home = state.placement.address(state.placement.shard_home(pull.source)?);
-        let is_shared = home == self.endpoint.address() && is_backfilling(&pull.indexes, state);
+        let is_shared = self.is_shared(&pull.indexes, pull.source, state);
         let asker = state.placement.worker_at(&pull.asker).filter(|_| is_shared)?;
         self.stragglers.lock().remove(&(pull.indexes.clone(), asker));
         let new = || {
@@ -265,9 +304,8 @@ impl Convoys {
             let keeps_up = |&worker: &WorkerId| {
                 placement.is_up(worker) && !stragglers.contains(&(pull.indexes.clone(), worker))
             };
-            let members = holders.filter(keeps_up).collect();
-            let (frontier, advanced) = (Some(Bytes::new()), Instant::now());
-            let convoy = Convoy { members, frontier, pages: VecDeque::new(), advanced };
+            let members = holders.filter(keeps_up).map(|worker| (worker, Bytes::new())).collect();
+            let convoy = Convoy { members, pages: Vec::new(), advanced: Instant::now() };
             (Arc::new(Shared { convoy: convoy.into(), changed: Notify::new() }), Instant::now())
         };
         let mut convoys = self.convoys.lock();

@@ -157,13 +157,18 @@ impl Scan<'_> {
         let replica = &self.backfills.0.replica;
         let mut max_rows = self.page_rows(1.0);
         for source in sources {
-            let mut failures = 0;
+            let (mut failures, mut home) = (0, None);
             while let Some(Wanted { indexes, from, not_before }) = self.wanted(source).await {
                 if !replica.has_spare_room().await {
                     // What has been spilled may be what takes the room.
                     self.inflow.lock().await.deliver().await;
                     sleep(RETRY_AFTER).await;
                     continue;
+                }
+                let placement = replica.stream.head().state.placement.clone();
+                // Only the home shares its scans, so a new one is not blamed for the failures of the last.
+                if home != placement.shard_home(source) && !self.is_local {
+                    (failures, home) = (0, placement.shard_home(source));
                 }
                 let pull = Pull {
                     asker: replica.endpoint.address().clone(),
@@ -175,7 +180,7 @@ impl Scan<'_> {
                     not_before,
                     max_rows: max_rows.min(self.page_rows(self.backfills.share())),
                 };
-                let rows = match self.fetch(pull, failures).await {
+                let rows = match self.fetch(pull, &placement, failures).await {
                     Some(Ok(rows)) => rows,
                     // Another replica would have to scan the shard for this worker alone.
                     Some(Err(Declined::Overloaded)) => {
@@ -190,6 +195,10 @@ impl Scan<'_> {
                         continue;
                     }
                 };
+                if !self.is_local {
+                    // Only failures in a row count against a replica.
+                    failures -= failures % attempts(&placement);
+                }
                 if self.store(rows, source, from).await {
                     max_rows = (max_rows + max_rows / 8).min(self.page_rows(1.0));
                 } else {
@@ -205,15 +214,17 @@ impl Scan<'_> {
     }
 
     /// Asks this disk or the shard's home, and after a failure each replica in turn.
-    async fn fetch(&self, pull: Pull, failures: usize) -> Option<Result<Rows, Declined>> {
+    async fn fetch(
+        &self,
+        pull: Pull,
+        placement: &Placement,
+        failures: usize,
+    ) -> Option<Result<Rows, Declined>> {
         let parts = &self.backfills.0;
         if self.is_local && failures == 0 {
             return Some(parts.convoys.alone(pull).await);
         }
-        let placement = parts.replica.stream.head().state.placement.clone();
-        let attempts = 1 + placement.up_workers().len() / WORKERS_PER_ATTEMPT;
-        let address =
-            source_address(&placement, pull.source, failures / attempts.min(MAX_ATTEMPTS))?;
+        let address = source_address(placement, pull.source, failures / attempts(placement))?;
         if *address == pull.asker {
             return Some(parts.convoys.answer(pull).await);
         }
@@ -270,6 +281,11 @@ impl Scan<'_> {
 async fn between_entries<P: Clone, W>(passes: &mut watch::Receiver<P>, writer: &Mutex<W>) -> P {
     let _writer = writer.lock().await;
     passes.borrow_and_update().clone()
+}
+
+/// How often each replica is tried.
+fn attempts(placement: &Placement) -> usize {
+    (1 + placement.up_workers().len() / WORKERS_PER_ATTEMPT).min(MAX_ATTEMPTS)
 }
 
 fn source_address(placement: &Placement, source: ShardId, failures: usize) -> Option<&Address> {
