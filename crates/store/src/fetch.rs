@@ -378,7 +378,11 @@ impl<'a> Fetch<'a> {
                 _ => chooser.choose((shard, &lookup.target), &round.tried, (is_bulk, queued)),
             };
             last_choice = (is_new && !is_bulk).then_some((shard, worker));
-            if let Some(worker) = worker {
+            let former = || {
+                let then = shared.local.history.at(self.at).ok()?;
+                chooser.former(&then.placement, &lookup.target, &round.tried)
+            };
+            if let Some(worker) = worker.or_else(former) {
                 let new = || Lane {
                     address: placement.address(worker).clone(),
                     queue: VecDeque::new(),

@@ -12,6 +12,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use tokio::sync::watch;
 use tokio::time::Instant;
+use weir_cluster::Placement;
 use weir_plan::Target;
 use weir_types::{IndexId, Position, ShardId};
 
@@ -42,6 +43,8 @@ pub struct Version {
     pub rows: Box<dyn Snapshot>,
     pub schema: Arc<Schema>,
     pub shard_count: u16,
+    /// Who else had which shards. It is only a guide to whom to ask.
+    pub placement: Arc<Placement>,
     /// The shards that are whole, in order.
     pub shards: Arc<[ShardId]>,
     /// The indexes of those shards that lack older rows.
@@ -270,6 +273,7 @@ mod tests {
                 rows: engine.snapshot(),
                 schema: schema.clone(),
                 shard_count: 1,
+                placement: Arc::default(),
                 shards: Arc::default(),
                 debts: Arc::default(),
                 backfilling: Vec::new(),

@@ -163,6 +163,20 @@ impl Chooser<'_> {
         best.map(|replica| replica.worker)
     }
 
+    /// A worker that is up and not among `tried`, and that served `target` in an `earlier` placement. It keeps the
+    /// positions from before the shard moved away, which the new replicas never had.
+    pub fn former(
+        &self,
+        earlier: &Placement,
+        target: &Target,
+        tried: &[WorkerId],
+    ) -> Option<WorkerId> {
+        let replicas = earlier.replicas(target.shard(earlier.shard_count())).iter();
+        let serving = replicas.filter(|replica| replica.serving).map(|replica| replica.worker);
+        let untried = serving.filter(|it| self.placement.is_up(*it) && !tried.contains(it));
+        untried.min_by_key(|worker| self.avoided.contains(worker))
+    }
+
     /// Whether the keys of one shard must each have a choice of their own.
     pub fn keeps_to_homes(&self) -> bool {
         self.keeps_to_homes

@@ -1,5 +1,6 @@
 //! Puts a worker's store together: the follower, the flusher, the repairs and the server.
 
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,6 +19,7 @@ use crate::engine::{Engine, EngineError};
 use crate::history::History;
 use crate::messages::{Ask, CopyPage, Inventory, Keep, Withdraw};
 use crate::records::Records;
+use crate::repair::Remedy;
 use crate::server::Server;
 use crate::space::Promises;
 use crate::staging::Depot;
@@ -35,6 +37,9 @@ const UNCACHED_BYTES: usize = 64 << 20;
 
 /// A restart replays about this much of the log. Flushing more often would make many small files.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(10);
+
+/// How long a worker that is stopping goes on applying entries, before it saves what it has.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 
 /// A disk whose flush has not ended after this long is reported as stalled.
 const STALLED_FLUSH: Duration = Duration::from_secs(15);
@@ -127,6 +132,16 @@ impl Store {
         tokio::spawn(split::run(server.clone(), backfills.clone()));
         tokio::spawn(repair::run(replica, server.clone(), backfills.clone()));
         Shards::new(&host, endpoint, stream, server, backfills)
+    }
+}
+
+impl Shards {
+    /// Makes all that this worker has received durable, before it stops. A log that comes back on an old disk
+    /// goes on from what the workers have saved.
+    pub async fn save(&self) {
+        let replica = self.backfills().replica();
+        let _ = replica.history.wait_for(replica.stream.head().position, CATCH_UP_WAIT).await;
+        replica.flush().await;
     }
 }
 
@@ -233,20 +248,32 @@ impl Replica {
             && steps.iter().map(|step| step.entry.changes.size()).sum::<usize>() <= LIGHT_BYTES
             && !steps.iter().any(|step| step.entry.alters_state())
             && (rows == 0 || !self.engine.is_congested());
-        if !light {
-            let work = steps.iter().map(|step| step.entry.work(&step.state.catalog));
-            self.history.begin_applying(work.sum());
-        }
-        let apply = move |writer: &mut Writer| {
-            steps.iter().for_each(|step| writer.apply(step.position, &step.entry, &step.state));
+        let apply = |writer: &mut Writer, step: Arc<Step>| {
+            writer.apply(step.position, &step.entry, &step.state)
         };
         if light {
             let mut writer = self.writer.lock().await;
-            apply(&mut writer);
-            self.stream.report(writer.progress());
-        } else {
-            self.write(apply).await;
+            steps.into_iter().for_each(|step| apply(&mut writer, step));
+            return self.stream.report(writer.progress());
+        }
+        let mut steps = VecDeque::from(steps);
+        while !steps.is_empty() {
+            let work = steps.iter().map(|step| step.entry.work(&step.state.catalog));
+            self.history.begin_applying(work.sum());
+            let apply_readable = move |writer: &mut Writer| {
+                while let Some(step) = steps.pop_front_if(|it| writer.check_staged(&it.entry)) {
+                    apply(writer, step);
+                }
+                steps
+            };
+            steps = self.write(apply_readable).await;
             self.history.end_applying();
+            if let Some(load) = steps.front().cloned()
+                && repair::await_remedy(self, load.position).await == Remedy::CopyShards
+            {
+                steps.pop_front();
+                self.write(move |writer| apply(writer, load)).await;
+            }
         }
     }
 
@@ -278,16 +305,22 @@ impl Replica {
             return;
         }
         *due = self.next_flush();
-        let _flushing = self.flushing.lock().await;
-        let Some(position) = self.write(Writer::begin_flush).await else { return };
-        let engine = self.engine.clone();
-        match self.host.blocking(move || engine.flush()).await {
-            Ok(()) => {
-                self.write(move |writer| writer.finish_flush(position)).await;
-                durable.set(position.0 as i64);
-            }
-            Err(error) => self.write(move |writer| writer.suffer(&error, Condition::Stale)).await,
+        if let Some(position) = self.flush().await {
+            durable.set(position.0 as i64);
         }
+    }
+
+    /// Gives the position that it has made durable, if any.
+    async fn flush(&self) -> Option<Position> {
+        let _flushing = self.flushing.lock().await;
+        let (position, engine) = (self.write(Writer::begin_flush).await?, self.engine.clone());
+        let flushed = self.host.blocking(move || engine.flush()).await;
+        self.write(move |writer| {
+            flushed.inspect_err(|error| writer.suffer(error, Condition::Stale)).ok()?;
+            writer.finish_flush(position);
+            Some(position)
+        })
+        .await
     }
 
     async fn tend_engine(self: Arc<Self>) {

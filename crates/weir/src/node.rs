@@ -28,6 +28,8 @@ use crate::security::resolve;
 pub const EXIT_WITH_STDIN: &str = "WEIR_EXIT_WITH_STDIN";
 /// A node that finds no successor in this time stops all the same.
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
+/// A disk that is full or stalled may never end a flush.
+const SAVE_WAIT: Duration = Duration::from_secs(3);
 pub const DEFAULT_ZONE: &str = "default";
 pub const LOG_FOLDER: &str = "log";
 pub const STORE_FOLDER: &str = "store";
@@ -174,6 +176,11 @@ impl Node {
             && tokio::time::timeout(HAND_OVER_WAIT, role.hand_over()).await.is_err()
         {
             tracing::warn!("no other node took over");
+        }
+        if let Some(Role::Worker(worker)) = role.get()
+            && tokio::time::timeout(SAVE_WAIT, worker.shards().save()).await.is_err()
+        {
+            tracing::warn!("the store was not flushed in time; the next start will replay the log");
         }
         Ok(())
     }

@@ -569,3 +569,116 @@ fn a_worker_starts_again_though_its_binary_is_replaced_and_its_folder_cannot_be_
     cluster.check_alive().unwrap();
     assert_notes(&cluster.workers[0], 2000);
 }
+
+/// Copies the folder of a running node, as a crash would leave it.
+fn copy_folder(node: &Node) -> PathBuf {
+    let copy = node.dir().with_extension("old");
+    node.pause().unwrap();
+    assert!(Command::new("cp").arg("-a").args([node.dir(), &copy]).status().unwrap().success());
+    node.resume().unwrap();
+    copy
+}
+
+fn restore_folder(node: &Node, copy: &Path) {
+    fs::remove_dir_all(node.dir()).and_then(|()| fs::rename(copy, node.dir())).unwrap();
+}
+
+fn with_lone_voter() -> Cluster {
+    let cluster = Cluster::start(Options { voters: 1, workers: 1, ..Options::new(WEIR) }).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(NOTES).unwrap();
+    client.batch_execute(&insert(1, 10)).unwrap();
+    cluster
+}
+
+#[test]
+fn a_lone_voter_whose_log_is_cut_short_gives_up_writes_only_when_forced() {
+    let mut cluster = with_lone_voter();
+    let store = copy_folder(&cluster.workers[0]);
+    let segment = cluster.voters[0].dir().join("log/000000000000.log");
+    let length = fs::read(&segment).unwrap().iter().rposition(|&byte| byte != 0).unwrap();
+    cluster.workers[0].connect().unwrap().batch_execute(&insert(11, 20)).unwrap();
+    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.kill().unwrap());
+    restore_folder(&cluster.workers[0], &store);
+    fs::File::options().write(true).open(segment).unwrap().set_len(length as u64).unwrap();
+    cluster.workers[0].start().unwrap();
+    for is_running in [false, true] {
+        if is_running {
+            cluster.voters[0].kill().unwrap();
+        }
+        cluster.voters[0].start().unwrap();
+        wait_for("word of the loss", || {
+            let status = cluster.status()?;
+            assert!(status["healthy"] == false, "acknowledged writes were dropped in silence");
+            ensure!(status["problems"].to_string().contains("lost acknowledged"), "{status}");
+            Ok(())
+        })
+        .unwrap();
+    }
+    let voter = cluster.voters[0].listen().to_string();
+    assert!(cluster.command("force-recovery").arg(voter).status().unwrap().success());
+    assert_notes(&cluster.workers[0], 10);
+    cluster.voters[0].kill().unwrap();
+    cluster.voters[0].start().unwrap();
+    cluster.wait_healthy().unwrap();
+}
+
+#[test]
+fn a_worker_that_was_stopped_gives_an_old_log_all_its_writes() {
+    let mut cluster = with_lone_voter();
+    let log = copy_folder(&cluster.voters[0]);
+    let again = insert(11, 20) + " ON CONFLICT DO NOTHING";
+    wait_for("the write", || Ok(cluster.workers[0].connect()?.batch_execute(&again)?)).unwrap();
+    assert!(cluster.workers[0].stop().unwrap().success());
+    cluster.voters[0].kill().unwrap();
+    restore_folder(&cluster.voters[0], &log);
+    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
+    assert_notes(&cluster.workers[0], 20);
+}
+
+/// The workers crash before they have applied a load, and the first few have each lost other rows of it.
+fn crash_with_damaged_load(damaged: usize) {
+    let mut cluster = Cluster::start(Options::new(WEIR)).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(NOTES).unwrap();
+    client.batch_execute("SET weir.copy = 'staged'").unwrap();
+    client.batch_execute("BEGIN").unwrap();
+    let mut copy = client.copy_in("COPY notes FROM STDIN").unwrap();
+    let noise = || String::from_iter((0..25).map(|_| format!("{:032x}", rand::random::<u128>())));
+    (1..=5000).for_each(|id| writeln!(copy, "{id}\t{}", noise()).unwrap());
+    copy.finish().unwrap();
+    let staged = |node: &Node| {
+        let store = node.dir().join("store/1");
+        let paths = fs::read_dir(store).unwrap().map(|entry| entry.unwrap().path());
+        let mut tables = paths.filter(|path| path.extension().is_some_and(|it| it == "sst"));
+        tables.find(|path| fs::metadata(path).is_ok_and(|file| file.len() > 1 << 20))
+    };
+    let flushed = |node| wait_for("a flush", || staged(node).ok_or(anyhow::anyhow!("no file")));
+    cluster.workers.iter().for_each(|node| drop(flushed(node).unwrap()));
+    let stores = Vec::from_iter(cluster.workers.iter().map(copy_folder));
+    client.batch_execute("COMMIT").unwrap();
+    cluster.workers.iter_mut().for_each(|worker| worker.kill().unwrap());
+    for (nth, (worker, store)) in cluster.workers.iter_mut().zip(stores).enumerate() {
+        restore_folder(worker, &store);
+        if nth < damaged {
+            let path = staged(worker).unwrap();
+            let mut bytes = fs::read(&path).unwrap();
+            let at = bytes.len() * (nth + 1) / 5;
+            bytes[at] ^= 4;
+            fs::write(path, bytes).unwrap();
+        }
+        worker.start().unwrap();
+    }
+    cluster.wait_healthy().unwrap();
+    cluster.workers.iter().for_each(|worker| assert_eq!(count_notes(worker), "5000"));
+}
+
+#[test]
+fn a_load_that_is_damaged_on_every_replica_is_pieced_together() {
+    crash_with_damaged_load(3);
+}
+
+#[test]
+fn a_load_that_is_damaged_on_two_replicas_comes_from_the_third() {
+    crash_with_damaged_load(2);
+}

@@ -12,6 +12,7 @@
 
 mod copy;
 mod rewrite;
+mod staged;
 mod stranded;
 mod used_up;
 mod vouching;
@@ -26,6 +27,7 @@ use weir_types::ShardId;
 
 use self::copy::copy_shards;
 use self::rewrite::{Rewrite, begin_rewrite, rewrite_in_part, rewrite_part};
+pub use self::staged::{Remedy, await_remedy};
 pub use self::stranded::until_stranded;
 pub use self::vouching::others_are_ahead;
 use self::vouching::{has_been_overtaken, is_dispensable};

@@ -109,6 +109,11 @@ impl Inspections {
         Some(packed)
     }
 
+    /// Whether the rows of a load have been packed, so that its records need not be read again.
+    pub fn is_ready(&self, load: MigrationId) -> bool {
+        self.loads.get(&load).is_some_and(|watch| matches!(watch.stage, Stage::Ready(_)))
+    }
+
     pub fn forget_ended(&mut self, state: &ClusterState) {
         self.loads.retain(|load, _| state.migrations.contains_key(load));
     }

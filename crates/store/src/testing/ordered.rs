@@ -133,6 +133,7 @@ pub fn compare(engine: &dyn Engine) {
     let gone = Vec::from_iter(rows.extract_if(.., |_| random.random_bool(0.2)));
     gone.iter().for_each(|row| write(row, false));
     let version = Version {
+        placement: Arc::default(),
         rows: engine.snapshot(),
         schema: schema.clone(),
         shard_count: SHARDS,

@@ -1,9 +1,10 @@
 //! The writer's part in bulk loads: storing what is staged, and adding it to its table.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use weir_cluster::{Absorption, ClusterState, MigrationId};
+use weir_cluster::{Absorption, ClusterState, Command, Entry, MigrationId};
 use weir_types::{Position, ShardId};
 
 use super::{Condition, Writer};
@@ -77,6 +78,32 @@ impl Writer {
         Some(pass)
     }
 
+    /// Whether all the staged records that the next `entry` needs can be read. If not, the store is damaged, and to
+    /// apply the entry now would give up the [`unreadable`](Self::unreadable) shards.
+    pub fn check_staged(&mut self, entry: &Entry) -> bool {
+        self.unreadable.clear();
+        for command in &entry.commands {
+            let Command::Absorb(Absorption { id, chunks, .. }) = command else { continue };
+            if self.condition == Condition::Stale || self.inspections.is_ready(*id) {
+                continue;
+            }
+            let (disk, held) = (self.engine.snapshot(), self.holdings.all().keys().copied());
+            for shard in Vec::from_iter(held.filter(|it| chunks[usize::from(it.0)] > 0)) {
+                let prefix = keys::shard_prefix(keys::staging(*id), self.bucket(shard));
+                let read = disk.scan_once(&prefix, &prefix, &mut |_, _| ControlFlow::Continue(()));
+                if let Err(damage @ EngineError::Corrupt(_)) = read {
+                    self.suffer(&damage, Condition::Damaged);
+                    self.unreadable.push(shard);
+                }
+            }
+        }
+        self.unreadable.is_empty()
+    }
+
+    pub fn unreadable(&self) -> &[ShardId] {
+        &self.unreadable
+    }
+
     /// What a load writes here. A shard that lacks any of that is no longer whole, and is copied over. What it has of the
     /// table is right, and so is kept, unless the load is an edit.
     pub(super) fn absorb(
@@ -91,13 +118,16 @@ impl Writer {
         let manifest = Manifest::of(before, &self.schema, absorption.id).expect("it was running");
         let inspected = self.inspections.conclude(&manifest);
         let manifest = Arc::new(manifest);
-        let pack = |writer: &mut Self| writer.pack(manifest.clone(), &absorption.chunks);
+        let (unreadable, mut chunks) =
+            (std::mem::take(&mut self.unreadable), absorption.chunks.clone());
+        unreadable.iter().for_each(|shard| chunks[usize::from(shard.0)] = 0);
+        let pack = |writer: &mut Self| writer.pack(manifest.clone(), &chunks);
         let packed = inspected.map_or_else(|| self.until_packed(pack), Ok);
         let Packed { parcel, short } =
             packed.inspect_err(|error| self.suffer(error, Condition::Stale)).ok()?;
         let undivided =
             self.undivided(&manifest).filter(|it| absorption.chunks[usize::from(it.0)] > 0);
-        for shard in BTreeSet::from_iter(undivided.chain(short)) {
+        for shard in BTreeSet::from_iter(undivided.chain(short).chain(unreadable)) {
             tracing::warn!(%shard, "a shard missed some of a load, and will be copied again");
             self.copy_again(shard, batch);
             for index in manifest.indexes().filter(|_| manifest.is_edit) {

@@ -59,6 +59,8 @@ pub struct Writer {
     /// How many shards there were when the last rewrite began.
     rewritten_shard_count: u16,
     inspections: Inspections,
+    /// The shards in which the load of the next entry cannot be read.
+    unreadable: Vec<ShardId>,
     sorters: Sorters,
     written_keys: WrittenKeys,
     written: Option<Records>,
@@ -96,6 +98,7 @@ impl Writer {
             divided: BTreeMap::new(),
             rewritten_shard_count: 0,
             inspections: Inspections::default(),
+            unreadable: Vec::new(),
             written_keys: WrittenKeys::after(position),
             written,
             durable: position,
@@ -177,12 +180,12 @@ impl Writer {
         };
         let is_now_done = |index| old.is_backfilling(index) && !state.is_backfilling(index);
         let now_relied_on = self.intake.debts().indexes().any(is_now_done);
+        let placement_changed = old.placement.version != state.placement.version;
         // A new replica is to be given what has been staged so far.
-        let may_be_copied =
-            old.placement.version != state.placement.version && state.loads().next().is_some();
+        let may_be_copied = placement_changed && state.loads().next().is_some();
         let has_writes = !batch.is_empty() || parcel.is_some();
         if !has_writes && !catalog_changed && !moved && !now_relied_on && !may_be_copied {
-            return self.history.extend(position);
+            return if placement_changed { self.publish() } else { self.history.extend(position) };
         }
         self.commit_with(batch, parcel);
         match self.inspections.follow(&entry.changes, &*self.engine) {
@@ -376,6 +379,7 @@ impl Writer {
             is_dividing: !self.inheritance.is_empty(),
             schema: self.schema.clone(),
             shard_count: self.state.placement.shard_count(),
+            placement: self.state.placement.clone(),
             shards: self.serving().collect(),
         };
         self.history.publish(self.position, version);

@@ -208,6 +208,33 @@ fn shards_move_to_a_new_worker_and_off_a_drained_one() {
 }
 
 #[test]
+fn a_position_stays_readable_when_all_the_replicas_of_a_shard_have_moved() {
+    let mut world = World::with_small_table(3, 5);
+    let (at, contents) = world.model.borrow().latest().unwrap();
+    world.on(0, async move |node| {
+        tokio::task::spawn_local(async move {
+            loop {
+                node.shards.keep(at);
+                tokio::time::sleep(SECOND).await;
+            }
+        });
+    });
+    (0..3).for_each(|_| world.add_worker());
+    world.until_healthy();
+    world.split();
+    (0..3).for_each(|worker| world.command(Command::Drain(address(worker))));
+    world.until_healthy();
+    let shard = |shard| Lookup {
+        index: BY_ID,
+        target: Target::Shard(ShardId(shard)),
+        selection: Arc::default(),
+    };
+    let all = (0..SHARDS).map(shard).collect();
+    let found = world.on(0, async move |node| node.lookup(at, all, Priority::Scan).await).unwrap();
+    assert_eq!(found.iter().map(|it| it.rows.len()).sum::<usize>(), contents.rows.len());
+}
+
+#[test]
 fn a_disk_that_the_log_has_left_behind_is_kept_until_a_peer_has_its_shards() {
     let mut world = World::new(4, 6);
     world.run_for(12 * SECOND);
@@ -285,6 +312,30 @@ fn workers_share_the_scans_of_a_backfill() {
         total(&mut world, "store_rows_scanned_for_backfills"),
     );
     assert!(covered > 6 * scanned, "{scanned} rows were scanned for {covered}");
+}
+
+#[test]
+fn workers_that_are_late_for_a_backfill_share_one_more_scan() {
+    const WORKERS: usize = 12;
+    let mut world = World::new(WORKERS as u32, 9);
+    let total =
+        |world: &mut World, name| (0..WORKERS).map(|it| world.counter(it, name)).sum::<u64>();
+    world.until("an index is built", |world| world.model.borrow().indexes_built == 1);
+    let before = total(&mut world, "store_rows_scanned_for_backfills");
+    let covered = world.counter(0, "store_rows_backfilled");
+    world.machines.iter().for_each(|machine| machine.disk.borrow().limit_pages(Some(1)));
+    world.until("the next begins", |world| world.counter(0, "store_rows_backfilled") > covered);
+    (1..5).for_each(|worker| world.hold(worker, true));
+    world.run_for(6 * SECOND);
+    (1..5).for_each(|worker| world.hold(worker, false));
+    world.until("it is built", |world| world.model.borrow().indexes_built == 2);
+    world.model.borrow_mut().pause = true;
+    world.machines.iter().for_each(|machine| machine.disk.borrow().limit_pages(None));
+    world.audit();
+    let scanned = total(&mut world, "store_rows_scanned_for_backfills") - before;
+    let rows = world.model.borrow().latest().unwrap().1.rows.len() as u64;
+    println!("SCANS {scanned} {rows}");
+    assert!(scanned < rows * 5 / 2, "{scanned} rows were scanned for {rows}");
 }
 
 #[test]

@@ -1,0 +1,42 @@
+//! Holds a store back before a load whose staged records it cannot read.
+//!
+//! The entry that adds a load to its table deletes the records, of which this disk may have the only readable copy. So the
+//! store stays at the position before, where it is rewritten like any that is damaged, and gives its peers what they cannot read.
+
+use tokio::time::sleep;
+use weir_types::Position;
+
+use super::vouching::{Holders, inventories};
+use super::{CHECK_INTERVAL, peers};
+use crate::store::Replica;
+use crate::writer::Condition;
+
+/// How the wait has ended.
+#[derive(PartialEq)]
+pub enum Remedy {
+    /// The store has been replaced, or is stale, so its records are to be checked again.
+    Replaced,
+    /// Each unreadable shard is durable at a sound peer, with the load. Such a peer soon forgets the records.
+    CopyShards,
+}
+
+/// Waits until something can be done about the load at `position`.
+pub async fn await_remedy(replica: &Replica, position: Position) -> Remedy {
+    tracing::warn!(%position, "the staged rows of a load are damaged; waiting for those of peers");
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let writer = replica.writer.lock().await;
+        if writer.condition() != Condition::Damaged {
+            return Remedy::Replaced;
+        }
+        let shards = writer.unreadable().to_vec();
+        let holders =
+            Holders::from_iter(shards.iter().map(|&it| (writer.bucket(it), peers(replica, it))));
+        drop(writer);
+        let stocks = inventories(replica, &holders).await;
+        let ahead = || stocks.values().map(|it| &it.progress).filter(|it| it.durable >= position);
+        if shards.iter().all(|shard| ahead().any(|peer| peer.saved.contains(shard))) {
+            return Remedy::CopyShards;
+        }
+    }
+}
