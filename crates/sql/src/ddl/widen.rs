@@ -63,6 +63,9 @@ impl Editor {
                     (precision, is_ascii);
             });
         } else {
+            if ty.base() != old.ty.base() {
+                self.write_out_casts(table, number)?;
+            }
             self.convert(
                 (original, number),
                 Column { ty, precision, is_ascii, ..old.clone() },
@@ -130,6 +133,7 @@ impl Editor {
             self.check_conditions_keep_meaning(table, &after)?;
         }
         if changes_answers {
+            self.write_out_casts(table, number)?;
             self.keep_type_of_default(table, number)?;
         }
         self.change_beneath(&views, true, |editor| {
@@ -157,6 +161,27 @@ impl Editor {
         };
         Ok(matches!(operand, NodeEnum::ColumnRef(it)
             if ast::names(&it.fields).is_ok_and(|names| names == [column])))
+    }
+
+    /// Has the checks and the indexes that read a column keep the conversions that its present type calls for.
+    fn write_out_casts(&mut self, table: &Table, number: usize) -> Result<()> {
+        let (catalog, mut new) = (self.catalog.clone(), table.clone());
+        let written = |kept: &Definition| bind::with_casts_written(kept, (table, number), &catalog);
+        let checks =
+            new.checks.iter_mut().filter(|it| it.domain.is_none()).map(|it| &mut it.definition);
+        let held = new.columns.iter_mut().filter(|it| it.hidden).flat_map(|it| &mut it.generated);
+        for kept in checks.chain(held.map(|it| &mut it.definition)) {
+            *kept = written(kept)?;
+        }
+        self.put(new);
+        for index in catalog.indexes_of(table.id) {
+            let Some(old) = &index.partial else { continue };
+            let partial = Partial { definition: written(&old.definition)?, ..old.clone() };
+            if partial != *old {
+                self.put(Index { partial: Some(partial), ..Index::clone(index) });
+            }
+        }
+        Ok(())
     }
 
     /// PostgreSQL keeps the conversions that a column's old type called for: of a constant beside it to `real`,

@@ -6,6 +6,8 @@
 
 mod batch;
 mod feed;
+mod layout;
+mod names;
 mod overlay;
 mod probe;
 mod schema;
@@ -49,6 +51,8 @@ pub struct Applier {
     pub tables: Tables,
     /// The published tables that can be followed, as far as their definitions tell.
     pub published: BTreeSet<Arc<str>>,
+    /// Their shapes as they were last seen. One that has stopped gets another copy as soon as that changes.
+    seen: Option<BTreeSet<Arc<str>>>,
     /// The digest of the schema that the tables have been made to match.
     pub digest: Option<String>,
     /// All before this is in the log, though the log may not say so yet.
@@ -94,6 +98,7 @@ impl Applier {
             prober: Prober::connect(term).await?,
             tables,
             published: BTreeSet::new(),
+            seen: None,
             digest: None,
             position,
             as_of: None,
@@ -147,7 +152,7 @@ impl Applier {
             it.end > probe.flushed && (!it.waiters.is_empty() || it.set.elapsed() >= FLUSH_WAIT)
         };
         if self.goals.iter().any(is_overdue) {
-            self.prober.force_flush().await?;
+            self.prober.commit_nothing().await?;
         }
         self.goals.push_back(goal);
         if self.goals.iter().any(|goal| !goal.waiters.is_empty()) {
@@ -212,6 +217,21 @@ impl Applier {
         .await
     }
 
+    fn advance(
+        &self,
+        (to, as_of): (UpstreamPosition, Option<i64>),
+        unreadable: Option<&UnreadableTables>,
+    ) -> ApplierCommand {
+        let (from, last_commit) = (self.recorded.position, self.feed.last_commit(to));
+        ApplierCommand::Advance {
+            from,
+            to,
+            last_commit,
+            as_of,
+            unreadable: unreadable.cloned().map(Arc::new),
+        }
+    }
+
     /// Commits `changes`, which were made at `snapshot` and lead `to` a position. If there are none, and no table's
     /// state changes, the log is told only now and then.
     async fn commit(
@@ -233,17 +253,7 @@ impl Applier {
             let command = match self.tables.scope {
                 // Its tables are listed as being copied until it hands them over.
                 Scope::Only(_) => ApplierCommand::Fence,
-                Scope::AllBut(_) => {
-                    let unreadable = is_news.then(|| Arc::new(unreadable.clone()));
-                    let last_commit = self.feed.last_commit(to);
-                    ApplierCommand::Advance {
-                        from: self.recorded.position,
-                        to,
-                        last_commit,
-                        as_of,
-                        unreadable,
-                    }
-                }
+                Scope::AllBut(_) => self.advance((to, as_of), is_news.then_some(&unreadable)),
             };
             let committed = self.term.commit(command, changes, snapshot).await.map_err(retried)?;
             self.feed.forget_commits(to);
