@@ -30,8 +30,8 @@ A leader hands over after about three seconds if no majority answers it, if work
 A voter that cannot read its log stops. While names are slow to look up, a node goes by the last answer. If that leads to another node, it looks again every two seconds.
 
 **A lone voter** has no others. It acknowledges a write only once a mark follows it on the disk, which takes a second fsync. A bad record with an intact mark
-anywhere after it is damage, and the voter refuses to start. A bad record with none is taken for a write that a crash tore, and is cut off. So it loses acknowledged
-writes unawares only if the damage also takes every later mark: if the file is cut short, or its last sector is destroyed. Use three voters for data that matters.
+anywhere after it is damage, and the voter refuses to start. A bad record with none is taken for a write that a crash tore, and is cut off. If the damage also takes every later mark,
+[its watermark](bugs/new-cut-log-loses-writes-in-silence.md) shows the loss. Use three voters for data that matters.
 
 ## A log that has gone back
 

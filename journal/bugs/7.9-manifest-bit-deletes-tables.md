@@ -14,7 +14,7 @@ It does the same if the tail is zeroed or cut off.
 - *Record the last flushed sequence number, and compare it in a read-only open.* That depends on how RocksDB numbers ingested files, and opens every store twice.
 - *Record the manifest's length and checksum after each flush.* We took this one. The argument is at the top of `crates/store-rocks/src/manifest.rs`.
 
-A store whose seal is broken is set aside whole, as `corrupt-N`, and refilled from its peers. If every replica is damaged so, the rows stay in those folders, but Weir cannot serve them by itself.
+A store whose seal is broken is set aside whole, as `corrupt-N`, and refilled from its peers. [A later fix](new-damaged-manifests-set-every-store-aside.md) first repairs it from a copy.
 A seal that cannot be written is logged, and tried again at the next flush: a full disk must still be able to flush the deletion that frees it.
 
 **Test.** `crates/store-rocks/tests/manifest.rs`.

@@ -29,7 +29,7 @@ pub const EXIT_WITH_STDIN: &str = "WEIR_EXIT_WITH_STDIN";
 /// A node that finds no successor in this time stops all the same.
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
 /// A disk that is full or stalled may never end a flush.
-const SAVE_WAIT: Duration = Duration::from_secs(3);
+const SAVE_WAIT: Duration = Duration::from_millis(2500);
 pub const DEFAULT_ZONE: &str = "default";
 pub const LOG_FOLDER: &str = "log";
 pub const STORE_FOLDER: &str = "store";
