@@ -10,8 +10,8 @@
 
 **Fix.** `sql/src/bind/volatile.rs` now has these rules together. A set-returning function comes first. A correlated query that calls such a function is run for each outer row, even if the body ignores its argument, or the outer rows are equal rows of a recursion. A subquery that draws or locks is guarded by the conditions around it. A limit is applied before the draws, and `currval` is read in the operator that draws.
 
-Three cases get `0A000`, since a join cannot run as often as PostgreSQL's subplan: such a function in `ON CONFLICT`; a correlated subquery that draws or locks in a query with a limit; and an uncorrelated one that only some rows reach. A volatile function that reads the table being written is now refused within a plain view too.
+Four cases get `0A000`, since a join cannot run as often as PostgreSQL's subplan: such a function in `ON CONFLICT`; a correlated subquery that draws or locks in a query with a limit; an uncorrelated one that only some rows reach; and `currval` beside the rows of a `WITH` query that draws for each. A volatile function that reads the table being written is now refused within a plain view too.
 
 **Test.** The ends of `tests/sql/volatile.slt` and `routines.slt`.
 
-**Cost.** Those refusals, of statements that 0.2 answered wrongly. A limit of a query further out still does not stop such a subquery early.
+**Cost.** Those refusals, of statements that 0.2 answered wrongly. A limit still does not stop such a subquery early if that is in a `WITH` query or a view.

@@ -16,6 +16,7 @@ use super::deferred::{Kind, Stage};
 use super::expr::MAX_PARAMS;
 use super::order::Order;
 use super::query::{Rows, Ties};
+use crate::optimize::has_at_most_one_row;
 use crate::{ChainKind, Statement, ast};
 
 pub(super) struct Step {
@@ -60,7 +61,30 @@ impl Binder<'_> {
                 (*expr, column.ty) = self.resolver.on_wire(value);
             }
         }
+        self.check_last_draws(&mut main)?;
         Ok(self.with_steps(main))
+    }
+
+    /// Refuses a `currval` beside the rows of a step that draws for each. PostgreSQL takes those one at a time, but here
+    /// it would see only the last. An aggregate of them sees that there too.
+    fn check_last_draws(&mut self, main: &mut Statement) -> Result<()> {
+        let (catalog, mut draws_often) = (self.catalog, Vec::new());
+        let has =
+            |plan: &Plan, test: fn(&Expr) -> bool| plan.operators().flat_map(Plan::exprs).any(test);
+        let main = (!self.steps.is_empty()).then_some((main, &self.steps_read));
+        for (statement, reads) in
+            self.steps.iter_mut().map(|it| (&mut it.statement, &it.reads)).chain(main)
+        {
+            let plans = statement.plans_mut();
+            let for_each_row =
+                |test| plans.iter().any(|it| has(it, test) && !has_at_most_one_row(it, catalog));
+            ast::refuse(
+                reads.iter().any(|&step| draws_often[step]) && for_each_row(Expr::reads_last_draw),
+                "currval or lastval beside the rows of a WITH query that calls nextval for each",
+            )?;
+            draws_often.push(for_each_row(Expr::draws));
+        }
+        Ok(())
     }
 
     /// The whole statement that `main` is the last part of.

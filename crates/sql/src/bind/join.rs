@@ -17,7 +17,7 @@ use crate::ast::{self, bail};
 use crate::decorrelate::{Correlation, Spelling};
 use crate::limits;
 use crate::limits::{COMPARED_NAMES_PER_NODE, COPIED_NAMES_PER_NODE};
-use crate::optimize::is_never_null;
+use crate::optimize::{has_at_most_one_row, is_never_null};
 use crate::symbol::Level;
 
 /// A column of `USING`, with both sides converted to one type.
@@ -231,6 +231,9 @@ impl Binder<'_> {
             self.guard_inner_rows(&left.plan, level, &mut right.plan);
             let is_join = calls == self.volatile_calls && is_plain_join(&right.plan, level);
             if self.budget.is_volatile(&right.plan) && !is_join {
+                let is_eager =
+                    self.has_effect(&right.plan) && !has_at_most_one_row(&left.plan, self.catalog);
+                self.eager_queries += usize::from(is_eager);
                 self.number_equal_rows(&mut left.plan, &mut left.order);
                 let keys = left.order.all();
                 self.call_only_if(

@@ -250,6 +250,8 @@ struct Binder<'a> {
     missing_view: Option<&'a weir_plan::View>,
     /// How many volatile routines and subqueries are run for each row, apart from those in uncorrelated queries.
     volatile_calls: usize,
+    /// How many queries so far have had an [eager effect](deferred::Stage::has_eager_effect).
+    eager_queries: usize,
     /// The calls whose bodies are being bound, outermost first.
     frames: Vec<routine::Frame>,
     /// For one that is being printed, the parts that may have to be written otherwise.
@@ -310,6 +312,7 @@ impl<'a> Binder<'a> {
             caller: None,
             missing_view: None,
             volatile_calls: 0,
+            eager_queries: 0,
             frames: Vec::new(),
             sites: None,
             ignores_keys: false,

@@ -108,11 +108,13 @@ impl Binder<'_> {
     }
 
     fn select_once(&mut self, select: &SelectStmt) -> Result<(Rows, Vec<LockTarget>)> {
+        let eager_queries = self.eager_queries;
         let source = self.product_of(None, &select.from_clause)?;
         let mut locked = self.lock_targets(select, &source)?;
         let windows = named_windows(&select.window_clause, &self.budget)?;
         let outer = std::mem::replace(&mut self.windows, windows);
-        let stage = Stage::ordered(source.plan, source.order);
+        let mut stage = Stage::ordered(source.plan, source.order);
+        stage.has_eager_effect = self.eager_queries > eager_queries;
         let has_grouping_sets =
             select.group_clause.iter().any(|it| matches!(it.node, Some(NodeEnum::GroupingSet(_))));
         let scope = super::scope::Scope { may_be_grouped: true, has_grouping_sets, ..source.scope };
@@ -303,6 +305,7 @@ impl Binder<'_> {
             has_limit && stage.has_eager_effect,
             "LIMIT or OFFSET above a subquery that calls nextval or takes a lock for each row",
         )?;
+        self.eager_queries += usize::from(stage.has_eager_effect);
         if exprs.iter().any(Expr::has_effect)
             && !sorted.iter().any(|key| exprs[key.column].is_volatile())
         {
