@@ -36,4 +36,7 @@ Shapes of 0.2 name no server, so they equal none. That is how its tables, which 
 `crates/weir/tests/upstream/migrations.rs` draws migrations from four names of each kind, beside a writer, with restarts and broken connections. `SEED` and `MIGRATIONS` choose a longer run.
 Six of its first eight runs failed alike: a table that was dropped under a view and made again stayed stopped until its next retry. The first fix for that took a new applier's
 first look at a stopped table for a change, and copied it in a loop. A longer run found another loop: two enums that had swapped their names came to share one of Weir's, whose name could not suit both.
-It also had a cutover rightly refused, for a default that named an enum which no column had, so a change of type now drops the default. After that, over 1,000 migrations on each of PostgreSQL 15 and 18 found no difference.
+It also had a cutover rightly refused, for a default that named an enum which no column had, so a change of type now drops the default.
+
+Of ten more runs of 210 migrations, the five on PostgreSQL 15 and four on 18 passed. In the other, a row had the wrong label. Two enums had swapped their names during its table's copy, and `format_type` prints
+today's name even in an older snapshot, so the column was given the other enum. That cause was found by reading. A column now takes its enum's name from the snapshot.

@@ -355,6 +355,11 @@ impl ColumnShape {
 
     /// The type that Weir gives it, as SQL.
     pub fn local_type(&self) -> String {
+        // The upstream prints `type_name` as it is today, even in an older snapshot, where it may be another enum's.
+        if let Some(EnumShape { schema, name, .. }) = &self.enumeration {
+            return qualified(schema, name)
+                + if self.type_name.ends_with("[]") { "[]" } else { "" };
+        }
         let is_string = |ty: Type| matches!(ty, Type::Text | Type::Varchar(_) | Type::Bpchar(_));
         match self.is_ascii && self.builtin_type().is_some_and(is_string) {
             _ if self.becomes_text() => "text".to_owned(),
@@ -395,4 +400,11 @@ fn a_table_that_release_0_2_has_followed_is_copied_again() {
     let old: Shape = serde_json::from_str(recorded).unwrap();
     let new = Shape { server: "7.5".to_owned(), ..old.clone() };
     assert!(new.keeps_rows_of(&new).is_some() && new.keeps_rows_of(&old).is_none());
+}
+
+#[test]
+fn a_column_gets_its_own_enum_though_that_was_renamed_after_the_snapshot() {
+    let read = r#"{"number": 1, "name": "m", "type_oid": 16400, "type_name": "public.f[]", "is_ascii": false, "not_null": false,
+        "is_generated": false, "enumeration": {"schema": "public", "name": "e", "labels": []}}"#;
+    assert_eq!(serde_json::from_str::<ColumnShape>(read).unwrap().local_type(), "public.e[]");
 }
