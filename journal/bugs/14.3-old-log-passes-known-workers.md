@@ -11,4 +11,5 @@ A majority of the workers would not do: those may have lost what they had not fl
 
 **Cost.** After a restart of most voters, or of the only one, a worker that stays away stops the cluster until it is started, even empty, or recovery is forced. The voter reads its whole log once more to find the members.
 
-**Test.** `a_log_that_may_have_gone_back_waits_for_every_worker_that_it_knows` in `crates/log/tests/simulation/rollback.rs`. Tests that restarted the voters with a worker away now force recovery, and so does the simulator once its faults are over, if the voters wait only for workers that it has destroyed.
+**Test.** `a_log_that_may_have_gone_back_waits_for_every_worker_that_it_knows` in `crates/log/tests/simulation/rollback.rs`. Tests that restarted the voters with a worker away now force recovery. The simulator starts an empty worker in place of a destroyed one that the voters wait for.
+At first it forced recovery there. An independent check found that weaker, since forcing passes other checks too.

@@ -22,7 +22,7 @@ use weir_store::Engine;
 use crate::ailments::Ailment;
 use crate::network::{Millis, Name};
 use crate::node::Disk;
-use crate::rollback::force_past;
+use crate::rollback::replace_the_awaited;
 use crate::shape::one_of;
 use crate::sql;
 use crate::world::World;
@@ -148,14 +148,14 @@ impl Nemesis {
             world.until(500, |world| {
                 // For as long as it leads, the operator finds no leader.
                 world.node(old).hand_over();
-                force_past(world, &[]);
+                replace_the_awaited(world);
                 ensure!(command.is_finished(), "{old} is never replaced");
                 Ok(())
             })?;
             world.nodes.remove(&old).expect("it ran on").kill();
         }
         world.until(100, |world| {
-            force_past(world, &[]);
+            replace_the_awaited(world);
             self.retire_the_drained(world);
             let (left, status) = (self.draining.keys(), world.status_since(0));
             ensure!(self.draining.is_empty(), "{left:?} never drains: {status:?}");

@@ -37,19 +37,37 @@ pub fn restore(world: &mut World, disks: Vec<(Name, Disk)>) {
     }
 }
 
-/// Does as `weir status` advises, and forces each voter that waits only for workers which are destroyed or `given_up`.
-pub fn force_past(world: &mut World, given_up: &[Name]) {
-    let awaited = world.workers().into_iter().filter(|name| !given_up.contains(name));
-    let awaited = Vec::from_iter(awaited.map(|name| name.address().to_string()));
+/// The voters that say that they are waiting to hear from `worker`.
+fn waiting_for(world: &World, worker: Name) -> Vec<Name> {
     let problems = world.status_since(0).map(|status| status.problems).unwrap_or_default();
-    for voter in world.voters().into_iter().map(|name| name.address()) {
-        let own = problems.iter().filter(|it| it.starts_with(&format!("voter {voter} ")));
+    let waits = |voter: &Name| {
+        let own =
+            problems.iter().filter(|it| it.starts_with(&format!("voter {} ", voter.address())));
         let mut silent = own.filter_map(|it| Some(it.split_once(" silent: ")?.1));
-        if silent.any(|silent| !awaited.iter().any(|worker| silent.contains(worker))) {
-            let endpoint = world.endpoint.clone();
-            world.outside.spawn(async move { weir_log::force_recovery(&endpoint, &voter).await });
+        silent.any(|silent| silent.contains(&worker.address().to_string()))
+    };
+    world.voters().into_iter().filter(waits).collect()
+}
+
+/// Does as `weir status` advises, and starts an empty worker in place of each destroyed one that the voters wait for.
+pub fn replace_the_awaited(world: &mut World) {
+    for worker in world.removed_workers() {
+        if !waiting_for(world, worker).is_empty() {
+            world.add_again(worker);
         }
     }
+}
+
+/// Checks that every voter waits for `worker`, and forces them to go on without it.
+pub fn force_past(world: &mut World, worker: Name) -> Result<()> {
+    ensure!(waiting_for(world, worker) == world.voters(), "some voter does not wait for {worker}");
+    for voter in world.voters() {
+        let endpoint = world.endpoint.clone();
+        world
+            .outside
+            .spawn(async move { weir_log::force_recovery(&endpoint, &voter.address()).await });
+    }
+    Ok(())
 }
 
 pub fn rolled_back_log(world: &mut World) -> Result<String> {
@@ -76,7 +94,7 @@ pub fn diverged_worker(world: &mut World) -> Result<String> {
     world.node(diverged).kill();
     restore(world, old);
     world.run_for(5000);
-    force_past(world, &[diverged]);
+    force_past(world, diverged)?;
     world.run_for(5000);
     insert(world, 2)?;
     world.run_for(FLUSHING);

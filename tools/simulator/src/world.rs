@@ -118,6 +118,20 @@ impl World {
         self.nodes.remove(&name).expect("the worker exists")
     }
 
+    pub fn removed_workers(&self) -> Vec<Name> {
+        (0..self.workers_added)
+            .map(Name::Worker)
+            .filter(|it| !self.nodes.contains_key(it))
+            .collect()
+    }
+
+    /// Starts an empty worker at the address of one that was removed.
+    pub fn add_again(&mut self, name: Name) {
+        let Name::Worker(number) = name else { unreachable!("{name} is no worker") };
+        self.roster.borrow_mut().push(number);
+        self.add(name);
+    }
+
     /// Starts a node, unless it runs or has gone for good.
     pub fn start(&mut self, name: Name) {
         if let Some(node) = self.nodes.get_mut(&name).filter(|node| !node.is_running()) {

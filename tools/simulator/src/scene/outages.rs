@@ -125,8 +125,8 @@ pub fn after_lost_excuse(world: &mut World) -> Result<String> {
     keep_with_the_log(world, &[2]);
     restore(world, old);
     world.run_for(5000);
-    force_past(world, &[Name::Worker(0), Name::Worker(1)]);
-    world.run_for(5000);
+    force_past(world, Name::Worker(0))?;
+    world.run_for(10_000);
     execute(world, 2, "INSERT INTO quiet VALUES (0, 0)")?;
     let is_changed = succeeds(execute(world, 2, &define(2)), &[SqlState::CANNOT_CONNECT_NOW])?;
     execute(world, 0, &read(if is_changed { 2 } else { 1 }))?;
