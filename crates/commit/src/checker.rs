@@ -23,7 +23,7 @@ use super::ranges::{RecentWrites, Search, Steps};
 use super::space::{Rooms, Space};
 use super::span::{Span, Token};
 use crate::encoded::Encoded;
-use crate::locks::LockService;
+use crate::locks::{Holders, LockNote, LockService};
 use crate::verdict::{Envelope, Refusal, Verdict};
 
 /// What the voters agree on at one position. Only `entry` goes down the stream.
@@ -41,6 +41,9 @@ pub struct Proposal {
     pub voters: Option<Arc<Roster>>,
     /// Whether a [lock](crate::locks) that was last confirmed before this entry can no longer be reclaimed.
     pub revokes_locks: bool,
+    /// Where workers may have locks from here on.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub lock_note: Option<LockNote>,
 }
 
 impl fmt::Display for Proposal {
@@ -78,7 +81,8 @@ struct Batch<'a> {
 
 impl Checker {
     /// A checker for the entries after `position`, which must be the end of the log.
-    pub fn new(position: Position, state: Arc<ClusterState>) -> Self {
+    pub fn new(position: Position, state: Arc<ClusterState>, history: &History) -> Self {
+        let holders = Holders::new(history.lock_areas.as_ref(), &state.placement);
         Self {
             state,
             position,
@@ -87,7 +91,7 @@ impl Checker {
             writes: RecentWrites::new(position),
             space: Space::new(position),
             last_work: 0,
-            locks: LockService::new(position),
+            locks: LockService::new(position, holders),
         }
     }
 
@@ -114,7 +118,7 @@ impl Checker {
         self.position = self.position.next();
         let voters_before = self.state.voters.clone();
         let (position, mut batch) = (self.position, self.batch(history, wall_clock_micros));
-        let revokes_locks =
+        let (lock_note, revokes_locks) =
             batch.with_locks(|locks, log| locks.tick(position, wall_clock_micros, log));
         let verdicts =
             envelopes.into_iter().map(|envelope| batch.judge(envelope.borrow())).collect();
@@ -126,7 +130,7 @@ impl Checker {
         self.last_work = entry.work(&self.state.catalog);
         let voters = Some(self.state.voters.clone()).filter(|voters| *voters != voters_before);
         let entry = Encoded::of(&entry);
-        (Proposal { position, entry, refused, floor, voters, revokes_locks }, verdicts)
+        (Proposal { position, entry, refused, floor, voters, revokes_locks, lock_note }, verdicts)
     }
 
     /// An empty entry at the last position.

@@ -14,6 +14,7 @@ use weir_plan::Index;
 use weir_types::{IndexId, Position, TableId};
 
 use super::span::Span;
+use crate::locks::{Areas, LockNote};
 use crate::verdict::Refusal;
 
 pub(super) const WINDOW_MICROS: i64 = 60_000_000;
@@ -46,6 +47,8 @@ pub struct History {
     max_verdicts: usize,
     /// The last entry that [revoked](crate::Proposal::revokes_locks) locks, or may have.
     pub(super) locks_revoked: Position,
+    /// Where each worker may have locks, once an entry has said so in full.
+    pub(super) lock_areas: Option<Areas>,
 }
 
 impl History {
@@ -58,6 +61,7 @@ impl History {
             spans: VecDeque::new(),
             age_micros: 0,
             locks_revoked: start,
+            lock_areas: None,
             max_tokens: (memory_bytes / 3 * 2 / TOKEN_BYTES) as usize,
             max_verdicts: (memory_bytes / 3 / VERDICT_BYTES) as usize,
         }
@@ -91,9 +95,12 @@ impl History {
         span.verdicts.extend(refused.iter().map(|(id, refusal)| (*id, Err(refusal.clone()))));
     }
 
-    /// Notes that the entry which was recorded last [revokes](crate::Proposal::revokes_locks) locks.
-    pub fn note_revocation(&mut self) {
-        self.locks_revoked = self.last();
+    /// Notes what the [proposal](crate::Proposal) of the entry that was recorded last says of locks.
+    pub fn note_locks(&mut self, revokes: bool, note: Option<&LockNote>) {
+        if revokes {
+            self.locks_revoked = self.last();
+        }
+        note.inspect(|note| note.apply(&mut self.lock_areas));
     }
 
     /// The last position recorded.

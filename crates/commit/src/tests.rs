@@ -104,7 +104,7 @@ struct Log {
 impl Log {
     fn new(memory_bytes: u64) -> Self {
         let mut log = Self {
-            checker: Checker::new(Position(0), Arc::default()),
+            checker: Checker::new(Position(0), Arc::default(), &History::new(Position(0), 0)),
             history: History::new(Position(0), memory_bytes),
             state: ClusterState::default(),
             time: 0,
@@ -150,9 +150,7 @@ impl Log {
             self.state.apply(&entry);
             let step = entry.time - self.last_entry.time;
             self.history.record(&entry, &proposal.refused, step, &before, &self.state);
-            if proposal.revokes_locks {
-                self.history.note_revocation();
-            }
+            self.history.note_locks(proposal.revokes_locks, proposal.lock_note.as_ref());
             self.changes.extend(entry.changes.iter());
             self.last_entry = entry;
         }
@@ -186,7 +184,8 @@ impl Log {
     /// Elects a leader that has only what was committed.
     fn fail_over(&mut self) {
         self.uncommitted.clear();
-        self.checker = Checker::new(self.history.last(), Arc::new(self.state.clone()));
+        self.checker =
+            Checker::new(self.history.last(), Arc::new(self.state.clone()), &self.history);
     }
 
     fn idle(&mut self, seconds: usize) {

@@ -21,7 +21,7 @@ pub enum Refusal {
     Unavailable,
     /// It may have taken effect, or may yet.
     Unknown,
-    /// It has no verdict yet, because of a read lock or a new leader's grace, or since the room on the disks is in doubt. A
+    /// It has no verdict yet, because of a read lock or of locks yet to be reclaimed, or since the room on the disks is in doubt. A
     /// [`Stream`](crate::Stream) never gives this out, but sends the commit request again.
     Deferred,
     /// It would change rows that others have locked. It had no effect, and must wait for these locks.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_cluster::{CommitRequest, CommitRequestId, LockHolder, LockOwner, Stamp};
+use weir_format::Version;
 use weir_net::Address;
 use weir_plan::{Catalog, KeyLock, LockStrength, Read};
 use weir_planted::Bug;
@@ -10,7 +11,9 @@ use weir_types::{Change, PackedRow, Position};
 
 use super::{Batch, Checker};
 use crate::History;
-use crate::locks::{Lock, LockCall, LockReply, LockService, LogView, Obstacle, Purpose, Resource};
+use crate::locks::{
+    Area, Lock, LockCall, LockReply, LockService, LogView, Obstacle, Purpose, Resource,
+};
 use crate::verdict::Refusal;
 
 /// A refusal names at most so many of the locks that are in the way, since it is written in the log.
@@ -39,11 +42,25 @@ impl Checker {
         self.locks.table.has_waiters()
     }
 
-    /// Says which workers may still have locks to reclaim. It asks only while writes are waiting for those.
-    pub fn await_claims(&mut self, workers: impl FnOnce() -> Vec<Address>) {
-        if self.locks.is_in_grace() {
-            self.locks.await_only(workers());
-        }
+    /// Stops waiting for the claims of each worker that has said that it `has_no_locks`, after it had the entry that
+    /// follows the given position.
+    pub fn stop_awaiting(&mut self, has_no_locks: impl Fn(&Address, Position) -> bool) {
+        self.locks.stop_awaiting(has_no_locks);
+    }
+
+    /// Whether a request for locks is waiting for the next entry.
+    pub fn needs_entry(&self) -> bool {
+        self.locks.holders.needs_entry()
+    }
+
+    /// Whether [`resume_locks`](Self::resume_locks) is to be called when an entry has been committed.
+    pub fn has_postponed_locks(&self) -> bool {
+        self.locks.has_postponed()
+    }
+
+    /// Takes up the requests for locks that were waiting for what `history` now has.
+    pub fn resume_locks(&mut self, history: &History) {
+        self.batch(history, 0).with_locks(|locks, log| locks.resume(log));
     }
 
     fn committed(&self, history: &History) -> Stamp {
@@ -80,6 +97,10 @@ impl LogView for Batch<'_> {
         }
     }
 
+    fn takes_notes(&self) -> bool {
+        self.checker.state.format >= Version(3)
+    }
+
     fn capacity(&self) -> usize {
         self.history.max_tokens() / TOKENS_PER_LOCK
     }
@@ -107,14 +128,11 @@ impl Batch<'_> {
     ) -> Result<(), Refusal> {
         let locks = &self.checker.locks;
         let fence = commit_request.holder.filter(|holder| holder.has_locks);
-        let writes = !commit_request.changes.is_empty() || !commit_request.redos.is_empty();
-        if locks.is_in_grace() && (writes || fence.is_some()) {
-            return Err(Refusal::Deferred);
-        }
         if fence.is_some_and(|it| !locks.table.has_locks_of(it.owner, it.transaction))
             && !Bug::CommitWithoutLocks.is_planted()
         {
-            return Err(Refusal::lost_locks());
+            let may_be_reclaimed = locks.holders.is_any_absent();
+            return Err(if may_be_reclaimed { Refusal::Deferred } else { Refusal::lost_locks() });
         }
         let CommitRequest { earlier_reads, reads, snapshot, indexes, .. } = commit_request;
         let catalog = &self.checker.state.catalog;
@@ -147,7 +165,9 @@ impl Batch<'_> {
         born: Position,
     ) -> Result<(), Refusal> {
         let table = &self.checker.locks.table;
-        if table.len() == 0 {
+        if self.may_meet_absent_locks(commit_request) {
+            return Err(Refusal::Deferred);
+        } else if table.len() == 0 {
             return Ok(());
         }
         let (owner, mut held, mut is_read) = (self.owner_of(commit_request), Vec::new(), false);
@@ -174,6 +194,18 @@ impl Batch<'_> {
             (true, true) => Err(Refusal::Deferred),
             (true, false) => Ok(()),
         }
+    }
+
+    /// Whether `commit_request` needs locks in a table where a worker has yet to reclaim its own.
+    fn may_meet_absent_locks(&self, commit_request: &CommitRequest) -> bool {
+        let (holders, catalog) = (&self.checker.locks.holders, &self.checker.state.catalog);
+        let runs = commit_request.changes.chunk_by(|a, b| a.table == b.table);
+        let written = runs.filter_map(|run| catalog.table(run[0].table)).flat_map(|table| {
+            table.foreign_keys.iter().map(|key| key.references).chain([table.primary])
+        });
+        let indexes = written.chain(commit_request.unchanged.iter().map(|(index, ..)| *index));
+        let mut areas = indexes.filter_map(|id| Some(Area::Table(catalog.index(id)?.table)));
+        holders.is_any_absent() && areas.any(|area| holders.is_reserved(area))
     }
 
     /// Calls `probe` for each lock that these changes of one table need, until it says to stop. It is also told

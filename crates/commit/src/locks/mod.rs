@@ -2,7 +2,7 @@
 //!
 //! - [`table`] has the holders and the queues, and [`deadlock`] breaks the cycles among those who wait.
 //! - [`service`] speaks the [`protocol`] with the workers: it keeps their leases, and lets them reclaim their
-//!   locks from a new leader.
+//!   locks from a new leader. [`holders`] tells that whom to wait for, and in which tables.
 //! - The [checker](crate::Checker) holds back a commit that would change what another has locked, and releases a
 //!   transaction's locks as soon as it has proposed its commit.
 //!
@@ -14,15 +14,18 @@
 //! The transcripts in `tests/locks/` show each of these at work.
 
 mod deadlock;
+mod holders;
 mod lock;
 mod protocol;
 mod service;
 mod table;
 
+pub use holders::LockNote;
+pub(crate) use holders::{Area, Areas, Holders};
 pub use lock::{AdvisoryKey, Lock, Purpose, Resource};
 pub use protocol::{
-    Acquire, Action, Grant, Held, LockCall, LockReply, LockStatus, OnConflict, Operation, Outcome,
-    Release, Renewal, Request,
+    Acquire, Action, Grant, Held, LEASE, LockCall, LockReply, LockStatus, OnConflict, Operation,
+    Outcome, Release, Renewal, Request,
 };
 pub(crate) use service::{LockService, LogView};
 pub(crate) use table::Obstacle;

@@ -13,6 +13,9 @@ use weir_types::Position;
 
 use super::{Lock, Purpose};
 
+/// No lock is given away until its worker has been silent for this long. A new leader counts from its own start.
+pub const LEASE: Duration = Duration::from_secs(10);
+
 /// A worker's call. One with no operations waits a little for outcomes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LockCall {
@@ -124,6 +127,9 @@ pub struct Held {
     pub lock: Lock,
     /// The serial number of the request that took it.
     pub serial: u64,
+    /// In a claim, the position after which its grant showed that its rows had not changed.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub since: Option<Position>,
 }
 
 /// Which of its locks an owner gives up.
@@ -144,6 +150,11 @@ pub enum Release {
 }
 
 impl Release {
+    /// Whether it ends the request with this `serial` number.
+    pub fn withdraws(self, serial: u64) -> bool {
+        [Release::All, Release::Request(serial)].contains(&self)
+    }
+
     /// Whether `held` is among them.
     pub fn covers(self, held: &Held) -> bool {
         let purpose = held.lock.purpose;

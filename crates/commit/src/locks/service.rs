@@ -1,9 +1,8 @@
-//! The leader's side of the [protocol](super::protocol): leases, and the grace after an election.
+//! The leader's side of the [protocol](super::protocol): leases, and claims after an election.
 //!
-//! A new leader has no locks. For a short *grace* it grants none and admits no write, while the workers reclaim
-//! theirs. The grace ends when all have been heard from, and the next entry revokes whatever was not reclaimed.
-//! So does the entry after a lease has ended. A claim is good only if no entry has revoked since it was last
-//! confirmed, so a lock that is reclaimed has been respected all along, whatever any clock has done.
+//! A new leader has no locks, and waits for their [holders](super::holders) to reclaim them. The entry after a lease has ended
+//! revokes whatever the leader does not have, and so does the one after it has given up on a holder. A claim is good only if
+//! no entry has revoked since it was last confirmed, so a lock that is reclaimed has been respected all along, whatever any clock has done.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
@@ -16,14 +15,11 @@ use weir_types::{FixedState, Position};
 
 use super::table::{Ended, LockTable, Waiting};
 use super::{
-    Acquire, Action, Lock, LockCall, LockReply, OnConflict, Operation, Outcome, Purpose, Release,
-    Renewal, Request, Resource,
+    Acquire, Action, Area, Held, Holders, LEASE, Lock, LockCall, LockNote, LockReply, OnConflict,
+    Operation, Outcome, Purpose, Release, Renewal, Request, Resource,
 };
 
-/// A lease ends when its worker has not called for this long.
-const LEASE_MICROS: i64 = 10_000_000;
-/// The longest that writes wait for a worker which may have locks to reclaim.
-const GRACE_MICROS: i64 = 1_000_000;
+const LEASE_MICROS: i64 = LEASE.as_micros() as i64;
 /// A pause of the leader, or a jump of the clock, ages nothing by more than this.
 const MAX_STEP_MICROS: i64 = 200_000;
 const DEADLOCK_SEARCH_MICROS: i64 = 1_000_000;
@@ -42,6 +38,8 @@ pub(crate) trait LogView {
     fn changed(&self, reads: &[Read], snapshot: Position) -> Option<Position>;
     /// How many locks there is memory for.
     fn capacity(&self) -> usize;
+    /// Whether an entry may have a [`LockNote`].
+    fn takes_notes(&self) -> bool;
 
     /// The key or the table of which `read` covers all.
     fn resource_of(&self, read: &Read) -> Option<Resource>;
@@ -51,7 +49,9 @@ pub(crate) trait LogView {
 pub(crate) struct LockService {
     pub table: LockTable,
     leases: BTreeMap<Address, Lease>,
-    grace: Option<Grace>,
+    pub holders: Holders,
+    /// The requests that wait for an absent worker, or for their note to be committed.
+    postponed: Vec<(Address, Operation)>,
     /// Whether the next entry must revoke.
     revokes: bool,
     /// By the hash of a lock, the last commit that held it. It is empty until there has been one.
@@ -61,13 +61,6 @@ pub(crate) struct LockService {
     clock: Option<i64>,
     /// The workers that have outcomes to fetch.
     news: BTreeSet<Address>,
-}
-
-#[derive(Default)]
-struct Grace {
-    awaited: BTreeSet<Address>,
-    /// What workers have asked for meanwhile.
-    postponed: Vec<(Address, Operation)>,
 }
 
 struct Lease {
@@ -83,29 +76,42 @@ struct Lease {
 
 impl LockService {
     /// That of a leader whose log ends at `start`.
-    pub fn new(start: Position) -> LockService {
-        let mut service = LockService { grace: Some(Grace::default()), start, ..Self::default() };
+    pub fn new(start: Position, holders: Holders) -> LockService {
+        let mut service = LockService { holders, start, ..Self::default() };
         service.table.position = start;
         service
     }
 
-    /// Has the grace wait for these `workers`, but for those that have opened a lease.
-    pub fn await_only(&mut self, workers: impl IntoIterator<Item = Address>) {
-        if let Some(grace) = &mut self.grace {
-            grace.awaited = BTreeSet::from_iter(workers);
-        }
+    /// Stops waiting for each worker that `has_none` of its locks left, and has said so after the given position.
+    pub fn stop_awaiting(&mut self, has_none: impl Fn(&Address, Position) -> bool) {
+        let (start, was_guessing) = (self.start, self.holders.is_reserved(Area::Anywhere));
+        self.holders.stop_awaiting(|worker| has_none(worker, start));
+        // Writes go on from here, though a worker that is down may have had rows locked.
+        self.revokes |= was_guessing && !self.holders.is_reserved(Area::Anywhere);
     }
 
-    pub fn is_in_grace(&self) -> bool {
-        self.grace.is_some()
+    pub fn has_postponed(&self) -> bool {
+        !self.postponed.is_empty()
+    }
+
+    /// Takes up the requests that need be postponed no longer.
+    pub fn resume(&mut self, log: &impl LogView) {
+        for (worker, operation) in std::mem::take(&mut self.postponed) {
+            self.perform(&worker, operation, log);
+        }
     }
 
     pub fn take_news(&mut self) -> BTreeSet<Address> {
         std::mem::take(&mut self.news)
     }
 
-    /// Begins the entry at `position`, and says whether that revokes.
-    pub fn tick(&mut self, position: Position, wall_clock_micros: i64, log: &impl LogView) -> bool {
+    /// Begins the entry at `position`, and gives its note. Also says whether it revokes.
+    pub fn tick(
+        &mut self,
+        position: Position,
+        wall_clock_micros: i64,
+        log: &impl LogView,
+    ) -> (Option<LockNote>, bool) {
         let before = self.clock.replace(wall_clock_micros).unwrap_or(wall_clock_micros);
         let earlier = self.table.now;
         let now = earlier + (wall_clock_micros - before).clamp(0, MAX_STEP_MICROS);
@@ -121,20 +127,29 @@ impl LockService {
         if now / DEADLOCK_SEARCH_MICROS != earlier / DEADLOCK_SEARCH_MICROS {
             self.table.break_all_deadlocks();
         }
-        let has_all = |grace: &Grace| grace.awaited.iter().all(|it| self.leases.contains_key(it));
-        if let Some(grace) = self.grace.take_if(|grace| now >= GRACE_MICROS || has_all(grace)) {
+        if now >= LEASE_MICROS && self.holders.is_any_absent() {
+            self.holders.stop_awaiting(|_| true);
             self.revokes = true;
-            for (worker, operation) in grace.postponed {
-                self.perform(&worker, operation, log);
+        }
+        if self.holders.is_due(now) {
+            self.resume(log);
+            for state in self.table.owners.values() {
+                let wanted = state.waiting.iter().flat_map(|it| &it.request.locks);
+                for area in lasting_areas(state.held.iter().map(|held| &held.lock).chain(wanted)) {
+                    self.holders.note(&state.worker, area, position);
+                }
             }
         }
         self.settle(log);
-        std::mem::take(&mut self.revokes)
+        (
+            self.holders.next_note(position, now, log.takes_notes()),
+            std::mem::take(&mut self.revokes),
+        )
     }
 
     fn end_lease(&mut self, worker: &Address) {
         self.leases.remove(worker);
-        self.grace.iter_mut().for_each(|grace| grace.postponed.retain(|(of, _)| of != worker));
+        self.postponed.retain(|(of, _)| of != worker);
         let owners = self.table.owners.iter().filter(|(_, state)| state.worker == *worker);
         for owner in Vec::from_iter(owners.map(|(&owner, _)| owner)) {
             self.revokes = true;
@@ -165,6 +180,11 @@ impl LockService {
         for operation in operations.into_iter().skip(repeated) {
             self.perform(&worker, operation, log);
         }
+        // It has had the answer to its claims, so it believes in no lock that it has not been given back.
+        if !opens && self.holders.is_any_absent() {
+            self.stop_awaiting(|absent, _| *absent == worker);
+            self.resume(log);
+        }
     }
 
     /// What to tell `worker` now.
@@ -178,30 +198,73 @@ impl LockService {
     }
 
     fn perform(&mut self, worker: &Address, operation: Operation, log: &impl LogView) {
-        if let Some(grace) = &mut self.grace
-            && !matches!(operation.action, Action::Reclaim(..))
+        self.table.enter(operation.owner, worker, operation.transaction);
+        if let Action::Ask(_, request) = &operation.action
+            && self.must_postpone(worker, request, log)
         {
-            return grace.postponed.push((worker.clone(), operation));
+            self.table.forget_if_idle(operation.owner);
+            return self.postponed.push((worker.clone(), operation));
         }
-        let Operation { owner, transaction, action } = operation;
-        self.table.enter(owner, worker, transaction);
+        let Operation { owner, action, .. } = operation;
         match action {
             Action::Ask(serial, request) => {
                 if let Some(outcome) = self.ask(owner, serial, request, log) {
                     self.tell(worker, (owner, serial, outcome));
                 }
             }
-            Action::Release(which) => drop(self.table.release(owner, which)),
+            Action::Release(which) => {
+                self.postponed.retain(|(_, it)| {
+                    it.owner != owner
+                        || !matches!(it.action, Action::Ask(serial, _) if which.withdraws(serial))
+                });
+                self.table.release(owner, which);
+            }
             Action::Reclaim(confirmed, locks) => {
-                let is_good = self.is_in_grace() && log.has_revoked_nothing_since(confirmed)
-                    || Bug::ReclaimAfterRevocation.is_planted();
-                if !(is_good && self.table.reclaim(owner, &locks)) {
+                if !self.reclaim((worker, owner), confirmed, &locks, log) {
                     self.tell(worker, (owner, 0, Outcome::Lost));
                 }
             }
         }
         self.table.forget_if_idle(owner);
         self.settle(log);
+    }
+
+    fn must_postpone(&mut self, worker: &Address, request: &Request, log: &impl LogView) -> bool {
+        let Request::Acquire(Acquire { locks, .. }) = request else {
+            return self.holders.is_any_absent();
+        };
+        let mut is_noted = true;
+        for area in lasting_areas(locks) {
+            is_noted &= self.holders.note(worker, area, log.committed().position);
+        }
+        let excluding = locks.iter().filter(|it| it.purpose != Purpose::Read).filter_map(Area::of);
+        !is_noted
+            || self.holders.is_any_absent()
+                && BTreeSet::from_iter(excluding).into_iter().any(|it| self.holders.is_reserved(it))
+    }
+
+    /// Gives `owner` its `locks` back, if they have been respected ever since they were `confirmed`.
+    fn reclaim(
+        &mut self,
+        (worker, owner): (&Address, LockOwner),
+        confirmed: Stamp,
+        locks: &[Held],
+        log: &impl LogView,
+    ) -> bool {
+        let areas = lasting_areas(locks.iter().map(|held| &held.lock));
+        if !Bug::ReclaimAfterRevocation.is_planted() {
+            if !log.has_revoked_nothing_since(confirmed) {
+                return false;
+            } else if !areas.iter().all(|&area| self.holders.is_reserved_for(worker, area)) {
+                // Nor may any later leader give them back.
+                self.revokes = true;
+                return false;
+            }
+        }
+        for area in areas {
+            self.holders.note(worker, area, confirmed.position);
+        }
+        self.table.reclaim(owner, locks)
     }
 
     /// Gives the outcome of a request that the table has no part in.
@@ -300,6 +363,13 @@ impl LockService {
             self.news.insert(worker.clone());
         }
     }
+}
+
+/// Where those of `locks` are that could be reclaimed.
+fn lasting_areas<'a>(locks: impl IntoIterator<Item = &'a Lock>) -> BTreeSet<Area> {
+    let mut areas = BTreeSet::new();
+    areas.extend(locks.into_iter().filter(|lock| !lock.purpose.is_brief()).filter_map(Area::of));
+    areas
 }
 
 /// The slots of one resource are consecutive.

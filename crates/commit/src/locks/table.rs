@@ -275,7 +275,7 @@ impl LockTable {
                 && locks.iter().all(|&lock| self.is_free(owner, lock))
                 && !is_changed(request, number)
             {
-                locks.iter().for_each(|&lock| self.hold(owner, Held { lock, serial }));
+                locks.iter().for_each(|&lock| self.hold(owner, Held { lock, serial, since: None }));
                 taken.push(number);
             }
         }
@@ -297,7 +297,7 @@ impl LockTable {
     fn hold(&mut self, owner: LockOwner, held: Held) {
         // Only a grant can say since when a transaction's rows have been as they are.
         let is_read = held.lock.purpose == Purpose::Read;
-        let since = if is_read { self.position } else { Position(u64::MAX) };
+        let since = if is_read { self.position } else { held.since.unwrap_or(Position(u64::MAX)) };
         if let std::collections::btree_map::Entry::Vacant(new) =
             self.holders.entry((held.lock, owner))
         {
@@ -336,7 +336,7 @@ impl LockTable {
             if self.is_free(owner, lock) {
                 // Whoever waited behind it now waits for it as a holder.
                 self.dequeue(owner);
-                self.hold(owner, Held { lock, serial });
+                self.hold(owner, Held { lock, serial, since: None });
                 self.owner(owner).waiting.iter_mut().for_each(|waiting| waiting.next += 1);
             } else if waiting.request.on_conflict == OnConflict::Fail {
                 return self.end(owner, Outcome::Busy(lock));
@@ -402,7 +402,7 @@ impl LockTable {
     /// Gives the locks that were released.
     pub(super) fn release(&mut self, owner: LockOwner, which: Release) -> Vec<Held> {
         let waiting = self.owners.get(&owner).and_then(|it| it.waiting.as_ref());
-        if waiting.is_some_and(|it| [Release::All, Release::Request(it.serial)].contains(&which)) {
+        if waiting.is_some_and(|it| which.withdraws(it.serial)) {
             self.leave_queue(owner);
             self.owner(owner).waiting = None;
         }

@@ -76,9 +76,14 @@ impl Script {
         for call in [call.clone(), call] {
             self.log.checker.receive(&self.log.history, call);
         }
+        if self.log.checker.needs_entry() {
+            self.log.propose(&[]);
+            self.log.commit();
+            self.log.checker.resume_locks(&self.log.history);
+        }
         let reply = self.log.checker.reply(&self.log.history, &worker, lease);
         let Some(renewal) = reply.renewal else { return String::new() };
-        client.stamp = reply.stamp;
+        self.clients.get_mut(&who).unwrap().stamp = reply.stamp;
         let outcomes = renewal.outcomes.into_iter();
         outcomes.map(|(.., outcome)| format!("{who} {}\n", self.learn(who, outcome))).collect()
     }
@@ -92,7 +97,8 @@ impl Script {
                 if !taken.is_empty() {
                     locks = taken.into_iter().map(|at| locks[at]).collect();
                 }
-                client.held.extend(locks.iter().map(|&lock| Held { lock, serial: client.serial }));
+                let (serial, since) = (client.serial, changed.or(client.snapshot));
+                client.held.extend(locks.iter().map(|&lock| Held { lock, serial, since }));
                 let remark = match changed {
                     Some(_) => ", and must run again",
                     None if floor > client.snapshot.unwrap() && !locks[0].purpose.is_brief() => {
@@ -242,9 +248,14 @@ impl goldenscript::Runner for Script {
             }
             "elect" => {
                 self.log.fail_over();
-                let holders = self.clients.iter().filter(|(_, client)| !client.held.is_empty());
-                let holders = holders.map(|(name, _)| Address::from(name.to_string()));
-                self.log.checker.await_claims(|| holders.collect());
+                self.log.checker.stop_awaiting(|worker, _| {
+                    let client = &self.clients[&worker.to_string().parse().unwrap()];
+                    client.held.is_empty() && !client.is_silent
+                });
+            }
+            "write-another-table" => {
+                let change = Change { table: VOTES, before: None, after: Some(row([1, 1, 1])) };
+                self.log.write(vec![change]);
             }
             who => out = self.act(who.parse()?, command),
         }
@@ -257,6 +268,8 @@ impl goldenscript::Runner for Script {
 fn transcripts() {
     for name in ["1-queues", "2-deadlocks", "3-autocommit", "4-failures"] {
         let mut script = Script { log: Log::new(1 << 20), clients: BTreeMap::new() };
+        let (base, to) = (script.log.state.placement.version, weir_format::Version::NEWEST);
+        script.log.command(Command::RaiseFormat { base, to });
         goldenscript::run(&mut script, format!("tests/locks/{name}")).unwrap();
     }
 }

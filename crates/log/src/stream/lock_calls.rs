@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_net::Address;
 
 use super::Shared;
@@ -42,10 +42,11 @@ impl Shared {
             let receipt = (call.lease.sequence, sent, Instant::now());
             let is_current = self.window.head().stamp().term <= lease.stamp().term;
             let known = leader.take().filter(|(_, term)| is_current && *term == lease.stamp().term);
-            match self.call_locks(known.map(|(address, _)| address), CallLocks(call)).await {
+            let call = self.call_locks(known.map(|(address, _)| address), CallLocks(call));
+            match timeout(lease.expire(), call).await.ok().flatten() {
                 Some((address, reply)) => {
-                    let term = reply.stamp.term;
-                    leader = lease.accept(receipt, reply).then_some((address, term));
+                    let (term, format) = (reply.stamp.term, self.window.head().state.format);
+                    leader = lease.accept(receipt, reply, format).then_some((address, term));
                 }
                 None => leader = None,
             }

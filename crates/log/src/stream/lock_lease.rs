@@ -12,12 +12,15 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Instant;
 use weir_cluster::{CommitRequestId, LockOwner, Stamp};
 use weir_commit::locks::{
-    Action, Held, LockCall, LockReply, OnConflict, Operation, Outcome, Release, Renewal, Request,
+    Action, Held, LEASE, LockCall, LockReply, OnConflict, Operation, Outcome, Release, Renewal,
+    Request,
 };
+use weir_format::Version;
 use weir_net::Address;
 
 /// A worker that has not had its lease confirmed for this long gives its locks up, before the leader gives them away.
-const PATIENCE: Duration = Duration::from_secs(8);
+/// A tenth of a lease is for a leader that has been replaced and does not know it, and a tenth for the clocks.
+const PATIENCE: Duration = Duration::from_secs(LEASE.as_secs() * 8 / 10);
 
 /// Is called when an owner's locks have been lost. It must not use the lease.
 pub type OnLoss = Arc<dyn Fn() + Send + Sync>;
@@ -50,6 +53,8 @@ struct State {
     /// How many operations there have been, over all leases.
     queued: u64,
     owners: BTreeMap<LockOwner, Holdings>,
+    /// The cluster's.
+    format: Version,
 }
 
 struct Holdings {
@@ -118,17 +123,26 @@ impl LockLease {
         self.state.lock().stamp
     }
 
+    /// Gives all the locks up if they have gone unconfirmed for too long. Says how much longer they may.
+    pub fn expire(&self) -> Duration {
+        let mut state = self.state.lock();
+        let left =
+            PATIENCE.saturating_sub(state.unconfirmed.map_or(Duration::ZERO, |it| it.elapsed()));
+        if left.is_zero() {
+            state.give_up();
+            self.note_settled(&state);
+        }
+        left
+    }
+
     /// The next call that sends operations, or that `is_poll`, if one is needed.
     pub(super) fn next_call(
         &self,
         (worker, origin): (&Address, u64),
         is_poll: bool,
     ) -> Option<LockCall> {
+        self.expire();
         let mut state = self.state.lock();
-        if state.unconfirmed.is_some_and(|since| since.elapsed() >= PATIENCE) {
-            state.give_up();
-            self.note_settled(&state);
-        }
         if state.owners.is_empty() && state.outgoing.is_empty() {
             state.unconfirmed = None;
         }
@@ -151,6 +165,7 @@ impl LockLease {
         &self,
         (number, sent, began): (u64, u64, Instant),
         reply: LockReply,
+        format: Version,
     ) -> bool {
         let mut state = self.state.lock();
         if reply.stamp.term < state.stamp.term {
@@ -162,6 +177,7 @@ impl LockLease {
             Some(renewal) if state.opened.is_none_or(|opened| opened == renewal.opened) => {
                 state.unconfirmed = state.unconfirmed.max(Some(began));
                 (state.opened, state.stamp) = (Some(renewal.opened), state.stamp.max(reply.stamp));
+                state.format = format;
                 state.renew(sent, renewal);
                 self.to_poll.notify_one();
             }
@@ -190,8 +206,7 @@ impl State {
     fn forget(&mut self, owner: LockOwner, transaction: u64, which: Release) -> bool {
         let Some(holdings) = self.owners.get_mut(&owner) else { return false };
         holdings.transaction = transaction;
-        let is_withdrawn = |serial| [Release::All, Release::Request(serial)].contains(&which);
-        let had_request = holdings.pending.take_if(|pending| is_withdrawn(pending.0)).is_some();
+        let had_request = holdings.pending.take_if(|pending| which.withdraws(pending.0)).is_some();
         let released = holdings.held.extract_if(.., |held| which.covers(held)).count();
         if holdings.held.is_empty() && holdings.pending.is_none() {
             self.owners.remove(&owner);
@@ -220,7 +235,9 @@ impl State {
             return;
         };
         if let (Request::Acquire(request), Outcome::Granted(grant)) = (request, &outcome) {
-            let held = |&lock| Held { lock, serial };
+            let since = grant.changed.unwrap_or(request.snapshot);
+            let since = (self.format >= Version(3) && !request.reads.is_empty()).then_some(since);
+            let held = |&lock| Held { lock, serial, since };
             match request.on_conflict {
                 OnConflict::Skip { width, .. } => {
                     let taken = grant.taken.iter().map(|at| &request.locks[at * width..][..width]);

@@ -235,17 +235,18 @@ impl Leadership {
     }
 
     pub async fn call_locks(&self, request: CallLocks) -> Option<LockReply> {
+        // Its answer renews a lease, which a successor may already be counting down.
+        if !self.proofs.any_within(weir_commit::locks::LEASE / 10) {
+            timeout(HOLD, self.proofs.begun_later(false)).await.ok()?;
+        }
         let (patience, (reply, replied)) = (request.timeout(), oneshot::channel());
         self.locks.try_send(LockTicket { call: request.0, reply }).ok()?;
         timeout(patience, replied).await.ok()?.ok()
     }
 
-    /// The workers that are up, and have not said that they are without locks.
-    pub fn possible_lock_holders(&self) -> Vec<Address> {
-        let (state, heard) = (self.member.ledger.applied().state, self.heard.lock());
-        let up = state.placement.workers.values().filter(|member| member.up);
-        let may_hold = |address: &Address| heard.get(address).is_none_or(|it| it.has_locks);
-        up.map(|member| member.address.clone()).filter(may_hold).collect()
+    /// Whether `worker` has said that it is without locks, when it had entries from `after` this position.
+    pub fn has_no_locks(&self, worker: &Address, after: Position) -> bool {
+        self.heard.lock().get(worker).is_some_and(|it| !it.has_locks && it.received > after)
     }
 
     pub async fn confirm(&self, request: Confirm, fan_out: &FanOut) -> Confirmed {

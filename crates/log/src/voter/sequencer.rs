@@ -63,11 +63,13 @@ impl<'a> Sequencer<'a> {
             floor: nowhere,
             voters: None,
             revokes_locks: false,
+            lock_note: None,
         };
         let id = send(leadership, barrier).await?.await?;
         let end = Some(leadership.member.ledger.applied()).filter(|applied| applied.id == id)?;
         leadership.start_clock(end.time).await;
-        let checker = Arc::new(Mutex::new(Checker::new(end.position(), end.state)));
+        let history = leadership.member.ledger.history().await;
+        let checker = Arc::new(Mutex::new(Checker::new(end.position(), end.state, &history)));
         Some(Self {
             leadership,
             checker,
@@ -99,11 +101,14 @@ impl<'a> Sequencer<'a> {
                 && !policy.slow_writers
                 && self.leadership.admission.lock().has_room(Instant::now());
             let due = next.due(policy.interval, (self.last_proposed, self.in_flight.is_empty()));
+            let idle =
+                if self.checker.lock().needs_entry() { policy.interval } else { IDLE_INTERVAL };
             let tickets = tokio::select! {
                 biased;
                 Some(verdicts) = self.in_flight.next() => {
                     self.are_commands.pop_front();
                     next.expect(verdicts?, Instant::now());
+                    self.resume_locks().await;
                     continue;
                 }
                 ticket = queues.commands.recv(), if commands < COMMANDS_IN_FLIGHT => vec![ticket?],
@@ -120,7 +125,7 @@ impl<'a> Sequencer<'a> {
                     held = next.take();
                     continue;
                 }
-                () = sleep_until(self.last_proposed + IDLE_INTERVAL), if has_room => Vec::new(),
+                () = sleep_until(self.last_proposed + idle), if has_room => Vec::new(),
                 () = sleep_until(last_paced + PACE_INTERVAL), if !is_admitted => {
                     last_paced = Instant::now();
                     self.leadership.take_pace();
@@ -136,6 +141,15 @@ impl<'a> Sequencer<'a> {
         }
     }
 
+    async fn resume_locks(&mut self) {
+        if self.checker.lock().has_postponed_locks() {
+            let history = self.leadership.member.ledger.history().await;
+            let mut checker = self.checker.lock();
+            checker.resume_locks(&history);
+            self.polls.answer(&mut checker, &history);
+        }
+    }
+
     async fn propose(&mut self, tickets: Vec<Ticket>, floor: Position) -> Option<()> {
         let Leadership { host, member, .. } = self.leadership;
         self.last_proposed = Instant::now();
@@ -146,7 +160,7 @@ impl<'a> Sequencer<'a> {
         let (checker, history) = (self.checker.clone(), member.ledger.history().await);
         let now = self.leadership.now();
         checker.lock().observe(self.leadership.rooms());
-        checker.lock().await_claims(|| self.leadership.possible_lock_holders());
+        checker.lock().stop_awaiting(|worker, after| self.leadership.has_no_locks(worker, after));
         let check = move || (checker.lock().propose(&history, envelopes, now, floor), history);
         let ((proposal, verdicts), history) = process(host, bytes, check).await;
         // Those who waited for these commits' locks can get ready while the entry is being written.

@@ -38,6 +38,7 @@ fn append(storage: &Storage, term: u64, indexes: std::ops::RangeInclusive<u64>) 
             floor: Position(0),
             voters: None,
             revokes_locks: false,
+            lock_note: None,
         };
         storage.write(Record::Entry(RaftEntry {
             log_id: id(term, index),
@@ -141,6 +142,7 @@ async fn with_large_entries() -> Storage {
             floor: Position(0),
             voters: None,
             revokes_locks: false,
+            lock_note: None,
         };
         let payload = EntryPayload::Normal(proposal);
         storage.write(Record::Entry(RaftEntry { log_id: id(1, index), payload }));

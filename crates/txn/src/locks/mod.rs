@@ -166,6 +166,10 @@ impl Locker {
 
     /// Fails if it is known to have lost its locks.
     pub fn check_held(&self) -> Result<()> {
+        // After a pause of the process, the lease's own task may not have run yet.
+        if self.has_locks() {
+            self.0.stream.locks().expire();
+        }
         if self.0.state.lock().is_lost() { Err(Refusal::lost_locks().into()) } else { Ok(()) }
     }
 
