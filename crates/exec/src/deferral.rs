@@ -65,7 +65,9 @@ impl Transaction {
 
     /// Whether any check is waiting.
     pub fn has_deferred(&self) -> bool {
-        !self.suspects.is_empty() || self.duplicates.may_exist
+        !self.suspects.is_empty()
+            || self.duplicates.may_exist
+            || self.has_unlocked_parents && self.has_writes()
     }
 
     /// Whether the checks that are waiting at `savepoint` would still be made under `catalog`. A large load gives

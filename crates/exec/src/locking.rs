@@ -11,7 +11,8 @@ use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{
-    Index, KeyLock, KeyLockKind, LockStrength, LockTarget, LockingQuery, Read, Top, WaitPolicy,
+    Index, JoinKey, JoinKind, KeyLock, KeyLockKind, LockStrength, LockTarget, LockingQuery, Plan,
+    Read, Top, WaitPolicy,
 };
 use weir_types::{IndexId, Key, Result, Row};
 
@@ -20,7 +21,7 @@ use crate::reads::Reads;
 use crate::scope::Scope;
 use crate::slices::pace;
 use crate::step::Limit;
-use crate::{Savepoint, Transaction, Written};
+use crate::{Planned, Savepoint, Transaction, Written};
 
 /// A statement whose client has not been told of it. Until it is kept or undone, the transaction's reads are its own.
 pub struct Trial {
@@ -113,7 +114,14 @@ impl Transaction {
                 if version.has_lost_key && after.is_some() {
                     KeyLock::of_change((table, catalog), (before, None), &mut waiting);
                 }
-                KeyLock::of_change((table, catalog), (before, after), &mut waiting);
+                KeyLock::of_row((table, catalog), (before, after), &mut waiting);
+                for key in &table.foreign_keys {
+                    let lock = KeyLock::of_parent((key, catalog), (before, after));
+                    match self.puts_off_lock(key) {
+                        true => self.has_unlocked_parents |= lock.is_some(),
+                        false => waiting.extend(lock),
+                    }
+                }
             }
             pace(at).await;
         }
@@ -139,9 +147,13 @@ impl Transaction {
         let skips =
             |it: &&LockTarget| it.wait == WaitPolicy::Skip && self.scope.is_stored(it.table);
         let skipping = Vec::from_iter(targets.iter().filter(skips));
-        let rows = match skipping.is_empty() {
-            true => self.first_rows(&self.source(), locking, end, context).await?,
-            false => self.pick(locking, &skipping, end, context).await?,
+        let (rows, offset) = if self.fetch.is_some() {
+            Box::pin(self.fetch_locking((locking, &skipping), (offset, end), context)).await?
+        } else if skipping.is_empty() {
+            let planned = self.plan_locking(&self.source(), locking, end, context).await?;
+            (planned.evaluate().collect(&mut self.lease).await?, offset)
+        } else {
+            (self.pick(locking, &skipping, end, context).await?, offset)
         };
         let mut in_order = Vec::from_iter(&rows);
         if query.order.is_empty() {
@@ -210,24 +222,36 @@ impl Transaction {
         Ok(KeyLock::on_row(primary, row.key(&target.key), target.strength))
     }
 
-    pub(crate) async fn first_rows(
-        &mut self,
+    /// Plans the first `count` rows of a query that locks them.
+    pub(crate) async fn plan_locking(
+        &self,
         scope: &Scope,
         LockingQuery { query, .. }: &LockingQuery,
         count: Option<usize>,
         context: &Context<'_>,
-    ) -> Result<Vec<Row>> {
+    ) -> Result<Planned> {
         let mut plan = query.plan.clone();
         if let Some(count) = count.and_then(|count| i64::try_from(count).ok()) {
             let (order, limit) = (query.order.clone(), Some(Expr::literal(count)));
             plan = plan.top_k(Top { order, limit, ..Top::default() });
         }
-        let planned =
-            scope.plan_cached(self.plans.as_deref(), (&plan, &query.order), context).await?;
-        planned.evaluate().collect(&mut self.lease).await
+        scope.plan_cached(self.plans.as_deref(), (&plan, &query.order), context).await
     }
 }
 
 fn bytes_of(lock: &KeyLock) -> usize {
     size_of::<(usize, KeyLock)>() + size_of::<Read>() + lock.key.heap_size()
+}
+
+/// The keys of the rows that a `row` of a locking query locks.
+pub(crate) fn keys_of(row: &Row, targets: &[LockTarget]) -> Vec<Key> {
+    targets.iter().map(|target| row.key(&target.key)).collect()
+}
+
+/// The rows of `plan` that have in these `columns` what one of `rows` has in those of its `key`.
+pub(crate) fn with_keys_of(plan: Plan, columns: &[usize], (rows, key): (&[Row], &[usize])) -> Plan {
+    let literals = |row: &Row| key.iter().map(|&c| Expr::Literal(row[c].clone())).collect();
+    let keys = Plan::Constant { rows: rows.iter().map(literals).collect(), width: key.len() };
+    let pair = |(right, &left)| JoinKey { left, right, null_safe: false };
+    plan.join(JoinKind::Semi, keys, columns.iter().enumerate().map(pair).collect(), None)
 }

@@ -3,19 +3,20 @@
 use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
-use weir_plan::{JoinKey, JoinKind, KeyLock, LockTarget, LockingQuery, Plan};
+use weir_plan::{KeyLock, LockTarget, LockingQuery, Plan};
 use weir_types::{Result, Row};
 
 use crate::Transaction;
 use crate::lock_calls::needs_locks;
+use crate::locking::{keys_of, with_keys_of};
 use crate::reads::Reads;
 use crate::scope::Scope;
 
 /// How many more candidates than it needs `SKIP LOCKED` first offers, and how that grows if all are taken.
-const SPARE_CANDIDATES: usize = 48;
+pub(crate) const SPARE_CANDIDATES: usize = 48;
 const CANDIDATE_GROWTH: usize = 4;
 /// The most that it offers in one request.
-const MAX_CANDIDATES: usize = 4096;
+pub(crate) const MAX_CANDIDATES: usize = 4096;
 
 impl Transaction {
     /// The first `count` rows that are free in the `skipping` tables, which it locks there.
@@ -51,36 +52,55 @@ impl Transaction {
         count: Option<usize>,
         context: &Context<'_>,
     ) -> Result<Vec<Row>> {
-        let calls = scope.lock_calls.as_ref().ok_or_else(needs_locks)?;
-        let (mut picked, mut offered) = (Vec::new(), weir_types::HashSet::default());
+        let (mut picked, mut offered) = (Vec::new(), weir_types::HashSet::<Vec<_>>::default());
         let mut window = count.map(|count| count.saturating_add(SPARE_CANDIDATES));
         let count = count.unwrap_or(usize::MAX);
+        // A spare row must not take an advisory lock.
+        let has_effect = locking.query.plan.operators().flat_map(Plan::exprs).any(Expr::has_effect);
         while picked.len() < count {
-            let mut rows = self.first_rows(scope, locking, window, context).await?;
-            let is_last = window.is_none_or(|window| rows.len() < window);
-            // They are known by their keys, since `ORDER BY random()` gives each window another order.
-            let keys =
-                |row: &Row| Vec::from_iter(locking.targets.iter().map(|it| row.key(&it.key)));
-            rows.retain(|row| !offered.contains(&keys(row)));
-            for rows in rows.chunks(MAX_CANDIDATES) {
-                let locks =
-                    rows.iter().flat_map(|row| skipping.iter().map(|it| self.lock_of(it, row)));
-                let (locks, missing) = (locks.collect::<Result<Vec<_>>>()?, count - picked.len());
-                if missing > 0 {
-                    let taken = calls.locks.pick(&locks, skipping.len(), missing).await?;
-                    picked.extend(taken.into_iter().map(|at| rows[at].clone()));
+            let planned = self.plan_locking(scope, locking, window, context).await?;
+            let (mut evaluation, mut seen) = (planned.evaluate(), Vec::new());
+            while picked.len() < count && !evaluation.has_ended() {
+                let (missing, mut rows) = (count - picked.len(), Vec::new());
+                let most = if has_effect { missing.min(MAX_CANDIDATES) } else { MAX_CANDIDATES };
+                while rows.len() < most && !evaluation.has_ended() {
+                    evaluation
+                        .advance(|row, _| {
+                            rows.push(row.unpack());
+                            rows.len() < most
+                        })
+                        .await?;
                 }
+                self.lease.hold(&rows)?;
+                // They are known by their keys, since `ORDER BY random()` gives each window another order.
+                rows.retain(|row| !offered.contains(seen.push_mut(keys_of(row, &locking.targets))));
+                let taken = self.lock_free(&rows, skipping, missing).await?;
+                picked.extend(taken.into_iter().map(|at| rows[at].clone()));
             }
-            if is_last || picked.len() == count {
+            if window.is_none_or(|window| seen.len() < window) {
                 break;
             }
-            offered.extend(rows.iter().map(keys));
+            offered.extend(seen);
             window = window.map(|window| window.saturating_mul(CANDIDATE_GROWTH));
         }
-        if self.records_queries && !picked.is_empty() {
-            self.read_again(&locking.query.plan, skipping[0], &picked, context).await?;
-        }
         Ok(picked)
+    }
+
+    /// Locks the first `count` of `rows` that are free in the `skipping` tables, and gives their places.
+    pub(crate) async fn lock_free(
+        &self,
+        rows: &[Row],
+        skipping: &[&LockTarget],
+        count: usize,
+    ) -> Result<Vec<usize>> {
+        let calls = self.scope.lock_calls.as_ref().ok_or_else(needs_locks)?;
+        let locks = rows.iter().flat_map(|row| skipping.iter().map(|it| self.lock_of(it, row)));
+        let locks = locks.collect::<Result<Vec<_>>>()?;
+        if locks.is_empty() {
+            Ok(Vec::new())
+        } else {
+            calls.locks.pick(&locks, skipping.len(), count).await
+        }
     }
 
     /// Records what it takes for the `picked` rows of `target` to be among those of `plan`.
@@ -99,13 +119,8 @@ impl Transaction {
             }
             return Ok(());
         }
-        let literals =
-            |row: &Row| target.key.iter().map(|&c| Expr::Literal(row[c].clone())).collect();
-        let keys =
-            Plan::Constant { rows: picked.iter().map(literals).collect(), width: target.key.len() };
-        let pair = |(right, &left)| JoinKey { left, right, null_safe: false };
-        let on = target.key.iter().enumerate().map(pair).collect();
-        let (scope, plan) = (self.source(), plan.clone().join(JoinKind::Semi, keys, on, None));
+        let (scope, plan) =
+            (self.source(), with_keys_of(plan.clone(), &target.key, (picked, &target.key)));
         let mut lease = scope.shared.budget.lease();
         scope.plan(&plan, &[], context).await?.evaluate().collect(&mut lease).await.map(drop)
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
 use weir_types::{Key, Row, TableId, Value, fuel};
 
-use crate::{Catalog, Index, Query, Read, Table};
+use crate::{Catalog, ForeignKey, Index, Query, Read, Table};
 
 /// How much a lock excludes, weakest first. These are PostgreSQL's four.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -145,7 +145,17 @@ impl KeyLock {
         (before, after): (Option<&Row>, Option<&Row>),
         locks: &mut Vec<KeyLock>,
     ) {
-        let key = |row: &Row, columns| Some(row.key(columns)).filter(|key| !key.has_null());
+        KeyLock::of_row((table, catalog), (before, after), locks);
+        let keys = table.foreign_keys.iter();
+        locks.extend(keys.filter_map(|key| KeyLock::of_parent((key, catalog), (before, after))));
+    }
+
+    /// Those of them that are in `table` itself.
+    pub fn of_row(
+        (table, catalog): (&Table, &Catalog),
+        (before, after): (Option<&Row>, Option<&Row>),
+        locks: &mut Vec<KeyLock>,
+    ) {
         let strength = LockStrength::of_change((table, catalog), (before, after));
         if let Some(before) = before {
             let primary = catalog.primary_key(table);
@@ -169,14 +179,17 @@ impl KeyLock {
             let gained = new.filter(|_| !is_kept);
             locks.extend(gained.map(|key| KeyLock::new(index, key, LockStrength::NoKeyUpdate)));
         }
-        for foreign in &table.foreign_keys {
-            let [old, new] = [before, after].map(|row| key(row?, &foreign.columns));
-            if old != new
-                && let (Some(new), Some(index)) = (new, catalog.index(foreign.references))
-            {
-                locks.push(KeyLock::new(index, new, LockStrength::KeyShare));
-            }
-        }
+    }
+
+    /// The one for a `foreign` key, if the row comes to refer to a parent by that.
+    pub fn of_parent(
+        (foreign, catalog): (&ForeignKey, &Catalog),
+        (before, after): (Option<&Row>, Option<&Row>),
+    ) -> Option<KeyLock> {
+        let (old, new) =
+            (before.map(|row| row.key(&foreign.columns)), after?.key(&foreign.columns));
+        (!new.has_null() && old.as_ref() != Some(&new)).then_some(())?;
+        Some(KeyLock::new(catalog.index(foreign.references)?, new, LockStrength::KeyShare))
     }
 }
 

@@ -49,10 +49,14 @@ const LATER_KINDS: &[&str] = &["merge", "domains", "alter domain", "gin", "rarer
 
 /// Races can change what a seed plays, so a failure here may not recur. The script that it prints will.
 fn keeps_its_promises(view_memory: &str, seeds: Range<u64>, without: &[&str]) {
+    keeps_its_promises_at(Level::Serializable, view_memory, seeds, without);
+}
+
+fn keeps_its_promises_at(level: Level, view_memory: &str, seeds: Range<u64>, without: &[&str]) {
     let mut tester = Tester::start(Path::new(env!("CARGO_BIN_EXE_weir")), view_memory).unwrap();
     tester.without = without.iter().map(ToString::to_string).collect();
     let mut tally = history::Tally::default();
-    seeds.for_each(|seed| tally.add(tester.play(seed, Level::Serializable).unwrap()));
+    seeds.for_each(|seed| tally.add(tester.play(seed, level).unwrap()));
     println!("{tally}");
     assert!(
         tally.failures.is_empty(),
@@ -82,6 +86,16 @@ fn random_histories_agree_with_postgres_while_keys_and_operators_come_and_go_at_
 #[test]
 fn random_histories_of_every_kind_of_statement_agree_with_postgres() {
     keeps_its_promises("16MiB", 12..18, &[]);
+}
+
+#[test]
+fn random_histories_at_read_committed_agree_with_postgres() {
+    keeps_its_promises_at(Level::ReadCommitted, "16MiB", 18..24, &[]);
+}
+
+#[test]
+fn random_histories_at_read_committed_agree_with_postgres_while_keys_are_evicted() {
+    keeps_its_promises_at(Level::ReadCommitted, "4KiB", 24..30, &[]);
 }
 
 fn replay(script: &str) -> history::Tally {

@@ -4,6 +4,7 @@ mod amend;
 mod fill;
 mod foreign;
 mod generate;
+mod parents;
 pub(crate) mod parts;
 mod referrers;
 mod writer;

@@ -110,7 +110,7 @@ pub(super) struct Writer<'a> {
     pub transaction: &'a mut Transaction,
     pub context: &'a Context<'a>,
     pub lease: Lease,
-    /// Whether even a deferrable unique constraint is checked at once.
+    /// Whether even a deferrable constraint is checked at once.
     pub defers_nothing: bool,
     /// The snapshot's rows for the keys fetched so far.
     fetched: HashMap<(IndexId, Key), Vec<Row>>,
@@ -350,7 +350,12 @@ impl<'a> Writer<'a> {
     fn lock_referent(&mut self, index: &Index, row: &Row) -> Result<()> {
         let stored = &self.transaction.scope.shared.stored;
         let primary = stored.primary_key(stored.table(index.table).expect("an index has a table"));
-        if primary.id != index.id {
+        let is_put_off = || {
+            let keys = self.transaction.scope.catalog.foreign_keys().map(|(_, key)| key);
+            keys.filter(|key| key.references == index.id)
+                .all(|key| self.transaction.puts_off_lock(key))
+        };
+        if primary.id != index.id && (self.defers_nothing || !is_put_off()) {
             let lock = KeyLock::new(primary, row.key(&primary.columns), LockStrength::KeyShare);
             self.transaction.want(lock, WaitPolicy::Wait)?;
         }

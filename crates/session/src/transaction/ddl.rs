@@ -51,6 +51,7 @@ impl Session {
         is_alone: bool,
     ) -> Result<Option<u64>> {
         self.ensure_snapshot().await?;
+        Box::pin(self.lock_parents(weir_exec::Due::AtCommit)).await?;
         self.follow_schema().await?;
         let (guard, context) = (&self.guard.clone(), &Context::new(params, self.now()));
         let migrations = self.worker.migrations().clone();

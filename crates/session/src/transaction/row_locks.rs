@@ -228,7 +228,7 @@ impl Session {
     }
 
     /// Takes the `wanted` locks, and learns whether their rows or those of `reads` have changed.
-    async fn lock_wanted(
+    pub(super) async fn lock_wanted(
         &mut self,
         wanted: &WantedLocks,
         reads: &[Read],
@@ -359,7 +359,7 @@ impl Session {
     }
 
     /// Refreshes the transaction to a snapshot that has the write at `changed`.
-    async fn refresh_to(&mut self, changed: Position) -> Result<()> {
+    pub(super) async fn refresh_to(&mut self, changed: Position) -> Result<()> {
         let step = self.guard.run(self.worker.reach(changed.max(self.floor_of_locks()))).await?;
         self.refresh(step).await
     }

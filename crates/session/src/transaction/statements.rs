@@ -5,15 +5,16 @@
 //! A view with a window of time answers by the log's clock, so a transaction computes it by its own.
 
 use tokio::time::Instant;
-use weir_exec::Due;
+use weir_exec::{Due, LockingCursor};
 use weir_expr::Context;
 use weir_txn::contention::Retry;
+use weir_txn::locks::RowsLocked;
 use weir_txn::outcome::{Outcome, Rows};
 use weir_txn::statement::Prepared;
 use weir_types::{Result, Value};
 
 use super::{depends_on_rows, expired};
-use crate::{Input, Session};
+use crate::{Company, Input, Session};
 
 impl Session {
     pub(crate) async fn query_in_transaction(
@@ -85,8 +86,48 @@ impl Session {
         Box::pin(self.check_references(Due::Now)).await
     }
 
+    /// Locks the parents of the deferred foreign keys that are `due`.
+    pub(super) async fn lock_parents(&mut self, due: Due) -> Result<()> {
+        let (guard, is_serializable) = (self.guard.clone(), !self.is_read_committed());
+        // Each turn but the last takes a lock that the next one has.
+        while self.data().workspace.transaction.has_unlocked_parents() {
+            let transaction = &mut self.data().workspace.transaction;
+            let (start, trial) = (transaction.savepoint(), transaction.begin_trial());
+            let found = guard.run(transaction.want_parents(due)).await;
+            let (wanted, reads) =
+                (transaction.take_wanted_locks(&start).await, transaction.reads());
+            transaction.keep(trial, false);
+            found.map_err(expired)?;
+            let RowsLocked { changed, reads: of_locks } =
+                self.lock_wanted(&wanted, &reads, false).await?;
+            match changed {
+                Some(changed) => self.refresh_to(changed).await?,
+                None if is_serializable => break,
+                None => return self.data().workspace.rely_on_locks(of_locks, &reads),
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the `statement` of a locking `cursor`, for up to `count` more of its rows.
+    pub(crate) async fn fetch_locking(
+        &mut self,
+        (statement, params): (&Prepared, &[Value]),
+        cursor: &mut LockingCursor,
+        count: usize,
+    ) -> Result<Rows> {
+        if self.executor().is_none() {
+            self.ensure_snapshot().await?;
+        }
+        self.data().workspace.transaction.begin_fetch(cursor.clone(), count);
+        let rows = self.query(statement, params, false, Company::Alone).await;
+        *cursor = self.data().workspace.transaction.end_fetch();
+        rows
+    }
+
     /// Checks the deferred foreign keys that are `due`.
     pub(super) async fn check_references(&mut self, due: Due) -> Result<()> {
+        Box::pin(self.lock_parents(due)).await?;
         let (guard, began) = (self.guard.clone(), Instant::now());
         if self.is_read_committed() {
             // Its locks keep true whatever the check finds.

@@ -3,12 +3,14 @@
 //! To the steps after it, what one returns is parameters: one array for each column. So a
 //! plan needs no operator for it. Their numbers follow the client's own, which are known only at the end.
 
+mod lock_demand;
+
 use std::iter::repeat_n;
 use std::sync::Arc;
 
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
-use weir_plan::{Plan, TableFunction, TableFunctionKind};
+use weir_plan::{Plan, TableFunction, TableFunctionKind, Top};
 use weir_types::{Error, HashSet, Result};
 
 use super::Binder;
@@ -23,6 +25,8 @@ pub(super) struct Step {
     /// The earlier steps that it names, in the order in which it reads them. They run before it, even if its
     /// optimized plan takes nothing from them: a count of deleted rows may be there only to wait for the delete.
     reads: Vec<usize>,
+    /// Whether its reader's conditions must stay out of it, as for a `WITH` query or after `OFFSET 0`.
+    pub is_fenced: bool,
 }
 
 impl Step {
@@ -84,8 +88,28 @@ impl Binder<'_> {
 
     /// All the steps and `main`, in the order in which they run, and the place of `main` among them.
     pub(super) fn scheduled(&mut self, main: Statement) -> (Vec<Statement>, usize) {
-        self.steps.push(Step { statement: main, reads: std::mem::take(&mut self.steps_read) });
+        let reads = std::mem::take(&mut self.steps_read);
+        self.steps.push(Step { statement: main, reads, is_fenced: false });
+        self.narrow_locks(0, None);
         schedule(std::mem::take(&mut self.steps), self.resolver.params.len())
+    }
+
+    /// Has the steps from `first` on [lock no more](lock_demand) than the later ones read. They may be those of a
+    /// subquery that is only tested for whether a row `exists`.
+    pub(super) fn narrow_locks(&mut self, first: usize, exists: Option<&Plan>) {
+        let mut end = MAX_PARAMS + self.steps.iter().map(Step::width).sum::<usize>();
+        let one = || Top { limit: Some(Expr::literal(1_i64)), ..Top::default() };
+        for at in (first..self.steps.len()).rev() {
+            let (step, later) = self.steps[at..].split_first_mut().expect("it is in range");
+            let params = end - step.width()..end;
+            end = params.start;
+            if let Statement::LockRows(locking) = &mut step.statement {
+                let probe = exists.map(|plan| plan.clone().top_k(one()));
+                let plans = later.iter_mut().flat_map(|it| it.statement.plans_mut()).map(|it| &*it);
+                let plans = Vec::from_iter(plans.chain(&probe));
+                lock_demand::narrow(locking, params, step.is_fenced || exists.is_some(), &plans);
+            }
+        }
     }
 
     /// Runs `bind`, and gives the steps that it names instead of adding them to those that are read.
@@ -174,7 +198,7 @@ impl Binder<'_> {
                 .collated(columns.iter().map(|column| column.is_ascii))
         });
         self.steps_read.push(self.steps.len());
-        self.steps.push(Step { statement, reads });
+        self.steps.push(Step { statement, reads, is_fenced: false });
         rows
     }
 }

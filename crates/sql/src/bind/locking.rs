@@ -220,6 +220,7 @@ impl Binder<'_> {
             (LockingQuery { query, targets, offset, limit }, std::mem::take(&mut self.steps_read));
         let Rows { plan, order, .. } =
             self.add_step(Statement::LockRows(step), read).expect("it has columns");
+        self.steps.last_mut().expect("it was just added").is_fenced = select.limit_offset.is_some();
         let outer = Rows { plan: Plan::unit(), order, columns };
         let mut exprs = Vec::from_iter(outer.values().into_iter().map(|(expr, _)| expr));
         let order = outer.order.through(&mut exprs);

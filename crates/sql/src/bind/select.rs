@@ -204,7 +204,17 @@ impl Binder<'_> {
         let is_first = !read.is_empty() && predicate.conjuncts().iter().any(is_tried_first);
         let at = if is_first { 0 } else { self.steps_read.len() };
         self.steps_read.splice(at..at, read);
-        self.restrict(stage, predicate)
+        let takes_lock = |test: &Expr| test.has_effect() && !test.draws();
+        if !takes_lock(&predicate) || stage.order.written().is_empty() {
+            return self.restrict(stage, predicate);
+        }
+        // The rows of an ordered subquery take their advisory locks in that order, so that a limit can stop them.
+        let (locks, others): (Vec<_>, Vec<_>) =
+            predicate.into_conjuncts().into_iter().partition(takes_lock);
+        self.restrict(stage, Expr::and(others))?;
+        let order = stage.order.clone();
+        stage.then(|plan| self.in_order(plan, &order))?;
+        self.restrict(stage, Expr::and(locks))
     }
 
     /// The columns that a `SELECT` or a `RETURNING` lists.

@@ -58,12 +58,13 @@ impl Binder<'_> {
                 Ok((value, rows.columns[0].ty.clone()))
             }
             SubLinkType::ExistsSublink => {
-                let calls = self.volatile_calls;
+                let (calls, steps) = (self.volatile_calls, self.steps.len());
                 // The select list is not computed, so it draws from no sequence either.
                 let plan = match without_limit(self.sublink_rows(select)?.plan) {
                     Plan::Project { input, .. } => input.select([]),
                     plan => plan.select([]),
                 };
+                self.narrow_locks(steps, Some(&plan));
                 let question = Question::Exists { may_be_join: calls == self.volatile_calls };
                 Ok((self.defer_subquery(plan, question, Vec::new())?, Type::Bool))
             }

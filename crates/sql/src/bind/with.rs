@@ -110,11 +110,12 @@ impl Binder<'_> {
 
     fn with_query(&mut self, cte: &CommonTableExpr) -> Result<Bound> {
         refuse(cte.search_clause.is_some() || cte.cycle_clause.is_some(), "SEARCH or CYCLE")?;
-        let query = ast::required(&cte.ctequery)?;
+        let (query, steps) = (ast::required(&cte.ctequery)?, self.steps.len());
         let ((mut rows, fixed_from), reads) = self.reading(|binder| match writes(cte)? {
             true => Ok((binder.write_in_with(query)?, None)),
             false => binder.once(|binder| binder.subselect(query)).map(|(r, at)| (Some(r), at)),
         })?;
+        self.steps[steps..].iter_mut().for_each(|step| step.is_fenced = true);
         rows.iter_mut().try_for_each(|rows| name_columns(rows, cte))?;
         if cte.ctematerialized() == CteMaterialize::Always {
             rows = rows.map(|rows| Rows { plan: shield(rows.plan), ..rows });

@@ -51,3 +51,18 @@ fn a_paused_worker_loses_its_locks_and_their_holders_commit_nothing() {
          a: BEGIN; SELECT id FROM child FOR UPDATE  => (2)",
     );
 }
+
+#[test]
+fn a_new_leader_gives_a_lock_away_only_once_its_silent_holder_has_ceased_to_believe_in_it() {
+    let mut cluster = three_voters();
+    let mut sessions = Sessions::on(&cluster, READ_COMMITTED);
+    sessions.play("a: SELECT pg_advisory_lock(1)");
+    let (leader, began) = (cluster.leader().unwrap(), std::time::Instant::now());
+    cluster.workers[0].pause().unwrap();
+    cluster.voters[leader].kill().unwrap();
+    sessions.play("b: SELECT pg_advisory_lock(1)");
+    // A busy machine can only make it longer.
+    assert!(began.elapsed().as_secs() >= 8, "{:?}", began.elapsed());
+    cluster.workers[0].resume().unwrap();
+    sessions.play("a: => FATAL 57P01");
+}

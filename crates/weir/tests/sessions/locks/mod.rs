@@ -16,6 +16,7 @@ mod advisory;
 mod crowds;
 mod failures;
 mod isolation;
+mod needed;
 mod order;
 mod rows;
 mod validation;

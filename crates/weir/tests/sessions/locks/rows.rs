@@ -415,20 +415,41 @@ fn a_batch_that_has_been_answered_in_part_keeps_its_rivals_waiting() {
     assert_eq!(outcome(&sessions.clients[0].exchange(&rest, 1)), "UPDATE 1");
 }
 
-/// PostgreSQL takes that lock only at the commit.
 #[test]
-fn the_parent_of_a_deferred_key_is_locked_from_the_write_on() {
-    on_weir(
-        &[READ_COMMITTED, SERIALIZABLE],
-        "a: DROP TABLE child
+fn the_parent_of_a_deferred_key_is_locked_when_its_check_is_due() {
+    const ADD: &str = "a: DROP TABLE child
          a: CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES t INITIALLY DEFERRED)
-         a: BEGIN; INSERT INTO child VALUES (1, 1)
-         b: BEGIN; SELECT id FROM t WHERE id = 1 FOR UPDATE  => waits
+         a: BEGIN; INSERT INTO child VALUES (1, 1)";
+    at_both_levels(&format!(
+        "{ADD}
+         b: BEGIN; SELECT id FROM t WHERE id = 1 FOR UPDATE SKIP LOCKED  => (1)
+         a: COMMIT => waits
+         b: UPDATE t SET n = 1 WHERE id = 1; COMMIT
+         a: => COMMIT
+         b: BEGIN; DELETE FROM t WHERE id = 1
+         b: COMMIT => 23503
+
+         {ADD}; SET CONSTRAINTS ALL IMMEDIATE
+         b: DELETE FROM t WHERE id = 1  => waits
          a: COMMIT => COMMIT
-         b: => (1)
-         b: DELETE FROM t WHERE id = 1
-         b: COMMIT => 23503",
-    );
+         b: => 23503"
+    ));
+    let orphans = |refusal| {
+        format!(
+            "{ADD}
+             b: DELETE FROM t WHERE id = 1  => DELETE 1
+             a: SELECT count(*) FROM child  => (1)
+             a: COMMIT => {refusal}
+
+             {ADD}; SAVEPOINT s; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s
+             b: BEGIN; DELETE FROM t WHERE id = 1
+             a: COMMIT => waits
+             b: COMMIT => COMMIT
+             a: => {refusal}"
+        )
+    };
+    like_postgresql(&[READ_COMMITTED], &orphans("23503"));
+    on_weir(&[SERIALIZABLE], &orphans("40001"));
 }
 
 /// It takes the row from the log's last entries, if that is there.

@@ -87,3 +87,13 @@ fn an_update_is_not_redone_by_a_schema_that_has_changed() {
          a: SELECT note FROM t WHERE id = 1  => (cancelled)",
     );
 }
+
+#[test]
+fn a_transaction_that_has_only_read_gets_the_error_of_its_snapshot() {
+    on_weir(
+        &[SERIALIZABLE],
+        "a: BEGIN; SELECT n FROM t WHERE id = 2
+         b: UPDATE t SET n = 1 WHERE id = 2
+         a: SELECT 1 / n FROM t WHERE id = 1 FOR SHARE  => 22012",
+    );
+}
