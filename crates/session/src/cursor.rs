@@ -432,7 +432,7 @@ impl Session {
         let (mut lease, mut fetched, mut passed) = (self.lease(), Vec::new(), 0);
         let width = portal.statement.columns().map_or(0, <[_]>::len);
         let rest = async {
-            let mut rows = match self.resume_portal(name, &mut portal).await? {
+            let mut rows = match self.resume_for(name, &mut portal, count as usize).await? {
                 Some(rows) => rows,
                 None => self.start_query(&portal.statement, &portal.params).await?,
             };

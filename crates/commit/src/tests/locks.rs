@@ -269,7 +269,10 @@ fn transcripts() {
     for name in ["1-queues", "2-deadlocks", "3-autocommit", "4-failures"] {
         let mut script = Script { log: Log::new(1 << 20), clients: BTreeMap::new() };
         let (base, to) = (script.log.state.placement.version, weir_format::Version::NEWEST);
-        script.log.command(Command::RaiseFormat { base, to });
+        // Only a new leader reads the notes of the later format, whose entries would clutter the other transcripts.
+        if name == "4-failures" {
+            script.log.command(Command::RaiseFormat { base, to });
+        }
         goldenscript::run(&mut script, format!("tests/locks/{name}")).unwrap();
     }
 }

@@ -60,7 +60,7 @@ pub(super) fn narrow(
             Plan::Filter { predicate, .. }
                 if takes_tests && add_tests(locking, predicate, &sources) => {}
             Plan::Union(inputs) if inputs.len() == 1 && !takes_tests => {}
-            Plan::TopK { top, .. } => return add_limit(locking, top, &sources, is_fenced),
+            Plan::TopK { top, .. } => return add_limit(locking, top, &sources),
             _ => return,
         }
     }
@@ -94,18 +94,12 @@ fn add_tests(locking: &mut LockingQuery, predicate: &Expr, sources: &[Source]) -
 }
 
 /// Has `locking` stop where `top` does, if that takes its first rows.
-fn add_limit(locking: &mut LockingQuery, top: &Top, sources: &[Source], is_fenced: bool) {
-    let sorted = locking.query.order.iter().filter(|_| !is_fenced);
-    let is_alike = |(outer, inner): &(&SortKey, &SortKey)| {
-        sources[outer.column] == Source::Column(inner.column)
-            && SortKey { column: inner.column, ..**outer } == **inner
-    };
-    let next = top.order.get(top.order.iter().zip(sorted).take_while(is_alike).count());
+fn add_limit(locking: &mut LockingQuery, top: &Top, sources: &[Source]) {
     let is_position = |key: &SortKey| {
         sources[key.column] == Source::Position && *key == SortKey::ascending(key.column)
     };
     if let Some(limit) = &top.limit
-        && next.is_none_or(is_position)
+        && top.order.first().is_none_or(is_position)
         && top.partition.is_empty()
         && top.numbering.is_none()
         && !top.with_ties

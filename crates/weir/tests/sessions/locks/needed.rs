@@ -61,7 +61,7 @@ fn a_subquery_locks_only_the_rows_that_are_asked_of_it() {
     };
     let cases = [
         (format!("SELECT id FROM {ALL} s LIMIT 1"), "(1)", "(2) (3)"),
-        (format!("SELECT id FROM {ALL} s ORDER BY id LIMIT 1 OFFSET 1"), "(2)", "(3)"),
+        (format!("SELECT id FROM {ALL} s LIMIT 1 OFFSET 1"), "(2)", "(3)"),
         (format!("SELECT id FROM {ALL} s ORDER BY id DESC LIMIT 1"), "(3)", "SELECT 0"),
         (format!("SELECT id FROM {ALL} s WHERE id = 2"), "(2)", "(1) (3)"),
         (format!("SELECT id FROM {ALL} s WHERE 6 / id < 4 LIMIT 1"), "(2)", "(1) (3)"),
