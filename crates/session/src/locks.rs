@@ -27,6 +27,8 @@ pub(super) struct Locking {
     pub before_batch: SessionLocks,
     /// Whether it has done something with those that another run could not take back.
     pub is_batch_final: bool,
+    /// Whether its earlier reads have changed while it waited for a row, which it now has.
+    pub has_lost_in_queue: bool,
 }
 
 impl Locking {
@@ -42,6 +44,7 @@ impl Locking {
             is_interactive,
             before_batch,
             is_batch_final: false,
+            has_lost_in_queue: false,
         }
     }
 

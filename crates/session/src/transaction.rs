@@ -118,7 +118,17 @@ impl Session {
         recording: &Recording,
         has_seen: bool,
     ) -> Result<()> {
-        self.roll_back();
+        // From the back of the row's queue it would lose in the same way each time. But it must not keep a row while it
+        // waits again for an advisory lock that it took before that.
+        let (locks, has_ddl) = (&self.locks, self.has_changed_catalog());
+        match locks.has_lost_in_queue
+            && !has_ddl
+            && self.relation_locks.strong().is_empty()
+            && !locks.locker.has_more_than(&locks.before_batch)
+        {
+            true => self.undo(),
+            false => self.roll_back(),
+        }
         self.last_values.rewind(recording, has_seen);
         self.locks.locker.rewind(&self.locks.before_batch);
         self.locks.locker.check_held().and(self.locks.contention.check_hope())?;

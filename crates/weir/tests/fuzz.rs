@@ -65,7 +65,14 @@ fn keeps_its_promises_at(level: Level, view_memory: &str, seeds: Range<u64>, wit
     );
     assert!(tally.undecided.values().sum::<usize>() <= 1, "{tally}");
     assert!(tally.extended > tally.statements / 10, "{tally}");
-    assert!(tally.while_pending > 0 && tally.migrations > 5 * tally.histories, "{tally}");
+    match level {
+        Level::Serializable => {
+            assert!(tally.while_pending > 0 && tally.migrations > 5 * tally.histories, "{tally}")
+        }
+        Level::ReadCommitted => {
+            assert!(tally.waits > 0 && tally.read_committed > 3 * tally.histories, "{tally}")
+        }
+    }
 }
 
 #[test]

@@ -152,8 +152,14 @@ impl Session {
     }
 
     pub(crate) fn roll_back(&mut self) {
-        self.end_reads();
         self.locks.locker.end_transaction();
+        self.undo();
+    }
+
+    /// Like [`roll_back`](Self::roll_back), but keeps the transaction's row locks for another run.
+    pub(super) fn undo(&mut self) {
+        self.end_reads();
+        self.locks.has_lost_in_queue = false;
         if let Some(open) = self.transaction.take() {
             // Only after a commit that has lost may its client run it again.
             if open.explicit && open.data.is_some() {

@@ -361,6 +361,8 @@ impl Session {
     /// Refreshes the transaction to a snapshot that has the write at `changed`.
     pub(super) async fn refresh_to(&mut self, changed: Position) -> Result<()> {
         let step = self.guard.run(self.worker.reach(changed.max(self.floor_of_locks()))).await?;
-        self.refresh(step).await
+        let refreshed = self.refresh(step).await;
+        self.locks.has_lost_in_queue = refreshed.is_err() && !self.is_read_committed();
+        refreshed
     }
 }

@@ -22,7 +22,7 @@ use super::oracle::{
 };
 use super::record::{Transaction, is_refused, overlap};
 use super::reply::Reply;
-use super::script::{Kind, is_load, locks_rows};
+use super::script::{Kind, is_load};
 use super::session::Exchange;
 use super::tally::{Failure, Tally, is_ignored};
 
@@ -163,7 +163,7 @@ fn is_late_error(all: &[Transaction], transaction: &Transaction, at: usize) -> b
 }
 
 /// Whether `ON CONFLICT DO NOTHING` has left out one of its `VALUES`. Weir does so without waiting for a transaction
-/// that is changing the row in its way, as `docs/transactions.md` says.
+/// that is updating the row in its way and leaves it its key, as `docs/transactions.md` says.
 fn skips_a_row(ours: &Exchange) -> bool {
     let Reply::Done { count, .. } = ours.reply else { return false };
     ours.sql.contains(" VALUES ")
@@ -360,17 +360,7 @@ impl Search<'_> {
                 && other.last().sent < ours.answered
                 && ours.sent < other.last().answered
         };
-        // PostgreSQL locks the parent of a deferred key only at the commit, and Weir at the write. So a statement that
-        // waited for that lock is placed before the commit, and is then in its way.
-        let waits_for_ours = |other: &Transaction| {
-            let spans = |it: &Exchange| it.sent < ours.sent && ours.sent < it.answered;
-            other.is_block() && other.statements.iter().any(|it| spans(it) && locks_rows(&it.sql))
-        };
-        let has_waiter =
-            ours.kind() == Kind::Commit && self.transactions.iter().any(waits_for_ours);
-        if self.waiters.contains(&self.furthest)
-            && (has_waiter || self.transactions.iter().any(ends_meanwhile))
-        {
+        if self.waiters.contains(&self.furthest) && self.transactions.iter().any(ends_meanwhile) {
             *tally.undecided.entry("a statement waited for a lock".into()).or_default() += 1;
             return;
         }

@@ -206,3 +206,15 @@ fn a_transaction_that_cannot_follow_a_migration_blames_the_row_that_holds_it_bac
     let message = error.as_db_error().unwrap().message();
     assert!(message.starts_with("could not serialize") && !message.contains("schema"), "{message}");
 }
+
+#[test]
+fn at_read_committed_a_statement_misses_the_rows_that_came_while_it_waited() {
+    like_postgresql(
+        &[READ_COMMITTED],
+        "a: BEGIN; SELECT FROM t FOR UPDATE
+         b: BEGIN; UPDATE t SET n = NULL  => waits
+         a: INSERT INTO t VALUES (4, 1), (5, 1); COMMIT
+         b: => UPDATE 3
+         b: DELETE FROM t WHERE n IS NOT NULL  => DELETE 2",
+    );
+}

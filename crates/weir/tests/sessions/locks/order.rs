@@ -107,3 +107,17 @@ fn two_large_loads_of_one_table_do_not_deadlock() {
          a: COMMIT => COMMIT",
     );
 }
+
+#[test]
+fn a_batch_that_is_run_again_keeps_the_row_that_it_has_waited_for() {
+    on_weir(
+        &[SERIALIZABLE],
+        "a: BEGIN; UPDATE t SET n = 1
+         b: SELECT n FROM t WHERE id = 2; SELECT FROM t WHERE id = 1 FOR UPDATE; \
+            UPDATE t SET n = n + 1 WHERE id = 1               => waits
+         c: BEGIN; SELECT n FROM t WHERE id = 1 FOR UPDATE  => waits
+         a: COMMIT
+         c: => (2)
+         b: => UPDATE 1",
+    );
+}
