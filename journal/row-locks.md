@@ -21,7 +21,7 @@ These were argued, and only the last was built.
 - **A lock is released when its commit is proposed,** not when that is durable. The next holder is told which position to read from.
 - **Autocommit writes take no lock** unless they find one in their way, so the leader's serial work for them is a probe.
 - **`READ COMMITTED` is the same machinery with fewer reads.** It keeps only those that its locks stand for, so nothing stops it from being refreshed before each statement.
-- **A worker has one lease** of 10 s for all its sessions. A new leader holds writes for up to a second while workers reclaim their locks. Before a lock may be ignored, an entry revokes it, so no later leader gives it back.
+- **A worker has one lease** of 10 s for all its sessions. A new leader [waits](locks-after-an-election.md) while workers reclaim their locks. Before a lock may be ignored, an entry revokes it, so no later leader gives it back.
 - **Precedence became read locks** in the same table, with a term.
 
 `commit/tests/locks` has transcripts of the protocol. `weir/tests/sessions/locks` plays interleaved sessions on Weir and on PostgreSQL, and compares the outcomes.

@@ -1,0 +1,28 @@
+# Whom a new leader waits for
+
+**The problem.** Locks live in the leader's memory, and workers reclaim them after an election. The leader waited a second for that, on the argument that a commit whose locks were lost is refused anyway.
+But a session acts on an advisory lock without committing, and [two held one for 7 s](bugs/11.9-new-leader-gives-locks-away.md). A silent worker must be given a whole lease of 10 s.
+
+## Options
+
+| | Why not |
+|---|---|
+| Hold everything until each worker has been heard from | The loss of a zone, or an election beside one dead worker, would stop all writes for 10 s, though nobody had a lock |
+| Hold only advisory locks | Safe, but a pause of 2 s during an election would still fail transactions at `READ COMMITTED` |
+| Trust a lock for only a second | Every slow election would end the sessions that have advisory locks |
+| Put each lock in the log | An fsync for each: see [row locks](row-locks.md) |
+| **Put in the log which worker has locks in which table** | Chosen |
+
+These were argued, and only the last was built.
+
+## The design
+
+An entry may carry a *note* of workers and *areas*: a table, or advisory locks as a whole. The notes are restated each second, so a voter needs only the last second of its log to know them, and an unused area drops out within two.
+A new leader grants and admits nothing in the areas of a worker until that has had the answer to its claims, has said that it has no locks, or has been silent for a lease. With no notes, as in format 2, every worker that is up may have any lock.
+
+The first plan was to grant at once and note in the next entry, with the old second of grace for locks that had missed it. That is unsafe over two elections: the first leader admits a write in an area that was never noted, and the second gives the lock back.
+So a request waits until its note is committed. That is one commit of the log after a pause, and nothing under steady load. In return an election holds up no other table at all.
+
+## What it does not do
+
+An entry that revokes still revokes for all workers. So a worker that is silent through an election loses its locks early if another's lease ended during its silence. It is told so before they are given away.
