@@ -107,7 +107,8 @@ impl Connection {
                 self.transcript.begin(&mut self.session);
             }
             if self.session.must_lock_batch(statement)
-                && let Err(error) = Box::pin(self.wire.meanwhile(self.session.lock_batch())).await
+                && let Err(error) =
+                    Box::pin(self.wire.meanwhile(self.session.lock_batch(statement))).await
             {
                 Box::pin(self.start_over(error, false)).await?;
                 continue;

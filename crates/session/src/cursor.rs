@@ -326,7 +326,7 @@ impl Session {
     /// Runs an earlier statement of the batch again. The portals that are open were bound after it.
     pub async fn repeat(&mut self, statement: &Arc<Prepared>, input: &Input) -> Result<Outcome> {
         if self.must_lock_batch(statement) {
-            Box::pin(self.lock_batch()).await?;
+            Box::pin(self.lock_batch(statement)).await?;
         }
         let later = std::mem::take(&mut self.portals);
         let result = self.execute(statement, input, Company::Batch).await;

@@ -1,14 +1,16 @@
 //! A session's row locks and advisory locks, and when they end.
 //!
 //! What is run again must have had no effect yet. So a batch that has read or written keeps an advisory lock that it
-//! unlocks until it has committed. If anything else comes first, such as another statement, that might wait for the lock's next
-//! holder. So the batch then locks the rows that it has written, releases the lock, and is not run again.
+//! unlocks until it has committed. But it must not wait for anything meanwhile, since that might wait for the lock. So
+//! before a further statement it locks the rows that it has written. If it then has to wait, for a lock, a sleep or its
+//! client, it releases the advisory lock, and is not run again.
 
+use weir_plan::{Plan, is_system_table};
 use weir_sql::Statement;
 use weir_txn::Gateway;
 use weir_txn::contention::Contention;
 use weir_txn::locks::{Locker, SessionLocks, StatementLocks};
-use weir_txn::statement::Prepared;
+use weir_txn::statement::{Prepared, plan_of};
 use weir_types::{Position, Result};
 
 use super::Session;
@@ -60,6 +62,15 @@ impl Locking {
     }
 }
 
+/// Whether `statement` only reads and writes the rows of tables. It does not sleep, migrate or list locks.
+fn waits_only_for_locks(statement: &Statement) -> bool {
+    let is_system = |it: &Plan| matches!(it, Plan::Table { id, .. } if is_system_table(*id));
+    match statement {
+        Statement::Chain { steps, .. } => steps.iter().all(waits_only_for_locks),
+        _ => plan_of(statement).is_some_and(|plan| !plan.operators().any(is_system)),
+    }
+}
+
 impl Session {
     /// The means by which the running statement, which reads at `snapshot`, takes locks.
     pub(super) fn statement_locks(&self, snapshot: Position) -> Box<StatementLocks> {
@@ -76,7 +87,8 @@ impl Session {
 
     /// Whether nothing that the session has done keeps its batch from being run again.
     pub fn can_run_again(&self) -> bool {
-        self.has_run_in_order() && !self.locks.is_batch_final
+        let Locking { locker, before_batch, is_batch_final, .. } = &self.locks;
+        self.has_run_in_order() && !is_batch_final && !locker.has_yielded(before_batch)
     }
 
     /// Whether [`lock_batch`](Self::lock_batch) must come before the `next` statement.
@@ -89,13 +101,16 @@ impl Session {
             }
     }
 
-    /// Makes the batch's locks what they would be in PostgreSQL by now.
-    pub async fn lock_batch(&mut self) -> Result<()> {
+    /// Sees that nobody can tell the batch's locks from those that it would have in PostgreSQL by the `next` statement.
+    pub async fn lock_batch(&mut self, next: &Prepared) -> Result<()> {
         self.start_clock();
         self.promote_batch();
         self.locks.is_batch_locking = true;
         self.lock_earlier_writes().await?;
-        self.release_unlocked().await;
+        match waits_only_for_locks(&next.last_binding().statement) {
+            true => self.locks.locker.offer_unlocked(),
+            false => self.release_unlocked().await,
+        }
         Ok(())
     }
 

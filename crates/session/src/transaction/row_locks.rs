@@ -237,9 +237,16 @@ impl Session {
         let (locker, guard) = (self.locks.locker.clone(), self.guard.clone());
         let step = self.data().workspace.step().clone();
         let snapshot = (step.position, &*step.state.catalog);
+        let may_conflict = !self.is_read_committed();
         let lock = async {
-            let request =
-                |wanted, nowait, insists| RowRequest { wanted, nowait, snapshot, reads, insists };
+            let request = |wanted, nowait, insists| RowRequest {
+                wanted,
+                nowait,
+                snapshot,
+                reads,
+                insists,
+                may_conflict,
+            };
             let mut first = locker.lock_rows(request(&wanted.nowait, true, false), &guard).await?;
             if first.changed.is_none() {
                 first.changed =

@@ -184,16 +184,36 @@ impl Locker {
 
     /// Whether it may still hold a lock that has been unlocked.
     pub fn has_unlocked(&self) -> bool {
-        !self.0.state.lock().unlocked.is_empty()
+        let state = self.0.state.lock();
+        !state.unlocked.is_empty() || !state.yieldable.is_empty()
     }
 
-    /// Releases the locks that have been unlocked, and gives them.
+    /// Releases the locks that have been unlocked. Gives them, and those that it has yielded.
     pub fn release_unlocked(&self) -> Vec<Lock> {
+        self.offer_unlocked();
+        self.yield_unlocked();
+        std::mem::take(&mut self.0.state.lock().yielded)
+    }
+
+    /// Has it release those that have been unlocked so far as soon as it must wait for a lock, whose holder may want them.
+    pub fn offer_unlocked(&self) {
         let state = &mut *self.0.state.lock();
-        let unlocked = std::mem::take(&mut state.unlocked).into_iter();
-        let released = Vec::from_iter(unlocked.filter(|it| state.of_session.get(it) == Some(&0)));
-        released.iter().for_each(|&lock| self.set_count(state, lock, 0));
-        released
+        state.yieldable.append(&mut state.unlocked);
+    }
+
+    pub(super) fn yield_unlocked(&self) {
+        let state = &mut *self.0.state.lock();
+        for lock in std::mem::take(&mut state.yieldable) {
+            if state.of_session.get(&lock) == Some(&0) {
+                self.set_count(state, lock, 0);
+                state.yielded.push(lock);
+            }
+        }
+    }
+
+    /// Whether it has released any of `saved` in that way.
+    pub fn has_yielded(&self, saved: &SessionLocks) -> bool {
+        self.0.state.lock().yielded.iter().any(|lock| saved.has(lock))
     }
 
     /// Whether the session has a lock that is not among `saved`.
@@ -211,6 +231,7 @@ impl Locker {
     pub fn rewind(&self, SessionLocks(saved): &SessionLocks) {
         let state = &mut *self.0.state.lock();
         state.unlocked_earlier.clone_from(saved);
+        state.yieldable.retain(|lock| saved.get(lock) == Some(&0));
         for lock in Vec::from_iter(state.of_session.keys().copied()) {
             match state.unlocked_earlier.remove(&lock) {
                 Some(count) => _ = state.of_session.insert(lock, count),

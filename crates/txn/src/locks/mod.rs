@@ -61,6 +61,9 @@ struct State {
     of_session: HashMap<Lock, u64>,
     /// Those that have been at zero.
     unlocked: BTreeSet<Lock>,
+    /// Those of them that are to be released before it waits for any lock, and those that have been.
+    yieldable: BTreeSet<Lock>,
+    yielded: Vec<Lock>,
     /// How often each of the session's was given up by a run that is being repeated.
     unlocked_earlier: HashMap<Lock, u64>,
     notices: Vec<Notice>,
@@ -286,10 +289,13 @@ impl Locker {
         let kind = if is_advisory { LockWait::Advisory } else { LockWait::TransactionId };
         let (waits, mut outcome) = (on_conflict == OnConflict::Wait, None);
         // The way to the leader and back is no wait for a lock, however short the limit on those.
-        if waits && guard.lock_timeout.is_some() {
+        if waits && (guard.lock_timeout.is_some() || !self.0.state.lock().yieldable.is_empty()) {
             let trial = Acquire { on_conflict: OnConflict::Fail, ..request.clone() };
             let tried = self.ask(Request::Acquire(trial), None, guard).await?;
             outcome = Some(tried).filter(|it| !matches!(it, Outcome::Busy(_)));
+            if outcome.is_none() {
+                self.yield_unlocked();
+            }
         }
         let outcome = match outcome {
             Some(outcome) => outcome,

@@ -1,8 +1,9 @@
 //! Locks the rows and keys of a statement that has run.
 //!
-//! The leader's memory is bounded, so a transaction can lock only so many keys of a table. Beyond that, it locks the table.
-//! Two large loads of one table would then deadlock, though their keys differ. So the one that would close the cycle goes
-//! on without locks on its new keys and their parents. Its commit checks those all the same.
+//! The leader's memory is bounded, so a transaction can lock only so many rows of a table. Beyond that, it locks the table.
+//! New keys and their parents have a far higher limit, since a load must not stop a table's other writers. Beyond that they
+//! go without locks, and only the commit checks them. `READ COMMITTED` must not fail for that, so it locks the table unless
+//! that would be a deadlock.
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
@@ -15,6 +16,9 @@ use super::{Locker, State, Withdrawal};
 use crate::interrupt::Guard;
 
 const MAX_KEY_LOCKS: usize = 32 << 10;
+const MAX_NEW_KEY_LOCKS: usize = 256 << 10;
+/// More are asked for in several requests, so that the leader's other work goes on between them.
+const MAX_LOCKS_AT_ONCE: usize = 16 << 10;
 /// Beside a large statement's many, a table keeps its key locks if they are this few.
 const FEW_KEY_LOCKS: usize = 16;
 
@@ -30,6 +34,8 @@ pub struct RowRequest<'a> {
     pub reads: &'a [Read],
     /// Whether to ask about those even if no lock is missing.
     pub insists: bool,
+    /// Whether its transaction may fail at the commit for a new key that has no lock.
+    pub may_conflict: bool,
 }
 
 /// What it learns with its locks.
@@ -43,7 +49,8 @@ pub struct RowsLocked {
 /// The locks that a request lacks.
 #[derive(Default)]
 struct Missing {
-    locks: Vec<Lock>,
+    /// Each with what it stands for.
+    locks: Vec<(Lock, Option<Read>)>,
     /// What all its locks stand for, those that are held included.
     reads: Vec<Read>,
     tables: BTreeMap<TableId, Share>,
@@ -71,7 +78,7 @@ impl State {
     /// table only for the sake of rows.
     fn missing(&self, wanted: &[KeyLock], most: usize, escalates_keys: bool) -> Missing {
         let (mut missing, mut places) = (Missing::default(), HashMap::<Resource, usize>::default());
-        let mut locks = Vec::<(TableId, Lock)>::new();
+        let mut locks = Vec::<(&KeyLock, Lock)>::new();
         for key in wanted {
             let lock = Lock::of_key(key, Purpose::Transaction);
             if self.covers(&lock) {
@@ -82,33 +89,43 @@ impl State {
             share.has_rows |= key.kind == KeyLockKind::Row;
             match places.entry(lock.resource) {
                 Entry::Occupied(place) => {
-                    let (_, first) = &mut locks[*place.get()];
-                    first.strength = first.strength.max(lock.strength);
+                    let first = &mut locks[*place.get()];
+                    if first.1.strength < lock.strength {
+                        *first = (key, lock);
+                    }
                 }
                 Entry::Vacant(place) => {
                     place.insert(locks.len());
-                    locks.push((key.index.table, lock));
+                    locks.push((key, lock));
                     share.keys += usize::from(key.kind != KeyLockKind::Vacancy);
                 }
             }
         }
         for (table, share) in &mut missing.tables {
             let held = self.keys_held.get(table).copied().unwrap_or(0);
-            share.is_too_large =
-                most == 0 || share.keys > most || held + share.keys > MAX_KEY_LOCKS;
+            let limit = if share.has_rows && share.keys > FEW_KEY_LOCKS {
+                MAX_KEY_LOCKS
+            } else {
+                MAX_NEW_KEY_LOCKS
+            };
+            share.is_too_large = most == 0 || share.keys > most || held + share.keys > limit;
         }
-        for (table, lock) in locks {
+        for (key, lock) in locks {
+            let table = key.index.table;
             let share = missing.tables.get_mut(&table).expect("it was counted");
             if !share.is_too_large {
-                missing.locks.push(lock);
+                missing.locks.push((lock, key.read()));
             } else if let Some(strength) = share.strongest.take()
                 && (share.has_rows || escalates_keys)
             {
-                missing.locks.push(Lock { resource: Resource::table(table), strength, ..lock });
+                let lock = Lock { resource: Resource::table(table), strength, ..lock };
+                missing.locks.push((lock, Some(Read::Table(table))));
             }
         }
         let is_kept = |it: &&Lock| it.resource.is_table() && it.strength > LockStrength::KeyShare;
-        let whole = Vec::from_iter(missing.locks.iter().filter(is_kept).map(|it| it.resource));
+        let whole = Vec::from_iter(
+            missing.locks.iter().map(|it| &it.0).filter(is_kept).map(|it| it.resource),
+        );
         missing.reads.extend(wanted.iter().filter_map(|key| {
             let table = key.index.table;
             if whole.contains(&Resource::table(table)) {
@@ -134,26 +151,42 @@ impl Locker {
         let RowRequest { wanted, nowait, snapshot: (snapshot, catalog), insists, .. } = request;
         let on_conflict = if nowait { OnConflict::Fail } else { OnConflict::Wait };
         let mut limits = [MAX_KEY_LOCKS, FEW_KEY_LOCKS, 0].into_iter().peekable();
-        let mut escalates_keys = true;
+        let mut escalates_keys = !request.may_conflict;
+        let mut changed = None;
         while let Some(&most) = limits.peek() {
             let Missing { locks, reads, tables } =
                 self.0.state.lock().missing(wanted, most, escalates_keys);
             if locks.is_empty() && (!insists || request.reads.is_empty()) {
-                return Ok(RowsLocked { changed: None, reads });
+                return Ok(RowsLocked { changed, reads });
             }
-            let is_whole =
-                |table: &TableId| locks.iter().any(|it| it.resource == Resource::table(*table));
-            let whole = Vec::from_iter(tables.keys().copied().filter(is_whole).map(Read::Table));
-            let asked = abridged(reads.iter().chain(request.reads).chain(&whole), catalog);
-            let acquire =
-                Acquire { locks, on_conflict, snapshot, reads: asked, ..Acquire::default() };
-            match self.acquire(acquire, guard).await {
-                Ok(Ok(grant)) => {
+            let ask = async {
+                let mut rest = &locks[..];
+                loop {
+                    let part = rest
+                        .split_off(..rest.len().min(MAX_LOCKS_AT_ONCE))
+                        .expect("it is in range");
+                    // The last request asks about all that the statement has read.
+                    let others = reads.iter().chain(request.reads).take_while(|_| rest.is_empty());
+                    let reads = abridged(part.iter().flat_map(|it| &it.1).chain(others), catalog);
+                    let locks = part.iter().map(|it| it.0).collect();
+                    let acquire =
+                        Acquire { locks, on_conflict, snapshot, reads, ..Acquire::default() };
+                    match self.acquire(acquire, guard).await? {
+                        Ok(grant) => changed = changed.max(grant.changed),
+                        Err(outcome) => return Ok::<_, Error>(Err(outcome)),
+                    }
+                    if rest.is_empty() {
+                        return Ok(Ok(()));
+                    }
+                }
+            };
+            match ask.await {
+                Ok(Ok(())) => {
                     let held = &mut self.0.state.lock().keys_held;
                     for (table, share) in tables.into_iter().filter(|(_, it)| !it.is_too_large) {
                         *held.entry(table).or_default() += share.keys;
                     }
-                    return Ok(RowsLocked { changed: grant.changed, reads });
+                    return Ok(RowsLocked { changed, reads });
                 }
                 Ok(Err(Outcome::Busy(lock))) => return Err(not_available(lock.resource, catalog)),
                 Ok(Err(_)) => _ = limits.next(),

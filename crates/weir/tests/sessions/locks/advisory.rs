@@ -153,3 +153,17 @@ fn a_run_that_is_abandoned_has_locked_and_unlocked_nothing() {
          b: SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2)  => (f, t)",
     );
 }
+
+#[test]
+fn a_batch_that_has_unlocked_and_not_waited_since_can_be_run_again() {
+    at_both_levels(
+        "a: SELECT pg_advisory_lock(1)
+         b: SELECT pg_advisory_lock(2)
+         a: SELECT n, pg_advisory_xact_lock(2) FROM t WHERE id = 1; SELECT pg_advisory_unlock(1); \
+            INSERT INTO child VALUES (1)  => waits
+         b: UPDATE t SET n = 1
+         b: SELECT pg_advisory_unlock(2)
+         a: => INSERT 0 1
+         b: SELECT pg_try_advisory_lock(1)  => (t)",
+    );
+}

@@ -77,6 +77,7 @@ fn a_large_insert_locks_its_keys_and_their_parents() {
     like_postgresql(
         &[READ_COMMITTED],
         "a: BEGIN; INSERT INTO t SELECT generate_series(4, 34000)
+         b: INSERT INTO t VALUES (0); DELETE FROM t WHERE id = 1  => DELETE 1
          b: INSERT INTO t VALUES (5) ON CONFLICT DO NOTHING  => waits
          a: COMMIT => COMMIT
          b: => INSERT 0 0
@@ -96,14 +97,12 @@ fn a_large_insert_locks_its_keys_and_their_parents() {
 }
 
 #[test]
-fn two_large_loads_of_one_table_do_not_deadlock() {
-    on_weir(
-        &[READ_COMMITTED],
+fn two_large_loads_of_one_table_do_not_wait_for_each_other() {
+    at_both_levels(
         "a: BEGIN; INSERT INTO child VALUES (1)
          b: BEGIN; INSERT INTO child VALUES (-1)
-         a: INSERT INTO child SELECT generate_series(2, 34000)           => waits
+         a: INSERT INTO child SELECT generate_series(2, 34000)
          b: INSERT INTO child SELECT -generate_series(2, 34000); COMMIT  => COMMIT
-         a: => INSERT 0 33999
          a: COMMIT => COMMIT",
     );
 }
