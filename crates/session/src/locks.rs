@@ -2,9 +2,10 @@
 //!
 //! What is run again must have had no effect yet. So a batch that has read or written keeps an advisory lock that it
 //! unlocks until it has committed. But it must not wait for anything meanwhile, since that might wait for the lock. So
-//! before a further statement it locks the rows that it has written. If it then has to wait, for a lock, a sleep or its
+//! before the unlock it locks the rows that it has written. If it then has to wait, for a lock, a sleep or its
 //! client, it releases the advisory lock, and is not run again.
 
+use weir_expr::Expr;
 use weir_plan::{Plan, is_system_table};
 use weir_sql::Statement;
 use weir_txn::Gateway;
@@ -62,6 +63,13 @@ impl Locking {
     }
 }
 
+/// Whether `statement` calls `pg_advisory_unlock` or the like.
+fn unlocks(statement: &Statement) -> bool {
+    let is_unlock = |it: &Expr| matches!(it, Expr::Call(function, _) if function.name().starts_with("pg_advisory_unlock"));
+    let mut exprs = plan_of(statement).into_iter().flat_map(Plan::operators).flat_map(Plan::exprs);
+    exprs.any(|expr| expr.contains(&is_unlock))
+}
+
 /// Whether `statement` only reads and writes the rows of tables. It does not sleep, migrate or list locks.
 fn waits_only_for_locks(statement: &Statement) -> bool {
     let is_system = |it: &Plan| matches!(it, Plan::Table { id, .. } if is_system_table(*id));
@@ -77,7 +85,7 @@ impl Session {
         let (locker, guard) = (self.locks.locker.clone(), self.guard.clone());
         let (gateway, database) = ((*self.worker).clone(), self.path().database);
         let defers_unlocks = self.has_repeatable_work();
-        Box::new(StatementLocks { locker, gateway, guard, database, snapshot, defers_unlocks })
+        Box::new(StatementLocks { locker, gateway, guard, database, snapshot, defers_unlocks, is_write: false })
     }
 
     /// Whether it is in a batch that has used data.
@@ -94,10 +102,10 @@ impl Session {
     /// Whether [`lock_batch`](Self::lock_batch) must come before the `next` statement.
     pub fn must_lock_batch(&self, next: &Prepared) -> bool {
         self.has_repeatable_work()
-            && match next.binding.lock().statement {
+            && match &next.binding.lock().statement {
                 Statement::Begin(_) | Statement::StartTransaction(_) => true,
                 Statement::Commit { .. } => false,
-                _ => self.locks.locker.has_unlocked(),
+                next => self.locks.locker.has_unlocked() || unlocks(next),
             }
     }
 

@@ -173,11 +173,11 @@ impl LockLease {
         } else if number != state.number {
             return true;
         }
+        state.format = format;
         match reply.renewal {
             Some(renewal) if state.opened.is_none_or(|opened| opened == renewal.opened) => {
                 state.unconfirmed = state.unconfirmed.max(Some(began));
                 (state.opened, state.stamp) = (Some(renewal.opened), state.stamp.max(reply.stamp));
-                state.format = format;
                 state.renew(sent, renewal);
                 self.to_poll.notify_one();
             }
@@ -236,7 +236,7 @@ impl State {
         };
         if let (Request::Acquire(request), Outcome::Granted(grant)) = (request, &outcome) {
             let since = grant.changed.unwrap_or(request.snapshot);
-            let since = (self.format >= Version(3) && !request.reads.is_empty()).then_some(since);
+            let since = (!request.reads.is_empty()).then_some(since);
             let held = |&lock| Held { lock, serial, since };
             match request.on_conflict {
                 OnConflict::Skip { width, .. } => {
@@ -281,6 +281,7 @@ impl State {
         let mut operations = Vec::new();
         for (&owner, Holdings { transaction, held, pending, .. }) in &mut self.owners {
             held.retain(|held| !held.lock.purpose.is_brief());
+            held.iter_mut().filter(|_| self.format < Version(3)).for_each(|held| held.since = None);
             let claim = (!held.is_empty()).then(|| Action::Reclaim(self.stamp, held.clone()));
             let ask = pending.as_ref().map(|(serial, it, _)| Action::Ask(*serial, it.clone()));
             let operation = |action| Operation { owner, transaction: *transaction, action };

@@ -43,7 +43,7 @@ impl Session {
         let snapshot = self.data().workspace.step().position;
         let (mut locks, records_queries) =
             (self.statement_locks(snapshot), !self.is_read_committed());
-        locks.defers_unlocks |= is_write;
+        locks.is_write = is_write;
         let workspace = &mut self.data().workspace;
         workspace.transaction.lock_by(locks);
         workspace.transaction.record_queries(records_queries);

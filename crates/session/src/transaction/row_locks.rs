@@ -51,6 +51,11 @@ fn are_all_locked(
         && reads.iter().all(|read| locked.contains(read))
 }
 
+fn skips_locked(binding: &Binding) -> bool {
+    let mut targets = binding.statement.locking_queries().flat_map(|query| &query.targets);
+    targets.any(|target| target.wait == WaitPolicy::Skip)
+}
+
 impl Session {
     /// Runs a write in the open transaction. It `is_fresh` if that has only just taken its snapshot.
     pub(super) async fn run_bound_write(
@@ -71,11 +76,8 @@ impl Session {
             return self.confirm(result).await;
         }
         Box::pin(self.lock_earlier_writes()).await?;
-        let mut targets = binding.statement.locking_queries().flat_map(|query| &query.targets);
-        let skips = targets.any(|target| target.wait == WaitPolicy::Skip);
-        drop(targets);
         // It would pass over the rows that have changed since its snapshot, though they are free.
-        if skips && !is_fresh && self.try_refresh(guard.run(self.worker.latest()).await?).await? {
+        if skips_locked(&binding) && !is_fresh && self.try_refresh(guard.run(self.worker.latest()).await?).await? {
             binding = self.admit(statement, Some(input)).await?;
         }
         Box::pin(self.run_and_lock((statement, binding), input, is_fresh)).await
@@ -186,7 +188,9 @@ impl Session {
             let changed = changed?;
             self.rewind(&before);
             self.worker.metrics().statements_repeated.inc();
-            if is_serializable && is_checked && runs >= RUNS_BEFORE_READ_LOCKS && are_wide(&reads) {
+            // A worker of a queue would hold up its producers.
+            let is_wide = are_wide(&reads) && !skips_locked(&binding);
+            if is_serializable && is_checked && runs >= RUNS_BEFORE_READ_LOCKS && is_wide {
                 let to_log = (self.worker.stream(), &self.guard);
                 self.locks.contention.lock_reads((&reads, false), run, to_log).await?;
             }

@@ -48,6 +48,8 @@ pub struct StatementLocks {
     pub snapshot: Position,
     /// Whether what it unlocks must stay held for now.
     pub defers_unlocks: bool,
+    /// Whether it may be run again by itself, and so must hold that even while it waits.
+    pub is_write: bool,
 }
 
 fn advisory(
@@ -102,6 +104,10 @@ impl Locks for StatementLocks {
 
 impl StatementLocks {
     async fn after_unlock(&self) {
+        if self.is_write {
+            return;
+        }
+        self.locker.offer_unlocked();
         if !self.defers_unlocks {
             self.locker.release_unlocked();
             self.locker.flush().await;

@@ -132,6 +132,12 @@ fn a_batch_has_unlocked_by_the_time_that_it_waits_for_something_else() {
          b: SELECT pg_advisory_unlock(2)
          a: => ()
 
+         a: SELECT pg_advisory_lock(1)
+         b: SELECT pg_advisory_lock(2)
+         a: UPDATE t SET n = 5; SELECT pg_advisory_unlock(1), pg_advisory_lock(2)  => waits
+         b: SELECT pg_advisory_lock(1), pg_advisory_unlock(2)  => (, t)
+         a: => (t, )
+
          -- An error does not undo it.
          a: SELECT pg_advisory_lock(1), pg_advisory_lock(2)
          a: UPDATE t SET n = 5; SELECT pg_advisory_unlock(1); SELECT 1 / (n - 5) FROM t  => 22012
