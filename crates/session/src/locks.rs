@@ -85,7 +85,15 @@ impl Session {
         let (locker, guard) = (self.locks.locker.clone(), self.guard.clone());
         let (gateway, database) = ((*self.worker).clone(), self.path().database);
         let defers_unlocks = self.has_repeatable_work();
-        Box::new(StatementLocks { locker, gateway, guard, database, snapshot, defers_unlocks, is_write: false })
+        Box::new(StatementLocks {
+            locker,
+            gateway,
+            guard,
+            database,
+            snapshot,
+            defers_unlocks,
+            is_write: false,
+        })
     }
 
     /// Whether it is in a batch that has used data.

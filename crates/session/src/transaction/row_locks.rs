@@ -77,7 +77,10 @@ impl Session {
         }
         Box::pin(self.lock_earlier_writes()).await?;
         // It would pass over the rows that have changed since its snapshot, though they are free.
-        if skips_locked(&binding) && !is_fresh && self.try_refresh(guard.run(self.worker.latest()).await?).await? {
+        if skips_locked(&binding)
+            && !is_fresh
+            && self.try_refresh(guard.run(self.worker.latest()).await?).await?
+        {
             binding = self.admit(statement, Some(input)).await?;
         }
         Box::pin(self.run_and_lock((statement, binding), input, is_fresh)).await
