@@ -66,6 +66,13 @@ pub const MAX_OVERDRAWING_FUEL: u64 = ROUND_FUEL / 3;
 pub const OVERDRAFT_FUEL: u64 = 3 * ROUND_FUEL;
 /// What a fill costs apart from its rows.
 pub const FILL_FUEL: u64 = 3_000;
+/// A fill that has [begun again](crate::restart) so often may insist on its position, if fewer than so many others do.
+pub const RESTARTS_BEFORE_INSISTING: u32 = 3;
+pub const MAX_INSISTENT_FILLS: usize = 2;
+/// Otherwise it goes on trying for so long.
+pub const RESTART_PATIENCE: Duration = Duration::from_secs(20);
+/// One that is crowded out of memory even in its turn pauses for so long.
+pub const CROWDED_PAUSE: Duration = Duration::from_millis(150);
 /// How many fills may have outlasted their first turn, in all and for one view.
 pub const MAX_FLIGHTS: usize = 1024;
 pub const MAX_FLIGHTS_PER_VIEW: usize = 256;
