@@ -1,14 +1,17 @@
 //! A session's row locks and advisory locks, and when they end.
 //!
 //! What is run again must have had no effect yet. So a batch that has read or written keeps an advisory lock that it
-//! unlocks until it has committed. If anything else comes first, such as another statement, that might wait for the lock's next
-//! holder. So the batch then locks the rows that it has written, releases the lock, and is not run again.
+//! unlocks until it has committed. But it must not wait for anything meanwhile, since that might wait for the lock. So
+//! before the unlock it locks the rows that it has written. If it then has to wait, for a lock, a sleep or its
+//! client, it releases the advisory lock, and is not run again.
 
+use weir_expr::Expr;
+use weir_plan::{Plan, is_system_table};
 use weir_sql::Statement;
 use weir_txn::Gateway;
 use weir_txn::contention::Contention;
 use weir_txn::locks::{Locker, SessionLocks, StatementLocks};
-use weir_txn::statement::Prepared;
+use weir_txn::statement::{Prepared, plan_of};
 use weir_types::{Position, Result};
 
 use super::Session;
@@ -27,6 +30,8 @@ pub(super) struct Locking {
     pub before_batch: SessionLocks,
     /// Whether it has done something with those that another run could not take back.
     pub is_batch_final: bool,
+    /// Whether its earlier reads have changed while it waited for a row, which it now has.
+    pub has_lost_in_queue: bool,
 }
 
 impl Locking {
@@ -42,6 +47,7 @@ impl Locking {
             is_interactive,
             before_batch,
             is_batch_final: false,
+            has_lost_in_queue: false,
         }
     }
 
@@ -57,13 +63,37 @@ impl Locking {
     }
 }
 
+/// Whether `statement` calls `pg_advisory_unlock` or the like.
+fn unlocks(statement: &Statement) -> bool {
+    let is_unlock = |it: &Expr| matches!(it, Expr::Call(function, _) if function.name().starts_with("pg_advisory_unlock"));
+    let mut exprs = plan_of(statement).into_iter().flat_map(Plan::operators).flat_map(Plan::exprs);
+    exprs.any(|expr| expr.contains(&is_unlock))
+}
+
+/// Whether `statement` only reads and writes the rows of tables. It does not sleep, migrate or list locks.
+fn waits_only_for_locks(statement: &Statement) -> bool {
+    let is_system = |it: &Plan| matches!(it, Plan::Table { id, .. } if is_system_table(*id));
+    match statement {
+        Statement::Chain { steps, .. } => steps.iter().all(waits_only_for_locks),
+        _ => plan_of(statement).is_some_and(|plan| !plan.operators().any(is_system)),
+    }
+}
+
 impl Session {
     /// The means by which the running statement, which reads at `snapshot`, takes locks.
     pub(super) fn statement_locks(&self, snapshot: Position) -> Box<StatementLocks> {
         let (locker, guard) = (self.locks.locker.clone(), self.guard.clone());
         let (gateway, database) = ((*self.worker).clone(), self.path().database);
         let defers_unlocks = self.has_repeatable_work();
-        Box::new(StatementLocks { locker, gateway, guard, database, snapshot, defers_unlocks })
+        Box::new(StatementLocks {
+            locker,
+            gateway,
+            guard,
+            database,
+            snapshot,
+            defers_unlocks,
+            is_write: false,
+        })
     }
 
     /// Whether it is in a batch that has used data.
@@ -73,26 +103,30 @@ impl Session {
 
     /// Whether nothing that the session has done keeps its batch from being run again.
     pub fn can_run_again(&self) -> bool {
-        self.has_run_in_order() && !self.locks.is_batch_final
+        let Locking { locker, before_batch, is_batch_final, .. } = &self.locks;
+        self.has_run_in_order() && !is_batch_final && !locker.has_yielded(before_batch)
     }
 
     /// Whether [`lock_batch`](Self::lock_batch) must come before the `next` statement.
     pub fn must_lock_batch(&self, next: &Prepared) -> bool {
         self.has_repeatable_work()
-            && match next.binding.lock().statement {
+            && match &next.binding.lock().statement {
                 Statement::Begin(_) | Statement::StartTransaction(_) => true,
                 Statement::Commit { .. } => false,
-                _ => self.locks.locker.has_unlocked(),
+                next => self.locks.locker.has_unlocked() || unlocks(next),
             }
     }
 
-    /// Makes the batch's locks what they would be in PostgreSQL by now.
-    pub async fn lock_batch(&mut self) -> Result<()> {
+    /// Sees that nobody can tell the batch's locks from those that it would have in PostgreSQL by the `next` statement.
+    pub async fn lock_batch(&mut self, next: &Prepared) -> Result<()> {
         self.start_clock();
         self.promote_batch();
         self.locks.is_batch_locking = true;
         self.lock_earlier_writes().await?;
-        self.release_unlocked().await;
+        match waits_only_for_locks(&next.last_binding().statement) {
+            true => self.locks.locker.offer_unlocked(),
+            false => self.release_unlocked().await,
+        }
         Ok(())
     }
 
