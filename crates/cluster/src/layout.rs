@@ -126,10 +126,10 @@ impl<'a> Layout<'a> {
         let repairs = (placement.up_workers().len() / WORKERS_PER_REPAIR).max(MIN_REPAIRS);
         let repairs_left = repairs.saturating_sub(placement.copies());
         let hosts = placement
-            .workers
-            .iter()
-            .filter(|(worker, member)| !member.draining && !lost.contains(worker))
-            .map(|(&id, m)| (id, Host { zone: number(&m.zone), up: m.up, load: 0, incoming: 0 }))
+            .hosts(lost)
+            .into_iter()
+            .map(|id| (id, &placement.workers[&id]))
+            .map(|(id, m)| (id, Host { zone: number(&m.zone), up: m.up, load: 0, incoming: 0 }))
             .collect();
         let mut layout =
             Self { placement, hosts, shards: Vec::new(), repairs_left, shared: HashMap::default() };

@@ -4,7 +4,7 @@
 //! position. It says where to ask, and is never the reason that an answer is right: a replica
 //! answers only for what it really holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
@@ -175,6 +175,16 @@ impl Placement {
     pub fn majority(&self, shard: ShardId) -> usize {
         let serving = self.replicas(shard).iter().filter(|replica| replica.serving);
         serving.take(REPLICATION).count().max(self.replication()) / 2 + 1
+    }
+
+    /// The workers that may keep replicas, if some are `lost`. One that is being drained does for as long as the others are too few.
+    pub(crate) fn hosts(&self, lost: &BTreeSet<WorkerId>) -> BTreeSet<WorkerId> {
+        let left = self.workers.keys().copied().filter(|worker| !lost.contains(worker));
+        let (draining, mut hosts): (BTreeSet<_>, _) = left.partition(|it| self.workers[it].draining);
+        // One that has been emptied may be stopped at any moment.
+        let unfinished = draining.into_iter().filter(|&it| self.shards_of(it).next().is_some());
+        hosts.extend(unfinished.take(self.replication().saturating_sub(hosts.len())));
+        hosts
     }
 
     fn staying(&self) -> impl Iterator<Item = &Member> {

@@ -45,6 +45,18 @@ fn a_drain_waits_if_the_worker_that_was_to_take_over_is_gone() {
 }
 
 #[test]
+fn a_drain_does_not_keep_the_shards_of_a_dead_worker_from_being_copied() {
+    let mut rig = impatient(4);
+    rig.worker(3).silent = true;
+    rig.commit(&Command::Drain(address(2)));
+    rig.run_ms(60_000);
+    assert_eq!((rig.loads(), rig.status().problems), (vec![32; 3], vec![]));
+    rig.start("a");
+    rig.settle();
+    assert_eq!(rig.loads(), [32, 32, 0, 32]);
+}
+
+#[test]
 fn a_majority_is_of_the_replicas_that_there_still_are() {
     let mut rig = Rig::new(&["a"; 3]);
     (0..2).for_each(|number| rig.commit(&Command::Shrink(address(number))));

@@ -18,7 +18,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
-use futures::future::try_join_all;
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
 use tokio_postgres::{Client, Row};
 use weir_plan::Catalog;
@@ -50,7 +49,7 @@ pub struct Backup {
     max_rate: Option<ByteSize>,
 }
 
-/// Open transactions, the first of which has taken a snapshot.
+/// Sessions, the first of which has taken a snapshot.
 struct Begun {
     clients: Vec<Arc<Client>>,
     cluster: String,
@@ -70,11 +69,8 @@ impl Backup {
     }
 
     async fn begin(&self) -> Result<Begun> {
-        let clients = Vec::from_iter(self.workers.connect().await?.into_iter().map(Arc::new));
+        let clients = Vec::from_iter(self.workers.connect_to_those_that_answer().await?.into_iter().map(Arc::new));
         let row = snapshot(&clients[0]).await?;
-        try_join_all(clients[1..].iter().map(|it| it.batch_execute(BEGIN)))
-            .await
-            .map_err(explain)?;
         for name in row.try_get::<_, Vec<&str>>("left_out")? {
             out!(
                 "WARNING: {name} is left out, since a followed table has stopped: see weir_subscription_tables"

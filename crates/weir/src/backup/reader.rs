@@ -15,7 +15,7 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 use indicatif::ProgressBar;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 use weir_sql::BACKUP_SHARE;
@@ -29,6 +29,8 @@ const HOMES: &str = "SELECT shard, shards, is_here FROM pg_catalog.weir_homes";
 const PART_BYTES: u64 = 256 << 20;
 /// How much is read between two looks at the clock.
 const STRIDE_BYTES: u64 = 64 << 10;
+/// A later session that says nothing for this long is taken to be lost. If it was only slow, its share is read again.
+pub(super) const SILENCE: Duration = Duration::from_secs(30);
 
 /// Marks the error of a scan that no replica could serve at the backup's position.
 #[derive(Debug)]
@@ -61,8 +63,25 @@ pub struct Reader {
     paced: Mutex<Instant>,
 }
 
-struct Share {
+#[derive(Clone)]
+struct Session {
     client: Arc<Client>,
+    is_first: bool,
+}
+
+impl Session {
+    /// Waits for a reply. The kernel of a worker that is paused keeps its connections alive.
+    async fn reply<T>(&self, reply: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T> {
+        match self.is_first {
+            true => reply.await,
+            false => timeout(SILENCE, reply).await.context("its worker does not answer")?,
+        }
+        .map_err(explain_scan)
+    }
+}
+
+struct Share {
+    session: Session,
     /// The shards that its worker holds, and those that it is to read.
     near: Vec<i32>,
     shards: Vec<i32>,
@@ -71,7 +90,7 @@ struct Share {
 }
 
 impl Reader {
-    /// Gives all the parts, or leaves none. The first of the `clients` has the manifest's position, and all are in a transaction.
+    /// Gives all the parts, or leaves none. The first of the `clients` has the manifest's position, in a transaction.
     pub async fn run(
         clients: &[Arc<Client>],
         (archive, manifest, cluster): (&Archive, &Manifest, &str),
@@ -107,12 +126,12 @@ impl Reader {
         let mut shares = Vec::new();
         while let Some((outcome, share)) = tasks.join_next().await.transpose()? {
             if let Err(error) = outcome {
-                if error.is::<PositionLost>() || Arc::ptr_eq(&share.client, &clients[0]) {
+                if error.is::<PositionLost>() || share.session.is_first {
                     return Err(error);
                 }
                 self.bar.suspend(|| out!("The first worker will finish for another: {error:#}"))?;
             }
-            shares.push(Share { client: clients[0].clone(), ..share });
+            shares.push(Share { session: Session { client: clients[0].clone(), is_first: true }, ..share });
         }
         for share in &mut shares {
             self.read(share).await?;
@@ -126,14 +145,18 @@ impl Reader {
     /// Deals the shards evenly, and where it can to a worker that holds them. A session that cannot read the position gets none.
     async fn deal(&self, clients: &[Arc<Client>]) -> Result<Vec<Share>> {
         let join = async |client: &Arc<Client>| {
-            self.keep_to(client, &[]).await?;
-            let homes = client.query(HOMES, &[]).await.map_err(explain_scan)?;
+            let session = Session { client: client.clone(), is_first: Arc::ptr_eq(client, &clients[0]) };
+            if !session.is_first {
+                session.reply(client.batch_execute(super::BEGIN)).await?;
+            }
+            self.keep_to(&session, &[]).await?;
+            let homes = session.reply(client.query(HOMES, &[])).await?;
             let count: i32 = homes.first().context("no shard is served")?.try_get("shards")?;
             let near =
                 homes.iter().filter(|it| it.get("is_here")).map(|it| it.get("shard")).collect();
             anyhow::Ok((
                 count,
-                Share { client: client.clone(), near, shards: Vec::new(), done: Vec::new() },
+                Share { session, near, shards: Vec::new(), done: Vec::new() },
             ))
         };
         let mut joined = join_all(clients.iter().map(join)).await.into_iter();
@@ -155,29 +178,29 @@ impl Reader {
         Ok(shares)
     }
 
-    async fn keep_to(&self, client: &Client, shards: &[i32]) -> Result<()> {
+    async fn keep_to(&self, session: &Session, shards: &[i32]) -> Result<()> {
         let shards = String::from_iter(shards.iter().map(|shard| format!(" {shard}")));
         let set =
             format!("SET LOCAL {BACKUP_SHARE} = '{} {}{shards}'", self.cluster, self.position);
-        client.batch_execute(&set).await.map_err(explain)
+        session.reply(session.client.batch_execute(&set)).await
     }
 
     /// Reads the tables that a share has yet to finish.
     async fn read(&self, share: &mut Share) -> Result<()> {
-        self.keep_to(&share.client, &share.shards).await?;
+        self.keep_to(&share.session, &share.shards).await?;
         while let Some(table) = self.tables.get(share.done.len()) {
-            share.done.push(self.copy(&share.client, table).await.context(table.clone())?);
+            share.done.push(self.copy(&share.session, table).await.context(table.clone())?);
         }
         Ok(())
     }
 
-    async fn copy(&self, client: &Client, table: &str) -> Result<Vec<Part>> {
+    async fn copy(&self, session: &Session, table: &str) -> Result<Vec<Part>> {
         let copy = format!("COPY {table} TO STDOUT (weir_compact)");
         // The protocol gives each row a message of its own.
-        let mut rows = pin!(client.copy_out(&copy).await.map_err(explain_scan)?);
+        let mut rows = pin!(session.reply(session.client.copy_out(&copy)).await?);
         let begin = || self.archive.write(self.parts_begun.fetch_add(1, Relaxed), table);
         let (mut parts, mut writer, mut unpaced_bytes) = (Vec::new(), begin()?, 0);
-        while let Some(row) = rows.try_next().await.map_err(explain_scan)? {
+        while let Some(row) = session.reply(rows.try_next()).await? {
             if writer.push(&row)? >= PART_BYTES {
                 parts.push(std::mem::replace(&mut writer, begin()?).finish()?);
             }
@@ -189,7 +212,7 @@ impl Reader {
         parts.push(writer.finish()?);
         // A pooler between here and the worker could have spread the statements over sessions.
         let share =
-            client.query_one(&format!("SHOW {BACKUP_SHARE}"), &[]).await.map_err(explain)?;
+            session.reply(session.client.query_one(&format!("SHOW {BACKUP_SHARE}"), &[])).await?;
         anyhow::ensure!(!share.try_get::<_, &str>(0)?.is_empty(), "the transaction did not last");
         Ok(parts)
     }

@@ -4,10 +4,13 @@ use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
+use tokio::time::timeout;
 use tokio_postgres::Client;
 
+use super::reader::SILENCE;
 use crate::client::{Gateway, LOCAL_URL};
+use crate::output::out;
 
 #[derive(clap::Args)]
 pub struct Workers {
@@ -38,9 +41,22 @@ impl Workers {
 
     /// All the sessions, beginning with one for each worker in turn.
     pub(super) async fn connect(&self) -> Result<Vec<Client>> {
-        let connect = async |url: &String| {
-            Gateway::new(url, self.certs.as_deref())?.connect_to_all_databases().await
-        };
-        try_join_all(self.urls().map(connect)).await
+        try_join_all(self.urls().map(|url| self.connect_to(url))).await
+    }
+
+    /// Likewise, but does without the later sessions that get no answer.
+    pub(super) async fn connect_to_those_that_answer(&self) -> Result<Vec<Client>> {
+        let mut clients = vec![self.connect_to(&self.url[0]).await?];
+        for outcome in join_all(self.urls().skip(1).map(|url| timeout(SILENCE, self.connect_to(url)))).await {
+            match outcome {
+                Ok(client) => clients.push(client?),
+                Err(_) => out!("Doing without a session: its worker does not answer")?,
+            }
+        }
+        Ok(clients)
+    }
+
+    async fn connect_to(&self, url: &str) -> Result<Client> {
+        Gateway::new(url, self.certs.as_deref())?.connect_to_all_databases().await
     }
 }

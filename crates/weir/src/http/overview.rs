@@ -25,7 +25,7 @@ pub struct Overview {
 
 impl Pages {
     pub(super) async fn overview(&self) -> Overview {
-        let status = weir_log::status(&self.endpoint, &self.voters).await;
+        let status = self.status().await;
         let mut survey = None;
         for worker in self.informants(&status) {
             survey = Survey::ask(&self.endpoint, worker).await.ok();
@@ -44,11 +44,20 @@ impl Pages {
         Details::ask(&self.endpoint, &self.informant().await?, topic).await
     }
 
+    /// The voters of the command line may all have been replaced. A voter asks itself, and so learns of that.
+    async fn status(&self) -> LogStatus {
+        let mut voters = self.voters.clone();
+        if let Some(Role::Worker(worker)) = self.role.get() {
+            worker.stream().head().state.voters.amend(&mut voters);
+        }
+        weir_log::status(&self.endpoint, &voters).await
+    }
+
     async fn informant(&self) -> Result<Address, CallError> {
         if let Some(own) = self.own_worker() {
             return Ok(own.clone());
         }
-        let status = weir_log::status(&self.endpoint, &self.voters).await;
+        let status = self.status().await;
         let first = self.informants(&status).first().copied().cloned();
         first.ok_or_else(|| CallError::Unsent("no worker is up".into()))
     }
