@@ -299,7 +299,12 @@ impl Controller {
     }
 
     /// Records which replicas really serve, and removes those that have been replaced.
-    fn replica_progress(&self, placement: &Placement, hosts: &BTreeSet<WorkerId>, now: Duration) -> Vec<Adjustment> {
+    fn replica_progress(
+        &self,
+        placement: &Placement,
+        hosts: &BTreeSet<WorkerId>,
+        now: Duration,
+    ) -> Vec<Adjustment> {
         let revise = |(shard, old): (ShardId, &[Replica])| {
             let new = self.revise(placement, hosts, shard, now);
             (new != old).then_some(Adjustment::Assign(shard, new))
@@ -307,7 +312,13 @@ impl Controller {
         placement.shards().filter_map(revise).collect()
     }
 
-    fn revise(&self, placement: &Placement, hosts: &BTreeSet<WorkerId>, shard: ShardId, now: Duration) -> Vec<Replica> {
+    fn revise(
+        &self,
+        placement: &Placement,
+        hosts: &BTreeSet<WorkerId>,
+        shard: ShardId,
+        now: Duration,
+    ) -> Vec<Replica> {
         let mut replicas = placement.replicas(shard).to_vec();
         let (shard, mut durable) = ((shard, placement.shard_count()), 0);
         for replica in &mut replicas {
@@ -320,7 +331,10 @@ impl Controller {
             replica.serving = progress.serves(shard, replica);
             let member = &placement.workers[&replica.worker];
             // The log is not cut past a worker that is up and flushing, so its copy stays good.
-            let stays = !replica.leaving && member.up && hosts.contains(&replica.worker) && report.is_flushing();
+            let stays = !replica.leaving
+                && member.up
+                && hosts.contains(&replica.worker)
+                && report.is_flushing();
             durable +=
                 usize::from(stays && report.can_stand_in(shard, replica, self.retention.cut()));
         }

@@ -180,10 +180,14 @@ impl Placement {
     /// The workers that may keep replicas, if some are `lost`. One that is being drained does for as long as the others are too few.
     pub(crate) fn hosts(&self, lost: &BTreeSet<WorkerId>) -> BTreeSet<WorkerId> {
         let left = self.workers.keys().copied().filter(|worker| !lost.contains(worker));
-        let (draining, mut hosts): (BTreeSet<_>, _) = left.partition(|it| self.workers[it].draining);
+        let (draining, mut hosts): (BTreeSet<_>, _) =
+            left.partition(|it| self.workers[it].draining);
         // One that has been emptied may be stopped at any moment.
         let unfinished = draining.into_iter().filter(|&it| self.shards_of(it).next().is_some());
-        hosts.extend(unfinished.take(self.replication().saturating_sub(hosts.len())));
+        // With no other left, it would only replace the workers that it is to hand over to.
+        let lacking =
+            if hosts.is_empty() { 0 } else { self.replication().saturating_sub(hosts.len()) };
+        hosts.extend(unfinished.take(lacking));
         hosts
     }
 

@@ -25,6 +25,7 @@ mod fan_out;
 mod freshness;
 mod pace;
 mod protocol;
+mod reach;
 mod size;
 mod stream;
 mod voter;

@@ -313,6 +313,22 @@ fn a_backup_through_several_workers_does_without_a_lost_one_and_a_stranger() -> 
 }
 
 #[test]
+fn a_backup_does_without_a_later_worker_that_falls_silent() -> Result<()> {
+    let (source, target, dir) = (cluster(2)?, cluster(1)?, tempfile::tempdir()?);
+    let mut client = source.workers[0].connect()?;
+    run_all(&mut client, &BANK[..4]);
+    add_ballast(&mut client)?;
+    let (mut backup, _never) =
+        held_beside("backup", dir.path(), &[source.workers[0].sql()], source.workers[1].sql())?;
+    wait_for("the backup to end", || {
+        backup.try_wait()?.ok_or_else(|| anyhow::anyhow!("it waits"))
+    })?;
+    succeeds(backup.wait_with_output());
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    assert_holds(&mut target.workers[0].connect()?, &contents(&mut client)?)
+}
+
+#[test]
 fn a_backup_outlasts_a_restart_of_every_other_worker() -> Result<()> {
     let (mut source, dir) = (cluster(5)?, tempfile::tempdir()?);
     let mut client = source.workers[0].connect()?;

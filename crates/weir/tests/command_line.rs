@@ -270,3 +270,48 @@ fn migrate_fails_if_it_cannot_tell_that_its_transaction_has_ended() {
     let said = refusal(Command::new(WEIR).arg("migrate").arg(file.path()).arg(url));
     assert!(said.contains("cannot tell whether"), "{said}");
 }
+
+#[test]
+fn a_drain_does_not_count_on_a_worker_that_is_down() -> anyhow::Result<()> {
+    let mut cluster = Cluster::start(Options { voters: 1, workers: 4, ..Options::new(WEIR) })?;
+    cluster.workers[3].kill()?;
+    wait_for("it to be marked down", || {
+        cluster.status()?["cluster"]["workers"]
+            .to_string()
+            .find(r#""up":false"#)
+            .context("all are up")
+    })?;
+    let mut drain = cluster.command("drain");
+    let mut drain =
+        drain.arg(cluster.workers[0].listen().to_string()).stderr(Stdio::piped()).spawn()?;
+    let ended = wait_for("the drain to end", || drain.try_wait()?.context("it waits"));
+    drain.kill()?;
+    let said = String::from_utf8(drain.wait_with_output()?.stderr)?;
+    assert!(!ended?.success() && said.contains("only 2 workers are up"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_dashboard_finds_the_voters_when_all_have_been_replaced() -> anyhow::Result<()> {
+    let mut cluster = Cluster::start(Options { workers: 1, ..Options::new(WEIR) })?;
+    for index in 0..3 {
+        let mut old = cluster.launch_heir(index)?;
+        old.kill()?;
+        let voters = Vec::from_iter(cluster.voters.iter().map(|it| it.listen().to_string()));
+        let succeeds = |words: &[&str]| {
+            let output =
+                Command::new(WEIR).args(words).args(["--log", &voters.join(",")]).output()?;
+            ensure!(output.status.success(), "{output:?}");
+            Ok(())
+        };
+        wait_for("the seat", || {
+            succeeds(&["replace-voter", &old.listen().to_string(), &voters[index]])
+        })?;
+        wait_for("health", || succeeds(&["status"]))?;
+    }
+    wait_for("the dashboard to agree", || {
+        let page = http_get(cluster.workers[0].http(), "/metrics/cluster")?;
+        ensure!(page.contains("weir_cluster_healthy 1\n"), "{page}");
+        Ok(())
+    })
+}

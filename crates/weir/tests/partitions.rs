@@ -137,3 +137,26 @@ fn a_staged_delete_that_passes_a_silent_load_leaves_no_orphans() -> anyhow::Resu
     assert!(watcher.query("TABLE votes", &[])?.is_empty());
     Ok(())
 }
+
+#[test]
+fn links_that_only_the_next_leader_would_need_are_tried() {
+    let test = "links_that_only_the_next_leader_would_need_are_tried";
+    let Some(cluster) = cluster_in_namespaces(test, 1) else { return };
+    for kind in ["voter", "worker"] {
+        cluster.wait_healthy().unwrap();
+        let leader = cluster.leader().unwrap();
+        let [victim, follower] = [1, 2].map(|nth| &cluster.voters[(leader + nth) % 3]);
+        let other = if kind == "voter" { follower } else { &cluster.workers[0] };
+        victim.lose_packets_from(&[other.listen()], 100).unwrap();
+        let problem = format!("{kind} {} cannot reach voter {}", other.listen(), victim.listen());
+        let status = cluster.status().unwrap();
+        assert_eq!(status["healthy"], false, "{status}");
+        wait_for("the link to be named", || {
+            let status = cluster.status()?;
+            ensure!(status["problems"].to_string().contains(&problem), "{status}");
+            Ok(())
+        })
+        .unwrap();
+        victim.hear_everyone().unwrap();
+    }
+}

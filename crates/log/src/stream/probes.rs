@@ -19,6 +19,7 @@ use weir_cluster::{Connectivity, Placement, WorkerId};
 use weir_net::{Address, Request};
 
 use super::Shared;
+use crate::reach::{Unreached, unreached};
 
 /// How often the next worker is probed, and how long it has to answer.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,7 +42,16 @@ impl Request for Probe {
 }
 
 impl Shared {
-    pub(super) fn serve_probes(&self) {
+    pub(super) fn serve_probes(self: &Arc<Self>) {
+        let shared = Arc::downgrade(self);
+        self.endpoint.serve(move |Unreached| {
+            let shared = shared.upgrade();
+            async move {
+                let Some(shared) = shared else { return Vec::new() };
+                let voters = shared.window.head().state.voters.clone();
+                unreached(&shared.endpoint, voters.seats()).await
+            }
+        });
         self.endpoint.serve(|Probe| std::future::ready(()));
     }
 

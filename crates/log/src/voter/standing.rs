@@ -11,6 +11,7 @@ use weir_types::Position;
 
 use super::Shared;
 use super::types::{Checkpoint, LogId, Vote};
+use crate::reach::{Unreached, unreached};
 
 /// A failure to relay counts for this long. Workers try each voter in turn, well within it.
 const RELAY_FAILURE_LASTS: Duration = Duration::from_secs(2);
@@ -94,6 +95,9 @@ impl Shared {
     pub(super) fn serve_standing(self: &Arc<Self>) {
         self.serve(|voter, Inquire| async move { voter.standing() });
         self.serve(|voter, Inspect| async move { voter.leadership()?.status() });
+        self.serve(|voter, Unreached| async move {
+            unreached(&voter.endpoint, voter.standing().voters.seats()).await
+        });
         self.serve(|voter, Force| async move {
             voter.heads.lock().force();
             voter.forced.store(true, Ordering::Relaxed);

@@ -393,14 +393,31 @@ impl<'a> Edits<'a> {
         Some(self.viewpoint.type_name(&ty))
     }
 
-    /// The strings that may be labels of an enum which have been renamed, each with the new label.
-    fn old_labels(&self) -> Vec<(usize, &'a str)> {
+    /// What the label that was written as `text` is called now, if it has been renamed.
+    fn new_label(&self, text: &str) -> Option<&'a str> {
+        self.definition.enums().find_map(|id| {
+            let (then, now) =
+                (self.known(ObjectId::Enum(id))?, self.viewpoint.catalog.enum_type(id)?);
+            let place = then.columns.iter().position(|label| label.as_deref() == Some(text))?;
+            Some(now.labels[place].text.as_str()).filter(|label| *label != text)
+        })
+    }
+
+    fn relabelled(&self, value: &Value) -> Value {
+        match value {
+            Value::Array(all) => Value::Array(all.iter().map(|it| self.relabelled(it)).collect()),
+            Value::Text(text) if let Some(label) = self.new_label(text) => label.into(),
+            _ => value.clone(),
+        }
+    }
+
+    /// The strings that may be renamed labels of an enum, or arrays with some, each with its new text.
+    fn old_labels(&self) -> Vec<(usize, String)> {
         let renamed = |(at, text): (usize, String)| {
-            self.definition.enums().find_map(|id| {
-                let (then, now) =
-                    (self.known(ObjectId::Enum(id))?, self.viewpoint.catalog.enum_type(id)?);
-                let place = then.columns.iter().position(|label| label.as_ref() == Some(&text))?;
-                Some((at, now.labels[place].text.as_str())).filter(|(_, label)| *label != text)
+            [Type::Text, Type::array(Type::Text)].iter().find_map(|ty| {
+                let old = Value::parse_text(ty, &text).ok()?;
+                let new = self.relabelled(&old);
+                (new != old).then(|| (at, new.to_text(ty)))
             })
         };
         self.strings().into_iter().filter_map(renamed).collect()
@@ -418,7 +435,12 @@ impl<'a> Edits<'a> {
     /// The string constants, each with the number of its token.
     fn strings(&self) -> Vec<(usize, String)> {
         let all = (0..self.tokens.len()).filter(|&at| self.tokens[at].token() == Token::Sconst);
-        all.filter_map(|at| Some((at, unquoted(self.word(at), "'")?))).collect()
+        // A tree is written back with an `E` before each string that has a backslash.
+        let read = |word: &str| match word.strip_prefix('E') {
+            Some(escaped) => Some(unquoted(escaped, "'")?.replace(r"\\", r"\")),
+            None => unquoted(word, "'"),
+        };
+        all.filter_map(|at| Some((at, read(self.word(at))?))).collect()
     }
 
     fn token_at(&self, location: i32) -> Option<usize> {
@@ -533,7 +555,7 @@ impl<'a> Edits<'a> {
         let labels = self.old_labels();
         let relabelled = |kept: usize| {
             let mut edits = self.clone();
-            for (nth, &(at, label)) in labels.iter().enumerate() {
+            for (nth, &(at, ref label)) in labels.iter().enumerate() {
                 if nth >= MAX_TRIED_LABELS || kept >> nth & 1 == 0 {
                     edits.replace(at..at + 1, quoted(label));
                 }
@@ -541,15 +563,18 @@ impl<'a> Edits<'a> {
             edits
         };
         self = (0..1 << labels.len().min(MAX_TRIED_LABELS)).map(relabelled).find(holds)?;
-        let local = |(at, text): (usize, String)| Some((at, as_instant(&text, zone)?));
+        let local = |(at, text): (usize, String)| Some((at, as_instants(&text, zone)?));
         let local = Vec::from_iter(self.strings().into_iter().filter_map(local));
         // Only the binder knows which of them are instants. A date or a string would not stay
         // the same in two spellings that are over a day apart.
-        let mut attempt = |literals: &[(usize, i64)]| {
+        let mut attempt = |literals: &[(usize, (Value, Type))]| {
             let spelled = |zone: &Zone| {
                 let mut edits = self.clone();
-                for &(at, instant) in literals {
-                    edits.replace(at..at + 1, quoted(&zone.show(instant, false)));
+                for (at, (value, ty)) in literals {
+                    edits.replace(
+                        *at..at + 1,
+                        quoted(&value.shown_in(ty, zone, false).to_text(&ty.as_shown())),
+                    );
                 }
                 edits
             };
@@ -580,15 +605,19 @@ fn places<'n>(then: &'n Names, now: &Names) -> Vec<(&'n String, Option<usize>)> 
     then.columns.iter().enumerate().filter_map(place).collect()
 }
 
-/// The instant that `text` is in `zone`, if it would be another in other zones.
-fn as_instant(text: &str, zone: &Zone) -> Option<i64> {
-    let read = |zone: Zone| {
-        let mut resolver = Resolver { zone, ..Resolver::default() };
-        let literal = (Expr::literal(text), Type::Unknown);
-        let instant = resolver.cast(literal, &Type::TimestampTz, CastContext::Explicit).ok()?;
-        if let Value::Timestamp(instant) = instant.as_literal()? { Some(*instant) } else { None }
-    };
-    read(zone.clone()).filter(|here| read(other_than(zone)).as_ref() != Some(here))
+/// The instant, or the range or array of them, that `text` is in `zone`, if it would be another in other zones.
+fn as_instants(text: &str, zone: &Zone) -> Option<(Value, Type)> {
+    let types = [Type::TimestampTz, Type::range(Type::TimestampTz)];
+    types.into_iter().flat_map(|ty| [ty.clone(), Type::array(ty)]).find_map(|ty| {
+        let read = |zone: Zone| {
+            let mut resolver = Resolver { zone, ..Resolver::default() };
+            let literal = (Expr::literal(text), Type::Unknown);
+            resolver.cast(literal, &ty, CastContext::Explicit).ok()?.as_literal().cloned()
+        };
+        let here =
+            read(zone.clone()).filter(|here| read(other_than(zone)).as_ref() != Some(here))?;
+        Some((here, ty))
+    })
 }
 
 fn other_than(zone: &Zone) -> Zone {

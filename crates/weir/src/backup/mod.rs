@@ -69,7 +69,9 @@ impl Backup {
     }
 
     async fn begin(&self) -> Result<Begun> {
-        let clients = Vec::from_iter(self.workers.connect_to_those_that_answer().await?.into_iter().map(Arc::new));
+        let clients = Vec::from_iter(
+            self.workers.connect_to_those_that_answer().await?.into_iter().map(Arc::new),
+        );
         let row = snapshot(&clients[0]).await?;
         for name in row.try_get::<_, Vec<&str>>("left_out")? {
             out!(

@@ -71,7 +71,10 @@ struct Session {
 
 impl Session {
     /// Waits for a reply. The kernel of a worker that is paused keeps its connections alive.
-    async fn reply<T>(&self, reply: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T> {
+    async fn reply<T>(
+        &self,
+        reply: impl Future<Output = Result<T, tokio_postgres::Error>>,
+    ) -> Result<T> {
         match self.is_first {
             true => reply.await,
             false => timeout(SILENCE, reply).await.context("its worker does not answer")?,
@@ -131,7 +134,10 @@ impl Reader {
                 }
                 self.bar.suspend(|| out!("The first worker will finish for another: {error:#}"))?;
             }
-            shares.push(Share { session: Session { client: clients[0].clone(), is_first: true }, ..share });
+            shares.push(Share {
+                session: Session { client: clients[0].clone(), is_first: true },
+                ..share
+            });
         }
         for share in &mut shares {
             self.read(share).await?;
@@ -145,7 +151,8 @@ impl Reader {
     /// Deals the shards evenly, and where it can to a worker that holds them. A session that cannot read the position gets none.
     async fn deal(&self, clients: &[Arc<Client>]) -> Result<Vec<Share>> {
         let join = async |client: &Arc<Client>| {
-            let session = Session { client: client.clone(), is_first: Arc::ptr_eq(client, &clients[0]) };
+            let session =
+                Session { client: client.clone(), is_first: Arc::ptr_eq(client, &clients[0]) };
             if !session.is_first {
                 session.reply(client.batch_execute(super::BEGIN)).await?;
             }
@@ -154,10 +161,7 @@ impl Reader {
             let count: i32 = homes.first().context("no shard is served")?.try_get("shards")?;
             let near =
                 homes.iter().filter(|it| it.get("is_here")).map(|it| it.get("shard")).collect();
-            anyhow::Ok((
-                count,
-                Share { session, near, shards: Vec::new(), done: Vec::new() },
-            ))
+            anyhow::Ok((count, Share { session, near, shards: Vec::new(), done: Vec::new() }))
         };
         let mut joined = join_all(clients.iter().map(join)).await.into_iter();
         let (count, first) = joined.next().expect("there is a session")?;

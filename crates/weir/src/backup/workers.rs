@@ -47,7 +47,9 @@ impl Workers {
     /// Likewise, but does without the later sessions that get no answer.
     pub(super) async fn connect_to_those_that_answer(&self) -> Result<Vec<Client>> {
         let mut clients = vec![self.connect_to(&self.url[0]).await?];
-        for outcome in join_all(self.urls().skip(1).map(|url| timeout(SILENCE, self.connect_to(url)))).await {
+        for outcome in
+            join_all(self.urls().skip(1).map(|url| timeout(SILENCE, self.connect_to(url)))).await
+        {
             match outcome {
                 Ok(client) => clients.push(client?),
                 Err(_) => out!("Doing without a session: its worker does not answer")?,
