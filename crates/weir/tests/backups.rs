@@ -1,5 +1,6 @@
 //! A restored backup equals its source at the backup's position, and nothing else is restored.
 
+mod dumps;
 mod releases;
 
 use std::collections::BTreeMap;

@@ -10,12 +10,13 @@ use std::ops::Range;
 use pg_query::protobuf::{RangeVar, ScanToken, Token};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Resolver, quote_ident};
-use weir_plan::{Definition, Names, Object, ObjectId, Query, Routine, View};
+use weir_plan::{Column, ParameterMode, Definition, Names, Object, ObjectId, Query, Routine, View};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Result, Type, Value, fuel};
 
 use super::definition::{Text, expression, names};
 use super::qualify::qualify;
+use super::routine::makers_viewpoint;
 use super::scope::{Field, Relation};
 use super::{Binder, ViewQuery};
 use crate::viewpoint::Viewpoint;
@@ -109,8 +110,23 @@ pub(crate) fn restate_view(kept: &View, viewpoint: &Viewpoint) -> Printed {
 
 /// The query of a standard body.
 pub(crate) fn restate_body(routine: &Routine, viewpoint: &Viewpoint) -> Printed {
-    let bind: Bind = &|binder, node| binder.for_any_call(routine, node);
-    Ok(qualified_query(routine.definition().ok_or(None)?, viewpoint, bind)?.0)
+    let (bare, definition) = body_of(routine, viewpoint).ok_or(None)?;
+    let bind: Bind = &|binder, node| binder.for_any_call(&bare, node);
+    // A dump would take NULL for an empty body.
+    let failed = || Error::unsupported(format_args!("printing the body of function {}", routine.name));
+    Ok(qualified_query(&definition, viewpoint, bind).map_err(|error| error.unwrap_or_else(failed))?.0)
+}
+
+/// `routine` without its defaults, and its standard body with what the quoted bodies that it calls name for its maker.
+fn body_of(routine: &Routine, viewpoint: &Viewpoint) -> Option<(Routine, Definition)> {
+    let (kept, mut bare) = (routine.definition()?, routine.clone());
+    bare.parameters.iter_mut().for_each(|it| it.default = None);
+    let bound = on_own_fuel(kept, || {
+        let mut binder = Binder::for_text(Text::Kept(kept), viewpoint.catalog);
+        binder.viewpoint = makers_viewpoint(routine, viewpoint.catalog);
+        binder.define(Text::Kept(kept), |it, node| it.for_any_call(&bare, node)).ok()
+    });
+    Some((bare, bound.map_or_else(|| kept.clone(), |(_, definition)| definition)))
 }
 
 fn qualified_query(
@@ -157,8 +173,9 @@ fn restate_query(
                 Site::Star(..) | Site::Prefix(_) | Site::Rewrite(..) => {}
             }
         }
+        let with_casts = || edits.clone().with_cast_arguments()?.verified(&wanted, &meaning);
         if style != Style::Selected || !edits.old_labels().is_empty() {
-            return edits.verified(&wanted, &meaning);
+            return edits.clone().verified(&wanted, &meaning).or_else(with_casts);
         }
         // Every name sees just what it saw then, though the subqueries may leave another plan.
 
@@ -169,15 +186,33 @@ fn restate_query(
     Some((sql, wanted))
 }
 
-/// Whether a view's `GROUP BY` leaves out columns that only a primary key determines.
-pub(crate) fn relies_on_keys(kept: &View, viewpoint: &Viewpoint) -> bool {
-    let text = Text::Kept(&kept.definition);
-    let without_keys = || {
-        let mut binder = Binder { ignores_keys: true, ..Binder::for_text(text, viewpoint.catalog) };
-        binder.define(text, |binder, node| binder.view_query(node, kept.materialized)).err()
+/// Whether the `GROUP BY` of a view or a standard body leaves out columns that only a primary key determines.
+pub(crate) fn relies_on_keys(object: &Object, viewpoint: &Viewpoint) -> bool {
+    let relies = |definition: &Definition, bind: Bind| {
+        let text = Text::Kept(definition);
+        let without_keys = || {
+            Binder { ignores_keys: true, ..Binder::for_text(text, viewpoint.catalog) }.define(text, bind).err()
+        };
+        on_own_fuel(definition, without_keys).is_some()
     };
-    kept.definition.sql.to_ascii_lowercase().contains("group by")
-        && on_own_fuel(&kept.definition, without_keys).is_some()
+    let groups = |it: &Definition| it.sql.to_ascii_lowercase().contains("group by");
+    match object {
+        Object::View(view) if groups(&view.definition) => {
+            relies(&view.definition, &|binder, node| binder.view_query(node, view.materialized))
+        }
+        Object::Routine(routine) if routine.definition().is_some_and(groups) => body_of(routine, viewpoint)
+            .is_some_and(|(bare, body)| relies(&body, &|binder, node| binder.for_any_call(&bare, node))),
+        _ => false,
+    }
+}
+
+impl Viewpoint<'_> {
+    /// What the default `text` comes to for a session in another zone than its maker's.
+    pub(crate) fn default_abroad(&self, text: Text, column: &Column) -> Result<Expr> {
+        let mut binder = Binder::for_text(text, self.catalog);
+        binder.resolver.zone = other_than(&binder.resolver.zone);
+        Ok(binder.define(text, |it, node| it.default(node, column))?.0)
+    }
 }
 
 /// A default or a condition on a row, which `meaning` binds. It is `preferred` if that means the same.
@@ -339,6 +374,51 @@ impl<'a> Edits<'a> {
             }
         }
         Some(())
+    }
+
+    /// The text with each argument of a routine cast to its parameter's type, so that no later overload takes the call.
+    fn with_cast_arguments(mut self) -> Option<Self> {
+        self.definition.inlined.first()?;
+        let binder = Binder::for_text(Text::Kept(self.definition), self.viewpoint.catalog);
+        for (location, parts) in dotted_names(&self.definition.sql, "FuncCall", "funcname")? {
+            let Some(first) = self.token_at(location) else { continue };
+            let name = Vec::from_iter((0..parts).map(|nth| self.identifier(first + 2 * nth)));
+            let known = binder.routines_named(&Vec::from_iter(name.iter().map(String::as_str))).ok()?;
+            let [routine] = known[..] else { continue };
+            for (nth, mut argument) in self.arguments(first + 2 * parts).into_iter().enumerate() {
+                let mut parameter = routine.inputs().nth(nth);
+                if matches!(self.word(argument.start + 1), "=>" | ":=") {
+                    parameter = routine.inputs().find(|it| it.name == self.identifier(argument.start));
+                    argument.start += 2;
+                }
+                if let Some(parameter) = parameter.filter(|it| it.mode != ParameterMode::Variadic) {
+                    self.surround(argument.start - 1, "", "(");
+                    self.surround(argument.end, &format!(")::{}", self.viewpoint.type_name(&parameter.ty)), "");
+                }
+            }
+        }
+        Some(self)
+    }
+
+    /// The tokens of each argument in the list that begins at the token `start`.
+    fn arguments(&self, mut start: usize) -> Vec<Range<usize>> {
+        let (mut arguments, mut depth, rest) = (Vec::new(), 0, start..self.tokens.len());
+        for at in rest {
+            depth += i32::from(matches!(self.word(at), "(" | "[")) - i32::from(matches!(self.word(at), ")" | "]"));
+            if at > start && (depth < 0 || depth == 0 && self.word(at) == ",") {
+                arguments.push(std::mem::replace(&mut start, at + 1)..at);
+            }
+            if depth < 0 {
+                break;
+            }
+        }
+        arguments
+    }
+
+    /// Adds text around one token, or around what has replaced it.
+    fn surround(&mut self, at: usize, before: &str, after: &str) {
+        let own = self.replacements.get(&at).map_or(self.word(at), |(_, text)| text);
+        self.replace(at..at + 1, format!("{before}{own}{after}"));
     }
 
     /// Gives an alias to each column or item of `FROM` that took its name from a routine which has been renamed.
@@ -607,8 +687,9 @@ fn places<'n>(then: &'n Names, now: &Names) -> Vec<(&'n String, Option<usize>)> 
 
 /// The instant, or the range or array of them, that `text` is in `zone`, if it would be another in other zones.
 fn as_instants(text: &str, zone: &Zone) -> Option<(Value, Type)> {
-    let types = [Type::TimestampTz, Type::range(Type::TimestampTz)];
-    types.into_iter().flat_map(|ty| [ty.clone(), Type::array(ty)]).find_map(|ty| {
+    // A lone instant comes last, since its reader passes over brackets.
+    let types = [Type::range(Type::TimestampTz), Type::TimestampTz];
+    types.into_iter().flat_map(|ty| [Type::array(ty.clone()), ty]).find_map(|ty| {
         let read = |zone: Zone| {
             let mut resolver = Resolver { zone, ..Resolver::default() };
             let literal = (Expr::literal(text), Type::Unknown);

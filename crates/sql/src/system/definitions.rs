@@ -44,11 +44,11 @@ pub(crate) fn default(column: &Column, at: &Viewpoint) -> Option<String> {
     let text = Writer { at, columns: &[], pretty: false }.operand(expr, Some(ty));
     let is_plain = matches!(expr, Expr::Literal(_) | Expr::NextValue(_) | Expr::Now);
     let Some(definition) =
-        column.default_definition.as_ref().filter(|it| !is_plain || it.hides_calls())
+        column.default_definition.as_ref().filter(|it| !is_plain || it.hides_calls() || it.uses_zone)
     else {
         return Some(text);
     };
-    let meaning = |text: Text| Ok(bind::default(text, column, at.catalog)?.0);
+    let meaning = |text: Text| at.default_abroad(text, column);
     let text = restate_expression(definition, text, at, (None, &meaning))?;
     Some(qualify_calls(qualify_expression(text, (definition, Subject::Nothing), at).ok()?, at))
 }

@@ -47,12 +47,16 @@ pub struct Backup {
     /// The most to read in a second, such as 20MiB.
     #[arg(long, value_name = "BYTES")]
     max_rate: Option<ByteSize>,
+    /// Succeed even if a followed table has stopped, and is left out with what depends on it.
+    #[arg(long)]
+    allow_partial: bool,
 }
 
 /// Sessions, the first of which has taken a snapshot.
 struct Begun {
     clients: Vec<Arc<Client>>,
     cluster: String,
+    is_partial: bool,
     /// But for its parts.
     manifest: Manifest,
     /// What a restore would load the rows into.
@@ -65,7 +69,12 @@ impl Backup {
         let archive = Archive::create(&self.dir)?;
         let dir = self.dir.display();
         let failed = || format!("{dir} is not a backup; remove it, and run this again");
-        unless_stopped(self.complete(begun, &archive)).await.with_context(failed)
+        let is_partial = unless_stopped(self.complete(begun, &archive)).await.with_context(failed)?;
+        ensure!(
+            !is_partial || self.allow_partial,
+            "{dir} can be restored, but lacks a followed table that has stopped. Say --allow-partial to accept that"
+        );
+        Ok(())
     }
 
     async fn begin(&self) -> Result<Begun> {
@@ -73,7 +82,8 @@ impl Backup {
             self.workers.connect_to_those_that_answer().await?.into_iter().map(Arc::new),
         );
         let row = snapshot(&clients[0]).await?;
-        for name in row.try_get::<_, Vec<&str>>("left_out")? {
+        let left_out: Vec<&str> = row.try_get("left_out")?;
+        for name in &left_out {
             out!(
                 "WARNING: {name} is left out, since a followed table has stopped: see weir_subscription_tables"
             )?;
@@ -88,15 +98,15 @@ impl Backup {
         };
         // A backup that could not be restored must not seem to succeed.
         let catalog = check::schema(&manifest)?;
-        Ok(Begun { clients, cluster: row.try_get("cluster")?, manifest, catalog })
+        Ok(Begun { clients, cluster: row.try_get("cluster")?, is_partial: !left_out.is_empty(), manifest, catalog })
     }
 
-    /// Fills and seals the archive, at the position that was `begun` or else at a later one.
-    async fn complete(&self, mut begun: Begun, archive: &Archive) -> Result<()> {
+    /// Fills and seals the archive, at the position that was `begun` or else at a later one. Tells whether it lacks anything.
+    async fn complete(&self, mut begun: Begun, archive: &Archive) -> Result<bool> {
         let (mut attempts, max_rate) =
             (1..MAX_ATTEMPTS, self.max_rate.and_then(|it| NonZeroU64::new(it.as_u64())));
         loop {
-            let Begun { clients, cluster, manifest, catalog } = begun;
+            let Begun { clients, cluster, is_partial, manifest, catalog } = begun;
             out!("Backing up {} tables at position {}", manifest.tables.len(), manifest.position)?;
             match Reader::run(&clients, (archive, &manifest, &cluster), max_rate).await {
                 Err(error) if error.is::<PositionLost>() && attempts.next().is_some() => {
@@ -110,7 +120,8 @@ impl Backup {
                     check::rows(archive, &manifest, &catalog).await?;
                     let summary = summary(&manifest);
                     archive.seal(manifest)?;
-                    return Ok(out!("Backed up {summary}")?);
+                    out!("Backed up {summary}")?;
+                    return Ok(is_partial);
                 }
             }
         }
@@ -146,7 +157,7 @@ fn summary(manifest: &Manifest) -> String {
     format!("{rows} rows ({bytes}), as of position {}", manifest.position)
 }
 
-async fn unless_stopped(work: impl Future<Output = Result<()>>) -> Result<()> {
+async fn unless_stopped<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let stop = crate::stop_requested()?;
     tokio::select! {
         outcome = work => outcome,

@@ -9,9 +9,13 @@ use tokio_postgres::{AsyncMessage, Client, NoTls};
 use weir_upstream::{ConnectionOptions, Server, literal};
 
 use crate::client::explain;
+use crate::folder::Folder;
 use crate::output::{err, out};
 
 const NAME: &str = "upstream";
+/// Names the upstream that the cluster has followed.
+const FOLLOWED_FILE: &str = "followed";
+const OWN_TABLES: &str = "SELECT FROM pg_tables WHERE schemaname NOT IN ('pg_catalog', 'information_schema') LIMIT 1";
 const POLL: Duration = Duration::from_millis(200);
 const STATUS: &str = "SELECT upstream, state, tables, rows_copied, rows_expected FROM weir_subscriptions WHERE name = 'upstream'";
 
@@ -38,13 +42,17 @@ impl Follow {
         Ok(Some((connection, server.to_string())))
     }
 
-    /// Makes the subscription through the worker at `port`, unless the cluster has it already.
-    pub async fn start(&self, port: u16) -> Result<()> {
+    /// Makes the subscription through the worker at `port`, unless the cluster has it or has had it.
+    pub async fn start(&self, port: u16, folder: &Folder) -> Result<()> {
         let Some((connection, shown)) = self.upstream()? else { return Ok(()) };
         let (client, watcher) = (connect(port).await?, connect(port).await?);
         if let Some(row) = watcher.query_opt(STATUS, &[]).await? {
             let other: &str = row.get("upstream");
             ensure!(other == shown, "this cluster follows {other}. Choose another --dir");
+        } else if std::fs::read_to_string(folder.join(FOLLOWED_FILE)).is_ok_and(|it| it == shown)
+            && !watcher.query(OWN_TABLES, &[]).await?.is_empty()
+        {
+            return out!("not following {shown}: that subscription has been dropped");
         } else {
             let publication = match &self.publication {
                 Some(name) => format!("\"{}\"", name.replace('"', "\"\"")),
@@ -62,6 +70,7 @@ impl Follow {
                 never = show_progress(&watcher) => never,
             }
         }
+        folder.write(FOLLOWED_FILE, shown.as_bytes())?;
         let row = connect(port).await?.query_one(STATUS, &[]).await?;
         out!("{}: {} tables of {shown}", row.get::<_, &str>("state"), row.get::<_, i64>("tables"))
     }

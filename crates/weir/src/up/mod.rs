@@ -78,7 +78,7 @@ async fn supervise(
     let first = layout.members().find(|member| member.is_worker).expect("there is a worker");
     let (port, http) = (first.sql.port(), first.http);
     tokio::select! {
-        outcome = serving(layout).and_then(|()| follow.start(port)) => outcome?,
+        outcome = serving(layout).and_then(|()| follow.start(port, folder)) => outcome?,
         (node, status) = next_exit(nodes) => {
             bail!("{} could not start ({status}):\n{}", node.member.name, last_words(&node.log))
         }

@@ -163,11 +163,16 @@ impl Pair {
 
     /// A new cluster that has been restored from a backup of this one, and what the backup printed.
     fn backed_up_and_restored(&self) -> (Cluster, String) {
+        self.backed_up_with(&[])
+    }
+
+    fn backed_up_with(&self, flags: &[&str]) -> (Cluster, String) {
         let (dir, restored) = (tempfile::tempdir().unwrap(), Cluster::start(small()).unwrap());
         let [printed, _] = [("backup", &self.cluster), ("restore", &restored)].map(|(verb, on)| {
             let url = format!("postgresql://weir@{}/weir", on.workers[0].sql());
             let mut command = std::process::Command::new(WEIR);
-            let output = command.args([verb, "--url", &url]).arg(dir.path()).output().unwrap();
+            command.args([verb, "--url", &url]).args(flags.iter().filter(|_| verb == "backup"));
+            let output = command.arg(dir.path()).output().unwrap();
             assert!(output.status.success(), "{output:?}");
             String::from_utf8(output.stdout).unwrap()
         });

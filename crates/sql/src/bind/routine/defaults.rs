@@ -7,7 +7,7 @@ use std::mem::{replace, take};
 
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
-use weir_plan::{Catalog, Column, NamespaceId, ObjectId, Parameter, Routine, SearchPath};
+use weir_plan::{Catalog, Column, Definition, NamespaceId, ObjectId, Parameter, Routine, SearchPath};
 use weir_types::Result;
 use weir_types::datetime::Zone;
 
@@ -29,15 +29,7 @@ pub(crate) fn carry_defaults(
     let mut carried = new.clone();
     for parameter in &mut carried.parameters {
         let Some(Ok(node)) = parameter.default.as_deref().map(parse) else { continue };
-        let bind = |text: Text, catalog| {
-            let mut binder = Binder::for_text(text, catalog);
-            binder.environment = Some(&AnySession);
-            binder.session = binder.environment;
-            binder.resolver.is_definition = false;
-            binder.define(text, |it, node| {
-                it.within(Scope::default(), |it| it.given_default(node, parameter))
-            })
-        };
+        let bind = |text: Text, catalog| bind_default(text, parameter, catalog);
         let Ok((_, definition)) = bind(Text::New(&node, zone, &then.path), before) else {
             continue;
         };
@@ -45,10 +37,9 @@ pub(crate) fn carry_defaults(
         if let Some(gone) = named.clone().find(|&id| after.object(id).is_none()) {
             return Err(Lacking(gone));
         }
-        let meaning = |text: Text| Ok(bind(text, after)?.0);
-        let text = restate_expression(&definition, String::new(), &now, (None, &meaning));
-        match text.and_then(|it| write(&parse(&it).ok()?).ok()) {
-            Some(mut text) => parameter.default = Some(text.split_off("SELECT ".len())),
+        let meaning = |text: Text| bind(text, after).map(|it| it.0);
+        match restate(&definition, parameter, &now) {
+            Some(text) => parameter.default = Some(text),
             None if meaning(Text::New(&node, zone, &now.path))
                 == meaning(Text::Kept(&definition)) => {}
             None => named.try_for_each(|id| Err(Lacking(id)))?,
@@ -57,12 +48,44 @@ pub(crate) fn carry_defaults(
     Ok(carried)
 }
 
+fn bind_default(text: Text, parameter: &Parameter, catalog: &Catalog) -> Result<(Expr, Definition)> {
+    let mut binder = Binder::for_text(text, catalog);
+    binder.environment = Some(&AnySession);
+    binder.session = binder.environment;
+    binder.resolver.is_definition = false;
+    binder.define(text, |it, node| it.within(Scope::default(), |it| it.given_default(node, parameter)))
+}
+
+fn restate(default: &Definition, parameter: &Parameter, viewpoint: &Viewpoint) -> Option<String> {
+    let meaning = |text: Text| Ok(bind_default(text, parameter, viewpoint.catalog)?.0);
+    let text = restate_expression(default, String::new(), viewpoint, (None, &meaning))?;
+    Some(write(&parse(&text).ok()?).ok()?.split_off("SELECT ".len()))
+}
+
+impl Viewpoint<'_> {
+    /// The default of `parameter`, as SQL that means the same from here.
+    pub(crate) fn parameter_default(&self, routine: &Routine, parameter: &Parameter) -> Option<String> {
+        let written = parameter.default.as_ref()?;
+        let restated = || {
+            let definition = match routine.definition() {
+                Some(body) => Definition { sql: format!("SELECT {written}"), ..body.clone() },
+                None => {
+                    let (node, makers) = (parse(written).ok()?, makers_viewpoint(routine, self.catalog));
+                    bind_default(Text::New(&node, &Zone::default(), &makers.path), parameter, self.catalog).ok()?.1
+                }
+            };
+            restate(&definition, parameter, self)
+        };
+        restated().or_else(|| Some(written.clone()))
+    }
+}
+
 fn parse(default: &str) -> Result<Node> {
     let select = parse_body(&format!("SELECT {default}"))?;
     Ok(Node { node: Some(NodeEnum::SelectStmt(Box::new(select))) })
 }
 
-fn makers_viewpoint<'a>(routine: &Routine, catalog: &'a Catalog) -> Viewpoint<'a> {
+pub(in crate::bind) fn makers_viewpoint<'a>(routine: &Routine, catalog: &'a Catalog) -> Viewpoint<'a> {
     let schema = catalog.namespaces().get(routine.belongs.schema);
     let database = schema.and_then(|it| it.database).unwrap_or(NamespaceId::WEIR);
     let path = SearchPath { database, role: routine.belongs.owner, ..SearchPath::default() };

@@ -19,6 +19,7 @@ use weir_types::{Error, Result, TableId, Type};
 pub(super) use self::body::Frame;
 pub(crate) use self::body::{check_body, define_body, parse_body};
 pub(crate) use self::choose::routine_of;
+pub(super) use self::defaults::makers_viewpoint;
 pub(crate) use self::defaults::{Lacking, carry_defaults};
 use super::Binder;
 use super::deferred::{Deferred, Kind, Stage};
