@@ -12,6 +12,7 @@ use weir_types::{Error, Position, Result, SqlState};
 
 use crate::advice::{STRANGERS, advise};
 use crate::protocol::{Envelope, Refusal, Submit};
+use crate::reach::{MEND_LINKS, broken_links};
 use crate::voter::LOG_IS_GONE;
 use crate::voter::standing::{Force, Found, Inquire, Inspect, Standing};
 use crate::voter::types::term;
@@ -76,6 +77,18 @@ pub enum VoterRole {
 
 /// Asks the voters how things stand. This needs no leader, and says why if there is none.
 pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
+    let mut status = reported_status(endpoint, voters).await;
+    // A node that is down would be named by every other.
+    if status.healthy && status.voters.len() > 1 {
+        status.problems = broken_links(endpoint, &status).await;
+        status.healthy = status.problems.is_empty();
+        status.advice.extend((!status.healthy).then(|| MEND_LINKS.to_owned()));
+    }
+    status
+}
+
+/// All that the voters know without trying anything.
+async fn reported_status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
     let (voters, before) = inquire_of_present(endpoint, voters).await;
     let answering = voters.iter().zip(&before).filter(|(_, standing)| standing.is_ok());
     let led = find_leader(endpoint, answering.map(|(voter, _)| voter)).await;
@@ -312,10 +325,39 @@ pub async fn init(endpoint: &Endpoint, voters: &[Address], workers: u32) -> Resu
     }
 }
 
-/// Moves every shard off `worker`, and waits, without limit, until it holds none. It is refused
-/// if the other workers are too few to keep every replica.
+/// Moves every shard off `worker`, and waits until it holds none. It fails if the other workers
+/// are too few to keep every replica, or become so.
 pub async fn drain(endpoint: &Endpoint, voters: &[Address], worker: Address) -> Result<()> {
+    // The log counts members, whether or not they are up. One that is only restarting is given time.
+    let deadline = Instant::now() + PATIENCE;
+    while let Some(cluster) = reported_status(endpoint, voters).await.cluster
+        && let Err(refusal) = check_others_are_up(&cluster, &worker)
+    {
+        if Instant::now() > deadline {
+            return Err(refusal);
+        }
+        sleep(5 * POLL_INTERVAL).await;
+    }
     empty(endpoint, voters, worker, Command::Drain).await
+}
+
+fn check_others_are_up(cluster: &Status, worker: &Address) -> Result<()> {
+    let others = || cluster.workers.iter().filter(|it| !it.draining && it.address != *worker);
+    let (up, wanted) =
+        (others().filter(|it| it.up).count(), cluster.replicas_wanted / cluster.shards.max(1));
+    let would_begin =
+        cluster.workers.iter().any(|it| it.address == *worker && it.up && !it.draining);
+    if would_begin && up < wanted && others().count() >= wanted {
+        return Err(too_few(format!(
+            "without {worker} only {up} workers are up, for {wanted} replicas"
+        )));
+    }
+    Ok(())
+}
+
+fn too_few(message: String) -> Error {
+    Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        .with_hint("Start another worker, or else pass --fewer-replicas.")
 }
 
 /// Like [`drain`], but if the other workers are too few, each shard is left with fewer replicas.
@@ -338,12 +380,26 @@ async fn empty(
         }
         sleep(5 * POLL_INTERVAL).await;
     }
+    let mut moved = Instant::now();
     loop {
-        if let Some(cluster) = status(endpoint, voters).await.cluster {
+        if let Some(cluster) = reported_status(endpoint, voters).await.cluster {
+            if cluster.moving_shards > 0 || !cluster.healthy {
+                moved = Instant::now();
+            }
             match cluster.workers.iter().find(|member| member.address == worker) {
                 // It fell silent once it was empty, was removed, and has come back as a new member.
                 Some(member) if !member.draining => drop(begin().await),
-                Some(member) if member.serving + member.copying > 0 => {}
+                Some(member) if member.serving + member.copying > 0 => {
+                    if moved.elapsed() > PATIENCE {
+                        return Err(too_few(format!(
+                            "{worker} keeps its shards for as long as the other workers are too few"
+                        )));
+                    } else if moved.elapsed() > PATIENCE / 2 {
+                        // A shrink now counts only the members that are left.
+                        drop(begin().await);
+                        sleep(CALL_TIMEOUT).await;
+                    }
+                }
                 _ => return Ok(()),
             }
         }

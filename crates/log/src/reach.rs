@@ -15,6 +15,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each of them connects to every voter, which all of a large cluster must not. The others can go through their peers.
 const MAX_WORKERS_ASKED: usize = 32;
 
+pub(crate) const MEND_LINKS: &str =
+    "Check the network between the nodes that are named, and restart no voter until it is mended.";
+
 /// Asks a voter or a worker which voters do not answer it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Unreached;

@@ -334,7 +334,12 @@ impl<'a> Binder<'a> {
             Plan::View { id, .. } if !view.materialized => self.catalog.view(*id).map(|it| &**it),
             _ => None,
         });
-        match beneath.chain([view]).find(|it| it.is_unpopulated && self.environment.is_some()) {
+        // The session for which a function's body is checked has no user, and runs nothing.
+        let is_run = || {
+            self.environment
+                .is_some_and(|it| it.setting("session_authorization").as_deref() != Some(""))
+        };
+        match beneath.chain([view]).find(|it| it.is_unpopulated && is_run()) {
             Some(View { name, .. }) => {
                 let message = format!("materialized view \"{name}\" has not been populated");
                 Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)

@@ -4,13 +4,13 @@
 //! columns may have been renamed, added or dropped, so the text is edited to undo that. Each edited
 //! text is bound, and is given out only if it comes to the same as the definition does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pg_query::protobuf::{RangeVar, ScanToken, Token};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Resolver, quote_ident};
-use weir_plan::{Column, ParameterMode, Definition, Names, Object, ObjectId, Query, Routine, View};
+use weir_plan::{Column, Definition, Names, Object, ObjectId, ParameterMode, Query, Routine, View};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Result, Type, Value, fuel};
 
@@ -113,8 +113,11 @@ pub(crate) fn restate_body(routine: &Routine, viewpoint: &Viewpoint) -> Printed 
     let (bare, definition) = body_of(routine, viewpoint).ok_or(None)?;
     let bind: Bind = &|binder, node| binder.for_any_call(&bare, node);
     // A dump would take NULL for an empty body.
-    let failed = || Error::unsupported(format_args!("printing the body of function {}", routine.name));
-    Ok(qualified_query(&definition, viewpoint, bind).map_err(|error| error.unwrap_or_else(failed))?.0)
+    let failed =
+        || Error::unsupported(format_args!("printing the body of function {}", routine.name));
+    Ok(qualified_query(&definition, viewpoint, bind)
+        .map_err(|error| error.unwrap_or_else(failed))?
+        .0)
 }
 
 /// `routine` without its defaults, and its standard body with what the quoted bodies that it calls name for its maker.
@@ -191,7 +194,9 @@ pub(crate) fn relies_on_keys(object: &Object, viewpoint: &Viewpoint) -> bool {
     let relies = |definition: &Definition, bind: Bind| {
         let text = Text::Kept(definition);
         let without_keys = || {
-            Binder { ignores_keys: true, ..Binder::for_text(text, viewpoint.catalog) }.define(text, bind).err()
+            Binder { ignores_keys: true, ..Binder::for_text(text, viewpoint.catalog) }
+                .define(text, bind)
+                .err()
         };
         on_own_fuel(definition, without_keys).is_some()
     };
@@ -200,13 +205,27 @@ pub(crate) fn relies_on_keys(object: &Object, viewpoint: &Viewpoint) -> bool {
         Object::View(view) if groups(&view.definition) => {
             relies(&view.definition, &|binder, node| binder.view_query(node, view.materialized))
         }
-        Object::Routine(routine) if routine.definition().is_some_and(groups) => body_of(routine, viewpoint)
-            .is_some_and(|(bare, body)| relies(&body, &|binder, node| binder.for_any_call(&bare, node))),
+        Object::Routine(routine) if routine.definition().is_some_and(groups) => {
+            body_of(routine, viewpoint).is_some_and(|(bare, body)| {
+                relies(&body, &|binder, node| binder.for_any_call(&bare, node))
+            })
+        }
         _ => false,
     }
 }
 
 impl Viewpoint<'_> {
+    /// What is named only by the bodies that a view or a standard body calls.
+    pub(crate) fn named_by_bodies(&self, object: &Object) -> BTreeSet<ObjectId> {
+        let definition = match object {
+            Object::View(view) => &view.definition,
+            Object::Routine(it) if let Some((_, body)) = body_of(it, self) => &{ body },
+            _ => return BTreeSet::new(),
+        };
+        let named = definition.inlined.iter().flat_map(|it| &it.vocabulary).map(|it| it.of);
+        named.filter(|&id| definition.vocabulary.iter().all(|own| own.of != id)).collect()
+    }
+
     /// What the default `text` comes to for a session in another zone than its maker's.
     pub(crate) fn default_abroad(&self, text: Text, column: &Column) -> Result<Expr> {
         let mut binder = Binder::for_text(text, self.catalog);
@@ -383,17 +402,23 @@ impl<'a> Edits<'a> {
         for (location, parts) in dotted_names(&self.definition.sql, "FuncCall", "funcname")? {
             let Some(first) = self.token_at(location) else { continue };
             let name = Vec::from_iter((0..parts).map(|nth| self.identifier(first + 2 * nth)));
-            let known = binder.routines_named(&Vec::from_iter(name.iter().map(String::as_str))).ok()?;
+            let known =
+                binder.routines_named(&Vec::from_iter(name.iter().map(String::as_str))).ok()?;
             let [routine] = known[..] else { continue };
             for (nth, mut argument) in self.arguments(first + 2 * parts).into_iter().enumerate() {
                 let mut parameter = routine.inputs().nth(nth);
                 if matches!(self.word(argument.start + 1), "=>" | ":=") {
-                    parameter = routine.inputs().find(|it| it.name == self.identifier(argument.start));
+                    parameter =
+                        routine.inputs().find(|it| it.name == self.identifier(argument.start));
                     argument.start += 2;
                 }
                 if let Some(parameter) = parameter.filter(|it| it.mode != ParameterMode::Variadic) {
                     self.surround(argument.start - 1, "", "(");
-                    self.surround(argument.end, &format!(")::{}", self.viewpoint.type_name(&parameter.ty)), "");
+                    self.surround(
+                        argument.end,
+                        &format!(")::{}", self.viewpoint.type_name(&parameter.ty)),
+                        "",
+                    );
                 }
             }
         }
@@ -404,7 +429,8 @@ impl<'a> Edits<'a> {
     fn arguments(&self, mut start: usize) -> Vec<Range<usize>> {
         let (mut arguments, mut depth, rest) = (Vec::new(), 0, start..self.tokens.len());
         for at in rest {
-            depth += i32::from(matches!(self.word(at), "(" | "[")) - i32::from(matches!(self.word(at), ")" | "]"));
+            depth += i32::from(matches!(self.word(at), "(" | "["))
+                - i32::from(matches!(self.word(at), ")" | "]"));
             if at > start && (depth < 0 || depth == 0 && self.word(at) == ",") {
                 arguments.push(std::mem::replace(&mut start, at + 1)..at);
             }

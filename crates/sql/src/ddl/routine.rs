@@ -131,7 +131,13 @@ impl Editor {
         self.put_routine(new.clone())?;
         if create.sql_body.is_some() {
             let query = NodeEnum::SelectStmt(Box::new(routine::parse_body(&text)?));
-            let text = Text::New(&Node { node: Some(query) }, &self.zone, &self.path);
+            // A dump's path is empty, and the quoted bodies that this one calls will be run under a usual one.
+            let mut path = self.path.clone();
+            if !checks_bodies && self.viewpoint().listed().is_empty() {
+                let schema = weir_expr::quote_ident(self.viewpoint().name_of(new.belongs.schema));
+                path.setting = format!("{schema}, public").into();
+            }
+            let text = Text::New(&Node { node: Some(query) }, &self.zone, &path);
             let (_, mut definition) = routine::define_body(text, &new, &self.catalog)?;
             // What it calls is inlined anew wherever it is called itself.
             definition.inlined.clear();

@@ -43,8 +43,10 @@ pub(crate) fn default(column: &Column, at: &Viewpoint) -> Option<String> {
     }
     let text = Writer { at, columns: &[], pretty: false }.operand(expr, Some(ty));
     let is_plain = matches!(expr, Expr::Literal(_) | Expr::NextValue(_) | Expr::Now);
-    let Some(definition) =
-        column.default_definition.as_ref().filter(|it| !is_plain || it.hides_calls() || it.uses_zone)
+    let Some(definition) = column
+        .default_definition
+        .as_ref()
+        .filter(|it| !is_plain || it.hides_calls() || it.uses_zone)
     else {
         return Some(text);
     };

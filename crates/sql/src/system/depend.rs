@@ -1,7 +1,5 @@
 //! `pg_depend`, by which a dump puts its statements in order. As in PostgreSQL, a view depends on others through its rule.
 
-use std::collections::BTreeSet;
-
 use weir_expr::Expr;
 use weir_plan::{Object, ObjectId};
 
@@ -56,15 +54,23 @@ fn dependencies(at: &Viewpoint) -> Rows {
             Kind::View(view) => {
                 rows.push(row![rule, it.oid, relation, it.oid, 0, INTERNAL]);
                 // Unlike PostgreSQL, Weir needs what a quoted body names as soon as the view is made.
-                let in_bodies = view.definition.inlined.iter().flat_map(|it| &it.vocabulary);
-                let in_bodies = BTreeSet::from_iter(in_bodies.map(|it| it.of));
-                let own = |id: &ObjectId| view.definition.vocabulary.iter().any(|it| it.of == *id);
-                rows.extend(in_bodies.iter().filter(|id| !own(id)).map(|&id| row![rule, it.oid, class_of(id), id.oid(), 0, NORMAL]));
+                let in_bodies = at
+                    .catalog
+                    .object(ObjectId::View(view.id))
+                    .into_iter()
+                    .flat_map(|it| at.named_by_bodies(it));
+                rows.extend(
+                    in_bodies.map(|id| row![rule, it.oid, class_of(id), id.oid(), 0, NORMAL]),
+                );
                 let named = view.definition.vocabulary.iter().filter(|it| it.of.is_relation());
                 rows.extend(
                     named.map(|used| row![rule, it.oid, relation, used.of.oid(), 0, NORMAL]),
                 );
-                if at.catalog.object(ObjectId::View(view.id)).is_some_and(|it| relies_on_keys(it, at)) {
+                if at
+                    .catalog
+                    .object(ObjectId::View(view.id))
+                    .is_some_and(|it| relies_on_keys(it, at))
+                {
                     let keys = constraints.iter().filter(|key| {
                         matches!(key.rule, Rule::Primary(_))
                             && view.uses.contains(&ObjectId::Table(key.table.id))
@@ -87,12 +93,17 @@ fn dependencies(at: &Viewpoint) -> Rows {
     for it in at.routines() {
         let (object, routine) = (Object::Routine(it.clone()), class("pg_proc"));
         rows.push(row![routine, it.id.0, schema, it.belongs.schema.0, 0, NORMAL]);
-        let used = object.mentions().into_iter().filter(|&id| id != object.id());
+        let used = object
+            .mentions()
+            .into_iter()
+            .chain(at.named_by_bodies(&object))
+            .filter(|&id| id != object.id());
         rows.extend(used.map(|id| row![routine, it.id.0, class_of(id), id.oid(), 0, NORMAL]));
         if relies_on_keys(&object, at) {
             let named = object.mentions();
             let keys = constraints.iter().filter(|key| {
-                matches!(key.rule, Rule::Primary(_)) && named.contains(&ObjectId::Table(key.table.id))
+                matches!(key.rule, Rule::Primary(_))
+                    && named.contains(&ObjectId::Table(key.table.id))
             });
             rows.extend(keys.map(|key| row![routine, it.id.0, constraint, key.oid, 0, NORMAL]));
         }

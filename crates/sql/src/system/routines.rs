@@ -105,7 +105,14 @@ pub(super) fn standard_parameters(at: &Viewpoint) -> Rows {
         rows.extend(routine.parameters.iter().zip(1..).map(|(it, nth): (_, i32)| {
             let (ty, udt_name) = super::standard::type_names(&it.ty);
             let name = Some(&*it.name).filter(|name| !name.is_empty());
-            let own = row![nth, spelling(it.mode).1, name, ty, udt_name, at.parameter_default(routine, it)];
+            let own = row![
+                nth,
+                spelling(it.mode).1,
+                name,
+                ty,
+                udt_name,
+                at.parameter_default(routine, it)
+            ];
             [specific_name(routine, at), own].concat()
         }));
     }
@@ -124,10 +131,11 @@ fn declared(parameter: &Parameter, at: &Viewpoint) -> String {
 
 fn arguments(routine: &Routine, at: &Viewpoint, with_defaults: bool) -> String {
     let listed = routine.parameters.iter().filter(|it| it.mode != ParameterMode::Table);
-    let mut listed = listed.map(|it| match with_defaults.then(|| at.parameter_default(routine, it)).flatten() {
-        Some(default) => format!("{} DEFAULT {default}", declared(it, at)),
-        None => declared(it, at),
-    });
+    let mut listed =
+        listed.map(|it| match with_defaults.then(|| at.parameter_default(routine, it)).flatten() {
+            Some(default) => format!("{} DEFAULT {default}", declared(it, at)),
+            None => declared(it, at),
+        });
     listed.join(", ")
 }
 

@@ -69,7 +69,8 @@ impl Backup {
         let archive = Archive::create(&self.dir)?;
         let dir = self.dir.display();
         let failed = || format!("{dir} is not a backup; remove it, and run this again");
-        let is_partial = unless_stopped(self.complete(begun, &archive)).await.with_context(failed)?;
+        let is_partial =
+            unless_stopped(self.complete(begun, &archive)).await.with_context(failed)?;
         ensure!(
             !is_partial || self.allow_partial,
             "{dir} can be restored, but lacks a followed table that has stopped. Say --allow-partial to accept that"
@@ -98,7 +99,13 @@ impl Backup {
         };
         // A backup that could not be restored must not seem to succeed.
         let catalog = check::schema(&manifest)?;
-        Ok(Begun { clients, cluster: row.try_get("cluster")?, is_partial: !left_out.is_empty(), manifest, catalog })
+        Ok(Begun {
+            clients,
+            cluster: row.try_get("cluster")?,
+            is_partial: !left_out.is_empty(),
+            manifest,
+            catalog,
+        })
     }
 
     /// Fills and seals the archive, at the position that was `begun` or else at a later one. Tells whether it lacks anything.

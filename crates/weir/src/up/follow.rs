@@ -15,7 +15,8 @@ use crate::output::{err, out};
 const NAME: &str = "upstream";
 /// Names the upstream that the cluster has followed.
 const FOLLOWED_FILE: &str = "followed";
-const OWN_TABLES: &str = "SELECT FROM pg_tables WHERE schemaname NOT IN ('pg_catalog', 'information_schema') LIMIT 1";
+const OWN_TABLES: &str =
+    "SELECT FROM pg_tables WHERE schemaname NOT IN ('pg_catalog', 'information_schema') LIMIT 1";
 const POLL: Duration = Duration::from_millis(200);
 const STATUS: &str = "SELECT upstream, state, tables, rows_copied, rows_expected FROM weir_subscriptions WHERE name = 'upstream'";
 

@@ -219,9 +219,19 @@ fn a_backup_leaves_out_a_table_that_has_stopped() {
     pair.there("INSERT INTO bad VALUES (2, '[0:0]={1}')");
     pair.await_state("bad", "stopped");
 
-    let (dir, url) = (tempfile::tempdir().unwrap(), format!("--url=postgresql://weir@{}/weir", pair.cluster.workers[0].sql()));
-    let unasked = std::process::Command::new(crate::WEIR).args(["backup", &url]).arg(dir.path()).output().unwrap();
-    assert!(!unasked.status.success() && String::from_utf8_lossy(&unasked.stderr).contains("--allow-partial"));
+    let (dir, url) = (
+        tempfile::tempdir().unwrap(),
+        format!("--url=postgresql://weir@{}/weir", pair.cluster.workers[0].sql()),
+    );
+    let unasked = std::process::Command::new(crate::WEIR)
+        .args(["backup", &url])
+        .arg(dir.path())
+        .output()
+        .unwrap();
+    assert!(
+        !unasked.status.success()
+            && String::from_utf8_lossy(&unasked.stderr).contains("--allow-partial")
+    );
     let (restored, printed) = pair.backed_up_with(&["--allow-partial"]);
     assert!(
         printed.contains("table public.bad") && printed.contains("view public.lists"),

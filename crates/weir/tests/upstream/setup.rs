@@ -205,6 +205,10 @@ fn up_follows_a_database_with_no_superuser_and_breaks_none_of_its_writes() {
     }
     // The same command line still starts it after the cutover.
     let mut up = Up(command.spawn().unwrap());
-    assert!(BufReader::new(up.0.stdout.take().unwrap()).lines().any(|line| line.unwrap().starts_with("ready")));
+    assert!(
+        BufReader::new(up.0.stdout.take().unwrap())
+            .lines()
+            .any(|line| line.unwrap().starts_with("ready"))
+    );
     assert_eq!(answer(upstream, "TABLE pg_publication; TABLE pg_replication_slots").unwrap(), "");
 }

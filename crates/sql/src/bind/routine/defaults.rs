@@ -7,7 +7,9 @@ use std::mem::{replace, take};
 
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
-use weir_plan::{Catalog, Column, Definition, NamespaceId, ObjectId, Parameter, Routine, SearchPath};
+use weir_plan::{
+    Catalog, Column, Definition, NamespaceId, ObjectId, Parameter, Routine, SearchPath,
+};
 use weir_types::Result;
 use weir_types::datetime::Zone;
 
@@ -48,12 +50,18 @@ pub(crate) fn carry_defaults(
     Ok(carried)
 }
 
-fn bind_default(text: Text, parameter: &Parameter, catalog: &Catalog) -> Result<(Expr, Definition)> {
+fn bind_default(
+    text: Text,
+    parameter: &Parameter,
+    catalog: &Catalog,
+) -> Result<(Expr, Definition)> {
     let mut binder = Binder::for_text(text, catalog);
     binder.environment = Some(&AnySession);
     binder.session = binder.environment;
     binder.resolver.is_definition = false;
-    binder.define(text, |it, node| it.within(Scope::default(), |it| it.given_default(node, parameter)))
+    binder.define(text, |it, node| {
+        it.within(Scope::default(), |it| it.given_default(node, parameter))
+    })
 }
 
 fn restate(default: &Definition, parameter: &Parameter, viewpoint: &Viewpoint) -> Option<String> {
@@ -64,14 +72,25 @@ fn restate(default: &Definition, parameter: &Parameter, viewpoint: &Viewpoint) -
 
 impl Viewpoint<'_> {
     /// The default of `parameter`, as SQL that means the same from here.
-    pub(crate) fn parameter_default(&self, routine: &Routine, parameter: &Parameter) -> Option<String> {
+    pub(crate) fn parameter_default(
+        &self,
+        routine: &Routine,
+        parameter: &Parameter,
+    ) -> Option<String> {
         let written = parameter.default.as_ref()?;
         let restated = || {
             let definition = match routine.definition() {
                 Some(body) => Definition { sql: format!("SELECT {written}"), ..body.clone() },
                 None => {
-                    let (node, makers) = (parse(written).ok()?, makers_viewpoint(routine, self.catalog));
-                    bind_default(Text::New(&node, &Zone::default(), &makers.path), parameter, self.catalog).ok()?.1
+                    let (node, makers) =
+                        (parse(written).ok()?, makers_viewpoint(routine, self.catalog));
+                    bind_default(
+                        Text::New(&node, &Zone::default(), &makers.path),
+                        parameter,
+                        self.catalog,
+                    )
+                    .ok()?
+                    .1
                 }
             };
             restate(&definition, parameter, self)
@@ -85,7 +104,10 @@ fn parse(default: &str) -> Result<Node> {
     Ok(Node { node: Some(NodeEnum::SelectStmt(Box::new(select))) })
 }
 
-pub(in crate::bind) fn makers_viewpoint<'a>(routine: &Routine, catalog: &'a Catalog) -> Viewpoint<'a> {
+pub(in crate::bind) fn makers_viewpoint<'a>(
+    routine: &Routine,
+    catalog: &'a Catalog,
+) -> Viewpoint<'a> {
     let schema = catalog.namespaces().get(routine.belongs.schema);
     let database = schema.and_then(|it| it.database).unwrap_or(NamespaceId::WEIR);
     let path = SearchPath { database, role: routine.belongs.owner, ..SearchPath::default() };
