@@ -255,12 +255,14 @@ impl Controller {
             let applied = report.map(|report| report.progress.applied);
             let silent = self.reports.silence(&member.address, now) >= SILENCE;
             let away = silent || report.is_some_and(is_away);
+            // Locks, temporary tables and pids go by a member's id, which it loses when it is removed.
+            let has_left = member.draining && !self.reports.had_sessions(&member.address);
             if member.up && (away || applied.is_some_and(|applied| applied < straggling)) {
                 adjustments.push(Adjustment::Down(worker));
             } else if !member.up && !away && report.is_some_and(is_fit) {
                 adjustments.push(Adjustment::Up(worker));
             } else if silent
-                && (member.draining || lost.contains(&worker))
+                && (has_left || lost.contains(&worker))
                 && (has_introduced || !member.is_introduced())
                 && !is_in_doubt
                 && placement.shards_of(worker).next().is_none()

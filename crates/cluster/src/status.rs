@@ -171,9 +171,13 @@ impl Status {
         expected: Position,
         now: Duration,
     ) {
-        for member in placement.workers.values() {
+        for (&worker, member) in &placement.workers {
             let address = &member.address;
             match reports.recent(address, now).map(|report| (report, report.progress.applied)) {
+                // It is a member only in case its sessions come back.
+                None if member.draining
+                    && reports.had_sessions(address)
+                    && placement.shards_of(worker).next().is_none() => {}
                 None => {
                     let seconds = reports.silence(address, now).as_secs();
                     self.add_problem(format!("worker {address} has not reported for {seconds} s"));

@@ -118,6 +118,11 @@ impl Sessions {
         guards.iter().map(copy).collect()
     }
 
+    /// Whether none is open.
+    pub fn is_empty(&self) -> bool {
+        self.0.table.lock().open.is_empty()
+    }
+
     fn guards(&self) -> Vec<Guard> {
         self.0.table.lock().open.values().map(|(guard, _)| guard.clone()).collect()
     }

@@ -297,17 +297,11 @@ fn a_dashboard_finds_the_voters_when_all_have_been_replaced() -> anyhow::Result<
     for index in 0..3 {
         let mut old = cluster.launch_heir(index)?;
         old.kill()?;
-        let voters = Vec::from_iter(cluster.voters.iter().map(|it| it.listen().to_string()));
-        let succeeds = |words: &[&str]| {
-            let output =
-                Command::new(WEIR).args(words).args(["--log", &voters.join(",")]).output()?;
-            ensure!(output.status.success(), "{output:?}");
-            Ok(())
-        };
-        wait_for("the seat", || {
-            succeeds(&["replace-voter", &old.listen().to_string(), &voters[index]])
-        })?;
-        wait_for("health", || succeeds(&["status"]))?;
+        cluster.list_present_voters();
+        cluster.leader()?;
+        let both = [&old, &cluster.voters[index]].map(|it| it.listen().to_string());
+        assert!(cluster.command("replace-voter").args(both).status()?.success());
+        cluster.wait_healthy()?;
     }
     wait_for("the dashboard to agree", || {
         let page = http_get(cluster.workers[0].http(), "/metrics/cluster")?;

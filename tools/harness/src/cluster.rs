@@ -143,6 +143,12 @@ impl Cluster {
         Ok(std::mem::replace(&mut self.voters[index], heir))
     }
 
+    /// Gives later nodes and commands the present voters.
+    pub fn list_present_voters(&mut self) {
+        self.log_flag =
+            Vec::from_iter(self.voters.iter().map(|it| it.listen().to_string())).join(",");
+    }
+
     /// `weir SUBCOMMAND --log A,B,C`, ready for more arguments.
     pub fn command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.options.binary);

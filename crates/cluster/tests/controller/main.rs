@@ -125,6 +125,20 @@ fn a_drained_worker_is_emptied_and_leaves_when_it_stops() {
 }
 
 #[test]
+fn a_drained_worker_with_sessions_is_waited_for_like_any_other() {
+    let mut rig = Rig::new(&["a"; 4]);
+    rig.worker(3).has_sessions = true;
+    rig.commit(&Command::Drain(address(3)));
+    rig.settle();
+    rig.worker(3).silent = true;
+    rig.run_ms(30_000);
+    assert_eq!(rig.transcript(), ["w3 is down"]);
+    assert!(rig.status().healthy);
+    rig.run_ms(60_000);
+    assert_eq!(rig.transcript(), ["w3 leaves"]);
+}
+
+#[test]
 fn the_smallest_node_counts_through_silence_and_elections_until_it_leaves() {
     let mut rig = Rig::new(&["a"; 4]);
     let least = |rig: &Rig| rig.placement().least_capacity().map(|(_, bytes)| bytes >> 20);
@@ -263,6 +277,7 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
         disk_stalled: false,
         failing_reader: None,
         warming: false,
+        has_sessions: false,
         connectivity: Default::default(),
         progress,
     };

@@ -20,6 +20,7 @@ pub struct Worker {
     pub silent: bool,
     pub stopping: bool,
     pub drained: bool,
+    pub has_sessions: bool,
     /// It has less memory than the others.
     pub is_small: bool,
     /// It reports, but applies nothing.
@@ -164,6 +165,7 @@ impl Rig {
                     disk_stalled: worker.stalled,
                     failing_reader: None,
                     warming: false,
+                    has_sessions: worker.has_sessions,
                     connectivity: worker.connectivity.clone(),
                     progress,
                 },

@@ -159,6 +159,7 @@ impl Stream {
             disk_stalled: false,
             failing_reader: None,
             warming: false,
+            has_sessions: false,
             capacity_bytes: capacity_of(config.memory_bytes),
             connectivity: Connectivity::Good,
             progress,
@@ -412,7 +413,14 @@ impl Stream {
         self.0.news.lock().own.warming = is_warming;
     }
 
-    /// Whether that was last [reported](Self::report_warming).
+    /// Says whether any client is connected. That keeps a drained worker a member through a pause.
+    pub fn report_sessions(&self, are_any: bool) {
+        let can_say = self.head().state.format >= weir_format::Version(3);
+        let own = &mut self.0.news.lock().own;
+        own.has_sessions = are_any && own.drained && can_say;
+    }
+
+    /// Whether it was last [reported](Self::report_warming) to be warming.
     pub fn is_warming(&self) -> bool {
         self.0.news.lock().own.warming
     }
