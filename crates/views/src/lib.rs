@@ -24,6 +24,7 @@ mod limits;
 mod metrics;
 mod query;
 mod read;
+mod restart;
 mod scheduler;
 mod storm;
 mod trace;
@@ -136,6 +137,7 @@ struct Parts {
     /// The fills that have had to wait.
     flights: Mutex<HashMap<Name, Departure>>,
     scheduler: Arc<Scheduler>,
+    restarts: restart::Restarts,
     advice: Mutex<AdviceQueue>,
     has_advice: Notify,
     failures: failures::Failures,
@@ -160,6 +162,7 @@ impl Views {
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),
             flights: Mutex::default(),
             scheduler: Scheduler::start(config.threads),
+            restarts: restart::Restarts::new(),
             advice: Mutex::default(),
             has_advice: Notify::new(),
             failures: Default::default(),
@@ -313,6 +316,7 @@ impl Views {
         let mut share = config.pool.cache(CACHE_PARTS, move || waker.notify_one());
         let (mut room, mut grows_at) = (0, Instant::now());
         loop {
+            self.0.scheduler.observe_memory(config.pool.is_overdrawn());
             let (offered, now) = (share.room().min(config.view_memory), Instant::now());
             if offered < room {
                 (room, grows_at) = (offered, now + REGROWTH_DELAY);
