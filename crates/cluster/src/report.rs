@@ -43,7 +43,7 @@ pub struct Report {
     pub connectivity: Connectivity,
     /// How far its store has come.
     pub progress: Progress,
-    /// It has been drained, and clients are still connected to it.
+    /// Clients are connected to it.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub has_sessions: bool,
 }
@@ -193,7 +193,7 @@ impl Reports {
         now.saturating_sub(self.latest.get(address).map_or(self.listening_since, |(_, at)| *at))
     }
 
-    /// Whether a drained worker last said that it had sessions, and not that it was stopping.
+    /// Whether a worker last said that it had sessions, and not that it was stopping.
     pub(crate) fn had_sessions(&self, address: &Address) -> bool {
         self.latest.get(address).is_some_and(|(it, _)| it.has_sessions && !it.stopping)
     }

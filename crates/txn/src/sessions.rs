@@ -193,6 +193,7 @@ impl Gateway {
         };
         guard.activity.open(Status { pid, backend_start: self.now(), ..status });
         open.insert(pid, (guard.clone(), random as i32));
+        self.stream().report_sessions(true);
         Ok(Registration { sessions: sessions.clone(), pid, secret: random as i32 })
     }
 

@@ -294,6 +294,8 @@ fn a_drain_does_not_count_on_a_worker_that_is_down() -> anyhow::Result<()> {
 #[test]
 fn a_dashboard_finds_the_voters_when_all_have_been_replaced() -> anyhow::Result<()> {
     let mut cluster = Cluster::start(Options { workers: 1, ..Options::new(WEIR) })?;
+    // They keep their ports, since no address can be a voter's twice.
+    let mut retired = Vec::new();
     for index in 0..3 {
         let mut old = cluster.launch_heir(index)?;
         old.kill()?;
@@ -301,6 +303,7 @@ fn a_dashboard_finds_the_voters_when_all_have_been_replaced() -> anyhow::Result<
         cluster.leader()?;
         let both = [&old, &cluster.voters[index]].map(|it| it.listen().to_string());
         assert!(cluster.command("replace-voter").args(both).status()?.success());
+        retired.push(old);
         cluster.wait_healthy()?;
     }
     wait_for("the dashboard to agree", || {

@@ -416,8 +416,7 @@ impl Stream {
     /// Says whether any client is connected. That keeps a drained worker a member through a pause.
     pub fn report_sessions(&self, are_any: bool) {
         let can_say = self.head().state.format >= weir_format::Version(3);
-        let own = &mut self.0.news.lock().own;
-        own.has_sessions = are_any && own.drained && can_say;
+        self.0.news.lock().own.has_sessions = are_any && can_say;
     }
 
     /// Whether it was last [reported](Self::report_warming) to be warming.

@@ -81,33 +81,8 @@ fn dependencies(at: &Viewpoint) -> Rows {
             _ => {}
         }
     }
-    rows.extend(at.enums().map(|of| row![class("pg_type"), of.id.0, schema, of.schema, 0, NORMAL]));
-    rows.extend(
-        at.domains()
-            .map(|it| row![class("pg_type"), it.id.0, schema, it.belongs.schema.0, 0, NORMAL]),
-    );
-    for ty in at.extension_types() {
-        let of = crate::extension::EXTENSIONS.iter().find(|it| Some(it.name) == ty.extension());
-        rows.extend(of.map(|of| row![class("pg_type"), ty.oid(), extension, of.oid, 0, MEMBER]));
-    }
-    for it in at.routines() {
-        let (object, routine) = (Object::Routine(it.clone()), class("pg_proc"));
-        rows.push(row![routine, it.id.0, schema, it.belongs.schema.0, 0, NORMAL]);
-        let used = object
-            .mentions()
-            .into_iter()
-            .chain(at.named_by_bodies(&object))
-            .filter(|&id| id != object.id());
-        rows.extend(used.map(|id| row![routine, it.id.0, class_of(id), id.oid(), 0, NORMAL]));
-        if relies_on_keys(&object, at) {
-            let named = object.mentions();
-            let keys = constraints.iter().filter(|key| {
-                matches!(key.rule, Rule::Primary(_))
-                    && named.contains(&ObjectId::Table(key.table.id))
-            });
-            rows.extend(keys.map(|key| row![routine, it.id.0, constraint, key.oid, 0, NORMAL]));
-        }
-    }
+    rows.extend(of_types(at));
+    rows.extend(of_routines(at));
     for it in &constraints {
         let on = |column: usize| {
             row![constraint, it.oid, relation, it.table.id.0, it.table.attnum(column), AUTOMATIC]
@@ -136,5 +111,44 @@ fn dependencies(at: &Viewpoint) -> Rows {
     rows.extend(
         access::extensions(at).map(|(it, id)| row![extension, it.oid, schema, id.0, 0, NORMAL]),
     );
+    rows
+}
+
+fn of_routines(at: &Viewpoint) -> Rows {
+    let [schema, constraint] = ["pg_namespace", "pg_constraint"].map(class);
+    let (mut rows, constraints) = (Vec::new(), constraints(at));
+    for it in at.routines() {
+        let (object, routine) = (Object::Routine(it.clone()), class("pg_proc"));
+        rows.push(row![routine, it.id.0, schema, it.belongs.schema.0, 0, NORMAL]);
+        let used = object
+            .mentions()
+            .into_iter()
+            .chain(at.named_by_bodies(&object))
+            .filter(|&id| id != object.id());
+        rows.extend(used.map(|id| row![routine, it.id.0, class_of(id), id.oid(), 0, NORMAL]));
+        if relies_on_keys(&object, at) {
+            let named = object.mentions();
+            let keys = constraints.iter().filter(|key| {
+                matches!(key.rule, Rule::Primary(_))
+                    && named.contains(&ObjectId::Table(key.table.id))
+            });
+            rows.extend(keys.map(|key| row![routine, it.id.0, constraint, key.oid, 0, NORMAL]));
+        }
+    }
+    rows
+}
+
+fn of_types(at: &Viewpoint) -> Rows {
+    let [schema, extension] = ["pg_namespace", "pg_extension"].map(class);
+    let mut rows = Vec::new();
+    rows.extend(at.enums().map(|of| row![class("pg_type"), of.id.0, schema, of.schema, 0, NORMAL]));
+    rows.extend(
+        at.domains()
+            .map(|it| row![class("pg_type"), it.id.0, schema, it.belongs.schema.0, 0, NORMAL]),
+    );
+    for ty in at.extension_types() {
+        let of = crate::extension::EXTENSIONS.iter().find(|it| Some(it.name) == ty.extension());
+        rows.extend(of.map(|of| row![class("pg_type"), ty.oid(), extension, of.oid, 0, MEMBER]));
+    }
     rows
 }
