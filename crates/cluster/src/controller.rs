@@ -123,7 +123,7 @@ impl Controller {
         adjustments.extend(self.membership(placement, &lost, now));
         adjustments.extend(self.capacities(state, now));
         if adjustments.is_empty() {
-            adjustments = self.replica_progress(placement, now);
+            adjustments = self.replica_progress(placement, &placement.hosts(&lost), now);
         }
         if adjustments.is_empty() {
             adjustments = self.layout(placement, lost);
@@ -255,12 +255,14 @@ impl Controller {
             let applied = report.map(|report| report.progress.applied);
             let silent = self.reports.silence(&member.address, now) >= SILENCE;
             let away = silent || report.is_some_and(is_away);
+            // Locks, temporary tables and pids go by a member's id, which it loses when it is removed.
+            let has_left = member.draining && !self.reports.had_sessions(&member.address);
             if member.up && (away || applied.is_some_and(|applied| applied < straggling)) {
                 adjustments.push(Adjustment::Down(worker));
             } else if !member.up && !away && report.is_some_and(is_fit) {
                 adjustments.push(Adjustment::Up(worker));
             } else if silent
-                && (member.draining || lost.contains(&worker))
+                && (has_left || lost.contains(&worker))
                 && (has_introduced || !member.is_introduced())
                 && !is_in_doubt
                 && placement.shards_of(worker).next().is_none()
@@ -299,15 +301,26 @@ impl Controller {
     }
 
     /// Records which replicas really serve, and removes those that have been replaced.
-    fn replica_progress(&self, placement: &Placement, now: Duration) -> Vec<Adjustment> {
+    fn replica_progress(
+        &self,
+        placement: &Placement,
+        hosts: &BTreeSet<WorkerId>,
+        now: Duration,
+    ) -> Vec<Adjustment> {
         let revise = |(shard, old): (ShardId, &[Replica])| {
-            let new = self.revise(placement, shard, now);
+            let new = self.revise(placement, hosts, shard, now);
             (new != old).then_some(Adjustment::Assign(shard, new))
         };
         placement.shards().filter_map(revise).collect()
     }
 
-    fn revise(&self, placement: &Placement, shard: ShardId, now: Duration) -> Vec<Replica> {
+    fn revise(
+        &self,
+        placement: &Placement,
+        hosts: &BTreeSet<WorkerId>,
+        shard: ShardId,
+        now: Duration,
+    ) -> Vec<Replica> {
         let mut replicas = placement.replicas(shard).to_vec();
         let (shard, mut durable) = ((shard, placement.shard_count()), 0);
         for replica in &mut replicas {
@@ -320,7 +333,10 @@ impl Controller {
             replica.serving = progress.serves(shard, replica);
             let member = &placement.workers[&replica.worker];
             // The log is not cut past a worker that is up and flushing, so its copy stays good.
-            let stays = !replica.leaving && member.up && !member.draining && report.is_flushing();
+            let stays = !replica.leaving
+                && member.up
+                && hosts.contains(&replica.worker)
+                && report.is_flushing();
             durable +=
                 usize::from(stays && report.can_stand_in(shard, replica, self.retention.cut()));
         }

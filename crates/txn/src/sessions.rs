@@ -118,6 +118,11 @@ impl Sessions {
         guards.iter().map(copy).collect()
     }
 
+    /// Whether none is open.
+    pub fn is_empty(&self) -> bool {
+        self.0.table.lock().open.is_empty()
+    }
+
     fn guards(&self) -> Vec<Guard> {
         self.0.table.lock().open.values().map(|(guard, _)| guard.clone()).collect()
     }
@@ -188,6 +193,7 @@ impl Gateway {
         };
         guard.activity.open(Status { pid, backend_start: self.now(), ..status });
         open.insert(pid, (guard.clone(), random as i32));
+        self.stream().report_sessions(true);
         Ok(Registration { sessions: sessions.clone(), pid, secret: random as i32 })
     }
 

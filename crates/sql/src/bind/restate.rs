@@ -4,18 +4,19 @@
 //! columns may have been renamed, added or dropped, so the text is edited to undo that. Each edited
 //! text is bound, and is given out only if it comes to the same as the definition does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use pg_query::protobuf::{RangeVar, ScanToken, Token};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Resolver, quote_ident};
-use weir_plan::{Definition, Names, Object, ObjectId, Query, Routine, View};
+use weir_plan::{Column, Definition, Names, Object, ObjectId, ParameterMode, Query, Routine, View};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Result, Type, Value, fuel};
 
 use super::definition::{Text, expression, names};
 use super::qualify::qualify;
+use super::routine::makers_viewpoint;
 use super::scope::{Field, Relation};
 use super::{Binder, ViewQuery};
 use crate::viewpoint::Viewpoint;
@@ -109,8 +110,26 @@ pub(crate) fn restate_view(kept: &View, viewpoint: &Viewpoint) -> Printed {
 
 /// The query of a standard body.
 pub(crate) fn restate_body(routine: &Routine, viewpoint: &Viewpoint) -> Printed {
-    let bind: Bind = &|binder, node| binder.for_any_call(routine, node);
-    Ok(qualified_query(routine.definition().ok_or(None)?, viewpoint, bind)?.0)
+    let (bare, definition) = body_of(routine, viewpoint).ok_or(None)?;
+    let bind: Bind = &|binder, node| binder.for_any_call(&bare, node);
+    // A dump would take NULL for an empty body.
+    let failed =
+        || Error::unsupported(format_args!("printing the body of function {}", routine.name));
+    Ok(qualified_query(&definition, viewpoint, bind)
+        .map_err(|error| error.unwrap_or_else(failed))?
+        .0)
+}
+
+/// `routine` without its defaults, and its standard body with what the quoted bodies that it calls name for its maker.
+fn body_of(routine: &Routine, viewpoint: &Viewpoint) -> Option<(Routine, Definition)> {
+    let (kept, mut bare) = (routine.definition()?, routine.clone());
+    bare.parameters.iter_mut().for_each(|it| it.default = None);
+    let bound = on_own_fuel(kept, || {
+        let mut binder = Binder::for_text(Text::Kept(kept), viewpoint.catalog);
+        binder.viewpoint = makers_viewpoint(routine, viewpoint.catalog);
+        binder.define(Text::Kept(kept), |it, node| it.for_any_call(&bare, node)).ok()
+    });
+    Some((bare, bound.map_or_else(|| kept.clone(), |(_, definition)| definition)))
 }
 
 fn qualified_query(
@@ -157,8 +176,9 @@ fn restate_query(
                 Site::Star(..) | Site::Prefix(_) | Site::Rewrite(..) => {}
             }
         }
+        let with_casts = || edits.clone().with_cast_arguments()?.verified(&wanted, &meaning);
         if style != Style::Selected || !edits.old_labels().is_empty() {
-            return edits.verified(&wanted, &meaning);
+            return edits.clone().verified(&wanted, &meaning).or_else(with_casts);
         }
         // Every name sees just what it saw then, though the subqueries may leave another plan.
 
@@ -169,15 +189,49 @@ fn restate_query(
     Some((sql, wanted))
 }
 
-/// Whether a view's `GROUP BY` leaves out columns that only a primary key determines.
-pub(crate) fn relies_on_keys(kept: &View, viewpoint: &Viewpoint) -> bool {
-    let text = Text::Kept(&kept.definition);
-    let without_keys = || {
-        let mut binder = Binder { ignores_keys: true, ..Binder::for_text(text, viewpoint.catalog) };
-        binder.define(text, |binder, node| binder.view_query(node, kept.materialized)).err()
+/// Whether the `GROUP BY` of a view or a standard body leaves out columns that only a primary key determines.
+pub(crate) fn relies_on_keys(object: &Object, viewpoint: &Viewpoint) -> bool {
+    let relies = |definition: &Definition, bind: Bind| {
+        let text = Text::Kept(definition);
+        let without_keys = || {
+            Binder { ignores_keys: true, ..Binder::for_text(text, viewpoint.catalog) }
+                .define(text, bind)
+                .err()
+        };
+        on_own_fuel(definition, without_keys).is_some()
     };
-    kept.definition.sql.to_ascii_lowercase().contains("group by")
-        && on_own_fuel(&kept.definition, without_keys).is_some()
+    let groups = |it: &Definition| it.sql.to_ascii_lowercase().contains("group by");
+    match object {
+        Object::View(view) if groups(&view.definition) => {
+            relies(&view.definition, &|binder, node| binder.view_query(node, view.materialized))
+        }
+        Object::Routine(routine) if routine.definition().is_some_and(groups) => {
+            body_of(routine, viewpoint).is_some_and(|(bare, body)| {
+                relies(&body, &|binder, node| binder.for_any_call(&bare, node))
+            })
+        }
+        _ => false,
+    }
+}
+
+impl Viewpoint<'_> {
+    /// What is named only by the bodies that a view or a standard body calls.
+    pub(crate) fn named_by_bodies(&self, object: &Object) -> BTreeSet<ObjectId> {
+        let definition = match object {
+            Object::View(view) => &view.definition,
+            Object::Routine(it) if let Some((_, body)) = body_of(it, self) => &{ body },
+            _ => return BTreeSet::new(),
+        };
+        let named = definition.inlined.iter().flat_map(|it| &it.vocabulary).map(|it| it.of);
+        named.filter(|&id| definition.vocabulary.iter().all(|own| own.of != id)).collect()
+    }
+
+    /// What the default `text` comes to for a session in another zone than its maker's.
+    pub(crate) fn default_abroad(&self, text: Text, column: &Column) -> Result<Expr> {
+        let mut binder = Binder::for_text(text, self.catalog);
+        binder.resolver.zone = other_than(&binder.resolver.zone);
+        Ok(binder.define(text, |it, node| it.default(node, column))?.0)
+    }
 }
 
 /// A default or a condition on a row, which `meaning` binds. It is `preferred` if that means the same.
@@ -341,6 +395,58 @@ impl<'a> Edits<'a> {
         Some(())
     }
 
+    /// The text with each argument of a routine cast to its parameter's type, so that no later overload takes the call.
+    fn with_cast_arguments(mut self) -> Option<Self> {
+        self.definition.inlined.first()?;
+        let binder = Binder::for_text(Text::Kept(self.definition), self.viewpoint.catalog);
+        for (location, parts) in dotted_names(&self.definition.sql, "FuncCall", "funcname")? {
+            let Some(first) = self.token_at(location) else { continue };
+            let name = Vec::from_iter((0..parts).map(|nth| self.identifier(first + 2 * nth)));
+            let known =
+                binder.routines_named(&Vec::from_iter(name.iter().map(String::as_str))).ok()?;
+            let [routine] = known[..] else { continue };
+            for (nth, mut argument) in self.arguments(first + 2 * parts).into_iter().enumerate() {
+                let mut parameter = routine.inputs().nth(nth);
+                if matches!(self.word(argument.start + 1), "=>" | ":=") {
+                    parameter =
+                        routine.inputs().find(|it| it.name == self.identifier(argument.start));
+                    argument.start += 2;
+                }
+                if let Some(parameter) = parameter.filter(|it| it.mode != ParameterMode::Variadic) {
+                    self.surround(argument.start - 1, "", "(");
+                    self.surround(
+                        argument.end,
+                        &format!(")::{}", self.viewpoint.type_name(&parameter.ty)),
+                        "",
+                    );
+                }
+            }
+        }
+        Some(self)
+    }
+
+    /// The tokens of each argument in the list that begins at the token `start`.
+    fn arguments(&self, mut start: usize) -> Vec<Range<usize>> {
+        let (mut arguments, mut depth, rest) = (Vec::new(), 0, start..self.tokens.len());
+        for at in rest {
+            depth += i32::from(matches!(self.word(at), "(" | "["))
+                - i32::from(matches!(self.word(at), ")" | "]"));
+            if at > start && (depth < 0 || depth == 0 && self.word(at) == ",") {
+                arguments.push(std::mem::replace(&mut start, at + 1)..at);
+            }
+            if depth < 0 {
+                break;
+            }
+        }
+        arguments
+    }
+
+    /// Adds text around one token, or around what has replaced it.
+    fn surround(&mut self, at: usize, before: &str, after: &str) {
+        let own = self.replacements.get(&at).map_or(self.word(at), |(_, text)| text);
+        self.replace(at..at + 1, format!("{before}{own}{after}"));
+    }
+
     /// Gives an alias to each column or item of `FROM` that took its name from a routine which has been renamed.
     fn keep_headings(&mut self) -> Option<()> {
         let unnamed = find_in_tree(&self.definition.sql, |node| {
@@ -393,14 +499,31 @@ impl<'a> Edits<'a> {
         Some(self.viewpoint.type_name(&ty))
     }
 
-    /// The strings that may be labels of an enum which have been renamed, each with the new label.
-    fn old_labels(&self) -> Vec<(usize, &'a str)> {
+    /// What the label that was written as `text` is called now, if it has been renamed.
+    fn new_label(&self, text: &str) -> Option<&'a str> {
+        self.definition.enums().find_map(|id| {
+            let (then, now) =
+                (self.known(ObjectId::Enum(id))?, self.viewpoint.catalog.enum_type(id)?);
+            let place = then.columns.iter().position(|label| label.as_deref() == Some(text))?;
+            Some(now.labels[place].text.as_str()).filter(|label| *label != text)
+        })
+    }
+
+    fn relabelled(&self, value: &Value) -> Value {
+        match value {
+            Value::Array(all) => Value::Array(all.iter().map(|it| self.relabelled(it)).collect()),
+            Value::Text(text) if let Some(label) = self.new_label(text) => label.into(),
+            _ => value.clone(),
+        }
+    }
+
+    /// The strings that may be renamed labels of an enum, or arrays with some, each with its new text.
+    fn old_labels(&self) -> Vec<(usize, String)> {
         let renamed = |(at, text): (usize, String)| {
-            self.definition.enums().find_map(|id| {
-                let (then, now) =
-                    (self.known(ObjectId::Enum(id))?, self.viewpoint.catalog.enum_type(id)?);
-                let place = then.columns.iter().position(|label| label.as_ref() == Some(&text))?;
-                Some((at, now.labels[place].text.as_str())).filter(|(_, label)| *label != text)
+            [Type::Text, Type::array(Type::Text)].iter().find_map(|ty| {
+                let old = Value::parse_text(ty, &text).ok()?;
+                let new = self.relabelled(&old);
+                (new != old).then(|| (at, new.to_text(ty)))
             })
         };
         self.strings().into_iter().filter_map(renamed).collect()
@@ -418,7 +541,12 @@ impl<'a> Edits<'a> {
     /// The string constants, each with the number of its token.
     fn strings(&self) -> Vec<(usize, String)> {
         let all = (0..self.tokens.len()).filter(|&at| self.tokens[at].token() == Token::Sconst);
-        all.filter_map(|at| Some((at, unquoted(self.word(at), "'")?))).collect()
+        // A tree is written back with an `E` before each string that has a backslash.
+        let read = |word: &str| match word.strip_prefix('E') {
+            Some(escaped) => Some(unquoted(escaped, "'")?.replace(r"\\", r"\")),
+            None => unquoted(word, "'"),
+        };
+        all.filter_map(|at| Some((at, read(self.word(at))?))).collect()
     }
 
     fn token_at(&self, location: i32) -> Option<usize> {
@@ -533,7 +661,7 @@ impl<'a> Edits<'a> {
         let labels = self.old_labels();
         let relabelled = |kept: usize| {
             let mut edits = self.clone();
-            for (nth, &(at, label)) in labels.iter().enumerate() {
+            for (nth, &(at, ref label)) in labels.iter().enumerate() {
                 if nth >= MAX_TRIED_LABELS || kept >> nth & 1 == 0 {
                     edits.replace(at..at + 1, quoted(label));
                 }
@@ -541,15 +669,18 @@ impl<'a> Edits<'a> {
             edits
         };
         self = (0..1 << labels.len().min(MAX_TRIED_LABELS)).map(relabelled).find(holds)?;
-        let local = |(at, text): (usize, String)| Some((at, as_instant(&text, zone)?));
+        let local = |(at, text): (usize, String)| Some((at, as_instants(&text, zone)?));
         let local = Vec::from_iter(self.strings().into_iter().filter_map(local));
         // Only the binder knows which of them are instants. A date or a string would not stay
         // the same in two spellings that are over a day apart.
-        let mut attempt = |literals: &[(usize, i64)]| {
+        let mut attempt = |literals: &[(usize, (Value, Type))]| {
             let spelled = |zone: &Zone| {
                 let mut edits = self.clone();
-                for &(at, instant) in literals {
-                    edits.replace(at..at + 1, quoted(&zone.show(instant, false)));
+                for (at, (value, ty)) in literals {
+                    edits.replace(
+                        *at..at + 1,
+                        quoted(&value.shown_in(ty, zone, false).to_text(&ty.as_shown())),
+                    );
                 }
                 edits
             };
@@ -580,15 +711,20 @@ fn places<'n>(then: &'n Names, now: &Names) -> Vec<(&'n String, Option<usize>)> 
     then.columns.iter().enumerate().filter_map(place).collect()
 }
 
-/// The instant that `text` is in `zone`, if it would be another in other zones.
-fn as_instant(text: &str, zone: &Zone) -> Option<i64> {
-    let read = |zone: Zone| {
-        let mut resolver = Resolver { zone, ..Resolver::default() };
-        let literal = (Expr::literal(text), Type::Unknown);
-        let instant = resolver.cast(literal, &Type::TimestampTz, CastContext::Explicit).ok()?;
-        if let Value::Timestamp(instant) = instant.as_literal()? { Some(*instant) } else { None }
-    };
-    read(zone.clone()).filter(|here| read(other_than(zone)).as_ref() != Some(here))
+/// The instant, or the range or array of them, that `text` is in `zone`, if it would be another in other zones.
+fn as_instants(text: &str, zone: &Zone) -> Option<(Value, Type)> {
+    // A lone instant comes last, since its reader passes over brackets.
+    let types = [Type::range(Type::TimestampTz), Type::TimestampTz];
+    types.into_iter().flat_map(|ty| [Type::array(ty.clone()), ty]).find_map(|ty| {
+        let read = |zone: Zone| {
+            let mut resolver = Resolver { zone, ..Resolver::default() };
+            let literal = (Expr::literal(text), Type::Unknown);
+            resolver.cast(literal, &ty, CastContext::Explicit).ok()?.as_literal().cloned()
+        };
+        let here =
+            read(zone.clone()).filter(|here| read(other_than(zone)).as_ref() != Some(here))?;
+        Some((here, ty))
+    })
 }
 
 fn other_than(zone: &Zone) -> Zone {
