@@ -12,4 +12,4 @@ After a start, each range with no rows in which a file begins or ends is compact
 **Cost.** A workload that deletes much compacts more, and each time that may rewrite most of the store. A start seeks to both ends of each file, in the background.
 The estimate takes a deleted row for an average one, so a few huge rows among many small ones may keep their room until the disk is nearly full.
 
-**Tests.** `deleted_rows_give_back_their_room_on_a_disk_that_is_not_full` and the next in `crates/store-rocks/tests/full_disk.rs`.
+**Tests.** `deleted_rows_give_back_their_room_on_a_disk_that_is_not_full` and the next in `crates/store-rocks/src/deleted.rs`.

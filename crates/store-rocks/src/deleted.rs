@@ -71,3 +71,47 @@ fn deleted_bytes(file: &LiveFile, all: &[LiveFile]) -> u64 {
     });
     bytes / rows.max(file.num_deletions) * file.num_deletions
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_store::engine::{Batch, Engine, Write};
+
+    use crate::tombstones::files;
+    use crate::{MIB, RocksEngine};
+
+    /// How many MiB of 12 are left, after `delete` has made a batch of the rows' keys.
+    fn left_after(restarts: bool, delete: impl Fn(&[[u8; 3]]) -> Batch) -> u64 {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || RocksEngine::open(folder.path(), 512 * MIB).unwrap();
+        let keys = Vec::from_iter((0..3 * 256).map(|n| [1, (n >> 8) as u8, n as u8]));
+        let (mut engine, mut noise) = (open(), [0; 16 << 10]);
+        for key in &keys {
+            rand::fill(&mut noise[..]);
+            engine.write(&Batch::from_iter([Write::Put(key, &noise)])).unwrap();
+        }
+        // A worker's history keeps the rows through whatever compaction the deletion brings about.
+        let history = engine.snapshot();
+        engine.write(&delete(&keys)).and_then(|()| engine.flush()).unwrap();
+        engine.generation().db.compact_range(None::<&[u8]>, None::<&[u8]>);
+        drop(history);
+        if restarts {
+            drop(engine);
+            engine = open();
+        }
+        engine.reclaim();
+        files(&engine.generation()).map(|file| file.size as u64).sum::<u64>() / MIB
+    }
+
+    #[test]
+    fn deleted_rows_give_back_their_room_on_a_disk_that_is_not_full() {
+        let half =
+            |keys: &[[u8; 3]]| keys.iter().step_by(2).map(|key| Write::Delete(key)).collect();
+        assert_eq!([false, true].map(|restarts| left_after(restarts, half)), [6, 6]);
+    }
+
+    #[test]
+    fn so_do_indexes_that_were_dropped_before_a_restart() {
+        let drops = || [Write::DeletePrefix(&[1, 0]), Write::DeletePrefix(&[1, 2])];
+        assert_eq!(left_after(true, |_| Batch::from_iter(drops())), 4);
+    }
+}

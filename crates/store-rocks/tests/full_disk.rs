@@ -178,49 +178,6 @@ fn dropping_one_index_of_three_frees_its_room_even_after_a_restart() {
     disk.with_engine(|engine| assert_freed(engine, &left));
 }
 
-/// Fills about a third of the disk.
-fn add_some(engine: &RocksEngine) -> Keys {
-    let all = (0..8_000).map(scattered).collect();
-    apply(engine, &all, Some(5_000), true);
-    assert!(engine.space().for_rows < 76 * MIB);
-    all
-}
-
-#[test]
-fn deleted_rows_give_back_their_room_on_a_disk_that_is_not_full() {
-    for (by_parcel, restarts) in [(false, false), (true, false), (true, true)] {
-        let Some(disk) = SmallDisk::mount() else { return };
-        let reclaim = |engine: &RocksEngine| {
-            engine.reclaim();
-            await_room(engine, 82 * MIB);
-        };
-        disk.with_engine(|engine| {
-            apply(engine, &add_some(engine).into_iter().step_by(2).collect(), None, by_parcel);
-            engine.flush().unwrap();
-            if !restarts {
-                reclaim(engine);
-            }
-        });
-        disk.with_engine(reclaim);
-    }
-}
-
-#[test]
-fn so_do_indexes_that_were_dropped_before_a_restart() {
-    let Some(disk) = SmallDisk::mount() else { return };
-    let mut left = disk.with_engine(|engine| {
-        let (all, drops) = (add_some(engine), [&[1, 0], &[1, 2]].map(|it| Write::DeletePrefix(it)));
-        engine.write(&drops.into_iter().chain([RECORD]).collect()).unwrap();
-        engine.flush().unwrap();
-        all
-    });
-    left.retain(|key| key[1] == 1);
-    disk.with_engine(|engine| {
-        assert_freed(engine, &left);
-        await_room(engine, 88 * MIB);
-    });
-}
-
 #[test]
 fn a_disk_that_old_versions_of_rows_have_filled_is_freed_too() {
     let Some(disk) = SmallDisk::mount() else { return };
