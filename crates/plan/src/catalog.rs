@@ -151,6 +151,39 @@ impl Object {
         }
     }
 
+    /// The same, under another name.
+    #[must_use]
+    pub fn renamed(mut self, name: String) -> Object {
+        match &mut self {
+            Object::Table(table) => Arc::make_mut(table).name = name,
+            Object::Index(index) => Arc::make_mut(index).name = name,
+            Object::View(view) => Arc::make_mut(view).name = name,
+            Object::Sequence(sequence) => Arc::make_mut(sequence).name = name,
+            Object::Enum(of) => Arc::make_mut(of).name = name,
+            Object::Routine(routine) => Arc::make_mut(routine).name = name,
+            Object::Domain(domain) => Arc::make_mut(domain).name = name,
+        }
+        self
+    }
+
+    /// The same, with another schema or owner. An index follows its table by itself.
+    #[must_use]
+    pub fn reassigned(mut self, belongs: Belonging) -> Object {
+        match &mut self {
+            Object::Table(table) => Arc::make_mut(table).belongs = belongs,
+            Object::Index(_) => {}
+            Object::View(view) => Arc::make_mut(view).belongs = belongs,
+            Object::Sequence(sequence) => Arc::make_mut(sequence).belongs = belongs,
+            Object::Routine(routine) => Arc::make_mut(routine).belongs = belongs,
+            Object::Domain(domain) => Arc::make_mut(domain).belongs = belongs,
+            Object::Enum(of) => {
+                let of = Arc::make_mut(of);
+                (of.schema, of.owner) = (belongs.schema.0, belongs.owner.0);
+            }
+        }
+        self
+    }
+
     /// Whether the two are clones of one value, which is more than being equal.
     pub fn is_shared_with(&self, other: &Object) -> bool {
         match (self, other) {

@@ -123,6 +123,11 @@ impl Namespaces {
         self.0.get(&id)
     }
 
+    /// Every database and schema.
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Namespace>> {
+        self.0.values()
+    }
+
     /// The schemas of `database`, or with none the databases, oldest first.
     pub fn within(&self, database: Option<NamespaceId>) -> impl Iterator<Item = &Arc<Namespace>> {
         self.0.values().filter(move |namespace| namespace.database == database)

@@ -202,6 +202,19 @@ impl Relations {
         for before in old.objects() {
             let mode = match (before, new.object(before.id())) {
                 (Object::Index(_), _) => None,
+                // `DROP ROLE` must not wait for the transactions of that role.
+                (_, Some(after))
+                    if let Some((was, is)) = before.belongs().zip(after.belongs())
+                        && was.owner != is.owner
+                        && was.schema == is.schema
+                        && new.roles().get(was.owner).is_none()
+                        && before.clone().reassigned(is) == *after =>
+                {
+                    match after {
+                        Object::Table(table) => change_of_table((table, old), (table, new)),
+                        _ => None,
+                    }
+                }
                 (Object::Table(table), _) if table.derivation.is_some() => None,
                 (Object::Table(before), Some(Object::Table(after))) => {
                     change_of_table((before, old), (after, new))

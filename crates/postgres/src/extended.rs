@@ -52,7 +52,7 @@ impl Connection {
     }
 
     pub(crate) async fn bind(&mut self, bind: &Bind<'_>, frame: &[u8]) -> Result<()> {
-        let statement = self.session.statement(bind.statement)?.clone();
+        let statement = self.session.statement_to_bind(bind.statement)?;
         if bind.portal.is_empty() {
             self.session.close_portal("");
         }
@@ -111,7 +111,7 @@ impl Connection {
     pub(crate) fn describe(&mut self, target: Target) -> Result<()> {
         match target {
             Target::Statement(name) => {
-                let statement = self.session.statement(name)?.clone();
+                let statement = self.session.statement_to_bind(name)?;
                 self.session.check_describable(&statement)?;
                 self.describe_statement(&statement);
             }

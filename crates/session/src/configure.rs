@@ -1,6 +1,8 @@
 //! `SET` and `SHOW`, and what a client is told without asking.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Duration;
 
 use weir_cluster::{Command, CommitRequest, Setting};
@@ -24,6 +26,7 @@ const LEAST_FOR_CLUSTER: Duration = Duration::from_secs(1);
 /// The settings as a statement sees them, with what the transaction and the cluster contribute.
 pub(super) struct VisibleSettings {
     values: Values,
+    custom: Arc<BTreeSet<String>>,
     read_only: bool,
     isolation: Isolation,
     default_isolation: Isolation,
@@ -46,7 +49,7 @@ impl Environment for VisibleSettings {
             GIVE_UP_AFTER => settings::show_duration(self.give_up_after),
             MAX_BACKFILL_RATE => self.max_backfill_rate.to_string(),
             "max_connections" => self.max_connections.to_string(),
-            name => self.values.get(name)?.to_owned(),
+            name => self.values.get(name).or(self.custom.contains(name).then_some(""))?.to_owned(),
         })
     }
 
@@ -127,7 +130,9 @@ impl Session {
     }
 
     pub(super) fn visible_settings(&self) -> VisibleSettings {
-        let values = self.settings.current.clone();
+        let mut values = self.settings.current.clone();
+        // A watch keeps these, and must not keep the session's temporary tables.
+        values.temporary = None;
         let (transaction, head) = (self.transaction.as_ref(), self.worker.stream().head());
         VisibleSettings {
             read_only: self.is_read_only(),
@@ -140,6 +145,7 @@ impl Session {
             max_connections: self.max_connections,
             statement_time: transaction.map(|_| self.worker.now()),
             literal_zone: None,
+            custom: self.custom_settings.names.clone(),
             values,
         }
     }
@@ -159,7 +165,15 @@ impl Session {
         }
         match name {
             settings::ROLE | settings::USER => self.assume(name, value, local)?,
-            _ => self.settings.set(name, value, local, self.worker.session_budget())?,
+            _ => {
+                if value.is_some() && settings::is_for_backups(name) {
+                    let latest = &self.worker.stream().head().state.catalog;
+                    let role = latest.roles().get(self.role()).filter(|role| role.superuser);
+                    role.ok_or_else(|| settings::denied(name))?;
+                }
+                self.custom_settings.note(name, self.worker.session_budget())?;
+                self.settings.set(name, value, local, self.worker.session_budget())?;
+            }
         }
         self.horizon = None;
         if local && self.transaction.is_none() {

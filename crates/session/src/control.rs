@@ -46,10 +46,9 @@ impl Session {
             Statement::Notify { channel, payload } => {
                 ("NOTIFY", self.notify(Some(channel), payload))
             }
-            Statement::DiscardAll => ("DISCARD ALL", self.discard_all()),
+            Statement::DiscardAll => ("DISCARD ALL", Box::pin(self.discard_all()).await),
             Statement::DiscardTemporary => {
-                self.settings.set_temporary(None);
-                ("DISCARD TEMP", Ok(()))
+                ("DISCARD TEMP", Box::pin(self.discard_temporary()).await)
             }
             Statement::DiscardSequences => {
                 self.last_values.clear();
@@ -147,7 +146,7 @@ impl Session {
     }
 
     /// The floor stays: a pooled connection's next user loses nothing by it.
-    fn discard_all(&mut self) -> Result<()> {
+    async fn discard_all(&mut self) -> Result<()> {
         if self.transaction.is_some() {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(Error::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
@@ -155,12 +154,14 @@ impl Session {
         self.close_statements();
         self.portals.close_all();
         self.listening = None;
-        self.settings.set_temporary(None);
         self.last_values.clear();
         self.set(crate::settings::USER, None, false)?;
         self.locks.locker.rewind(&Default::default());
         self.reset_settings();
-        Ok(())
+        let discarded = self.discard_temporary().await;
+        // Even if they are left to be swept, a pooled connection's next user must not find them.
+        self.settings.set_temporary(None);
+        discarded
     }
 
     pub(super) fn warn_outside_block(&mut self, what: &str) {

@@ -8,7 +8,7 @@ use weir_types::{Error, Notice, Result, SqlState};
 
 use super::Session;
 use crate::Worker;
-use crate::settings::{ROLE, USER};
+use crate::settings::{ROLE, USER, denied, is_for_backups};
 
 impl Worker {
     /// A catalog within the cluster's staleness bound, so that no old password lets anyone in.
@@ -40,9 +40,14 @@ impl Session {
         if asked.is_assigned(USER) && asked.get(USER) != Some(&role.name) {
             return Err(Error::unsupported("session_authorization in the startup packet"));
         }
-        // What the client has asked for prevails.
+        if let Some(name) = asked.assigned_names().find(|it| is_for_backups(it) && !role.superuser)
+        {
+            return Err(denied(name));
+        }
+        // What the client has asked for prevails. Release 0.2 let the settings of backups be stored.
         for (name, value) in catalog.roles().settings_of(role, database.id) {
             if !self.settings.current.is_assigned(name)
+                && !is_for_backups(name)
                 && let Err(error) = self.configure(name, value)
             {
                 self.notices.push(Notice::warning(error.code, error.message.clone()));

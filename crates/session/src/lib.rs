@@ -23,6 +23,7 @@ mod listen;
 mod literals;
 mod load;
 mod locks;
+mod orphans;
 mod prepare;
 mod read;
 mod recall;
@@ -108,6 +109,7 @@ pub enum TransactionStatus {
 pub struct Session {
     worker: Worker,
     settings: Settings,
+    custom_settings: settings::Custom,
     reported: Reported,
     /// A short name lies in the table itself, which spares each read a miss of the processor's cache.
     statements: HashMap<SmolStr, Arc<Prepared>>,
@@ -166,6 +168,7 @@ impl Session {
             relation_locks: RelationLocks::new(&worker, 0),
             worker,
             settings: Settings::default(),
+            custom_settings: Default::default(),
             reported: Reported::default(),
             statements: HashMap::default(),
             unnamed: prepare::Unnamed::Free,
@@ -345,7 +348,11 @@ impl Session {
             Statement::Declare { name, query, hold } => {
                 Box::pin(self.declare((name, *hold), query, statement, input.params())).await?
             }
-            Statement::Fetch { name, count, .. } => {
+            Statement::Fetch { name, count, returns_rows } => {
+                // It was bound before there was such a cursor.
+                if *returns_rows && statement.columns().is_none() {
+                    return self.portal(name).and(Err(Prepared::outdated()));
+                }
                 Box::pin(self.advance(name, *count, statement)).await?
             }
             Statement::Perform { .. } => Box::pin(self.perform(statement, input.params())).await?,
@@ -442,6 +449,9 @@ impl Session {
         self.check_writable(ddl.tag())?;
         if let Some((name, value)) = ddl.setting() {
             settings::canonical(&name, &value)?;
+            if settings::is_for_backups(&name) {
+                return Err(settings::denied(&name));
+            }
         }
         if let tag @ ("CREATE DATABASE" | "DROP DATABASE") = ddl.tag() {
             self.refuse_in_block(tag)?;

@@ -392,6 +392,17 @@ impl Session {
         })
     }
 
+    /// The same, for a Bind or a Describe. A `FETCH` has the columns of whichever cursor has its name by then.
+    pub fn statement_to_bind(&self, name: &str) -> Result<Arc<Prepared>> {
+        let statement = self.statement(name)?;
+        if !matches!(statement.binding.lock().statement, Statement::Fetch { .. }) {
+            return Ok(statement.clone());
+        }
+        let binding = statement.last_binding();
+        let columns = self.columns_of(&binding.statement)?;
+        Ok(Prepared::new(statement.source.clone(), binding, columns))
+    }
+
     /// As in PostgreSQL, a failed transaction describes only statements that return no rows.
     pub fn check_describable(&self, statement: &Prepared) -> Result<()> {
         statement.columns().map_or(Ok(()), |_| self.check_not_failed(&statement.source))
@@ -405,9 +416,9 @@ impl Session {
         }
     }
 
-    /// Forgets every statement.
+    /// Forgets every statement that has a name.
     pub(super) fn close_statements(&mut self) {
-        (self.statements, self.unnamed) = (HashMap::default(), Unnamed::Free);
+        self.statements = HashMap::from_iter(self.statements.remove_entry(""));
     }
 
     /// The statement's binding for the catalog that the session sees now.
@@ -509,7 +520,8 @@ impl Session {
         Ok(match statement {
             Statement::Show(name) => Some(show_columns(name.as_deref())),
             Statement::Fetch { name, returns_rows: true, .. } => {
-                Some(self.portal(name)?.statement.columns().unwrap_or_default().to_vec())
+                let cursor = self.portal(name).ok();
+                cursor.map(|cursor| cursor.statement.columns().unwrap_or_default().to_vec())
             }
             Statement::Explain(.., format) => Some(explain::columns(*format)),
             Statement::Execute { name, .. } => self.statement(name)?.columns().map(<[_]>::to_vec),

@@ -2,12 +2,12 @@
 
 mod definitions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use weir_plan::{NamespaceId, Role, RoleId, SearchPath};
-use weir_sql::{ALL_DATABASES, unknown_setting};
+use weir_sql::{ALL_DATABASES, BACKUP_SHARE, unknown_setting};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, Lease, Result, SqlState};
 
@@ -43,6 +43,17 @@ pub(crate) const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 /// These two belong to the transaction, which overrides what is held here.
 pub(crate) const ISOLATION: &str = "transaction_isolation";
 pub(crate) const READ_ONLY: &str = "transaction_read_only";
+
+/// Whether it is one of the settings by which a backup or a restore reaches other databases, and passes locks.
+/// Only a superuser may set one, and only for its own session.
+pub(crate) fn is_for_backups(name: &str) -> bool {
+    [ALL_DATABASES, BACKUP_SHARE, RESTORE_RUN].iter().any(|it| it.eq_ignore_ascii_case(name))
+}
+
+pub(crate) fn denied(name: &str) -> Error {
+    let message = format!("permission denied to set parameter \"{name}\"");
+    Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+}
 
 /// What a connection's reads promise, on top of bounded staleness.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -113,6 +124,11 @@ impl Values {
 
     pub(crate) fn is_assigned(&self, name: &str) -> bool {
         self.assigned.contains_key(name)
+    }
+
+    /// The names of those that have been set.
+    pub(crate) fn assigned_names(&self) -> impl Iterator<Item = &str> {
+        self.assigned.keys().map(String::as_str)
     }
 
     /// The session user.
@@ -295,6 +311,29 @@ impl Settings {
 
     pub(crate) fn end_transaction(&mut self) {
         self.current = self.lasting.clone();
+    }
+}
+
+/// The application's own settings that a session has ever named. As in PostgreSQL, one that is reset or rolled
+/// back is empty from then on, and not unknown.
+#[derive(Default)]
+pub(crate) struct Custom {
+    pub names: Arc<BTreeSet<String>>,
+    bytes: usize,
+    lease: Option<Box<Lease>>,
+}
+
+impl Custom {
+    pub(crate) fn note(&mut self, name: &str, budget: &Budget) -> Result<()> {
+        if definition(name).is_none() && !self.names.contains(name) && canonical(name, "").is_ok() {
+            let bytes = self.bytes + ENTRY_BYTES + name.len();
+            if bytes > FREE_BYTES {
+                self.lease.get_or_insert_with(|| Box::new(budget.lease())).resize(bytes)?;
+            }
+            self.bytes = bytes;
+            Arc::make_mut(&mut self.names).insert(name.to_owned());
+        }
+        Ok(())
     }
 }
 

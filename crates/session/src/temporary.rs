@@ -61,6 +61,12 @@ fn request(text: String, path: SearchPath, catalog: &Catalog) -> Result<Request>
     Request::of(&WaitingStatement { text, zone: Zone::default(), path }, catalog)
 }
 
+fn drop_request(schema: &Namespace, catalog: &Catalog) -> Result<Request> {
+    let path =
+        SearchPath { database: schema.database.expect("it is a schema"), ..Default::default() };
+    request(format!("DROP SCHEMA IF EXISTS {} CASCADE", quote_ident(&schema.name)), path, catalog)
+}
+
 impl Claims {
     /// Starts dropping the schemas that are abandoned.
     pub fn start(gateway: &Gateway, migrations: &Migrations) -> Arc<Claims> {
@@ -87,6 +93,7 @@ impl Claims {
 }
 
 async fn sweep(claims: Weak<Claims>, gateway: Gateway, migrations: Migrations) {
+    let mut sound_version = 0;
     while let Some(claims) = claims.upgrade() {
         let _ = timeout(SWEEP_INTERVAL, claims.released.notified()).await;
         let head = gateway.stream().head().outline();
@@ -94,20 +101,15 @@ async fn sweep(claims: Weak<Claims>, gateway: Gateway, migrations: Migrations) {
             continue;
         };
         for schema in claims.abandoned(&head, me) {
-            let database = schema.database.expect("it is a schema");
-            let text = format!("DROP SCHEMA IF EXISTS {} CASCADE", quote_ident(&schema.name));
             let dropped = async {
-                let request = request(
-                    text,
-                    SearchPath { database, ..SearchPath::default() },
-                    &head.state.catalog,
-                )?;
+                let request = drop_request(&schema, &head.state.catalog)?;
                 migrations.run(request, Guard::default()).await
             };
             if let Err(error) = dropped.await {
                 tracing::info!(schema = schema.name, %error, "a temporary schema is not dropped yet");
             }
         }
+        crate::orphans::adopt(&gateway, &migrations, &mut sound_version).await;
     }
 }
 
@@ -131,6 +133,24 @@ impl Session {
             claims.names.lock().insert(name.clone());
             self.settings.set_temporary(Some(Arc::new(Claim { name, maker: me, claims })));
         }
+        Ok(())
+    }
+
+    /// `DISCARD TEMP`. Until they are dropped, its relations would keep those that they use from being dropped.
+    pub(crate) async fn discard_temporary(&mut self) -> Result<()> {
+        let (catalog, path) = (self.catalog(), self.path());
+        let named = |name: &Arc<str>| catalog.namespaces().named(Some(path.database), name);
+        if let Some(schema) = path.temporary.as_ref().and_then(named) {
+            let (request, notices) = (drop_request(schema, &catalog)?, self.notices.len());
+            match &self.transaction {
+                None => self.migrate(request).await?,
+                // It can drop nothing itself, and they are swept once it has committed.
+                Some(open) if open.read_only => {}
+                Some(_) => _ = self.stage(request, (&Relations::default(), &[]), false).await?,
+            }
+            self.notices.truncate(notices);
+        }
+        self.settings.set_temporary(None);
         Ok(())
     }
 

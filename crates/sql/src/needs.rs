@@ -6,17 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_plan::{
-    Catalog, ConflictAction, LockMode, Object, ObjectId, Privilege, Role, RoleId, View,
+    Catalog, ConflictAction, LockMode, NamespaceId, Object, ObjectId, Privilege, Role, RoleId, View,
 };
 use weir_types::{Result, TableId};
 
 use crate::ast::bail;
+use crate::ddl::acting_owner;
 use crate::{Effect, Statement, SystemTable};
 
 /// The privileges that one statement takes.
 #[derive(Clone, Debug, Default)]
 pub struct Needs {
     privileges: Vec<(ObjectId, Privilege)>,
+    /// The schemas that it has found names in.
+    schemas: BTreeSet<NamespaceId>,
     /// The relations that it locks. Any one of several privileges will do for each.
     locks: Vec<(ObjectId, LockMode)>,
     /// What the owners of views need, where the latest catalog does not have those views as the statement does.
@@ -39,8 +42,24 @@ impl Needs {
     }
 
     /// These privileges, and nothing else.
-    pub(crate) fn only(privileges: Vec<(ObjectId, Privilege)>) -> Needs {
+    pub fn only(privileges: Vec<(ObjectId, Privilege)>) -> Needs {
         Needs { is_free: privileges.is_empty(), privileges, ..Needs::default() }
+    }
+
+    /// Adds a privilege that only the binder can tell it takes.
+    pub(crate) fn add_privilege(&mut self, object: ObjectId, privilege: Privilege) {
+        self.privileges.push((object, privilege));
+    }
+
+    pub(crate) fn add_schema(&mut self, schema: NamespaceId) {
+        self.schemas.insert(schema);
+    }
+
+    /// These, and those that have been added to `found`.
+    pub(crate) fn and(mut self, found: Needs) -> Needs {
+        self.privileges.extend(found.privileges);
+        self.schemas.extend(found.schemas);
+        self
     }
 
     fn add(&mut self, statement: &Statement) {
@@ -125,12 +144,16 @@ impl Needs {
         if self.superuser && !role.superuser && self.exempt.as_ref() != Some(&role.name) {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may do this");
         }
+        let mut schemas = self.schemas.iter().filter_map(|&id| catalog.namespaces().get(id));
+        if let Some(closed) = schemas.find(|it| !catalog.allows_in(role, it, Privilege::Usage)) {
+            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {}", closed.name);
+        }
         for &(object, mode) in &self.locks {
             // Locking a view locks all beneath it, by the rights of each view's owner.
-            let beneath = views_beneath([object], catalog).into_iter().filter_map(|view| {
-                Some(std::iter::repeat(catalog.roles().get(view.belongs.owner)?).zip(&view.uses))
-            });
-            let mut all = [(role, &object)].into_iter().chain(beneath.flatten());
+            let beneath = views_beneath([object], catalog)
+                .into_iter()
+                .flat_map(|view| std::iter::repeat(acting_owner(view, catalog)).zip(&view.uses));
+            let mut all = [(&**role, &object)].into_iter().chain(beneath);
             if let Some((_, &closed)) = all.find(|&(role, &it)| {
                 !matches!(it, ObjectId::Sequence(_)) && !may_lock(role, (it, mode), catalog)
             }) {
@@ -171,6 +194,12 @@ impl Needs {
     pub fn met_in(&self, role: &Role, (catalog, own): (&Catalog, &Catalog)) -> Needs {
         let mut met = self.clone();
         met.privileges.retain(|&(object, needed)| catalog.allows(role, object, needed));
+        met.schemas.retain(|&id| {
+            catalog
+                .namespaces()
+                .get(id)
+                .is_some_and(|it| catalog.allows_in(role, it, Privilege::Usage))
+        });
         met.locks.retain(|&lock| may_lock(role, lock, catalog));
         for view in views_beneath(self.privileges.iter().map(|(object, _)| *object), own) {
             let uses =
@@ -182,7 +211,12 @@ impl Needs {
     }
 }
 
-fn allows(role: RoleId, object: ObjectId, privilege: Privilege, catalog: &Catalog) -> bool {
+pub(crate) fn allows(
+    role: RoleId,
+    object: ObjectId,
+    privilege: Privilege,
+    catalog: &Catalog,
+) -> bool {
     catalog.roles().get(role).is_some_and(|role| catalog.allows(role, object, privilege))
 }
 
@@ -223,7 +257,7 @@ fn to_use(&object: &ObjectId) -> (ObjectId, Privilege) {
 
 /// Something that `view` names, and that its owner may not use.
 pub(crate) fn closed_to_owner(view: &View, catalog: &Catalog) -> Option<ObjectId> {
-    let owner = catalog.roles().get(view.belongs.owner)?;
+    let owner = acting_owner(view, catalog);
     Some(view.uses.iter().map(to_use).find(|&(it, needed)| !catalog.allows(owner, it, needed))?.0)
 }
 

@@ -191,6 +191,8 @@ pub enum Statement {
         calls: usize,
         /// How many arguments that is.
         arity: usize,
+        /// Whether `arguments` also gives the rows that an `OFFSET` skips, and their number in one more column.
+        has_offset: bool,
         /// A query with the other items and the arguments of each call, and the statement's parameters.
         arguments: Parsed,
         /// The columns of those items, and of the calls' results.

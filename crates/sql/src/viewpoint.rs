@@ -1,5 +1,7 @@
 //! A catalog as one session sees it: which relation a name means, and which name to print for a relation.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use pg_query::protobuf::RangeVar;
@@ -10,6 +12,7 @@ use weir_plan::{
 };
 use weir_types::{Enum, Error, Result, SqlState, Type};
 
+use crate::Needs;
 use crate::ast::bail;
 use crate::system::{PG_CATALOG, SYSTEM_SCHEMAS, SystemTable};
 
@@ -29,6 +32,8 @@ pub(crate) struct Viewpoint<'a> {
     pub path: SearchPath,
     /// The schemas on the path that exist, and that the role may use.
     listed: Vec<NamespaceId>,
+    /// The privileges by which names have been found. A transaction keeps its catalog, so they are checked again by the latest.
+    pub needs: Rc<RefCell<Needs>>,
 }
 
 /// What the name of a relation can mean.
@@ -52,7 +57,7 @@ impl Named<'_> {
 
 impl<'a> Viewpoint<'a> {
     pub fn new(catalog: &'a Catalog, path: SearchPath) -> Viewpoint<'a> {
-        let mut viewpoint = Viewpoint { catalog, path, listed: Vec::new() };
+        let mut viewpoint = Viewpoint { catalog, path, listed: Vec::new(), needs: Rc::default() };
         for name in split_identifiers(&viewpoint.path.setting, ',').unwrap_or_default() {
             let name =
                 if name == "$user" { viewpoint.role_name(viewpoint.path.role) } else { &name };
@@ -61,6 +66,16 @@ impl<'a> Viewpoint<'a> {
             viewpoint.listed.extend(usable.filter(|id| !viewpoint.listed.contains(id)));
         }
         viewpoint
+    }
+
+    /// The same catalog by another `path`, for a part of the same statement.
+    pub fn with_path(&self, path: SearchPath) -> Viewpoint<'a> {
+        Viewpoint { needs: self.needs.clone(), ..Viewpoint::new(self.catalog, path) }
+    }
+
+    /// Notes that a name has been found in `schema`.
+    fn rely_on(&self, schema: NamespaceId) {
+        self.needs.borrow_mut().add_schema(schema);
     }
 
     /// The session's role, unless that has been dropped.
@@ -202,10 +217,12 @@ impl<'a> Viewpoint<'a> {
 
     /// What `name` means. A schema that does not exist is an error, and a relation is not.
     pub fn find(&self, name: &RangeVar) -> Result<Option<Named<'a>>> {
-        Ok(match self.qualifier(name)? {
-            Some(schema) => self.find_in(self.require(Privilege::Usage, schema)?, &name.relname),
-            None => self.search(&name.relname).map(|(_, found)| found),
-        })
+        let found = match self.qualifier(name)? {
+            Some(schema) => Some(self.require(Privilege::Usage, schema)?)
+                .zip(self.find_in(schema, &name.relname)),
+            None => self.search(&name.relname),
+        };
+        Ok(found.inspect(|(schema, _)| self.rely_on(*schema)).map(|(_, found)| found))
     }
 
     /// What `name` alone means, and where that is.
@@ -256,6 +273,7 @@ impl<'a> Viewpoint<'a> {
         {
             let types = Vec::from_iter(routine.input_types().cloned());
             if !found.iter().any(|earlier| earlier.takes(&types)) {
+                self.rely_on(routine.belongs.schema);
                 found.push(routine);
             }
         }
@@ -276,10 +294,12 @@ impl<'a> Viewpoint<'a> {
     /// The enum or the domain that a name means. A built-in type hides one that is not qualified.
     fn type_named(&self, parts: &[&str]) -> Option<&'a Object> {
         let name = qualified_name(parts).ok()?;
-        let within =
-            |schema| self.catalog.named(schema, &name.relname).filter(|it| !it.id().is_relation());
+        let within = |schema| {
+            let found = self.catalog.named(schema, &name.relname);
+            found.filter(|it| !it.id().is_relation()).inspect(|_| self.rely_on(schema))
+        };
         match self.qualifier(&name).ok()? {
-            Some(schema) => within(schema).filter(|_| self.may(Privilege::Usage, schema)),
+            Some(schema) => self.may(Privilege::Usage, schema).then(|| within(schema))?,
             None if Type::from_name(&name.relname).is_some_and(|it| it.extension().is_none()) => {
                 None
             }

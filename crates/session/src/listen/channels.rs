@@ -3,6 +3,7 @@
 //! None is dropped in silence. A listener that would miss one, because it reads too slowly or this worker has skipped
 //! entries, loses its connection.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -15,7 +16,10 @@ use weir_plan::NamespaceId;
 use weir_txn::Gateway;
 use weir_types::{Budget, Error, Lease, Position, Result, SqlState};
 
-use super::limits::{DISPATCH_PATIENCE, TUNING_BYTES, UNREAD_SHARE};
+use super::limits::{
+    ALL_UNREAD_SHARE, DISPATCH_PATIENCE, FREE_UNREAD_BYTES, LAST_UNREAD_BYTES, TUNING_BYTES,
+    UNREAD_SHARE,
+};
 use super::mailbox::{Mailbox, Posted, weight};
 
 /// A channel of a database.
@@ -92,14 +96,14 @@ impl Channels {
         budget: Budget,
         done: watch::Sender<Position>,
     ) {
-        let mut at = *done.borrow();
+        let (mut at, unread) = (*done.borrow(), Budget::new(budget.limit() / ALL_UNREAD_SHARE));
         loop {
             match stream.after(at).await {
                 Ok(steps) => {
                     for step in steps {
                         at = step.position;
                         for notification in &step.entry.notifications {
-                            let listeners = self.post(notification, at, &budget);
+                            let listeners = self.post(notification, at, (&unread, &budget));
                             crate::pace(64 * (1 + listeners as u64)).await;
                         }
                     }
@@ -115,7 +119,12 @@ impl Channels {
     }
 
     /// Says how many listeners it has.
-    fn post(&self, notification: &Notification, at: Position, budget: &Budget) -> usize {
+    fn post(
+        &self,
+        notification: &Notification,
+        at: Position,
+        (unread, budget): (&Budget, &Budget),
+    ) -> usize {
         let name = (notification.database, notification.channel.clone());
         // The last copy of a tuning must not be dropped under the lock.
         let listeners = match self.listeners.lock().get(&name) {
@@ -124,29 +133,56 @@ impl Channels {
         };
         let places = 2 * size_of::<super::Mail>() * listeners.len();
         let bytes = weight(notification) + places;
-        let lease = budget.charge(bytes).ok();
-        let posted = lease.map(|lease| {
-            Arc::new(Posted { notification: notification.clone(), at, _lease: lease })
+        let posted = self.make_room(bytes, (unread, budget)).map(|leases| {
+            Arc::new(Posted { notification: notification.clone(), at, _leases: leases })
         });
         let max_bytes = budget.limit() / UNREAD_SHARE;
         for tuning in &listeners {
             if !posted.as_ref().is_some_and(|posted| tuning.mailbox.post(posted, max_bytes)) {
-                let message = "terminating connection because too many notifications are unread";
-                let hint = "A listener must read from its connection, and end its transactions.";
-                let error = Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint(hint);
-                tuning.mailbox.fail(error);
+                cut_off(&tuning.mailbox, LAST_UNREAD_BYTES);
             }
         }
         listeners.len()
     }
 
+    /// The leases for one more notification. If there is no room, those who have left the most unread pay for that.
+    fn make_room(
+        &self,
+        bytes: usize,
+        (unread, budget): (&Budget, &Budget),
+    ) -> Option<(Lease, Option<Lease>)> {
+        let charge = || {
+            let (counted, charged) = (unread.charge(bytes).ok()?, budget.charge(bytes).ok());
+            let is_free = unread.limit() - unread.available() <= FREE_UNREAD_BYTES;
+            (charged.is_some() || is_free).then_some((counted, charged))
+        };
+        charge().or_else(|| {
+            let mut listeners = self.all_listeners();
+            listeners.sort_by_cached_key(|tuning| Reverse(tuning.mailbox.bytes()));
+            listeners.iter().filter(|tuning| tuning.mailbox.bytes() > 0).find_map(|tuning| {
+                cut_off(&tuning.mailbox, 0);
+                charge()
+            })
+        })
+    }
+
+    fn all_listeners(&self) -> Vec<Arc<Tuning>> {
+        self.listeners.lock().values().flatten().filter_map(|(_, it)| it.upgrade()).collect()
+    }
+
     fn fail_all(&self) {
-        let all = self.listeners.lock();
-        let listeners = Vec::from_iter(all.values().flatten().filter_map(|(_, it)| it.upgrade()));
-        drop(all);
+        let listeners = self.all_listeners();
         let message = "terminating connection because this worker may have missed notifications";
         let error = Error::new(SqlState::CANNOT_CONNECT_NOW, message)
             .with_hint("Connect and listen again, and then read what may have changed.");
         listeners.iter().for_each(|tuning| tuning.mailbox.fail(error.clone()));
     }
+}
+
+/// Has a listener lose its connection once it is out of its transaction, and frees all but `kept_bytes` of its mail now.
+fn cut_off(mailbox: &Mailbox, kept_bytes: usize) {
+    let message = "terminating connection because too many notifications are unread";
+    let hint = "A listener must read from its connection, and end its transactions.";
+    mailbox.fail(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint(hint));
+    mailbox.truncate(kept_bytes);
 }

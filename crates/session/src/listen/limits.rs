@@ -9,6 +9,12 @@ pub const MAX_PAYLOAD_BYTES: usize = 7999;
 pub const MAX_QUERY_BYTES: usize = 16 << 10;
 /// One session's unread notifications may take one part in so many of the memory for sessions.
 pub const UNREAD_SHARE: usize = 8;
+/// Likewise for those of all sessions together.
+pub const ALL_UNREAD_SHARE: usize = 2;
+/// So much may be unread even if the memory for sessions is used up, since that is no fault of a prompt listener.
+pub const FREE_UNREAD_BYTES: usize = 256 << 10;
+/// How much a listener is still sent once it is sure to lose its connection.
+pub const LAST_UNREAD_BYTES: usize = 16 << 10;
 
 /// About what each of these takes, besides its texts.
 pub const ACTION_BYTES: usize = 256;

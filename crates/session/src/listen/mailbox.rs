@@ -15,7 +15,8 @@ use weir_types::{Error, Lease, Position, Result};
 pub struct Posted {
     pub notification: Notification,
     pub at: Position,
-    pub _lease: Lease,
+    /// Of what may be unread, and of the memory for sessions.
+    pub _leases: (Lease, Option<Lease>),
 }
 
 /// About what a notification takes while it waits.
@@ -72,6 +73,34 @@ impl Mailbox {
     pub fn fail(&self, error: Error) {
         self.contents.lock().failure.get_or_insert(error);
         self.filled.notify_one();
+    }
+
+    /// What its notifications take.
+    pub fn bytes(&self) -> usize {
+        self.contents.lock().bytes
+    }
+
+    /// Drops the notifications after the first `max_bytes`. It must have failed.
+    pub fn truncate(&self, max_bytes: usize) {
+        let mut contents = self.contents.lock();
+        while contents.bytes > max_bytes {
+            if let Some(Mail::Notification(posted)) = contents.queue.pop_back() {
+                contents.bytes -= weight(&posted.notification);
+            }
+        }
+        contents.queue.shrink_to_fit();
+    }
+
+    /// Drops the notifications of the channels that are no longer wanted.
+    pub fn keep_channels(&self, is_wanted: impl Fn(&str) -> bool) {
+        let Contents { queue, bytes, .. } = &mut *self.contents.lock();
+        queue.retain(|mail| match mail {
+            Mail::Notification(posted) if !is_wanted(&posted.notification.channel) => {
+                *bytes -= weight(&posted.notification);
+                false
+            }
+            _ => true,
+        });
     }
 
     pub fn take(&self) -> Result<Option<Mail>> {

@@ -8,6 +8,7 @@ mod channels;
 mod delta;
 mod limits;
 mod mailbox;
+mod names;
 mod shapes;
 mod topics;
 mod watches;
@@ -87,7 +88,7 @@ impl Actions {
 
 /// A channel that a session listens to.
 struct Listen {
-    /// Notifications up to here were committed before it asked.
+    /// Notifications up to here were committed before its `LISTEN` was.
     since: Position,
     _tuning: Arc<Tuning>,
 }
@@ -159,18 +160,26 @@ impl Session {
 
     /// Carries out the `actions` of a transaction that has committed, `at` some position if it went to the log.
     pub(crate) async fn carry_out(&mut self, actions: Actions, at: Option<Position>) {
-        let mut has_notified = false;
+        let (mut has_notified, mut committed) = (false, at.map(|at| Position(at.0 - 1)));
+        if at.is_none() && actions.all.iter().any(|(it, _)| matches!(it, Action::Listen(..))) {
+            // It is too late to fail, and an earlier position misses nothing.
+            committed = self.guard.run(self.worker.stream().latest()).await.ok();
+        }
+        // All take effect together, so a channel that is left and joined again is listened to all along.
+        let mut left = BTreeMap::new();
         for (action, _) in actions.all {
             match (action, self.listening.as_deref_mut()) {
                 (Action::Notify(_), _) => has_notified = true,
                 (_, None) => {}
                 (Action::Listen(channel, listen), Some(own)) => {
+                    let since = listen.since.max(committed.unwrap_or_default());
+                    let listen = left.remove(&channel).unwrap_or(Listen { since, ..listen });
                     own.channels.entry(channel).or_insert(listen);
                     std::mem::take(&mut own.held).into_iter().for_each(|id| own.mailbox.mark(id));
                 }
                 (Action::Unlisten(channel), Some(own)) => {
                     let stays = |other: &str| channel.as_ref().is_some_and(|it| it != other);
-                    own.channels.retain(|other, _| stays(other));
+                    left.extend(own.channels.extract_if(.., |other, _| !stays(other)));
                     own.watches.retain(|_, watch| stays(&watch.channel));
                     own.held.retain(|id| own.watches.contains_key(id));
                 }
@@ -184,6 +193,10 @@ impl Session {
                 }
             }
             crate::pace(limits::ACTION_FUEL).await;
+        }
+        if let Some(own) = self.listening.as_ref().filter(|_| !left.is_empty()) {
+            drop(left);
+            own.mailbox.keep_channels(|channel| own.channels.contains_key(channel));
         }
         // As in PostgreSQL, a session has its own notifications by the end of its commit.
         if let Some(at) = at.filter(|_| has_notified) {

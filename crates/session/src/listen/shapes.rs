@@ -1,10 +1,14 @@
 //! A watched query without its keys. All its watches share one plan, which follows the catalog by itself.
+//!
+//! Sessions share a shape only while it reads none of their settings. A migration can end that, and then each of its
+//! watches [goes on alone](Shape::for_one).
 
 use std::sync::Arc;
 
-use tokio::sync::{Mutex, Semaphore};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use weir_log::Step;
-use weir_plan::SearchPath;
+use weir_plan::{Catalog, SearchPath};
 use weir_sql::{Environment, Statement};
 use weir_txn::followed::FollowedTables;
 use weir_txn::statement::{Binding, Source};
@@ -14,19 +18,25 @@ use weir_views::ViewQuery;
 
 use super::delta::Encoder;
 use super::limits::FILLS_FOR_A_SHAPE;
+use super::names::with_former_names;
+use crate::admission::Identity;
 use crate::configure::VisibleSettings;
 use crate::literals;
 
 pub struct Shape {
     source: Arc<Source>,
-    /// Those of the session that made it. Any that shares it has the same role, search path and zone.
+    /// Those of the session that made it. Any that shares it has the same identity, search path and zone.
     settings: VisibleSettings,
+    identity: Identity,
     zone: Zone,
-    /// Whether it means the same whatever the other settings are.
+    /// Whether other sessions may use it.
     is_shared: bool,
     planned: Mutex<Arc<Planned>>,
+    /// Held while it is bound again, so that its topics do not each do that.
+    binding: tokio::sync::Mutex<()>,
     /// So that a costly shape delays no other.
     pub fills: Semaphore,
+    bytes: usize,
     _lease: Lease,
 }
 
@@ -35,6 +45,8 @@ pub struct Planned {
     pub number: u32,
     pub query: Arc<ViewQuery>,
     params: Vec<Type>,
+    /// Its catalog, with the names that the text has for things.
+    names: Arc<Catalog>,
     pub encoder: Encoder,
     followed: Option<Arc<FollowedTables>>,
 }
@@ -55,6 +67,7 @@ impl Planned {
             number: 0,
             query: read.clone(),
             params: binding.params.clone(),
+            names: binding.catalog.clone(),
             encoder,
             followed: binding.followed.clone(),
         })
@@ -76,17 +89,37 @@ impl Shape {
     pub fn new(
         source: Arc<Source>,
         binding: &Arc<Binding>,
-        (settings, zone): (VisibleSettings, Zone),
+        (settings, identity): (VisibleSettings, Identity),
         budget: &Budget,
     ) -> Result<Shape> {
+        let (zone, bytes) = (settings.zone(), source.bytes + binding.bytes);
         Ok(Shape {
             planned: Mutex::new(Arc::new(Planned::of(binding, &zone)?)),
-            is_shared: binding.suits(&binding.catalog, &zone, binding.path()),
+            is_shared: !binding.reads_settings(),
             fills: Semaphore::new(FILLS_FOR_A_SHAPE),
-            _lease: budget.charge(source.bytes + binding.bytes)?,
+            binding: Default::default(),
+            bytes,
+            _lease: budget.charge(bytes)?,
             source,
             settings,
+            identity,
             zone,
+        })
+    }
+
+    /// The same, for one of the sessions that have shared it.
+    pub fn for_one(&self, settings: VisibleSettings, budget: &Budget) -> Result<Shape> {
+        Ok(Shape {
+            source: self.source.clone(),
+            settings,
+            identity: self.identity,
+            zone: self.zone.clone(),
+            is_shared: false,
+            planned: Mutex::new(self.planned.lock().clone()),
+            binding: Default::default(),
+            fills: Semaphore::new(FILLS_FOR_A_SHAPE),
+            bytes: self.bytes,
+            _lease: budget.charge(self.bytes)?,
         })
     }
 
@@ -95,8 +128,14 @@ impl Shape {
     }
 
     /// Whether a session may use it for a `source` with the same text.
-    pub fn suits(&self, source: &Source, zone: &Zone, path: &SearchPath) -> bool {
+    pub fn suits(
+        &self,
+        source: &Source,
+        (zone, path): (&Zone, &SearchPath),
+        identity: Identity,
+    ) -> bool {
         self.is_shared
+            && self.identity == identity
             && self.source.declared == source.declared
             && (&self.zone, &self.settings.path()) == (zone, path)
     }
@@ -104,16 +143,42 @@ impl Shape {
     /// Its plan at `step`, if its role may still run it. A plan that [continues](Planned::continues) the last keeps
     /// that one's number.
     pub async fn at(&self, step: &Step) -> Result<Arc<Planned>> {
-        let (mut planned, catalog) = (self.planned.lock().await, &step.state.catalog);
-        if !Arc::ptr_eq(planned.query.program.catalog(), catalog) {
-            let bind = || self.source.bind(catalog.clone(), step.position, &self.settings);
-            let binding = Arc::new(blocking::if_long(bind).await?);
-            binding.needs.check(binding.path().role, catalog)?;
-            let mut next = Planned::of(&binding, &self.zone)?;
-            next.number = planned.number + u32::from(!next.continues(&planned));
-            *planned = Arc::new(next);
+        let _binding = self.binding.lock().await;
+        let (last, catalog) = (self.planned.lock().clone(), &step.state.catalog);
+        self.identity.check(catalog)?;
+        if Arc::ptr_eq(last.query.program.catalog(), catalog) {
+            return Ok(last);
         }
-        Ok(planned.clone())
+        let (binding, names) = blocking::if_long(|| self.bind(step, &last)).await?;
+        binding.needs.check(binding.path().role, catalog)?;
+        if self.is_shared && binding.reads_settings() {
+            return Err(no_longer_shared());
+        }
+        let mut next = Planned { names, ..Planned::of(&Arc::new(binding), &self.zone)? };
+        next.number = last.number + u32::from(!next.continues(&last));
+        let next = Arc::new(next);
+        *self.planned.lock() = next.clone();
+        Ok(next)
+    }
+
+    /// Binds it as a plain read would be, or else by the names that it had `last`. Gives those that have served.
+    fn bind(&self, step: &Step, last: &Planned) -> Result<(Binding, Arc<Catalog>)> {
+        let catalog = &step.state.catalog;
+        let by = |names: Arc<Catalog>| -> Result<_> {
+            let binding = self.source.bind_by_names(
+                &names,
+                catalog.clone(),
+                step.position,
+                &self.settings,
+            )?;
+            Ok((binding, names))
+        };
+        by(catalog.clone()).or_else(|error| {
+            let earlier = (&*last.names, &**last.query.program.catalog());
+            let names =
+                with_former_names(catalog, earlier, (self.text(), self.settings.path().role))?;
+            by(Arc::new(names)).map_err(|_| error)
+        })
     }
 
     /// The keys that were lifted out of `text`, as `planned` takes them.
@@ -122,4 +187,9 @@ impl Shape {
         let typed = planned.params.iter().zip(literals);
         typed.map(|(ty, literal)| Value::parse_text_in(ty, literal, &self.zone)).collect()
     }
+}
+
+/// Ends the topics of a shared shape that has come to read a setting. No client is sent this.
+pub fn no_longer_shared() -> Error {
+    Error::unsupported("sharing a watch that reads a setting")
 }

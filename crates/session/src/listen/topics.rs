@@ -19,6 +19,7 @@ use super::delta::JsonRows;
 use super::limits::{CATALOG_POLL, LEAST_INTERVAL, RETRY_AFTER, SETTLING};
 use super::mailbox::Mailbox;
 use super::shapes::Shape;
+use crate::configure::VisibleSettings;
 
 /// What a dependency takes, in its topic and among the armed.
 const DEPENDENCY_BYTES: usize = 32;
@@ -91,6 +92,18 @@ impl Subscription {
     pub fn latest(&self) -> Option<Latest> {
         let tables = self.topics.tables.lock();
         tables.topics.get(&self.topic).filter(|it| it.served >= self.number)?.latest.clone()
+    }
+
+    /// A hold on a topic of the same text, from `floor` on, which only a session with these `settings` has.
+    pub fn for_one(&self, settings: VisibleSettings, floor: Position) -> Result<Subscription> {
+        let tables = self.topics.tables.lock();
+        let Topic { shape, text, watchers, .. } = &*tables.topics[&self.topic];
+        let own = &watchers[watchers.partition_point(|it| it.number < self.number)];
+        let mailbox = own.mailbox.clone().expect("it has not left");
+        let shape = shape.for_one(settings, self.topics.gateway.session_budget())?;
+        let query = (Arc::new(shape), text.clone());
+        drop(tables);
+        Ok(self.topics.subscribe(query, mailbox, floor))
     }
 }
 

@@ -8,9 +8,10 @@ use weir_types::{Error, Json, Lease, Position, Result, SqlState};
 use super::delta::JsonRows;
 use super::limits::{MAX_QUERY_BYTES, WATCH_BYTES};
 use super::mailbox::Mailbox;
-use super::shapes::Shape;
+use super::shapes::{Shape, no_longer_shared};
 use super::topics::{Latest, Subscription, Topics};
 use super::{Action, check_channel};
+use crate::configure::VisibleSettings;
 use crate::{Session, literals};
 
 /// A watch whose transaction has yet to commit.
@@ -20,20 +21,23 @@ pub struct Request {
     query: (Arc<Shape>, Arc<str>),
     /// Has all that its first answer must have of any upstream's commits.
     least: Position,
+    settings: Box<VisibleSettings>,
     lease: Lease,
 }
 
 impl Request {
     pub fn start(self, mailbox: &Arc<Mailbox>, id: i64, floor: Position) -> Watch {
-        let Request { topics, channel, query, least, lease } = self;
+        let Request { topics, channel, query, least, settings, lease } = self;
         let subscription = topics.subscribe(query, (mailbox.clone(), id), floor.max(least));
-        Watch { channel, subscription, sent: None, _lease: lease }
+        Watch { channel, subscription, settings: Some(settings), sent: None, _lease: lease }
     }
 }
 
 pub struct Watch {
     pub channel: Arc<str>,
     subscription: Subscription,
+    /// Those that it was made with, in case a migration has its query read them.
+    settings: Option<Box<VisibleSettings>>,
     sent: Option<Arc<JsonRows>>,
     _lease: Lease,
 }
@@ -47,7 +51,12 @@ pub struct News {
 
 impl Watch {
     pub fn take_news(&mut self, id: i64) -> Option<News> {
-        let Latest { position, rows, change } = self.subscription.latest()?;
+        let Latest { position, mut rows, change } = self.subscription.latest()?;
+        let must_part = rows.as_ref().is_err_and(|error| *error == no_longer_shared());
+        if let Some(settings) = self.settings.take_if(|_| must_part) {
+            let own = self.subscription.for_one(*settings, position);
+            rows = Err(own.map(|own| self.subscription = own).err()?);
+        }
         let is_last = rows.is_err();
         let members: Arc<str> = match rows {
             Ok(rows) => match (self.sent.replace(rows.clone()), change) {
@@ -73,7 +82,10 @@ impl Session {
             let message = format!("a watched query can have at most {MAX_QUERY_BYTES} bytes");
             return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        let lease = self.worker.session_budget().charge(WATCH_BYTES + text.len())?;
+        let lease = self
+            .worker
+            .session_budget()
+            .charge(WATCH_BYTES + size_of::<VisibleSettings>() + text.len())?;
         let ((shape, binding), guard) = (self.shape_of(text).await?, self.guard.clone());
         let (query, mut least) = ((shape, text.into()), self.floor);
         if let Some(tables) = &binding.followed {
@@ -85,7 +97,9 @@ impl Session {
         let id =
             own.last_watch + self.transaction.as_ref().map_or(0, |open| open.actions.watches) + 1;
         let (topics, channel) = (self.worker.topics().clone(), known.unwrap_or(channel.into()));
-        self.record(Action::Watch(id, Request { topics, channel, query, least, lease }), 0)?;
+        let settings = Box::new(self.visible_settings());
+        let request = Request { topics, channel, query, least, settings, lease };
+        self.record(Action::Watch(id, request), 0)?;
         Ok(id)
     }
 
@@ -131,13 +145,15 @@ impl Session {
         {
             return Err(Error::new(SqlState::UNDEFINED_PARAMETER, "there is no parameter $1"));
         }
-        let (topics, zone) = (self.worker.topics(), self.zone());
-        let suits = |shape: &Shape| shape.suits(source, zone, self.path());
+        let (topics, identity) = (self.worker.topics(), self.identity());
+        let suits = |shape: &Shape| {
+            !binding.reads_settings() && shape.suits(source, (self.zone(), self.path()), identity)
+        };
         if let Some(shape) = topics.find_shape(source.parsed.text(), suits) {
             return Ok((shape, binding));
         }
         let (settings, budget) = (self.visible_settings(), self.worker.session_budget());
-        let shape = Shape::new(source.clone(), &binding, (settings, zone.clone()), budget)?;
+        let shape = Shape::new(source.clone(), &binding, (settings, identity), budget)?;
         let shape = Arc::new(shape);
         if suits(&shape) {
             topics.add_shape(&shape);

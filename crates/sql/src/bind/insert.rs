@@ -270,6 +270,11 @@ impl Binder<'_> {
         let arbiters = self
             .arbiters(table, clause.infer.as_deref())
             .map_err(|error| self.mark(place, error))?;
+        if clause.infer.is_some() {
+            let (table, needed) =
+                (weir_plan::ObjectId::Table(table.id), weir_plan::Privilege::Select);
+            self.viewpoint.needs.borrow_mut().add_privilege(table, needed);
+        }
         if clause.action() == OnConflictAction::OnconflictNothing {
             return Ok(OnConflict { arbiters, action: ConflictAction::Nothing });
         }

@@ -184,7 +184,7 @@ pub fn bind(
     sources::trace(&mut statement, catalog);
     let uses = binder.all_uses();
     let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
-    let needs = Needs::of(&statement, &uses);
+    let needs = Needs::of(&statement, &uses).and(binder.viewpoint.needs.take());
     let relations = statement.relations(&uses, catalog);
     crate::subscription::check_use(&relations, catalog)?;
     let reads_settings = binder.reads_settings;

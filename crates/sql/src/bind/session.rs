@@ -80,7 +80,8 @@ impl Binder<'_> {
                 node(NodeEnum::ResTarget(Box::new(ResTarget { val, ..ResTarget::default() })))
             });
         let target_list = before.iter().cloned().chain(target_list).collect();
-        let arguments = SelectStmt { target_list, ..select.clone() };
+        let mut arguments = SelectStmt { target_list, ..select.clone() };
+        let has_offset = keep_skipped_rows(&mut arguments)?;
         let results = calls.iter().map(|&(alias, _)| {
             OutputColumn::new(if alias.is_empty() { name } else { alias }.to_owned(), ty.clone())
         });
@@ -92,15 +93,30 @@ impl Binder<'_> {
         } else {
             self.part(&arguments, text)?
         };
-        columns.splice(columns.len() - calls.len() * call.args.len().., results);
-        Ok(Some(Statement::Perform {
-            effect,
-            calls: calls.len(),
-            arity: call.args.len(),
-            arguments,
-            columns,
-        }))
+        let (calls, arity) = (calls.len(), call.args.len());
+        columns.splice(columns.len() - calls * arity - usize::from(has_offset).., results);
+        Ok(Some(Statement::Perform { effect, calls, arity, has_offset, arguments, columns }))
     }
+}
+
+/// PostgreSQL makes the calls of the rows that `OFFSET` skips. So this has `select` give those too, and says if it had to.
+fn keep_skipped_rows(select: &mut SelectStmt) -> Result<bool> {
+    let text = |count: &Node| {
+        Ok(super::write(&cast_to(count.clone(), "int8"))?.split_off("SELECT ".len()))
+    };
+    let Some(offset) = select.limit_offset.as_deref().map(text).transpose()? else {
+        return Ok(false);
+    };
+    let limit: Result<_> = select.limit_count.as_deref().map_or(Ok("NULL::int8".to_owned()), text);
+    let (limit, offset, most) = (limit?, format!("coalesce({offset}, 0)"), i64::MAX);
+    // A negative count still gets its error.
+    let mut counts = crate::parse::query(&format!(
+        "SELECT {offset} OFFSET least({offset}, 0)
+         LIMIT CASE WHEN {limit} > 0 THEN {limit} + least(greatest({offset}, 0), {most} - {limit}) ELSE {limit} END"
+    ))?;
+    select.target_list.append(&mut counts.target_list);
+    (select.limit_count, select.limit_offset) = (counts.limit_count, counts.limit_offset);
+    Ok(true)
 }
 
 /// The error for a setting that Weir has not: a refusal, if it is in the `pg_settings` of PostgreSQL 15 to 18.

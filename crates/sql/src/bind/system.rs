@@ -71,9 +71,7 @@ impl Binder<'_> {
         alias: Option<&Alias>,
     ) -> Result<Source> {
         let id = ObjectId::Sequence(sequence.id);
-        if !self.viewpoint.role().is_some_and(|it| self.catalog.allows(it, id, Privilege::Select)) {
-            bail!(INSUFFICIENT_PRIVILEGE, "permission denied for sequence {}", sequence.name);
-        }
+        self.viewpoint.needs.borrow_mut().add_privilege(id, Privilege::Select);
         let table = SystemTable::named(PG_CATALOG, "pg_sequences").expect("it is declared");
         let [oid, last, is_committed] =
             [".oid", "last_value", ".is_committed"].map(|name| Expr::Column(table.place_of(name)));

@@ -6,7 +6,7 @@ use pg_query::protobuf::{
     AlterTableCmd, AlterTableStmt, AlterTableType, ColumnDef, DropBehavior, ObjectType, RenameStmt,
 };
 use weir_expr::{Context, Expr};
-use weir_plan::{Catalog, Column, Edit, Index, Object, ObjectId, Sequence, Table, View};
+use weir_plan::{Catalog, Column, Edit, Object, ObjectId, Table, View};
 use weir_types::{Error, HashSet, MAX_MISSING_BYTES, Result, SqlState, TableId, Value, fuel};
 
 use super::constraint::Declared;
@@ -184,15 +184,21 @@ impl Editor {
     }
 
     /// Fails if a view or a constraint makes documents of whole rows of `table`, whose columns have just changed.
-    fn check_whole_rows(&self, table: &Table) -> Result<()> {
+    fn check_whole_rows(&mut self, table: &Table) -> Result<()> {
         check_row_conditions(table.id, &self.catalog)?;
         // Binding is costly.
         let may_take_rows = |view: &&Arc<View>| {
             view.uses.contains(&ObjectId::Table(table.id)) && view.definition.may_take_whole_rows()
         };
-        for view in self.catalog.views().filter(may_take_rows) {
-            bind::view(Text::Kept(&view.definition), view.materialized, &self.catalog)
-                .map_err(|error| error.with_detail(format!("View {} does.", view.name)))?;
+        for view in Vec::from_iter(self.catalog.views().filter(may_take_rows).cloned()) {
+            if let Err(error) =
+                bind::view(Text::Kept(&view.definition), view.materialized, &self.catalog)
+            {
+                self.fail_or_invalidate(
+                    &view,
+                    error.with_detail(format!("View {} does.", view.name)),
+                )?;
+            }
         }
         Ok(())
     }
@@ -336,7 +342,7 @@ impl Editor {
 
     fn rename_relation(&mut self, object: Object, name: String) -> Result<()> {
         self.claim(self.catalog.belonging(&object).schema, &name, false)?;
-        self.put(renamed(object, name));
+        self.put(Edit::Put(object.renamed(name)));
         Ok(())
     }
 }
@@ -352,19 +358,6 @@ fn check_row_conditions(id: TableId, catalog: &Catalog) -> Result<()> {
             .map_err(|error| error.with_detail(format!("The condition of {name} does.")))?;
     }
     Ok(())
-}
-
-/// The edit that gives `object` another name.
-fn renamed(object: Object, name: String) -> Edit {
-    match object {
-        Object::Table(old) => Table { name, ..Arc::unwrap_or_clone(old) }.into(),
-        Object::Index(old) => Index { name, ..Arc::unwrap_or_clone(old) }.into(),
-        Object::View(old) => View { name, ..Arc::unwrap_or_clone(old) }.into(),
-        Object::Enum(_) | Object::Routine(_) | Object::Domain(_) => {
-            unreachable!("it is a relation")
-        }
-        Object::Sequence(old) => Sequence { name, ..Arc::unwrap_or_clone(old) }.into(),
-    }
 }
 
 /// Old rows grow by the values of added columns without being written. They must still fit in a message, and in

@@ -1,7 +1,5 @@
 //! `OWNER TO` and `SET SCHEMA`. A table takes its indexes and its columns' sequences with it.
 
-use std::sync::Arc;
-
 use pg_query::NodeEnum;
 use pg_query::protobuf::{
     AlterObjectSchemaStmt, AlterOwnerStmt, AlterTableStmt, ObjectType, RangeVar, RoleSpec,
@@ -42,7 +40,17 @@ impl Editor {
             }
             role => self.new_owner(&self.role(role)?)?,
         };
-        self.put_namespace(Namespace { owner, ..old });
+        if owner == old.owner {
+            return Ok(());
+        }
+        let viewpoint = self.viewpoint();
+        match old.database {
+            Some(database) => _ = viewpoint.require(Privilege::Create, database)?,
+            None if viewpoint.role().is_some_and(|it| it.superuser || it.creates_databases) => {}
+            None => bail!(INSUFFICIENT_PRIVILEGE, "permission denied to change owner of database"),
+        }
+        let grants = old.grants.iter().copied().filter(|(role, _)| *role != old.owner).collect();
+        self.put_namespace(Namespace { owner, grants, ..old });
         Ok(())
     }
 
@@ -84,6 +92,9 @@ impl Editor {
             let (kind, name) = (kind_of(&object), object.name());
             bail!(FEATURE_NOT_SUPPORTED, "cannot change owner of {kind} \"{name}\"");
         }
+        // As in PostgreSQL, what was granted to the old owner goes with the ownership.
+        let given = Vec::from_iter(self.with_sequences(object.clone()).iter().map(Object::id));
+        self.revoke_all(|role, object| role == old.owner && given.contains(&object));
         self.reassign(object, Belonging { owner, ..old });
         Ok(())
     }
@@ -147,21 +158,8 @@ impl Editor {
     }
 
     fn reassign(&mut self, object: Object, belongs: Belonging) {
-        let edits = self.with_sequences(object).into_iter().map(|mut object| {
-            match &mut object {
-                Object::Table(table) => Arc::make_mut(table).belongs = belongs,
-                Object::View(view) => Arc::make_mut(view).belongs = belongs,
-                Object::Sequence(sequence) => Arc::make_mut(sequence).belongs = belongs,
-                Object::Routine(routine) => Arc::make_mut(routine).belongs = belongs,
-                Object::Domain(domain) => Arc::make_mut(domain).belongs = belongs,
-                Object::Enum(of) => {
-                    let of = Arc::make_mut(of);
-                    (of.schema, of.owner) = (belongs.schema.0, belongs.owner.0);
-                }
-                Object::Index(_) => unreachable!("an index follows its table"),
-            }
-            Edit::Put(object)
-        });
+        let edits =
+            self.with_sequences(object).into_iter().map(|it| Edit::Put(it.reassigned(belongs)));
         self.catalog.apply(&Vec::from_iter(edits));
     }
 }

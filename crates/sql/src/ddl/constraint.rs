@@ -269,6 +269,7 @@ impl Editor {
         let Declared { node, not_valid, .. } = *declared;
         let text = Text::New(ast::required(&node.raw_expr)?, &self.zone, &self.path);
         let (expr, definition) = bind::check(text, table, &self.catalog)?;
+        ast::refuse(!super::sequence::drawn_by(&expr).is_empty(), "nextval in a check constraint")?;
         let columns: Vec<usize> = expr.columns().into_iter().collect();
         let named_after = if columns.len() == 1 { &columns[..] } else { &[] };
         let name = self.constraint_name(table, node, named_after, "check");

@@ -8,11 +8,13 @@ use pg_query::Node;
 use pg_query::protobuf::{
     AlterDefaultPrivilegesStmt, GrantStmt, GrantTargetType, ObjectType, RoleSpecType,
 };
-use weir_expr::Expr;
-use weir_plan::{Catalog, DefaultGrant, Edit, Namespace, Object, ObjectId, Privilege, Role};
+use weir_plan::{
+    Catalog, DefaultGrant, Edit, Namespace, Object, ObjectId, Privilege, Role, RoleId,
+};
 use weir_types::{Error, Result, fuel};
 
 use super::editor::{Editor, wrong_kind};
+use super::sequence::sequences_of_default;
 use crate::ast::{self, bail, cast, refuse};
 use crate::bind::routine::routine_of;
 
@@ -175,20 +177,27 @@ impl Editor {
         Ok(())
     }
 
+    /// Takes away every privilege that a role was granted on an object, where `is_meant` says so of the two.
+    pub(super) fn revoke_all(&mut self, is_meant: impl Fn(RoleId, ObjectId) -> bool) {
+        let edits = Vec::from_iter(self.catalog.roles().iter().filter_map(|old| {
+            old.grants.iter().find(|(object, _)| is_meant(old.id, *object))?;
+            let mut role = Role::clone(old);
+            role.grants.retain(|(object, _)| !is_meant(old.id, *object));
+            Some(Edit::PutRole(Arc::new(role)))
+        }));
+        self.catalog.apply(&edits);
+    }
+
     /// A default draws from its sequence with no privilege, so whoever has made one since `before` must have that.
     pub(super) fn check_new_defaults(&self, before: &Catalog) -> Result<()> {
         let mut drawn = BTreeSet::new();
         for table in self.catalog.tables() {
             let old = before.table(table.id).map_or(&[][..], |old| &old.columns);
             for (number, column) in table.columns.iter().enumerate() {
-                let is_new = old.get(number).is_none_or(|old| old.default != column.default);
-                column.default.iter().filter(|_| is_new).for_each(|default| {
-                    default.visit(&mut |node| {
-                        if let Expr::NextValue(id) = node {
-                            drawn.insert(ObjectId::Sequence(*id));
-                        }
-                    });
-                });
+                let known = old.get(number).map(sequences_of_default).unwrap_or_default();
+                drawn.extend(
+                    sequences_of_default(column).into_iter().filter(|it| !known.contains(it)),
+                );
             }
         }
         drawn.into_iter().try_for_each(|sequence| self.require(Privilege::Usage, sequence))

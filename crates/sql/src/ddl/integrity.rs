@@ -10,6 +10,7 @@ use weir_types::{Error, Result, SqlState, TableId, fuel};
 
 use super::dependents::{CircleSearch, circle};
 use super::editor::describe;
+use super::orphans::is_missing;
 use super::sequence::sequences_of_default;
 use crate::optimize::columns_read;
 
@@ -23,6 +24,7 @@ enum Fault {
     /// It reads this column, which does not exist.
     DroppedColumn(TableId, usize),
     NoSchema,
+    NoOwner,
     /// Another object has its name.
     Hidden,
 }
@@ -44,10 +46,20 @@ pub fn check_integrity(before: &Catalog, after: &Catalog) -> Result<()> {
             }
             Some(Fault::DroppedColumn(..)) => "read a column that does not exist".to_owned(),
             Some(Fault::NoSchema) => "be in no schema".to_owned(),
+            Some(Fault::NoOwner) => "have no owner".to_owned(),
             Some(Fault::Hidden) => "share its name".to_owned(),
         };
         let message = format!("{} would {outcome}", describe(object));
         return Err(Error::new(SqlState::INTERNAL_ERROR, message).with_hint("Drop that first."));
+    }
+    let is_orphan = |id, catalog: &Catalog| {
+        catalog.namespaces().get(id).is_some_and(|it| is_missing(it.owner, catalog))
+    };
+    if let Some(it) =
+        after.namespaces().all().find(|it| is_orphan(it.id, after) && !is_orphan(it.id, before))
+    {
+        let message = format!("{} {} would have no owner", it.kind(), it.name);
+        return Err(Error::new(SqlState::INTERNAL_ERROR, message));
     }
     let mut changed = after.roles().iter().filter(|&it| before.roles().get(it.id) != Some(it));
     match changed.find(|it| is_own_member(it.id, after) && !is_own_member(it.id, before)) {
@@ -97,6 +109,9 @@ fn faults(object: &Object, catalog: &Catalog, circles: &mut CircleSearch) -> BTr
     }
     let belongs = catalog.belonging(object);
     found.extend(catalog.namespaces().get(belongs.schema).is_none().then_some(Fault::NoSchema));
+    found.extend(
+        object.belongs().filter(|it| is_missing(it.owner, catalog)).map(|_| Fault::NoOwner),
+    );
     let namesake = catalog.named(belongs.schema, object.name()).filter(|it| it.id() != object.id());
     match object {
         Object::Routine(_) => {}

@@ -25,6 +25,7 @@ mod integrity;
 mod like;
 mod method;
 mod namespace;
+mod orphans;
 mod properties;
 mod renew;
 mod restore;
@@ -56,6 +57,7 @@ use self::editor::Editor;
 pub(crate) use self::editor::describe;
 pub use self::index::unused;
 pub use self::integrity::check_integrity;
+pub(crate) use self::orphans::acting_owner;
 pub use self::renew::{OldRows, renew};
 pub use self::restore::{
     MARKER as RESTORE_MARKER, backed_up, fence_of, image, restore_object, superseded,
@@ -391,6 +393,10 @@ impl Ddl {
             editor.drop_unindexed_expressions()?;
         }
         let fill = editor.finish_rewrite(catalog)?.or(fill);
+        if !self.is_superusers {
+            let mut drawn = fill.iter().flat_map(|fill| &fill.row).flat_map(sequence::drawn_by);
+            drawn.try_for_each(|id| editor.require(weir_plan::Privilege::Usage, id))?;
+        }
         let (after, notices) = editor.finish();
         if !self.is_restore() {
             check_integrity(catalog, &after)?;

@@ -19,6 +19,8 @@ use crate::{Statement, bind};
 
 /// How many settings a role may have for one database, or for all.
 const MAX_SETTINGS: usize = 64;
+/// How much a plain role may store for itself. That takes no grant, and counts toward the limit on the whole schema.
+const MAX_OWN_SETTINGS_BYTES: usize = 64 << 10;
 
 /// The role whose password `alter` sets, if it does nothing else.
 pub(super) fn password_of(alter: &AlterRoleStmt) -> Option<&str> {
@@ -97,6 +99,7 @@ impl Editor {
 
     /// A role's grants go with it.
     pub(super) fn drop_roles(&mut self, drop: &DropRoleStmt) -> Result<()> {
+        let before = self.catalog.clone();
         for spec in &drop.roles {
             fuel::check_stop()?;
             match self.role(cast!(spec, RoleSpec)) {
@@ -112,14 +115,14 @@ impl Editor {
                 }
             }
         }
+        self.adopt_orphans(&before);
         Ok(())
     }
 
     /// What a superuser owns passes to the first one, which has the same rights.
     fn check_owns_nothing(&self, role: &Role) -> Result<()> {
         let (all, objects) = (self.catalog.namespaces(), self.catalog.objects());
-        let namespaces = all.within(None).flat_map(|it| all.within(Some(it.id)).chain([it]));
-        let namespaces = namespaces.filter(|it| it.owner == role.id);
+        let namespaces = all.all().filter(|it| it.owner == role.id);
         let mut owned =
             (objects.filter(|it| it.belongs().is_some_and(|it| it.owner == role.id)).map(describe))
                 .chain(namespaces.map(|it| format!("{} {}", Namespace::kind(it), it.name)));
@@ -192,6 +195,10 @@ impl Editor {
             _ if role.id == self.path.role || self.viewpoint().is_superuser() => {}
             _ => bail!(INSUFFICIENT_PRIVILEGE, "permission denied"),
         }
+        let bytes = |role: &Role| -> usize {
+            role.settings.values().flatten().map(|(name, value)| name.len() + value.len()).sum()
+        };
+        let most = bytes(&role).max(MAX_OWN_SETTINGS_BYTES);
         let settings = role.settings.entry(database.map(|it| it.id)).or_default();
         match bind::set(alter.setstmt.as_ref().ok_or_else(ast::malformed)?)? {
             Statement::Set { name, value: Some(value), .. } => drop(settings.insert(name, value)),
@@ -205,6 +212,13 @@ impl Editor {
             bail!(
                 PROGRAM_LIMIT_EXCEEDED,
                 "a role or a database can have at most {MAX_SETTINGS} settings"
+            );
+        }
+        if bytes(&role) > most && role.id == self.path.role && !role.superuser {
+            let kib = MAX_OWN_SETTINGS_BYTES >> 10;
+            bail!(
+                PROGRAM_LIMIT_EXCEEDED,
+                "a role can store at most {kib} KiB of settings for itself"
             );
         }
         role.settings.retain(|_, settings| !settings.is_empty());

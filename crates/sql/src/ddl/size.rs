@@ -1,7 +1,9 @@
 //! Bounds the catalog, so that whatever has been accepted can be sent to a new node, and backed up.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
-use weir_plan::{Catalog, Edit, Object};
+use weir_plan::{Catalog, Edit, Object, RoleId};
 use weir_types::{Error, Result, SqlState};
 
 use super::restore::{MARKER, restore_object};
@@ -15,19 +17,25 @@ struct Size {
     schema: usize,
     /// That, and what Weir has made for itself.
     whole: usize,
+    /// What the temporary relations of each role take. Any role may make those, so they count toward neither.
+    temporary: BTreeMap<RoleId, usize>,
 }
 
 impl Size {
     fn of(catalog: &Catalog) -> Size {
         let mut size = Size::default();
-        catalog.objects().for_each(|object| size.add_object(object));
+        catalog.objects().for_each(|object| size.add_object(object, catalog));
         size.add(encoded(catalog.roles()), 0);
         size.add(encoded(catalog.namespaces()), 0);
         size
     }
 
-    fn add_object(&mut self, object: &Object) {
-        let bytes = encoded(object);
+    fn add_object(&mut self, object: &Object, catalog: &Catalog) {
+        let (bytes, belongs) = (encoded(object), catalog.belonging(object));
+        if catalog.namespaces().get(belongs.schema).is_some_and(|it| it.is_temporary()) {
+            *self.temporary.entry(belongs.owner).or_default() += bytes;
+            return;
+        }
         let derived = match object {
             Object::Table(table) if table.derivation.is_some() => bytes,
             Object::Index(index) if index.implicit => bytes,
@@ -37,6 +45,10 @@ impl Size {
             _ => 0,
         };
         self.add(bytes, derived);
+    }
+
+    fn all_temporary(&self) -> usize {
+        self.temporary.values().sum()
     }
 
     fn add(&mut self, bytes: usize, derived: usize) {
@@ -67,7 +79,7 @@ pub fn check_size<'a>(
     let (new, mut more) = (Size::of(after), Size::default());
     for edit in pending {
         match edit {
-            Edit::Put(object) => more.add_object(object),
+            Edit::Put(object) => more.add_object(object, after),
             Edit::PutRole(role) => more.add(encoded(role), 0),
             Edit::PutNamespace(namespace) => more.add(encoded(namespace), 0),
             Edit::RemoveNamespace(_) | Edit::Remove(_) | Edit::RemoveRole(_) | Edit::Take(_) => {}
@@ -81,6 +93,14 @@ pub fn check_size<'a>(
             ("the schema", max_schema)
         } else if new.whole + more.whole > max_whole && new.whole > Size::of(before).whole {
             ("the schema, with what its views need,", max_whole)
+        } else if new.all_temporary() > max_schema
+            && new.all_temporary() > Size::of(before).all_temporary()
+        {
+            ("the definitions of temporary relations", max_schema)
+        } else if new.temporary.iter().any(|(role, bytes)| {
+            *bytes > max_schema / 2 && Some(bytes) > Size::of(before).temporary.get(role)
+        }) {
+            ("the definitions of one role's temporary relations", max_schema / 2)
         } else {
             return Ok(());
         };

@@ -1,13 +1,20 @@
 //! Temporary relations, which are ordinary ones in a schema that only one session can name.
 //!
 //! No lasting table, view or function may depend on one, so dropping that schema takes nothing from anybody else.
+//!
+//! Any role may make them, so they must not stop a change that PostgreSQL would allow. What cannot follow another
+//! session's change is *invalidated* instead, and fails when it is next used.
 
 use pg_query::NodeEnum;
 use pg_query::protobuf::{OnCommitAction, RangeVar};
-use weir_plan::{Namespace, NamespaceId, Object, ObjectId, OnCommit, Privilege, RoleId};
-use weir_types::{Error, Result, TableId};
+use weir_expr::Expr;
+use weir_plan::{
+    Definition, Namespace, NamespaceId, Object, ObjectId, OnCommit, Plan, Privilege, RoleId, View,
+};
+use weir_types::{Error, Result, SqlState, TableId, fuel};
 
 use super::Ddl;
+use super::dependents::views_above;
 use super::editor::{Editor, describe};
 use crate::ast::bail;
 use crate::viewpoint::PG_TEMP;
@@ -42,7 +49,40 @@ impl Ddl {
     }
 }
 
+/// What stands for a part of the temporary relation `name` that has been invalidated.
+pub(super) fn invalid(name: &str) -> Expr {
+    let message =
+        format!("another session has changed what temporary relation \"{name}\" depends on");
+    let error = Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+    Expr::Fail(error.with_hint("Drop it, and create it again."))
+}
+
 impl Editor {
+    /// Whether `id` is a temporary relation of another session, or an index of one.
+    pub(super) fn is_others_temporary(&self, id: ObjectId) -> bool {
+        let schema = self.catalog.object(id).map(|it| self.catalog.belonging(it).schema);
+        schema.is_some_and(|schema| self.viewpoint().is_others_temporary(schema))
+    }
+
+    /// Gives `error`, which is for the sake of `view`, unless that is another session's and can be invalidated instead.
+    pub(super) fn fail_or_invalidate(&mut self, view: &View, error: Error) -> Result<()> {
+        if !self.is_others_temporary(ObjectId::View(view.id)) {
+            return Err(error);
+        }
+        // Those above have copies of its plan.
+        let above = views_above(&self.catalog, ObjectId::View(view.id))?;
+        for mut view in above.iter().map(|it| &**it).chain([view]).cloned() {
+            fuel::check_stop()?;
+            let (width, failure) = (view.query.columns.len(), invalid(&view.name));
+            let rows = vec![vec![failure.clone(); width]];
+            view.query.plan = Plan::Constant { rows, width }.filter(failure);
+            (view.query.order, view.key_origins, view.uses) = Default::default();
+            view.definition = Definition { sql: view.definition.sql, ..Definition::default() };
+            self.put(view);
+        }
+        Ok(())
+    }
+
     pub(super) fn ensure_temporary_schema(&mut self) -> Result<()> {
         let database = self.viewpoint().require(Privilege::Temporary, self.path.database)?;
         let Some(name) = self.path.temporary.clone() else {

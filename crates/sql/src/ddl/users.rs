@@ -8,6 +8,7 @@ use weir_plan::{Edit, Index, Object, ObjectId, Table, View};
 use weir_types::{Notice, Result, fuel};
 
 use super::editor::{Editor, describe};
+use super::temporary::invalid;
 use crate::ast::bail;
 use crate::bind::{self, Text};
 
@@ -42,15 +43,27 @@ impl Editor {
     }
 
     pub(super) fn replace_used(&mut self, new: Object) -> Result<()> {
-        let (id, what, users) = (new.id(), describe(&new), self.users_of(new.id()));
+        let (id, what) = (new.id(), describe(&new));
         // A view reads by its owner's rights, which a new body must not borrow.
         if let Object::Routine(_) = new {
-            users.iter().try_for_each(|user| self.check_owner(user))?;
+            for user in self.users_of(id) {
+                match (self.check_owner(&user), &user) {
+                    (Err(error), Object::View(view)) => self.fail_or_invalidate(view, error)?,
+                    (Err(error), _) if !self.is_others_temporary(user.id()) => return Err(error),
+                    _ => {}
+                }
+            }
         }
+        let users = self.users_of(id);
         self.change_beneath(&self.views_among(&users)?, true, |editor| {
             editor.put(Edit::Put(new));
             users.iter().try_for_each(|user| match user {
+                Object::Table(table) if editor.is_others_temporary(user.id()) => {
+                    editor.rebind_others_table(table, id, &what)
+                }
                 Object::Table(table) => editor.rebind_table(table, id, &what),
+                // It goes on by the predicate that it was built with, which only its own session can tell.
+                Object::Index(_) if editor.is_others_temporary(user.id()) => Ok(()),
                 Object::Index(index) => editor.check_predicate(index, &what),
                 _ => Ok(()),
             })
@@ -77,6 +90,31 @@ impl Editor {
                 bind::check(Text::Kept(&check.definition), old, &self.catalog)?;
         }
         self.put(table);
+        fuel::check_stop()
+    }
+
+    /// The same for a temporary table of another session. Its old rows are not checked, and if it cannot follow it takes no more.
+    fn rebind_others_table(&mut self, old: &Table, id: ObjectId, what: &str) -> Result<()> {
+        let has_followed = self.rebind_table(old, id, what).is_ok();
+        let enums = Vec::from_iter(self.catalog.enums().cloned());
+        self.edit_table(old.id, |table| {
+            for column in table.columns.iter_mut().filter(|_| !has_followed) {
+                column.ty = column.ty.refreshed(&enums);
+                if column.default_definition.as_ref().is_some_and(|it| it.mentions(id)) {
+                    column.default = Some(invalid(&old.name));
+                }
+                for generated in column.generated.iter_mut().filter(|it| it.definition.mentions(id))
+                {
+                    generated.expr = invalid(&old.name);
+                }
+            }
+            for (check, before) in table.checks.iter_mut().zip(&old.checks) {
+                if !has_followed && check.definition.mentions(id) {
+                    check.expr = invalid(&old.name);
+                }
+                check.not_valid |= check.expr != before.expr;
+            }
+        });
         fuel::check_stop()
     }
 

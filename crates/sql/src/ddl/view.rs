@@ -181,7 +181,10 @@ impl Editor {
     ) -> Result<()> {
         let blame = |view: &Arc<View>, cause| breaks(&describe(&Object::View(view.clone())), cause);
         change(self)?;
-        views.iter().try_for_each(|v| self.rebuild(v, rebind).map_err(|cause| blame(v, cause)))
+        views.iter().try_for_each(|view| {
+            let rebuilt = self.rebuild(view, rebind);
+            rebuilt.or_else(|cause| self.fail_or_invalidate(view, blame(view, cause)))
+        })
     }
 
     fn rebuild(&mut self, old: &View, rebind: bool) -> Result<()> {

@@ -20,7 +20,7 @@ mod statistics;
 
 use std::sync::LazyLock;
 
-use weir_plan::{Catalog, NamespaceId, RoleId, SearchPath, SystemRead};
+use weir_plan::{Catalog, NamespaceId, ObjectId, Privilege, RoleId, SearchPath, SystemRead};
 use weir_types::{Error, Row, SequenceId, TableId, Type, Value};
 
 use crate::viewpoint::Viewpoint;
@@ -36,6 +36,11 @@ type Rows = Vec<Vec<Value>>;
 
 /// Gives the last value of a sequence and whether that was handed out, unless the sequence is yet to be committed.
 type SequenceValues<'a> = &'a dyn Fn(SequenceId) -> Option<(i64, bool)>;
+
+fn may_see_sequence(role: RoleId, id: SequenceId, catalog: &Catalog) -> bool {
+    let may = |privilege| crate::needs::allows(role, ObjectId::Sequence(id), privilege, catalog);
+    may(Privilege::Select) || may(Privilege::Usage)
+}
 
 /// Where the rows of a system table come from.
 #[derive(Clone, Copy)]
@@ -260,7 +265,21 @@ impl SystemTable {
     /// Whether it tells of the running cluster, rather than of the catalog. The map of replicas is
     /// for applications, and gives away no address.
     pub(crate) fn is_for_operators(&self) -> bool {
-        matches!(self.source, Source::Worker) && self.name != "weir_homes" && !self.lists_sessions()
+        matches!(self.source, Source::Worker)
+            && !matches!(self.name, "weir_homes" | "pg_locks")
+            && !self.lists_sessions()
+    }
+
+    /// Whether the role that makes `read` could see a sequence's value by the catalog `before`, and cannot by the `latest`.
+    pub fn has_lost_sequence(
+        read: &SystemRead,
+        id: SequenceId,
+        before: &Catalog,
+        latest: &Catalog,
+    ) -> bool {
+        path_in(&read.argument).is_some_and(|SearchPath { role, .. }| {
+            may_see_sequence(role, id, before) && !may_see_sequence(role, id, latest)
+        })
     }
 
     /// Its rows, unless only a worker knows them.

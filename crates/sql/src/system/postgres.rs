@@ -3,7 +3,7 @@
 //! A column that one version of PostgreSQL has and the next has renamed is here under both names,
 //! since a client that is older than the server asks for the old one.
 
-use weir_plan::{Belonging, Identity, Object, ObjectId, Privilege, RoleId, Table};
+use weir_plan::{Belonging, Identity, Object, RoleId, Table};
 use weir_types::{Type, Value};
 
 use super::objects::{self, Kind, Relation, Rule, constraints, relations};
@@ -407,11 +407,7 @@ fn sequences(at: &Viewpoint) -> Rows {
 fn sequence_values(at: &Viewpoint, values: SequenceValues) -> Rows {
     let rows = objects::sequences(at).map(|it| {
         let (value, mut row) = (values(it.id), names(at, it.belongs, &it.name));
-        let may = |privilege| {
-            at.role()
-                .is_some_and(|role| at.catalog.allows(role, ObjectId::Sequence(it.id), privilege))
-        };
-        let is_shown = may(Privilege::Select) || may(Privilege::Usage);
+        let is_shown = super::may_see_sequence(at.path.role, it.id, at.catalog);
         let last = value.and_then(|(last, is_called)| (is_called && is_shown).then_some(last));
         row.extend(row![
             it.ty.oid(),

@@ -27,6 +27,10 @@ pub struct Footprint {
     enters: BTreeSet<NamespaceId>,
     /// Those that it drops or renames.
     closes: BTreeSet<NamespaceId>,
+    /// The roles that own what it puts.
+    owners: BTreeSet<RoleId>,
+    /// The roles that it drops.
+    dropped_roles: BTreeSet<RoleId>,
     /// The names that its statements were resolved by.
     names: BTreeSet<Name>,
     /// The names to which it gives another meaning.
@@ -140,6 +144,8 @@ impl Footprint {
             && self.needs.is_disjoint(&other.breaks)
             && self.enters.is_disjoint(&other.closes)
             && self.closes.is_disjoint(&other.enters)
+            && self.owners.is_disjoint(&other.dropped_roles)
+            && self.dropped_roles.is_disjoint(&other.owners)
             && self.names.is_disjoint(&other.renames)
             && self.whole_rows.is_disjoint(&other.renames)
             && self.renames.is_disjoint(&other.whole_rows)
@@ -181,6 +187,7 @@ impl Footprint {
                     let name = Claim::NamespaceName(new.database, new.name.clone());
                     self.claims.extend([Claim::Namespace(new.id), name]);
                     self.enters.extend(new.database);
+                    self.owners.insert(new.owner);
                     let old = base.namespaces().get(new.id);
                     self.closes.extend(old.filter(|old| old.name != new.name).map(|old| old.id));
                 }
@@ -210,7 +217,10 @@ impl Footprint {
                     let changed = role.grants.symmetric_difference(before);
                     self.names.extend(changed.map(|&(object, _)| Name::Relation(object)));
                 }
-                Edit::RemoveRole(id) => drop(self.claims.insert(Claim::Role(*id))),
+                Edit::RemoveRole(id) => {
+                    self.claims.insert(Claim::Role(*id));
+                    self.dropped_roles.insert(*id);
+                }
                 Edit::Remove(_) | Edit::Take(_) => {}
             }
         }
@@ -243,6 +253,7 @@ impl Footprint {
 
     fn put(&mut self, object: &Object, base: &Catalog) {
         self.needs.extend(object.mentions());
+        self.owners.extend(object.belongs().map(|it| it.owner));
         match base.object(object.id()) {
             Some(old) => {
                 self.claims.insert(Claim::Object(object.id()));

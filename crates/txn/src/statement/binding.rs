@@ -64,6 +64,11 @@ impl Binding {
         &self.path
     }
 
+    /// Whether it has asked about its session, and so is good for one run only.
+    pub fn reads_settings(&self) -> bool {
+        self.reads_settings
+    }
+
     /// Whether it is right for `catalog`, in a session with this `zone` and `path`.
     pub fn suits(&self, catalog: &Arc<Catalog>, zone: &Zone, path: &SearchPath) -> bool {
         Arc::ptr_eq(&self.catalog, catalog)

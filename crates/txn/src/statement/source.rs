@@ -92,11 +92,23 @@ impl Source {
         since: Position,
         environment: &dyn Environment,
     ) -> Result<Binding> {
-        panics::contain(|| self.try_bind(catalog, since, environment))
+        self.bind_by_names(&catalog.clone(), catalog, since, environment)
+    }
+
+    /// The same, but it finds its names in a copy of that catalog where some things have other `names`.
+    pub fn bind_by_names(
+        &self,
+        names: &Catalog,
+        catalog: Arc<Catalog>,
+        since: Position,
+        environment: &dyn Environment,
+    ) -> Result<Binding> {
+        panics::contain(|| self.try_bind(names, catalog, since, environment))
     }
 
     fn try_bind(
         &self,
+        names: &Catalog,
         catalog: Arc<Catalog>,
         since: Position,
         environment: &dyn Environment,
@@ -110,7 +122,7 @@ impl Source {
             return Ok(carried);
         }
         let (bound, consulted) =
-            Consulted::by(|| weir_sql::bind(&self.parsed, &catalog, &self.declared, environment));
+            Consulted::by(|| weir_sql::bind(&self.parsed, names, &self.declared, environment));
         let Bound { statement, without_ties, params, zone, reads_settings, needs, relations } =
             bound?;
         let binding_of =

@@ -71,3 +71,35 @@ fn a_listener_that_cannot_be_told_all_loses_its_connection_and_hurts_no_other() 
     stuck.send(&[query("COMMIT")]);
     assert!(stuck.receive(2).ends_with("xx; FATAL 54000; closed"));
 }
+
+#[test]
+fn the_listens_of_a_transaction_take_effect_together_at_its_commit() {
+    let script = "weir1> LISTEN jobs
+        weir1> BEGIN; LISTEN news
+        weir2> NOTIFY news, 'early'; NOTIFY jobs, 'kept'
+        weir1> UNLISTEN jobs; UNLISTEN *; LISTEN news; LISTEN jobs; NOTIFY news, 'own'
+        weir1> COMMIT => COMMIT; notified jobs: kept; notified news: own; ready
+        weir3> BEGIN; LISTEN news
+        weir2> NOTIFY news, 'early'
+        weir3> COMMIT; NOTIFY news, 'own' => NOTIFY; notified news: own; ready";
+    crate::privileges::play(&crate::cluster(), script);
+}
+
+#[test]
+fn a_crowd_of_listeners_in_transactions_hurts_no_other() {
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    let options = Options { voters: 1, workers: 1, memory: "256MiB".into(), ..options };
+    let cluster = Cluster::start(options).unwrap();
+    let [mut prompt, mut stuck @ ..] = [0; 25].map(|_| Client::connect(cluster.workers[0].sql()));
+    prompt.must("LISTEN quiet");
+    for (nth, listener) in stuck.iter_mut().enumerate() {
+        listener.must(&format!("LISTEN c{nth}; COMMIT; BEGIN"));
+        let send = format!(
+            "SELECT pg_notify('c{nth}', n || repeat('x', 7000)) FROM generate_series(1, 40) n"
+        );
+        (0..=nth).for_each(|_| prompt.must(&send));
+    }
+    prompt.send(&[query("SELECT pg_notify('quiet', repeat('x', 7999))")]);
+    assert!(prompt.receive_until(b"AZ", 2).contains("notified quiet"));
+    Client::connect(cluster.workers[0].sql()).must("PREPARE p AS SELECT 1");
+}

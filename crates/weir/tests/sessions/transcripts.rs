@@ -603,3 +603,86 @@ fn a_statement_that_keeps_its_plan_does_what_one_that_is_planned_afresh_does() {
     }
     pair.finish();
 }
+
+#[test]
+fn settings_outlast_only_what_succeeds_and_calls_see_those_before_them() {
+    let mut pair = Pair::start();
+    pair.script(
+        "SET app.a = '1'; CREATE ROLE r
+         SELECT set_config('app.a', '2', false), set_config('TimeZone', 'Nowhere', false)
+         SELECT set_config('role', 'r', false), set_config('TimeZone', 'Nowhere', false)
+         SELECT current_setting('app.a'), current_user = 'r'
+         BEGIN; SET LOCAL app.local = '7'; COMMIT
+         BEGIN; SET app.undone = '7'; ROLLBACK
+         SET app.reset = '7'; RESET app.reset; SELECT set_config('app.none', NULL, false)
+         DISCARD ALL
+         SELECT current_setting('app.local'), current_setting('app.undone'), current_setting('app.reset'), current_setting('app.a')
+         SELECT current_setting('app.never', true)
+         SELECT current_setting('app.a'), set_config('app.a', '2', false), set_config('app.b', current_setting('app.a'), false)
+         SELECT set_config('app.c', current_setting('app.a') || name, false) FROM t WHERE id < 2
+         LISTEN c
+         SELECT n, pg_notify('c', n::text) FROM generate_series(1, 4) n OFFSET 1
+         SELECT n, pg_notify('c', n::text) FROM generate_series(1, 4) n OFFSET 1 LIMIT 2
+         SELECT n, pg_notify('c', n::text) FROM generate_series(1, 4) n OFFSET 9 LIMIT ALL
+         SELECT n, pg_notify('c', n::text) FROM generate_series(1, 4) n OFFSET 1 LIMIT 0
+         SELECT n, pg_notify('c', n::text) FROM generate_series(1, 4) n OFFSET -1",
+    );
+    let counts = "SELECT set_config('app.a', current_setting('app.a') || name, false) FROM t";
+    assert_eq!(pair.weir.ask(counts), "ERROR 0A000; ready I");
+    pair.finish();
+}
+
+#[test]
+fn pipelined_writes_end_as_lone_ones_do() {
+    let mut pair = Pair::start();
+    let take = "UPDATE t SET grp = 9 WHERE id = $1 AND pg_try_advisory_xact_lock(id)";
+    pair.both(&[parse("take", take), sync()], 1);
+    pair.both(&[call("take", &["1"]), sync(), call("take", &["2"]), sync()], 2);
+    pair.script("CREATE TEMP TABLE staged (n int) ON COMMIT DELETE ROWS");
+    pair.both(&[parse("stage", "INSERT INTO staged VALUES (1)"), sync()], 1);
+    pair.both(&[[call("stage", &[]), sync()].concat().repeat(5)], 5);
+    pair.script("TABLE staged");
+    pair.finish();
+}
+
+#[test]
+fn discarded_relations_are_gone_at_once_unless_that_is_rolled_back() {
+    let mut pair = Pair::start();
+    pair.script(
+        "CREATE TABLE a (id int); CREATE TEMP VIEW w AS TABLE a
+         DISCARD TEMP
+         DROP TABLE a
+         CREATE TYPE e AS ENUM ('x'); CREATE TEMP TABLE s (x e)
+         DISCARD ALL
+         DROP TYPE e
+         CREATE TABLE b (id int, x int); CREATE TEMP VIEW w AS TABLE b; CREATE TEMP TABLE s AS SELECT 1 AS n
+         BEGIN; DISCARD TEMP; ALTER TABLE b DROP x; ROLLBACK
+         TABLE s
+         BEGIN; INSERT INTO s VALUES (2); DISCARD TEMP; CREATE TEMP TABLE s (m int); DROP TABLE b; COMMIT
+         TABLE s",
+    );
+    pair.finish();
+}
+
+#[test]
+fn cursors_and_the_unnamed_statement_work_in_batches() {
+    let mut pair = Pair::start();
+    pair.script("DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id; FETCH 2 FROM c\nFETCH c");
+    pair.both(&[parse("f", "FETCH c"), describe(b'S', "f"), call("f", &[]), sync()], 1);
+    for columns in ["1", "'a', 2"] {
+        pair.script(&format!("BEGIN; DECLARE c CURSOR FOR SELECT {columns}"));
+        pair.both(&[bind("", "f", &[], 1), describe(b'P', ""), execute("", 0), sync()], 1);
+        pair.script("COMMIT");
+    }
+    pair.both(
+        &[
+            parse("", "SELECT 1"),
+            parse("d", "DEALLOCATE ALL"),
+            call("d", &[]),
+            call("", &[]),
+            sync(),
+        ],
+        1,
+    );
+    pair.finish();
+}

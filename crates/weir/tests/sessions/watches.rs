@@ -246,3 +246,70 @@ fn a_watch_begins_and_ends_with_a_commit_and_only_of_a_query_that_can_be_followe
     watcher.client.batch_execute("LISTEN page").unwrap();
     assert_eq!(watcher.next(), json!({ "watch": last, "remove": [], "add": [{ "story": 8 }] }));
 }
+
+#[test]
+fn a_watch_has_its_own_settings_even_if_its_view_comes_to_read_them_later() {
+    let (cluster, mut writer) = site(|_| {});
+    writer.batch_execute("CREATE VIEW mine AS SELECT id FROM stories WHERE id = 9").unwrap();
+    let watcher = |tenant: i32| {
+        let mut watcher = Watcher::at(&cluster.workers[0]);
+        watcher.client.batch_execute(&format!("SET app.tenant = {tenant}")).unwrap();
+        watcher.watch("TABLE mine");
+        watcher.client.batch_execute("SET app.tenant = 8").unwrap();
+        (watcher.next()["add"].clone(), watcher)
+    };
+    let earlier = [1, 2].map(|tenant| (tenant, watcher(tenant).1));
+    let filtered = "SELECT id FROM stories WHERE id::text = current_setting('app.tenant')";
+    writer.batch_execute(&format!("CREATE OR REPLACE VIEW mine AS {filtered}")).unwrap();
+    assert_eq!(watcher(3).0, json!([{"id": 3}]));
+    for (tenant, mut watcher) in earlier {
+        assert_eq!(
+            watcher.next(),
+            json!({"watch": 1, "remove": [{"id": 9}], "add": [{"id": tenant}]})
+        );
+    }
+}
+
+#[test]
+fn a_watch_ends_with_its_users_right_to_its_role_and_that_of_another_user_goes_on() {
+    let (cluster, mut writer) = site(|_| {});
+    writer.batch_execute("CREATE ROLE staff; GRANT SELECT ON scores TO staff").unwrap();
+    let [mut ann, mut bob, mut cy] = ["ann", "bob", "cy"].map(|user| {
+        writer.batch_execute(&format!("CREATE ROLE {user} IN ROLE staff")).unwrap();
+        let mut watcher = Watcher::at(&cluster.workers[0]);
+        watcher
+            .client
+            .batch_execute(&format!("SET SESSION AUTHORIZATION {user}; SET ROLE staff"))
+            .unwrap();
+        watcher.watch("SELECT votes FROM scores WHERE id = 1");
+        watcher.next();
+        watcher
+    });
+    writer
+        .batch_execute("DROP ROLE ann; REVOKE staff FROM bob; INSERT INTO votes VALUES (0, 1)")
+        .unwrap();
+    assert_eq!([&ann.next()["error"]["code"], &bob.next()["error"]["code"]], ["42501"; 2]);
+    assert_eq!(cy.next()["add"], json!([{"votes": 11}]));
+}
+
+#[test]
+fn a_watch_outlives_the_renaming_of_what_it_names() {
+    let (cluster, mut writer) = site(|_| {});
+    let mut watcher = Watcher::at(&cluster.workers[0]);
+    watcher.watch("SELECT story FROM votes WHERE id = 1");
+    watcher.next();
+    let changes = [
+        ("ALTER TABLE votes RENAME id TO key", "votes"),
+        ("ALTER TABLE votes RENAME TO likes", "likes"),
+        ("ALTER TABLE likes ADD n serial", "likes"),
+        ("ALTER SCHEMA public RENAME TO site", "site.likes"),
+        ("CREATE SCHEMA old; ALTER TABLE site.likes SET SCHEMA old", "old.likes"),
+    ];
+    for (story, (change, table)) in (20..).zip(changes) {
+        writer.batch_execute(change).unwrap();
+        writer.batch_execute(&format!("UPDATE {table} SET story = {story}")).unwrap();
+        assert_eq!(watcher.next()["add"], json!([{"story": story}]), "{change}");
+    }
+    writer.batch_execute("DROP TABLE old.likes CASCADE").unwrap();
+    assert_eq!(watcher.next()["error"]["code"], "42P01");
+}

@@ -24,7 +24,6 @@ use crate::bind::{AnySession, Binder, Text, ViewQuery, enums};
 use crate::limits::{self, SMALL_EXPR_NODES};
 use crate::optimize::columns_read;
 use crate::symbol::Level;
-use crate::viewpoint::Viewpoint;
 
 /// How deep routines may call each other. Together their bodies nest about as deep as one statement may.
 const MAX_NESTED_CALLS: usize = 10;
@@ -165,7 +164,7 @@ impl<'a> Binder<'a> {
             Some(definition) => Some(&definition.vocabulary),
             None => earlier.filter(is_current).map(|it| &*it.vocabulary),
         };
-        let viewpoint = Viewpoint::new(self.catalog, self.path_within(routine, &callers));
+        let viewpoint = self.viewpoint.with_path(self.path_within(routine, &callers));
         let labels = enums::as_written(kept.unwrap_or_default(), self.catalog);
         let zone = routine.definition().map(|it| it.zone.clone());
 

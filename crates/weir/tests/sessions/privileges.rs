@@ -1,0 +1,214 @@
+//! No role keeps a right that it has lost, or gets one that it was not given.
+
+use std::collections::BTreeMap;
+
+use anyhow::ensure;
+use weir_harness::{Cluster, wait_for};
+
+use crate::client::*;
+
+/// Each line is `session> query`. It must succeed, unless ` => ` and a part of its reply follow. A session is named after
+/// its user, with any digits to tell several apart, and `@database` if it needs one. Those of `weir` have a worker to themselves.
+pub fn play(cluster: &Cluster, script: &str) {
+    let mut sessions = BTreeMap::new();
+    for line in script.lines() {
+        let (name, step) = line.trim().split_once("> ").unwrap();
+        let client = sessions.entry(name).or_insert_with(|| {
+            let user = name.replace(char::is_numeric, "").replace('@', "\0database\0");
+            Client::connect_as(cluster.workers[usize::from(user == "weir")].sql(), &user)
+        });
+        match step.split_once(" => ") {
+            Some((text, expected)) => {
+                let reply = client.ask(text);
+                assert!(reply.contains(expected), "{line:.200}: {reply}");
+            }
+            None => client.must(step),
+        }
+    }
+}
+
+#[test]
+fn the_settings_of_backups_are_for_a_superusers_own_session() {
+    let cluster = crate::cluster();
+    play(
+        &cluster,
+        "weir> CREATE ROLE tenant LOGIN
+        weir> CREATE DATABASE shop OWNER tenant
+        tenant@shop> ALTER DATABASE shop SET weir_backup.all_databases = on => 42501
+        tenant@shop> ALTER ROLE ALL IN DATABASE shop SET \"Weir_Backup.Share\" = '1' => 42501
+        tenant@shop> ALTER ROLE tenant SET weir.restore_run = '1' => 42501
+        tenant@shop> SET weir.restore_run = '1' => 42501
+        tenant@shop> SELECT set_config('weir_backup.all_databases', 'on', false) => 42501
+        weir@shop> SELECT current_database() => (shop)",
+    );
+    let asked = startup(3 << 16, "user\0tenant\0database\0shop\0weir.restore_run\x001\0\0");
+    assert!(Client::open(cluster.workers[0].sql()).exchange(&[asked], 1).contains("FATAL 42501"));
+}
+
+#[test]
+fn a_role_is_not_dropped_beside_a_change_that_makes_it_an_owner() {
+    let cluster = crate::cluster();
+    play(
+        &cluster,
+        "weir> GRANT ALL ON SCHEMA public TO PUBLIC; GRANT ALL ON DATABASE weir TO PUBLIC; CREATE TABLE t (id int)",
+    );
+    for (role, change) in [
+        ("a", "a> CREATE VIEW v AS SELECT 1"),
+        ("b", "b> CREATE SCHEMA s"),
+        ("c", "c> CREATE TYPE e AS ENUM ()"),
+        ("d", "weir2> ALTER TABLE t OWNER TO d"),
+    ] {
+        play(
+            &cluster,
+            &format!(
+                "weir> CREATE ROLE {role} LOGIN
+            weir> BEGIN; DROP ROLE {role}
+            {change}
+            weir> COMMIT => 40001
+            weir> DROP ROLE {role} => 2BP01"
+            ),
+        );
+    }
+    play(
+        &cluster,
+        "weir> BEGIN; GRANT a TO b
+        weir2> GRANT b TO a
+        weir> COMMIT => 40001",
+    );
+}
+
+#[test]
+fn a_superuser_is_dropped_without_waiting_for_it_and_its_views_go_on() {
+    play(&crate::cluster(), "weir> CREATE ROLE admin LOGIN SUPERUSER; CREATE ROLE web LOGIN; GRANT ALL ON SCHEMA public TO PUBLIC
+        admin> CREATE TABLE t (id serial); CREATE VIEW v AS TABLE t; GRANT SELECT ON v TO web
+        admin> BEGIN; INSERT INTO t DEFAULT VALUES; TABLE v
+        weir2> BEGIN; INSERT INTO t VALUES (7)
+        weir> DROP ROLE admin
+        admin> COMMIT => 42501
+        weir2> COMMIT
+        web> TABLE v => (7); SELECT 1");
+}
+
+/// The schema is described in `sql/tests/sql/integrity.rs`. A superuser made `report`, and a plain role `open.peek`.
+#[test]
+fn what_the_last_release_left_without_an_owner_gets_one() {
+    let (cluster, image) =
+        (crate::cluster(), include_str!("../../../sql/tests/sql/images/unsound").trim());
+    let reads = "weir> SET ROLE eve
+        weir> TABLE report
+        weir> TABLE open.peek => 42501";
+    play(
+        &cluster,
+        &format!(
+            "weir> CALL weir_begin_restore('{image}', 1, 0)
+        weir> CALL weir_finish_restore('{image}', 1)
+        {reads}"
+        ),
+    );
+    let mut admin = Client::connect(cluster.workers[0].sql());
+    wait_for("the view to pass to weir", || {
+        ensure!(!admin.ask("TABLE open.peek").contains("ERROR"));
+        Ok(())
+    })
+    .unwrap();
+    play(&cluster, reads);
+}
+
+#[test]
+fn a_revoke_reaches_every_right_of_an_open_transaction() {
+    let cluster = crate::cluster();
+    play(&cluster, "weir> CREATE ROLE bob LOGIN; CREATE SCHEMA s; CREATE TABLE s.t (x int); CREATE TABLE other (x int)
+        weir> CREATE SEQUENCE s.q; CREATE FUNCTION s.f() RETURNS int RETURN 1; CREATE TYPE s.e AS ENUM ('a')
+        weir> CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT sum(x) FROM s.t'; SELECT nextval('s.q')
+        weir> GRANT ALL ON s.t, s.q, other TO bob; GRANT USAGE ON SCHEMA s TO bob");
+    for beginning in [
+        "BEGIN",
+        "BEGIN READ ONLY",
+        "BEGIN ISOLATION LEVEL READ COMMITTED",
+        "BEGIN; CREATE TEMP TABLE mine (x int)",
+    ] {
+        for (right, step) in [
+            ("USAGE ON SCHEMA s", "TABLE s.t => 42501"),
+            ("USAGE ON SCHEMA s", "SELECT s.f() => 42501"),
+            ("USAGE ON SCHEMA s", "SELECT total() => 42501"),
+            ("SELECT ON s.q", "TABLE s.q => 42501"),
+            ("ALL ON s.q", "SELECT last_value FROM pg_sequences => (NULL)"),
+            ("USAGE ON SCHEMA s", "DELETE FROM s.t => ERROR"),
+            ("UPDATE ON s.q", "SELECT setval('s.q', 7) => ERROR"),
+        ] {
+            play(
+                &cluster,
+                &format!(
+                    "bob> {beginning}; TABLE other
+                weir> REVOKE {right} FROM bob
+                bob> /* {beginning} */ {step}
+                weir> GRANT {right} TO bob"
+                ),
+            );
+        }
+    }
+    play(&cluster, "bob> BEGIN; CREATE TEMP VIEW mine AS TABLE other; CREATE TEMP VIEW above AS TABLE mine; TABLE above
+        weir> REVOKE SELECT ON other FROM bob; CREATE ROLE admin LOGIN SUPERUSER
+        bob> TABLE above => 42501
+        admin> BEGIN; CREATE ROLE twin SUPERUSER; SET ROLE twin; TABLE other
+        weir> ALTER ROLE admin NOSUPERUSER
+        admin> TABLE other => 42501");
+}
+
+#[test]
+fn a_former_owner_keeps_nothing_and_statements_need_what_they_do_in_postgresql() {
+    play(&crate::cluster(), "weir> CREATE ROLE team; CREATE ROLE alice LOGIN IN ROLE team; CREATE ROLE bob
+        weir> CREATE SCHEMA s AUTHORIZATION alice; CREATE SCHEMA mine AUTHORIZATION alice
+        weir> CREATE DATABASE d OWNER alice
+        weir> CREATE TABLE t (id serial); ALTER TABLE t OWNER TO alice; CREATE TABLE inbox (id int PRIMARY KEY)
+        weir> GRANT ALL ON t, t_id_seq TO alice; GRANT ALL ON SCHEMA s TO alice; GRANT INSERT ON inbox TO alice
+        weir> ALTER TABLE t OWNER TO bob; ALTER SCHEMA s OWNER TO bob
+        alice> TABLE t => 42501
+        alice> SELECT nextval('t_id_seq') => 42501
+        alice> CREATE TABLE s.u (x int) => 42501
+        alice> ALTER DATABASE d OWNER TO team => 42501
+        alice> ALTER SCHEMA mine OWNER TO team => 42501
+        alice> ALTER SCHEMA mine OWNER TO alice
+        alice> TABLE pg_locks
+        alice> INSERT INTO inbox VALUES (1) ON CONFLICT (id) DO NOTHING => 42501
+        alice> INSERT INTO inbox VALUES (1) ON CONFLICT DO NOTHING");
+}
+
+#[test]
+fn no_definition_draws_from_a_sequence_without_the_right() {
+    play(&crate::cluster(), "weir> CREATE SEQUENCE q; CREATE ROLE eve LOGIN
+        eve> CREATE TEMP TABLE mine (n int); INSERT INTO mine VALUES (0)
+        eve> ALTER TABLE mine ALTER n TYPE bigint USING nextval('q') => 42501
+        eve> ALTER TABLE mine ALTER n SET DEFAULT CASE current_setting('a.b') WHEN '' THEN 0 ELSE nextval('q') END => 42501
+        eve> CREATE TEMP TABLE checked (n int CHECK (nextval('q') > 0)) => 0A000
+        weir> SELECT nextval('q') => (1)");
+}
+
+#[test]
+fn temporary_relations_do_not_stop_the_changes_of_others() {
+    let (long, setting) = ("x".repeat(1 << 20), "x".repeat(15 << 10));
+    let comments =
+        String::from_iter((1..=6).map(|n| format!("COMMENT ON COLUMN wide.c{n} IS '{long}';")));
+    let settings =
+        String::from_iter((1..=5).map(|n| format!("ALTER ROLE web SET a.s{n} = '{setting}';")));
+    let cluster = crate::cluster();
+    play(&cluster, &format!("weir> CREATE TABLE t (id int PRIMARY KEY); CREATE ROLE web LOGIN; GRANT SELECT ON t TO web
+        weir> CREATE FUNCTION f(n int) RETURNS int IMMUTABLE RETURN n
+        web> CREATE TEMP VIEW whole AS SELECT id, to_json(t) FROM t; CREATE TEMP VIEW above AS TABLE whole
+        web> CREATE TEMP VIEW calls AS SELECT f(1)
+        web> CREATE TEMP TABLE checked (n int CHECK (f(n) > 0)); INSERT INTO checked VALUES (1)
+        web> CREATE TEMP TABLE indexed (n int); CREATE INDEX ON indexed ((f(n) + 1)) WHERE f(n) > 0; INSERT INTO indexed VALUES (1)
+        weir> ALTER TABLE t ADD title text
+        weir> CREATE OR REPLACE FUNCTION f(n int) RETURNS int IMMUTABLE RETURN -n
+        web> SELECT count(*) FROM above WHERE id = 1 => 55000
+        web> TABLE calls => 55000
+        web> INSERT INTO checked VALUES (1) => 23514
+        web> INSERT INTO indexed VALUES (1) => 55000
+        web> TABLE indexed => (1)
+        web> TABLE pg_views; TABLE pg_indexes; DROP VIEW calls
+        web> {settings} => 54000"));
+    let mut web = Client::connect_as(cluster.workers[0].sql(), "web");
+    web.must("CREATE TEMP TABLE wide (c1 int, c2 int, c3 int, c4 int, c5 int, c6 int)");
+    assert!(comments.split(';').any(|comment| web.ask(comment).contains("54000")));
+    play(&cluster, &format!("weir> COMMENT ON TABLE t IS '{long}' => COMMENT"));
+}
