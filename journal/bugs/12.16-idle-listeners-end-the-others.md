@@ -8,7 +8,7 @@
 
 **Cause.** Each could hold an eighth of that memory, and kept it after it had passed its limit.
 
-**Fix.** Its mail is freed then, but for 16 KiB. All together may hold half, and beyond that those with the most unread are cut off first. As before, the error is sent when the transaction ends.
+**Fix.** Its mail is freed then, but for 256 KiB. All together may hold half, and beyond that those with the most unread are cut off first. As before, the error is sent when the transaction ends.
 
 **Test.** `crates/weir/tests/sessions/notifications.rs`, `a_crowd_of_listeners_in_transactions_hurts_no_other`.
 

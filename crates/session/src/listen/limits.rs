@@ -14,7 +14,7 @@ pub const ALL_UNREAD_SHARE: usize = 2;
 /// So much may be unread even if the memory for sessions is used up, since that is no fault of a prompt listener.
 pub const FREE_UNREAD_BYTES: usize = 256 << 10;
 /// How much a listener is still sent once it is sure to lose its connection.
-pub const LAST_UNREAD_BYTES: usize = 16 << 10;
+pub const LAST_UNREAD_BYTES: usize = 256 << 10;
 
 /// About what each of these takes, besides its texts.
 pub const ACTION_BYTES: usize = 256;

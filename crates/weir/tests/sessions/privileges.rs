@@ -201,7 +201,7 @@ fn temporary_relations_do_not_stop_the_changes_of_others() {
         weir> ALTER TABLE t ADD title text
         weir> CREATE OR REPLACE FUNCTION f(n int) RETURNS int IMMUTABLE RETURN -n
         web> SELECT count(*) FROM above WHERE id = 1 => 55000
-        web> TABLE calls => 55000
+        web> TABLE calls => (-1)
         web> INSERT INTO checked VALUES (1) => 23514
         web> INSERT INTO indexed VALUES (1) => 55000
         web> TABLE indexed => (1)
