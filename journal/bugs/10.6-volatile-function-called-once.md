@@ -1,6 +1,6 @@
 # 10.6 A volatile function ran once for many rows, or for rows that did not reach it
 
-**Status:** fixed
+**Status:** fixed, but for one case (`tests/known-bugs/limit_does_not_stop_locks.py`)
 
 **Found by** an independent test of the answers.
 
