@@ -110,16 +110,7 @@ fn a_worker_with_rows_that_the_log_has_lost_sets_them_aside_and_starts_over() {
         fs::rename(old(node), node.dir()).unwrap();
     }
     cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
-    let silent = format!("1 silent: {}", diverged.listen());
-    wait_for("every voter to ask for the worker that is away", || {
-        let status = cluster.status()?;
-        ensure!(status["problems"].to_string().matches(&silent).count() == 3, "{status}");
-        Ok(())
-    })
-    .unwrap();
-    for voter in &cluster.voters[..2] {
-        operate(&cluster, "force-recovery", &[&voter.listen().to_string()]).unwrap();
-    }
+    cluster.force_past(&diverged).unwrap();
     write(&cluster, 1);
     diverged.start().unwrap();
     cluster.workers.push(diverged);

@@ -174,6 +174,22 @@ impl Cluster {
         })
     }
 
+    /// Waits until every voter, having restarted, says that it needs only the `absent` worker. Then forces most to go on.
+    pub fn force_past(&self, absent: &Node) -> Result<()> {
+        let silent = format!("1 silent: {}", absent.listen());
+        wait_for("every voter to ask for the worker that is away", || {
+            let status = self.status()?;
+            let waiting = status["problems"].to_string().matches(&silent).count();
+            ensure!(waiting == self.voters.len(), "{status}");
+            Ok(())
+        })?;
+        for voter in &self.voters[..=self.voters.len() / 2] {
+            let output = self.command("force-recovery").arg(voter.listen().to_string()).output()?;
+            ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        }
+        Ok(())
+    }
+
     /// Waits for a leader, and gives its index in `voters`.
     pub fn leader(&self) -> Result<usize> {
         wait_for("a leader", || {

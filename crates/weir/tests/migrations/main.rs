@@ -303,6 +303,7 @@ fn a_migration_outlives_every_node_that_was_running_it() -> Result<()> {
     for node in cluster.workers[1..].iter_mut().chain(&mut cluster.voters) {
         node.start()?;
     }
+    cluster.force_past(&cluster.workers[0])?;
     let total = wait_for("the view", || {
         Ok(connect(&cluster, 1)?.query_one("SELECT * FROM total", &[])?.get::<_, i64>(0))
     })?;

@@ -24,6 +24,7 @@ use crate::bind::{AnySession, Binder, Text, ViewQuery, enums};
 use crate::limits::{self, SMALL_EXPR_NODES};
 use crate::optimize::columns_read;
 use crate::symbol::Level;
+use crate::viewpoint::Viewpoint;
 
 /// How deep routines may call each other. Together their bodies nest about as deep as one statement may.
 const MAX_NESTED_CALLS: usize = 10;
