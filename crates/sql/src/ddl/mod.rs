@@ -56,7 +56,7 @@ use self::editor::Editor;
 pub(crate) use self::editor::describe;
 pub use self::index::unused;
 pub use self::integrity::check_integrity;
-pub use self::renew::{OldRows, renew};
+pub use self::renew::{OldRows, renew, renew_indexes};
 pub use self::restore::{
     MARKER as RESTORE_MARKER, backed_up, fence_of, image, restore_object, superseded,
 };
