@@ -13,3 +13,6 @@
 **Test.** The end of `tests/sql/rewrites.slt`.
 
 **Cost.** As in PostgreSQL, a change fails if no operator takes the new type and the old constant, as from `text` to an enum.
+
+**The first fix wrote too many casts,** as an independent test of it found. It wrote Weir's own widening of an integer operand, so a check rounded a column that had become `numeric`. It ran again on the half-changed table
+when one statement retyped several columns. And it gave up on an `EXTRACT`, and on a function's body. The end of `tests/sql/rewrites.slt` has those cases.

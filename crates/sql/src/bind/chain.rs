@@ -177,10 +177,12 @@ impl Binder<'_> {
         Ok(self.add_step(write, reads))
     }
 
-    /// Makes a step of each subquery in `expr` that takes nothing from the row.
-    pub(super) fn compute_first(&mut self, expr: &mut Expr) -> Result<()> {
+    /// Makes a step of each subquery in `expr` that takes nothing from the row. It `is_once` if there is one row at most.
+    pub(super) fn compute_first(&mut self, expr: &mut Expr, is_once: bool) -> Result<()> {
         if crate::symbol::as_deferred(expr).is_none() {
-            return expr.children_mut().try_for_each(|operand| self.compute_first(operand));
+            return expr
+                .children_mut()
+                .try_for_each(|operand| self.compute_first(operand, is_once));
         }
         let parts = self.deferred_in(expr, |_| true);
         // A call of a volatile routine takes a constant from the row, just so as to be run for each.
@@ -189,7 +191,7 @@ impl Binder<'_> {
                 if it.level.is_in_plan(&it.plan) && self.budget.is_volatile(&it.plan))
         };
         ast::refuse(
-            parts.iter().any(is_for_each_row),
+            !is_once && parts.iter().any(is_for_each_row),
             "a volatile function whose body is more than one expression, in ON CONFLICT,",
         )?;
         if parts.iter().flat_map(|&part| &self.deferred[part].args).all(Expr::is_constant) {

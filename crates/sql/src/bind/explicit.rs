@@ -22,9 +22,11 @@ pub(super) struct ImplicitCasts {
 }
 
 /// `definition`, which is of a row of `table`, with a text that gives the same types to its operands whatever that of `column` is.
+/// One that reads a column which the statement has `retyped` already has such a text.
 pub(crate) fn with_casts_written(
     definition: &Definition,
     (table, column): (&Table, usize),
+    retyped: &[usize],
     catalog: &Catalog,
 ) -> Result<Definition> {
     let bind = |definition: &Definition| -> Result<_> {
@@ -43,7 +45,8 @@ pub(crate) fn with_casts_written(
         ))
     };
     let (meaning, mut casts) = bind(definition)?;
-    if !meaning.columns().contains(&column) {
+    let read = meaning.columns();
+    if !read.contains(&column) || retyped.iter().any(|it| read.contains(it)) {
         return Ok(definition.clone());
     }
     let written = |casts: &[(Node, String)]| {
@@ -57,15 +60,26 @@ pub(crate) fn with_casts_written(
         Some(Definition { sql, ..definition.clone() })
             .filter(|it| bind(it).is_ok_and(|it| it.0 == meaning))
     };
-    // The subject of a `BETWEEN` may be converted for one bound and not for the other.
+    // The subject of a `BETWEEN` may be converted for one bound and not for the other. The field of an `EXTRACT` takes no
+    // cast, and a function's body is not in this text.
     let written = written(&casts).or_else(|| {
-        casts.retain(|(node, _)| matches!(node.node, Some(NodeEnum::AConst(_))));
+        casts.retain(|cast| written(std::slice::from_ref(cast)).is_some());
         written(&casts)
     });
     written.ok_or_else(|| {
         Error::unsupported(format!("changing the type of a column in {}", definition.expression()))
             .with_hint("Drop that check or index first, or write out its casts.")
     })
+}
+
+/// Whether PostgreSQL has operators between these types, and so no cast where Weir makes one.
+fn share_operators(from: &Type, to: &Type) -> bool {
+    let families: [fn(&Type) -> bool; 3] = [
+        Type::is_integer,
+        |ty| matches!(ty, Type::Float4 | Type::Float8),
+        |ty| matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz),
+    ];
+    families.iter().any(|has| has(from) && has(to))
 }
 
 impl Binder<'_> {
@@ -83,8 +97,10 @@ impl Binder<'_> {
         };
         let Some((operands, first)) = casts.open.pop() else { return };
         let made = made.split_off(first.min(made.len()));
+        let is_operator = matches!(node.node, Some(NodeEnum::AExpr(_)));
         for (node, given) in operands {
             let to = made.iter().find(|(from, _)| *from == given);
+            let to = to.filter(|(_, to)| !(is_operator && share_operators(&given.1, to)));
             casts.found.extend(to.map(|(_, to)| (node, to.clone())));
         }
         casts

@@ -57,14 +57,14 @@ impl Editor {
                 || self.catalog.views().any(|view| view.uses.contains(&ObjectId::Table(table.id))));
         let is_as_exact = digits(old.precision) <= digits(precision) && !is_recollated;
         if using.is_none() && widens(&old.ty, &ty) && is_as_exact {
-            self.widen(table, number, ty)?;
+            self.widen((table, original), number, ty)?;
             self.edit_table(table.id, |table| {
                 (table.columns[number].precision, table.columns[number].is_ascii) =
                     (precision, is_ascii);
             });
         } else {
             if ty.base() != old.ty.base() {
-                self.write_out_casts(table, number)?;
+                self.write_out_casts((table, original), number)?;
             }
             self.convert(
                 (original, number),
@@ -119,7 +119,12 @@ impl Editor {
     }
 
     /// Gives a column a type in which every stored value is the same.
-    fn widen(&mut self, table: &Table, number: usize, to: Type) -> Result<()> {
+    fn widen(
+        &mut self,
+        (table, original): (&Table, &Table),
+        number: usize,
+        to: Type,
+    ) -> Result<()> {
         let from = &table.columns[number].ty;
         let (mut wider, mut after) = (table.clone(), self.catalog.clone());
         wider.columns[number].ty = to.clone();
@@ -133,7 +138,7 @@ impl Editor {
             self.check_conditions_keep_meaning(table, &after)?;
         }
         if changes_answers {
-            self.write_out_casts(table, number)?;
+            self.write_out_casts((table, original), number)?;
             self.keep_type_of_default(table, number)?;
         }
         self.change_beneath(&views, true, |editor| {
@@ -164,9 +169,20 @@ impl Editor {
     }
 
     /// Has the checks and the indexes that read a column keep the conversions that its present type calls for.
-    fn write_out_casts(&mut self, table: &Table, number: usize) -> Result<()> {
+    fn write_out_casts(
+        &mut self,
+        (table, original): (&Table, &Table),
+        number: usize,
+    ) -> Result<()> {
         let (catalog, mut new) = (self.catalog.clone(), table.clone());
-        let written = |kept: &Definition| bind::with_casts_written(kept, (table, number), &catalog);
+        let is_retyped = |&column: &usize| {
+            let (from, to) = (&original.columns[column].ty, &table.columns[column].ty);
+            from.base() != to.base() && (!widens(from, to) || *from == Type::Float4)
+        };
+        let retyped =
+            Vec::from_iter((0..original.columns.len().min(table.columns.len())).filter(is_retyped));
+        let written =
+            |kept: &Definition| bind::with_casts_written(kept, (table, number), &retyped, &catalog);
         let checks =
             new.checks.iter_mut().filter(|it| it.domain.is_none()).map(|it| &mut it.definition);
         let held = new.columns.iter_mut().filter(|it| it.hidden).flat_map(|it| &mut it.generated);
