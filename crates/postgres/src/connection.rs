@@ -182,7 +182,10 @@ impl Connection {
                 Ok(()) if self.wire.is_full() && !self.holds_back() => self.flush().await?,
                 Ok(()) => {}
                 Err(error) if self.is_fatal(&error) => return Err(error),
-                Err(error) => self.refuse(Header::of(&frame), error),
+                Err(error) => {
+                    Box::pin(self.session.release_unlocked()).await;
+                    self.refuse(Header::of(&frame), error);
+                }
             }
         }
     }

@@ -131,7 +131,7 @@ impl Session {
     }
 
     /// Releases the advisory locks that statements have unlocked.
-    pub(super) async fn release_unlocked(&mut self) {
+    pub async fn release_unlocked(&mut self) {
         let locks = &mut self.locks;
         let released = locks.locker.release_unlocked();
         if released.is_empty() {

@@ -174,14 +174,13 @@ impl Session {
                     self.give_back(&of_all_runs - &of_run, &wanted, mark).await;
                     let workspace = &mut self.data().workspace;
                     workspace.transaction.keep(trial, is_serializable);
-                    if is_serializable && is_fresh {
+                    if is_serializable && is_fresh || !is_serializable && result.is_err() {
                         // Any error was true at a moment during the statement.
                         return result;
                     } else if is_serializable {
                         return self.confirm(result).await;
                     }
-                    let outcome = result?;
-                    return workspace.rely_on_locks(of_locks, &reads).map(|()| outcome);
+                    return workspace.rely_on_locks(of_locks, &reads).and(result);
                 }
                 Ok(RowsLocked { changed: Some(at), .. }) => Ok(at),
                 Err(error) => Err(error),
@@ -340,10 +339,14 @@ impl Session {
         self.promote_batch();
         let snapshot = self.data().workspace.step().position;
         let (locks, term) = (locks.into_iter().collect(), until - Instant::now());
+        let was_at_floor = locker.floor() <= snapshot;
         match locker.take_brief((locks, term), (reads, snapshot), &guard).await? {
-            Some(changed) => self.refresh_to(changed).await,
-            None => Ok(()),
+            Some(changed) => self.refresh_to(changed).await?,
+            // These locks have come too late for nothing, so they are no reason to move its snapshot.
+            None if was_at_floor => self.data().floor_tried = locker.floor(),
+            None => {}
         }
+        Ok(())
     }
 
     /// Runs an autocommit statement as a transaction that locks its rows, until it commits.

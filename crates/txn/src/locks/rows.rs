@@ -150,7 +150,7 @@ impl Locker {
     pub async fn lock_rows(&self, request: RowRequest<'_>, guard: &Guard) -> Result<RowsLocked> {
         let RowRequest { wanted, nowait, snapshot: (snapshot, catalog), insists, .. } = request;
         let on_conflict = if nowait { OnConflict::Fail } else { OnConflict::Wait };
-        let mut limits = [MAX_KEY_LOCKS, FEW_KEY_LOCKS, 0].into_iter().peekable();
+        let mut limits = [MAX_NEW_KEY_LOCKS, FEW_KEY_LOCKS, 0].into_iter().peekable();
         let mut escalates_keys = !request.may_conflict;
         let mut changed = None;
         while let Some(&most) = limits.peek() {
