@@ -4,7 +4,7 @@
 
 **Found by** a reading of [the first fix](new-crowd-of-commits-passes-memory.md), which named this as its limit.
 
-**How it showed.** With the log paused, 1,000 commits whose `statement_timeout` ran out all went on at once, on a worker of 128 MiB.
+**How it showed.** With the log paused, 1,391 commits whose `statement_timeout` ran out all went on at once. A worker of 128 MiB grew from 97 to 121. It now grows to 103.
 
 **Cause.** A commit is never refused, since others may be waiting for it. So once its wait for a place had ended, by a timeout, a cancel or after 30 s, nothing held it back.
 

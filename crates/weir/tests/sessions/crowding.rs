@@ -306,17 +306,18 @@ fn statements_wait_to_start_once_the_running_ones_fill_the_worker_but_a_commit_d
 
 #[test]
 fn commits_that_wait_for_the_log_do_not_outgrow_the_worker() {
-    commit_in_a_crowd_while_the_log_stalls("0");
+    commit_in_a_crowd_while_the_log_stalls(1000, "0");
 }
 
 #[test]
 fn nor_do_commits_that_have_stopped_waiting_for_a_place() {
-    let grown_mib = commit_in_a_crowd_while_the_log_stalls("300ms");
+    let grown_mib = commit_in_a_crowd_while_the_log_stalls(1300, "300ms");
+    println!("it grew by {grown_mib} MiB");
     assert!(grown_mib < 12, "the worker grew by {grown_mib} MiB");
 }
 
 /// Says by how many MiB the commits make the worker grow.
-fn commit_in_a_crowd_while_the_log_stalls(statement_timeout: &str) -> usize {
+fn commit_in_a_crowd_while_the_log_stalls(writers: usize, statement_timeout: &str) -> usize {
     let usual = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: usual.maximum, ..usual }).unwrap();
     let (cluster, mut client) = small_worker();
@@ -331,8 +332,8 @@ fn commit_in_a_crowd_while_the_log_stalls(statement_timeout: &str) -> usize {
     for group in 0..1500 {
         client.must(&format!("SELECT id, s FROM v WHERE g = {group}"));
     }
-    let mut crowd = Vec::from_iter((0..1000).map(|_| Client::connect(cluster.workers[0].sql())));
-    for (id, writer) in (0..).step_by(97).zip(&mut crowd) {
+    let mut crowd = Vec::from_iter((0..writers).map(|_| Client::connect(cluster.workers[0].sql())));
+    for (id, writer) in (0..).step_by(97).map(|id| id % 100_000).zip(&mut crowd) {
         writer.must(&format!("BEGIN; UPDATE u SET n = n + 1 WHERE id = {id}"));
         writer.must(&format!("SET statement_timeout = '{statement_timeout}'"));
     }
