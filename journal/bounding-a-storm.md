@@ -22,7 +22,7 @@
 In the first, each reader that could not move a key back computed it again at its own position. That is bounded in memory, and readers × keys in time. But a fill needs no particular position, so it can begin again where the key is a cell.
 In the second, the stragglers had been crowded out and run as one-off queries, which keep their snapshot. So a fill of a view now stays a fill. Only two at a time may insist on their position, and computations for one reader no longer share their turns with keepers' flights.
 
-Crowded-out fills at first just paused and tried again. With 200 pages of 800 heavy keys each, they then crowded each other out for ever, and none finished in 40 s. They now take turns.
+Crowded-out fills at first just paused and tried again. With 200 pages of 800 heavy keys each, they then crowded each other out for ever, and none finished in 40 s. They now take turns, and that load is served again within 35 s, at a peak of 218 MiB. On a machine with a load average of 200 it had not yet been after 60 s.
 
 **The backstop** goes by the resident size, which is measured after the allocator has returned its free pages. jemalloc's own count would miss what it retains, which was [the largest error](one-pool-of-memory.md). Past `--memory`, private flows give up, each view keeps one fill, and statements start only in the reserve.
 It never stops everything, since the excess may be something that no shedding frees, and an operator must still get in.

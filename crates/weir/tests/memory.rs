@@ -155,6 +155,20 @@ fn bulk_inserts_from_many_clients_stay_within_memory() {
 
 /// Each row is costly, so a batch ends before it has used up what the join has fetched ahead.
 #[test]
+fn backfills_of_many_tables_at_once_stay_within_memory() {
+    const TABLES: std::ops::Range<usize> = 0..70;
+    let mut site = Site::start();
+    for table in TABLES {
+        site.run(&format!("CREATE TABLE t{table} (id int PRIMARY KEY, a int, body text)"));
+        let row = format!("n, -n, lpad('', {TITLE_BYTES}, md5(n::text))");
+        site.run(&format!("INSERT INTO t{table} SELECT {row} FROM generate_series(1, 6000) n"));
+    }
+    let indexes = String::from_iter(TABLES.map(|table| format!("CREATE INDEX ON t{table} (a);")));
+    site.run(&format!("BEGIN; {indexes} COMMIT"));
+    site.assert_within_memory("building many indexes");
+}
+
+#[test]
 fn open_cursors_over_a_join_stay_within_memory() {
     const KEYS: usize = 15;
     let (mut site, mut clients) = (Site::start(), Vec::new());

@@ -58,6 +58,11 @@ const SURVEY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// With more workers, the others are asked only once the one that asks has finished.
 const MAX_ALWAYS_SURVEYED: usize = 16;
 
+/// So many scans may pack a parcel at once, for each thread that the engine has memory for.
+const PARCELS_PER_THREAD: usize = 4;
+/// Likewise for the pages that they hold of this disk.
+const LOCAL_PAGES_PER_THREAD: usize = 16;
+
 /// A worker's part in backfills. Clones share everything.
 #[derive(Clone)]
 pub struct Backfills(Arc<Parts>);
@@ -73,6 +78,10 @@ struct Parts {
     turn: Arc<tokio::sync::Mutex<()>>,
     /// The shards that each scan has yet to read, for as long as it runs.
     unread: Mutex<Vec<Weak<Unread>>>,
+    /// For the scans that are packing a parcel.
+    packing: tokio::sync::Semaphore,
+    /// For the pages that scans have read from this disk, and have yet to store.
+    local_pages: tokio::sync::Semaphore,
 }
 
 /// Some indexes that are pulled together, and a shard of their table. It names a convoy.
@@ -117,10 +126,18 @@ impl Backfills {
         &self.0.replica
     }
 
+    /// Waits until a scan may pack a parcel, which takes megabytes of buffers.
+    pub(crate) async fn turn_to_pack(&self) -> tokio::sync::SemaphorePermit<'_> {
+        self.0.packing.acquire().await.expect("it is never closed")
+    }
+
     pub(crate) fn start(replica: Arc<Replica>, server: Arc<Server>) -> Self {
         let convoys = Convoys::new(server.clone(), &replica);
         let (small_tables, share) = (SmallTables::default(), 1f32.to_bits().into());
+        let threads = replica.engine.bulk_limits().threads;
         let this = Self(Arc::new(Parts {
+            packing: tokio::sync::Semaphore::new(PARCELS_PER_THREAD * threads),
+            local_pages: tokio::sync::Semaphore::new(LOCAL_PAGES_PER_THREAD * threads),
             replica,
             convoys,
             small_tables,

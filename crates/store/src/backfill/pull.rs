@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -180,6 +180,9 @@ impl Scan<'_> {
                     not_before,
                     max_rows: max_rows.min(self.page_rows(self.backfills.share())),
                 };
+                // A pull of another worker's pages must not wait here, since its convoy would wait too.
+                let turn = self.is_local.then(|| self.backfills.0.local_pages.acquire());
+                let _turn = OptionFuture::from(turn).await;
                 let rows = match self.fetch(pull, &placement, failures).await {
                     Some(Ok(rows)) => rows,
                     // Another replica would have to scan the shard for this worker alone.

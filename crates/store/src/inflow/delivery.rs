@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use tokio::time::sleep;
+use futures::future::{OptionFuture, try_join_all};
+use tokio::time::{sleep, timeout};
 use weir_types::IndexId;
 
 use super::{Cursors, Gathered, Overtaken, Purpose};
@@ -32,6 +32,8 @@ const MAX_LATE: usize = 16 << 10;
 const FEW_LATE: usize = 256;
 const MAX_CLOSING_LAYERS: usize = 4;
 const POLL: Duration = Duration::from_millis(10);
+/// How often a parcel that waits for its turn takes in the keys that the stream has written.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Says whether the rows have been stored, and their cursors moved.
 pub async fn run(gathered: Gathered, purpose: &Purpose, pace: &Backfills, rest: &mut Rest) -> bool {
@@ -106,7 +108,17 @@ async fn by_parcel(
     pace: &Backfills,
     rest: &mut Rest,
 ) -> Result<bool, GivenUp> {
-    let Gathered { rows, overtaken, cursors, .. } = gathered;
+    let Gathered { rows, mut overtaken, cursors, .. } = gathered;
+    // Only backfills can be many.
+    let turn = matches!(purpose, Purpose::Backfill(_)).then(|| pace.turn_to_pack());
+    let mut turn = std::pin::pin!(OptionFuture::from(turn));
+    let _turn = loop {
+        if let Ok(turn) = timeout(FOLLOW_INTERVAL, &mut turn).await {
+            break turn;
+        } else if !overtaken.follow(&*pace.replica().writer.lock().await, |_| false) {
+            return Err(None);
+        }
+    };
     let (engine, overtaken) = (&pace.replica().engine, Arc::new(overtaken));
     let effort = pace.effort(rows.bytes(), matches!(purpose, Purpose::Copy));
     let begin = |rows: Sorter| Packing {
