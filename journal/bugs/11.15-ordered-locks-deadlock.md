@@ -8,6 +8,6 @@
 
 **Fix.** They are taken in the order in which the statement came to its rows, each row before its other keys, and parents last. Where SQL gives no order, it is that of the primary keys.
 
-**Cost.** Statements that insert the same keys in opposite orders can now deadlock, as in PostgreSQL.
+**Cost.** Statements that come to the same rows in opposite orders now form cycles, which the simulator met. So a request that holds only a part of its locks gives those back and begins again, up to four times, before anybody gets `40P01`.
 
 **Test.** `rows_are_locked_in_the_order_that_the_statement_gives` in `crates/weir/tests/sessions/locks/order.rs`.

@@ -2,7 +2,8 @@
 //!
 //! A cycle is sought when somebody begins to wait, and from there. Edges also change as others come and go, so the whole
 //! graph is searched again each second. If one of a cycle's waits is only for fairness, that waiter overtakes, and nobody
-//! fails. Otherwise the victim is the last to have begun waiting.
+//! fails. Nor does anybody if one is for a lock whose request is not yet granted in full: that request begins again.
+//! Otherwise the victim is the last to have begun waiting.
 
 use weir_cluster::LockOwner;
 use weir_types::HashMap;
@@ -27,6 +28,12 @@ impl LockTable {
         while let Some(mut cycle) = self.cycle_from(starts) {
             if let Some(&(waiter, _)) = cycle.iter().find(|(_, blocker)| blocker.is_soft) {
                 self.overtake(waiter);
+                continue;
+            }
+            if let Some(&(waiter, blocker)) =
+                cycle.iter().find(|(waiter, it)| self.can_give_way(it.owner, *waiter))
+            {
+                self.give_way(blocker.owner, waiter);
                 continue;
             }
             let ticket = |at: &usize| self.owners[&cycle[*at].0].waiting.as_ref()?.ticket;

@@ -14,6 +14,9 @@ use super::{
     Acquire, Grant, Held, Lock, LockStatus, OnConflict, Outcome, Purpose, Release, Resource,
 };
 
+/// How often one request begins again to spare a deadlock its victim.
+const MAX_RESTARTS: u32 = 4;
+
 #[derive(Default)]
 pub(crate) struct LockTable {
     /// With the position from which the lock has kept its rows as they were.
@@ -52,6 +55,8 @@ pub(super) struct Waiting {
     pub ticket: Option<u64>,
     /// Whether it passes the queues, and holders of write locks, because they would be its deadlock.
     pub overtakes: bool,
+    /// How often it has given its locks back, and begun again.
+    restarts: u32,
 }
 
 /// A request with its outcome. A grant has yet to be told what has changed.
@@ -82,7 +87,7 @@ pub(crate) enum Obstacle {
 
 impl Waiting {
     pub fn new(serial: u64, request: Acquire) -> Waiting {
-        Waiting { serial, request, next: 0, ticket: None, overtakes: false }
+        Waiting { serial, request, next: 0, ticket: None, overtakes: false, restarts: 0 }
     }
 
     pub fn wanted(&self) -> Option<Lock> {
@@ -375,6 +380,35 @@ impl LockTable {
         waiting.overtakes = true;
         let wanted = waiting.wanted();
         self.stirred.extend(wanted.map(|lock| lock.resource));
+    }
+
+    /// Whether `waiter` waits only for locks of the request that `holder` is making. Nobody has been told of those.
+    pub(super) fn can_give_way(&self, holder: LockOwner, waiter: LockOwner) -> bool {
+        let Owner { held, waiting: Some(request), .. } = &self.owners[&holder] else {
+            return false;
+        };
+        let wanted = self.owners[&waiter]
+            .waiting
+            .as_ref()
+            .and_then(Waiting::wanted)
+            .expect("it has an edge");
+        let is_in_way = |lock: &Lock| {
+            wanted.excludes(lock)
+                && wanted.resource.overlapping().any(|it| it.contains(&lock.resource))
+        };
+        request.restarts < MAX_RESTARTS
+            && held.iter().all(|it| it.serial == request.serial || !is_in_way(&it.lock))
+    }
+
+    /// Has the request of `holder` give back its locks, and begin again after `waiter`.
+    pub(super) fn give_way(&mut self, holder: LockOwner, waiter: LockOwner) {
+        self.leave_queue(holder);
+        let request = self.owner(holder).waiting.as_mut().expect("it has a request");
+        (request.next, request.overtakes, request.restarts) = (0, false, request.restarts + 1);
+        let serial = request.serial;
+        self.release_where(holder, |held| held.serial == serial);
+        self.advance(waiter);
+        self.advance(holder);
     }
 
     /// Ends the request of `owner`. Unless it is granted, it keeps none of its locks.
