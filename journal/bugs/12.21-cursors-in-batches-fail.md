@@ -8,6 +8,6 @@
 
 **Cause.** `DECLARE` asked for a `BEGIN`, a `FETCH` took its columns when it was parsed, and `DEALLOCATE ALL` spared nothing.
 
-**Fix.** Any transaction will do, a `FETCH` takes its columns at each Bind, and the unnamed statement stays.
+**Fix.** A simple query of several statements will do too, a `FETCH` takes its columns at each Bind, and the unnamed statement stays.
 
 **Test.** `crates/weir/tests/sessions/transcripts.rs`, `cursors_and_the_unnamed_statement_work_in_batches`.

@@ -20,6 +20,9 @@ impl Connection {
         let script = self.wire.meanwhile(self.session.parse(text, &[])).await?;
         self.wire.note_trees(self.session.parsing_room());
         let company = if script.len() == 1 { Company::Alone } else { Company::Batch };
+        if company == Company::Batch {
+            self.session.begin_script();
+        }
         for source in script.iter() {
             self.query_one(source, company).await?;
         }

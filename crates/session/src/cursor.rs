@@ -381,7 +381,7 @@ impl Session {
         statement: &Prepared,
         params: &[Value],
     ) -> Result<Outcome> {
-        if !hold {
+        if !hold && !self.is_in_script {
             self.block("DECLARE CURSOR")?;
         }
         self.portals.check_room_for(name)?;
@@ -409,7 +409,7 @@ impl Session {
         self.open_portal(name, query, (params.into(), Formats::TEXT))?;
         let portal =
             Portal { hold: if hold { Hold::Asked } else { Hold::No }, ..self.take_portal(name)? };
-        self.portals.is_interleaved |= hold;
+        self.portals.is_interleaved |= hold || !self.in_block();
         self.put_back(name, portal, Ok(Some(rows)))?;
         Ok(Outcome::done("DECLARE CURSOR"))
     }

@@ -147,6 +147,8 @@ pub struct Session {
     grant: MemoryGrant,
     /// Whether the error that is about to be reported has ended a block.
     has_lost_block: bool,
+    /// Whether its batch is a simple query of several statements.
+    is_in_script: bool,
     /// Room for the last long text that was parsed, until the session rests.
     parsing: Option<Arc<Admission>>,
     /// Its place among the running statements, likewise.
@@ -164,6 +166,7 @@ impl Session {
         Session {
             grant: worker.shares().statements.grant(),
             has_lost_block: false,
+            is_in_script: false,
             locks: locks::Locking::new(&worker),
             relation_locks: RelationLocks::new(&worker, 0),
             worker,
@@ -368,8 +371,14 @@ impl Session {
         })
     }
 
+    /// Notes that the batch is a simple query of several statements. As in PostgreSQL, no other may declare a cursor.
+    pub fn begin_script(&mut self) {
+        self.is_in_script = true;
+    }
+
     /// Ends a batch, once any implicit transaction of it is over.
     pub fn end_batch(&mut self) {
+        self.is_in_script = false;
         self.end_reads();
         if self.transaction.is_none() {
             self.portals.end_transaction();
