@@ -97,7 +97,6 @@ fn a_dump_keeps_the_times_that_were_written_in_another_zone() -> Result<()> {
         (&[TOKYO, "ALTER TABLE t ALTER at SET DEFAULT DATE '2025-01-01'"], insert),
         (&[TOKYO, "ALTER TABLE t ALTER at SET DEFAULT current_date"], insert),
         (&[TOKYO, "ALTER TABLE t ALTER at SET DEFAULT '2025-01-01'"], insert),
-        //ZONE
     ])
 }
 
