@@ -42,6 +42,9 @@ pub struct Namespace {
     pub extensions: BTreeSet<String>,
     /// What `COMMENT ON` said of it.
     pub comment: Option<String>,
+    /// For the database `weir`: whether the whole cluster's default collation is `C`, since it comes from release 0.1.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub is_ascii: bool,
 }
 
 /// One effect of `ALTER DEFAULT PRIVILEGES`.
@@ -79,6 +82,7 @@ impl Namespace {
             default_grants,
             extensions,
             comment,
+            is_ascii: false,
         }
     }
 
@@ -139,6 +143,11 @@ impl Namespaces {
             (RoleId::DATABASE_OWNER, Some(database)) => database.owner,
             (owner, _) => owner,
         }
+    }
+
+    /// Whether strings that name no collation know only ASCII's cases and classes.
+    pub fn is_ascii(&self) -> bool {
+        self.get(NamespaceId::WEIR).is_some_and(|it| it.is_ascii)
     }
 
     /// The edits that turn these into `other`.

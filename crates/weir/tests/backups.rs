@@ -210,6 +210,32 @@ fn a_backup_that_release_0_1_wrote_is_restored_whole() -> Result<()> {
 }
 
 #[test]
+fn a_cluster_that_comes_from_release_0_1_keeps_its_collation() -> Result<()> {
+    let (first, backup) = (cluster(1)?, Path::new(releases::RELEASE_0_1).join("backup"));
+    succeeds(weir("restore", &backup, &addresses(&first)).output());
+    let (second, dir) = (cluster(1)?, tempfile::tempdir()?);
+    succeeds(weir("backup", dir.path(), &addresses(&first)).output());
+    succeeds(weir("restore", dir.path(), &addresses(&second)).output());
+    for cluster in [first, second] {
+        let client = &mut cluster.workers[0].connect()?;
+        run_all(client, &["UPDATE people SET email = 'ÉA' WHERE id = 2"]);
+        assert_eq!(value(client, "SELECT id FROM logins WHERE email = 'Éa'"), "2");
+        assert_eq!(
+            value(client, "SELECT lower(email) FROM people WHERE lower(email) = lower('ÉA')"),
+            "Éa"
+        );
+        assert_eq!(value(client, r#"SELECT lower('ÉA' COLLATE "C.utf8")"#), "éa");
+        run_all(
+            client,
+            &[
+                "INSERT INTO words (id, low, n) VALUES (3, 'école', 1) ON CONFLICT (n) WHERE lower(low) = 'école' DO NOTHING",
+            ],
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn a_backup_has_every_database_and_schema() -> Result<()> {
     let (source, target, dir) = (cluster(1)?, cluster(1)?, tempfile::tempdir()?);
     let connect = |cluster: &Cluster, database: &str| {

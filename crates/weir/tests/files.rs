@@ -383,14 +383,14 @@ fn migrate_resumes_with_the_session_that_the_file_had_or_not_at_all() {
 #[test]
 fn migrate_runs_once_a_change_that_cannot_share_a_transaction() {
     let (cluster, mut client) = with_an_amount();
-    client.batch_execute("CREATE TABLE log (n int)").unwrap();
-    let file = "SET weir.copy = 'staged';\nCOPY log FROM stdin;\n1\n\\.\n\
-        BEGIN;\nCOPY log FROM stdin;\n2\n\\.\nCOMMIT;\nCREATE INDEX CONCURRENTLY ON t (n);";
+    client.batch_execute("CREATE TABLE log (n int, id serial)").unwrap();
+    let file = "SET weir.copy = 'staged';\nCOPY log (n) FROM stdin;\n1\n\\.\n\
+        BEGIN;\nCOPY log (n) FROM stdin;\n2\n\\.\nCOMMIT;\nCREATE INDEX CONCURRENTLY ON t (n);";
     let run = || migrate(&cluster, "a.sql", file.as_bytes(), &[]);
     let outcomes =
         std::thread::scope(|scope| [(); 3].map(|()| scope.spawn(run)).map(|it| it.join().unwrap()));
     assert_eq!(outcomes, [Ok(()), Ok(()), Ok(())]);
-    assert_eq!(rows(&mut client, "SELECT n FROM log ORDER BY 1"), "1 2");
+    assert_eq!(rows(&mut client, "SELECT n FROM log WHERE id = n ORDER BY 1"), "1 2");
     assert_eq!(rows(&mut client, "SELECT count(*) FROM pg_indexes WHERE tablename = 't'"), "2");
 }
 
@@ -420,14 +420,8 @@ fn migrate_waits_for_the_change_of_a_killed_run() -> anyhow::Result<()> {
 fn migrate_does_not_guess_how_a_change_ended_that_it_could_not_record() {
     let (cluster, mut client) = with_an_amount();
     migrate(&cluster, "log.sql", b"CREATE TABLE log (n int)", &[]).unwrap();
-    let run = || {
-        migrate(
-            &cluster,
-            "a.sql",
-            b"SET weir.copy = 'staged';\nCOPY log FROM stdin;\n1\n\\.\n",
-            &[],
-        )
-    };
+    let run =
+        || migrate(&cluster, "a.sql", b"BEGIN;\nCOPY log (n) FROM stdin;\n1\n\\.\nCOMMIT", &[]);
     // As if it had been killed just after the load.
     client.batch_execute("ALTER TABLE weir_migrate_history ADD CONSTRAINT c CHECK (file <> 'a.sql' OR NOT is_done)").unwrap();
     assert_refused(run(), "violates check");

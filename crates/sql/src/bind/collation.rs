@@ -78,9 +78,9 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<(T, Collation)> {
         let beside = self.collation.take();
-        self.resolver.is_ascii = false;
+        self.resolver.is_ascii = self.knows_only_ascii(Collation::Default);
         let bound = bind(self);
-        self.resolver.is_ascii = beside.is_c();
+        self.resolver.is_ascii = self.knows_only_ascii(beside);
         let own = self.collation.replace(beside);
         Ok((bound?, own))
     }
@@ -94,7 +94,12 @@ impl Binder<'_> {
     /// Takes note of an operand's collation.
     pub(super) fn meet(&mut self, collation: Collation) {
         self.collation.set(self.collation.get().max(collation));
-        self.resolver.is_ascii = self.collation.get().is_c();
+        self.resolver.is_ascii = self.knows_only_ascii(self.collation.get());
+    }
+
+    fn knows_only_ascii(&self, collation: Collation) -> bool {
+        collation.is_c()
+            || collation != Collation::ExplicitDefault && self.catalog.namespaces().is_ascii()
     }
 
     /// Fails if the `field` that was just taken from a record might have `C`. A record's type does not say.

@@ -267,7 +267,11 @@ impl Editor {
 
     fn add_check(&mut self, table: &Table, declared: &Declared) -> Result<()> {
         let Declared { node, not_valid, .. } = *declared;
-        let text = Text::New(ast::required(&node.raw_expr)?, &self.zone, &self.path);
+        let text = Text::New(
+            ast::required(&node.raw_expr)?,
+            self.zone_of_check(&node.conname),
+            &self.path,
+        );
         let (expr, definition) = bind::check(text, table, &self.catalog)?;
         let columns: Vec<usize> = expr.columns().into_iter().collect();
         let named_after = if columns.len() == 1 { &columns[..] } else { &[] };

@@ -156,7 +156,11 @@ impl Editor {
                 self.set_domain_default(domain, constraint.raw_expr.as_deref())?
             }
             ConstrType::ConstrCheck => {
-                let text = Text::New(ast::required(&constraint.raw_expr)?, &self.zone, &self.path);
+                let text = Text::New(
+                    ast::required(&constraint.raw_expr)?,
+                    self.zone_of_check(&constraint.conname),
+                    &self.path,
+                );
                 let (expr, definition) = bind::domain_check(text, &domain.base, &self.catalog)?;
                 check_stands_alone(&definition)?;
                 let name = match constraint.conname.as_str() {

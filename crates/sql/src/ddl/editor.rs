@@ -24,6 +24,8 @@ pub(super) struct Editor {
     pub now: i64,
     /// The zone that the statement's definitions are written in.
     pub zone: Zone,
+    /// The checks that have another, by their names as SQL.
+    pub check_zones: std::collections::BTreeMap<String, Zone>,
     /// Who sent the statement, and where its names are looked for.
     pub path: SearchPath,
     pub advise: Advise,
@@ -34,11 +36,12 @@ pub(super) struct Editor {
 
 impl Editor {
     pub fn new(catalog: &Catalog, now: i64, advise: Advise) -> Editor {
-        let (zone, path, notices, rewrite) = Default::default();
+        let (zone, check_zones, path, notices, rewrite) = Default::default();
         Editor {
             catalog: catalog.clone(),
             now,
             zone,
+            check_zones,
             path,
             advise,
             notices,
@@ -49,6 +52,10 @@ impl Editor {
 
     pub fn finish(self) -> (Catalog, Vec<Notice>) {
         (self.catalog, self.notices)
+    }
+
+    pub fn zone_of_check(&self, name: &str) -> &Zone {
+        self.check_zones.get(&weir_expr::quote_ident(name)).unwrap_or(&self.zone)
     }
 
     pub fn fresh_id(&mut self) -> u32 {

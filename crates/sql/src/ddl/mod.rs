@@ -40,6 +40,7 @@ mod truncate;
 mod users;
 mod view;
 mod widen;
+mod zones;
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -65,6 +66,7 @@ pub(crate) use self::truncate::with_referrers;
 pub use self::view::learn;
 pub use self::widen::widens;
 use crate::position::Origin;
+use crate::system::definitions::ZONE_COMMENT;
 use crate::viewpoint::Viewpoint;
 
 /// Says what one way of reading a view needs. What it makes gets its ids from the function that it is given.
@@ -77,8 +79,8 @@ pub struct Ddl {
     tag: &'static str,
     /// Whether it said `OR REPLACE`, which for a materialized view the tree cannot tell.
     replace: bool,
-    /// Its text, if it makes a view.
-    view_text: Arc<str>,
+    /// Its text, if it makes a view or gives the zone of a check.
+    text: Arc<str>,
     origin: Origin,
     /// The time zone of the session that sent it.
     zone: Zone,
@@ -174,12 +176,12 @@ impl Ddl {
         };
         let replace = !or_replace(text).is_empty();
         let is_view = matches!(node, NodeEnum::ViewStmt(_) | NodeEnum::CreateTableAsStmt(_));
-        let view_text = if is_view { text } else { "" }.into();
+        let text = if is_view || text.contains(ZONE_COMMENT) { text } else { "" }.into();
         Some(Ddl {
             node: Arc::new(node.clone()),
             tag,
             replace,
-            view_text,
+            text,
             zone: zone.clone(),
             path: viewpoint.path.clone(),
             is_superusers: viewpoint.is_superuser(),
@@ -307,7 +309,7 @@ impl Ddl {
 
     fn try_apply(&self, catalog: &Catalog, now: i64, advise: Advise) -> Result<Applied> {
         let mut editor = Editor::new(catalog, now, advise);
-        editor.zone = self.zone.clone();
+        (editor.zone, editor.check_zones) = (self.zone.clone(), zones::of_checks(&self.text)?);
         // Nothing may come to depend on another database.
         editor.path = SearchPath { crosses_databases: false, ..self.path.clone() };
         editor.viewpoint().database()?;
@@ -351,9 +353,9 @@ impl Ddl {
             NodeEnum::CommentStmt(comment) => editor.comment(comment),
             NodeEnum::CreateSeqStmt(create) => editor.create_sequence(create),
             NodeEnum::IndexStmt(create) => editor.create_index(create),
-            NodeEnum::ViewStmt(create) => editor.create_view(create, &self.view_text),
+            NodeEnum::ViewStmt(create) => editor.create_view(create, &self.text),
             NodeEnum::CreateTableAsStmt(create) => {
-                editor.create_materialized(create, &self.view_text, self.replace)
+                editor.create_materialized(create, &self.text, self.replace)
             }
             NodeEnum::RefreshMatViewStmt(refresh) => editor.refresh(refresh),
             NodeEnum::AlterTableStmt(alter) => editor.alter_table(alter),

@@ -20,6 +20,16 @@ use crate::viewpoint::Viewpoint;
 
 /// The start of a comment in the query of a materialized view that holds its options.
 pub(crate) const OPTIONS_COMMENT: &str = "/* weir: WITH ";
+/// The start of one that holds the zone of a check.
+pub(crate) const ZONE_COMMENT: &str = "/* weir: TIME ZONE ";
+
+/// That comment, if a dump of `check` needs it.
+fn zone_comment(Check { definition, .. }: &Check, at: &Viewpoint) -> String {
+    match definition.uses_zone && is_portable(at) {
+        true => format!("{ZONE_COMMENT}{} */ ", definition.zone.name()),
+        false => String::new(),
+    }
+}
 
 /// The default that a user gave to a column. An identity column is not said to have one.
 pub(crate) fn default(column: &Column, at: &Viewpoint) -> Option<String> {
@@ -89,7 +99,11 @@ pub(crate) fn domain_check(
     pretty: bool,
 ) -> Printed {
     let validity = if check.not_valid { " NOT VALID" } else { "" };
-    Ok(format!("CHECK ({}){validity}", domain_condition(check, domain, at, pretty)?))
+    Ok(format!(
+        "CHECK ({}{}){validity}",
+        zone_comment(check, at),
+        domain_condition(check, domain, at, pretty)?
+    ))
 }
 
 type Meaning<'a> = dyn Fn(Text) -> weir_types::Result<Expr> + 'a;
@@ -146,7 +160,7 @@ pub(crate) fn constraint(constraint: &Constraint, at: &Viewpoint, pretty: bool) 
     let (table, (_, kind)) = (constraint.table, constraint.kind());
     if let Rule::Check(rule) = constraint.rule {
         let text = condition((&rule.expr, &rule.definition), table, at, pretty)?;
-        return Ok(format!("{kind} ({text}){validity}"));
+        return Ok(format!("{kind} ({}{text}){validity}", zone_comment(rule, at)));
     }
     let nulls =
         if let Rule::Unique(index) = constraint.rule { nulls_clause(&index.clauses) } else { "" };

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use futures::SinkExt;
+use postgres_protocol::escape::escape_literal;
 use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::{Client, Error};
 use weir_sql::script::{Entry, Kind};
@@ -61,7 +62,7 @@ pub async fn commit(
             run(client, last).await?;
             return other.batch_execute(&record.insert(true)).await;
         }
-    } else {
+    } else if !may_be_a_load(earlier) {
         match client.batch_execute(&insert).await {
             Ok(()) => return run(client, last).await,
             Err(error) if may_succeed_alone(&error) => {
@@ -84,6 +85,12 @@ pub async fn commit(
     }
 }
 
+/// Nothing can follow a staged load, and to try would undo it. A second one would give its rows other serial numbers.
+fn may_be_a_load(statements: &[Entry]) -> bool {
+    let mut changes = statements.iter().filter(|it| it.kind == Kind::Change);
+    changes.next().is_some_and(|it| it.data.is_some()) && changes.next().is_none()
+}
+
 fn had_no_effect(error: &Error) -> bool {
     error.as_db_error().is_some_and(|error| {
         error.parsed_severity() == Some(Severity::Error)
@@ -97,10 +104,15 @@ async fn run_together(client: &Client, statement: &Entry<'_>, insert: &str) -> R
         // The statements of one message are one transaction, which the server runs again if it conflicts.
         return client.batch_execute(&format!("{}\n; {insert}", statement.text)).await;
     }
-    client.batch_execute("BEGIN").await?;
+    // With the row first, data that is too large fails before it has drawn from any sequence.
+    let roles = "SELECT pg_catalog.current_setting('session_authorization'), pg_catalog.current_setting('role')";
+    let roles = client.query_typed(roles, &[]).await?;
+    let [user, role] = [0, 1].map(|nth| escape_literal(roles[0].get(nth)));
     let copied = async {
-        run(client, statement).await?;
-        client.batch_execute(insert).await
+        let as_before =
+            format!("SET LOCAL session_authorization = {user}; SET LOCAL role = {role}");
+        client.batch_execute(&format!("BEGIN; {insert}; {as_before}")).await?;
+        run(client, statement).await
     };
     let copied = copied.await;
     let end = if copied.is_ok() { "COMMIT" } else { "ROLLBACK" };

@@ -97,6 +97,23 @@ fn a_dump_keeps_the_times_that_were_written_in_another_zone() -> Result<()> {
         (&[TOKYO, "ALTER TABLE t ALTER at SET DEFAULT DATE '2025-01-01'"], insert),
         (&[TOKYO, "ALTER TABLE t ALTER at SET DEFAULT current_date"], insert),
         (&[TOKYO, "ALTER TABLE t ALTER at SET DEFAULT '2025-01-01'"], insert),
+        (
+            &[
+                TOKYO,
+                "ALTER TABLE t ADD CHECK (at::date = day), ADD CONSTRAINT \"A b\" CHECK (extract(hour FROM at) = 5)",
+                "RESET timezone",
+                "ALTER TABLE t ADD CHECK (at::date < day)",
+            ],
+            "SELECT count(*) FROM t",
+        ),
+        (
+            &[
+                TOKYO,
+                "CREATE DOMAIN early AS timestamptz CHECK (VALUE::time < '06:00')",
+                "CREATE TABLE u (at early); INSERT INTO u SELECT at FROM t",
+            ],
+            "SELECT count(*) FROM u",
+        ),
     ])
 }
 

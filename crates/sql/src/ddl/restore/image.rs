@@ -11,8 +11,12 @@ use std::sync::Arc;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::{Deserialize, Serialize};
+use weir_expr::Expr;
 use weir_format::tagged::{self, Layout};
-use weir_plan::{Catalog, Ids, Index, IndexClauses, Namespaces, Object, Reader, Role, Table, View};
+use weir_plan::{
+    Catalog, Edit, Ids, Index, IndexClauses, Namespace, NamespaceId, Namespaces, Object, Plan,
+    Reader, Role, Table, View,
+};
 use weir_types::{Error, Result, SqlState};
 
 use super::{marker, out_of_turn};
@@ -99,15 +103,20 @@ impl Image {
         format!("{FORMAT}:{}:{mark}{}", crc32fast::hash(&bytes), BASE64_STANDARD.encode(&bytes))
     }
 
-    /// Release 0.1 knew only ASCII's cases and classes. Its rows met its checks and its partial indexes in that
-    /// sense, and might not in Unicode's. Views and defaults hold no rows to it, and so follow today's queries.
-    fn with_ascii_conditions(mut self) -> Image {
+    /// Release 0.1 knew only ASCII's cases and classes, and kept no trace of `COLLATE "C"`. So `C` stays the default
+    /// collation, as a database's locale does in an upgrade of PostgreSQL, and all that was bound is bound so.
+    fn with_collation_c(mut self) -> Image {
         for object in &mut self.stored {
             match object {
-                Object::Table(table) => Arc::make_mut(table)
-                    .checks
-                    .iter_mut()
-                    .for_each(|check| check.expr.restrict_to_ascii()),
+                Object::Table(table) => {
+                    let Table { checks, columns, .. } = Arc::make_mut(table);
+                    let defaults = columns.iter_mut().flat_map(|it| &mut it.default);
+                    checks
+                        .iter_mut()
+                        .map(|it| &mut it.expr)
+                        .chain(defaults)
+                        .for_each(Expr::restrict_to_ascii);
+                }
                 Object::Index(index) => Arc::make_mut(index)
                     .partial
                     .iter_mut()
@@ -115,7 +124,18 @@ impl Image {
                 _ => {}
             }
         }
-        self
+        self.views.iter_mut().for_each(|(view, _)| restrict_to_ascii(&mut view.query.plan));
+        let mut catalog = Catalog::default();
+        catalog.apply(&catalog.namespaces().edits_to(&self.namespaces));
+        let database = self.namespaces.get(NamespaceId::WEIR).cloned();
+        catalog.apply(
+            database
+                .map(|it| {
+                    Edit::PutNamespace(Namespace { is_ascii: true, ..Namespace::clone(&it) }.into())
+                })
+                .as_slice(),
+        );
+        Image { namespaces: catalog.namespaces().clone(), ..self }
     }
 
     pub fn decode(text: &str) -> Result<Image> {
@@ -140,11 +160,16 @@ impl Image {
         let image = match layout {
             Some(json) => Layout::parse(json)
                 .and_then(|layout| layout.decode(&bytes))
-                .map(Image::with_ascii_conditions),
+                .map(Image::with_collation_c),
             None => tagged::decode(&bytes),
         };
         image.map_err(|error| damaged().with_detail(format!("It cannot be read: {error}.")))
     }
+}
+
+fn restrict_to_ascii(plan: &mut Plan) {
+    plan.exprs_mut().into_iter().for_each(Expr::restrict_to_ascii);
+    plan.children_mut().into_iter().for_each(restrict_to_ascii);
 }
 
 fn expand(compressed: &[u8]) -> Option<Vec<u8>> {
