@@ -21,7 +21,7 @@ pub enum Refusal {
     Unavailable,
     /// It may have taken effect, or may yet.
     Unknown,
-    /// It has no verdict yet, because of a read lock or a new leader's grace, since the room on the disks is in doubt,
+    /// It has no verdict yet, because of a read lock or locks that are yet to be reclaimed, since the room on the disks is in doubt,
     /// or since this copy has expired. A
     /// [`Stream`](crate::Stream) never gives this out, but sends the commit request again.
     Deferred,

@@ -51,6 +51,11 @@ fn are_all_locked(
         && reads.iter().all(|read| locked.contains(read))
 }
 
+fn skips_locked(binding: &Binding) -> bool {
+    let mut targets = binding.statement.locking_queries().flat_map(|query| &query.targets);
+    targets.any(|target| target.wait == WaitPolicy::Skip)
+}
+
 impl Session {
     /// Runs a write in the open transaction. It `is_fresh` if that has only just taken its snapshot.
     pub(super) async fn run_bound_write(
@@ -71,11 +76,11 @@ impl Session {
             return self.confirm(result).await;
         }
         Box::pin(self.lock_earlier_writes()).await?;
-        let mut targets = binding.statement.locking_queries().flat_map(|query| &query.targets);
-        let skips = targets.any(|target| target.wait == WaitPolicy::Skip);
-        drop(targets);
         // It would pass over the rows that have changed since its snapshot, though they are free.
-        if skips && !is_fresh && self.try_refresh(guard.run(self.worker.latest()).await?).await? {
+        if skips_locked(&binding)
+            && !is_fresh
+            && self.try_refresh(guard.run(self.worker.latest()).await?).await?
+        {
             binding = self.admit(statement, Some(input)).await?;
         }
         Box::pin(self.run_and_lock((statement, binding), input, is_fresh)).await
@@ -169,14 +174,13 @@ impl Session {
                     self.give_back(&of_all_runs - &of_run, &wanted, mark).await;
                     let workspace = &mut self.data().workspace;
                     workspace.transaction.keep(trial, is_serializable);
-                    if is_serializable && is_fresh {
+                    if is_serializable && is_fresh || !is_serializable && result.is_err() {
                         // Any error was true at a moment during the statement.
                         return result;
                     } else if is_serializable {
                         return self.confirm(result).await;
                     }
-                    let outcome = result?;
-                    return workspace.rely_on_locks(of_locks, &reads).map(|()| outcome);
+                    return workspace.rely_on_locks(of_locks, &reads).and(result);
                 }
                 Ok(RowsLocked { changed: Some(at), .. }) => Ok(at),
                 Err(error) => Err(error),
@@ -186,7 +190,9 @@ impl Session {
             let changed = changed?;
             self.rewind(&before);
             self.worker.metrics().statements_repeated.inc();
-            if is_serializable && is_checked && runs >= RUNS_BEFORE_READ_LOCKS && are_wide(&reads) {
+            // A worker of a queue would hold up its producers.
+            let is_wide = are_wide(&reads) && !skips_locked(&binding);
+            if is_serializable && is_checked && runs >= RUNS_BEFORE_READ_LOCKS && is_wide {
                 let to_log = (self.worker.stream(), &self.guard);
                 self.locks.contention.lock_reads((&reads, false), run, to_log).await?;
             }
@@ -228,7 +234,7 @@ impl Session {
     }
 
     /// Takes the `wanted` locks, and learns whether their rows or those of `reads` have changed.
-    async fn lock_wanted(
+    pub(super) async fn lock_wanted(
         &mut self,
         wanted: &WantedLocks,
         reads: &[Read],
@@ -237,9 +243,16 @@ impl Session {
         let (locker, guard) = (self.locks.locker.clone(), self.guard.clone());
         let step = self.data().workspace.step().clone();
         let snapshot = (step.position, &*step.state.catalog);
+        let may_conflict = !self.is_read_committed();
         let lock = async {
-            let request =
-                |wanted, nowait, insists| RowRequest { wanted, nowait, snapshot, reads, insists };
+            let request = |wanted, nowait, insists| RowRequest {
+                wanted,
+                nowait,
+                snapshot,
+                reads,
+                insists,
+                may_conflict,
+            };
             let mut first = locker.lock_rows(request(&wanted.nowait, true, false), &guard).await?;
             if first.changed.is_none() {
                 first.changed =
@@ -326,10 +339,14 @@ impl Session {
         self.promote_batch();
         let snapshot = self.data().workspace.step().position;
         let (locks, term) = (locks.into_iter().collect(), until - Instant::now());
+        let was_at_floor = locker.floor() <= snapshot;
         match locker.take_brief((locks, term), (reads, snapshot), &guard).await? {
-            Some(changed) => self.refresh_to(changed).await,
-            None => Ok(()),
+            Some(changed) => self.refresh_to(changed).await?,
+            // These locks have come too late for nothing, so they are no reason to move its snapshot.
+            None if was_at_floor => self.data().floor_tried = locker.floor(),
+            None => {}
         }
+        Ok(())
     }
 
     /// Runs an autocommit statement as a transaction that locks its rows, until it commits.
@@ -359,8 +376,10 @@ impl Session {
     }
 
     /// Refreshes the transaction to a snapshot that has the write at `changed`.
-    async fn refresh_to(&mut self, changed: Position) -> Result<()> {
+    pub(super) async fn refresh_to(&mut self, changed: Position) -> Result<()> {
         let step = self.guard.run(self.worker.reach(changed.max(self.floor_of_locks()))).await?;
-        self.refresh(step).await
+        let refreshed = self.refresh(step).await;
+        self.locks.has_lost_in_queue = refreshed.is_err() && !self.is_read_committed();
+        refreshed
     }
 }

@@ -273,6 +273,7 @@ impl Editor {
             &self.path,
         );
         let (expr, definition) = bind::check(text, table, &self.catalog)?;
+        ast::refuse(!super::sequence::drawn_by(&expr).is_empty(), "nextval in a check constraint")?;
         let columns: Vec<usize> = expr.columns().into_iter().collect();
         let named_after = if columns.len() == 1 { &columns[..] } else { &[] };
         let name = self.constraint_name(table, node, named_after, "check");

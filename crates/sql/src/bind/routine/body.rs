@@ -172,7 +172,7 @@ impl<'a> Binder<'a> {
             Some(definition) => Some(&definition.vocabulary),
             None => earlier.filter(is_current).map(|it| &*it.vocabulary),
         };
-        let viewpoint = Viewpoint::new(self.catalog, self.path_within(routine, &callers));
+        let viewpoint = self.viewpoint.with_path(self.path_within(routine, &callers));
         let labels = enums::as_written(kept.unwrap_or_default(), self.catalog);
         let zone = routine.definition().map(|it| it.zone.clone());
 
