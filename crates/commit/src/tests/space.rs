@@ -109,6 +109,8 @@ fn a_burst_is_counted_before_any_report_covers_it() {
 fn a_new_leader_waits_to_hear_what_the_last_one_has_left() {
     let mut log = three_workers();
     log.fail_over();
+    // Each worker has said that it has no locks to reclaim.
+    log.checker.stop_awaiting(|_, _| true);
     assert_eq!([1, 20].map(|rows| log.outcome(wide(rows))), ["accepted", "deferred"]);
     log.report([999, 999, 999]);
     assert_eq!(log.outcome(wide(20)), "accepted");
