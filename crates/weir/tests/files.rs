@@ -338,6 +338,11 @@ fn migrate_resumes_with_the_session_that_the_file_had_or_not_at_all() {
     let (cluster, mut client) = with_an_amount();
     client.batch_execute("CREATE ROLE maker; GRANT CREATE ON SCHEMA public TO maker").unwrap();
     let files = [
+        (
+            "PREPARE p AS SELECT set_config('search_path', 'x', false); EXECUTE p",
+            "DELETE FROM t",
+            false,
+        ),
         ("CREATE TEMP TABLE t AS SELECT * FROM public.t", "DELETE FROM t", false),
         ("CREATE TEMP TABLE a (id int); ALTER TABLE a RENAME TO t", "DELETE FROM t", false),
         ("CREATE TEMP TABLE t (id int); BEGIN; DROP TABLE t; ROLLBACK", "DELETE FROM t", false),

@@ -12,7 +12,7 @@ use weir_types::{HashSet, Notice, SqlState};
 
 use super::Ddl;
 use super::editor::Editor;
-use super::restore::{MARKER, restore_object};
+use super::restore::marker;
 use crate::needs::closed_to_owner;
 use crate::viewpoint::Viewpoint;
 
@@ -53,7 +53,7 @@ impl Ddl {
 
 /// A restore brings the roles last.
 fn awaits_roles(catalog: &Catalog) -> bool {
-    restore_object(catalog, MARKER).is_some()
+    marker(catalog).is_some()
         && catalog.roles().iter().count() == Catalog::default().roles().iter().count()
 }
 

@@ -30,7 +30,8 @@ pub fn to_repeat<'a>(
         }
     }
     let computes_setting = |it: &&Entry| {
-        !it.is_idempotent && it.tokens().any(|(_, word)| word.eq_ignore_ascii_case("set_config"))
+        (!it.is_idempotent || matches!(it.subject, Subject::Prepares(_)))
+            && it.tokens().any(|(_, word)| word.eq_ignore_ascii_case("set_config"))
     };
     if let Some(statement) = done.iter().find(computes_setting) {
         return Err(statement);

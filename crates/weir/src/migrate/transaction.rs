@@ -104,7 +104,7 @@ async fn run_together(client: &Client, statement: &Entry<'_>, insert: &str) -> R
         // The statements of one message are one transaction, which the server runs again if it conflicts.
         return client.batch_execute(&format!("{}\n; {insert}", statement.text)).await;
     }
-    // With the row first, data that is too large fails before it has drawn from any sequence.
+    // Nothing can follow a staged load. With the row first, the data is not staged.
     let roles = "SELECT pg_catalog.current_setting('session_authorization'), pg_catalog.current_setting('role')";
     let roles = client.query_typed(roles, &[]).await?;
     let [user, role] = [0, 1].map(|nth| escape_literal(roles[0].get(nth)));
