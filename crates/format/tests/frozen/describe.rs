@@ -69,7 +69,7 @@ fn take_attributes(mut text: &str) -> (String, &str) {
     (options, text)
 }
 
-fn ends_word(c: char) -> bool {
+pub fn ends_word(c: char) -> bool {
     !c.is_alphanumeric() && c != '_'
 }
 
@@ -79,7 +79,7 @@ fn take_word(text: &str) -> (&str, &str) {
 }
 
 /// What commas divide within the outermost braces or parentheses.
-fn members(text: &str) -> Vec<&str> {
+pub fn members(text: &str) -> Vec<&str> {
     let Some((open, close)) = text.find(['{', '(']).zip(text.rfind(['}', ')'])) else {
         return Vec::new();
     };

@@ -4,6 +4,7 @@
 //! request and written-out serializer of version N. `scripts/record-formats` writes that of the newest.
 
 mod describe;
+mod json;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -11,10 +12,23 @@ use std::path::Path;
 
 use weir_format::Version;
 
-use crate::describe::describe;
+use crate::describe::{describe, ends_word};
 
 /// Its files and requests are those of commands, which no node reads.
 const BINARY: &str = "weir";
+
+/// A private module whose types are stored only as JSON, and its crate.
+const JSON_MODULE: &str = "../upstream/src/catalog";
+const JSON_CRATE: &str = "../upstream";
+
+/// This was never serialized. Version 2 recorded it because the log has a struct of that name.
+const NAMESAKE: &str = "type Drawn = BTreeMap<UpstreamSequence, Vec<(i64, bool)>>;";
+
+fn sources_in(path: &str) -> Vec<String> {
+    let mut sources = Vec::new();
+    read_sources(Path::new(path), &mut sources);
+    sources
+}
 
 fn read_sources(path: &Path, sources: &mut Vec<String>) {
     if path.file_stem().is_some_and(|name| name == "tests" || name == BINARY) {
@@ -29,8 +43,7 @@ fn read_sources(path: &Path, sources: &mut Vec<String>) {
 
 #[test]
 fn the_types_are_those_that_were_recorded_for_each_version() {
-    let mut sources = Vec::new();
-    read_sources(Path::new(".."), &mut sources);
+    let [sources, json_sources] = ["..", JSON_MODULE].map(sources_in);
     for version in Version::FIRST.0..=Version::NEWEST.0 {
         let (found, path) = (describe(&sources, version), format!("tests/frozen/{version}.txt"));
         let is_newest = version == Version::NEWEST.0;
@@ -39,12 +52,25 @@ fn the_types_are_those_that_were_recorded_for_each_version() {
         }
         let recorded =
             BTreeSet::from_iter(fs::read_to_string(&path).expect(&path).lines().map(String::from));
-        let lost = Vec::from_iter(recorded.difference(&found));
+        let json_types = describe(&json_sources, version);
+        let is_lost = |line: &&String| *line != NAMESAKE && !json::is_kept(line, &json_types);
+        let lost = Vec::from_iter(recorded.difference(&found).filter(is_lost));
         let added = Vec::from_iter(found.difference(&recorded).filter(|_| is_newest));
         assert!(
             lost.is_empty() && added.is_empty(),
             "format {version} has changed; crates/format/src/lib.rs says what to do.\nWas: {lost:#?}\nIs: {added:#?}"
         );
+    }
+}
+
+#[test]
+fn no_message_holds_a_type_that_may_change_as_json_does() {
+    let [json_types, all] =
+        [JSON_MODULE, JSON_CRATE].map(|path| describe(&sources_in(path), Version::NEWEST.0));
+    let names = BTreeSet::from_iter(json_types.iter().filter_map(|it| it.split(' ').next()));
+    assert!(names.contains("Shape"));
+    for line in all.difference(&json_types) {
+        assert!(!line.split(ends_word).any(|word| names.contains(word)), "{line}");
     }
 }
 

@@ -17,7 +17,7 @@ use weir_types::{Result, SqlState};
 
 pub use self::losses::{CUTOVER_WITHOUT, Waivers};
 use self::losses::{Kind, Loss};
-use self::sequences::{Drawn, Positions};
+use self::sequences::{Positions, Surveyed};
 use crate::catalog::{ColumnShape, Dependents, Shape, qualified};
 use crate::editor::Editor;
 use crate::mirror::identity_index;
@@ -95,12 +95,12 @@ async fn leave_upstream(term: &Term, positions: &mut Positions) -> Result<Vec<St
 pub fn foresee(editor: Editor, id: SubscriptionId) -> Result<Vec<String>> {
     let tables = tables_of(&editor, id)?;
     let uses = tables.iter().flat_map(|(_, it)| &it.sequences);
-    let drawn = Drawn::from_iter(uses.map(|used| (used.sequence.clone(), Default::default())));
+    let drawn = Surveyed::from_iter(uses.map(|used| (used.sequence.clone(), Default::default())));
     Ok(rehearse(editor, &tables, &drawn)?.into_iter().map(|it| it.message).collect())
 }
 
 /// Takes the steps of [`run`] on a draft.
-fn rehearse(mut editor: Editor, tables: &[Described], drawn: &Drawn) -> Result<Vec<Loss>> {
+fn rehearse(mut editor: Editor, tables: &[Described], drawn: &Surveyed) -> Result<Vec<Loss>> {
     for (shape, dependents) in tables {
         editor.empty_tables.push(editor.table(shape)?.id);
         for index in rules::partition_keys(dependents) {
@@ -126,7 +126,7 @@ fn tables_of(editor: &Editor, id: SubscriptionId) -> Result<Vec<Described>> {
 }
 
 /// Stages the defaults, and takes the subscription's mark off the tables.
-fn make_writable(editor: &mut Editor, tables: &[Described], drawn: &Drawn) -> Result<Vec<Loss>> {
+fn make_writable(editor: &mut Editor, tables: &[Described], drawn: &Surveyed) -> Result<Vec<Loss>> {
     let mut losses = rules::weakened(tables);
     for (shape, dependents) in tables {
         for column in shape.columns.iter().filter(|column| !column.is_generated) {

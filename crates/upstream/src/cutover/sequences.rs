@@ -30,7 +30,7 @@ pub struct Draws {
 }
 
 /// The sequences that are to be made.
-pub type Drawn = BTreeMap<UpstreamSequence, Draws>;
+pub type Surveyed = BTreeMap<UpstreamSequence, Draws>;
 
 /// Reads the sequences of `tables`, and those that the application calls by itself.
 pub async fn read(connection: &mut Connection, tables: &[Described]) -> Result<Positions> {
@@ -72,11 +72,11 @@ pub async fn survey(
     term: &Term,
     tables: &[Described],
     mut positions: Positions,
-) -> Result<(Drawn, Vec<Loss>)> {
+) -> Result<(Surveyed, Vec<Loss>)> {
     let uses =
         || tables.iter().flat_map(|(shape, it)| it.sequences.iter().map(move |used| (shape, used)));
     uses().for_each(|(_, used)| _ = positions.entry(used.sequence.clone()).or_default());
-    let (mut drawn, mut losses) = (Drawn::new(), Vec::new());
+    let (mut drawn, mut losses) = (Surveyed::new(), Vec::new());
     for (sequence, position) in positions {
         let mut columns = Vec::new();
         for (shape, used) in Vec::from_iter(uses().filter(|(_, used)| used.sequence == sequence)) {
@@ -135,7 +135,7 @@ async fn extremes(
 }
 
 /// Stages the sequences that are not there yet, and gives those that Weir cannot have.
-pub fn stage(editor: &mut Editor, tables: &[Described], drawn: &Drawn) -> Vec<Loss> {
+pub fn stage(editor: &mut Editor, tables: &[Described], drawn: &Surveyed) -> Vec<Loss> {
     let uses =
         tables.iter().flat_map(|(shape, it)| it.sequences.iter().map(move |used| (shape, used)));
     let is_published = |(shape, used): &(&Shape, &SequenceUse)| {
@@ -184,7 +184,7 @@ fn make(
 }
 
 /// Has each sequence go on from beyond its draws, and beyond what it has given here if it was here already.
-pub async fn advance(term: &Term, drawn: &Drawn) -> Result<()> {
+pub async fn advance(term: &Term, drawn: &Surveyed) -> Result<()> {
     let editor = term.editor().await?;
     let restart = |(sequence, draws): (&UpstreamSequence, &Draws)| {
         let Object::Sequence(local) = editor.named(&sequence.schema, &sequence.name)? else {
