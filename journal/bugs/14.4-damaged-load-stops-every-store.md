@@ -13,3 +13,6 @@ To fetch the records and write them over the damaged ones would not do, since a 
 **Cost.** A replica that has restarted since it inspected a load, or never did, reads the records twice. The rewrite needs room for a second store. If a record is readable nowhere, its replicas wait before the load, and a backup must be restored.
 
 **Tests.** `a_load_that_is_damaged_on_every_replica_is_pieced_together` and the next in `crates/weir/tests/disks.rs`.
+
+**The first fix could hang,** as the simulator found. A store that waits holds its worker's stream back. If the voters began a new epoch meanwhile, no peer answered it again.
+After 10 s with no answer it now goes stale, which keeps its records and lets the stream go on.

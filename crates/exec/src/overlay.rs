@@ -17,7 +17,7 @@ pub(crate) struct Version {
     pub before: Option<Row>,
     pub after: Option<Row>,
     /// How many writes of rows came before the one that made it.
-    pub nth: usize,
+    pub nth: u32,
     /// Whether a write has deleted the row or changed one of its keys, whatever later ones have put in its place.
     pub has_lost_key: bool,
 }

@@ -282,7 +282,7 @@ impl Transaction {
 
     /// Whether the row with this primary key has been written since `savepoint`.
     pub(crate) fn has_written_since(&self, savepoint: &Savepoint, id: &RowId) -> bool {
-        self.scope.overlay.get(id).is_some_and(|version| version.nth >= savepoint.writes)
+        self.scope.overlay.get(id).is_some_and(|version| version.nth as usize >= savepoint.writes)
     }
 
     /// Whether any row has been written.
@@ -390,10 +390,11 @@ impl Transaction {
         let earlier = overlay.get(&id);
         let before = earlier.map_or(current, |version| version.before.as_ref()).cloned();
         let has_lost_key = loses_key || earlier.is_some_and(|version| version.has_lost_key);
+        let nth = u32::try_from(self.undo.len()).expect("no budget has room for so many writes");
         let replaced = Arc::make_mut(overlay).set(
             catalog,
             id.clone(),
-            Some(Version { before, after, nth: self.undo.len(), has_lost_key }),
+            Some(Version { before, after, nth, has_lost_key }),
         );
         self.undo.push((id, replaced));
         Ok(())

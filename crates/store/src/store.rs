@@ -268,12 +268,18 @@ impl Replica {
             };
             steps = self.write(apply_readable).await;
             self.history.end_applying();
-            if let Some(load) = steps.front().cloned()
-                && repair::await_remedy(self, load.position).await == Remedy::CopyShards
-            {
-                steps.pop_front();
-                self.write(move |writer| apply(writer, load)).await;
+            let Some(load) = steps.front().cloned() else { break };
+            match repair::await_remedy(self, load.position).await {
+                Remedy::Replaced => continue,
+                Remedy::CopyShards => self.write(move |writer| apply(writer, load)).await,
+                Remedy::FallBehind => {
+                    self.write(move |writer| {
+                        writer.skip_to(load.position, load.entry.time, &load.state)
+                    })
+                    .await
+                }
             }
+            steps.pop_front();
         }
     }
 

@@ -174,7 +174,8 @@ impl<'a> Writer<'a> {
         let overlay = &self.transaction.scope.overlay;
         if overlay.touches(table.id) {
             for (at, edit) in edits.iter_mut().enumerate() {
-                edit.rewrites = edit.old.as_ref().and_then(|old| Some(overlay.get(&id(old))?.nth));
+                edit.rewrites =
+                    edit.old.as_ref().and_then(|old| Some(overlay.get(&id(old))?.nth as usize));
                 pace(at).await;
             }
             // PostgreSQL puts a row that it writes behind the others, and that is the order of their events.

@@ -140,7 +140,7 @@ fn is_finite_date(date: i32) -> bool {
 
 fn add_days(date: i32, days: i64) -> Result<Value> {
     Ok(Value::Date(if is_finite_date(date) {
-        datetime::date(i64::from(date) + days)?
+        datetime::date(i64::from(date).saturating_add(days))?
     } else {
         date
     }))

@@ -3,13 +3,18 @@
 //! The entry that adds a load to its table deletes the records, of which this disk may have the only readable copy. So the
 //! store stays at the position before, where it is rewritten like any that is damaged, and gives its peers what they cannot read.
 
-use tokio::time::sleep;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
 use weir_types::Position;
 
 use super::vouching::{Holders, inventories};
 use super::{CHECK_INTERVAL, peers};
 use crate::store::Replica;
 use crate::writer::Condition;
+
+/// How long the store holds the stream back while no peer answers.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// How the wait has ended.
 #[derive(PartialEq)]
@@ -18,11 +23,15 @@ pub enum Remedy {
     Replaced,
     /// Each unreadable shard is durable at a sound peer, with the load. Such a peer soon forgets the records.
     CopyShards,
+    /// No peer answers. The store goes stale with its records intact, and lets the stream go on. Otherwise this worker
+    /// would never learn of a new epoch or placement, without which none may answer again.
+    FallBehind,
 }
 
 /// Waits until something can be done about the load at `position`.
 pub async fn await_remedy(replica: &Replica, position: Position) -> Remedy {
     tracing::warn!(%position, "the staged rows of a load are damaged; waiting for those of peers");
+    let mut heard = Instant::now();
     loop {
         sleep(CHECK_INTERVAL).await;
         let writer = replica.writer.lock().await;
@@ -37,6 +46,10 @@ pub async fn await_remedy(replica: &Replica, position: Position) -> Remedy {
         let ahead = || stocks.values().map(|it| &it.progress).filter(|it| it.durable >= position);
         if shards.iter().all(|shard| ahead().any(|peer| peer.saved.contains(shard))) {
             return Remedy::CopyShards;
+        } else if !stocks.is_empty() || holders.iter().all(|(_, peers)| peers.is_empty()) {
+            heard = Instant::now();
+        } else if heard.elapsed() >= PATIENCE {
+            return Remedy::FallBehind;
         }
     }
 }
