@@ -1,6 +1,6 @@
 # 7.7 An old log heard only the workers that it knew
 
-**Status:** fixed
+**Status:** partly fixed. `tests/known-bugs/old_log_misses_later_workers.py` shows what remains
 
 **How it showed.** A voter and its only worker came back on disks from before two more workers had joined. Those two were running and had 100 acknowledged rows, which were lost.
 

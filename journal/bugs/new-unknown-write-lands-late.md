@@ -1,6 +1,6 @@
 # A write that had ended in `40003` took effect after its client had checked
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by** an independent record of requests under faults. A worker was cut off for 11 s. Its client checked through another worker, found no effect and wrote again. When the link returned, the old request committed too, over the newer value.
 
@@ -8,8 +8,11 @@
 
 **Fix.** Each copy of a commit request expires 5 s after the worker's newest proof, by the cluster's clock. The leader only defers a late copy, and a worker that is still waiting sends another, with a lifetime that allows for the delay.
 `40003` comes 5 s after the last copy has expired. Resetting closed sockets would have mended the cut link, but not a request that waits at a paused voter or relay.
-This holds once the cluster is in format 3. An entry that the leader had appended in time is still decided by the next leader, before any later write.
+This holds once the cluster is in format 3.
 
 **Cost.** Nine bytes in each commit request, and a second sending of one that took over 5 s to reach the leader.
 
 **Test.** `a_write_whose_outcome_was_called_unknown_is_not_admitted_afterwards` in `crates/weir/tests/voters.rs`.
+
+**What remains.** An independent test of this fix paused two voters of three. The leader had appended the entry in time, and proved a read on their return just before it committed that entry.
+So a check still missed the write (`tests/known-bugs/unknown_write_lands_after_a_strict_check.py`). To try: give no proof below an entry that was appended more than a few seconds ago.

@@ -431,6 +431,7 @@ fn the_smallest_node_sets_the_limit_on_a_transaction() {
     cluster.wait_healthy().unwrap();
     cluster.workers[1].kill().unwrap();
     cluster.voters[0].restart_with_memory("1GiB").unwrap();
+    cluster.force_past(&cluster.workers[1]).unwrap();
     assert!(is_refused(&mut client));
 }
 

@@ -120,9 +120,10 @@ fn an_operand_that_each_level_repeats_is_paid_for_before_it_outgrows_the_memory(
     ));
     let casts = format!("v{}", "::d::text".repeat(12));
     let calls = format!("{}day{}", "nullif(".repeat(21), ", at)".repeat(21));
-    for value in [casts, calls] {
+    let keyed = format!("{casts} FROM t GROUP BY ROLLUP (v)");
+    for value in [casts + " FROM t", calls + " FROM t", keyed] {
         let used = allocation_counter::measure(|| {
-            let error = bind(&format!("SELECT {value} FROM t"), snapshot.catalog()).err();
+            let error = bind(&format!("SELECT {value}"), snapshot.catalog()).err();
             assert_eq!(error.map(|it| it.code), Some(weir_types::SqlState::STATEMENT_TOO_COMPLEX));
         });
         assert!(used.bytes_max < 128 << 20, "{value} took {} bytes", used.bytes_max);

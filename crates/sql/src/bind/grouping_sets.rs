@@ -51,6 +51,8 @@ impl Binder<'_> {
 
     /// `value`, which grouping sets are to tell from the same value with another `label` or none.
     pub(super) fn labelled(&mut self, value: Expr, label: impl ToString) -> Result<Expr> {
+        // A copy of the label costs one node, but stands for all of this.
+        self.budget.charge_made(&self.unlabelled(&value))?;
         self.defer(Kind::First, vec![value, Expr::literal(&*label.to_string())])
     }
 

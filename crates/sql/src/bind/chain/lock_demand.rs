@@ -107,7 +107,12 @@ fn add_limit(locking: &mut LockingQuery, top: &Top, sources: &[Source]) {
     {
         let skipped =
             top.offset.iter().map(|it| it.clone().extreme(Ordering::Greater, Expr::literal(0_i64)));
-        let end = skipped.fold(limit.clone(), Expr::plus);
+        // Applications write the largest number for no limit.
+        let end = skipped.fold(limit.clone(), |limit, skipped| {
+            let minus = weir_expr::Function::known("-(int8, int8)");
+            let most = Expr::Call(minus, vec![Expr::literal(i64::MAX), skipped.clone()]);
+            limit.extreme(Ordering::Less, most).plus(skipped)
+        });
         locking.limit =
             Some(locking.limit.take().into_iter().fold(end, |a, b| a.extreme(Ordering::Less, b)));
     }
