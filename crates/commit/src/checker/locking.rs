@@ -42,8 +42,8 @@ impl Checker {
         self.locks.table.has_waiters()
     }
 
-    /// Stops waiting for the claims of each worker that has said that it `has_no_locks`, after it had the entry that
-    /// follows the given position.
+    /// Stops waiting for the claims of each worker that has said that it `has_no_locks`, after it had the entry at the
+    /// given position, with which this leader began.
     pub fn stop_awaiting(&mut self, has_no_locks: impl Fn(&Address, Position) -> bool) {
         self.locks.stop_awaiting(has_no_locks);
     }

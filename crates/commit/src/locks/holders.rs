@@ -119,8 +119,8 @@ impl Holders {
     }
 
     /// Whether the next entry restates the notes. All areas that are in use must be [noted](Self::note) again first.
-    pub fn is_due(&self, now: i64) -> bool {
-        now >= self.due
+    pub fn is_due(&self, now: i64, takes_notes: bool) -> bool {
+        now >= self.due || takes_notes != self.takes_notes
     }
 
     /// The note of the entry at `position`, if it has one.
@@ -130,7 +130,7 @@ impl Holders {
         now: i64,
         takes_notes: bool,
     ) -> Option<LockNote> {
-        let is_complete = self.is_due(now);
+        let is_complete = self.is_due(now, takes_notes);
         self.takes_notes = takes_notes;
         (std::mem::take(&mut self.has_unnoted) || is_complete).then_some(())?;
         let mut areas = Areas::new();

@@ -131,7 +131,7 @@ impl LockService {
             self.holders.stop_awaiting(|_| true);
             self.revokes = true;
         }
-        if self.holders.is_due(now) {
+        if self.holders.is_due(now, log.takes_notes()) {
             self.resume(log);
             for state in self.table.owners.values() {
                 let wanted = state.waiting.iter().flat_map(|it| &it.request.locks);

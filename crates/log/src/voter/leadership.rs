@@ -244,9 +244,9 @@ impl Leadership {
         timeout(patience, replied).await.ok()?.ok()
     }
 
-    /// Whether `worker` has said that it is without locks, when it had entries from `after` this position.
-    pub fn has_no_locks(&self, worker: &Address, after: Position) -> bool {
-        self.heard.lock().get(worker).is_some_and(|it| !it.has_locks && it.received > after)
+    /// Whether `worker` has said that it is without locks, when it had the entry at `start`.
+    pub fn has_no_locks(&self, worker: &Address, start: Position) -> bool {
+        self.heard.lock().get(worker).is_some_and(|it| !it.has_locks && it.received >= start)
     }
 
     pub async fn confirm(&self, request: Confirm, fan_out: &FanOut) -> Confirmed {

@@ -160,7 +160,7 @@ impl<'a> Sequencer<'a> {
         let (checker, history) = (self.checker.clone(), member.ledger.history().await);
         let now = self.leadership.now();
         checker.lock().observe(self.leadership.rooms());
-        checker.lock().stop_awaiting(|worker, after| self.leadership.has_no_locks(worker, after));
+        checker.lock().stop_awaiting(|worker, start| self.leadership.has_no_locks(worker, start));
         let check = move || (checker.lock().propose(&history, envelopes, now, floor), history);
         let ((proposal, verdicts), history) = process(host, bytes, check).await;
         // Those who waited for these commits' locks can get ready while the entry is being written.
