@@ -1,6 +1,6 @@
 //! The applier's changes of the schema: those that the upstream has made, and `TRUNCATE`.
 //!
-//! None may keep the other tables waiting. So a table that cannot be altered by one entry is copied again instead.
+//! Only the renaming of an enum may keep the other tables waiting. So a table that cannot be altered by one entry is copied again instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -141,9 +141,10 @@ impl Applier {
         Ok(())
     }
 
+    /// This waits if a view has stored a label as text, and so must be built again. No copy could do it instead.
     async fn rename_enums(&mut self, shapes: &[Shape]) -> Result<()> {
         let Err(error) =
-            self.term.alter(Haste::AtOnce, |editor| enums::rename(editor, shapes)).await
+            self.term.alter(Haste::MayWait, |editor| enums::rename(editor, shapes)).await
         else {
             return Ok(());
         };

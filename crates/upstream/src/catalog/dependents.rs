@@ -69,7 +69,7 @@ pub struct Meaning {
     /// The names of the columns that it reads.
     #[serde(default)]
     pub columns: Vec<String>,
-    /// Whether it goes by a collation that Weir lacks.
+    /// Whether it goes by a collation or an operator class that Weir lacks.
     #[serde(default)]
     pub needs_locale: bool,
     /// The end of a query for the rows that break it, if Weir might judge them otherwise than the upstream.
@@ -132,13 +132,30 @@ impl Dependents {
 
     /// Those that were last seen.
     pub fn of(mark: &Followed) -> Dependents {
-        serde_json::from_str(&mark.dependents).unwrap_or_default()
+        Dependents::decode(&mark.dependents)
+    }
+
+    fn decode(text: &str) -> Dependents {
+        let mut found: Dependents = serde_json::from_str(text).unwrap_or_default();
+        // Release 0.2 recorded neither a version nor which columns are legible.
+        for used in found.sequences.iter_mut().filter(|_| found.version.is_empty()) {
+            used.is_legible = match found.expressions.get(&used.column) {
+                Some(default) => is_nextval(default),
+                None => !used.identity.is_empty(),
+            };
+        }
+        found
     }
 
     /// As a [`Followed`] keeps them.
     pub fn encode(&self) -> Arc<str> {
         serde_json::to_string(self).expect("its keys are strings").into()
     }
+}
+
+/// Whether `expression` is the default of a `serial`.
+fn is_nextval(expression: &str) -> bool {
+    matches!(Vec::from_iter(expression.split('\''))[..], ["nextval(", _, "::regclass)"])
 }
 
 impl UpstreamIndex {
@@ -190,4 +207,18 @@ impl UpstreamSequence {
     pub fn qualified(&self) -> String {
         qualified(&self.schema, &self.name)
     }
+}
+
+#[test]
+fn the_serials_and_identities_that_release_0_2_recorded_are_legible() {
+    let is_legible = |identity: &str, default: Option<&str>| {
+        let recorded = serde_json::json!({
+            "indexes": [], "constraints": [], "left_behind": [],
+            "expressions": BTreeMap::from_iter(default.map(|it| ("id", it))),
+            "sequences": [{"column": "id", "identity": identity, "is_owned": true,
+                "sequence": {"schema": "public", "name": "s", "type_name": "integer", "options": ""}}]});
+        Dependents::decode(&recorded.to_string()).sequences[0].is_legible
+    };
+    assert!(is_legible("", Some("nextval('public.s'::regclass)")) && is_legible("a", None));
+    assert!(!is_legible("", Some("(nextval('public.s'::regclass) / 2)")) && !is_legible("", None));
 }

@@ -15,6 +15,11 @@ WITH RECURSIVE tree AS (
     SELECT n.attname, n.attnum, inside.oid, n.is_whole AND inside.oid = t.typbasetype FROM typed n JOIN pg_type t USING (oid), LATERAL (
         VALUES (t.typelem), (t.typbasetype) UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid) inside (oid)
     WHERE inside.oid <> 0
+), classes AS NOT MATERIALIZED (
+    -- Each operator class with its equality. A type is known by its output function, which its domains share.
+    SELECT c.oid, c.opcmethod, c.opcdefault, t.typoutput, o.amopopr AS equality
+    FROM pg_opclass c JOIN pg_type t ON t.oid = c.opcintype
+    JOIN pg_amop o ON (o.amopfamily, o.amoplefttype, o.amoprighttype, o.amopstrategy) = (c.opcfamily, t.oid, t.oid, 3)
 ), indexes AS (
     SELECT p.is_root, x.oid, json_build_object(
         'name', x.relname,
@@ -26,7 +31,12 @@ WITH RECURSIVE tree AS (
             SELECT attname FROM pg_attribute WHERE attrelid = p.oid AND (attnum = ANY (i.indkey::int2[]) OR attnum IN (
                 SELECT refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = x.oid AND refobjid = p.oid))
             ORDER BY attnum),
-        'needs_locale', (SELECT EXISTS (:needs_locale) FROM concat(i.indexprs, i.indpred) nodes),
+        'needs_locale', (SELECT EXISTS (:needs_locale) FROM concat(i.indexprs, i.indpred) nodes) OR i.indisunique AND EXISTS (
+            -- Weir compares a key as its type's default class does. That of `varchar` is the one of `text`.
+            SELECT FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid JOIN classes own ON own.oid = i.indclass[a.attnum - 1]
+            JOIN classes usual ON usual.opcdefault AND usual.opcmethod = own.opcmethod
+             AND usual.typoutput = CASE WHEN t.typoutput = 'varcharout'::regproc THEN 'textout'::regproc ELSE t.typoutput END
+            WHERE a.attrelid = x.oid AND own.equality <> usual.equality),
         'breach', CASE WHEN i.indisunique AND (i.indexprs IS NOT NULL OR i.indpred IS NOT NULL OR EXISTS (
                            SELECT FROM unnest(i.indclass::oid[]) class WHERE class >= 16384)) THEN (
             SELECT format('WHERE %s GROUP BY %s HAVING count(*) > 1', concat_ws(' AND ', 'true', p.bounds, pg_get_expr(i.indpred, p.oid),

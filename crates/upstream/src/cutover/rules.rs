@@ -79,7 +79,9 @@ pub fn weakened(tables: &[Described]) -> Vec<Loss> {
     let rules =
         [false, true].into_iter().flat_map(|it| of(tables, it)).filter_map(|(shape, rule)| {
             let error = match rule.meaning()? {
-                meaning if meaning.needs_locale => unfit("Weir lacks its collation"),
+                meaning if meaning.needs_locale => {
+                    unfit("Weir lacks its collation or operator class")
+                }
                 meaning => {
                     check_types(shape, &meaning.columns).err().filter(|_| !rule.is_check())?
                 }

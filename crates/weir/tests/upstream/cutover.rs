@@ -157,3 +157,18 @@ fn each_sequence_goes_on_from_the_upstreams_though_its_tables_are_locked() {
         "SELECT nextval('spent')",
     ]);
 }
+
+#[test]
+fn it_is_refused_for_an_operator_class_with_an_equality_of_its_own() {
+    let mut pair = Pair::managing(
+        "CREATE EXTENSION citext; CREATE DOMAIN mail AS citext; CREATE TABLE t (e citext, m mail, v varchar);
+         CREATE UNIQUE INDEX by_case ON t (e text_pattern_ops); CREATE UNIQUE INDEX by_domain ON t (v, m text_ops);
+         CREATE UNIQUE INDEX by_padding ON t (v bpchar_ops);
+         CREATE UNIQUE INDEX harmless ON t (e, m, v varchar_pattern_ops)",
+    );
+    let refusal = pair.refused("DROP SUBSCRIPTION site", "55000");
+    let named = ["by_case", "by_domain", "by_padding", "harmless"].map(|it| refusal.contains(it));
+    assert_eq!(named, [true, true, true, false], "{refusal}");
+    pair.there("DROP INDEX by_case, by_domain, by_padding");
+    pair.here("DROP SUBSCRIPTION site");
+}

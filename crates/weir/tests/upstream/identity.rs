@@ -150,3 +150,16 @@ fn an_enum_is_not_taken_for_another_that_had_its_name_and_labels() {
     pair.await_state("b", "following");
     pair.assert_alike(&["SELECT pg_typeof(e), pg_typeof(f) FROM a, b"]);
 }
+
+#[test]
+fn a_label_is_renamed_under_a_view_that_stores_it_as_text() {
+    let mut pair = Pair::managing(
+        "CREATE TYPE e AS ENUM ('a', 'b'); CREATE TABLE t (id int PRIMARY KEY, m e); INSERT INTO t VALUES (1, 'a')",
+    );
+    pair.here("CREATE MATERIALIZED VIEW v AS SELECT m::text, count(*) FROM t GROUP BY 1");
+    pair.there("ALTER TYPE e RENAME VALUE 'a' TO 'x'");
+    pair.there("INSERT INTO t VALUES (2, 'x')");
+    pair.assert_same(&["t"]);
+    pair.here("SET weir.consistency = strict");
+    assert_eq!(pair.here("TABLE v"), "x|2");
+}
