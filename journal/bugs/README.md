@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed and which test shows it. The numbered ones were found at `22a265a`, worst first
+One file for each bug: how it showed, what caused it, how it was fixed and which test shows it. Lists 1 to 6 were found at `22a265a`, worst first
 within each list. Those that are not wholly fixed are also in the [known issues](../../README.md#known-issues), with their expected failures.
 
 ## Lost data
@@ -340,3 +340,145 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [upstream-on-an-old-disk](new-upstream-on-an-old-disk.md): An upstream that comes back on an old disk is not always noticed
 - [read-of-the-time-refilled-for-ever](new-read-of-the-time-refilled-for-ever.md): A slow read of a window was filled again for as long as the schema kept changing
 - [hidden-table-is-reached](new-hidden-table-is-reached.md): A session reached the table that its temporary table had hidden
+
+## Found in 0.2
+
+Lists 10 to 15 were found at `7dcebcae`, and the others while those were being fixed.
+
+- [10.1](10.1-dropped-index-loses-a-write.md): A `DROP INDEX` let a transaction overwrite an acknowledged write
+- [10.2](10.2-limit-keeps-the-wrong-rows.md): Merged lists came out of order, so a limit kept the wrong rows
+- [10.3](10.3-maximum-of-a-null-group.md): A view's `min` or `max` was wrong for a group with NULL in a unique key
+- [10.4](10.4-window-of-pairs-never-expires.md): Rows never left a window of time over a many-to-many join
+- [10.5](10.5-partial-index-turns-errors-to-nulls.md): A partial index made its expression NULL where it should fail
+- [10.6](10.6-volatile-function-called-once.md): A volatile function ran once for many rows, or for rows that did not reach it
+- [10.7](10.7-view-calls-function-with-its-makers-path.md): A plain view called a function with its maker's `search_path`
+- [10.8](10.8-rollup-mislabels-subtotals.md): `ROLLUP` mislabelled its subtotals
+- [10.9](10.9-next-maximum-has-another-spelling.md): The next `max` could have another spelling than its query gives
+- [10.10](10.10-spread-rows-lose-their-order.md): Rewrites shuffled the rows of an array, `VALUES` or `UNION ALL`
+- [10.11](10.11-check-changes-with-its-column.md): `ALTER COLUMN TYPE` changed what a check or a partial index meant
+- [10.12](10.12-spare-sequence-values.md): Spare values of a sequence outlived their statement
+- [10.13](10.13-domain-checks-differ.md): A domain was not checked in a record from JSON, and was checked twice in a cast
+- [10.14](10.14-upsert-misses-its-partial-index.md): `ON CONFLICT ... WHERE` missed its partial index after a move or an upgrade
+- [11.1](11.1-migration-loses-its-lock.md): A migration at `READ COMMITTED` lost its lock, and then a write
+- [11.2](11.2-cursor-loses-an-update.md): A cursor let a serializable transaction lose an update
+- [11.3](11.3-batch-unlocks-before-its-writes.md): A batch released its advisory lock, and was then run again
+- [11.4](11.4-constraint-born-false.md): A migration at `READ COMMITTED` published a false constraint
+- [11.5](11.5-skip-locked-leaves-orphans.md): A delete by SKIP LOCKED left orphans
+- [11.6](11.6-write-skew-by-unrecorded-reads.md): Write skew through SKIP LOCKED or a held cursor
+- [11.7](11.7-staged-delete-passes-a-load.md): A staged `COPY` committed rows whose parents a staged `DELETE` had removed
+- [11.8](11.8-rewrite-forgets-deferred-checks.md): A rewrite forgot its transaction's deferred checks
+- [11.9](11.9-new-leader-gives-locks-away.md): A new leader gave away locks that their holder still believed in
+- [11.10](11.10-batch-passes-a-key-share-lock.md): A batch replaced a row under FOR KEY SHARE
+- [11.11](11.11-redo-by-an-old-label.md): The leader redid an update with an enum's old labels
+- [11.12](11.12-turn-held-across-a-wait.md): Two sessions with DDL waited for ever
+- [11.13](11.13-deadlock-is-never-found.md): A cycle of row locks was never found
+- [11.14](11.14-cycles-through-migrations.md): Cycles through a load, or through a migration's advisory lock, never ended
+- [11.15](11.15-ordered-locks-deadlock.md): ORDER BY id FOR UPDATE deadlocked
+- [11.16](11.16-large-update-deadlocks.md): A large `UPDATE` in a transaction deadlocked with any write of its rows
+- [11.17](11.17-read-committed-gets-40001.md): READ COMMITTED got 40001 after a large insert or an election
+- [11.18](11.18-one-worker-locks-the-queue.md): One worker locked the whole queue
+- [11.19](11.19-rewrite-stops-writers-early.md): One large `UPDATE` made a rewrite lock out writers for the rest of its copy
+- [11.20](11.20-expression-index-waits-for-readers.md): An index on an expression copies its table, and waits for every reader
+- [11.21](11.21-explain-panics-after-truncate.md): `EXPLAIN` made the planner panic after another session's `TRUNCATE`
+- [12.1](12.1-circular-view-kills-every-worker.md): A view that used itself killed every worker, and again after each restart
+- [12.2](12.2-prepared-notify-kills-workers.md): A prepared `pg_notify` killed its worker after a migration
+- [12.3](12.3-check-outlives-its-column.md): A check outlived its column, and `LIKE` then killed the worker
+- [12.4](12.4-owner-moves-superuser.md): The owner of a database moved a superuser to another one
+- [12.5](12.5-own-view-reads-hidden-rows.md): Through a view of its own, a reader learned the rows that a granted view hides
+- [12.6](12.6-watch-gets-another-tenants-rows.md): A watch was sent another tenant's rows
+- [12.7](12.7-dropped-user-goes-on.md): A dropped user who had done `SET ROLE` went on reading, watching and writing
+- [12.8](12.8-dropped-roles-view-passes-to-superuser.md): A dropped role's view had a superuser's rights
+- [12.9](12.9-revoke-misses-open-transaction.md): Some rights outlasted `REVOKE` in an open transaction
+- [12.10](12.10-former-owner-keeps-rights.md): A former owner kept its rights, and three statements needed too little
+- [12.11](12.11-using-draws-from-any-sequence.md): `ALTER COLUMN ... USING nextval` used up anyone's sequence
+- [12.12](12.12-listening-again-loses-notifications.md): `UNLISTEN *; LISTEN jobs` lost notifications
+- [12.13](12.13-pipelined-rows-outlive-their-commit.md): Pipelined writes ignored `ON COMMIT DELETE ROWS`
+- [12.14](12.14-failed-statement-keeps-its-settings.md): A failed statement kept its `set_config`
+- [12.15](12.15-session-calls-differ.md): Settings, `pg_notify` and `LISTEN` differed from PostgreSQL's
+- [12.16](12.16-idle-listeners-end-the-others.md): Listeners that idled in transactions used up the memory for sessions
+- [12.17](12.17-temporary-objects-stop-migrations.md): Any role's temporary objects could fail others' migrations
+- [12.18](12.18-pipelined-write-cannot-take-a-lock.md): A pipelined write could not take an advisory lock
+- [12.19](12.19-discarded-objects-still-block.md): Discarded temporary objects still blocked a `DROP`
+- [12.20](12.20-rename-ends-a-watch.md): A rename ended a watch
+- [12.21](12.21-cursors-in-batches-fail.md): `DECLARE`, `FETCH` and `DEALLOCATE ALL` failed in batches
+- [13.1](13.1-cutover-beside-a-failing-applier.md): The cutover went without a live upstream's last commits
+- [13.2](13.2-value-lands-in-another-column.md): Values landed in another column, or under another label
+- [13.3](13.3-backlog-loses-a-default.md): Rows in a backlog got NULL for a new column's default
+- [13.4](13.4-moved-table-loses-writes.md): A table that left its published schema for a moment lost the writes in between
+- [13.5](13.5-sslmode-is-ignored.md): Connection strings that asked for TLS connected without it
+- [13.6](13.6-copy-deadlocks-the-upstream.md): `ALTER TABLE` during a copy deadlocked the upstream
+- [13.7](13.7-upstream-commits-hang.md): The upstream's commits hung under `synchronous_standby_names = '*'`
+- [13.8](13.8-citext-becomes-text.md): `citext` and caseless collations became plain text
+- [13.9](13.9-cutover-loses-constraints.md): The cutover dropped constraints and unique indexes
+- [13.10](13.10-sequences-start-again.md): After the cutover, sequences started at 1 again or were missing
+- [13.11](13.11-generated-column-differs.md): Generated columns got other values than the upstream's
+- [13.12](13.12-two-publications-keep-deleted-rows.md): Under two publications, deleted rows stayed
+- [13.13](13.13-undone-migration-stays.md): An upstream was put back to undo a migration, and Weir kept its values
+- [13.14](13.14-origin-time-passes-for-freshness.md): A replication origin's clock made a backlog pass for fresh
+- [13.15](13.15-one-byte-stops-everything.md): Anything that the slot could not decode stopped all tables for good
+- [13.16](13.16-renamed-table-never-returns.md): A table never returned after a rename, a swap of names, or a change of an enum
+- [13.17](13.17-upstream-updates-fail.md): The upstream's own updates failed on a new partition, or while a key was replaced
+- [13.18](13.18-upstream-certificates-are-refused.md): Setups of TLS that libpq takes were refused
+- [13.19](13.19-replaced-table-is-missing.md): A table that was renamed and made again was missing for a second
+- [14.1](14.1-readers-of-cold-keys-pass-memory.md): Thirty reads of a cold view took a worker to eight times its memory
+- [14.2](14.2-one-delete-swamps-a-worker.md): One `DELETE` beneath a warm view swamped a worker
+- [14.3](14.3-old-log-passes-known-workers.md): A log on an old disk went on past workers that it knew of
+- [14.4](14.4-damaged-load-stops-every-store.md): A load that was damaged on every replica stopped every store
+- [14.5](14.5-fetched-lists-pass-memory.md): A fetch that was refused memory went on without it
+- [14.6](14.6-nested-domain-casts-pass-memory.md): Nested casts to a domain took a worker past its memory
+- [14.7](14.7-late-workers-scatter-the-convoys.md): A short pause scattered a backfill's shared scans
+- [14.8](14.8-crowd-of-reads-gets-53200.md): Most of a crowd of small reads got `53200`
+- [14.9](14.9-new-workers-fail-open-reads.md): Adding workers failed open cursors, snapshots and backups
+- [14.10](14.10-deleted-rows-keep-their-room.md): Deleted rows kept their room, and a restart forgot that of a TRUNCATE
+- [15.1](15.1-odd-table-blocks-restore.md): One odd table made a whole backup unrestorable
+- [15.2](15.2-migrate-resumes-without-its-session.md): A resumed `weir migrate` deleted a real table's rows
+- [15.3](15.3-migrate-runs-a-change-twice.md): `weir migrate` ran an `UPDATE` twice
+- [15.4](15.4-upgrade-forgets-collate-c.md): The upgrade from 0.1 forgot `COLLATE "C"`
+- [15.5](15.5-drain-counts-a-dead-worker.md): A drain counted on a dead worker, and never ended
+- [15.6](15.6-dashboard-shows-passwords.md): The dashboard showed a password that had just been set
+- [15.7](15.7-name-of-the-marker.md): Any role could stop backups, and lift the limit on the schema
+- [15.8](15.8-status-misses-cut-voters.md): `weir status` said healthy while voters were cut off
+- [15.9](15.9-timeout-or-upgrade-stops-backups.md): A stored timeout, or an upgrade, stopped backups
+- [15.10](15.10-dump-does-not-load.md): A dump did not load, with a function over a view or a check in another zone
+- [K14](K14-late-commits-pass-memory.md): Commits that had stopped waiting could pass `--memory`
+- [K31](K31-following-can-harm-the-upstream.md): Following can harm the upstream
+- [abandoned-statement-runs-late](new-abandoned-statement-runs-late.md): A paused worker runs a statement whose client has long gone
+- [backup-waits-for-a-paused-worker](new-backup-waits-for-a-paused-worker.md): A backup waited for ever for a paused worker
+- [batches-starve-on-one-row](new-batches-starve-on-one-row.md): Batches on one row waited for ever
+- [bit-default-is-cut-short](new-bit-default-is-cut-short.md): A function's default of type `bit(3)` is cut to one bit
+- [cut-log-loses-writes-in-silence](new-cut-log-loses-writes-in-silence.md): A lone voter whose log was cut short dropped acknowledged writes in silence
+- [cutover-ignores-an-operator-class](new-cutover-ignores-an-operator-class.md): The cutover ignored an operator class
+- [cutover-misses-domains-and-partitions](new-cutover-misses-domains-and-partitions.md): The cutover silently loses a domain's newest rules, and what only a partition has
+- [damaged-manifests-set-every-store-aside](new-damaged-manifests-set-every-store-aside.md): A bit in the manifest of each replica put all their rows out of reach
+- [drained-worker-given-up-at-once](new-drained-worker-given-up-at-once.md): A drained worker lost its sessions' locks after a short pause
+- [dropped-view-breaks-a-query](new-dropped-view-breaks-a-query.md): A query of tables failed for good once a view that served it was dropped
+- [dump-beside-a-migration](new-dump-beside-a-migration.md): A dump had the old schema and a migration's new rows
+- [dump-changes-literals](new-dump-changes-literals.md): A dump had old labels and shifted times
+- [dump-of-functions-does-not-load](new-dump-of-functions-does-not-load.md): Dumps of functions did not load
+- [empty-partition-copies-its-table](new-empty-partition-copies-its-table.md): A new, empty partition has its whole table copied again
+- [faults-of-random-ddl](new-faults-of-random-ddl.md): Three faults that random changes of the schema found
+- [followed-array-loses-its-type](new-followed-array-loses-its-type.md): A followed array of a domain over `citext` becomes text
+- [function-default-bound-at-each-call](new-function-default-bound-at-each-call.md): The default of a function's parameter changed with labels and with the caller's path
+- [index-forgets-its-cast](new-index-forgets-its-cast.md): A unique index on a cast that changes no value became one on the bare column
+- [jdbc-cannot-call-a-function](new-jdbc-cannot-call-a-function.md): JDBC's `{? = call f(?)}` gets `42883`
+- [locks-differ-from-postgresql](new-locks-differ-from-postgresql.md): Three waits differed from PostgreSQL's
+- [many-backfills-pass-memory](new-many-backfills-pass-memory.md): Backfills of many tables at once passed `--memory`
+- [migrate-loads-twice](new-migrate-loads-twice.md): `weir migrate` sent a large `COPY` twice, and shifted its serial numbers
+- [migrate-sends-a-large-copy-twice](new-migrate-sends-a-large-copy-twice.md): `weir migrate` sends a large `COPY` twice
+- [old-disks-shun-an-empty-heir](new-old-disks-shun-an-empty-heir.md): Voters on disks from before `weir replace-voter` never recover beside an empty new voter
+- [one-view-fails-another](new-one-view-fails-another.md): A row that failed one view's expression failed another view
+- [orderly-stop-holds-up-writes](new-orderly-stop-holds-up-writes.md): Stopping a worker and then the leader holds up writes for 10 s
+- [partial-backup-succeeds](new-partial-backup-succeeds.md): A backup that left a table out reported success
+- [reader-gets-40001-for-its-error](new-reader-gets-40001-for-its-error.md): A transaction that had only read got 40001 in place of its error
+- [renamed-label-hangs-its-table](new-renamed-label-hangs-its-table.md): A renamed label left its table unreadable
+- [revocation-names-no-worker](new-revocation-names-no-worker.md): A worker that pauses during an election loses its locks if another's lease has just ended
+- [short-pop-stalls-producers](new-short-pop-stalls-producers.md): A serializable `SKIP LOCKED` that comes up short holds up its queue's producers
+- [staged-copy-leaves-currval](new-staged-copy-leaves-currval.md): A staged `COPY` left `currval` and `lastval` as they were
+- [stopped-worker-saves-nothing](new-stopped-worker-saves-nothing.md): A worker that was stopped cleanly could not make up for an old log
+- [unknown-write-lands-late](new-unknown-write-lands-late.md): A write that had ended in `40003` took effect after its client had checked
+- [up-fails-after-the-cutover](new-up-fails-after-the-cutover.md): `weir up --follow` did not start after the cutover
+- [upgrade-loses-serials-at-the-cutover](new-upgrade-loses-serials-at-the-cutover.md): After an upgrade, a cutover without the upstream kept no serial
+- [view-misses-a-new-collation](new-view-misses-a-new-collation.md): A view that was built beside a change of collation kept the old one
+- [view-names-an-enum-by-number](new-view-names-an-enum-by-number.md): In a view, `pg_typeof` of an enum was a number
+- [volatile-call-by-a-unique-key](new-volatile-call-by-a-unique-key.md): A volatile function is refused under a `LIMIT`, though a unique key picks one row
+- [widened-column-kills-every-worker](new-widened-column-kills-every-worker.md): After a column was widened, one row killed every worker for good

@@ -15,15 +15,14 @@ import lab
 def attack(cluster):
     other, worker = cluster.connect(1), cluster.workers[0]
     lab.run(other, "CREATE TABLE t (id int PRIMARY KEY, v text)", "INSERT INTO t VALUES (1, 'first')")
-    client = lab.Wire(cluster.address(0))
-    client.ask(client.query("SELECT * FROM t"))
+    client = cluster.connect(0)
+    lab.run(client, "SELECT * FROM t")
     if not os.environ.get("CONTROL"):
         worker.pause()
     time.sleep(0.2)
-    client.socket.sendall(client.query("UPDATE t SET v = 'abandoned' WHERE id = 1"))
+    client.pgconn.send_query(b"UPDATE t SET v = 'abandoned' WHERE id = 1")
     time.sleep(1)
-    client.input.close()
-    client.socket.close()
+    client.close()
     time.sleep(12)
     checked = lab.run(other, "SELECT v FROM t FOR UPDATE")
     lab.run(other, "UPDATE t SET v = 'newest' WHERE id = 1")
