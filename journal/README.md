@@ -88,7 +88,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [whole-views-at-size](whole-views-at-size.md): feeds that sleep, one report for each worker, and first pages that come by themselves. **Superseded.**
 - [summaries](summaries.md): rankings and totals are kept without the rows that they are made from. **Superseded.**
 - [exact-aggregates](exact-aggregates.md): an aggregate depends on its rows, and not on their history.
-- [Bounding a storm of upqueries](bounding-a-storm.md)
+- [bounding-a-storm](bounding-a-storm.md): bounding a storm of upqueries.
 
 ## SQL
 
@@ -106,7 +106,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [holding-an-enum](holding-an-enum.md): ranks with gaps, so that labels change and rows do not; and how addresses, records and nested arrays sort.
 - [unicode-cases](unicode-cases.md): Unicode's cases and classes, without breaking old rows or large patterns.
 - [files-as-people-save-them](files-as-people-save-them.md): encodings and bad lines in `COPY`, and the history that `weir migrate` keeps.
-- [Deriving orders in one place, and checking them as rows pass](checking-orders.md)
+- [checking-orders](checking-orders.md): deriving orders in one place, and checking them as rows pass.
 
 ## Sessions
 
@@ -123,8 +123,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [precedence](precedence.md): a transaction that keeps losing holds its rivals back. **Superseded** by the next.
 - [row-locks](row-locks.md): one table of locks at the leader, and `READ COMMITTED` as the same machinery with fewer reads.
 - [implicit-transactions](implicit-transactions.md): a batch that conflicts is run again, not refused.
-- [Admitting statements](admitting-statements.md)
-- [Whom a new leader waits for](locks-after-an-election.md)
+- [admitting-statements](admitting-statements.md): admitting statements.
+- [locks-after-an-election](locks-after-an-election.md): whom a new leader waits for.
 
 ## Migrations
 
@@ -134,8 +134,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [locks-on-relations](locks-on-relations.md): carrying transactions over a migration never converged, so they wait for each other.
 - [filling-a-new-index](filling-a-new-index.md): moving a table's rows to a new index, under writes and crashes. **Partly superseded** by [sorted files](sorted-files.md).
 - [loads-larger-than-memory](loads-larger-than-memory.md): a `COPY` of any size stays atomic, and goes straight to its shards. **Partly superseded** by [sorted files](sorted-files.md).
-- [Checking catalogs, and containing panics](checking-catalogs.md)
-- [Verifying the indexes of 0.2](verifying-indexes.md)
+- [checking-catalogs](checking-catalogs.md): checking catalogs, and containing panics.
+- [verifying-indexes](verifying-indexes.md): verifying the indexes of 0.2.
 
 ## Running it
 
@@ -148,9 +148,9 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [printing-definitions](printing-definitions.md): the kept text of a view is edited for today's names, and bound again as a check.
 - [backing-up-the-bound-schema](backing-up-the-bound-schema.md): a backup is one transaction, and keeps the catalog rather than SQL for it. **Partly superseded:** the previous encoding of the schema is still restored, and each run of a restore has a fencing token.
 - [watching-without-cost](watching-without-cost.md): sampled reads, and figures that are gathered only when asked for. **Partly superseded:** lanes are gone, and a view is charged only for its answers.
-- [A cutover that refuses](a-cutover-that-refuses.md)
-- [Following by identity](following-by-identity.md)
-- [Running a file once](running-a-file-once.md)
+- [a-cutover-that-refuses](a-cutover-that-refuses.md): a cutover that refuses.
+- [following-by-identity](following-by-identity.md): following by identity.
+- [running-a-file-once](running-a-file-once.md): running a file once.
 
 ## Speed
 

@@ -109,8 +109,7 @@ fn add_limit(locking: &mut LockingQuery, top: &Top, sources: &[Source]) {
             top.offset.iter().map(|it| it.clone().extreme(Ordering::Greater, Expr::literal(0_i64)));
         // Applications write the largest number for no limit.
         let end = skipped.fold(limit.clone(), |limit, skipped| {
-            let minus = weir_expr::Function::known("-(int8, int8)");
-            let most = Expr::Call(minus, vec![Expr::literal(i64::MAX), skipped.clone()]);
+            let most = Expr::literal(i64::MAX).minus(skipped.clone());
             limit.extreme(Ordering::Less, most).plus(skipped)
         });
         locking.limit =
