@@ -51,8 +51,7 @@ impl Binder<'_> {
 
     /// `value`, which grouping sets are to tell from the same value with another `label` or none.
     pub(super) fn labelled(&mut self, value: Expr, label: impl ToString) -> Result<Expr> {
-        // A copy of the label costs one node, but stands for all of this.
-        self.budget.charge_made(&self.unlabelled(&value))?;
+        self.charge_unlabelled(&value)?;
         self.defer(Kind::First, vec![value, Expr::literal(&*label.to_string())])
     }
 
@@ -63,9 +62,22 @@ impl Binder<'_> {
 
     /// A `value` that no longer shows the `form` it was written in. To grouping sets, `n::bigint` is another key than `n`.
     pub(super) fn written_as(&mut self, value: Expr, form: impl ToString) -> Result<Expr> {
-        let is_labelled =
-            self.may_be_key() && !value.is_volatile() && !self.unlabelled(&value).is_constant();
-        if is_labelled { self.labelled(value, form) } else { Ok(value) }
+        if !self.may_be_key() || value.is_volatile() {
+            return Ok(value);
+        }
+        self.charge_unlabelled(&value)?;
+        if self.unlabelled(&value).is_constant() { Ok(value) } else { self.labelled(value, form) }
+    }
+
+    /// Pays for [`unlabelled`](Self::unlabelled) before it is made: a label is one node, but stands for all of its value.
+    fn charge_unlabelled(&self, expr: &Expr) -> Result<()> {
+        self.budget.charge_made(expr)?;
+        let mut mentioned = Vec::new();
+        expr.visit(&mut |node| mentioned.extend(as_deferred(node)));
+        mentioned.into_iter().try_for_each(|it| match &self.deferred[it] {
+            Deferred { args, kind: Kind::First } => self.charge_unlabelled(&args[0]),
+            _ => Ok(()),
+        })
     }
 
     /// `expr` without its [labels](Self::labelled).
