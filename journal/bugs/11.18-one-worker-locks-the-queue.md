@@ -1,16 +1,23 @@
 # One worker locked the whole queue
 
-**Status:** fixed for the forms that were found
+**Status:** partly fixed. A cursor still locks all its rows at `DECLARE`
 
 **Found by** an independent test of the locks. A `FETCH`, or a locking subquery under a `LIMIT` or a `WHERE`, locked all 50 jobs where PostgreSQL locks one.
 
 **Cause.** A locking query ran to its end before anything read it. An advisory lock in a `WHERE` was taken before its subquery's rows were sorted, and for the spare candidates of `SKIP LOCKED`.
 
-**Fix.** A cursor lists its rows at `DECLARE` and locks them at `FETCH` (`exec/src/locking_cursor.rs`), leaving out those that its transaction has changed. A subquery takes its reader's conditions and limit (`sql/src/bind/chain/lock_demand.rs`).
+**Fix.** A subquery takes its reader's conditions and limit (`sql/src/bind/chain/lock_demand.rs`).
 Advisory locks follow the subquery's order, and `SKIP LOCKED` computes no spare row if that would take one.
 
-All of a query's rows are still locked at once if a join lies between it and the limit, if its cursor has a `LIMIT`, or if the protocol's portal is read in parts.
+All of a query's rows are still locked at once if a join lies between it and the limit, if it is a cursor's, or if the protocol's portal is read in parts.
 
-**Cost.** Each `FETCH` is a round trip to the leader. At `SERIALIZABLE` such a cursor has read all its rows, even with `SKIP LOCKED`.
+**A failed attempt.** A cursor listed its rows at `DECLARE`, and each `FETCH` ran its statement again to lock the next ones. An independent test found four faults that 0.2 does not have:
 
-**Test.** `crates/weir/tests/sessions/locks/needed.rs`.
+- At `READ COMMITTED`, a row that another transaction had changed was computed again with all tables at the `FETCH`'s snapshot, not just the locked ones. One result mixed two states of a joined table, and rows dropped out.
+- At that level, a row whose primary key had changed since `DECLARE` was left out, because it was looked up by its old key.
+- Each `FETCH` bound the query again, so it failed after `SET search_path`, a rename or `SET TRANSACTION READ ONLY`.
+- At `SERIALIZABLE` the list counted as a read of all its rows, so a `SKIP LOCKED` consumer got `40001` if any job was added or taken.
+
+Wrong rows are worse than too many locks, so it was taken out. Another attempt must keep the binding and the snapshot of `DECLARE`, read only the locked rows anew, and follow a row whose key has changed.
+
+**Test.** `crates/weir/tests/sessions/locks/needed.rs`, for the part that is fixed.

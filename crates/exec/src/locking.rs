@@ -11,8 +11,7 @@ use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{
-    Index, JoinKey, JoinKind, KeyLock, KeyLockKind, LockStrength, LockTarget, LockingQuery, Plan,
-    Read, Top, WaitPolicy,
+    Index, KeyLock, KeyLockKind, LockStrength, LockTarget, LockingQuery, Read, Top, WaitPolicy,
 };
 use weir_types::{IndexId, Key, Result, Row};
 
@@ -147,13 +146,11 @@ impl Transaction {
         let skips =
             |it: &&LockTarget| it.wait == WaitPolicy::Skip && self.scope.is_stored(it.table);
         let skipping = Vec::from_iter(targets.iter().filter(skips));
-        let (rows, offset) = if self.fetch.is_some() {
-            Box::pin(self.fetch_locking((locking, &skipping), (offset, end), context)).await?
-        } else if skipping.is_empty() {
+        let rows = if skipping.is_empty() {
             let planned = self.plan_locking(&self.source(), locking, end, context).await?;
-            (planned.evaluate().collect(&mut self.lease).await?, offset)
+            planned.evaluate().collect(&mut self.lease).await?
         } else {
-            (self.pick(locking, &skipping, end, context).await?, offset)
+            self.pick(locking, &skipping, end, context).await?
         };
         let mut in_order = Vec::from_iter(&rows);
         if query.order.is_empty() {
@@ -241,17 +238,4 @@ impl Transaction {
 
 fn bytes_of(lock: &KeyLock) -> usize {
     size_of::<(usize, KeyLock)>() + size_of::<Read>() + lock.key.heap_size()
-}
-
-/// The keys of the rows that a `row` of a locking query locks.
-pub(crate) fn keys_of(row: &Row, targets: &[LockTarget]) -> Vec<Key> {
-    targets.iter().map(|target| row.key(&target.key)).collect()
-}
-
-/// The rows of `plan` that have in these `columns` what one of `rows` has in those of its `key`.
-pub(crate) fn with_keys_of(plan: Plan, columns: &[usize], (rows, key): (&[Row], &[usize])) -> Plan {
-    let literals = |row: &Row| key.iter().map(|&c| Expr::Literal(row[c].clone())).collect();
-    let keys = Plan::Constant { rows: rows.iter().map(literals).collect(), width: key.len() };
-    let pair = |(right, &left)| JoinKey { left, right, null_safe: false };
-    plan.join(JoinKind::Semi, keys, columns.iter().enumerate().map(pair).collect(), None)
 }

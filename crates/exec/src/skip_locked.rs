@@ -3,20 +3,19 @@
 use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
-use weir_plan::{KeyLock, LockTarget, LockingQuery, Plan};
-use weir_types::{Result, Row};
+use weir_plan::{JoinKey, JoinKind, KeyLock, LockTarget, LockingQuery, Plan};
+use weir_types::{Key, Result, Row};
 
 use crate::Transaction;
 use crate::lock_calls::needs_locks;
-use crate::locking::{keys_of, with_keys_of};
 use crate::reads::Reads;
 use crate::scope::Scope;
 
 /// How many more candidates than it needs `SKIP LOCKED` first offers, and how that grows if all are taken.
-pub(crate) const SPARE_CANDIDATES: usize = 48;
+const SPARE_CANDIDATES: usize = 48;
 const CANDIDATE_GROWTH: usize = 4;
 /// The most that it offers in one request.
-pub(crate) const MAX_CANDIDATES: usize = 4096;
+const MAX_CANDIDATES: usize = 4096;
 
 impl Transaction {
     /// The first `count` rows that are free in the `skipping` tables, which it locks there.
@@ -87,7 +86,7 @@ impl Transaction {
     }
 
     /// Locks the first `count` of `rows` that are free in the `skipping` tables, and gives their places.
-    pub(crate) async fn lock_free(
+    async fn lock_free(
         &self,
         rows: &[Row],
         skipping: &[&LockTarget],
@@ -124,4 +123,17 @@ impl Transaction {
         let mut lease = scope.shared.budget.lease();
         scope.plan(&plan, &[], context).await?.evaluate().collect(&mut lease).await.map(drop)
     }
+}
+
+/// The keys of the rows that a `row` of a locking query locks.
+fn keys_of(row: &Row, targets: &[LockTarget]) -> Vec<Key> {
+    targets.iter().map(|target| row.key(&target.key)).collect()
+}
+
+/// The rows of `plan` that have in these `columns` what one of `rows` has in those of its `key`.
+fn with_keys_of(plan: Plan, columns: &[usize], (rows, key): (&[Row], &[usize])) -> Plan {
+    let literals = |row: &Row| key.iter().map(|&c| Expr::Literal(row[c].clone())).collect();
+    let keys = Plan::Constant { rows: rows.iter().map(literals).collect(), width: key.len() };
+    let pair = |(right, &left)| JoinKey { left, right, null_safe: false };
+    plan.join(JoinKind::Semi, keys, columns.iter().enumerate().map(pair).collect(), None)
 }

@@ -11,9 +11,7 @@ mod hold;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use weir_exec::LockingCursor;
-use weir_plan::{Plan, TableFunctionKind};
-use weir_sql::{Parsed, Statement};
+use weir_sql::Parsed;
 use weir_txn::outcome::{Outcome, Rows, Tag};
 use weir_txn::statement::{Binding, Prepared, Source, too_many_prepared};
 use weir_types::{Error, HashMap, Lease, Result, Row, SqlState, Value};
@@ -54,8 +52,6 @@ enum Progress {
     Unstarted,
     /// The rest of its rows, and the binding that they come from.
     Started(Box<Rows>, Arc<Binding>),
-    /// It locks its rows as they are fetched, each time by a run of this statement.
-    Locking(Arc<Prepared>, LockingCursor),
     Finished,
     /// What the next attempt to run it is told.
     Failed(Error),
@@ -133,23 +129,6 @@ fn weight(params: &[Value]) -> usize {
     size_of_val(params) + params.iter().map(Value::heap_size).sum::<usize>()
 }
 
-/// Whether `statement` gives just the rows that it locks, so that a cursor can lock them one by one.
-fn gives_locked_rows(statement: &Statement) -> bool {
-    let Statement::Chain { steps, .. } = statement else { return false };
-    let [Statement::LockRows(locking), Statement::Query { query, .. }] = &steps[..] else {
-        return false;
-    };
-    let (mut plan, mut sorted_by) = (&query.plan, query.order.first().map(|key| Some(key.column)));
-    while let Plan::Project { input, exprs } = plan {
-        (plan, sorted_by) = (input, sorted_by.map(|column| exprs[column?].as_column()));
-    }
-    // Under a limit it would have to list rows that it may never come to.
-    locking.limit.is_none()
-        && matches!(plan, Plan::FlatMap { input, function } if function.kind == TableFunctionKind::Columns
-            && **input == Plan::unit()
-            && sorted_by.is_none_or(|column| column == Some(function.args.len())))
-}
-
 fn no_such_portal(name: &str) -> Error {
     Error::new(SqlState::INVALID_CURSOR_NAME, format!("cursor \"{name}\" does not exist"))
 }
@@ -211,16 +190,6 @@ impl Session {
     /// The rest of a portal's rows, unless its statement is still to be run. Each part of them is
     /// timed, and must be allowed, as a statement is.
     pub async fn resume_portal(&mut self, name: &str, portal: &mut Portal) -> Result<Option<Rows>> {
-        self.resume_for(name, portal, usize::MAX).await
-    }
-
-    /// The same, when only `count` of them will be read.
-    async fn resume_for(
-        &mut self,
-        name: &str,
-        portal: &mut Portal,
-        count: usize,
-    ) -> Result<Option<Rows>> {
         self.portals.is_interleaved |= !matches!(portal.progress, Progress::Unstarted);
         match std::mem::replace(&mut portal.progress, Progress::Finished) {
             Progress::Unstarted => Ok(None),
@@ -230,15 +199,6 @@ impl Session {
                 Box::pin(self.confirm_undone_load()).await?;
                 portal.progress = Progress::Started(Box::new(Rows::selected([])), binding);
                 Ok(Some(*rows))
-            }
-            Progress::Locking(statement, mut cursor) => {
-                self.start_clock();
-                let run = (&*statement, &portal.params[..]);
-                let rows = Box::pin(self.fetch_locking(run, &mut cursor, count)).await?;
-                if !cursor.has_ended() {
-                    portal.progress = Progress::Locking(statement, cursor);
-                }
-                Ok(Some(rows))
             }
             Progress::Finished if portal.statement.columns().is_some() => {
                 let tag = self.binding_that_ran(portal)?.tag_of_no_rows();
@@ -267,9 +227,6 @@ impl Session {
     }
 
     fn progress_with(&self, portal: &Portal, rest: Option<Rows>) -> Result<Progress> {
-        if let Progress::Locking(statement, cursor) = &portal.progress {
-            return Ok(Progress::Locking(statement.clone(), cursor.clone()));
-        }
         let Some(mut rows) = rest else { return Ok(Progress::Finished) };
         // Its plan has the parameters written in, and the transaction's later writes must leave it the earlier.
         let writes = self.executor().map_or(0, weir_exec::Transaction::bytes_copied_on_write);
@@ -390,15 +347,6 @@ impl Session {
             self.ensure_snapshot_to_read().await?;
         }
         let query = self.bind_part(query, statement).await?;
-        if !hold && gives_locked_rows(&query.last_binding().statement) {
-            let mut cursor = LockingCursor::default();
-            self.fetch_locking((&query, params), &mut cursor, 0).await?;
-            self.open_portal(name, query.clone(), (params.into(), Formats::TEXT))?;
-            let portal =
-                Portal { progress: Progress::Locking(query, cursor), ..self.take_portal(name)? };
-            self.portals.put(name, portal);
-            return Ok(Outcome::done("DECLARE CURSOR"));
-        }
         let mut rows = self.query(&query, params, false, Company::Alone).await?;
         if hold && !self.in_block() {
             rows = self.compute_first_rows(rows, &query).await?;
@@ -432,7 +380,7 @@ impl Session {
         let (mut lease, mut fetched, mut passed) = (self.lease(), Vec::new(), 0);
         let width = portal.statement.columns().map_or(0, <[_]>::len);
         let rest = async {
-            let mut rows = match self.resume_for(name, &mut portal, count as usize).await? {
+            let mut rows = match self.resume_portal(name, &mut portal).await? {
                 Some(rows) => rows,
                 None => self.start_query(&portal.statement, &portal.params).await?,
             };

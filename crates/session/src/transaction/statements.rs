@@ -5,7 +5,7 @@
 //! A view with a window of time answers by the log's clock, so a transaction computes it by its own.
 
 use tokio::time::Instant;
-use weir_exec::{Due, LockingCursor};
+use weir_exec::Due;
 use weir_expr::Context;
 use weir_txn::contention::Retry;
 use weir_txn::locks::RowsLocked;
@@ -14,7 +14,7 @@ use weir_txn::statement::Prepared;
 use weir_types::{Result, Value};
 
 use super::{depends_on_rows, expired};
-use crate::{Company, Input, Session};
+use crate::{Input, Session};
 
 impl Session {
     pub(crate) async fn query_in_transaction(
@@ -107,22 +107,6 @@ impl Session {
             }
         }
         Ok(())
-    }
-
-    /// Runs the `statement` of a locking `cursor`, for up to `count` more of its rows.
-    pub(crate) async fn fetch_locking(
-        &mut self,
-        (statement, params): (&Prepared, &[Value]),
-        cursor: &mut LockingCursor,
-        count: usize,
-    ) -> Result<Rows> {
-        if self.executor().is_none() {
-            self.ensure_snapshot().await?;
-        }
-        self.data().workspace.transaction.begin_fetch(cursor.clone(), count);
-        let rows = self.query(statement, params, false, Company::Alone).await;
-        *cursor = self.data().workspace.transaction.end_fetch();
-        rows
     }
 
     /// Checks the deferred foreign keys that are `due`.

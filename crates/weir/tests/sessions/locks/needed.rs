@@ -5,40 +5,6 @@ use super::*;
 const FREE: &str = "b: SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED";
 
 #[test]
-fn a_cursor_locks_its_rows_as_they_are_fetched() {
-    const DECLARE: &str = "BEGIN; DECLARE c CURSOR FOR SELECT id, n FROM t WHERE n < 5 ORDER BY id";
-    at_both_levels(&format!(
-        "a: {DECLARE} FOR UPDATE
-         {FREE} => (1) (2) (3)
-         a: FETCH c  => (1, 0)
-         {FREE} => (2) (3)
-         a: UPDATE t SET n = 1 WHERE id = 2; INSERT INTO t VALUES (4, 0)
-         a: FETCH ALL c  => (3, 0)
-         a: FETCH c      => FETCH 0
-
-         a: {DECLARE} OFFSET 1 FOR SHARE; FETCH c  => (2, 0)
-         {FREE} => (3)
-
-         a: {DECLARE} FOR UPDATE SKIP LOCKED; FETCH c  => (1, 0)
-         c: {DECLARE} FOR UPDATE SKIP LOCKED; FETCH c  => (2, 0)
-         a: FETCH 5 c  => (3, 0)
-         c: FETCH c    => FETCH 0"
-    ));
-    like_postgresql(
-        &[READ_COMMITTED],
-        &format!(
-            "a: {DECLARE} FOR UPDATE
-             b: INSERT INTO t VALUES (0, 0); DELETE FROM t WHERE id = 1
-             b: BEGIN; UPDATE t SET n = 7 - id WHERE id > 0
-             a: FETCH c  => waits
-             b: COMMIT
-             a: => (3, 4)
-             a: COMMIT => COMMIT"
-        ),
-    );
-}
-
-#[test]
 fn skip_locked_takes_no_advisory_lock_for_a_row_that_it_does_not_come_to() {
     let script = |query| {
         format!(
