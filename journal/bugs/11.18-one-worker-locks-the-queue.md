@@ -11,13 +11,14 @@ Advisory locks follow the subquery's order, and `SKIP LOCKED` computes no spare 
 
 All of a query's rows are still locked at once if a join lies between it and the limit, if it is a cursor's, or if the protocol's portal is read in parts.
 
-**A failed attempt.** A cursor listed its rows at `DECLARE`, and each `FETCH` ran its statement again to lock the next ones. An independent test found four faults that 0.2 does not have:
+**A failed attempt.** A cursor listed its rows at `DECLARE`, and each `FETCH` ran its statement again to lock the next ones. An independent test found three faults that 0.2 does not have:
 
 - At `READ COMMITTED`, a row that another transaction had changed was computed again with all tables at the `FETCH`'s snapshot, not just the locked ones. One result mixed two states of a joined table, and rows dropped out.
 - At that level, a row whose primary key had changed since `DECLARE` was left out, because it was looked up by its old key.
 - Each `FETCH` bound the query again, so it failed after `SET search_path`, a rename or `SET TRANSACTION READ ONLY`.
-- At `SERIALIZABLE` the list counted as a read of all its rows, so a `SKIP LOCKED` consumer got `40001` if any job was added or taken.
 
 Wrong rows are worse than too many locks, so it was taken out. Another attempt must keep the binding and the snapshot of `DECLARE`, read only the locked rows anew, and follow a row whose key has changed.
+
+At `SERIALIZABLE` a `SKIP LOCKED` cursor with no `LIMIT` [has read all that it searched](11.6-write-skew-by-unrecorded-reads.md), so its consumer gets `40001` if a job is added.
 
 **Test.** `crates/weir/tests/sessions/locks/needed.rs`, for the part that is fixed.
