@@ -97,12 +97,12 @@ fn skipping_the_check_of_relations() {
 
 #[test]
 fn committing_after_the_loss_of_a_lock() {
-    is_caught(Bug::CommitWithoutLocks, "elect-without-a-worker --only-contests", &[Exclusion]);
+    is_caught(Bug::CommitWithoutLocks, "outlast-a-lease --only-contests", &[Exclusion]);
 }
 
 #[test]
 fn reclaiming_a_lock_that_was_revoked() {
-    is_caught(Bug::ReclaimAfterRevocation, "elect-without-a-worker --only-contests", &[Exclusion]);
+    is_caught(Bug::ReclaimAfterRevocation, "outlast-a-lease --only-contests", &[Exclusion]);
 }
 
 #[test]

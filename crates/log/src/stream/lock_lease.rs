@@ -17,6 +17,7 @@ use weir_commit::locks::{
 };
 use weir_format::Version;
 use weir_net::Address;
+use weir_planted::Bug;
 
 /// A worker that has not had its lease confirmed for this long gives its locks up, before the leader gives them away.
 /// A tenth of a lease is for a leader that has been replaced and does not know it, and a tenth for the clocks.
@@ -125,6 +126,10 @@ impl LockLease {
 
     /// Gives all the locks up if they have gone unconfirmed for too long. Says how much longer they may.
     pub fn expire(&self) -> Duration {
+        // Only a worker whose clock has stood still claims locks that others have had since.
+        if Bug::ReclaimAfterRevocation.is_planted() {
+            return PATIENCE;
+        }
         let mut state = self.state.lock();
         let left =
             PATIENCE.saturating_sub(state.unconfirmed.map_or(Duration::ZERO, |it| it.elapsed()));
