@@ -1,11 +1,13 @@
-# `weir migrate` sends a large `COPY` twice
+# `weir migrate` sent a large `COPY` twice
 
-**Status:** open
+**Status:** fixed
 
-**Found by** an independent test of the operator's tools. The rows are loaded once, but their serial ids start after those of the first try.
+**Found by** an independent test of the operator's tools. The rows were loaded once, but their serial ids started after those of the first try.
 
-**Cause.** It learns that a `COPY` is staged only when the row for its history is refused after it. It rolls back and loads again, but sequences do not go back. A large `UPDATE` that calls `nextval` does likewise.
+**Cause.** It learned that a change could not share a transaction with the row for its history only by trying. It then rolled back and ran the change again, but sequences do not go back. A large `UPDATE` that called `nextval` fared likewise, and a transaction that had become read-only failed.
 
-**To try.** Let a load commit together with a small write. Not attempted.
+**Fix.** A statement that may be staged runs in a transaction block, and the row follows under a savepoint. If the row is refused, only that is undone, and another session records the change around its commit.
 
-**Expected failure.** `tests/known-bugs/migrate_shifts_serials_of_a_large_copy.py`.
+**Cost.** Three more round trips for such a statement. One that loses a conflict is run again, and may then leave a gap.
+
+**Test.** `migrate_sends_a_change_that_is_too_large_for_memory_only_once` and the next in `crates/weir/tests/files.rs`.

@@ -400,6 +400,34 @@ fn migrate_runs_once_a_change_that_cannot_share_a_transaction() {
 }
 
 #[test]
+fn migrate_sends_a_change_that_is_too_large_for_memory_only_once() {
+    let options = Options { voters: 1, workers: 1, memory: "256MiB".into(), ..Options::new(WEIR) };
+    let (cluster, lines) =
+        (Cluster::start(options).unwrap(), ("x".repeat(107) + "\n").repeat(300_000));
+    let mut client = cluster.workers[0].connect().unwrap();
+    let mut run = || {
+        let file = format!(
+            "CREATE TABLE t (id serial PRIMARY KEY, name text, n bigint);\nCOPY t (name) FROM stdin;\n{lines}\\.\n\
+            UPDATE t SET n = nextval('t_id_seq');"
+        );
+        assert_eq!(migrate(&cluster, "a.sql", file.as_bytes(), &[]), Ok(()));
+        rows(&mut client, "SELECT min(id), max(id), min(n) < 2 * max(id) FROM t")
+    };
+    assert_eq!([run(), run()], ["1|300000|t"; 2]);
+}
+
+#[test]
+fn migrate_commits_a_transaction_that_has_become_read_only_without_running_it_again() {
+    let (cluster, mut client) = with_an_amount();
+    let file = format!("BEGIN; {CENTS} SET TRANSACTION READ ONLY; COMMIT;");
+    assert_eq!(
+        [(); 2].map(|()| migrate(&cluster, "a.sql", file.as_bytes(), &[])),
+        [Ok(()), Ok(())]
+    );
+    assert_eq!(rows(&mut client, "SELECT n FROM t"), "500");
+}
+
+#[test]
 fn migrate_waits_for_the_change_of_a_killed_run() -> anyhow::Result<()> {
     let ((cluster, mut client), folder) = (with_an_amount(), tempfile::tempdir()?);
     client.batch_execute("INSERT INTO t SELECT generate_series(1, 20000)")?;
@@ -425,8 +453,14 @@ fn migrate_waits_for_the_change_of_a_killed_run() -> anyhow::Result<()> {
 fn migrate_does_not_guess_how_a_change_ended_that_it_could_not_record() {
     let (cluster, mut client) = with_an_amount();
     migrate(&cluster, "log.sql", b"CREATE TABLE log (n int)", &[]).unwrap();
-    let run =
-        || migrate(&cluster, "a.sql", b"BEGIN;\nCOPY log (n) FROM stdin;\n1\n\\.\nCOMMIT", &[]);
+    let run = || {
+        migrate(
+            &cluster,
+            "a.sql",
+            b"SET weir.copy = staged; BEGIN;\nCOPY log (n) FROM stdin;\n1\n\\.\nCOMMIT",
+            &[],
+        )
+    };
     // As if it had been killed just after the load.
     client.batch_execute("ALTER TABLE weir_migrate_history ADD CONSTRAINT c CHECK (file <> 'a.sql' OR NOT is_done)").unwrap();
     assert_refused(run(), "violates check");

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use futures::SinkExt;
-use postgres_protocol::escape::escape_literal;
 use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::{Client, Error};
 use weir_sql::script::{Entry, Kind};
@@ -13,14 +12,16 @@ use super::history::Record;
 const COPY_MESSAGE_BYTES: usize = 64 << 10;
 /// The file may have taken a role that has no rights to the history.
 const AS_LOGGED_IN: &str = "SET LOCAL session_authorization TO DEFAULT; SET LOCAL role TO DEFAULT";
-/// The errors of statements that cannot share a transaction, such as `CREATE INDEX CONCURRENTLY` or a very large `COPY`.
-const MAY_SUCCEED_ALONE: [SqlState; 7] = [
+/// The errors of statements that cannot share a transaction, such as `CREATE INDEX CONCURRENTLY` or a very large `COPY`, and
+/// of conflicts. If one ever came after the change's effect, the key of the history would refuse a second try.
+const MAY_SUCCEED_ALONE: [SqlState; 8] = [
     SqlState::ACTIVE_SQL_TRANSACTION,
     SqlState::FEATURE_NOT_SUPPORTED,
     SqlState::OUT_OF_MEMORY,
     SqlState::PROGRAM_LIMIT_EXCEEDED,
     SqlState::READ_ONLY_SQL_TRANSACTION,
     SqlState::SNAPSHOT_TOO_OLD,
+    SqlState::T_R_DEADLOCK_DETECTED,
     SqlState::T_R_SERIALIZATION_FAILURE,
 ];
 
@@ -50,32 +51,67 @@ pub async fn commit(
     record: &Record,
 ) -> Result<(), Error> {
     let (last, earlier) = transaction.split_last().expect("it has a change");
-    let insert = format!("{AS_LOGGED_IN}; {}", record.insert(true));
-    let may_succeed_alone =
-        |error: &Error| error.code().is_some_and(|code| MAY_SUCCEED_ALONE.contains(code));
-    if earlier.is_empty() {
-        match run_together(client, last, &insert).await {
+    if !earlier.is_empty() {
+        return end_block(client, other, last.text, record).await;
+    }
+    if may_be_staged(last) {
+        let block = async {
+            client.batch_execute("BEGIN").await?;
+            run(client, last).await?;
+            end_block(client, other, "COMMIT", record).await
+        };
+        match block.await {
+            Err(error) if may_succeed_alone(&error) => client.batch_execute("ROLLBACK").await?,
+            outcome => return outcome,
+        }
+    }
+    if last.data.is_none() {
+        // The statements of one message are one transaction, which the server runs again if it conflicts.
+        let both = format!("{}\n; {AS_LOGGED_IN}; {}", last.text, record.insert(true));
+        match client.batch_execute(&both).await {
             Err(error) if may_succeed_alone(&error) => {}
             outcome => return outcome,
         }
-        if last.is_idempotent {
-            run(client, last).await?;
-            return other.batch_execute(&record.insert(true)).await;
-        }
-    } else if !may_be_a_load(earlier) {
-        match client.batch_execute(&insert).await {
-            Ok(()) => return run(client, last).await,
-            Err(error) if may_succeed_alone(&error) => {
-                client.batch_execute("ROLLBACK AND CHAIN").await?
-            }
-            failure => return failure,
-        }
-        for statement in earlier {
-            run(client, statement).await?;
-        }
     }
+    if last.is_idempotent {
+        run(client, last).await?;
+        return other.batch_execute(&record.insert(true)).await;
+    }
+    record_around(run(client, last), other, record).await
+}
+
+/// Whether it may turn out so large that nothing can follow it. To undo it then would not undo its draws from sequences.
+fn may_be_staged(statement: &Entry) -> bool {
+    let verb = statement.tokens().next().map(|(_, word)| word.to_ascii_lowercase());
+    matches!(verb.as_deref(), Some("copy" | "update" | "delete" | "with" | "execute"))
+}
+
+/// Ends the open transaction by `commit`, with its row if it can take one.
+async fn end_block(
+    client: &Client,
+    other: &Client,
+    commit: &str,
+    record: &Record,
+) -> Result<(), Error> {
+    let insert = format!("SAVEPOINT unrecorded; {AS_LOGGED_IN}; {}", record.insert(true));
+    match client.batch_execute(&insert).await {
+        Ok(()) => client.batch_execute(commit).await,
+        Err(error) if may_succeed_alone(&error) => {
+            client.batch_execute("ROLLBACK TO unrecorded").await.or(Err(error))?;
+            record_around(client.batch_execute(commit), other, record).await
+        }
+        failure => failure,
+    }
+}
+
+/// Makes a `change` between the two halves of its record.
+async fn record_around(
+    change: impl Future<Output = Result<(), Error>>,
+    other: &Client,
+    record: &Record,
+) -> Result<(), Error> {
     other.batch_execute(&record.insert(false)).await?;
-    let outcome = run(client, last).await;
+    let outcome = change.await;
     match &outcome {
         Err(error) if !had_no_effect(error) => outcome,
         _ => {
@@ -85,10 +121,8 @@ pub async fn commit(
     }
 }
 
-/// Nothing can follow a staged load, and to try would undo it. A second one would give its rows other serial numbers.
-fn may_be_a_load(statements: &[Entry]) -> bool {
-    let mut changes = statements.iter().filter(|it| it.kind == Kind::Change);
-    changes.next().is_some_and(|it| it.data.is_some()) && changes.next().is_none()
+fn may_succeed_alone(error: &Error) -> bool {
+    error.code().is_some_and(|code| MAY_SUCCEED_ALONE.contains(code))
 }
 
 fn had_no_effect(error: &Error) -> bool {
@@ -97,26 +131,6 @@ fn had_no_effect(error: &Error) -> bool {
             && *error.code() != SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN
             && !matches!(&error.code().code()[..2], "08" | "XX")
     })
-}
-
-async fn run_together(client: &Client, statement: &Entry<'_>, insert: &str) -> Result<(), Error> {
-    if statement.data.is_none() {
-        // The statements of one message are one transaction, which the server runs again if it conflicts.
-        return client.batch_execute(&format!("{}\n; {insert}", statement.text)).await;
-    }
-    // Nothing can follow a staged load. With the row first, the data is not staged.
-    let roles = "SELECT pg_catalog.current_setting('session_authorization'), pg_catalog.current_setting('role')";
-    let roles = client.query_typed(roles, &[]).await?;
-    let [user, role] = [0, 1].map(|nth| escape_literal(roles[0].get(nth)));
-    let copied = async {
-        let as_before =
-            format!("SET LOCAL session_authorization = {user}; SET LOCAL role = {role}");
-        client.batch_execute(&format!("BEGIN; {insert}; {as_before}")).await?;
-        run(client, statement).await
-    };
-    let copied = copied.await;
-    let end = if copied.is_ok() { "COMMIT" } else { "ROLLBACK" };
-    copied.and(client.batch_execute(end).await)
 }
 
 /// Runs a statement, and records nothing.
