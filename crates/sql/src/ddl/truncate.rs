@@ -1,7 +1,7 @@
 //! Which tables a `TRUNCATE` empties, and `RESTART IDENTITY`, which makes it a change of the schema.
 
 use pg_query::protobuf::{DropBehavior, TruncateStmt};
-use weir_plan::{Catalog, Object, Restart, Sequence, Table};
+use weir_plan::{Catalog, Object, ObjectId, Privilege, Restart, Sequence, Table};
 use weir_types::{Error, Result, SqlState, TableId, fuel};
 
 use super::editor::{Editor, wrong_kind};
@@ -20,12 +20,14 @@ impl Editor {
         }
         for id in with_referrers(tables, truncate.behavior(), &self.catalog)? {
             fuel::check_stop()?;
+            self.require(Privilege::Truncate, ObjectId::Table(id))?;
             for old in self
                 .catalog
                 .clone()
                 .sequences()
                 .filter(|it| it.owner.is_some_and(|(table, _)| table == id))
             {
+                self.check_owner(&Object::Sequence(old.clone()))?;
                 let restart = Some(Restart { id: self.fresh_id(), value: old.start });
                 self.put(Sequence { restart, ..Sequence::clone(old) });
             }
