@@ -31,6 +31,7 @@ use crate::output::out;
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY";
 const SNAPSHOT: &str = "SELECT position, image, tables, statements, cluster, left_out, awaited FROM pg_catalog.weir_backup";
+const SUBSCRIPTIONS: &str = "SELECT name FROM pg_catalog.weir_subscriptions";
 /// How often a backup is begun.
 const MAX_ATTEMPTS: u32 = 10;
 /// How long it waits for a followed table that is being copied or is catching up, and how often it looks.
@@ -87,6 +88,13 @@ impl Backup {
         for name in &left_out {
             out!(
                 "WARNING: {name} is left out, since a followed table has stopped: see weir_subscription_tables"
+            )?;
+        }
+        for subscription in clients[0].query(SUBSCRIPTIONS, &[]).await.map_err(explain)? {
+            out!(
+                "WARNING: subscription {} is left out. Its tables are restored as plain ones, without the \
+                 constraints, defaults and sequences that a cutover adds",
+                subscription.try_get::<_, &str>(0)?
             )?;
         }
         let manifest = Manifest {

@@ -233,6 +233,7 @@ fn a_backup_leaves_out_a_table_that_has_stopped() {
             && String::from_utf8_lossy(&unasked.stderr).contains("--allow-partial")
     );
     let (restored, printed) = pair.backed_up_with(&["--allow-partial"]);
+    assert!(printed.contains("WARNING: subscription"), "{printed}");
     assert!(
         printed.contains("table public.bad") && printed.contains("view public.lists"),
         "{printed}"

@@ -112,6 +112,23 @@ fn status_advises_force_recovery_when_a_voter_is_gone_for_good_and_it_works() {
 }
 
 #[test]
+fn the_lag_of_a_view_grows_while_the_log_stands_still() {
+    let cluster = Cluster::start(Options { voters: 1, workers: 1, ..Options::new(WEIR) }).unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute(SCHEMA).unwrap();
+    assert_eq!(lines(&mut client, "TABLE total"), ["500"]);
+    cluster.voters[0].pause().unwrap();
+    wait_for("the alert", || {
+        let page = http_get(cluster.workers[0].http(), "/metrics/cluster")?;
+        let lags = page.lines().filter(|it| it.starts_with("weir_cluster_view_lag_seconds{"));
+        let mut lags = lags.filter_map(|it| it.rsplit(' ').next()?.parse::<f64>().ok());
+        ensure!(lags.any(|seconds| seconds > 0.5), "{page}");
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
 fn the_log_can_be_json() {
     let (folder, ports) = (tempfile::tempdir().unwrap(), Ports::claim(3).unwrap());
     let [listen, sql, http] = [0, 1, 2].map(|offset| ports.address(offset).to_string());

@@ -32,6 +32,8 @@ pub(crate) use self::tables::{advice, health, hot_keys, operators, views, worker
 pub use self::tally::WorkerFacts;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+/// Twice the time after which an idle leader appends an entry.
+const LONGEST_LULL_MICROS: i64 = 200_000;
 
 /// The cluster's work, as one worker found it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,7 +115,9 @@ impl Survey {
     }
 
     async fn take(worker: &Gateway, step: &Step) -> Survey {
-        let now = worker.stream().head().entry.time;
+        // Views grow stale while the log stands still, though they have all of it.
+        let now =
+            worker.stream().head().entry.time.max(worker.stream().now() - LONGEST_LULL_MICROS);
         let mut tally = tree::gather(worker, tally::Count { now }).await;
         let views = readers(step).map(|(view, reader)| {
             ViewFacts::new(
