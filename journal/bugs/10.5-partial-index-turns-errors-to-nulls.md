@@ -12,4 +12,4 @@
 
 **Test.** The end of `tests/sql/rewrites.slt`, and `crates/exec/tests/exec/random_plans.rs`.
 
-**Cost.** Other statements no longer use such an index, as in PostgreSQL. Nor does `ORDER BY` the expression, if the condition's constant comes as a parameter. A second index of the expression with another condition rewrites the table. An index that 0.2 accepted over a failing row cannot be mended, since no value is right for that row: the row must be changed or the index dropped.
+**Cost.** Other statements no longer use such an index, as in PostgreSQL. Nor does `ORDER BY` the expression, if the condition's constant comes as a parameter. A second index of the expression with another condition rewrites the table. An index that 0.2 accepted over a failing row is [marked as broken](new-false-constraints-survive-the-upgrade.md), since no value is right for that row.

@@ -12,4 +12,4 @@
 
 **Test.** `crates/weir/tests/security.rs`, `a_view_of_its_own_shows_a_reader_no_row_that_a_granted_view_hides`.
 
-**Cost.** A materialized view that joins another owner's view to something that can fail may get a slower plan. A view that 0.2 stored over a plain view gets its barrier when it is next replaced.
+**Cost.** A materialized view that joins another owner's view to something that can fail may get a slower plan. A view that 0.2 stored over a plain view gets its barrier [at the upgrade](new-upgraded-views-keep-wrong-plans.md).

@@ -306,6 +306,8 @@ pub enum Command {
     Subscription(SubscriptionId, SubscriptionCommand),
     /// Takes a table off the [unverified](crate::ClusterState::unverified_tables).
     Verified(weir_types::TableId),
+    /// Says that no plan is [outdated](crate::ClusterState::has_outdated_plans) any more.
+    Rebound,
 }
 
 impl Command {

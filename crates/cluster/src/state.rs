@@ -63,9 +63,12 @@ pub struct ClusterState {
     /// How often any sequence has been restarted, or altered.
     pub all_restarts: u64,
     courses: Arc<BTreeMap<SequenceId, Course>>,
-    /// The tables whose indexes and cached views release 0.2 may have left wrong, until their indexes have been verified.
+    /// The tables whose indexes, constraints and cached views release 0.2 may have left wrong, until they have been verified.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub unverified_tables: Arc<BTreeSet<TableId>>,
+    /// Whether the views and defaults that release 0.2 made have yet to be bound again.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub has_outdated_plans: bool,
 }
 
 /// Settings of the whole cluster.
@@ -106,6 +109,18 @@ pub enum Setting {
 }
 
 impl ClusterState {
+    /// Whether no node can be of release 0.2.
+    pub fn has_left_first_format(&self) -> bool {
+        self.format > Version::FIRST
+    }
+
+    /// Whether all that release 0.2 may have left wrong has been mended or marked.
+    pub fn is_verified(&self) -> bool {
+        self.has_left_first_format()
+            && !self.has_outdated_plans
+            && self.unverified_tables.is_empty()
+    }
+
     /// How many values of a sequence have been reserved.
     pub fn drawn(&self, sequence: SequenceId) -> u64 {
         self.drawn.get(&sequence).copied().unwrap_or(0)
@@ -194,7 +209,7 @@ impl ClusterState {
             Command::Restart { sequence, .. } => {
                 expect(self.knows_draws_of(*sequence), "the sequence has been dropped")
             }
-            Command::Set(_) | Command::Verified(_) => Ok(()),
+            Command::Set(_) | Command::Verified(_) | Command::Rebound => Ok(()),
             Command::Subscription(id, command) => {
                 self.subscriptions.check(*id, command, &self.catalog)
             }
@@ -306,8 +321,10 @@ impl ClusterState {
                 if std::mem::replace(&mut self.format, *to) == Version::FIRST {
                     let tables = self.catalog.all_tables().filter(|it| it.derivation.is_none());
                     self.unverified_tables = Arc::new(tables.map(|it| it.id).collect());
+                    self.has_outdated_plans = self.catalog.object_count() > 0;
                 }
             }
+            Command::Rebound => self.has_outdated_plans = false,
             Command::Verified(table) => {
                 _ = Arc::make_mut(&mut self.unverified_tables).remove(table)
             }
@@ -407,8 +424,15 @@ impl ClusterState {
 
     fn edit(&mut self, edits: &[Edit]) {
         for edit in edits {
-            if let Edit::Put(Object::Sequence(sequence)) = edit {
-                self.follow_sequence(sequence);
+            match edit {
+                Edit::Put(Object::Sequence(sequence)) => self.follow_sequence(sequence),
+                // A rewrite takes the constraints of the old table on trust.
+                Edit::Put(Object::Table(table))
+                    if table.is_shadow && !self.unverified_tables.is_empty() =>
+                {
+                    Arc::make_mut(&mut self.unverified_tables).insert(table.id);
+                }
+                _ => {}
             }
         }
         let removed = edits.iter().filter_map(|edit| match edit {

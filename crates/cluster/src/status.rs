@@ -35,6 +35,9 @@ pub struct Status {
     pub replicas_wanted: usize,
     /// The members.
     pub workers: Vec<WorkerStatus>,
+    /// What an earlier release has left wrong, or may have. It is no reason to put off a restart.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub warnings: Vec<String>,
 }
 
 /// One member, as the leader sees it.
@@ -117,7 +120,13 @@ impl Status {
             replicas: 0,
             replicas_wanted: 0,
             workers: workers(placement, reports, now),
+            warnings: state.warnings(),
         };
+        if state.has_outdated_plans {
+            status.add_problem(
+                "the views of the last release are being planned again: see weir_migrations",
+            );
+        }
         if state.id.is_none() {
             status.add_problem("the cluster has not been created: run `weir init`");
         } else if !placement.is_placed() {
@@ -222,6 +231,20 @@ impl Status {
         for (copies, shards) in by_copies.range(..wanted) {
             self.add_problem(format!("{shards} shards have {copies} of their {wanted} replicas"));
         }
+    }
+}
+
+impl ClusterState {
+    /// See [`Status::warnings`].
+    pub fn warnings(&self) -> Vec<String> {
+        if !self.has_left_first_format() {
+            return Vec::new();
+        }
+        let (mut warnings, count) = (self.catalog.warnings(), self.unverified_tables.len());
+        warnings.extend((count > 0).then(|| {
+        format!("the indexes and constraints of {count} tables have yet to be verified since the upgrade")
+    }));
+        warnings
     }
 }
 

@@ -397,6 +397,7 @@ fn only_edits_that_change_a_writers_duties_refuse_it() {
         has_skipped: false,
         ordinal: 0,
         not_valid: false,
+        is_broken: false,
     });
     let dropped = [ObjectId::Table(VOTES), ObjectId::Index(PRIMARY), ObjectId::Index(BY_STORY)];
     for (edits, refuses) in [

@@ -128,13 +128,9 @@ impl Migrations {
                     (Some((index, shard)), catalog)
                 }
             };
-            let snapshot = Background { migrations: self.clone(), step: step.clone(), id, part };
-            let grant = self.0.grants.grant();
-            let transaction = Transaction::new(Arc::new(snapshot), catalog, grant.budget().clone());
-            let mut turn = grant.turn_to_write();
-            while let Err(error) = transaction.verify(constraint, step.entry.time).await {
-                turn.wait_after(error).await?;
-            }
+            let snapshot =
+                Background { migrations: self.clone(), step: step.clone(), id: Some(id), part };
+            snapshot.verify(constraint, catalog).await?;
         }
         Ok(())
     }
@@ -182,16 +178,28 @@ pub(crate) fn passes(error: &Error) -> bool {
     [SqlState::CANNOT_CONNECT_NOW, SqlState::SNAPSHOT_TOO_OLD].contains(&error.code)
 }
 
-/// The store at one position, read when it has nothing better to do, while a migration runs.
+/// The store at one position, read when it has nothing better to do.
 pub(crate) struct Background {
     pub migrations: Migrations,
     pub step: Arc<Step>,
-    pub id: MigrationId,
+    /// The migration whose end stops the reads.
+    pub id: Option<MigrationId>,
     /// An index of which scans see only one shard. Those of any other index see every row.
     pub part: Option<(IndexId, ShardId)>,
 }
 
 impl Background {
+    /// Fails if a row breaks `constraint`. The search is planned with `catalog`.
+    pub async fn verify(self, constraint: &Constraint, catalog: Arc<Catalog>) -> Result<()> {
+        let (grant, now) = (self.migrations.0.grants.grant(), self.step.entry.time);
+        let transaction = Transaction::new(Arc::new(self), catalog, grant.budget().clone());
+        let mut turn = grant.turn_to_write();
+        while let Err(error) = transaction.verify(constraint, now).await {
+            turn.wait_after(error).await?;
+        }
+        Ok(())
+    }
+
     fn is_hidden(&self, lookup: &Lookup) -> bool {
         let (Target::Shard(shard), Some((index, own))) = (&lookup.target, self.part) else {
             return false;
@@ -220,7 +228,7 @@ impl Snapshot for Background {
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         let Migrations(parts) = &self.migrations;
-        if !parts.stream.head().state.migrations.contains_key(&self.id) {
+        if self.id.is_some_and(|id| !parts.stream.head().state.migrations.contains_key(&id)) {
             return Err(cut_off());
         }
         let shown =

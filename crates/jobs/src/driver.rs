@@ -40,8 +40,10 @@ enum Job {
     /// Frees the indexes that overlapping changes each left to the other, and those that a learned read
     /// has replaced, in this catalog version.
     Sweep(u64),
-    /// Compares the indexes of a table with its rows, and rebuilds those that differ.
+    /// Compares the indexes of a table with its rows, rebuilds those that differ, and marks the constraints that are false.
     Verify(TableId),
+    /// Binds again what an earlier release has bound.
+    Rebind,
 }
 
 impl Migrations {
@@ -91,6 +93,7 @@ impl Migrations {
                 Job::Expire(owner) => self.expire_locks(owner).await,
                 Job::Sweep(_) => self.sweep().await,
                 Job::Verify(table) => self.verify_indexes(table).await,
+                Job::Rebind => self.rebind_outdated().await,
             };
             let error = match outcome {
                 Ok(()) => return,
@@ -135,6 +138,7 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
     let leads = placement.up_workers().iter().min() == Some(&me);
     jobs.extend(leads.then(|| Job::Sweep(state.catalog.version())));
     jobs.extend(state.unverified_tables.first().filter(|_| leads).copied().map(Job::Verify));
+    jobs.extend((leads && state.has_outdated_plans).then_some(Job::Rebind));
     for (&id, running) in &state.migrations {
         let unfinished = running.backfills.iter().filter(|(_, backfill)| leads && !backfill.done);
         jobs.extend(unfinished.map(|(&index, _)| Job::Watch(index)));

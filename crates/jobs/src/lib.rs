@@ -15,6 +15,7 @@
 
 mod advice;
 mod backfill;
+mod broken;
 mod check;
 mod commit;
 mod conclude;
@@ -23,6 +24,7 @@ mod fill;
 mod load;
 mod pace;
 mod progress;
+mod rebind;
 mod renewal;
 mod restage;
 mod split;
@@ -112,9 +114,11 @@ impl Migrations {
         let this = self.clone();
         self.detached(async move {
             let (request, doomed) = this.doomed_by(request, &guard).await?;
+            let broken = Box::pin(this.broken_by_backup(&request, &guard)).await?;
             let stage = |draft: &mut Draft, step: &Step| {
                 request.authorize(&step.state.catalog)?;
-                draft.stage(&request.ddl, this.0.stream.now())
+                let notices = draft.stage(&request.ddl, this.0.stream.now())?;
+                broken.iter().try_for_each(|rules| broken::mark(draft, rules)).map(|()| notices)
             };
             let mut has_cancelled = false;
             let change = async {

@@ -19,7 +19,6 @@ use weir_store::Priority;
 use weir_txn::follow::concurrent_change;
 use weir_txn::interrupt::Guard;
 use weir_txn::schema::draft::Draft;
-use weir_txn::schema::phases::difference;
 use weir_types::{IndexId, Result, Row, TableId};
 
 use crate::Migrations;
@@ -29,10 +28,10 @@ use crate::check::passes;
 /// expression may always differ, since it leaves out the rows that it could not compute.
 const MAX_REBUILDS: usize = 3;
 /// The pause after a rebuild has failed, as it does if it is cancelled or has no room.
-const RETRY_AFTER: Duration = Duration::from_secs(60);
+pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(60);
 
 impl Migrations {
-    /// Makes the indexes of `table` agree with its rows, and records that they do.
+    /// Makes the indexes of `table` agree with its rows, marks the rules that those break, and records that this is done.
     pub(crate) async fn verify_indexes(&self, table: TableId) -> Result<()> {
         for _ in 0..MAX_REBUILDS {
             let wrong = self.wrong_indexes(table, &self.latest().await?.outline()).await?;
@@ -45,6 +44,7 @@ impl Migrations {
                 return Err(error);
             }
         }
+        self.mark_broken_rules(table).await?;
         self.submit(Command::Verified(table)).await
     }
 
@@ -53,7 +53,7 @@ impl Migrations {
         let (catalog, mut wrong) = (&step.state.catalog, BTreeSet::new());
         let Some(table) = catalog.table(table) else { return Ok(wrong) };
         // One that is still being built may have had a stale change too, and cannot be read yet.
-        if catalog.indexes_fed_by(table.id).any(|index| !index.ready) {
+        if table.is_shadow || catalog.indexes_fed_by(table.id).any(|index| !index.ready) {
             return Err(concurrent_change());
         }
         for index in catalog.indexes_fed_by(table.id).filter(|index| index.id != table.primary) {
@@ -106,10 +106,7 @@ impl Migrations {
         let stage = |draft: &mut Draft, _: &Step| {
             let indexes = draft.base().indexes_fed_by(table);
             let ids = indexes.filter(|it| wrong.contains(&it.storage())).map(|it| it.id).collect();
-            let renewed = renew_indexes(draft.base(), &ids, OldRows::Dropped);
-            draft.edit(&difference(draft.base(), &renewed));
-            // No constraint is new. If the rows break one, that is no reason to keep a wrong index.
-            draft.unsettled_constraints().into_iter().for_each(|it| draft.settle(it));
+            draft.mend(renew_indexes(draft.base(), &ids, OldRows::Dropped));
             Ok(Vec::new())
         };
         self.run_alone(stage, None, &Guard::default()).await.map(drop)

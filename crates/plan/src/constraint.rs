@@ -1,6 +1,6 @@
 //! Constraints, apart from the catalog that declares them.
 //!
-//! A catalog's constraints are true of all its rows, unless they are `NOT VALID`. One that is still
+//! A catalog's constraints are true of all its rows, unless they are `NOT VALID` or marked as broken. One that is still
 //! being checked is a value of this type in its migration, where no statement can see it.
 
 use std::sync::Arc;
@@ -66,7 +66,8 @@ impl Constraint {
     /// Those that hold of all the rows of `table`.
     pub fn of(table: &Table, catalog: &Catalog) -> Vec<Constraint> {
         let columns = (0..table.columns.len()).filter(|&column| table.columns[column].not_null);
-        let unique = catalog.indexes_of(table.id).iter().filter(|index| index.is_exclusive());
+        let unique = catalog.indexes_of(table.id).iter();
+        let unique = unique.filter(|index| index.is_exclusive() && !index.clauses.is_broken);
         let checks = table.checks.iter().filter(|check| !check.not_valid);
         let keys = table.foreign_keys.iter().filter(|key| !key.not_valid && !key.has_skipped);
         (columns.map(|column| Constraint::NotNull(table.id, column)))

@@ -37,6 +37,7 @@ impl Domain {
             expr,
             definition: Definition::default(),
             not_valid,
+            is_broken: false,
             comment: None,
             domain: Some(self.name.clone()),
         })

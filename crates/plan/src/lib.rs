@@ -40,6 +40,7 @@ mod sequence;
 mod shared_map;
 mod table_function;
 mod unique;
+mod warnings;
 mod write;
 
 pub use catalog::{Catalog, Consulted, Edit, Ids, Object, ObjectId, SystemRead, is_system_table};

@@ -166,12 +166,23 @@ pub struct Check {
     /// Whether rows that are older than it may break it.
     #[serde(default)]
     pub not_valid: bool,
+    /// Whether it is `not_valid` because such rows have been [found](crate::Catalog::warnings).
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub is_broken: bool,
     /// What `COMMENT ON` said of it.
     #[serde(default)]
     pub comment: Option<String>,
     /// The name of the [domain](crate::Domain) that it is copied from, if it is not the table's own.
     #[serde(default)]
     pub domain: Option<String>,
+}
+
+impl Check {
+    /// A check of `expr`, with no name and no text.
+    pub fn of(expr: Expr) -> Check {
+        let (name, definition, not_valid, is_broken, comment, domain) = Default::default();
+        Check { name, expr, definition, not_valid, is_broken, comment, domain }
+    }
 }
 
 /// A `FOREIGN KEY` constraint.
@@ -205,6 +216,9 @@ pub struct ForeignKey {
     /// Whether rows that are older than it may break it.
     #[serde(default)]
     pub not_valid: bool,
+    /// Whether it is `not_valid` because such rows have been [found](crate::Catalog::warnings).
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub is_broken: bool,
     /// What `COMMENT ON` said of it.
     #[serde(default)]
     pub comment: Option<String>,
@@ -315,6 +329,10 @@ pub struct IndexClauses {
     /// Its storage parameters, as `name=value`.
     #[serde(default)]
     pub options: Vec<String>,
+    /// Whether rows have been [found](crate::Catalog::warnings) that share a unique key, or for which an expression fails.
+    /// It still binds new rows, but no plan may rely on it.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub is_broken: bool,
 }
 
 impl IndexClauses {

@@ -233,6 +233,10 @@ impl fmt::Display for Overview<'_> {
             writeln!(f, "\nWhat to do:")?;
             status.advice.iter().try_for_each(|advice| writeln!(f, "  - {advice}"))?;
         }
+        if let Some(cluster) = status.cluster.as_ref().filter(|it| !it.warnings.is_empty()) {
+            writeln!(f, "\nWarnings:")?;
+            cluster.warnings.iter().try_for_each(|warning| writeln!(f, "  - {warning}"))?;
+        }
         writeln!(f, "\n{:<24} STATE           TERM  COMMITTED", "VOTER")?;
         for voter in &status.voters {
             let role = format!("{:?}", voter.role).to_lowercase();

@@ -843,6 +843,45 @@ fn the_tables_that_release_0_2_could_not_restore_are_restored_from_its_backup() 
 }
 
 #[test]
+fn a_backup_of_0_2_is_restored_with_new_plans_and_its_false_constraints_marked() -> Result<()> {
+    let (target, backup) = (cluster(2)?, Path::new(releases::FAULTS_OF_0_2).join("backup"));
+    let restored = weir("restore", &backup, &addresses(&target)).output()?;
+    let said = String::from_utf8_lossy(&restored.stderr);
+    assert!(restored.status.success() && said.matches("warning: ").count() == 4, "{said}");
+    let (again, dir) = (cluster(1)?, tempfile::tempdir()?);
+    succeeds(weir("backup", dir.path(), &addresses(&target)).output());
+    succeeds(weir("restore", dir.path(), &addresses(&again)).output());
+    for restored in [target, again] {
+        releases::assert_answers_like(releases::FAULTS_OF_0_2, restored.workers[0].sql());
+    }
+    Ok(())
+}
+
+#[test]
+fn rows_of_an_old_backup_that_break_checks_and_not_nulls_are_restored_too() -> Result<()> {
+    let manifest = fs::read(Path::new(releases::FAULTS_OF_0_2).join("backup/manifest.json"))?;
+    let manifest: serde_json::Value = serde_json::from_slice(&manifest)?;
+    let (target, image) = (cluster(1)?, manifest["backup"]["image"].as_str().unwrap());
+    let client = &mut target.workers[0].connect()?;
+    client.batch_execute(&format!("CALL weir_begin_restore('{image}', '1', '0')"))?;
+    client.batch_execute(
+        "INSERT INTO people VALUES (1, 1, 'a', -1), (2, 1, NULL, 1), (3, 0, 'b', NULL)",
+    )?;
+    client.batch_execute(&format!("CALL weir_finish_restore('{image}', '1')"))?;
+    assert_eq!(value(client, "SELECT id FROM people ORDER BY email NULLS FIRST LIMIT 1"), "2");
+    for row in ["0, 'a', 1", "1, NULL, 1", "1, 'a', -1", "1, 'a', NULL"] {
+        assert_eq!(code(client, &format!("INSERT INTO people VALUES (4, {row})")), "23514");
+    }
+    let remedies = "SELECT split_part(it, 'and run ', 2) FROM weir_health, unnest(warnings) it WHERE it ~ 'and run'";
+    let statements = Vec::from_iter(text_rows(client, remedies)?.into_iter().flatten().flatten());
+    assert_eq!(Vec::from_iter(statements.iter().map(|it| code(client, it))), ["23514"; 4]);
+    client.batch_execute("UPDATE people SET karma = 1, email = 'a', age = 1")?;
+    statements.iter().try_for_each(|it| client.batch_execute(it))?;
+    assert!(text_rows(client, remedies)?.is_empty());
+    Ok(())
+}
+
+#[test]
 fn a_check_reads_the_rows_and_the_schema_and_not_only_their_checksums() -> Result<()> {
     use sha2::{Digest, Sha256};
     let (dir, _) = backup_of(&["CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)"])?;

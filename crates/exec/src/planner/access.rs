@@ -298,8 +298,9 @@ impl Planner<'_> {
             request.pins.iter().filter(|(pin, _)| index.columns[..key].contains(&pin.column));
         let pins = pins.cloned().collect_vec();
         let is_primary = index.id == request.table.primary;
+        let is_unique = index.unique && !index.clauses.is_broken;
         let is_single = key == index.columns.len()
-            && (is_primary || index.unique && pins.iter().all(|(pin, _)| !pin.null_safe));
+            && (is_primary || is_unique && pins.iter().all(|(pin, _)| !pin.null_safe));
         let (index, ordered) = (index.clone(), request.want.order.len());
         let covers = request.read.iter().all(|&column| self.catalog.holds(&index, column));
         if is_single {

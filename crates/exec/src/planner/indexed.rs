@@ -90,12 +90,15 @@ impl Block<'_> {
                 {
                     let indexes = catalog.indexes_of(id).iter();
                     let indexes = indexes.filter(|it| it.reads(column) && !value.takes_any_value());
+                    // A broken index may have a gap in any row.
+                    let never =
+                        indexes.clone().any(|it| it.clauses.is_broken).then_some(Expr::FALSE);
                     let conditions =
                         indexes.filter_map(|it| it.predicate()).flat_map(Expr::conjuncts);
                     held.push(Held {
                         value: placed(value),
                         column: source.columns.start + column,
-                        conditions: conditions.map(placed).collect(),
+                        conditions: conditions.map(placed).chain(never).collect(),
                     });
                 }
             }

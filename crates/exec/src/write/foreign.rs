@@ -182,12 +182,13 @@ impl Writer<'_> {
         events: &[Events<'a>],
         lease: &mut Lease,
     ) -> Result<Vec<Effect<'a>>> {
+        self.fetch_twins(references, events).await?;
         let wanted = |&reference| Wanted { reference, lost: Vec::new(), acts: false };
         let mut wanted = Vec::from_iter(references.iter().map(wanted));
         let acts = events.iter().flat_map(|it| it.numbers.clone().map(|number| (number, it.edits)));
         for (at, (number, edits)) in acts.enumerate() {
             let Wanted { reference, lost, acts } = &mut wanted[number];
-            for loss in edits.iter().filter_map(|edit| Loss::of(edit, reference.index)) {
+            for loss in edits.iter().filter_map(|edit| self.loss(edit, reference.index)) {
                 match loss.action(reference.key) {
                     ReferentialAction::NoAction if self.transaction.defers(reference.key) => {
                         continue;
@@ -223,6 +224,31 @@ impl Writer<'_> {
         Ok(effects)
     }
 
+    /// Fetches the keys that `events` give up in a broken index, where another row may have them too.
+    async fn fetch_twins(
+        &mut self,
+        references: &[Reference<'_>],
+        events: &[Events<'_>],
+    ) -> Result<()> {
+        let mut wanted = Vec::new();
+        for (number, Reference { index, .. }) in references.iter().enumerate() {
+            if index.clauses.is_broken {
+                let edits =
+                    events.iter().filter(|it| it.numbers.contains(&number)).flat_map(|it| it.edits);
+                wanted.extend(
+                    edits.filter_map(|it| Some((*index, it.disturbs(&index.columns)?, Need::Row))),
+                );
+            }
+        }
+        self.fetch(wanted).await
+    }
+
+    /// The key of `index` that its referrers lose by `edit`. To remove one of two duplicates must leave them with the other.
+    fn loss<'a>(&self, edit: &'a Edit, index: &Index) -> Option<Loss<'a>> {
+        Loss::of(edit, index)
+            .filter(|loss| !index.clauses.is_broken || !self.has_twin(index, &loss.key))
+    }
+
     /// What one foreign key does about the keys that `edits` of its parent give up.
     async fn act<'a>(
         &mut self,
@@ -232,7 +258,7 @@ impl Writer<'_> {
         lease: &mut Lease,
     ) -> Result<Vec<Effect<'a>>> {
         let Reference { child, key, index, .. } = reference;
-        let losses = Vec::from_iter(edits.iter().filter_map(|edit| Loss::of(edit, index)));
+        let losses = Vec::from_iter(edits.iter().filter_map(|edit| self.loss(edit, index)));
         let (mut slots, mut made) = (Vec::new(), Vec::new());
         for loss in &losses {
             match loss.action(key) {

@@ -12,6 +12,7 @@ use weir_expr::Context;
 use weir_plan::{Plan, Table, is_unique};
 use weir_types::{Change, Error, HashSet, Key, Lease, Result, Row, SqlState, TableId};
 
+use super::foreign::references_to;
 use super::writer::{Edit, Writer};
 use crate::{RowStream, Transaction, Written};
 
@@ -94,8 +95,15 @@ impl Parts {
         };
         let edits = Vec::from_iter(rows.iter().map(edit));
         let referred = table.foreign_keys.iter().filter_map(|key| catalog.index(key.references));
-        let mut own = referred.filter(|index| index.table == table.id);
-        if own.any(|index| edits.iter().any(|edit| edit.disturbs(&index.columns).is_some())) {
+        let own = referred.filter(|index| index.table == table.id);
+        // Each of two parts could leave a duplicate's referrers to the other's row.
+        let broken = references_to(catalog, table).into_iter().map(|it| it.index);
+        let broken = broken.filter(|index| index.clauses.is_broken);
+        if own
+            .map(|index| &**index)
+            .chain(broken)
+            .any(|index| edits.iter().any(|edit| edit.disturbs(&index.columns).is_some()))
+        {
             return Ok(Part::Entangled);
         }
         match writer.apply(table, edits).await {

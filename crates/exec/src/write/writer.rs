@@ -275,7 +275,12 @@ impl<'a> Writer<'a> {
         stored.find(holds).or_else(|| self.own_holder(index, key))
     }
 
-    /// The same, among the rows that the transaction has written.
+    /// Whether several rows of the snapshot have a `key` that has been fetched, and one still does.
+    pub fn has_twin(&self, index: &Index, key: &Key) -> bool {
+        self.fetched[&(index.id, key.clone())].len() > 1 && self.holder(index, key).is_some()
+    }
+
+    /// The [holder](Self::holder) among the rows that the transaction has written.
     fn own_holder(&self, index: &Index, key: &Key) -> Option<Row> {
         let scope = &self.transaction.scope;
         let mut rows = scope.overlay.rows(&scope.catalog, index, key);

@@ -68,7 +68,9 @@ impl Migrations {
     ) -> Result<Attempt> {
         let running = draft.origin().state.migrations.values();
         let pending = running.flat_map(|running| &running.migration.publish);
-        check_size(draft.base(), draft.catalog(), pending, self.0.parsing_bytes)?;
+        if !draft.is_mend() {
+            check_size(draft.base(), draft.catalog(), pending, self.0.parsing_bytes)?;
+        }
         if draft.fill().is_some() {
             return Ok(Attempt::Unfilled);
         }

@@ -359,7 +359,9 @@ impl<'a> Binder<'a> {
                 Statement::Ddl(Ddl::of_block(block, &self.resolver.zone, &self.viewpoint)?)
             }
             // An index is never bloated or out of order, and every commit is on disk.
-            NodeEnum::ReindexStmt(it) => self.upkeep("REINDEX", it.relation.as_ref())?,
+            NodeEnum::ReindexStmt(it) if crate::ddl::to_reindex(it, &self.viewpoint).is_empty() => {
+                self.upkeep("REINDEX", it.relation.as_ref())?
+            }
             NodeEnum::ClusterStmt(it) => self.upkeep("CLUSTER", it.relation.as_ref())?,
             NodeEnum::CheckPointStmt(_) => Statement::Nothing("CHECKPOINT"),
             NodeEnum::LockStmt(lock) => self.lock_relations(lock)?,

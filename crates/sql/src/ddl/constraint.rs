@@ -273,7 +273,7 @@ impl Editor {
             &self.path,
         );
         let (expr, definition) = bind::check(text, table, &self.catalog)?;
-        ast::refuse(!super::sequence::drawn_by(&expr).is_empty(), "nextval in a check constraint")?;
+        check_draws_nothing(&expr)?;
         let columns: Vec<usize> = expr.columns().into_iter().collect();
         let named_after = if columns.len() == 1 { &columns[..] } else { &[] };
         let name = self.constraint_name(table, node, named_after, "check");
@@ -292,6 +292,7 @@ impl Editor {
                 expr,
                 definition,
                 not_valid,
+                is_broken: false,
             })
         });
         Ok(())
@@ -339,6 +340,7 @@ impl Editor {
             has_skipped: false,
             ordinal: self.catalog.next_key_ordinal(),
             not_valid: declared.not_valid,
+            is_broken: false,
         };
         self.edit_table(table.id, |table| table.foreign_keys.push(key));
         Ok(())
@@ -426,6 +428,11 @@ impl Editor {
 }
 
 /// Their names.
+/// No write could evaluate a check that draws from a sequence.
+pub(super) fn check_draws_nothing(check: &weir_expr::Expr) -> Result<()> {
+    ast::refuse(!super::sequence::drawn_by(check).is_empty(), "nextval in a check constraint")
+}
+
 fn checks_and_foreign_keys(table: &Table) -> impl Iterator<Item = &str> {
     let checks = table.own_checks().map(|check| check.name.as_str());
     checks.chain(table.foreign_keys.iter().map(|key| key.name.as_str()))

@@ -141,7 +141,8 @@ impl Editor {
             },
             "V" => {
                 let place = place_of(&domain, &alter.name)?;
-                domain.checks[place].not_valid = false;
+                let check = &mut domain.checks[place];
+                (check.not_valid, check.is_broken) = (false, false);
             }
             _ => return Err(ast::malformed()),
         }
@@ -168,10 +169,7 @@ impl Editor {
                     name => name.to_owned(),
                 };
                 let not_valid = constraint.skip_validation;
-                insert_check(
-                    domain,
-                    Check { name, expr, definition, not_valid, comment: None, domain: None },
-                )?;
+                insert_check(domain, Check { name, definition, not_valid, ..Check::of(expr) })?;
             }
             _ => bail!(SYNTAX_ERROR, "this kind of constraint is not possible for domains"),
         }

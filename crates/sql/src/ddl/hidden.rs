@@ -90,7 +90,8 @@ impl Editor {
         let has_same_rows = |&column: &usize| {
             let indexes = self.catalog.indexes_of(id).iter();
             let mut users = indexes.filter(|it| !it.implicit && it.reads(column));
-            held.expr.takes_any_value() || users.all(|it| it.predicate() == predicate)
+            held.expr.takes_any_value()
+                || users.all(|it| it.predicate() == predicate && !it.clauses.is_broken)
         };
         let shared = self.table(id).columns_holding(&held.expr).find(has_same_rows);
         held.expr.as_column().or(shared).map_or_else(|| self.add_holder(id, held, ty), Ok)

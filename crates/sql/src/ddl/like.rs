@@ -13,6 +13,7 @@ use weir_types::{IndexId, Result, TableId, fuel};
 use super::editor::{Editor, index_name_parts, name_parts, wrong_kind};
 use super::storage;
 use super::table::{check_column_type, check_width, duplicate_column};
+use super::temporary::check_valid;
 use crate::ast::{self, bail};
 
 /// The bits of `INCLUDING`, as the parser sets them.
@@ -33,7 +34,8 @@ pub(super) struct Likeness {
 
 impl Likeness {
     /// An expression on the model's row, as one on the new table's.
-    fn moved(&self, expr: &Expr, definition: &Definition) -> (Expr, Definition) {
+    fn moved(&self, expr: &Expr, definition: &Definition) -> Result<(Expr, Definition)> {
+        check_valid(expr)?;
         let mut definition = definition.clone();
         for names in
             definition.vocabulary.iter_mut().filter(|it| it.of == ObjectId::Table(self.model))
@@ -44,12 +46,12 @@ impl Likeness {
             }
             (names.of, names.columns) = (ObjectId::Table(self.table), columns);
         }
-        (expr.map_columns(|column| self.places[&column]), definition)
+        Ok((expr.map_columns(|column| self.places[&column]), definition))
     }
 
-    fn generated(&self, old: &Generated) -> Generated {
-        let (expr, definition) = self.moved(&old.expr, &old.definition);
-        Generated { expr, definition }
+    fn generated(&self, old: &Generated) -> Result<Generated> {
+        let (expr, definition) = self.moved(&old.expr, &old.definition)?;
+        Ok(Generated { expr, definition })
     }
 }
 
@@ -87,7 +89,8 @@ impl Editor {
                     .generated
                     .as_ref()
                     .filter(|_| includes(GENERATED))
-                    .map(|it| likeness.generated(it)),
+                    .map(|it| likeness.generated(it))
+                    .transpose()?,
                 is_ascii: old.is_ascii,
                 domain: old.domain,
                 ..Column::new(&old.name, old.ty.clone())
@@ -100,6 +103,7 @@ impl Editor {
                     column.identity = old.identity;
                 }
                 None if includes(DEFAULTS) => {
+                    old.default.iter().try_for_each(check_valid)?;
                     column.default.clone_from(&old.default);
                     column.default_definition.clone_from(&old.default_definition);
                 }
@@ -109,13 +113,14 @@ impl Editor {
         }
         for check in model.own_checks().filter(|_| includes(CONSTRAINTS)) {
             self.check_constraint_name(&self.table(id), &check.name)?;
-            let (expr, definition) = likeness.moved(&check.expr, &check.definition);
+            let (expr, definition) = likeness.moved(&check.expr, &check.definition)?;
             let check = Check {
                 comment: None,
                 name: check.name.clone(),
                 expr,
                 definition,
                 not_valid: false,
+                is_broken: false,
                 domain: None,
             };
             self.edit_table(id, |table| table.checks.push(check));
@@ -128,7 +133,7 @@ impl Editor {
         let (model, id) = (self.table(likeness.model), likeness.table);
         for (number, column) in model.columns.iter().enumerate().filter(|(_, it)| it.hidden) {
             if let Some(held) = &column.generated {
-                let place = self.add_holder(id, likeness.generated(held), column.ty.clone())?;
+                let place = self.add_holder(id, likeness.generated(held)?, column.ty.clone())?;
                 likeness.places.insert(number, place);
             }
         }
@@ -137,11 +142,12 @@ impl Editor {
             fuel::check_stop()?;
             let (table, is_primary) = (self.table(id), old.id == model.primary);
             let mut new = Index { table: id, heir_of: None, ..Index::clone(&old) };
+            new.clauses.is_broken = false;
             for column in new.columns.iter_mut().chain(new.clauses.columns_mut()) {
                 *column = likeness.places[column];
             }
             if let Some(Partial { predicate, definition, .. }) = &mut new.partial {
-                (*predicate, *definition) = likeness.moved(predicate, definition);
+                (*predicate, *definition) = likeness.moved(predicate, definition)?;
             }
             let schema = table.belongs.schema;
             let named_after = [&new.columns[..], &new.clauses.included].concat();

@@ -10,6 +10,7 @@
 mod alter;
 mod belonging;
 mod block;
+mod broken;
 mod comment;
 mod constraint;
 mod dependents;
@@ -26,6 +27,7 @@ mod like;
 mod method;
 mod namespace;
 mod orphans;
+mod outdated;
 mod properties;
 mod renew;
 mod restore;
@@ -53,15 +55,19 @@ use weir_plan::{Advice, Catalog, Fill, Query, Reader, SearchPath, View};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Result, SqlState, panics};
 
+pub(crate) use self::broken::to_reindex;
+pub use self::broken::{Rule, mark_broken};
 pub(crate) use self::dependents::CircleSearch;
 use self::editor::Editor;
 pub(crate) use self::editor::describe;
 pub use self::index::unused;
 pub use self::integrity::check_integrity;
 pub(crate) use self::orphans::acting_owner;
+pub use self::outdated::{outdated, rebind};
 pub use self::renew::{OldRows, renew, renew_indexes};
 pub use self::restore::{
     MARKER as RESTORE_MARKER, backed_up, fence_of, image, restore_object, superseded,
+    unverified_image,
 };
 pub use self::size::check_size;
 pub(crate) use self::truncate::with_referrers;
@@ -153,6 +159,7 @@ impl Ddl {
             NodeEnum::GrantStmt(grant) if grant.is_grant => "GRANT",
             NodeEnum::GrantStmt(_) => "REVOKE",
             NodeEnum::IndexStmt(_) => "CREATE INDEX",
+            NodeEnum::ReindexStmt(_) => "REINDEX",
             NodeEnum::ViewStmt(_) => "CREATE VIEW",
             NodeEnum::CreateTableAsStmt(it) if it.objtype() == ObjectType::ObjectTable => {
                 "CREATE TABLE AS"
@@ -240,6 +247,11 @@ impl Ddl {
     /// Whether it is a call of a restore. The rows passed its checks in the cluster that they came from.
     pub fn is_restore(&self) -> bool {
         matches!(*self.node, NodeEnum::CallStmt(_))
+    }
+
+    /// Whether it finishes the restore of a backup whose rows may break their [rules](Rule).
+    pub fn finishes_unverified_restore(&self) -> bool {
+        matches!(&*self.node, NodeEnum::CallStmt(call) if restore::finishes_unverified(call))
     }
 
     /// Whether its role must be a superuser, from now until it takes effect.
@@ -355,6 +367,7 @@ impl Ddl {
             NodeEnum::CommentStmt(comment) => editor.comment(comment),
             NodeEnum::CreateSeqStmt(create) => editor.create_sequence(create),
             NodeEnum::IndexStmt(create) => editor.create_index(create),
+            NodeEnum::ReindexStmt(reindex) => editor.reindex(reindex),
             NodeEnum::ViewStmt(create) => editor.create_view(create, &self.text),
             NodeEnum::CreateTableAsStmt(create) => {
                 editor.create_materialized(create, &self.text, self.replace)

@@ -26,14 +26,11 @@ impl Editor {
         }
         self.edit_table(table.id, |table| {
             for key in table.foreign_keys.iter_mut().filter(|it| it.name == name && it.not_valid) {
-                key.has_skipped = false;
+                (key.not_valid, key.is_broken, key.has_skipped) = (false, false, false);
             }
-            let checks = table.checks.iter_mut().map(|it| (&it.name, &mut it.not_valid));
-            let keys = table.foreign_keys.iter_mut().map(|it| (&it.name, &mut it.not_valid));
-            checks
-                .chain(keys)
-                .filter(|(own, _)| *own == name)
-                .for_each(|(_, not_valid)| *not_valid = false);
+            for check in table.checks.iter_mut().filter(|it| it.name == name) {
+                (check.not_valid, check.is_broken) = (false, false);
+            }
         });
         Ok(())
     }

@@ -95,6 +95,8 @@ impl Succession {
             edits.push(Edit::Remove(ObjectId::Index(old.id)));
             let Some(&id) = self.indexes.get(&old.id) else { continue };
             let mut new = Index { id, table: self.new, heir_of: None, ..Index::clone(old) };
+            // Every row is tested on its way in.
+            new.clauses.is_broken = false;
             new.partial.iter_mut().for_each(|it| self.redirect_names(&mut it.definition));
             edits.push(new.into());
         }

@@ -51,10 +51,24 @@ impl Ddl {
 
 /// What stands for a part of the temporary relation `name` that has been invalidated.
 pub(super) fn invalid(name: &str) -> Expr {
+    Expr::Fail(invalidation(name))
+}
+
+/// Fails if `expr` is such a part, which must not be copied to another relation.
+pub(super) fn check_valid(expr: &Expr) -> Result<()> {
+    match expr {
+        Expr::Fail(error) if error.code == SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE => {
+            Err(error.clone())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn invalidation(name: &str) -> Error {
     let message =
         format!("another session has changed what temporary relation \"{name}\" depends on");
     let error = Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
-    Expr::Fail(error.with_hint("Drop it, and create it again."))
+    error.with_hint("Drop it, and create it again.")
 }
 
 impl Editor {
@@ -73,9 +87,7 @@ impl Editor {
         let above = views_above(&self.catalog, ObjectId::View(view.id))?;
         for mut view in above.iter().map(|it| &**it).chain([view]).cloned() {
             fuel::check_stop()?;
-            let (width, failure) = (view.query.columns.len(), invalid(&view.name));
-            let rows = vec![vec![failure.clone(); width]];
-            view.query.plan = Plan::Constant { rows, width }.filter(failure);
+            view.query.plan = Plan::failing(view.query.columns.len(), invalidation(&view.name));
             (view.query.order, view.key_origins, view.uses) = Default::default();
             view.definition = Definition { sql: view.definition.sql, ..Definition::default() };
             self.put(view);

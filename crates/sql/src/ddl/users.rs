@@ -7,6 +7,7 @@ use pg_query::protobuf::DropBehavior;
 use weir_plan::{Edit, Index, Object, ObjectId, Table, View};
 use weir_types::{Notice, Result, fuel};
 
+use super::constraint::check_draws_nothing;
 use super::editor::{Editor, describe};
 use super::temporary::invalid;
 use crate::ast::bail;
@@ -62,8 +63,9 @@ impl Editor {
                     editor.rebind_others_table(table, id, &what)
                 }
                 Object::Table(table) => editor.rebind_table(table, id, &what),
-                // It goes on by the predicate that it was built with, which only its own session can tell.
-                Object::Index(_) if editor.is_others_temporary(user.id()) => Ok(()),
+                Object::Index(index) if editor.is_others_temporary(user.id()) => {
+                    editor.rebind_others_index(index, &what)
+                }
                 Object::Index(index) => editor.check_predicate(index, &what),
                 _ => Ok(()),
             })
@@ -88,6 +90,7 @@ impl Editor {
         for check in table.checks.iter_mut().filter(|check| check.definition.mentions(id)) {
             (check.expr, check.definition) =
                 bind::check(Text::Kept(&check.definition), old, &self.catalog)?;
+            check_draws_nothing(&check.expr)?;
         }
         self.put(table);
         fuel::check_stop()
@@ -115,6 +118,16 @@ impl Editor {
                 check.not_valid |= check.expr != before.expr;
             }
         });
+        fuel::check_stop()
+    }
+
+    /// Likewise for an index of such a table.
+    fn rebind_others_index(&mut self, old: &Index, what: &str) -> Result<()> {
+        if self.check_predicate(old, what).is_err() {
+            let mut index = old.clone();
+            index.partial.iter_mut().for_each(|it| it.predicate = invalid(&old.name));
+            self.put(index);
+        }
         fuel::check_stop()
     }
 

@@ -188,25 +188,13 @@ impl Editor {
     }
 
     fn rebuild(&mut self, old: &View, rebind: bool) -> Result<()> {
-        let mut new = View { readers: Vec::new(), ..old.clone() };
-        if rebind {
-            let text = Text::Kept(&old.definition);
-            (
-                ViewQuery { query: new.query, key_origins: new.key_origins, uses: new.uses },
-                new.definition,
-            ) = bind::view(text, old.materialized, &self.catalog)?;
-            CircleSearch::check(&new, &self.catalog)?;
-            let names: Vec<&str> = old.query.columns.iter().map(|c| c.name.as_str()).collect();
-            assert_eq!(new.query.columns.len(), names.len(), "`*` is expanded only once");
-            name_columns(&mut new.query, &names)?;
-            // A column may have been dropped while a view beneath made it needless.
-            let is_dropped =
-                |&(table, column): &(_, usize)| self.table(table).columns[column].is_vacant();
-            if columns_read(&new.query.plan).iter().any(is_dropped) {
-                let message = "it would read a column that has been dropped";
-                return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
-            }
-        }
+        let new = if rebind { bound_again(old, &self.catalog)? } else { old.clone() };
+        self.put_successor(old, new)
+    }
+
+    /// Puts `new` in the place of `old`, with the same ways to read it.
+    pub(super) fn put_successor(&mut self, old: &View, mut new: View) -> Result<()> {
+        new.readers.clear();
         let earlier = self.notices.len();
         for reader in &old.readers {
             let reader = self.carry_over(reader, old, &new)?;
@@ -311,6 +299,28 @@ impl Editor {
         self.put(view);
         Ok(())
     }
+}
+
+/// `old`, with what its text comes to in `catalog`.
+pub(super) fn bound_again(old: &View, catalog: &Catalog) -> Result<View> {
+    let mut new = old.clone();
+    (
+        ViewQuery { query: new.query, key_origins: new.key_origins, uses: new.uses },
+        new.definition,
+    ) = bind::view(Text::Kept(&old.definition), old.materialized, catalog)?;
+    CircleSearch::check(&new, catalog)?;
+    let names: Vec<&str> = old.query.columns.iter().map(|c| c.name.as_str()).collect();
+    assert_eq!(new.query.columns.len(), names.len(), "`*` is expanded only once");
+    name_columns(&mut new.query, &names)?;
+    // A column may have been dropped while a view beneath made it needless.
+    let is_dropped = |&(table, column): &(_, usize)| {
+        catalog.table(table).is_some_and(|table| table.columns[column].is_vacant())
+    };
+    if columns_read(&new.query.plan).iter().any(is_dropped) {
+        let message = "it would read a column that has been dropped";
+        return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
+    }
+    Ok(new)
 }
 
 /// `catalog`, in which `reader` has all that it needs for `read`, unless there is nothing more to give it.

@@ -106,7 +106,7 @@ static WEIR: &[Declaration] = &[
     Declaration(
         12515,
         "weir_health",
-        "healthy:bool problems:text[] advice:text[] replicas:int4 replicas_wanted:int4 moving_shards:int4",
+        "healthy:bool problems:text[] advice:text[] replicas:int4 replicas_wanted:int4 moving_shards:int4 warnings:text[]",
         Source::Worker,
     ),
     Declaration(

@@ -33,7 +33,7 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(2604, "pg_attrdef", "oid:oid adrelid:oid adnum:int2 adbin:text", Source::Catalog(defaults)),
     Declaration(2610, "pg_index", "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool
         indnullsnotdistinct:bool indisprimary:bool indisexclusion:bool=f indimmediate:bool
-        indisclustered:bool=f indisvalid:bool=t indisready:bool=t indislive:bool=t indisreplident:bool=f
+        indisclustered:bool=f indisvalid:bool indisready:bool=t indislive:bool=t indisreplident:bool=f
         indkey:int2vector indcollation:oid[] indclass:int2vector indoption:int2vector indexprs:text indcheckxmin:bool=f
         indpred:text", Source::Catalog(indexes)),
     Declaration(2606, "pg_constraint", "oid:oid conname:name connamespace:oid contype:char
@@ -258,6 +258,7 @@ fn indexes(at: &Viewpoint) -> Rows {
             key.clauses.equates_nulls,
             key.primary,
             key.clauses.timing == weir_plan::Timing::NotDeferrable,
+            !key.clauses.is_broken,
             Vec::from_iter(all.iter().map(|&column| Value::Int(key.attnum(column)))),
             collations.collect::<Vec<Value>>(),
             classes.collect::<Vec<Value>>(),

@@ -59,6 +59,14 @@ fn an_image_of_this_format_restores_the_schema_that_it_was_made_of() {
 fn so_do_the_images_of_earlier_releases() {
     assert_restores_the_schema("tests/sql/images/5");
     assert_restores_the_schema("tests/sql/images/6");
+    assert_restores_the_schema("tests/sql/images/7");
+}
+
+/// Release 0.2 reads format 7, and would pass over the fields that it does not know.
+#[test]
+fn release_0_2_refuses_an_image_of_this_one() {
+    let image = weir_sql::ddl::image(Database::default().catalog()).unwrap();
+    assert!(image.split_once(':').unwrap().0.parse::<u32>().unwrap() > 7);
 }
 
 #[test]

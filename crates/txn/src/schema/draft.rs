@@ -124,6 +124,8 @@ pub struct Draft {
     shadows: Vec<ShadowLease>,
     /// Whether it brings back a backup, with any faults that the schema of that has.
     is_restore: bool,
+    /// Whether it [mends](Self::mend) what an earlier release has left.
+    is_mend: bool,
 }
 
 /// Keeps a table that has been filled from being swept away, for as long as some draft names it.
@@ -176,6 +178,7 @@ impl Draft {
             fill,
             shadows,
             is_restore: false,
+            is_mend: false,
         }
     }
 
@@ -394,6 +397,18 @@ impl Draft {
     /// Adds changes that no statement stands for.
     pub fn edit(&mut self, edits: &[Edit]) {
         Arc::make_mut(&mut self.catalog).apply(edits);
+    }
+
+    /// Goes on to `mended`, which rights what an earlier release has left in its catalog. No constraint is new, so none is
+    /// checked, and the limit on the schema's size does not stand in its way.
+    pub fn mend(&mut self, mended: Catalog) {
+        (self.catalog, self.is_mend) = (Arc::new(mended), true);
+        self.settled = Constraint::added(&self.base, &self.catalog);
+    }
+
+    /// Whether it has done that.
+    pub fn is_mend(&self) -> bool {
+        self.is_mend
     }
 
     /// Gives `tables` new indexes.

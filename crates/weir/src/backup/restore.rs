@@ -25,7 +25,7 @@ use super::archive::{Archive, Manifest, Part};
 use super::{Workers, bar, check, summary, unless_stopped};
 use crate::client::explain;
 use crate::migrate::show_progress;
-use crate::output::out;
+use crate::output::{err, out};
 
 /// The marker is newer than anything of the backup's that looks like it.
 const CURRENT_RUN: &str = "SELECT seqstart FROM pg_catalog.pg_sequence
@@ -83,7 +83,16 @@ impl Restore {
         };
         unless_stopped(work).await.context(UNFINISHED)?;
         out!("Restored {}", summary(&manifest))?;
+        show_warnings(&clients[0]).await;
         Ok(())
+    }
+}
+
+/// Names the constraints that some rows break, and the views that cannot be read. The restore has succeeded in any case.
+async fn show_warnings(client: &Client) {
+    match client.query("SELECT unnest(warnings) FROM pg_catalog.weir_health", &[]).await {
+        Ok(rows) => rows.iter().for_each(|row| err!("warning: {}", row.get::<_, &str>(0))),
+        Err(error) => err!("Run `weir status` to see any warnings: {}", explain(error)),
     }
 }
 

@@ -7,6 +7,8 @@ use weir_harness::text_rows;
 
 /// Has `schema.sql`, the `backup` of that, and `answers.txt`.
 pub const RELEASE_0_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/0.1");
+/// Has the same, and the `folder.tar.gz` that was backed up, with the wrong plans and the false constraints of release 0.2.
+pub const FAULTS_OF_0_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/0.2-faults");
 
 /// Runs a release's `answers.txt`, which changes the data. Each paragraph is `role> statement`, and then its rows or its error.
 pub fn assert_answers_like(release: &str, worker: SocketAddr) {

@@ -175,12 +175,28 @@ fn a_former_owner_keeps_nothing_and_statements_need_what_they_do_in_postgresql()
 }
 
 #[test]
+fn a_truncate_that_restarts_sequences_needs_its_rights_on_all_that_it_reaches() {
+    play(&crate::cluster(), "weir> CREATE ROLE eve LOGIN; CREATE TABLE tags (id serial PRIMARY KEY); ALTER TABLE tags OWNER TO eve
+        weir> CREATE TABLE orders (id int PRIMARY KEY, tag int REFERENCES tags); CREATE TABLE payments (id int REFERENCES orders)
+        weir> INSERT INTO orders VALUES (1); INSERT INTO payments VALUES (1); GRANT TRUNCATE ON orders TO eve
+        eve> TRUNCATE tags RESTART IDENTITY CASCADE => 42501
+        weir> GRANT TRUNCATE ON payments TO eve; CREATE SEQUENCE receipts OWNED BY payments.id
+        eve> TRUNCATE tags RESTART IDENTITY CASCADE => 42501
+        weir> TABLE payments => (1)
+        weir> DROP SEQUENCE receipts
+        eve> TRUNCATE tags RESTART IDENTITY CASCADE
+        weir> SELECT count(*) FROM payments => (0)");
+}
+
+#[test]
 fn no_definition_draws_from_a_sequence_without_the_right() {
     play(&crate::cluster(), "weir> CREATE SEQUENCE q; CREATE ROLE eve LOGIN
         eve> CREATE TEMP TABLE mine (n int); INSERT INTO mine VALUES (0)
         eve> ALTER TABLE mine ALTER n TYPE bigint USING nextval('q') => 42501
         eve> ALTER TABLE mine ALTER n SET DEFAULT CASE current_setting('a.b') WHEN '' THEN 0 ELSE nextval('q') END => 42501
         eve> CREATE TEMP TABLE checked (n int CHECK (nextval('q') > 0)) => 0A000
+        weir> CREATE FUNCTION f() RETURNS bigint RETURN 1; CREATE TABLE checked (n int CHECK (f() > 0))
+        weir> CREATE OR REPLACE FUNCTION f() RETURNS bigint RETURN nextval('q') => 0A000
         weir> SELECT nextval('q') => (1)");
 }
 

@@ -154,3 +154,16 @@ fn a_statement_that_outlives_its_session_does_not_drop_the_table_that_it_had_hid
     await_reply(&mut other, "SELECT count(*) FROM weir_migrations", "(0)");
     await_reply(&mut other, "SELECT count(*) FROM t", "(0)");
 }
+
+#[test]
+fn an_index_does_not_go_on_by_a_body_that_another_session_has_replaced() {
+    crate::privileges::play(&crate::cluster(), "weir> CREATE FUNCTION is_open(state int) RETURNS bool IMMUTABLE RETURN state < 1
+        weir2> CREATE TEMP TABLE draft (seat int, state int); CREATE UNIQUE INDEX seats ON draft (seat) WHERE is_open(state)
+        weir> ALTER FUNCTION is_open COST 5
+        weir2> INSERT INTO draft VALUES (7, 0), (7, 0) => 23505
+        weir> CREATE OR REPLACE FUNCTION is_open(state int) RETURNS bool IMMUTABLE RETURN state < 2
+        weir2> INSERT INTO draft VALUES (7, 1), (7, 1) => 55000
+        weir2> CREATE TABLE bookings (LIKE draft INCLUDING ALL) => 55000
+        weir2> TABLE pg_indexes; DROP INDEX seats
+        weir2> INSERT INTO draft VALUES (7, 1); CREATE TABLE bookings (LIKE draft INCLUDING ALL)");
+}

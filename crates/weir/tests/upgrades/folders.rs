@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use weir_format::Version;
 use weir_harness::{text_rows, wait_for};
 
-use crate::releases::{RELEASE_0_1, assert_answers_like};
+use crate::releases::{FAULTS_OF_0_2, RELEASE_0_1, assert_answers_like};
 use crate::{WEIR, restore, run, until_flushed, up};
 
 /// A node is known by its address, so the folders have their ports: six, from this one.
@@ -76,5 +76,20 @@ fn the_indexes_that_release_0_2_left_wrong_are_rebuilt_and_no_others() -> Result
     assert_eq!(code_of("INSERT INTO accounts VALUES (3, 9, 100)"), None);
     let log = std::fs::read_to_string(dir.path().join("worker-0.log"))?;
     assert_eq!(log.matches("an index differs from its table").count(), 2, "{log}");
+    Ok(())
+}
+
+#[test]
+fn the_views_of_release_0_2_get_new_plans_and_its_false_constraints_are_marked() -> Result<()> {
+    let sql = SocketAddr::from((Ipv4Addr::LOCALHOST, PORT));
+    let _claim = wait_for("another run to leave the ports", || Ok(UdpSocket::bind(sql)?))?;
+    let (dir, archive) = (tempfile::tempdir()?, format!("{FAULTS_OF_0_2}/folder.tar.gz"));
+    run(Command::new("tar").args(["-xzf", &archive]).current_dir(&dir))?;
+    let _cluster = up(WEIR, dir.path(), "")?;
+    let mut client =
+        postgres::Client::connect(&format!("postgresql://weir@{sql}/weir"), postgres::NoTls)?;
+    let is_done = "SELECT FROM weir_health WHERE healthy AND warnings <> '{}' AND warnings::text !~ 'verified'";
+    wait_for("the upgrade to end", || Ok(client.query_one(is_done, &[])?))?;
+    assert_answers_like(FAULTS_OF_0_2, sql);
     Ok(())
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
+use weir_format::Version;
 use weir_format::tagged::{self, Layout};
 use weir_plan::{
     Catalog, Edit, Ids, Index, IndexClauses, Namespace, NamespaceId, Namespaces, Object, Plan,
@@ -22,8 +23,8 @@ use weir_types::{Error, Result, SqlState};
 use super::{marker, out_of_turn};
 use crate::limits::{MAX_TEXT_BYTES, RESTORE_CALL_BYTES};
 
-/// Raised by each release whose images can hold something new, which an older release would otherwise skip.
-const FORMAT: u32 = 7;
+/// An older release would skip what is new in an image. The catalog gains nothing without a new [`Version`], so this follows that.
+const FORMAT: u32 = FIRST_TAGGED + Version::NEWEST.0 - Version::FIRST.0;
 const FIRST_TAGGED: u32 = 7;
 const COMPRESSED: &str = "lz4:";
 const MAX_EXPANDED_BYTES: usize = 4 * MAX_TEXT_BYTES;
@@ -38,6 +39,9 @@ pub(super) struct Image {
     pub roles: Vec<Arc<Role>>,
     #[serde(default)]
     pub namespaces: Namespaces,
+    /// Whether nothing in it is [outdated](crate::ddl::outdated), and every [rule](crate::ddl::Rule) that a row breaks is marked.
+    #[serde(default)]
+    pub is_verified: bool,
 }
 
 /// What a reader was asked to be, and has been found to need.
@@ -53,6 +57,15 @@ pub(super) struct Key {
 
 /// The argument with which the two calls restore `catalog`, in which no migration has a part.
 pub fn image(catalog: &Catalog) -> Result<String> {
+    Ok(Image { is_verified: true, ..image_of(catalog)? }.encode())
+}
+
+/// The same, for a cluster that may still have what an earlier release left wrong. Its restore looks for that.
+pub fn unverified_image(catalog: &Catalog) -> Result<String> {
+    Ok(image_of(catalog)?.encode())
+}
+
+fn image_of(catalog: &Catalog) -> Result<Image> {
     if marker(catalog).is_some() {
         return Err(out_of_turn("the cluster holds an unfinished restore"));
     }
@@ -88,8 +101,8 @@ pub fn image(catalog: &Catalog) -> Result<String> {
     });
     let roles = catalog.roles().iter().cloned().collect();
     let (stored, views) = (stored.collect(), views.collect());
-    Ok(Image { ids: catalog.ids(), stored, views, roles, namespaces: catalog.namespaces().clone() }
-        .encode())
+    let (ids, namespaces) = (catalog.ids(), catalog.namespaces().clone());
+    Ok(Image { ids, stored, views, roles, namespaces, is_verified: false })
 }
 
 impl Image {

@@ -7,24 +7,29 @@
 //! adds what needs the rows, or would let others at them: foreign keys, views and roles. It also
 //! adds the checks and the partial unique indexes whose conditions are not [plain](is_plain).
 //!
+//! The rows of an earlier release may break any rule. So those are loaded with none in force, and tested before the finish.
+//!
 //! Each attempt is a *run*, with a number. A run owns an empty table, which is its fencing token: a
 //! later run drops it, and so does the finish. Every step of a run reads or names that table, so the
 //! log refuses a step that comes late.
 
 mod image;
 
+use std::sync::Arc;
+
 use pg_query::protobuf::{CallStmt, DropBehavior};
 use weir_expr::Expr;
 use weir_plan::{
     Belonging, Catalog, Column, Edit, ForeignKey, Index, Namespace, NamespaceId, Object, ObjectId,
-    Reader, RoleId, Sequence, Table,
+    Partial, Reader, RoleId, Sequence, Table, Timing,
 };
-use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId, Type, fuel};
+use weir_types::{Error, HashMap, IndexId, Result, SequenceId, SqlState, TableId, Type, fuel};
 
-pub use self::image::image;
 use self::image::{Image, Key};
+pub use self::image::{image, unverified_image};
 use super::Advise;
 use super::editor::Editor;
+use super::outdated::outdated;
 use crate::ast::{self, bail};
 
 const BEGIN: &str = "weir_begin_restore";
@@ -69,6 +74,49 @@ pub(super) fn marker(catalog: &Catalog) -> Option<&Sequence> {
 }
 
 impl Image {
+    /// What the first call makes. Without foreign keys, tables can be loaded in any order, and side by side.
+    fn loadable(&self) -> Vec<Object> {
+        let indexes = HashMap::from_iter(self.indexes().map(|index| (index.id, index)));
+        let tables = HashMap::from_iter(self.tables().map(|table| (table.id, table)));
+        let loadable = self.stored.iter().filter_map(|object| match object {
+            Object::Table(old) => {
+                let mut table = Table { foreign_keys: Vec::new(), ..Table::clone(old) };
+                table.checks.retain(|it| self.is_verified && !it.not_valid && is_plain(&it.expr));
+                for (number, column) in table.columns.iter_mut().enumerate() {
+                    column.not_null &=
+                        self.is_verified || indexes[&old.primary].columns.contains(&number);
+                }
+                Some(Object::Table(table.into()))
+            }
+            Object::Index(index) if self.is_late(index) => None,
+            Object::Index(index)
+                if self.may_be_broken(index) && tables[&index.table].primary != index.id =>
+            {
+                Some(Object::Index(unenforced(index).into()))
+            }
+            other => Some(other.clone()),
+        });
+        loadable.collect()
+    }
+
+    fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.stored.iter().filter_map(|it| if let Object::Table(it) = it { Some(it) } else { None })
+    }
+
+    fn indexes(&self) -> impl Iterator<Item = &Arc<Index>> {
+        self.stored.iter().filter_map(|it| if let Object::Index(it) = it { Some(it) } else { None })
+    }
+
+    fn may_be_broken(&self, index: &Index) -> bool {
+        !self.is_verified || index.clauses.is_broken
+    }
+
+    /// Whether `index` is built once the rows are in.
+    fn is_late(&self, index: &Index) -> bool {
+        !self.may_be_broken(index)
+            && index.partial.as_ref().is_some_and(|it| it.unique && !is_plain(&it.predicate))
+    }
+
     /// Whether `catalog` is as the first call left it, but for the ids that loads give to indexes.
     fn is_begun_in(&self, catalog: &Catalog) -> bool {
         let is_there = |object: &Object| match (
@@ -76,7 +124,7 @@ impl Image {
             catalog.named(catalog.belonging(object).schema, object.name()),
         ) {
             (Object::Table(old), Some(Object::Table(new))) => {
-                Table { primary: new.primary, ..loadable(old) } == **new
+                Table { primary: new.primary, ..Table::clone(old) } == **new
             }
             (Object::Index(old), Some(Object::Index(new))) => {
                 Index { id: new.id, heir_of: new.heir_of, ..Index::clone(old) } == **new
@@ -84,11 +132,11 @@ impl Image {
             (Object::Routine(_), _) => catalog.object(object.id()) == Some(object),
             (old, new) => Some(old) == new,
         };
-        let mut early = self.stored.iter().filter(|object| late_index(object).is_none());
+        let early = self.loadable();
         marker(catalog).is_some_and(|marker| marker.id.0 == self.ids.clone().allocate())
-            && catalog.objects().count() == early.clone().count() + OWN_OBJECTS
+            && catalog.objects().count() == early.len() + OWN_OBJECTS
             && catalog.roles().iter().count() == Catalog::default().roles().iter().count()
-            && early.all(is_there)
+            && early.iter().all(is_there)
     }
 }
 
@@ -111,6 +159,14 @@ pub fn backed_up(catalog: &Catalog, tables: &[Object], advise: Advise) -> Result
 pub(super) fn is_restore(call: &CallStmt) -> bool {
     let name = call.funccall.as_ref().and_then(|call| ast::names(&call.funcname).ok());
     matches!(name.as_deref(), Some([BEGIN | FINISH]))
+}
+
+/// Whether `call` is the second, for an image that is not verified.
+pub(super) fn finishes_unverified(call: &CallStmt) -> bool {
+    let call =
+        call.funccall.as_ref().filter(|it| ast::names(&it.funcname).is_ok_and(|it| it == [FINISH]));
+    let image = call.and_then(|call| Image::decode(&ast::constant_text(call.args.first()?)?).ok());
+    image.is_some_and(|image| !image.is_verified)
 }
 
 impl Editor {
@@ -151,11 +207,7 @@ impl Editor {
         if is_begun {
             self.remove_fence(previous)?;
         } else {
-            let early = image.stored.into_iter().filter(|object| late_index(object).is_none());
-            let stored = early.map(|object| match object {
-                Object::Table(table) => loadable(&table).into(),
-                other => Edit::Put(other),
-            });
+            let stored = image.loadable().into_iter().map(Edit::Put);
             let namespaces = self.catalog.namespaces().edits_to(&image.namespaces);
             self.catalog.apply(&Vec::from_iter(stored.chain(namespaces)));
         }
@@ -217,17 +269,9 @@ impl Editor {
         let namespaces = self.catalog.namespaces().edits_to(&image.namespaces);
         self.catalog.apply(&Vec::from_iter(views.chain(roles).chain(namespaces)));
         // These come before the foreign keys, which may need them, and whose own indexes must not take their names.
-        for index in image.stored.iter().filter_map(late_index) {
+        self.enforce_rules(&image);
+        for table in image.tables() {
             fuel::check_stop()?;
-            let id = IndexId(self.fresh_id());
-            self.put(Index { id, ..index.clone() });
-        }
-        for object in &image.stored {
-            fuel::check_stop()?;
-            let Object::Table(table) = object else { continue };
-            if !table.checks.iter().all(|check| !check.not_valid && is_plain(&check.expr)) {
-                self.edit_table(table.id, |loaded| loaded.checks.clone_from(&table.checks));
-            }
             for key in &table.foreign_keys {
                 let old = image.stored.iter().find(|o| o.id() == ObjectId::Index(key.references));
                 let new = old.and_then(|old| {
@@ -249,25 +293,43 @@ impl Editor {
             }
             self.put_view(view)?;
         }
+        if !image.is_verified {
+            let outdated = outdated(self.catalog.objects(), &self.catalog)?;
+            outdated.into_iter().try_for_each(|id| self.rebind(id))?;
+        }
         Ok(())
+    }
+
+    /// Gives the tables all the checks, `NOT NULL`s and indexes of `image`, as they are there.
+    fn enforce_rules(&mut self, image: &Image) {
+        let mut edits = Vec::new();
+        for table in image.tables() {
+            let loaded = self.table(table.id);
+            let whole =
+                Table { primary: loaded.primary, foreign_keys: Vec::new(), ..Table::clone(table) };
+            edits.extend((whole != *loaded).then(|| whole.into()));
+        }
+        for index in image.indexes() {
+            let mut indexes = self.catalog.indexes_of(index.table).iter();
+            let loaded = indexes.find(|it| it.name == index.name).cloned();
+            let (id, heir_of) = match &loaded {
+                Some(loaded) => (loaded.id, loaded.heir_of),
+                None => (IndexId(self.fresh_id()), None),
+            };
+            let whole = Index { id, heir_of, ..Index::clone(index) };
+            edits.extend((Some(&whole) != loaded.as_deref()).then(|| whole.into()));
+        }
+        self.catalog.apply(&edits);
     }
 }
 
-/// Without foreign keys, tables can be loaded in any order, and side by side.
-fn loadable(table: &Table) -> Table {
-    let checks = table
-        .checks
-        .iter()
-        .filter(|check| !check.not_valid && is_plain(&check.expr))
-        .cloned()
-        .collect();
-    Table { foreign_keys: Vec::new(), checks, ..table.clone() }
-}
-
-/// `object`, if it is an index that is built once the rows are in.
-fn late_index(object: &Object) -> Option<&Index> {
-    let Object::Index(index) = object else { return None };
-    index.partial.as_ref().filter(|it| it.unique && !is_plain(&it.predicate)).map(|_| &**index)
+/// `index`, as one that is about no row, and so refuses none. Like any partial index, it holds them all.
+fn unenforced(index: &Index) -> Index {
+    let definition = weir_plan::Definition { sql: "SELECT false".into(), ..Default::default() };
+    let partial = Some(Partial { predicate: Expr::FALSE, definition, unique: false });
+    let mut index = Index { unique: false, constraint: false, partial, ..index.clone() };
+    index.clauses.timing = Timing::NotDeferrable;
+    index
 }
 
 /// Whether a load can apply `condition` to any row, with the outcome that it had before. One that reads the clock
