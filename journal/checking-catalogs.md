@@ -24,5 +24,5 @@ This errs toward the leak if `CREATE` was revoked between the race and the upgra
 ## Panics
 
 We first meant to catch every panic of a connection's task. But that task also fills shared caches and takes shared locks, and our mutexes are not poisoned, so others could be served a half-made change.
-So there are two rules. Work that only computes a value fails with `XX000`: binding, planning, DDL, system tables, functions and casts. A panic elsewhere in the crates `postgres`, `session` and `sql` closes its connection. Any other still stops the node.
+So there are two rules. Work that only computes a value fails with `XX000`: binding, planning, [running](bugs/new-executor-panic-stops-its-node.md), DDL, system tables, functions and casts. A panic elsewhere in the crates `postgres`, `session`, `sql` and `exec` closes its connection. Any other still stops the node.
 A test's cluster fails the test if a node has contained a panic. A stack overflow cannot be caught, so searches of the catalog do not recurse.

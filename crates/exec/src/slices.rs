@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_types::fuel::{self, Meter};
-use weir_types::{Lease, Result, blocking};
+use weir_types::{Lease, Result, blocking, panics};
 
 use crate::limits::BATCH_ROWS;
 use crate::scope::Shared;
@@ -19,7 +19,7 @@ impl Shared {
     /// Runs `work` now, on the statement's budget. Gives the lease for the constants that it folds.
     pub fn metered<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<(T, Lease)> {
         let meter = Meter::start();
-        let outcome = fuel::on_lease(&self.budget, work);
+        let outcome = fuel::on_lease(&self.budget, || panics::contain_reader(work));
         self.fuel_since_yield.fetch_add(meter.spent(), Relaxed);
         let (result, lease) = outcome?;
         Ok((result?, lease))

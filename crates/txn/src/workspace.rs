@@ -16,7 +16,7 @@ use weir_plan::{Catalog, Lookup, ObjectId, Prefix, Range, Read, Redo, Relations,
 use weir_sql::{ChainKind, Statement};
 use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{Error, IndexId, Lease, Position, Result, Row, SequenceId, SqlState};
+use weir_types::{Error, IndexId, Lease, Position, Result, Row, SequenceId, SqlState, panics};
 
 use crate::Gateway;
 use crate::grant::MemoryGrant;
@@ -215,6 +215,13 @@ impl Workspace {
 
     /// Runs a write statement. If it fails, it has changed nothing.
     pub async fn write(&mut self, binding: &Binding, input: &Input, now: i64) -> Result<Outcome> {
+        // Its task may be running the writes of other sessions too, which a panic must spare.
+        let write = std::pin::pin!(self.try_write(binding, input, now));
+        let outcome = panics::contain_task(panics::is_executors, write).await;
+        outcome.unwrap_or_else(|| Err(panics::internal_error()))
+    }
+
+    async fn try_write(&mut self, binding: &Binding, input: &Input, now: i64) -> Result<Outcome> {
         let (statement, context) = (&binding.statement, &Context::new(input.params(), now));
         self.admit(binding)?;
         let transaction = &mut self.transaction;

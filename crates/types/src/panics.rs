@@ -1,8 +1,8 @@
 //! Keeps a bug in one client's work from stopping the node.
 //!
 //! A panic usually does stop it, since what it broke off may have left shared state half changed. But the binder, the
-//! planner, a change of the schema and a built-in function only compute a value, from input that any client chooses. A
-//! panic there [fails that work](contain). One in the code of a session [ends that session](contain_task).
+//! planner, the executor, a change of the schema and a built-in function only compute a value, from input that any client
+//! chooses. A panic there [fails that work](contain). One in the code of a session [ends that session](contain_task).
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -25,6 +25,20 @@ pub fn contain<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     catch(|_| true, work).unwrap_or_else(|| Err(internal_error()))
 }
 
+/// Like [`contain`], for work that reads caches and the store. A panic in their own code still stops the node.
+#[inline]
+pub fn contain_reader<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    const SHARED: [&str; 4] =
+        ["crates/dataflow/", "crates/views/", "crates/store/", "crates/store-rocks/"];
+    catch(|file| !SHARED.iter().any(|folder| file.starts_with(folder)), work)
+        .unwrap_or_else(|| Err(internal_error()))
+}
+
+/// Whether a source `file` is the executor's, which changes only its own transaction.
+pub fn is_executors(file: &str) -> bool {
+    file.starts_with("crates/exec/")
+}
+
 /// The output of `task`, or nothing if it panics in a file where that `is_harmless`.
 pub async fn contain_task<F: Future>(
     is_harmless: IsHarmless,
@@ -45,8 +59,9 @@ fn catch<T>(is_harmless: IsHarmless, work: impl FnOnce() -> T) -> Option<T> {
     outcome.ok()
 }
 
+/// What a client is told of a panic.
 #[cold]
-fn internal_error() -> Error {
+pub fn internal_error() -> Error {
     Error::new(SqlState::INTERNAL_ERROR, "internal error")
         .with_hint("This is a bug in Weir. The worker's log says where.")
 }

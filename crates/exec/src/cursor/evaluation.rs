@@ -7,11 +7,11 @@
 //! which may drop it meanwhile. That is measured between slices, so a fill that ends in its first pays nothing.
 
 use weir_types::fuel::{self, Meter};
-use weir_types::{Budget, Lease, Result, Row, blocking};
+use weir_types::{Budget, Error, Lease, Result, Row, blocking, panics};
 
 use super::batch::{Batch, Field, Tuple};
 use super::siblings::Siblings;
-use super::{Input, Next, Run, open};
+use super::{Cursor, Input, Next, Run, open};
 use crate::Snapshot;
 use crate::limits::{
     BATCH_ROWS, LEAST_BATCH_BYTES, MAX_BATCH_BYTES, MEASURED_SHARE, PULLED_ROWS,
@@ -55,7 +55,8 @@ impl<'a> Evaluation<'a> {
     #[inline]
     fn of(step: &'a Step, params: &Row, mut run: Run<'a>) -> Evaluation<'a> {
         let batch = Batch::with_capacity(TYPICAL_ANSWER_FIELDS, TYPICAL_ANSWER_BYTES);
-        let input = open(step, params, &mut run).queued_in(batch);
+        let opened = panics::contain_reader(|| Ok(open(step, params, &mut run)));
+        let input = opened.unwrap_or_else(|it| Input::new(Box::new(Failed(it)))).queued_in(batch);
         Evaluation { input, run, held: None, unmeasured: 0, batch: None }
     }
 
@@ -110,7 +111,7 @@ impl<'a> Evaluation<'a> {
         }
         let (budget, is_blocking) = (self.run.budget, self.run.is_stuck.take());
         self.run.is_blocking = is_blocking;
-        let slice = || fuel::on_lease(budget, || self.slice(take));
+        let slice = || fuel::on_lease(budget, || panics::contain_reader(|| self.slice(take)));
         let (outcome, _) =
             if is_blocking { Box::pin(blocking::run(slice)).await? } else { slice()? };
         outcome?;
@@ -181,5 +182,18 @@ impl<'a> Evaluation<'a> {
         self.run.earlier_work += spent;
         self.unmeasured += spent as usize;
         Ok(())
+    }
+}
+
+/// Stands in for cursors that could not be opened.
+struct Failed(Error);
+
+impl Cursor for Failed {
+    fn next(&mut self, _: &mut Run, _: &mut Batch, _: usize) -> Result<Next> {
+        Err(self.0.clone())
+    }
+
+    fn held_bytes(&self) -> usize {
+        0
     }
 }

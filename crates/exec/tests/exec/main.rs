@@ -13,6 +13,7 @@ mod isolation;
 mod learned;
 mod memory;
 mod oracle;
+mod panics;
 mod races;
 mod random_keys;
 mod random_plans;
