@@ -1,11 +1,19 @@
-# A paused worker runs a statement whose client has long gone
+# A paused worker ran a statement whose client had long gone
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fix for [late writes](new-unknown-write-lands-late.md). The client closed its connection, checked through another worker and wrote a newer value. The old statement then overwrote that.
 
-**Cause.** The statement was still in the socket, and nothing looks whether its client has gone. PostgreSQL does not either, but has no second server to write through meanwhile.
+**Cause.** The statement was still in the socket, and nothing looked whether its client had gone. PostgreSQL does not either, but has no second server to write through meanwhile.
 
-**To try.** Drop the input of closed connections after a pause of the process. Not attempted.
+**Fix.** A connection keeps a time at which its client was still there (`crates/net/src/presence.rs`). Once that is 3 s old it asks the kernel, and ends the session if the client has hung up.
+It looks before each message, and again after each copy of a commit request has been given its expiry, so a pause at any point in between is seen.
 
-**Expected failure.** `tests/known-bugs/abandoned_write_lands_after_ten_seconds.py`.
+To drop the work of every closed connection would have been simpler. But PostgreSQL runs a statement that a client sends on its way out, and it would take a system call for each commit.
+
+**What no server can do.** A statement that the network delays, with the close behind it, arrives just as a new one from a live client does. That happens across a cut link, or when more was sent than the paused worker's socket holds.
+The protocol has no message that a client must answer, so nothing tells the two apart. A client that aborts its connection (`SO_LINGER` of 0, or libpq's `tcp_user_timeout`) discards what it has not delivered.
+
+**Cost.** A reading of the clock for each message that is not a hit, an uncontended lock for each read and write of a socket, and one system call every 2 s for a busy connection.
+
+**Test.** `crates/weir/tests/departures.rs`.

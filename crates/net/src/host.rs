@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::Instant;
 
+use crate::presence::{Client, Pulse};
 use crate::{Address, Tls, names::Names, traffic::Traffic};
 
 /// Enough for every client of a dead worker to reconnect at once.
@@ -37,8 +38,8 @@ pub trait Listener: Send + Sync {
     /// Waits for the next connection.
     async fn accept(&self) -> io::Result<Box<dyn Socket>>;
 
-    /// Likewise, and tells where it comes from, if the network is a real one.
-    async fn accept_from(&self) -> io::Result<(Box<dyn Socket>, Option<std::net::SocketAddr>)> {
+    /// Likewise, and gives its client, if the network is a real one.
+    async fn accept_from(&self) -> io::Result<(Box<dyn Socket>, Option<Client>)> {
         Ok((self.accept().await?, None))
     }
 }
@@ -248,11 +249,11 @@ impl Machine for RealMachine {
         let socket = if resolved.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         socket.set_reuseaddr(true)?;
         socket.bind(resolved)?;
-        Ok(Box::new(socket.listen(LISTEN_BACKLOG)?))
+        Ok(Box::new(RealListener { tcp: socket.listen(LISTEN_BACKLOG)?, pulse: OnceLock::new() }))
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>> {
-        without_delay(TcpStream::connect(&self.resolve(address).await?[..]).await?)
+        Ok(Box::new(without_delay(TcpStream::connect(&self.resolve(address).await?[..]).await?)?))
     }
 
     async fn look_up(&self, address: &Address) {
@@ -279,18 +280,32 @@ impl Machine for RealMachine {
     }
 }
 
-#[async_trait]
-impl Listener for TcpListener {
-    async fn accept(&self) -> io::Result<Box<dyn Socket>> {
-        Ok(self.accept_from().await?.0)
-    }
+struct RealListener {
+    tcp: TcpListener,
+    pulse: OnceLock<Arc<Pulse>>,
+}
 
-    async fn accept_from(&self) -> io::Result<(Box<dyn Socket>, Option<std::net::SocketAddr>)> {
-        let (stream, peer) = TcpListener::accept(self).await?;
+impl RealListener {
+    async fn next(&self) -> io::Result<(TcpStream, SocketAddr)> {
+        let (stream, peer) = self.tcp.accept().await?;
         let keepalive =
             TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL);
         SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-        Ok((without_delay(stream)?, Some(peer)))
+        Ok((without_delay(stream)?, peer))
+    }
+}
+
+#[async_trait]
+impl Listener for RealListener {
+    async fn accept(&self) -> io::Result<Box<dyn Socket>> {
+        Ok(Box::new(self.next().await?.0))
+    }
+
+    async fn accept_from(&self) -> io::Result<(Box<dyn Socket>, Option<Client>)> {
+        let pulse = self.pulse.get_or_init(Pulse::start);
+        let (stream, peer) = self.next().await?;
+        let (socket, client) = Client::of(stream, peer, pulse.clone());
+        Ok((Box::new(socket), Some(client)))
     }
 }
 
@@ -299,7 +314,7 @@ pub(crate) fn tidy_thread() {
 }
 
 /// Our writes are batched already, so Nagle's algorithm would only add latency.
-fn without_delay(stream: TcpStream) -> io::Result<Box<dyn Socket>> {
+fn without_delay(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
-    Ok(Box::new(stream))
+    Ok(stream)
 }

@@ -25,6 +25,7 @@ mod outbox;
 mod pacer;
 mod parts;
 mod pending;
+mod presence;
 mod promptness;
 mod server;
 #[cfg(feature = "sim")]
@@ -41,6 +42,7 @@ pub use hedging::{Hedging, RetryBudget};
 pub use host::{Host, Listener, Machine, Socket};
 pub use parts::Parts;
 pub use pending::{Pending, PendingConnections};
+pub use presence::Client;
 pub use promptness::{Promptness, Stopwatch};
 pub use threads::ThreadGroup;
 pub use tls::{Tls, Trust, provider as tls_provider};

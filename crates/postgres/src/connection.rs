@@ -55,11 +55,12 @@ fn no_room() -> Error {
         .with_hint("Use fewer connections, or raise --memory.")
 }
 
-/// Whether the code in a source `file` changes nothing that sessions share, and is never called by code that does.
+/// Whether the code in a source `file` changes nothing that sessions share, and is never called in the middle of such a change.
 fn is_sessions_own(file: &str) -> bool {
     let is_in = |folder| file.starts_with(folder);
     ["crates/postgres/", "crates/session/", "crates/sql/"].into_iter().any(is_in)
         && !is_in("crates/session/src/listen/")
+        || panics::is_executors(file)
 }
 
 impl Connection {
@@ -122,7 +123,11 @@ impl Connection {
             return Ok(None);
         }
         let footprint = worker.session_budget().charge(CONNECTION_BYTES).map_err(|_| no_room())?;
-        let registration = self.session.register(client, max_connections).await?;
+        let address = client.as_ref().map(|client| client.address);
+        let registration = self.session.register(address, max_connections).await?;
+        if let Some(client) = client {
+            self.session.interrupt().serve(client);
+        }
         self.wire.heed(self.session.interrupt().clone());
         self.wire
             .output
@@ -173,6 +178,7 @@ impl Connection {
             };
             let result = match Message::decode(&frame) {
                 Ok(Message::Terminate) => return Ok(()),
+                _ if self.session.interrupt().end_if_abandoned() => return Ok(()),
                 _ if self.skipping && frame[0] != b'S' => continue,
                 Ok(message) => blocking::once_long(pin!(self.handle(message, &frame))).await,
                 Err(error) => Err(error),

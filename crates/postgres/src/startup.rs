@@ -3,8 +3,6 @@
 //! TLS is agreed to if the node has certificates, and any later minor version is negotiated down to
 //! 3.0. Until a client has logged in, none of its messages may be longer than [`PACKET_BYTES`].
 
-use std::net::SocketAddr;
-
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion};
 use weir_net::{Pending, Trust};
@@ -27,7 +25,7 @@ const DATABASE: &str = "weir";
 pub(crate) struct Arrival {
     /// Its place among those who have yet to log in.
     pub pending: Pending,
-    pub client: Option<SocketAddr>,
+    pub client: Option<weir_net::Client>,
     /// How many sessions the worker may have.
     pub max_connections: usize,
 }

@@ -3,9 +3,10 @@
 //! A statement is stopped only where that is known to leave no effect. A write that has gone to the
 //! log is always seen through to its outcome, which may be that the log has let it be withdrawn.
 
-use std::pin::Pin;
-use std::sync::Arc;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use futures::task::AtomicWaker;
 use pin_project_lite::pin_project;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use weir_net::Client;
 use weir_types::{Error, Result, SqlState, blocking, fuel};
 
 use crate::activity::Activity;
@@ -29,6 +31,7 @@ struct Flag {
     ending: AtomicU8,
     /// Whoever waits for the session's client.
     connection: AtomicWaker,
+    client: OnceLock<Client>,
 }
 
 /// How soon a session is to end.
@@ -52,6 +55,21 @@ impl Interrupt {
         self.0.ending.fetch_max(ending as u8, Ordering::SeqCst);
         self.0.changed.notify_waiters();
         self.0.connection.wake();
+    }
+
+    /// Notes whom the session serves.
+    pub fn serve(&self, client: Client) {
+        assert!(self.0.client.set(client).is_ok(), "a session has one client");
+    }
+
+    /// Ends the session if its client has long gone, and says whether it has. That client may since have found that its
+    /// last statement had no effect, and written something newer through another worker.
+    pub fn end_if_abandoned(&self) -> bool {
+        let is_abandoned = self.0.client.get().is_some_and(Client::is_long_gone);
+        if is_abandoned {
+            self.end(Ending::Now);
+        }
+        is_abandoned
     }
 
     /// Whether the session is to end at least so soon.
@@ -136,6 +154,16 @@ impl Guard {
             },
             None => canceled.await,
         }
+    }
+
+    /// Like [`stopped`](Self::stopped), for a write on its way to the log. Each poll also looks whether its client has long gone.
+    pub(crate) async fn withdrawn(&self) -> Error {
+        let mut stopped = pin!(self.stopped());
+        poll_fn(|context| {
+            self.interrupt.end_if_abandoned();
+            stopped.as_mut().poll(context)
+        })
+        .await
     }
 
     /// Leaves a request to cancel, which has just been used up, for somebody else to find.

@@ -276,7 +276,7 @@ impl Gateway {
                     Err(turn) => return self.claims().wait(turn, &guard).await,
                 };
             }
-            let verdicts = self.settle(attempt, contention, (&guard, guard.stopped())).await;
+            let verdicts = self.settle(attempt, contention, (&guard, guard.withdrawn())).await;
             let verdict = verdicts.and_then(|mut verdicts| verdicts.pop());
             if !rows.is_empty() {
                 if verdict.is_none() && !contention.has_read_locks() {
@@ -318,7 +318,7 @@ impl Gateway {
         if attempt.verdicts.iter().any(must_wait) {
             return Some(Vec::new());
         }
-        let stop = (&jobs[0].guard, jobs[0].guard.stopped());
+        let stop = (&jobs[0].guard, jobs[0].guard.withdrawn());
         let mut verdicts = self.settle(attempt, &mut Contention::default(), stop).await?;
         let all_failed_with = |code| {
             verdicts.iter().all(|verdict| {
@@ -399,9 +399,13 @@ impl Gateway {
         contention: &mut Contention,
         line: &VecDeque<Waiter>,
     ) -> Option<Vec<Verdict>> {
-        let withdrawn = canceled("a withdrawal of its line");
+        let (withdrawn, jobs) = (canceled("a withdrawal of its line"), attempt.verdicts.len());
         let stop = async {
-            let stops = line.iter().map(|waiter| Box::pin(waiter.job.guard.stopped()));
+            // Some job of a long line may have timed out at every attempt, which must not keep them all from being sent.
+            if !line.iter().take(jobs).any(|waiter| waiter.job.guard.interrupt.end_if_abandoned()) {
+                tokio::task::yield_now().await;
+            }
+            let stops = line.iter().map(|waiter| Box::pin(waiter.job.guard.withdrawn()));
             let (_, nth, _) = select_all(stops).await;
             line[nth].job.guard.pass_on_stop();
             withdrawn.clone()

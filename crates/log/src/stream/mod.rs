@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::{collections::BTreeMap, time::Duration};
 
+use futures::FutureExt;
 pub use lock_lease::{LockLease, OnLoss};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
@@ -476,7 +477,7 @@ impl Stream {
         self.submit_until(commit_request, std::future::pending()).await
     }
 
-    /// Like [`submit`](Self::submit), but if `stop` ends while the commit request waits to be sent, or another's read lock holds it
+    /// Like [`submit`](Self::submit), but if `stop` ends before the commit request is sent, or while another's read lock holds it
     /// back, it is withdrawn. It is then rejected with that error, unless it has taken effect after all.
     pub async fn submit_until(
         &self,
@@ -543,6 +544,9 @@ impl Shared {
             envelope.expires = proof.map(|it| it.time + lifetime.lock().as_micros() as i64);
             let sent_after = head.position;
             drop(head);
+            // This follows the choice of its expiry, so that no pause gives a new lifetime to a request that is not wanted.
+            reason = reason.or_else(|| stop.as_mut().now_or_never());
+            envelope.is_withdrawn = reason.is_some();
             match Ticket::take(envelope.clone(), &self.commit_requests).await.await {
                 Ok(Err(Refusal::Deferred)) => {
                     envelope.unjudged = envelope.unjudged.max(sent_after);
@@ -553,7 +557,6 @@ impl Shared {
                         None => reason = timeout(pause, &mut stop).await.ok(),
                         Some(_) => sleep(pause).await,
                     }
-                    envelope.is_withdrawn = reason.is_some();
                     pause = (pause * 2).min(MAX_DEFERRAL);
                 }
                 Ok(Err(refusal)) if refusal == Refusal::withdrawn() => {
