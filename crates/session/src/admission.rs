@@ -77,14 +77,11 @@ impl Session {
         let (role, head) = (self.role(), self.worker.stream().head());
         let latest = &head.state.catalog;
         self.check_identity(latest)?;
-        match self.catalog_before_own_changes() {
-            // The latest catalog lacks what the transaction has made or granted, and nobody else can have revoked that.
-            Some(before) => match before.roles().get(role) {
-                Some(it) => needs.met_in(it, (before, bound)).check_since(role, bound, latest),
-                None => needs.check(role, &self.catalog()),
-            },
-            None => needs.check_since(role, bound, latest),
-        }
+        let Some(before) = self.catalog_before_own_changes() else {
+            return needs.check_since(role, bound, latest);
+        };
+        needs.check_since(role, bound, &self.catalog())?;
+        needs.check_unrevoked(role, (before, bound), latest)
     }
 
     /// Admits a statement outside a transaction, if its `binding` is for `catalog`, which is as fresh as it must be.

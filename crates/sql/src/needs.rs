@@ -188,11 +188,21 @@ impl Needs {
         views.into_iter().find_map(|view| closed_to_owner(view, catalog))
     }
 
+    /// Fails if the `latest` catalog lacks a right that `role` had `before` its transaction changed the schema. Any other
+    /// right is the transaction's own doing, which the latest catalog does not show and nobody else can revoke.
+    pub fn check_unrevoked(
+        &self,
+        role: RoleId,
+        (before, bound): (&Catalog, &Catalog),
+        latest: &Catalog,
+    ) -> Result<()> {
+        let Some(known) = before.roles().get(role) else { return Ok(()) };
+        self.met_in(known, (before, bound)).check_since(role, bound, latest)
+    }
+
     /// Those of its needs in its transaction's `own` catalog that were met in `catalog`, from before that made any change.
-    /// If the others are met, the transaction has seen to that.
-    #[must_use]
-    pub fn met_in(&self, role: &Role, (catalog, own): (&Catalog, &Catalog)) -> Needs {
-        let mut met = self.clone();
+    fn met_in(&self, role: &Role, (catalog, own): (&Catalog, &Catalog)) -> Needs {
+        let mut met = Needs { superuser: self.superuser && role.superuser, ..self.clone() };
         met.privileges.retain(|&(object, needed)| catalog.allows(role, object, needed));
         met.schemas.retain(|&id| {
             catalog

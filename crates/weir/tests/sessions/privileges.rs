@@ -212,3 +212,23 @@ fn temporary_relations_do_not_stop_the_changes_of_others() {
     assert!(comments.split(';').any(|comment| web.ask(comment).contains("54000")));
     play(&cluster, &format!("weir> COMMENT ON TABLE t IS '{long}' => COMMENT"));
 }
+
+#[test]
+fn a_change_of_the_schema_gives_its_transaction_no_right_that_it_has_not_granted() {
+    play(
+        &crate::cluster(),
+        "weir> CREATE ROLE bob LOGIN; CREATE SEQUENCE invoices; CREATE TABLE other (n int)
+        weir> CREATE TABLE secrets AS SELECT 1 n; GRANT SELECT ON secrets, other TO bob
+        bob1> BEGIN; CREATE TEMP TABLE mine ()
+        bob1> SELECT setval('invoices', 1) => 42501
+        bob2> DECLARE c CURSOR WITH HOLD FOR TABLE secrets
+        bob3> BEGIN ISOLATION LEVEL READ COMMITTED; CREATE TEMP TABLE mine (); DECLARE c CURSOR FOR TABLE secrets
+        weir> REVOKE SELECT ON secrets FROM bob
+        bob2> BEGIN; CREATE TEMP TABLE mine ()
+        bob2> FETCH c => 42501
+        bob3> TABLE other
+        bob3> FETCH c => 42501
+        bob4> BEGIN; CREATE TEMP SEQUENCE own
+        bob4> SELECT setval('own', 5) => (5)",
+    );
+}
