@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use weir_plan::{Belonging, Catalog, Edit, Namespace, Object, Privilege, RoleId};
-use weir_types::{Result, fuel};
+use weir_plan::{Belonging, Catalog, Edit, Namespace, Object, Privilege, RoleId, Table};
+use weir_types::{Result, TableId, fuel};
 
 /// About what it costs to go through one object.
 const OBJECT_FUEL: u64 = 1024;
@@ -41,9 +41,11 @@ pub fn with_former_names(
             new = new.renamed(old.name().to_owned()).reassigned(Belonging { schema, ..belongs });
         }
         if let (Object::Table(old), Object::Table(new)) = (old, &mut new) {
+            let current = new.clone();
             for (number, column) in old.visible_columns().filter(|(_, it)| is_used(&it.name)) {
-                let is_there = new.columns.get(number).is_some_and(|it| !it.dropped);
-                if is_there && new.column_named(&column.name).is_none() {
+                if current.column_named(&column.name).is_none()
+                    && let Some(number) = same_column((old.id, number), earlier, &current)
+                {
                     Arc::make_mut(new).columns[number].name.clone_from(&column.name);
                 }
             }
@@ -53,6 +55,16 @@ pub fn with_former_names(
     let mut named = catalog.clone();
     named.apply(&edits);
     Ok(named)
+}
+
+/// The number that a column of `earlier` has in the successor of its table. If that has another id it may be another
+/// table altogether, so only a name can tell.
+fn same_column((table, number): (TableId, usize), earlier: &Catalog, new: &Table) -> Option<usize> {
+    if table == new.id {
+        return new.columns.get(number).filter(|it| !it.dropped).map(|_| number);
+    }
+    let column = earlier.table(table)?.columns.get(number).filter(|it| !it.dropped)?;
+    new.column_named(&column.name)
 }
 
 /// What has become of an object of `earlier`. A table that is rewritten gets a new id, and is found by its name or its key's.

@@ -313,3 +313,18 @@ fn a_watch_outlives_the_renaming_of_what_it_names() {
     writer.batch_execute("DROP TABLE old.likes CASCADE").unwrap();
     assert_eq!(watcher.next()["error"]["code"], "42P01");
 }
+
+#[test]
+fn a_watch_takes_no_other_column_for_one_that_a_rebuilt_table_lacks() {
+    let (cluster, mut writer) = site(|_| {});
+    let mut run = |sql| writer.batch_execute(sql).unwrap();
+    run(
+        "CREATE TABLE goods (id int PRIMARY KEY, price int, cost int); INSERT INTO goods VALUES (1, 100, 7)",
+    );
+    let mut watcher = Watcher::at(&cluster.workers[0]);
+    watcher.watch("SELECT price FROM goods WHERE id = 1");
+    watcher.next();
+    run("CREATE TABLE rebuilt (id int PRIMARY KEY, cost int); INSERT INTO rebuilt SELECT id, cost FROM goods;
+         DROP TABLE goods; ALTER TABLE rebuilt RENAME TO goods");
+    assert_eq!(watcher.next()["error"]["code"], "42703");
+}
