@@ -171,12 +171,13 @@ fn backfills_of_many_tables_at_once_stay_within_memory() {
 #[test]
 fn open_cursors_over_a_join_stay_within_memory() {
     const KEYS: usize = 15;
-    let (mut site, mut clients) = (Site::start(), Vec::new());
+    const CLIENTS: usize = 400;
+    let mut site = Site::start();
     for first in (0..2000).step_by(100) {
         let ids = format!("generate_series({first}, {first} + 99) n");
         site.run(&format!("INSERT INTO stories SELECT n, 0, repeat('x', 15000) FROM {ids}"));
     }
-    for nth in 0..400 {
+    let open = |nth: usize| {
         let declare = |number: usize| {
             let first = (4 * nth + number) * KEYS % (2000 - KEYS);
             format!(
@@ -185,16 +186,20 @@ fn open_cursors_over_a_join_stay_within_memory() {
             )
         };
         let mut client = site.cluster.workers[0].connect().unwrap();
-        client.batch_execute("SET statement_timeout = '10s'").unwrap();
         let sql = format!("BEGIN; {}", String::from_iter((0..4).map(declare)));
         // A full worker refuses a statement, at once or after it has waited for room.
-        if let Some(code) = code_of(&mut client, &sql) {
-            assert!(["53200", "57P03", "57014"].contains(&code.code()), "{code:?}");
-            break;
-        }
-        clients.push(client);
-    }
+        let Some(code) = code_of(&mut client, &sql) else { return Some(client) };
+        assert!(["53200", "57P03"].contains(&code.code()), "{code:?}");
+        None
+    };
+    let mut clients = Vec::from_iter((0..CLIENTS).map_while(open));
     assert!(clients.len() >= 10, "{}", clients.len());
+    // The rest press the full worker together, since each may wait long for its refusal.
+    std::thread::scope(|scope| {
+        let rest =
+            Vec::from_iter((clients.len()..CLIENTS).map(|nth| scope.spawn(move || open(nth))));
+        clients.extend(rest.into_iter().filter_map(|it| it.join().unwrap()));
+    });
     site.assert_within_memory("holding cursors open");
 }
 
