@@ -105,6 +105,11 @@ impl Checker {
         self.last_work
     }
 
+    /// The position of the entry that it will make next.
+    pub fn next_position(&self) -> Position {
+        self.position.next()
+    }
+
     /// Makes the next entry, and a verdict for each envelope that is not damaged. One with commands
     /// must come alone. Envelopes that are given up are freed before the entry is encoded.
     pub fn propose(

@@ -18,6 +18,7 @@ use weir_types::Position;
 use super::Member;
 use super::admission::Admission;
 use super::draws::Blocks;
+use super::expiries::Expiries;
 use super::intake::Intake;
 use super::lock_polls::LockTicket;
 use super::peers::TellTime;
@@ -83,6 +84,7 @@ pub struct Leadership {
     writes: mpsc::Sender<Ticket>,
     locks: mpsc::Sender<LockTicket>,
     proofs: Proofs,
+    expiries: Mutex<Expiries>,
     clock: watch::Sender<ClusterClock>,
     /// The origin of the controller's clock.
     elected: Instant,
@@ -114,6 +116,7 @@ impl Leadership {
         let leadership = Self {
             id,
             proofs: Proofs::new(host.clone()),
+            expiries: Mutex::default(),
             clock: watch::Sender::new(ClusterClock::new(voters)),
             host,
             member,
@@ -171,6 +174,21 @@ impl Leadership {
             false
         });
         time
+    }
+
+    /// The time of the entry at `position`, which is about to be made of `envelopes`.
+    pub fn begin_entry(&self, position: Position, envelopes: &[Envelope]) -> i64 {
+        // The clock is read under the lock, so a proof with a later time knows of the entry.
+        let mut expiries = self.expiries.lock();
+        let now = self.now();
+        expiries.add(position, envelopes.iter().filter_map(|it| it.expires), now);
+        now
+    }
+
+    /// The entry that must commit before anything more is proved: see [`Expiries`].
+    fn overdue_entry(&self) -> Option<Position> {
+        let committed = self.member.ledger.applied().position();
+        self.expiries.lock().last_overdue(committed, self.now())
     }
 
     /// Keeps asking the time of whoever holds `seat`.
@@ -270,7 +288,8 @@ impl Leadership {
 
     /// Its half of a proof: see [`ReadIndex`]. It must not have voted in a later term.
     pub fn read_index(&self, request: ReadIndex) -> Option<Confirmed> {
-        let (applied, newest) = (self.member.ledger.applied().id, self.proofs.newest()?);
+        let newest = self.proofs.newest().filter(|_| self.overdue_entry().is_none())?;
+        let applied = self.member.ledger.applied().id;
         let roster = self.member.storage.contents().voters()?.version();
         (applied.leader_id == self.id && (request.term, request.roster) == (term(self.id), roster))
             .then(|| Confirmed::Proof {
@@ -336,11 +355,14 @@ impl Leadership {
         }
     }
 
-    /// Proofs write nothing, so they go on however far behind the disks or the sequencer are.
+    /// Proofs write nothing, so they go on however far behind the disks or the sequencer are, until an entry is overdue.
     async fn prove(&self) {
         let _ = self.clock.subscribe().wait_for(ClusterClock::is_started).await;
         loop {
             let (began, as_of) = (Instant::now(), Moment::now(&self.host));
+            if let Some(overdue) = self.overdue_entry() {
+                self.member.ledger.until_past(overdue.0 - 1).await;
+            }
             let Ok((committed, _)) = self.member.raft.get_read_log_id(ReadPolicy::ReadIndex).await
             else {
                 sleep(RETRY_PAUSE).await;

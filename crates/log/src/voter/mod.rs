@@ -7,6 +7,7 @@ mod admission;
 mod backoff;
 mod contents;
 mod draws;
+mod expiries;
 mod farewell;
 mod fitness;
 mod followers;

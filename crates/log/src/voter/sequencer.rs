@@ -158,7 +158,8 @@ impl<'a> Sequencer<'a> {
         self.are_commands.push_back(envelopes.iter().any(|envelope| envelope.has_commands));
         let bytes = envelopes.iter().map(|envelope| envelope.commit_request.size()).sum();
         let (checker, history) = (self.checker.clone(), member.ledger.history().await);
-        let now = self.leadership.now();
+        let position = checker.lock().next_position();
+        let now = self.leadership.begin_entry(position, &envelopes);
         checker.lock().observe(self.leadership.rooms());
         checker.lock().stop_awaiting(|worker, start| self.leadership.has_no_locks(worker, start));
         let check = move || (checker.lock().propose(&history, envelopes, now, floor), history);
@@ -174,7 +175,6 @@ impl<'a> Sequencer<'a> {
         metrics.commit_requests.inc_by(verdicts.len() as u64);
         metrics.entries.inc();
 
-        let position = proposal.position;
         let work = self.checker.lock().last_work().max(proposal.entry.size() as u64);
         self.leadership.admission.lock().propose(position, work, Instant::now());
         let committed = send(self.leadership, proposal).await?;

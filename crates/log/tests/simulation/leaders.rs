@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use weir_format::Version;
+
 use crate::SECOND;
 use crate::cluster::Cluster;
 
@@ -123,4 +125,20 @@ fn a_disk_that_hangs_hardly_delays_a_write_whichever_voter_has_it() {
         assert!(!longest.is_zero() && longest < 3 * usual, "{longest:?} against {usual:?}");
     }
     cluster.converge();
+}
+
+#[test]
+fn no_strict_read_misses_a_write_whose_outcome_was_called_unknown() {
+    let mut cluster = Cluster::running(38, 1, 2);
+    cluster.run_until("the newest format", |it| it.record().state().format == Version::NEWEST);
+    cluster.record().reads_strictly_often = true;
+    cluster.disk("v0").set_hung(true);
+    cluster.run_for(SECOND);
+    cluster.freeze("w0");
+    cluster.run_until("an unknown outcome", |it| it.record().in_doubt > 0);
+    cluster.run_for(2 * SECOND);
+    cluster.disk("v0").set_hung(false);
+    cluster.converge();
+    let seen = cluster.record().unknown_commits_seen();
+    assert!(!seen.is_empty() && !seen.contains(&false), "{seen:?}");
 }

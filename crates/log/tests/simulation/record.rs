@@ -31,6 +31,8 @@ pub struct Record {
     /// Whether strict reads follow each other closely.
     pub reads_strictly_often: bool,
     pub strict_reads: usize,
+    /// For each strict read, how many verdicts had been given when it began, and its position.
+    pub checks: Vec<(usize, Position)>,
     pub acknowledged: usize,
     pub conflicts: usize,
     pub in_doubt: usize,
@@ -130,6 +132,18 @@ impl Record {
     pub fn seen_before(&self, time: Duration) -> Position {
         let earlier = &self.seen[..self.seen.partition_point(|(at, _)| *at < time)];
         earlier.last().map_or(Position(0), |(_, position)| *position)
+    }
+
+    pub fn verdict_count(&self) -> usize {
+        self.verdicts.len()
+    }
+
+    /// Of the writes that committed with an unknown outcome, whether every later strict read saw each.
+    pub fn unknown_commits_seen(&self) -> Vec<bool> {
+        let unknown = self.verdicts.iter().enumerate().filter(|it| it.1.1 == Err(Refusal::Unknown));
+        let commits = unknown.filter_map(|(nth, (id, _))| Some((nth, *self.applied.get(id)?)));
+        let is_seen = |(nth, at)| self.checks.iter().all(|&(after, read)| after <= nth || read >= at);
+        commits.map(is_seen).collect()
     }
 
     pub fn check_verdicts(&self) {

@@ -174,9 +174,11 @@ impl Worker {
             let most_ms = if self.record.borrow().reads_strictly_often { 10 } else { 5000 };
             sleep(Duration::from_millis(self.host.random() % most_ms)).await;
             let earlier = self.record.borrow().highest_seen();
+            let verdicts = self.record.borrow().verdict_count();
             if let Ok(latest) = self.stream.latest().await {
                 assert!(latest >= earlier, "a strict read would go back in time");
                 self.record.borrow_mut().strict_reads += 1;
+                self.record.borrow_mut().checks.push((verdicts, latest));
             }
         }
     }
