@@ -39,7 +39,7 @@ pub struct Proposal {
     pub floor: Position,
     /// The voters from here on, if the entry changes them.
     pub voters: Option<Arc<Roster>>,
-    /// Whether a [lock](crate::locks) that was last confirmed before this entry can no longer be reclaimed.
+    /// Whether no worker can reclaim a [lock](crate::locks) that was last confirmed before this entry.
     pub revokes_locks: bool,
     /// Where workers may have locks from here on.
     #[serde(default, with = "weir_format::Since::<3>")]

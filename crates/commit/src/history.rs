@@ -14,7 +14,7 @@ use weir_plan::Index;
 use weir_types::{IndexId, Position, TableId};
 
 use super::span::Span;
-use crate::locks::{Areas, LockNote};
+use crate::locks::{Areas, LockNote, Revocations};
 use crate::verdict::Refusal;
 
 pub(super) const WINDOW_MICROS: i64 = 60_000_000;
@@ -45,8 +45,7 @@ pub struct History {
     age_micros: i64,
     max_tokens: usize,
     max_verdicts: usize,
-    /// The last entry that [revoked](crate::Proposal::revokes_locks) locks, or may have.
-    pub(super) locks_revoked: Position,
+    pub(super) revocations: Revocations,
     /// Where each worker may have locks, once an entry has said so in full.
     pub(super) lock_areas: Option<Areas>,
 }
@@ -60,7 +59,7 @@ impl History {
             faded_indexes: BTreeMap::new(),
             spans: VecDeque::new(),
             age_micros: 0,
-            locks_revoked: start,
+            revocations: Revocations::of_all(start),
             lock_areas: None,
             max_tokens: (memory_bytes / 3 * 2 / TOKEN_BYTES) as usize,
             max_verdicts: (memory_bytes / 3 / VERDICT_BYTES) as usize,
@@ -98,7 +97,10 @@ impl History {
     /// Notes what the [proposal](crate::Proposal) of the entry that was recorded last says of locks.
     pub fn note_locks(&mut self, revokes: bool, note: Option<&LockNote>) {
         if revokes {
-            self.locks_revoked = self.last();
+            self.revocations = Revocations::of_all(self.last());
+        }
+        for worker in note.iter().flat_map(|note| &note.revoked) {
+            self.revocations.add(worker, self.last());
         }
         note.inspect(|note| note.apply(&mut self.lock_areas));
     }

@@ -183,10 +183,16 @@ impl Gateway {
             && !self.sessions().is_draining()
     }
 
-    /// Prepares to stop: passes its lookups and its place in the tree to others, and goes on
+    /// Prepares to stop: ends its lease, passes its lookups and its place in the tree to others, and goes on
     /// answering for what they had asked of it already.
     pub async fn hand_over(&self) {
-        self.stream().withdraw().await;
+        let stream = self.stream();
+        let end_lease = async {
+            stream.locks().end().await;
+            // The entry with this request says so.
+            let _ = stream.submit(CommitRequest::new(stream.next_id(), stream.head().position)).await;
+        };
+        tokio::join!(biased; end_lease, stream.withdraw());
         tokio::time::sleep(HAND_OVER_LINGER).await;
     }
 

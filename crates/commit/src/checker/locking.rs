@@ -73,8 +73,8 @@ impl LogView for Batch<'_> {
         self.checker.committed(self.history)
     }
 
-    fn has_revoked_nothing_since(&self, stamp: Stamp) -> bool {
-        (self.history.locks_revoked..=self.committed().position).contains(&stamp.position)
+    fn has_revoked_nothing_since(&self, worker: &Address, stamp: Stamp) -> bool {
+        (self.history.revocations.last_of(worker)..=self.committed().position).contains(&stamp.position)
             && self.checker.state.lineage.has(stamp)
     }
 

@@ -38,11 +38,13 @@ impl Area {
 pub(crate) type Areas = BTreeMap<Address, BTreeSet<Area>>;
 
 /// What one entry says of where the workers may have locks.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LockNote {
     /// Whether it replaces the earlier notes. Otherwise it adds to them.
     is_complete: bool,
     areas: Areas,
+    /// The workers that can no longer reclaim a lock which was last confirmed before this entry.
+    pub(crate) revoked: BTreeSet<Address>,
 }
 
 impl LockNote {
@@ -97,10 +99,16 @@ impl Holders {
         self.absent.get(worker).is_some_and(|it| it.contains(&area) || it.contains(&Area::Anywhere))
     }
 
-    /// Stops waiting for the workers that `are_done`.
-    pub fn stop_awaiting(&mut self, are_done: impl Fn(&Address) -> bool) {
-        if self.absent.extract_if(.., |worker, _| are_done(worker)).count() > 0 {
-            self.due = 0;
+    /// Stops waiting for the workers that `are_done`, and gives them.
+    pub fn stop_awaiting(&mut self, are_done: impl Fn(&Address) -> bool) -> Vec<Address> {
+        let done = self.absent.extract_if(.., |worker, _| are_done(worker));
+        done.map(|(worker, _)| worker).inspect(|_| self.due = 0).collect()
+    }
+
+    /// Has the next entry drop the areas of `worker`, but for those that it still uses.
+    pub fn retire(&mut self, worker: &Address) {
+        for (_, used) in self.present.iter_mut().filter(|((of, _), _)| of == worker) {
+            (used.is_recent, self.due) = (false, 0);
         }
     }
 
@@ -144,6 +152,6 @@ impl Holders {
                 used.noted.get_or_insert(position);
             }
         }
-        takes_notes.then_some(LockNote { is_complete, areas })
+        takes_notes.then_some(LockNote { is_complete, areas, ..LockNote::default() })
     }
 }

@@ -9,7 +9,7 @@
 //! A lock can be lost, with a lease or a leader. Two things keep that safe. A commit lists what it read, and is
 //! checked as if there were no locks. And a commit that relies on locks is refused unless this leader has them.
 //! A leader gives a lock back only if it cannot have lapsed: before any lock may be ignored, an entry
-//! *revokes* all those that the leader does not have.
+//! *revokes* those of its worker that the leader does not have.
 //!
 //! The transcripts in `tests/locks/` show each of these at work.
 
@@ -17,6 +17,7 @@ mod deadlock;
 mod holders;
 mod lock;
 mod protocol;
+mod revocations;
 mod service;
 mod table;
 
@@ -27,5 +28,6 @@ pub use protocol::{
     Acquire, Action, Grant, Held, LEASE, LockCall, LockReply, LockStatus, OnConflict, Operation,
     Outcome, Release, Renewal, Request,
 };
+pub(crate) use revocations::Revocations;
 pub(crate) use service::{LockService, LogView};
 pub(crate) use table::Obstacle;

@@ -1,8 +1,8 @@
 //! The leader's side of the [protocol](super::protocol): leases, and claims after an election.
 //!
 //! A new leader has no locks, and waits for their [holders](super::holders) to reclaim them. The entry after a lease has ended
-//! revokes whatever the leader does not have, and so does the one after it has given up on a holder. A claim is good only if
-//! no entry has revoked since it was last confirmed, so a lock that is reclaimed has been respected all along, whatever any clock has done.
+//! revokes its worker's locks, and so does the one after the leader has given up on a holder. A claim is good only if
+//! no entry has revoked it since it was last confirmed, so a lock that is reclaimed has been respected all along, whatever any clock has done.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
@@ -32,8 +32,8 @@ const RELEASE_SLOTS: usize = 1 << 16;
 pub(crate) trait LogView {
     /// The leader's term, and the last committed position.
     fn committed(&self) -> Stamp;
-    /// Whether this log has `stamp`, and no entry after it that revokes.
-    fn has_revoked_nothing_since(&self, stamp: Stamp) -> bool;
+    /// Whether this log has `stamp`, and no entry after it that revokes the locks of `worker`.
+    fn has_revoked_nothing_since(&self, worker: &Address, stamp: Stamp) -> bool;
     /// If any of `reads` has changed since `snapshot`, a position that has the change.
     fn changed(&self, reads: &[Read], snapshot: Position) -> Option<Position>;
     /// How many locks there is memory for.
@@ -52,8 +52,9 @@ pub(crate) struct LockService {
     pub holders: Holders,
     /// The requests that wait for an absent worker, or for their note to be committed.
     postponed: Vec<(Address, Operation)>,
-    /// Whether the next entry must revoke.
-    revokes: bool,
+    /// The workers whose locks the next entry must revoke, and whether it must revoke those of all.
+    revoked: BTreeSet<Address>,
+    revokes_all: bool,
     /// By the hash of a lock, the last commit that held it. It is empty until there has been one.
     released: Vec<Position>,
     /// What was released up to here is not known.
@@ -87,7 +88,7 @@ impl LockService {
         let (start, was_guessing) = (self.start, self.holders.is_reserved(Area::Anywhere));
         self.holders.stop_awaiting(|worker| has_none(worker, start));
         // Writes go on from here, though a worker that is down may have had rows locked.
-        self.revokes |= was_guessing && !self.holders.is_reserved(Area::Anywhere);
+        self.revokes_all |= was_guessing && !self.holders.is_reserved(Area::Anywhere);
     }
 
     pub fn has_postponed(&self) -> bool {
@@ -105,7 +106,7 @@ impl LockService {
         std::mem::take(&mut self.news)
     }
 
-    /// Begins the entry at `position`, and gives its note. Also says whether it revokes.
+    /// Begins the entry at `position`, and gives its note. Also says whether it revokes every worker's locks.
     pub fn tick(
         &mut self,
         position: Position,
@@ -128,8 +129,8 @@ impl LockService {
             self.table.break_all_deadlocks();
         }
         if now >= LEASE_MICROS && self.holders.is_any_absent() {
-            self.holders.stop_awaiting(|_| true);
-            self.revokes = true;
+            self.revokes_all |= self.holders.is_reserved(Area::Anywhere);
+            self.revoked.extend(self.holders.stop_awaiting(|_| true));
         }
         if self.holders.is_due(now, log.takes_notes()) {
             self.resume(log);
@@ -141,18 +142,22 @@ impl LockService {
             }
         }
         self.settle(log);
-        (
-            self.holders.next_note(position, now, log.takes_notes()),
-            std::mem::take(&mut self.revokes),
-        )
+        let mut note = self.holders.next_note(position, now, log.takes_notes());
+        match std::mem::take(&mut self.revoked) {
+            workers if workers.is_empty() => {}
+            workers if log.takes_notes() => note.get_or_insert_default().revoked = workers,
+            _ => self.revokes_all = true,
+        }
+        (note, std::mem::take(&mut self.revokes_all))
     }
 
     fn end_lease(&mut self, worker: &Address) {
         self.leases.remove(worker);
+        self.holders.retire(worker);
         self.postponed.retain(|(of, _)| of != worker);
         let owners = self.table.owners.iter().filter(|(_, state)| state.worker == *worker);
         for owner in Vec::from_iter(owners.map(|(&owner, _)| owner)) {
-            self.revokes = true;
+            self.revoked.insert(worker.clone());
             self.table.release(owner, Release::All);
         }
     }
@@ -253,11 +258,11 @@ impl LockService {
     ) -> bool {
         let areas = lasting_areas(locks.iter().map(|held| &held.lock));
         if !Bug::ReclaimAfterRevocation.is_planted() {
-            if !log.has_revoked_nothing_since(confirmed) {
+            if !log.has_revoked_nothing_since(worker, confirmed) {
                 return false;
             } else if !areas.iter().all(|&area| self.holders.is_reserved_for(worker, area)) {
                 // Nor may any later leader give them back.
-                self.revokes = true;
+                self.revoked.insert(worker.clone());
                 return false;
             }
         }

@@ -218,6 +218,10 @@ impl Script {
                 let claim = Action::Reclaim(client.stamp, client.held.clone());
                 self.call(who, vec![claim])
             }
+            "stops" => {
+                *client = Client { lease: client.lease + 1, is_silent: true, ..Client::default() };
+                self.call(who, vec![Action::Release(Release::All)])
+            }
             other => panic!("nobody {other}"),
         }
     }

@@ -115,6 +115,23 @@ impl LockLease {
         let _ = self.settled.subscribe().wait_for(|&settled| settled >= queued).await;
     }
 
+    /// Ends the lease if it has no locks, and waits until the leader knows. From the next entry on, no later leader
+    /// will wait for this worker.
+    pub async fn end(&self) {
+        {
+            let mut state = self.state.lock();
+            if !state.owners.is_empty() {
+                return;
+            }
+            // A lease ends when the next one is opened, which takes an operation.
+            state.reopen();
+            let action = Action::Release(Release::All);
+            state.push(Operation { owner: LockOwner::MIN, transaction: 0, action });
+        }
+        self.to_send.notify_one();
+        self.flush().await;
+    }
+
     pub(super) fn has_any(&self) -> bool {
         !self.state.lock().owners.is_empty()
     }
