@@ -23,6 +23,4 @@ A new leader grants and admits nothing in the areas of a worker until that has h
 The first plan was to grant at once and note in the next entry, with the old second of grace for locks that had missed it. That is unsafe over two elections: the first leader admits a write in an area that was never noted, and the second gives the lock back.
 So a request waits until its note is committed. That is one commit of the log after a pause, and nothing under steady load. In return an election holds up no other table at all.
 
-## What it does not do
-
-An entry that revokes still revokes for all workers. So a worker that is silent through an election loses its locks early if another's lease ended during its silence. It is told so before they are given away.
+At first an entry that revoked did so for all workers, and a worker that stopped stayed in the notes. Both cost more than we had guessed: now a revocation [names its worker](bugs/new-revocation-names-no-worker.md), and a worker [ends its lease](bugs/new-orderly-stop-holds-up-writes.md).

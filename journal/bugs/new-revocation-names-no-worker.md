@@ -1,11 +1,11 @@
 # A worker that pauses during an election loses its locks if another's lease has just ended
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fix for 11.9. Its commit gets `40001` after a pause of 2 s.
 
 **Cause.** An entry that revokes locks does so for every claim that was confirmed before it.
 
-**To try.** Name the worker in the revocation. Not attempted.
+**Fix.** The entry names the workers whose locks it revokes (`commit/src/locks/revocations.rs`). That is a new field in format 3. Until the cluster has that, it revokes for all.
 
-**Expected failure.** `tests/known-bugs/short_pause_shares_a_revocation.py`.
+**Test.** "The end of one worker's lease" in `crates/commit/tests/locks/4-failures`.

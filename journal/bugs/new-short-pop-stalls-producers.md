@@ -1,11 +1,14 @@
 # A serializable `SKIP LOCKED` that comes up short holds up its queue's producers
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fix for 11.6. Inserts waited for up to 4 s, and most consumers got `40001`. `READ COMMITTED` is unharmed.
 
-**Cause.** Such a pick now counts as having read its whole range, so it loses to each new job. A transaction that keeps losing takes read locks. The statement's own reruns no longer do, but the stall remains, probably from those that a lost commit takes for its client's next try.
+**Cause.** Such a pick counted as having read its whole range, so it lost to each new job. A transaction that keeps losing takes read locks for its client's next try.
 
-**To try.** Take no read locks for that read. The fix of 11.6 stays, since write skew is worse.
+**Fix.** Such a search is kept apart from the reads. It takes no read locks, and the leader [orders the consumer before the producers](../consumers-before-producers.md) unless that would be write skew.
+That also mends the `SKIP LOCKED` cursor that got `40001` when a job was added.
 
-**Expected failure.** `tests/known-bugs/short_pop_stalls_producers.py`.
+**Cost.** The leader notes the keys that each commit has read. Commit requests have a new field in format 3.
+
+**Test.** `a_consumer_that_comes_up_short_commits_beside_producers_unless_that_is_write_skew` in `crates/weir/tests/sessions/locks/validation.rs`.

@@ -1,6 +1,6 @@
 # A write that had ended in `40003` took effect after its client had checked
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by** an independent record of requests under faults. A worker was cut off for 11 s. Its client checked through another worker, found no effect and wrote again. When the link returned, the old request committed too, over the newer value.
 
@@ -14,5 +14,6 @@ This holds once the cluster is in format 3.
 
 **Test.** `a_write_whose_outcome_was_called_unknown_is_not_admitted_afterwards` in `crates/weir/tests/voters.rs`.
 
-**What remains.** An independent test of this fix paused two voters of three. The leader had appended the entry in time, and proved a read on their return just before it committed that entry.
-So a check still missed the write (`tests/known-bugs/unknown_write_lands_after_a_strict_check.py`). To try: give no proof below an entry that was appended more than a few seconds ago.
+**A second way.** An independent test of that fix paused two voters of three. The leader had appended the entry in time, and proved a read on their return just before it committed that entry, so a check still missed the write.
+Now the leader proves nothing while an entry with an expired request has yet to commit (`log/src/voter/expiries.rs`). So if most voters' disks hang under writes, reads stop after 5 s, where they used to go on.
+The test is `no_strict_read_misses_a_write_whose_outcome_was_called_unknown` in `crates/log/tests/simulation/leaders.rs`.

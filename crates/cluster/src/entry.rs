@@ -140,6 +140,9 @@ pub struct CommitRequest {
     pub unchanged: Vec<(IndexId, Key, LockStrength)>,
     /// Its locks, if it may have any.
     pub holder: Option<LockHolder>,
+    /// Where `SKIP LOCKED` has found no more rows. Others may have added some since, if it can be ordered before them.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub searches: Vec<Read>,
 }
 
 impl CommitRequest {
@@ -161,6 +164,7 @@ impl CommitRequest {
             indexes: vec![],
             unchanged: vec![],
             holder: None,
+            searches: vec![],
         }
     }
 
@@ -200,6 +204,7 @@ impl CommitRequest {
             id: _,
             snapshot: _,
             reads: _,
+            searches: _,
             confirmed: _,
             reads_any_schema: _,
             relations: _,

@@ -6,6 +6,7 @@
 //! of a refused commit request is refused again by any later leader.
 
 mod locking;
+mod searches;
 
 use std::borrow::Borrow;
 use std::collections::VecDeque;
@@ -17,13 +18,14 @@ use weir_plan::{Index, LockMode, ObjectId, Read};
 use weir_planted::Bug;
 use weir_types::{Change, IndexId, Key, Position, TableId};
 
+use self::searches::Dependencies;
 use super::History;
 use super::latest::LatestRows;
 use super::ranges::{RecentWrites, Search, Steps};
 use super::space::{Rooms, Space};
 use super::span::{Span, Token};
 use crate::encoded::Encoded;
-use crate::locks::{Holders, LockNote, LockService};
+use crate::locks::{Holders, LockNote, LockService, LogView};
 use crate::verdict::{Envelope, Refusal, Verdict};
 
 /// What the voters agree on at one position. Only `entry` goes down the stream.
@@ -61,6 +63,7 @@ pub struct Checker {
     proposed: VecDeque<Span>,
     latest: LatestRows,
     writes: RecentWrites,
+    dependencies: Dependencies,
     space: Space,
     last_work: u64,
     locks: LockService,
@@ -89,6 +92,7 @@ impl Checker {
             proposed: VecDeque::new(),
             latest: LatestRows::default(),
             writes: RecentWrites::new(position),
+            dependencies: Dependencies::new(position),
             space: Space::new(position),
             last_work: 0,
             locks: LockService::new(position, holders),
@@ -196,10 +200,19 @@ impl Batch<'_> {
 
     /// Adds a commit request to the entry, or leaves everything as it was.
     fn admit(&mut self, mut commit_request: CommitRequest, born: Position) -> Result<(), Refusal> {
+        // The check of its locks takes out some of its reads.
+        let read =
+            (!commit_request.only_validates()).then(|| self.rows_read(&commit_request.reads));
         self.check_own_locks(&mut commit_request)?;
         let mut conflict =
             self.conflict(&commit_request).filter(|_| !Bug::SkipConflictCheck.is_planted());
         let snapshot = commit_request.snapshot;
+        let missed = self.changed(&commit_request.searches, snapshot);
+        if let Some(at) =
+            missed.filter(|_| conflict.is_some() || !self.can_backdate(&commit_request))
+        {
+            return Err(Refusal::Conflict { at: at.max(conflict.unwrap_or(at)) });
+        }
         // A redo has what its statement was bound to written in, such as an enum's labels or a function's body.
         if conflict.is_some()
             && self.after(snapshot).all(|span| span.meanings <= snapshot)
@@ -228,6 +241,9 @@ impl Batch<'_> {
         }
         space.admit(&commit_request, &state, (born, *position))?;
         self.release_locks(&commit_request);
+        if let Some(read) = read {
+            self.note_dependencies(&commit_request, read, missed.is_some());
+        }
         self.span.migrate(&commit_request.commands, &state);
         // No one else dropped a table that is missing here, or there would have been a conflict.
         commit_request.changes.retain(|change| state.catalog.table(change.table).is_some());

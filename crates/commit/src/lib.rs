@@ -2,7 +2,8 @@
 //!
 //! A transaction is accepted only if nothing that it read was written after its snapshot, so it
 //! could as well have run alone at its position. When the check cannot be sure, it refuses. An update
-//! of a row that has changed is redone on the [`latest`] one, if its client could not tell.
+//! of a row that has changed is redone on the [`latest`] one, if its client could not tell. And a queue's consumer may be
+//! ordered before the producers of jobs that it has missed (`checker/searches.rs`).
 //!
 //! Every voter keeps a [`History`] of the committed entries, so a new leader has it ready. The
 //! leader's [`Checker`] adds the entries that it has proposed since, and is thrown away with them.
@@ -15,6 +16,7 @@ mod encoded;
 mod history;
 mod latest;
 pub mod locks;
+mod marks;
 mod ranges;
 mod space;
 mod span;

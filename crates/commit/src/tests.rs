@@ -33,7 +33,7 @@ const OTHER: TableId = TableId(20_010);
 const OTHER_PRIMARY: IndexId = IndexId(20_011);
 const NEW_INDEX: IndexId = IndexId(20_020);
 
-fn table(id: TableId, primary: IndexId) -> Table {
+pub(crate) fn table(id: TableId, primary: IndexId) -> Table {
     let columns = ["user", "story", "weight"].map(|name| Column::new(name, Type::Int8)).into();
     Table {
         id,

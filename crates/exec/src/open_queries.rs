@@ -46,6 +46,6 @@ impl Transaction {
                 beneath.filter(|&id| catalog.table(id).is_some_and(|it| it.derivation.is_none())),
             );
         }
-        self.reads().into_iter().chain(tables.into_iter().map(Read::Table)).collect()
+        [self.reads(), self.searches(), tables.into_iter().map(Read::Table).collect()].concat()
     }
 }

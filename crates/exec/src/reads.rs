@@ -16,6 +16,9 @@ const MAX_REVISIONS: usize = 1024;
 pub(crate) struct Reads {
     /// Each, with how often it was made.
     reads: BTreeMap<Read, u32>,
+    /// Where `SKIP LOCKED` has found no more rows, and whether it has found any.
+    searches: BTreeSet<Read>,
+    pub has_picked: bool,
     query_keys: usize,
     /// For the keys. Without room for one, its whole table is recorded instead.
     lease: Lease,
@@ -48,7 +51,16 @@ fn bytes_of(read: &Read) -> usize {
 impl Reads {
     pub fn new(budget: &Budget) -> Reads {
         let (reads, query_keys, revisions, revision_count) = Default::default();
-        Reads { reads, query_keys, lease: budget.lease(), revisions, revision_count }
+        let (searches, has_picked) = Default::default();
+        Reads {
+            reads,
+            searches,
+            has_picked,
+            query_keys,
+            lease: budget.lease(),
+            revisions,
+            revision_count,
+        }
     }
 
     pub fn table(&mut self, table: TableId) {
@@ -117,6 +129,8 @@ impl Reads {
             let sum = self.reads.entry(read).or_default();
             *sum = sum.saturating_add(count);
         }
+        self.searches.extend(later.searches);
+        self.has_picked |= later.has_picked;
         for (row, mut revisions) in later.revisions {
             self.revisions.entry(row).or_default().append(&mut revisions);
         }
@@ -134,9 +148,20 @@ impl Reads {
         self.absorb(others);
     }
 
+    /// Turns the reads of `table` into searches.
+    pub fn only_search(&mut self, table: TableId, catalog: &Catalog) {
+        let of_table = self.reads.extract_if(.., |read, _| read.table(catalog) == Some(table));
+        self.searches.extend(of_table.map(|(read, _)| read));
+    }
+
+    pub fn searches(&self) -> Vec<Read> {
+        self.searches.iter().cloned().collect()
+    }
+
     /// Forgets the reads of some tables.
     pub fn forget(&mut self, tables: &BTreeSet<TableId>, catalog: &Catalog) {
         self.reads.retain(|read, _| !is_of(read, tables, catalog));
+        self.searches.retain(|read| !is_of(read, tables, catalog));
     }
 
     pub fn list(&self) -> Vec<Read> {

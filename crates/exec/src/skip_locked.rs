@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
-use weir_plan::{JoinKey, JoinKind, KeyLock, LockTarget, LockingQuery, Plan};
-use weir_types::{Key, Result, Row};
+use weir_plan::{JoinKey, JoinKind, KeyLock, LockTarget, LockingQuery, Plan, Read};
+use weir_types::{Key, Result, Row, TableId};
 
 use crate::Transaction;
 use crate::lock_calls::needs_locks;
@@ -21,7 +21,8 @@ impl Transaction {
     /// The first `count` rows that are free in the `skipping` tables, which it locks there.
     ///
     /// If it finds that many, any others would have done as well, so those that it passes over do not count as read.
-    /// Otherwise the workers of a queue would all conflict. But if it comes up short, it has seen that there are no more.
+    /// Otherwise the workers of a queue would all conflict. But if it comes up short, it has seen that there are no more,
+    /// which is recorded as a [search](Self::searches).
     pub(crate) async fn pick(
         &mut self,
         locking: &LockingQuery,
@@ -33,15 +34,31 @@ impl Transaction {
         let scope =
             source.reading(source.shared.snapshot.clone(), Arc::new(Reads::new(&budget).into()));
         let picked = self.lock_first_free(&scope, (locking, skipping), count, context).await;
-        match &picked {
-            Ok(rows) if Some(rows.len()) == count => {
-                if self.records_queries && !rows.is_empty() {
-                    self.read_again(&locking.query.plan, skipping[0], rows, context).await?;
-                }
+        let (plan, mut passed) =
+            (&locking.query.plan, scope.shared.reads.lock().set_aside(&budget));
+        if let Ok(rows) = &picked {
+            if self.records_queries && !rows.is_empty() {
+                self.read_again(plan, skipping[0], rows, context).await?;
+                source.shared.reads.lock().has_picked = true;
             }
-            _ => source.shared.reads.lock().add_all(scope.shared.reads.lock().set_aside(&budget)),
+            if Some(rows.len()) == count {
+                return picked;
+            } else if grows_with(plan, skipping[0].table) {
+                passed.only_search(skipping[0].table, &source.shared.stored);
+            }
         }
+        source.shared.reads.lock().add_all(passed);
         picked
+    }
+
+    /// Where `SKIP LOCKED` has found no more rows. These are not among its [reads](Self::reads).
+    pub fn searches(&self) -> Vec<Read> {
+        self.scope.shared.reads.lock().searches()
+    }
+
+    /// Whether `SKIP LOCKED` has given it any row.
+    pub fn has_picked(&self) -> bool {
+        self.scope.shared.reads.lock().has_picked
     }
 
     async fn lock_first_free(
@@ -123,6 +140,19 @@ impl Transaction {
         let mut lease = scope.shared.budget.lease();
         scope.plan(&plan, &[], context).await?.evaluate().collect(&mut lease).await.map(drop)
     }
+}
+
+/// Whether no row can enter `plan` because one has left the `table` that it locks.
+fn grows_with(plan: &Plan, table: TableId) -> bool {
+    let uses = |plan: &Plan| {
+        plan.operators().filter(|it| matches!(it, Plan::Table { id, .. } if *id == table)).count()
+    };
+    let is_plain = |operator: &Plan| match operator {
+        Plan::View { .. } => false,
+        Plan::Table { .. } | Plan::Filter { .. } | Plan::Project { .. } | Plan::Join { .. } => true,
+        _ => uses(operator) == 0,
+    };
+    uses(plan) == 1 && plan.operators().all(is_plain)
 }
 
 /// The keys of the rows that a `row` of a locking query locks.

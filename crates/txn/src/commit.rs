@@ -8,13 +8,14 @@
 //! outcome. If its rows break that constraint, it commits, and the same entry fails the migration, as its check would
 //! have done. An autocommit statement can let go of its locks, and so waits and is run again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
 use weir_cluster::{Command, CommitRequest, MigrationId, Notification, abridged};
 use weir_exec::{Recheck, Transaction};
+use weir_format::Version;
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, Constraint, Read, Redo};
 use weir_types::{Error, Position, Result, SqlState};
@@ -134,6 +135,7 @@ impl Committing {
             locks.check_held()?;
             commit_request.commands.extend(locks.unlock());
             commit_request.reads_any_schema = true;
+            self.set_searches_apart(&mut commit_request);
             // If it has lost though its statements' reads hold, only the commit is repeated, and that here.
             let (run, retry) = match std::mem::take(&mut is_first) {
                 true => (run, self.retry),
@@ -153,6 +155,18 @@ impl Committing {
             }
             let head = worker.stream().head();
             Box::pin(self.refresh(&head, head.state.catalog.clone())).await?;
+        }
+    }
+
+    /// Takes its [searches](CommitRequest::searches) out of the reads of `commit_request`. One that has written without
+    /// finding a row is no queue's consumer: that there was none is all that it went by.
+    fn set_searches_apart(&self, commit_request: &mut CommitRequest) {
+        let is_consumer = self.transaction().has_picked() || commit_request.changes.is_empty();
+        if is_consumer && self.workspace.step().state.format >= Version(3) {
+            commit_request.searches = self.transaction().searches();
+            // If another statement has read the same, it is there twice, and stays.
+            let mut searches = BTreeSet::from_iter(&commit_request.searches);
+            commit_request.reads.retain(|read| !searches.remove(read));
         }
     }
 

@@ -190,7 +190,8 @@ impl Gateway {
         let end_lease = async {
             stream.locks().end().await;
             // The entry with this request says so.
-            let _ = stream.submit(CommitRequest::new(stream.next_id(), stream.head().position)).await;
+            let _ =
+                stream.submit(CommitRequest::new(stream.next_id(), stream.head().position)).await;
         };
         tokio::join!(biased; end_lease, stream.withdraw());
         tokio::time::sleep(HAND_OVER_LINGER).await;

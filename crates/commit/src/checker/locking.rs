@@ -74,7 +74,8 @@ impl LogView for Batch<'_> {
     }
 
     fn has_revoked_nothing_since(&self, worker: &Address, stamp: Stamp) -> bool {
-        (self.history.revocations.last_of(worker)..=self.committed().position).contains(&stamp.position)
+        (self.history.revocations.last_of(worker)..=self.committed().position)
+            .contains(&stamp.position)
             && self.checker.state.lineage.has(stamp)
     }
 

@@ -142,7 +142,8 @@ impl Record {
     pub fn unknown_commits_seen(&self) -> Vec<bool> {
         let unknown = self.verdicts.iter().enumerate().filter(|it| it.1.1 == Err(Refusal::Unknown));
         let commits = unknown.filter_map(|(nth, (id, _))| Some((nth, *self.applied.get(id)?)));
-        let is_seen = |(nth, at)| self.checks.iter().all(|&(after, read)| after <= nth || read >= at);
+        let is_seen =
+            |(nth, at)| self.checks.iter().all(|&(after, read)| after <= nth || read >= at);
         commits.map(is_seen).collect()
     }
 

@@ -97,3 +97,49 @@ fn a_transaction_that_has_only_read_gets_the_error_of_its_snapshot() {
          a: SELECT 1 / n FROM t WHERE id = 1 FOR SHARE  => 22012",
     );
 }
+
+#[test]
+fn a_consumer_that_comes_up_short_commits_beside_producers_unless_that_is_write_skew() {
+    const POP: &str = "SELECT id FROM t WHERE n = 0 ORDER BY id LIMIT 9 FOR UPDATE SKIP LOCKED";
+    let scripts = format!(
+        "a: BEGIN; {POP}  => (1) (2) (3)
+         c: INSERT INTO t VALUES (4, 0)
+         b: BEGIN; DECLARE jobs CURSOR FOR {POP}; FETCH ALL jobs  => (4)
+         c: INSERT INTO t VALUES (5, 0)
+         b: DELETE FROM t WHERE id = 4; COMMIT  => COMMIT
+         a: DELETE FROM t WHERE id IN (1, 2, 3); INSERT INTO child VALUES (1); COMMIT  => COMMIT
+
+         -- The producer has read what the consumer writes.
+         a: BEGIN; {POP}
+         b: INSERT INTO t SELECT 4, 0 WHERE NOT EXISTS (SELECT FROM child WHERE id = 1)
+         a: INSERT INTO child VALUES (1); COMMIT  => 40001
+
+         -- So has a third, which comes after the producer.
+         a: BEGIN; {POP}
+         b: INSERT INTO t VALUES (4, 0)
+         c: INSERT INTO child SELECT count(*) FROM t
+         a: DELETE FROM t WHERE id = 1; COMMIT  => 40001
+
+         -- Each moves its rows to where the other has searched.
+         a: UPDATE t SET n = 1 WHERE id = 1
+         a: BEGIN; {POP}  => (2) (3)
+         b: BEGIN; SELECT id FROM t WHERE n = 1 FOR UPDATE SKIP LOCKED  => (1)
+         b: UPDATE t SET n = 0 WHERE id = 1; COMMIT
+         a: UPDATE t SET n = 1 WHERE id IN (2, 3); COMMIT  => 40001
+
+         -- The first consumer comes before the producer, so the second cannot have missed its row.
+         a: CREATE INDEX ON t (n)
+         a: BEGIN; {POP}
+         c: INSERT INTO t VALUES (4, 0), (5, 1)
+         b: BEGIN; SELECT id FROM t WHERE n = 1 FOR UPDATE SKIP LOCKED  => (5)
+         a: INSERT INTO t VALUES (6, 1); COMMIT  => COMMIT
+         b: INSERT INTO child VALUES (1); COMMIT  => 40001"
+    );
+    let cluster = crate::cluster();
+    wait_for("the newest format", || {
+        ensure!(cluster.status()?["cluster"]["format"] == weir_format::Version::NEWEST.0);
+        Ok(())
+    })
+    .unwrap();
+    play("Weir", workers(&cluster), SERIALIZABLE, &scripts);
+}
