@@ -6,6 +6,8 @@
 //! many, while the tables are read and written. How the rows are kept, and why they are then exact,
 //! is in the store's `staging`.
 
+mod publish;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,13 +16,11 @@ use weir_cluster::{Absorption, Command, CommitRequest, Loaded, Migration, Migrat
 use weir_exec::{LastValues, Lease, duplicate, orphan};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
-use weir_plan::{Catalog, CopyIn, LockMode, ObjectId, Read, Relations};
-use weir_sql::ddl::OldRows;
+use weir_plan::{Catalog, CopyIn, LockMode, ObjectId, Relations};
 use weir_store::{Breach, Rule, Shipment};
 use weir_txn::Gateway;
-use weir_txn::contention::{Contention, Retry};
-use weir_txn::follow::{self, MAX_ATTEMPTS, harmless};
-use weir_txn::follow::{concurrent_change, cut_off};
+use weir_txn::contention::Contention;
+use weir_txn::follow::{self, MAX_ATTEMPTS, concurrent_change, harmless};
 use weir_txn::grant::{MemoryGrant, Turn};
 use weir_txn::interrupt::Guard;
 use weir_txn::relation_locks::{Awaited, RelationLocks};
@@ -327,102 +327,6 @@ impl Load {
     /// its outcome only if what the transaction has read is still true.
     async fn confirm_reads(&mut self) -> Result<()> {
         self.hold.migrations.advance(&mut self.observed, self.worker.stream().head().position).await
-    }
-
-    /// Makes the staged rows the table's, if all that its transaction has read is as it was.
-    pub async fn commit(
-        mut self,
-        guard: Guard,
-        mut observed: Observed,
-        mut locks: RelationLocks,
-    ) -> Result<Position> {
-        // A cursor reads as it is fetched from, and so may have gone on since the load began.
-        if observed.reads != self.observed.reads {
-            observed.relations.extend(self.observed.relations.iter());
-            self.observed = observed;
-        } else {
-            self.observed.notifications = observed.notifications;
-        }
-        let migrations = self.hold.migrations.clone();
-        migrations
-            .detached(async move {
-                guard.run(self.take_turn(&locks)).await.map_err(harmless)?;
-                let position = self.publish(&mut locks, &guard).await?;
-                drop(locks);
-                self.hold.migrations.announce(position).await?;
-                Ok(position)
-            })
-            .await
-    }
-
-    /// Waits until no other load into the table is being published.
-    async fn take_turn(&mut self, locks: &RelationLocks) -> Result<()> {
-        let (migrations, id) = (self.hold.migrations.clone(), self.hold.id);
-        loop {
-            let head = self.worker.stream().head();
-            self.hold.check(&head)?;
-            if let Some(rival) = head.state.closing_rival(id) {
-                let ended = migrations.until(|step| step.state.closing_rival(id) != Some(rival));
-                locks.wait(Awaited::Migration(rival), ended).await?;
-            } else if self.report(true).await? {
-                return Ok(());
-            }
-            migrations.latest().await?;
-        }
-    }
-
-    async fn publish(&mut self, locks: &mut RelationLocks, guard: &Guard) -> Result<Position> {
-        let (migrations, tables) = (self.hold.migrations.clone(), [self.table]);
-        // The first inspection takes long, and its outcome is seldom new enough to be submitted.
-        guard.run(self.inspect()).await?;
-        let renew = async |locks: &RelationLocks| loop {
-            // A table can be dropped only once its loads have been aborted.
-            let renewal =
-                migrations.renewal(&tables, OldRows::Kept).await?.ok_or_else(concurrent_change)?;
-            let Some(id) = renewal.blocker else {
-                return Ok::<_, Error>((renewal.draft, renewal.edits));
-            };
-            guard.wait(Instant::now(), locks.outlast(id)).await?;
-        };
-        let (mut draft, mut edits) = renew(locks).await?;
-        let mut contention =
-            self.observed.locker.clone().map_or_else(Contention::default, Contention::new);
-        for _ in 0..MAX_ATTEMPTS {
-            let (started, mut at) = (Instant::now(), self.worker.stream().head());
-            if at.state.catalog.version() != draft.origin().state.catalog.version() {
-                (draft, edits) = renew(locks).await?;
-                at = self.worker.stream().head();
-            }
-            if self.copy.is_none() && Load::blocker_of_edit(self.table, &at).is_some() {
-                return Err(concurrent_change());
-            }
-            self.hold.migrations.advance(&mut self.observed, at.position).await?;
-            let absorption = Command::Absorb(guard.run(self.inspect()).await?);
-            let renewal = Phases { edits: edits.clone(), migration: None }.declaration(&draft);
-            locks.check_held()?;
-            let commands = [renewal, absorption].into_iter().chain(locks.unlock()).collect();
-            let relations = self.observed.relations.clone();
-            let mut commit_request =
-                CommitRequest { commands, relations, ..migrations.validation(&self.observed) };
-            commit_request
-                .reads
-                .extend(self.checked_against(draft.base()).into_iter().map(Read::Table));
-            commit_request.notifications.clone_from(&self.observed.notifications);
-            let run = started.elapsed();
-            match self
-                .worker
-                .contend(commit_request, (run, Retry::Ours), &mut contention, guard)
-                .await
-            {
-                Ok(position) => return Ok(position),
-                Err(Refusal::Conflict { .. }) => {}
-                Err(Refusal::Rejected(lost)) if lost.code == SqlState::SERIALIZATION_FAILURE => {
-                    migrations.latest().await?;
-                }
-                Err(refusal) => return Err(refusal.into()),
-            }
-        }
-        Err(cut_off())
     }
 
     /// The tables to which a write could make the rows break a constraint.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use weir_jobs::Load;
 use weir_log::{CommitRequestSize, check_decoded_row_size};
-use weir_plan::CopyIn;
+use weir_plan::{CopyIn, LockMode};
 use weir_txn::activity::LockWait;
 use weir_txn::outcome::{Outcome, Tag};
 use weir_txn::relation_locks::RelationLocks;
@@ -45,6 +45,8 @@ impl Session {
         self.start_clock();
         self.promote_batch();
         let (worker, since) = (self.worker.clone(), Instant::now());
+        let has_only_read =
+            self.relation_locks.weak().iter().all(|it| it.1 == LockMode::AccessShare);
         loop {
             self.guard.run(worker.latest()).await?;
             let copying = match self.bind_source(&statement.source, &self.catalog()).await {
@@ -64,6 +66,9 @@ impl Session {
                 self.relation_locks.end_copy(table);
             }
             if !has_queued && self.secure(&copying.0).await? {
+                if has_only_read {
+                    self.relation_locks.only_copy();
+                }
                 return Ok(copying);
             }
         }
@@ -135,12 +140,13 @@ impl Session {
                 self.guard.wait(since, self.relation_locks.outlast(id)).await?;
                 continue;
             }
-            if !self.is_restoring() {
-                self.relation_locks.try_share(&RelationLocks::of_copy(copy.table));
-            }
             let binding = self.bind_source(&copying.1, &self.catalog()).await?;
             if !self.secure(&binding).await? {
                 continue;
+            }
+            if !self.is_restoring() {
+                self.relation_locks.try_share(&RelationLocks::of_copy(copy.table));
+                self.relation_locks.only_copy();
             }
             let mut observed = self.observed().await?;
             observed.relations.extend(binding.relations.iter());

@@ -11,6 +11,7 @@ use weir_cluster::{ClusterState, CommitRequestId};
 use weir_types::{Error, Position, SqlState};
 
 use super::DEADLOCK_TIMEOUT;
+use super::copies::is_for_load;
 use super::drain::ahead_in_line;
 use super::table::{Awaited, Holder, ListHolders, holders};
 use crate::Gateway;
@@ -67,7 +68,7 @@ pub(super) fn detected() -> Error {
 }
 
 /// Who gives way, if `start` is in a cycle. First comes a migration that the cluster can run again, then a
-/// transaction's migration, then a firm lock, and last one that only waits for a migration. Among equals it is the youngest.
+/// transaction's migration, then a firm lock, then a load, and last one that only waits for a migration. Among equals it is the youngest.
 pub(super) fn victim(
     start: CommitRequestId,
     waiters: &[Holder],
@@ -77,8 +78,9 @@ pub(super) fn victim(
     let behind = reachable(start, waiters, |to, from| waits_for(from, to, state));
     let in_cycle = |id| ahead.contains(id) && behind.contains(id);
     let requests = state.locks.all().iter().filter(|request| in_cycle(&request.owner));
-    let last =
-        requests.max_by_key(|it| (it.publishes.is_some() && it.held.is_empty(), !it.is_explicit));
+    let last = requests.max_by_key(|it| {
+        (!is_for_load(it, state), it.publishes.is_some() && it.held.is_empty(), !it.is_explicit)
+    });
     let others = waiters.iter().filter(|it| matches!(it.awaited, Some(Awaited::Migration(_))));
     let others = others.filter(|it| in_cycle(&it.id)).map(|it| (it.began, it.id));
     last.map(|request| request.owner).or_else(|| Some(others.max()?.1))
@@ -109,7 +111,7 @@ pub(super) fn waits_for(waiter: &Holder, other: &Holder, state: &ClusterState) -
             let is_in_line =
                 waiter.weak.is_empty() && waiter.strong.is_empty() && request.publishes.is_none();
             let mut ahead = ahead_in_line(waiter.id, &request.wanted, locks);
-            request.wanted.conflicts_with(&other.weak)
+            request.wanted.conflicts_with(&other.weak) && !(waiter.only_copies && other.only_copies)
                 || request.wanted.conflicts_with(&other.strong)
                 || is_in_line && ahead.any(|it| it.owner == other.id)
         }),

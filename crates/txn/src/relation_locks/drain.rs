@@ -266,8 +266,9 @@ impl Drain<'_> {
         let ask = async |worker: WorkerId| {
             // One that is down may be far behind, and can begin no transaction until it has caught up.
             let after = if placement.is_up(worker) { after } else { Position::default() };
+            let (wanted, spares_copies) = (wanted.clone(), self.locks.only_copies);
             let request =
-                AwaitDrained { owner, wanted: wanted.clone(), after, began_before, patience };
+                AwaitDrained { owner, wanted, after, began_before, patience, spares_copies };
             let (address, timeout) = (placement.address(worker), patience + reply_timeout);
             let is_drained = match gateway.endpoint().call(address, request, timeout).await {
                 // Its transactions have ended with its process.

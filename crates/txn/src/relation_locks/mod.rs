@@ -10,6 +10,7 @@
 //! A strong lock is *firm* if something rests on it: its client asked for it, or it stands in for reads that are not
 //! validated. A firm lock is never given up to break a deadlock, and a transaction that has lost one cannot commit.
 
+mod copies;
 mod deadlock;
 mod drain;
 mod rounds;
@@ -52,6 +53,8 @@ pub struct RelationLocks {
     strong: StrongHoldings,
     /// See [`rely_on_locks`](Self::rely_on_locks).
     relies_on_locks: bool,
+    /// See [`only_copy`](Self::only_copy).
+    only_copies: bool,
     /// The running migration that it is about to publish.
     publishes: Option<MigrationId>,
     /// The last transaction that held locks.
@@ -86,6 +89,7 @@ impl RelationLocks {
             weak,
             strong,
             relies_on_locks: false,
+            only_copies: false,
             publishes,
             previous,
         }
@@ -130,6 +134,9 @@ impl RelationLocks {
 
     /// Takes the weak locks `wanted` if that needs no wait, and says whether it has.
     pub fn try_share(&mut self, wanted: &Relations) -> bool {
+        if self.only_copies {
+            self.stop_only_copying();
+        }
         if self.weak.covers(wanted) {
             return true;
         }
@@ -249,17 +256,6 @@ impl RelationLocks {
         self.keep_weak(self.weak.iter().map(weaken).collect());
     }
 
-    /// What a `COPY` into `table` takes among its weak locks, for as long as it may come to be staged. Others can share
-    /// that, but a transaction's DDL waits for it, since a load would fail that transaction.
-    pub fn of_copy(table: TableId) -> Relations {
-        Relations::from_iter([(ObjectId::Table(table), LockMode::ShareUpdateExclusive)])
-    }
-
-    /// Gives that up.
-    pub fn end_copy(&mut self, table: TableId) {
-        self.keep_weak(self.weak.without(&RelationLocks::of_copy(table)));
-    }
-
     fn keep_weak(&mut self, kept: Relations) {
         if kept != self.weak {
             self.table().set_weak(self.id, &kept);
@@ -271,7 +267,7 @@ impl RelationLocks {
     pub fn release(&mut self) {
         if std::mem::take(&mut self.is_listed) {
             self.table().remove(self.id);
-            (self.weak, self.strong, self.publishes) = Default::default();
+            (self.weak, self.strong, self.publishes, self.only_copies) = Default::default();
             self.previous = Some(std::mem::replace(&mut self.id, self.gateway.stream().next_id()));
         }
     }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use weir_cluster::{
     Command, CommitRequestId, LockRequest, MigrationId, Placement, StrongLocks, WorkerId,
 };
+use weir_log::Stream;
 use weir_net::Request;
 use weir_plan::Relations;
 use weir_types::{HashMap, Position};
@@ -39,6 +40,9 @@ pub struct Holder {
     pub strong: Relations,
     /// What it is waiting for.
     pub awaited: Option<Awaited>,
+    /// See [`RelationLocks::only_copy`](super::RelationLocks::only_copy).
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub only_copies: bool,
 }
 
 /// What a transaction can wait for.
@@ -58,7 +62,8 @@ pub enum Awaited {
 #[derive(Default)]
 pub struct LockTable {
     holders: Mutex<HashMap<CommitRequestId, Holder>>,
-    weak_released: Notify,
+    /// Wakes the drains.
+    stirred: Notify,
     strong_released: Notify,
     /// When this worker first saw each of the others marked down.
     down_since: Mutex<BTreeMap<WorkerId, Instant>>,
@@ -101,8 +106,8 @@ pub(super) fn may_share(
 
 impl Holder {
     pub(super) fn new((id, pid): (CommitRequestId, i32), began: Position) -> Holder {
-        let (weak, strong, awaited) = Default::default();
-        Holder { id, pid, began, weak, strong, awaited }
+        let (weak, strong, awaited, only_copies) = Default::default();
+        Holder { id, pid, began, weak, strong, awaited, only_copies }
     }
 }
 
@@ -134,12 +139,19 @@ impl LockTable {
     }
 
     pub(super) fn wait(&self, id: CommitRequestId, awaited: Awaited) -> Waiting<'_> {
-        Waiting(self, id, self.edit(id, |holder| holder.awaited.replace(awaited)).flatten())
+        let before = self.edit(id, |holder| holder.awaited.replace(awaited)).flatten();
+        self.stirred.notify_waiters();
+        Waiting(self, id, before)
+    }
+
+    pub(super) fn set_only_copies(&self, id: CommitRequestId, only_copies: bool) {
+        self.edit(id, |holder| holder.only_copies = only_copies);
+        self.stirred.notify_waiters();
     }
 
     pub(super) fn set_weak(&self, id: CommitRequestId, weak: &Relations) {
         self.edit(id, |holder| holder.weak.clone_from(weak));
-        self.weak_released.notify_waiters();
+        self.stirred.notify_waiters();
     }
 
     pub(super) fn set_strong(&self, id: CommitRequestId, strong: &Relations) {
@@ -149,7 +161,7 @@ impl LockTable {
 
     pub(super) fn remove(&self, id: CommitRequestId) {
         let holder = self.holders.lock().remove(&id).expect("it was listed");
-        self.weak_released.notify_waiters();
+        self.stirred.notify_waiters();
         if !holder.strong.is_empty() {
             self.strong_released.notify_one();
         }
@@ -200,20 +212,26 @@ impl LockTable {
 
     /// Whether no transaction is in the way of `request`.
     pub(super) fn is_drained(&self, request: &AwaitDrained) -> bool {
-        !self.holders.lock().values().any(|holder| {
-            holder.id != request.owner
-                && holder.began < request.began_before
-                && holder.weak.conflicts_with(&request.wanted)
-        })
+        !self.holders.lock().values().any(|holder| request.awaits(holder))
     }
 
-    async fn until_drained(&self, request: &AwaitDrained) {
+    /// Whether `request` is of a closed round that waits for a transaction which may be queued behind that very round.
+    pub(super) fn is_futile(&self, request: &AwaitDrained, locks: &StrongLocks) -> bool {
+        let is_queued =
+            |id| locks.of(id).is_some_and(|it| it.wanted.conflicts_with(&request.wanted));
+        locks.of(request.owner).is_some_and(|it| it.is_draining)
+            && self.holders.lock().values().any(|it| request.awaits(it) && is_queued(it.id))
+    }
+
+    /// Says whether it is drained, once that is so or to wait is futile.
+    async fn until_drained(&self, request: &AwaitDrained, stream: &Stream) -> bool {
         loop {
-            let released = self.weak_released.notified();
-            if self.is_drained(request) {
-                return;
+            let stirred = self.stirred.notified();
+            let is_drained = self.is_drained(request);
+            if is_drained || self.is_futile(request, &stream.head().state.locks) {
+                return is_drained;
             }
-            released.await;
+            stirred.await;
         }
     }
 }
@@ -228,6 +246,18 @@ pub(super) struct AwaitDrained {
     /// Later transactions do not count.
     pub began_before: Position,
     pub patience: Duration,
+    /// Whether it is for a load, which does not wait for those who only copy.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub spares_copies: bool,
+}
+
+impl AwaitDrained {
+    fn awaits(&self, holder: &Holder) -> bool {
+        holder.id != self.owner
+            && holder.began < self.began_before
+            && holder.weak.conflicts_with(&self.wanted)
+            && !(self.spares_copies && holder.only_copies)
+    }
 }
 
 impl Request for AwaitDrained {
@@ -256,7 +286,8 @@ pub(crate) fn serve(gateway: &Gateway) {
         let this = this.clone();
         async move {
             this.reach(request.after).await.ok()?;
-            Some(timeout(request.patience, this.lock_table().until_drained(&request)).await.is_ok())
+            let drained = this.lock_table().until_drained(&request, this.stream());
+            Some(timeout(request.patience, drained).await == Ok(true))
         }
     });
     let this = gateway.clone();

@@ -97,14 +97,16 @@ impl Script {
             after: self.position,
             began_before,
             patience: Duration::ZERO,
+            spares_copies: false,
         };
+        let is_futile = self.workers.iter().any(|it| it.is_futile(&request, &self.state.locks));
         let busy =
             Vec::from_iter((0..3).filter(|&nth| !self.workers[nth as usize].is_drained(&request)));
         match round.next(busy.iter().copied().map(WorkerId).collect()) {
             Round::Open { .. } if is_open => {
                 format!("{name} waits for stragglers on workers {busy:?}")
             }
-            next => self.post(name, request.wanted, next),
+            next => self.post(name, request.wanted, next) + if is_futile { " at once" } else { "" },
         }
     }
 
@@ -133,6 +135,10 @@ impl goldenscript::Runner for Script {
             "alters" => self.post(name, tables(command, LockMode::AccessExclusive), Round::FIRST),
             "constrains" => {
                 self.post(name, tables(command, LockMode::ShareRowExclusive), Round::FIRST)
+            }
+            "queues" => {
+                let round = Round::Open { stragglers: Vec::new(), next_length: super::FIRST_ROUND };
+                self.post(name, tables(command, LockMode::AccessExclusive), round)
             }
             "asks" => self.ask(name),
             "ends" => self.end(name),

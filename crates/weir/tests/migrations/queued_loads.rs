@@ -112,3 +112,38 @@ fn a_staged_load_leaves_its_last_draw_as_currval() -> Result<()> {
     assert_eq!(rows(&mut client, check)?, "t,t");
     Ok(())
 }
+
+#[test]
+fn a_load_waits_for_the_writers_of_its_table_and_not_for_another_copy() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut writer, mut copier) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for level in ["SERIALIZABLE", "READ COMMITTED"] {
+        for (write, loaded, expected) in [
+            ("INSERT INTO u VALUES (2)", "ok", "1 2 3 4"),
+            ("INSERT INTO u VALUES (3)", "23505", "1 3 4"),
+            ("DELETE FROM u WHERE id = 1", "ok", "3 4"),
+            ("INSERT INTO child VALUES (1)", "ok", "1 3 4"),
+        ] {
+            writer.batch_execute(
+                "DROP TABLE IF EXISTS child, u; CREATE TABLE u (id int PRIMARY KEY);
+                 CREATE TABLE child (id int PRIMARY KEY REFERENCES u); INSERT INTO u VALUES (1)",
+            )?;
+            writer.batch_execute(&format!("BEGIN ISOLATION LEVEL {level}; {write}"))?;
+            let mut open = copier.copy_in("COPY u FROM STDIN")?;
+            let mut loader = connect(&cluster, 2)?;
+            loader.batch_execute("SET weir.copy = 'staged'")?;
+            let loading = until_blocked(&cluster, move || {
+                code(loader.copy_in("COPY u FROM STDIN").and_then(|mut copy| {
+                    writeln!(copy, "3").unwrap();
+                    copy.finish()
+                }))
+            })?;
+            let outcomes = [codes(&mut writer, "COMMIT"), loading.join().unwrap()];
+            assert_eq!(outcomes, ["ok", loaded], "{level}: {write}");
+            writeln!(open, "4")?;
+            open.finish()?;
+            assert_eq!(rows(&mut writer, "TABLE u ORDER BY id")?, expected, "{level}: {write}");
+        }
+    }
+    Ok(())
+}
