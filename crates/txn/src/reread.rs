@@ -18,9 +18,9 @@ use crate::Gateway;
 
 /// The leader tells rows apart for this long, unless it is new or a bulk write has pushed them out.
 const REMEMBERED: Duration = Duration::from_secs(5);
-/// Bounds on what it adds to one commit.
-const MAX_READS: usize = 1 << 16;
+/// The most that it adds to one commit, and how much more for each read.
 const MAX_TIME: Duration = Duration::from_secs(2);
+const MAX_TIME_PER_READ: Duration = Duration::from_micros(250);
 /// How many lists are asked for together, and how many rows of each.
 const LISTS_AT_ONCE: usize = 64;
 const PAGE_ROWS: usize = 256;
@@ -32,14 +32,15 @@ impl Gateway {
         let is_recent = |step: &Step| {
             stream.head().entry.time.abs_diff(step.entry.time) < REMEMBERED.as_micros() as u64
         };
-        (1..=MAX_READS).contains(&commit_request.reads.len())
+        !commit_request.reads.is_empty()
             && !stream.at(snapshot).is_some_and(|step| is_recent(&step))
             && snapshot < stream.committed_before(REMEMBERED)
     }
 
     /// Marks the tables as [confirmed](CommitRequest::confirmed) in which all that was read is at `head` as it was.
     pub(crate) async fn reread(&self, commit_request: &mut CommitRequest, head: &Step) {
-        let deadline = Instant::now() + MAX_TIME;
+        let deadline =
+            Instant::now() + MAX_TIME + MAX_TIME_PER_READ * commit_request.reads.len() as u32;
         let mut tables = BTreeMap::<TableId, Vec<&Read>>::new();
         for read in &commit_request.reads {
             let table = match read {
