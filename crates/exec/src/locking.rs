@@ -18,6 +18,7 @@ use weir_types::{IndexId, Key, Result, Row};
 use crate::lock_calls::{LockCalls, Locks};
 use crate::reads::Reads;
 use crate::scope::Scope;
+use crate::skipping_cursor::goes_row_by_row;
 use crate::slices::pace;
 use crate::step::Limit;
 use crate::{Planned, Savepoint, Transaction, Written};
@@ -149,6 +150,8 @@ impl Transaction {
         let rows = if skipping.is_empty() {
             let planned = self.plan_locking(&self.source(), locking, end, context).await?;
             planned.evaluate().collect(&mut self.lease).await?
+        } else if self.fetch.is_some() && goes_row_by_row(locking) {
+            Box::pin(self.fetch_free((locking, skipping[0]), context)).await?
         } else {
             self.pick(locking, &skipping, end, context).await?
         };

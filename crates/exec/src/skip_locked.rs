@@ -12,10 +12,10 @@ use crate::reads::Reads;
 use crate::scope::Scope;
 
 /// How many more candidates than it needs `SKIP LOCKED` first offers, and how that grows if all are taken.
-const SPARE_CANDIDATES: usize = 48;
+pub(crate) const SPARE_CANDIDATES: usize = 48;
 const CANDIDATE_GROWTH: usize = 4;
 /// The most that it offers in one request.
-const MAX_CANDIDATES: usize = 4096;
+pub(crate) const MAX_CANDIDATES: usize = 4096;
 
 impl Transaction {
     /// The first `count` rows that are free in the `skipping` tables, which it locks there.
@@ -30,25 +30,28 @@ impl Transaction {
         count: Option<usize>,
         context: &Context<'_>,
     ) -> Result<Vec<Row>> {
-        let (source, budget) = (self.source(), self.scope.shared.budget.clone());
-        let scope =
-            source.reading(source.shared.snapshot.clone(), Arc::new(Reads::new(&budget).into()));
+        let (scope, plan, table) = (self.scope_apart(), &locking.query.plan, skipping[0].table);
         let picked = self.lock_first_free(&scope, (locking, skipping), count, context).await;
-        let (plan, mut passed) =
-            (&locking.query.plan, scope.shared.reads.lock().set_aside(&budget));
-        if let Ok(rows) = &picked {
-            if self.records_queries && !rows.is_empty() {
-                self.read_again(plan, skipping[0], rows, context).await?;
-                source.shared.reads.lock().has_picked = true;
-            }
-            if Some(rows.len()) == count {
-                return picked;
-            } else if grows_with(plan, skipping[0].table) {
-                passed.only_search(skipping[0].table, &source.shared.stored);
-            }
+        let picked = picked.inspect_err(|_| self.record_apart(&scope, None))?;
+        self.record_picked(plan, skipping[0], &picked, context).await?;
+        if Some(picked.len()) != count {
+            self.record_apart(&scope, grows_with(plan, table).then_some(table));
         }
-        source.shared.reads.lock().add_all(passed);
-        picked
+        Ok(picked)
+    }
+
+    /// A scope whose reads do not count, unless they are [recorded](Self::record_apart) afterwards.
+    pub(crate) fn scope_apart(&self) -> Scope {
+        let (source, reads) = (self.source(), Reads::new(&self.scope.shared.budget));
+        source.reading(source.shared.snapshot.clone(), Arc::new(reads.into()))
+    }
+
+    /// Records what such a `scope` has read. Of one table, it may only have `searched` for more rows.
+    pub(crate) fn record_apart(&self, scope: &Scope, searched: Option<TableId>) {
+        let shared = &self.scope.shared;
+        let mut reads = scope.shared.reads.lock().set_aside(&shared.budget);
+        searched.inspect(|&table| reads.only_search(table, &shared.stored));
+        shared.reads.lock().add_all(reads);
     }
 
     /// Where `SKIP LOCKED` has found no more rows. These are not among its [reads](Self::reads).
@@ -103,7 +106,7 @@ impl Transaction {
     }
 
     /// Locks the first `count` of `rows` that are free in the `skipping` tables, and gives their places.
-    async fn lock_free(
+    pub(crate) async fn lock_free(
         &self,
         rows: &[Row],
         skipping: &[&LockTarget],
@@ -120,13 +123,17 @@ impl Transaction {
     }
 
     /// Records what it takes for the `picked` rows of `target` to be among those of `plan`.
-    async fn read_again(
+    pub(crate) async fn record_picked(
         &mut self,
         plan: &Plan,
         target: &LockTarget,
         picked: &[Row],
         context: &Context<'_>,
     ) -> Result<()> {
+        if !self.records_queries || picked.is_empty() {
+            return Ok(());
+        }
+        self.scope.shared.reads.lock().has_picked = true;
         let is_relation = |it: &&Plan| matches!(it, Plan::Table { .. } | Plan::View { .. });
         if let [Plan::Table { .. }] = Vec::from_iter(plan.operators().filter(is_relation))[..] {
             for row in picked {
@@ -161,7 +168,7 @@ fn keys_of(row: &Row, targets: &[LockTarget]) -> Vec<Key> {
 }
 
 /// The rows of `plan` that have in these `columns` what one of `rows` has in those of its `key`.
-fn with_keys_of(plan: Plan, columns: &[usize], (rows, key): (&[Row], &[usize])) -> Plan {
+pub(crate) fn with_keys_of(plan: Plan, columns: &[usize], (rows, key): (&[Row], &[usize])) -> Plan {
     let literals = |row: &Row| key.iter().map(|&c| Expr::Literal(row[c].clone())).collect();
     let keys = Plan::Constant { rows: rows.iter().map(literals).collect(), width: key.len() };
     let pair = |(right, &left)| JoinKey { left, right, null_safe: false };

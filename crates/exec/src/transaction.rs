@@ -73,6 +73,7 @@ pub struct Transaction {
     pub(crate) records_queries: bool,
     /// What the running statement must lock, besides the rows that it writes.
     pub(crate) noted_locks: crate::locking::NotedLocks,
+    pub(crate) fetch: Option<Box<crate::skipping_cursor::Fetch>>,
     /// Whether it has put off locking the parent of any deferred foreign key.
     pub(crate) has_unlocked_parents: bool,
     pub(crate) open_queries: crate::open_queries::OpenQueries,
@@ -97,6 +98,7 @@ impl Transaction {
             lease,
             records_queries: true,
             noted_locks: Default::default(),
+            fetch: None,
             has_unlocked_parents: false,
             open_queries: Default::default(),
             plans: None,

@@ -11,6 +11,7 @@ mod hold;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
+use weir_exec::SkippingCursor;
 use weir_sql::Parsed;
 use weir_txn::outcome::{Outcome, Rows, Tag};
 use weir_txn::statement::{Binding, Prepared, Source, too_many_prepared};
@@ -52,6 +53,8 @@ enum Progress {
     Unstarted,
     /// The rest of its rows, and the binding that they come from.
     Started(Box<Rows>, Arc<Binding>),
+    /// It locks its rows as they are fetched.
+    Skipping(SkippingCursor),
     Finished,
     /// What the next attempt to run it is told.
     Failed(Error),
@@ -190,6 +193,16 @@ impl Session {
     /// The rest of a portal's rows, unless its statement is still to be run. Each part of them is
     /// timed, and must be allowed, as a statement is.
     pub async fn resume_portal(&mut self, name: &str, portal: &mut Portal) -> Result<Option<Rows>> {
+        self.resume_for(name, portal, usize::MAX).await
+    }
+
+    /// The same, when only `count` of them will be read.
+    async fn resume_for(
+        &mut self,
+        name: &str,
+        portal: &mut Portal,
+        count: usize,
+    ) -> Result<Option<Rows>> {
         self.portals.is_interleaved |= !matches!(portal.progress, Progress::Unstarted);
         match std::mem::replace(&mut portal.progress, Progress::Finished) {
             Progress::Unstarted => Ok(None),
@@ -199,6 +212,15 @@ impl Session {
                 Box::pin(self.confirm_undone_load()).await?;
                 portal.progress = Progress::Started(Box::new(Rows::selected([])), binding);
                 Ok(Some(*rows))
+            }
+            Progress::Skipping(cursor) => {
+                self.start_clock();
+                let binding = portal.statement.last_binding();
+                Box::pin(self.confirm_allowed(&binding)).await?;
+                let fetch = self.fetch_skipping((binding, &portal.params), cursor, count);
+                let (rows, rest) = Box::pin(fetch).await?;
+                portal.progress = rest.map_or(Progress::Finished, Progress::Skipping);
+                Ok(Some(rows))
             }
             Progress::Finished if portal.statement.columns().is_some() => {
                 let tag = self.binding_that_ran(portal)?.tag_of_no_rows();
@@ -227,6 +249,9 @@ impl Session {
     }
 
     fn progress_with(&self, portal: &Portal, rest: Option<Rows>) -> Result<Progress> {
+        if let Progress::Skipping(cursor) = &portal.progress {
+            return Ok(Progress::Skipping(cursor.clone()));
+        }
         let Some(mut rows) = rest else { return Ok(Progress::Finished) };
         // Its plan has the parameters written in, and the transaction's later writes must leave it the earlier.
         let writes = self.executor().map_or(0, weir_exec::Transaction::bytes_copied_on_write);
@@ -347,7 +372,10 @@ impl Session {
             self.ensure_snapshot_to_read().await?;
         }
         let query = self.bind_part(query, statement).await?;
-        let mut rows = self.query(&query, params, false, Company::Alone).await?;
+        let (mut rows, skipping) = match self.in_block() && !hold {
+            true => Box::pin(self.start_cursor(&query, params)).await?,
+            false => (self.query(&query, params, false, Company::Alone).await?, None),
+        };
         if hold && !self.in_block() {
             rows = self.compute_first_rows(rows, &query).await?;
         }
@@ -355,8 +383,12 @@ impl Session {
         let (source, columns) = (Source::new(Parsed::default(), Vec::new()), query.columns());
         let query = Prepared::new(source, query.last_binding(), columns.map(<[_]>::to_vec));
         self.open_portal(name, query, (params.into(), Formats::TEXT))?;
-        let portal =
-            Portal { hold: if hold { Hold::Asked } else { Hold::No }, ..self.take_portal(name)? };
+        let progress = skipping.map_or(Progress::Unstarted, Progress::Skipping);
+        let portal = Portal {
+            progress,
+            hold: if hold { Hold::Asked } else { Hold::No },
+            ..self.take_portal(name)?
+        };
         self.portals.is_interleaved |= hold || !self.in_block();
         self.put_back(name, portal, Ok(Some(rows)))?;
         Ok(Outcome::done("DECLARE CURSOR"))
@@ -380,7 +412,7 @@ impl Session {
         let (mut lease, mut fetched, mut passed) = (self.lease(), Vec::new(), 0);
         let width = portal.statement.columns().map_or(0, <[_]>::len);
         let rest = async {
-            let mut rows = match self.resume_portal(name, &mut portal).await? {
+            let mut rows = match self.resume_for(name, &mut portal, count as usize).await? {
                 Some(rows) => rows,
                 None => self.start_query(&portal.statement, &portal.params).await?,
             };

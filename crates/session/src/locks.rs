@@ -11,6 +11,7 @@ use weir_sql::Statement;
 use weir_txn::Gateway;
 use weir_txn::contention::Contention;
 use weir_txn::locks::{Locker, SessionLocks, StatementLocks};
+use weir_txn::outcome::Outcome;
 use weir_txn::statement::{Prepared, plan_of};
 use weir_types::{Position, Result};
 
@@ -68,6 +69,14 @@ fn unlocks(statement: &Statement) -> bool {
     let is_unlock = |it: &Expr| matches!(it, Expr::Call(function, _) if function.name().starts_with("pg_advisory_unlock"));
     let mut exprs = plan_of(statement).into_iter().flat_map(Plan::operators).flat_map(Plan::exprs);
     exprs.any(|expr| expr.contains(&is_unlock))
+}
+
+/// Whether a write has made all its unlocks before it comes to lock a row, as it would have in PostgreSQL.
+/// With several rows or with `RETURNING`, an unlock may be meant to follow a write.
+pub(super) fn unlocks_before_its_row(statement: &Statement, result: &Result<Outcome>) -> bool {
+    matches!(statement, Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_))
+        && matches!(result, Ok(Outcome::Done(tag)) if tag.count == Some(1))
+        && unlocks(statement)
 }
 
 /// Whether `statement` only reads and writes the rows of tables. It does not sleep, migrate or list locks.

@@ -15,6 +15,7 @@ mod relations;
 mod replay;
 mod row_locks;
 mod savepoints;
+mod skipping_cursor;
 mod snapshot;
 mod statements;
 mod upstream;

@@ -25,6 +25,7 @@ use weir_types::{HashSet, Position, Result, SqlState};
 
 use super::isolation::is_by_key;
 use super::{depends_on_rows, expired};
+use crate::locks::unlocks_before_its_row;
 use crate::view_reads::ViewReads;
 use crate::{Input, Session};
 
@@ -83,7 +84,7 @@ impl Session {
         {
             binding = self.admit(statement, Some(input)).await?;
         }
-        Box::pin(self.run_and_lock((statement, binding), input, is_fresh)).await
+        Box::pin(self.run_and_lock((Some(statement), binding), input, is_fresh)).await
     }
 
     fn locks_its_writes(&self) -> bool {
@@ -111,9 +112,19 @@ impl Session {
         result
     }
 
-    async fn run_and_lock(
+    /// The binding for the next run. A cursor has no `statement`, and keeps the one that it has.
+    async fn admit_again(
         &mut self,
-        (statement, mut binding): (&Prepared, Arc<Binding>),
+        (statement, binding): (Option<&Prepared>, Arc<Binding>),
+        input: &Input,
+    ) -> Result<Arc<Binding>> {
+        let Some(statement) = statement else { return Ok(binding) };
+        self.admit(statement, Some(input)).await
+    }
+
+    pub(super) async fn run_and_lock(
+        &mut self,
+        (statement, mut binding): (Option<&Prepared>, Arc<Binding>),
         input: &Input,
         is_fresh: bool,
     ) -> Result<Outcome> {
@@ -147,7 +158,7 @@ impl Session {
                     return result.map_err(expired);
                 }
                 self.rewind(&before);
-                binding = self.admit(statement, Some(input)).await?;
+                binding = self.admit_again((statement, binding), input).await?;
                 continue;
             }
             let (wanted, reads) =
@@ -158,7 +169,7 @@ impl Session {
                 self.data().workspace.transaction.undo(trial);
                 self.rewind(&before);
                 Box::pin(self.renew_snapshot()).await?;
-                binding = self.admit(statement, Some(input)).await?;
+                binding = self.admit_again((statement, binding), input).await?;
                 continue;
             }
             let is_checked = !is_serializable || runs <= self.most_checked_runs();
@@ -168,6 +179,11 @@ impl Session {
                 1 => !is_fresh && wanted.waiting.is_empty() || !of_run.is_empty(),
                 _ => are_wide(&reads) || !of_run.is_empty(),
             };
+            if self.locks.locker.has_unlocked()
+                && unlocks_before_its_row(&binding.statement, &result)
+            {
+                self.locks.locker.offer_unlocked();
+            }
             let checked = if is_checked { &reads[..] } else { &[] };
             let changed = match self.lock_wanted(&wanted, checked, insists).await {
                 Ok(RowsLocked { changed: None, reads: of_locks }) => {
@@ -197,7 +213,7 @@ impl Session {
                 self.locks.contention.lock_reads((&reads, false), run, to_log).await?;
             }
             self.refresh_to(changed).await?;
-            binding = self.admit(statement, Some(input)).await?;
+            binding = self.admit_again((statement, binding), input).await?;
         }
         unreachable!("the runs have no end")
     }

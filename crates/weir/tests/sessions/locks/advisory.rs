@@ -173,3 +173,21 @@ fn a_batch_that_has_unlocked_and_not_waited_since_can_be_run_again() {
          b: SELECT pg_try_advisory_lock(1)  => (t)",
     );
 }
+
+#[test]
+fn a_write_of_one_row_has_unlocked_by_the_time_that_it_waits_for_that() {
+    let script = |write| {
+        format!(
+            "a: SELECT pg_advisory_lock(1)
+             b: BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE
+             a: {write}  => waits
+             b: SELECT pg_advisory_xact_lock(1); COMMIT  => COMMIT
+             a: => UPDATE 1"
+        )
+    };
+    let writes = [
+        "UPDATE t SET n = 1 WHERE id = 1 AND pg_advisory_unlock(1)",
+        "BEGIN; UPDATE t SET n = pg_advisory_unlock(1)::int WHERE id = 1",
+    ];
+    at_both_levels(&writes.map(script).join("\n\n"));
+}

@@ -68,3 +68,60 @@ fn a_limit_stops_the_advisory_locks_of_an_ordered_subquery() {
          b: SELECT id FROM t WHERE pg_try_advisory_xact_lock(id) ORDER BY id  => (1) (3)",
     );
 }
+
+#[test]
+fn a_cursor_that_skips_locks_its_rows_as_they_are_fetched() {
+    const DECLARE: &str = "BEGIN; DECLARE c CURSOR FOR SELECT id, n FROM t WHERE n < 5 ORDER BY id FOR UPDATE SKIP LOCKED";
+    at_both_levels(&format!(
+        "a: {DECLARE}
+         {FREE} => (1) (2) (3)
+         a: FETCH c  => (1, 0)
+         {FREE} => (2) (3)
+         a: UPDATE t SET n = 1 WHERE id = 2; INSERT INTO t VALUES (4, 0)
+         a: FETCH ALL c  => (3, 0)
+         a: FETCH c      => FETCH 0
+
+         a: {DECLARE}; FETCH c  => (1, 0)
+         c: {DECLARE}; FETCH c  => (2, 0)
+         b: INSERT INTO t VALUES (4, 0)
+         a: FETCH 5 c  => (3, 0)
+         a: UPDATE t SET n = 5 WHERE id IN (1, 3); COMMIT  => COMMIT
+         c: UPDATE t SET n = 5 WHERE id = 2; COMMIT        => COMMIT
+
+         -- It is not bound again.
+         a: {DECLARE}; ALTER TABLE t RENAME TO u; FETCH c  => (1, 0)
+         a: SET LOCAL search_path = pg_catalog; MOVE c     => MOVE 1
+         a: SET TRANSACTION READ ONLY; FETCH c             => (3, 0)
+
+         a: {DECLARE}; SAVEPOINT s; FETCH c; ROLLBACK TO s; FETCH c  => (2, 0)
+         {FREE} => (1) (3)
+         a: COMMIT => COMMIT
+
+         a: {DECLARE}; ALTER TABLE t DROP name; FETCH c  => 55006"
+    ));
+    like_postgresql(
+        &[READ_COMMITTED],
+        &format!(
+            "a: {DECLARE}
+             b: INSERT INTO t VALUES (0, 0); DELETE FROM t WHERE id = 1
+             b: UPDATE t SET n = 7 - id WHERE id > 0
+             a: FETCH ALL c  => (3, 4)
+             a: COMMIT => COMMIT"
+        ),
+    );
+    on_weir(
+        &[SERIALIZABLE],
+        &format!(
+            "a: {DECLARE}; FETCH ALL c
+             b: INSERT INTO t SELECT 4, count(*) FROM child
+             a: INSERT INTO child VALUES (1); COMMIT  => 40001
+
+             -- Once it has seen the producer's other write, it cannot say that there is no more.
+             a: INSERT INTO child VALUES (1)
+             a: {DECLARE}; FETCH c
+             b: INSERT INTO t VALUES (4, 0); UPDATE child SET parent = 4
+             a: SELECT parent FROM child WHERE id = 1 FOR UPDATE  => (4)
+             a: FETCH ALL c  => 40001"
+        ),
+    );
+}

@@ -1,0 +1,77 @@
+//! Runs the statement of a [`SkippingCursor`]: once for `DECLARE`, and once for each `FETCH`, always as it was first bound.
+
+use std::sync::Arc;
+
+use weir_exec::SkippingCursor;
+use weir_plan::{Catalog, Plan, TableFunctionKind};
+use weir_sql::Statement;
+use weir_txn::outcome::{Outcome, Rows};
+use weir_txn::statement::{Binding, Prepared};
+use weir_types::{Error, Result, SqlState, TableId, Value};
+
+use crate::{Company, Input, Session};
+
+/// Whether `statement` gives just the rows that it locks, in their order.
+fn gives_locked_rows(statement: &Statement) -> bool {
+    let Statement::Chain { steps, .. } = statement else { return false };
+    let [Statement::LockRows(_), Statement::Query { query, .. }] = &steps[..] else {
+        return false;
+    };
+    let (mut plan, mut sorted_by) = (&query.plan, query.order.first().map(|key| Some(key.column)));
+    while let Plan::Project { input, exprs } = plan {
+        (plan, sorted_by) = (input, sorted_by.map(|column| exprs[column?].as_column()));
+    }
+    matches!(plan, Plan::FlatMap { input, function } if function.kind == TableFunctionKind::Columns
+        && **input == Plan::unit()
+        && sorted_by.is_none_or(|column| column == Some(function.args.len())))
+}
+
+/// Whether a plan that was made for `table` in one of `catalogs` can read it in the other.
+fn has_same_columns(table: TableId, catalogs: [&Catalog; 2]) -> bool {
+    let [old, new] = catalogs.map(|catalog| {
+        let columns = catalog.table(table)?.columns.iter();
+        Some(Vec::from_iter(columns.map(|column| (&column.ty, column.dropped))))
+    });
+    old == new
+}
+
+impl Session {
+    /// Starts the `query` of a cursor in a transaction. If that can lock its rows as they are fetched, it has none yet.
+    pub(crate) async fn start_cursor(
+        &mut self,
+        query: &Prepared,
+        params: &[Value],
+    ) -> Result<(Rows, Option<SkippingCursor>)> {
+        if !gives_locked_rows(&query.last_binding().statement) {
+            return Ok((self.query(query, params, false, Company::Alone).await?, None));
+        }
+        self.ensure_snapshot().await?;
+        self.data().workspace.transaction.begin_fetch(None, 0);
+        let rows = self.query(query, params, false, Company::Alone).await;
+        let cursor = self.data().workspace.transaction.end_fetch();
+        Ok((rows?, cursor))
+    }
+
+    /// Up to `count` more rows of `cursor`, and what is left of it.
+    pub(crate) async fn fetch_skipping(
+        &mut self,
+        (binding, params): (Arc<Binding>, &[Value]),
+        cursor: SkippingCursor,
+        count: usize,
+    ) -> Result<(Rows, Option<SkippingCursor>)> {
+        self.ensure_snapshot().await?;
+        let mut targets = binding.statement.locking_queries().flat_map(|query| &query.targets);
+        if !targets.all(|it| has_same_columns(it.table, [&binding.catalog, &self.catalog()])) {
+            let message = "the cursor's table has been altered since it was declared";
+            return Err(Error::new(SqlState::OBJECT_IN_USE, message));
+        }
+        drop(targets);
+        self.data().workspace.transaction.begin_fetch(Some(cursor), count);
+        let input = Input::Params(params.into());
+        let outcome = self.run_and_lock((None, binding), &input, true).await;
+        let rest = self.data().workspace.transaction.end_fetch();
+        self.note_locks(false).await;
+        let Outcome::Rows(rows) = outcome? else { unreachable!("a query has rows") };
+        Ok((rows, rest))
+    }
+}
