@@ -11,6 +11,7 @@
 mod controller;
 mod course;
 mod entry;
+mod lapses;
 mod layout;
 mod lineage;
 mod locks;
@@ -30,6 +31,7 @@ pub use course::Course;
 pub use entry::{
     Command, CommitRequest, CommitRequestId, Entry, LockHolder, LockOwner, Notification,
 };
+pub use lapses::LapseCount;
 pub use lineage::{Lineage, Stamp, Term};
 pub use locks::{LockRequest, StrongLocks};
 pub use migration::{

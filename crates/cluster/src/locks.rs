@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use weir_net::Address;
 use weir_plan::Relations;
 
-use crate::{CommitRequestId, MigrationId};
+use crate::{CommitRequestId, MigrationId, WorkerId};
 
 /// The strong locks that one transaction holds or waits for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,9 @@ pub struct LockRequest {
     pub is_explicit: bool,
     /// The running migration that it will publish.
     pub publishes: Option<MigrationId>,
+    /// The workers that have not answered its drain, if it is granted in spite of that.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub passed: Vec<WorkerId>,
 }
 
 impl LockRequest {

@@ -66,6 +66,8 @@ pub struct ClusterState {
     /// The tables whose indexes and cached views release 0.2 may have left wrong, until their indexes have been verified.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub unverified_tables: Arc<BTreeSet<TableId>>,
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub(crate) lapses: Arc<crate::lapses::Lapses>,
 }
 
 /// Settings of the whole cluster.
@@ -363,7 +365,10 @@ impl ClusterState {
             Command::Subscription(id, command) => {
                 Arc::make_mut(&mut self.subscriptions).apply(*id, command);
             }
-            Command::Lock(request) => Arc::make_mut(&mut self.locks).set(request),
+            Command::Lock(request) => {
+                Arc::make_mut(&mut self.locks).set(request);
+                Arc::make_mut(&mut self.lapses).add(request, &self.placement);
+            }
             Command::Unlock(owner) => Arc::make_mut(&mut self.locks).remove(*owner),
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,
             Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,

@@ -127,7 +127,10 @@ impl Batch<'_> {
         &self,
         commit_request: &mut CommitRequest,
     ) -> Result<(), Refusal> {
-        let locks = &self.checker.locks;
+        let Checker { locks, state, .. } = &*self.checker;
+        if !commit_request.lapses_seen.is_none_or(|seen| state.has_no_lapse_since(seen)) {
+            return Err(Refusal::Conflict { at: self.span.last });
+        }
         let fence = commit_request.holder.filter(|holder| holder.has_locks);
         if fence.is_some_and(|it| !locks.table.has_locks_of(it.owner, it.transaction))
             && !Bug::CommitWithoutLocks.is_planted()

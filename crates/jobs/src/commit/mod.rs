@@ -111,7 +111,7 @@ impl Migrations {
             || !commit_request.notifications.is_empty();
         let is_held = phases.migration.is_some()
             && (has_effects || has_used_schema || !commit_request.reads.is_empty());
-        commit_request.commands.extend(wait.locks.unlock());
+        wait.locks.end_with(&mut commit_request)?;
         let attempt = match &mut phases.migration {
             None if phases.edits.is_empty() && !has_effects => Some(Attempt::Done(origin)),
             Some(migration) if is_held => {

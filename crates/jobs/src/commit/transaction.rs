@@ -152,7 +152,7 @@ impl Migrations {
             }
             transaction.refresh(&step, hold.catalog_at(&step)?).await?;
             let mut commit_request = commit_request_of(transaction, Some(hold.id)).await?;
-            commit_request.commands.extend(wait.locks.unlock());
+            wait.locks.end_with(&mut commit_request)?;
             // An empty declaration has it refused unless the catalog is still the one that was checked.
             let base = step.state.catalog.version();
             commit_request.commands.insert(0, Command::Publish(hold.id));

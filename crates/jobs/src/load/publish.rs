@@ -80,7 +80,7 @@ impl Load {
             let absorption = Command::Absorb(guard.run(self.inspect()).await?);
             let renewal = Phases { edits: edits.clone(), migration: None }.declaration(&draft);
             locks.check_held()?;
-            let commands = [renewal, absorption].into_iter().chain(locks.unlock()).collect();
+            let commands = vec![renewal, absorption];
             let relations = self.observed.relations.clone();
             let mut commit_request =
                 CommitRequest { commands, relations, ..migrations.validation(&self.observed) };
@@ -88,6 +88,7 @@ impl Load {
                 .reads
                 .extend(self.checked_against(draft.base()).into_iter().map(Read::Table));
             commit_request.notifications.clone_from(&self.observed.notifications);
+            locks.end_with(&mut commit_request)?;
             let run = started.elapsed();
             match self
                 .worker

@@ -7,7 +7,7 @@ use weir_exec::Due;
 use weir_log::Refusal;
 use weir_txn::commit::Committing;
 use weir_txn::contention::Retry;
-use weir_txn::follow::concurrent_change;
+use weir_txn::follow::{MAX_ATTEMPTS, concurrent_change};
 use weir_txn::pace;
 use weir_txn::workspace::Observed;
 use weir_types::{Error, Position, Result};
@@ -73,7 +73,7 @@ impl Session {
             position = Some(Box::pin(self.commit_data(data, notifications)).await?);
         } else if !notifications.is_empty() {
             position = Some(Box::pin(self.commit_without_data(notifications)).await?);
-        } else if self.locks.locker.is_in_transaction() {
+        } else if self.locks.locker.is_in_transaction() || self.relation_locks.is_explicit {
             Box::pin(self.commit_without_data(notifications)).await?;
         }
         self.floor = self.floor.max(position.unwrap_or_default());
@@ -105,13 +105,19 @@ impl Session {
 
     /// Ends a transaction that has only taken locks or notified. Its client may have acted on those locks, and must learn if they were lost.
     async fn commit_without_data(&mut self, notifications: Vec<Notification>) -> Result<Position> {
-        let stream = self.worker.stream();
-        let empty = CommitRequest {
-            notifications,
-            ..CommitRequest::new(stream.next_id(), stream.head().position)
-        };
-        let run = (Duration::ZERO, Retry::Clients);
-        Ok(self.worker.contend(empty, run, &mut self.locks.contention, &self.guard).await?)
+        let (stream, run) = (self.worker.stream(), (Duration::ZERO, Retry::Clients));
+        for _ in 0..MAX_ATTEMPTS {
+            let mut empty = CommitRequest::new(stream.next_id(), stream.head().position);
+            empty.notifications.clone_from(&notifications);
+            self.relation_locks.check_held()?;
+            self.relation_locks.end_with(&mut empty)?;
+            match self.worker.contend(empty, run, &mut self.locks.contention, &self.guard).await {
+                // Some locks of this worker have lapsed, which may not be its own.
+                Err(Refusal::Conflict { .. }) => {}
+                verdict => return Ok(verdict?),
+            }
+        }
+        Err(concurrent_change())
     }
 
     async fn commit_data(
@@ -166,7 +172,8 @@ impl Session {
                 self.locks.locker.release_brief();
             }
             // A batch may be run again, and keeps its weak locks so that its statements then mean the same.
-            if open.explicit || self.relation_locks.unlock().is_some() {
+            let locks = &self.relation_locks;
+            if open.explicit || locks.unlock().is_some() || locks.has_lapsed() {
                 self.relation_locks.release();
             }
             self.note_present();

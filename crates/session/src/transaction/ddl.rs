@@ -265,6 +265,13 @@ impl Session {
         }
         let head = self.worker.stream().head();
         let wanted = std::mem::take(&mut self.lost_locks).existing_in(&head.state.catalog);
-        self.make_way(&Draft::new(&head), &wanted).await
+        match self.make_way(&Draft::new(&head), &wanted).await {
+            // It may be no migration at all, and must not fail for that guess.
+            Err(error) if error.code == SqlState::DEADLOCK_DETECTED => {
+                self.lost_locks = Relations::default();
+                Ok(true)
+            }
+            outcome => outcome,
+        }
     }
 }

@@ -7,7 +7,10 @@
 //! That takes a proof of freshness from a majority of the voters. A write of given keys goes without: it locks all that
 //! it reads, and the grant says whether that has changed.
 
+use std::sync::Arc;
+
 use weir_expr::Expr;
+use weir_log::Step;
 use weir_plan::{Catalog, Insert, Plan, Update};
 use weir_sql::{Isolation, Statement};
 use weir_txn::statement::Binding;
@@ -77,11 +80,22 @@ impl Session {
             self.pin(step);
         } else {
             self.check_can_go_on().await?;
-            self.data().workspace.show_latest_schema();
-            self.refresh(step).await?;
+            self.start_afresh_at(step).await?;
         }
         self.data().may_be_stale = true;
         Ok(())
+    }
+
+    /// Moves a transaction at `READ COMMITTED` to `step`. What it has read without a lock may have changed in any way.
+    async fn start_afresh_at(&mut self, step: Arc<Step>) -> Result<()> {
+        if !self.data().has_written() {
+            let (used, locks) = (self.data().workspace.relations(), &self.relation_locks);
+            let is_free = |&(id, _): &_| !locks.weak().names(id) && !locks.strong().names(id);
+            let unlocked = used.iter().filter(is_free).collect();
+            self.data().workspace.stop_using(&unlocked);
+        }
+        self.data().workspace.show_latest_schema();
+        self.refresh(step).await
     }
 
     /// Moves the snapshot on for the next statement, as far as its level asks and its reads allow.
@@ -90,8 +104,7 @@ impl Session {
         if self.is_read_committed() {
             let latest = guard.run(self.worker.stream().latest()).await?;
             let step = guard.run(self.worker.reach(latest.max(floor))).await?;
-            self.data().workspace.show_latest_schema();
-            self.refresh(step).await?;
+            self.start_afresh_at(step).await?;
             self.data().may_be_stale = false;
         } else if floor > self.data().workspace.step().position.max(self.data().floor_tried) {
             self.data().floor_tried = floor;

@@ -55,7 +55,7 @@ impl Session {
         let is_exempt = only_reads && !self.locks_what_it_reads() || self.is_restoring();
         let is_lock = matches!(binding.statement, Statement::Lock { .. });
         if self.is_read_only() && !is_lock && !self.locks_what_it_reads() {
-            return Ok(true);
+            return self.relation_locks.check_held().map(|()| true);
         }
         let mut is_due = !is_exempt && self.lock_relations(binding).await?;
         let keeps_snapshot = self.is_read_only() && !self.is_read_committed();
@@ -151,6 +151,7 @@ impl Session {
         }
         self.guard.run(self.worker.latest()).await?;
         self.admit(statement, None).await?;
+        self.relation_locks.is_explicit = true;
         Ok(Outcome::done("LOCK TABLE"))
     }
 

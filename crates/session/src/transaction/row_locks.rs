@@ -146,15 +146,9 @@ impl Session {
                 return Err(error);
             }
             let (run, transaction) = (began.elapsed(), &mut self.data().workspace.transaction);
-            if result.as_ref().is_err_and(|error| !depends_on_rows(error)) {
+            if let Some(error) = result.as_ref().err().filter(|it| !depends_on_rows(it)) {
                 transaction.undo(trial);
-                // Replicas that have restarted no longer have its snapshot, but the log can move it to a newer one.
-                let is_lost =
-                    result.as_ref().is_err_and(|it| it.code == SqlState::SNAPSHOT_TOO_OLD);
-                if !is_lost
-                    || runs > MAX_LOST_SNAPSHOTS
-                    || !self.try_refresh(self.guard.run(self.worker.latest()).await?).await?
-                {
+                if !self.replace_lost_snapshot(error.code, runs).await? {
                     return result.map_err(expired);
                 }
                 self.rewind(&before);
@@ -216,6 +210,14 @@ impl Session {
             binding = self.admit_again((statement, binding), input).await?;
         }
         unreachable!("the runs have no end")
+    }
+
+    /// Replicas that have restarted no longer have its snapshot, but the log can move it to a newer one. Says whether
+    /// it has, for a statement that has failed with `code` after so many `runs`.
+    async fn replace_lost_snapshot(&mut self, code: SqlState, runs: u32) -> Result<bool> {
+        Ok(code == SqlState::SNAPSHOT_TOO_OLD
+            && runs <= MAX_LOST_SNAPSHOTS
+            && self.try_refresh(self.guard.run(self.worker.latest()).await?).await?)
     }
 
     fn snapshot(&mut self) -> Position {

@@ -1,7 +1,8 @@
 //! Takes strong locks: queues behind other strong ones in the log, then drains the workers in [rounds](super::rounds).
 //!
 //! Only the transaction that wants the lock sends messages, one to each worker in a closed round, and in
-//! an open one only to those with stragglers. A worker that is silent is waited for until its lease has run out.
+//! an open one only to those with stragglers. A worker that is silent is waited for until its lease has run out,
+//! and the grant then says that it was passed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,9 +10,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, CommitRequest, CommitRequestId, LockRequest, StrongLocks, WorkerId};
+use weir_format::Version;
 use weir_log::{Refusal, Step};
 use weir_net::CallError;
 use weir_plan::{LockMode, Relations};
+use weir_planted::Bug;
 use weir_types::{Error, Position, Result, SqlState};
 
 use super::rounds::Round;
@@ -57,8 +60,15 @@ impl RelationLocks {
             self.is_listed = true;
             let _waiting = table.wait(self.id, Awaited::Strong);
             let (wanted, silent_since) = (wanted.clone(), BTreeMap::new());
-            let mut drain =
-                Drain { locks: self, wanted, is_explicit, is_firm, patience, silent_since };
+            let mut drain = Drain {
+                locks: self,
+                wanted,
+                is_explicit,
+                is_firm,
+                patience,
+                silent_since,
+                passed: Vec::new(),
+            };
             let granted = Box::pin(drain.run()).await.map_err(harmless)?;
             table.set_strong(self.id, &granted);
             self.strong.relations = granted;
@@ -78,6 +88,7 @@ impl RelationLocks {
             is_firm: false,
             patience: Patience::Unlimited,
             silent_since,
+            passed: Vec::new(),
         };
         while !busy.is_empty() {
             busy = drain.find_stragglers(&busy, head.position.next()).await;
@@ -118,6 +129,8 @@ struct Drain<'a> {
     patience: Patience,
     /// When each worker that did not reply to its last call was first called in vain.
     silent_since: BTreeMap<WorkerId, Instant>,
+    /// The workers that did not reply to the last calls, and are not waited for.
+    passed: Vec<WorkerId>,
 }
 
 impl Drain<'_> {
@@ -222,6 +235,10 @@ impl Drain<'_> {
         self.locks.check_held()?;
         let RelationLocks { gateway, id, publishes, .. } = &*self.locks;
         let (stream, commit_request_id) = (gateway.stream(), gateway.stream().next_id());
+        let names_passed = *round == Round::Granted
+            && is_exclusive(&self.wanted)
+            && !Bug::SkipCheckOfRelations.is_planted()
+            && stream.head().state.format >= Version(3);
         let request = round.shape(LockRequest {
             owner: *id,
             turn: commit_request_id.sequence << 16,
@@ -231,6 +248,7 @@ impl Drain<'_> {
             is_draining: false,
             is_explicit: self.insists() || self.is_firm && *round == Round::Granted,
             publishes: *publishes,
+            passed: if names_passed { self.passed.clone() } else { Vec::new() },
         });
         let empty = CommitRequest::new(commit_request_id, stream.head().position);
         match stream.submit(CommitRequest { commands: vec![Command::Lock(request)], ..empty }).await
@@ -270,26 +288,30 @@ impl Drain<'_> {
             let request =
                 AwaitDrained { owner, wanted, after, began_before, patience, spares_copies };
             let (address, timeout) = (placement.address(worker), patience + reply_timeout);
-            let is_drained = match gateway.endpoint().call(address, request, timeout).await {
-                // Its transactions have ended with its process.
-                Err(CallError::NotListening) => Some(true),
-                reply => reply.ok().flatten(),
-            };
+            let reply = gateway.endpoint().call(address, request, timeout).await;
+            // Its transactions have ended with its process, unless it is a firewall that refuses.
+            let is_gone = reply == Err(CallError::NotListening);
             let since = silent_since.get(&worker).copied().into_iter();
             let since = since.chain(gateway.lock_table().down_since(worker)).min();
-            (worker, is_drained, since.is_some_and(|since| since.elapsed() >= LEASE))
+            (
+                worker,
+                reply.ok().flatten(),
+                is_gone || since.is_some_and(|since| since.elapsed() >= LEASE),
+            )
         };
         let members = workers.iter().copied().filter(|it| placement.workers.contains_key(it));
-        let mut busy = Vec::new();
-        for (worker, is_drained, has_expired) in join_all(Vec::from_iter(members.map(ask))).await {
+        let (replies, mut busy) = (join_all(Vec::from_iter(members.map(ask))).await, Vec::new());
+        self.passed.clear();
+        for (worker, is_drained, has_expired) in replies {
             match is_drained {
                 Some(_) => _ = self.silent_since.remove(&worker),
                 None => _ = self.silent_since.entry(worker).or_insert(asked),
             }
-            busy.extend(
-                (!is_drained.unwrap_or(has_expired || !is_exclusive(&self.wanted)))
-                    .then_some(worker),
-            );
+            match is_drained {
+                Some(true) => {}
+                None if has_expired || !is_exclusive(&self.wanted) => self.passed.push(worker),
+                _ => busy.push(worker),
+            }
         }
         busy
     }

@@ -4,8 +4,8 @@
 //! own worker's [table], and costs no message. Migrations, `TRUNCATE` and `LOCK` take *strong* locks, which
 //! are in the log, and are granted once every worker has been [drained](drain) of the weak ones in their way.
 //!
-//! No answer rests on a weak lock. A commit names the relations that it used, and the leader refuses it if one has
-//! changed, or is under another's strong lock. That takes a worker that is silent for a whole [`LEASE`].
+//! A drain passes a worker that is silent for a whole [`LEASE`]. The log then says so, and a transaction whose weak lock
+//! has lapsed cannot commit. The leader also refuses a commit if a relation that it used has changed.
 //!
 //! A strong lock is *firm* if something rests on it: its client asked for it, or it stands in for reads that are not
 //! validated. A firm lock is never given up to break a deadlock, and a transaction that has lost one cannot commit.
@@ -22,7 +22,8 @@ mod tests;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use weir_cluster::{Command, CommitRequestId, MigrationId};
+use weir_cluster::{Command, CommitRequest, CommitRequestId, LapseCount, MigrationId};
+use weir_format::Version;
 use weir_plan::{LockMode, ObjectId, Relations};
 use weir_types::{Error, Result, SqlState, TableId};
 
@@ -50,6 +51,11 @@ pub struct RelationLocks {
     /// Whether the worker's table has an entry for `id`.
     is_listed: bool,
     weak: Relations,
+    /// The lapses of its worker that it has looked at, and whether one of those was of its weak locks.
+    lapses_seen: Option<LapseCount>,
+    has_lapsed: bool,
+    /// Whether its client has said `LOCK`.
+    pub is_explicit: bool,
     strong: StrongHoldings,
     /// See [`rely_on_locks`](Self::rely_on_locks).
     relies_on_locks: bool,
@@ -88,6 +94,9 @@ impl RelationLocks {
             is_listed: false,
             weak,
             strong,
+            lapses_seen: None,
+            has_lapsed: false,
+            is_explicit: false,
             relies_on_locks: false,
             only_copies: false,
             publishes,
@@ -140,6 +149,7 @@ impl RelationLocks {
         if self.weak.covers(wanted) {
             return true;
         }
+        self.note_lapses();
         let is_granted = self.table().try_share((self.id, self.pid), wanted, || {
             let head = self.gateway.stream().head();
             (head.position, head.state.locks.clone())
@@ -197,17 +207,46 @@ impl RelationLocks {
         self.publishes.take().is_some()
     }
 
-    /// Takes note if the cluster has taken its strong locks away, as it does when their worker is down.
-    /// That fails the transaction if they were firm.
+    /// Takes note if the cluster has taken its locks away, as it does when their worker is silent. That fails the
+    /// transaction if strong ones were firm, or if it had weak ones for more than plain reads.
     pub fn check_held(&mut self) -> Result<()> {
-        if self.strong.relations.is_empty() || self.has_request() {
-            return Ok(());
-        }
-        if self.strong.is_firm {
+        self.note_lapses();
+        let has_lost_strong = !self.strong.relations.is_empty() && !self.has_request();
+        let only_reads = || self.weak.iter().all(|(_, mode)| mode == LockMode::AccessShare);
+        if has_lost_strong && self.strong.is_firm
+            || self.has_lapsed && (self.is_explicit || !only_reads())
+        {
             let message = "the transaction lost its locks while its worker was down";
             return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+        } else if has_lost_strong {
+            self.keep_strong(&StrongHoldings::default());
         }
-        self.keep_strong(&StrongHoldings::default());
+        Ok(())
+    }
+
+    fn note_lapses(&mut self) {
+        let state = &self.gateway.stream().head().state;
+        if self.lapses_seen.is_some_and(|seen| state.has_no_lapse_since(seen)) {
+            return;
+        }
+        let seen = self.lapses_seen.filter(|_| !self.weak.is_empty());
+        self.has_lapsed |= seen.is_some_and(|seen| !state.has_spared(self.id, &self.weak, seen));
+        let worker = state.placement.worker_at(self.gateway.endpoint().address());
+        self.lapses_seen = worker.and_then(|worker| state.lapse_count(worker));
+    }
+
+    /// Whether another transaction has been given a lock in the way of its weak ones.
+    pub fn has_lapsed(&self) -> bool {
+        self.has_lapsed
+    }
+
+    /// Has `commit_request` end its locks, and be refused unless it still has them.
+    pub fn end_with(&mut self, commit_request: &mut CommitRequest) -> Result<()> {
+        // What a migration is about to publish rests on its strong locks, even if they are not firm.
+        commit_request.commands.extend(self.unlock());
+        self.check_held()?;
+        let can_say = self.gateway.stream().head().state.format >= Version(3);
+        commit_request.lapses_seen = self.lapses_seen.filter(|_| can_say && !self.weak.is_empty());
         Ok(())
     }
 
@@ -265,6 +304,7 @@ impl RelationLocks {
 
     /// Releases every lock. Other workers learn a moment later that the strong ones are free.
     pub fn release(&mut self) {
+        (self.has_lapsed, self.is_explicit) = (false, false);
         if std::mem::take(&mut self.is_listed) {
             self.table().remove(self.id);
             (self.weak, self.strong, self.publishes, self.only_copies) = Default::default();

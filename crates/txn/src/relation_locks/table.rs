@@ -194,7 +194,14 @@ impl LockTable {
         (!is_current && holder.awaited != Some(Awaited::Strong)).then(|| {
             // The owner leaves room between its turns, so its next request still wins.
             let (turn, wanted) = (request.turn + 1, Relations::default());
-            Command::Lock(LockRequest { turn, held, wanted, is_draining: false, ..request.clone() })
+            Command::Lock(LockRequest {
+                turn,
+                held,
+                wanted,
+                is_draining: false,
+                passed: Vec::new(),
+                ..request.clone()
+            })
         })
     }
 

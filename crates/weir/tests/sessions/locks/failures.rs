@@ -66,3 +66,30 @@ fn a_new_leader_gives_a_lock_away_only_once_its_silent_holder_has_ceased_to_beli
     cluster.workers[0].resume().unwrap();
     sessions.play("a: => FATAL 57P01");
 }
+
+#[test]
+fn a_transaction_whose_lock_on_a_table_was_given_away_cannot_commit() {
+    let cluster = crate::cluster();
+    let mut rival = Client::connect(cluster.workers[1].sql());
+    rival.must("CREATE TABLE t (id int); CREATE TABLE u (id int); CREATE TABLE other (id int)");
+    let cases = [
+        ("LOCK t IN ROW EXCLUSIVE MODE", "COMMIT", "40001"),
+        ("LOCK t IN ACCESS SHARE MODE", "INSERT INTO other VALUES (1); COMMIT", "40001"),
+        ("LOCK t IN ACCESS SHARE MODE; CREATE TABLE v (id int)", "COMMIT", "40001"),
+        ("DELETE FROM t", "COMMIT", "40001"),
+        ("LOCK u IN SHARE MODE; NOTIFY done", "COMMIT", "40001"),
+        ("SET TRANSACTION READ ONLY; LOCK u IN SHARE MODE", "TABLE u", "40001"),
+        ("LOCK other IN ROW EXCLUSIVE MODE", "COMMIT", "COMMIT"),
+        ("DELETE FROM other", "COMMIT", "COMMIT"),
+    ];
+    let mut holders = cases.map(|(first, ..)| {
+        let mut holder = Client::connect(cluster.workers[0].sql());
+        holder.must(&format!("BEGIN ISOLATION LEVEL READ COMMITTED; {first}"));
+        holder
+    });
+    cluster.workers[0].pause().unwrap();
+    rival.must("BEGIN; LOCK t, u; COMMIT");
+    holders.iter_mut().zip(cases).for_each(|(holder, (_, last, _))| holder.send(&[query(last)]));
+    cluster.workers[0].resume().unwrap();
+    assert_eq!(holders.map(|mut it| outcome(&it.receive(1))), cases.map(|(.., expected)| expected));
+}

@@ -218,3 +218,29 @@ fn at_read_committed_a_statement_misses_the_rows_that_came_while_it_waited() {
          b: DELETE FROM t WHERE n IS NOT NULL  => DELETE 2",
     );
 }
+
+#[test]
+fn a_reader_that_takes_no_locks_follows_any_migration_at_read_committed() {
+    on_weir(
+        &[READ_COMMITTED],
+        "a: BEGIN READ ONLY; SELECT FROM t, child
+         b: ALTER TABLE t ALTER n TYPE text USING 'new'
+         b: DROP TABLE child
+         a: SELECT n FROM t WHERE id = 1  => (new)",
+    );
+}
+
+#[test]
+fn a_writer_does_not_fail_for_being_taken_for_the_next_try_of_a_migration() {
+    on_weir(
+        &[SERIALIZABLE],
+        "a: CREATE TABLE u (id int PRIMARY KEY)
+         a: BEGIN; TABLE child; ALTER TABLE t ADD x int
+         b: INSERT INTO child VALUES (1)
+         a: COMMIT => 40001
+         a: BEGIN; INSERT INTO u VALUES (1)
+         b: BEGIN; TABLE t; LOCK u     => waits
+         a: INSERT INTO t VALUES (4); COMMIT  => COMMIT
+         b: => LOCK TABLE",
+    );
+}
