@@ -10,6 +10,6 @@
 (The first fix did so before any further statement. A second test found that `read; unlock; write` then nearly always got `57P03` beside a busy row.)
 Nor is one whose client has been told of a session lock that it took. Locks that only an abandoned run took by `SKIP LOCKED` or `pg_advisory_xact_lock` are released.
 
-**Cost.** Such a batch fails at a later conflict, with `57P03` or `40001`. A single write statement that unlocks a key and then waits still holds the key meanwhile, which can give a deadlock that PostgreSQL would not have.
+**Cost.** Such a batch fails at a later conflict, with `57P03` or `40001`. A write of one row releases what it has unlocked before it waits. One of several rows, or with `RETURNING`, still holds the key meanwhile, since the unlock may be meant to follow a write. That can give a deadlock that PostgreSQL would not have.
 
-**Test.** The last four of `crates/weir/tests/sessions/locks/advisory.rs`.
+**Test.** The last five of `crates/weir/tests/sessions/locks/advisory.rs`.

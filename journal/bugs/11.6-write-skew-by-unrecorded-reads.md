@@ -8,6 +8,6 @@
 
 **Fix.** A pick that comes up short keeps all that it read (`exec/src/skip_locked.rs`). The commit validates the tables of unfinished cursors, as [a refresh does](11.2-cursor-loses-an-update.md).
 
-**Cost.** A serializable worker that gets fewer jobs than its `LIMIT` now conflicts with new jobs, and with the workers whose jobs it skipped. One that gets them all does not, nor any at `READ COMMITTED`.
+**Cost.** A serializable worker that gets fewer jobs than its `LIMIT` can now [conflict](../consumers-before-producers.md). One that gets them all does not, nor any at `READ COMMITTED`.
 
 **Test.** `a_skip_locked_that_comes_up_short_has_read_all_that_it_searched` and `what_a_held_cursor_has_yet_to_read_is_validated_by_the_commit` in `crates/weir/tests/sessions/locks/validation.rs`.

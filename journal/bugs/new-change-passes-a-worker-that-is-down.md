@@ -1,6 +1,7 @@
 # A change failed the writers of a worker that was marked down, though it still served them
 
-**Status:** partly fixed. With [locks on relations](../locks-on-relations.md) a silent worker is waited for 10 s. For one that is silent longer no fix exists.
+**Status:** partly fixed. With [locks on relations](../locks-on-relations.md) a silent worker is waited for 10 s. A writer whose worker is silent for longer still gets `40001`. It does with no migration too, since its row locks end with the same lease.
+To spare it, locks would have to outlast any silence, and a dead worker would then stop its tables until it was removed. That has not been tried.
 
 **How it showed.** In 3 of some 200 simulated seeds, a block with no rival got `40001` across `SET DEFAULT`. Its worker was stopping, had just come back from a partition, or could send nothing.
 
