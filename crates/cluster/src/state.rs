@@ -69,6 +69,8 @@ pub struct ClusterState {
     /// Whether the views and defaults that release 0.2 made have yet to be bound again.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub has_outdated_plans: bool,
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub(crate) lapses: Arc<crate::lapses::Lapses>,
 }
 
 /// Settings of the whole cluster.
@@ -380,7 +382,10 @@ impl ClusterState {
             Command::Subscription(id, command) => {
                 Arc::make_mut(&mut self.subscriptions).apply(*id, command);
             }
-            Command::Lock(request) => Arc::make_mut(&mut self.locks).set(request),
+            Command::Lock(request) => {
+                Arc::make_mut(&mut self.locks).set(request);
+                Arc::make_mut(&mut self.lapses).add(request, &self.placement);
+            }
             Command::Unlock(owner) => Arc::make_mut(&mut self.locks).remove(*owner),
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,
             Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,

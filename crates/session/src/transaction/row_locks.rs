@@ -25,6 +25,7 @@ use weir_types::{HashSet, Position, Result, SqlState};
 
 use super::isolation::is_by_key;
 use super::{depends_on_rows, expired};
+use crate::locks::unlocks_before_its_row;
 use crate::view_reads::ViewReads;
 use crate::{Input, Session};
 
@@ -83,7 +84,7 @@ impl Session {
         {
             binding = self.admit(statement, Some(input)).await?;
         }
-        Box::pin(self.run_and_lock((statement, binding), input, is_fresh)).await
+        Box::pin(self.run_and_lock((Some(statement), binding), input, is_fresh)).await
     }
 
     fn locks_its_writes(&self) -> bool {
@@ -111,9 +112,19 @@ impl Session {
         result
     }
 
-    async fn run_and_lock(
+    /// The binding for the next run. A cursor has no `statement`, and keeps the one that it has.
+    async fn admit_again(
         &mut self,
-        (statement, mut binding): (&Prepared, Arc<Binding>),
+        (statement, binding): (Option<&Prepared>, Arc<Binding>),
+        input: &Input,
+    ) -> Result<Arc<Binding>> {
+        let Some(statement) = statement else { return Ok(binding) };
+        self.admit(statement, Some(input)).await
+    }
+
+    pub(super) async fn run_and_lock(
+        &mut self,
+        (statement, mut binding): (Option<&Prepared>, Arc<Binding>),
         input: &Input,
         is_fresh: bool,
     ) -> Result<Outcome> {
@@ -135,19 +146,13 @@ impl Session {
                 return Err(error);
             }
             let (run, transaction) = (began.elapsed(), &mut self.data().workspace.transaction);
-            if result.as_ref().is_err_and(|error| !depends_on_rows(error)) {
+            if let Some(error) = result.as_ref().err().filter(|it| !depends_on_rows(it)) {
                 transaction.undo(trial);
-                // Replicas that have restarted no longer have its snapshot, but the log can move it to a newer one.
-                let is_lost =
-                    result.as_ref().is_err_and(|it| it.code == SqlState::SNAPSHOT_TOO_OLD);
-                if !is_lost
-                    || runs > MAX_LOST_SNAPSHOTS
-                    || !self.try_refresh(self.guard.run(self.worker.latest()).await?).await?
-                {
+                if !self.replace_lost_snapshot(error.code, runs).await? {
                     return result.map_err(expired);
                 }
                 self.rewind(&before);
-                binding = self.admit(statement, Some(input)).await?;
+                binding = self.admit_again((statement, binding), input).await?;
                 continue;
             }
             let (wanted, reads) =
@@ -158,7 +163,7 @@ impl Session {
                 self.data().workspace.transaction.undo(trial);
                 self.rewind(&before);
                 Box::pin(self.renew_snapshot()).await?;
-                binding = self.admit(statement, Some(input)).await?;
+                binding = self.admit_again((statement, binding), input).await?;
                 continue;
             }
             let is_checked = !is_serializable || runs <= self.most_checked_runs();
@@ -168,6 +173,11 @@ impl Session {
                 1 => !is_fresh && wanted.waiting.is_empty() || !of_run.is_empty(),
                 _ => are_wide(&reads) || !of_run.is_empty(),
             };
+            if self.locks.locker.has_unlocked()
+                && unlocks_before_its_row(&binding.statement, &result)
+            {
+                self.locks.locker.offer_unlocked();
+            }
             let checked = if is_checked { &reads[..] } else { &[] };
             let changed = match self.lock_wanted(&wanted, checked, insists).await {
                 Ok(RowsLocked { changed: None, reads: of_locks }) => {
@@ -197,9 +207,17 @@ impl Session {
                 self.locks.contention.lock_reads((&reads, false), run, to_log).await?;
             }
             self.refresh_to(changed).await?;
-            binding = self.admit(statement, Some(input)).await?;
+            binding = self.admit_again((statement, binding), input).await?;
         }
         unreachable!("the runs have no end")
+    }
+
+    /// Replicas that have restarted no longer have its snapshot, but the log can move it to a newer one. Says whether
+    /// it has, for a statement that has failed with `code` after so many `runs`.
+    async fn replace_lost_snapshot(&mut self, code: SqlState, runs: u32) -> Result<bool> {
+        Ok(code == SqlState::SNAPSHOT_TOO_OLD
+            && runs <= MAX_LOST_SNAPSHOTS
+            && self.try_refresh(self.guard.run(self.worker.latest()).await?).await?)
     }
 
     fn snapshot(&mut self) -> Position {
