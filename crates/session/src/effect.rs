@@ -3,63 +3,25 @@
 //! An expression can neither wait nor reach the session. So a query computes the arguments, and the
 //! session makes the call, once for each of its rows.
 
-use std::cell::RefCell;
+mod reliance;
+
 use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::sleep;
 use weir_cluster::Command;
-use weir_expr::Expr;
-use weir_plan::{ObjectId, Plan, Privilege, Query, SearchPath};
-use weir_sql::{Effect, Environment, Needs, Statement};
+use weir_plan::{ObjectId, Privilege};
+use weir_sql::{Effect, Environment, Needs, Parsed, Statement};
 use weir_txn::outcome::{Outcome, Rows, after_effect};
-use weir_txn::statement::{Prepared, query_of};
+use weir_txn::statement::Prepared;
 use weir_types::{Error, Lease, Result, Row, SequenceId, SqlState, Value};
 
 use super::{Company, Session};
-use crate::configure::VisibleSettings;
 
 /// About what the dearest call costs.
 const CALL_FUEL: u64 = 4096;
 /// A year, which is as good as for ever and fits any clock.
 const MAX_SLEEP_S: f64 = 365.0 * 86_400.0;
-
-/// What a query of arguments has read of the settings. In PostgreSQL, each call of `set_config` sees those before it.
-enum Reliance {
-    /// It has one row, and can be run again before each call.
-    Repeatable,
-    /// It has read these, which only its last call may change.
-    On(Vec<String>),
-}
-
-impl Reliance {
-    fn is_on(&self, name: &Value) -> bool {
-        let is_same = |read: &String| name.as_str().is_some_and(|it| it.eq_ignore_ascii_case(read));
-        matches!(self, Reliance::On(names) if names.iter().any(is_same))
-    }
-}
-
-/// Notes the names of the settings that the binder asks for.
-struct Recorder {
-    settings: VisibleSettings,
-    names: RefCell<Vec<String>>,
-}
-
-impl Environment for Recorder {
-    fn setting(&self, name: &str) -> Option<String> {
-        self.names.borrow_mut().push(name.to_owned());
-        self.settings.setting(name)
-    }
-
-    fn path(&self) -> SearchPath {
-        self.settings.path()
-    }
-}
-
-fn reads_own_setting() -> Error {
-    Error::unsupported("reading a setting that an earlier set_config of this query changes")
-        .with_hint("Use a statement for each call.")
-}
 
 impl Session {
     pub(super) async fn perform(
@@ -88,10 +50,24 @@ impl Session {
         if effect == Effect::Watch {
             self.floor = self.floor.max(self.guard.run(self.worker.latest()).await?.position);
         }
-        let query = self.bind_part(arguments, statement).await?;
+        // The calls of a bare select list each have a query of their own, and so see what those before them have done.
+        let is_seen = matches!(effect, Effect::SetConfig | Effect::SetValue) && count > 1;
+        let list =
+            arguments.as_select_list().filter(|_| is_seen && !binding.needs.names_a_relation());
+        let (first, later) = match list {
+            Some((items, part)) => {
+                let second = items - (count - 1) * arity;
+                (
+                    part(0..second),
+                    Vec::from_iter((second..items).step_by(arity).map(|at| part(at..at + arity))),
+                )
+            }
+            None => (arguments.clone(), Vec::new()),
+        };
+        let (query, together) = (self.bind_part(&first, statement).await?, count - later.len());
         // This is bound to today's schema, and from here on cannot change its columns without failing.
         let found = query.columns().expect("it is a query");
-        let others = found.len() - count * arity - usize::from(has_offset);
+        let others = found.len() - together * arity - usize::from(has_offset);
         if found[..others] != columns[..columns.len() - count] {
             return Err(Prepared::outdated());
         }
@@ -104,22 +80,19 @@ impl Session {
             Some(&Value::Int(offset)) if has_offset => offset as usize,
             _ => 0,
         };
-        let (mut left, reliance) =
-            (calls.len() * count, self.reliance(effect, &query, calls.len())?);
+        let subjects =
+            calls.iter().flat_map(|call| call[others..].iter().step_by(arity).take(together));
+        self.check_calls_are_unseen(effect, &query, &Vec::from_iter(subjects), calls.len())?;
         // Each call's result takes the place of its arguments.
         for (nth, call) in calls.iter_mut().enumerate() {
             let mut row = call[..others].to_vec();
-            for first in (others..).step_by(arity).take(count) {
-                if first > others && matches!(reliance, Reliance::Repeatable) {
-                    let (mut again, _lease) = self.all_rows(&query, params, false).await?;
-                    *call =
-                        again.pop().filter(|_| again.is_empty()).ok_or_else(reads_own_setting)?;
-                }
-                left -= 1;
-                if left > 0 && reliance.is_on(&call[first]) {
-                    return Err(reads_own_setting());
-                }
-                let result = self.call(effect, &call[first..][..arity]).await;
+            for at in 0..count {
+                let result = match at.checked_sub(together) {
+                    None => self.call(effect, &call[others + at * arity..][..arity]).await,
+                    Some(at) => {
+                        Box::pin(self.call_with(effect, (&later[at], statement), params)).await
+                    }
+                };
                 super::pace(CALL_FUEL).await;
                 let has_written = is_write && (nth > 0 || row.len() > others);
                 row.push(result.map_err(|it| if has_written { after_effect(it) } else { it })?);
@@ -146,23 +119,21 @@ impl Session {
         Ok((all, lease))
     }
 
-    /// How `query`, which has given so many `rows` of arguments, relies on what their calls may change.
-    fn reliance(&self, effect: Effect, query: &Prepared, rows: usize) -> Result<Reliance> {
-        let binding = query.last_binding();
-        if effect != Effect::SetConfig || !binding.reads_settings() {
-            return Ok(Reliance::On(Vec::new()));
+    /// Makes one call, with the `arguments` that a part of `statement` gives now.
+    async fn call_with(
+        &mut self,
+        effect: Effect,
+        (arguments, statement): (&Parsed, &Prepared),
+        params: &[Value],
+    ) -> Result<Value> {
+        let query = self.bind_part(arguments, statement).await?;
+        let (rows, _lease) = self.all_rows(&query, params, false).await?;
+        match &rows[..] {
+            [only] => self.call(effect, only).await,
+            _ => Err(Error::unsupported(
+                "a set-returning function in any but the first of several such calls",
+            )),
         }
-        let is_stable =
-            |query: &Query| !query.plan.operators().flat_map(Plan::exprs).any(Expr::is_volatile);
-        if rows == 1
-            && !binding.needs.names_a_relation()
-            && query_of(&binding.statement).is_some_and(is_stable)
-        {
-            return Ok(Reliance::Repeatable);
-        }
-        let recorder = Recorder { settings: self.visible_settings(), names: RefCell::default() };
-        weir_sql::bind(&query.source.parsed, &binding.catalog, query.params(), &recorder)?;
-        Ok(Reliance::On(recorder.names.into_inner()))
     }
 
     async fn call(&mut self, effect: Effect, call: &[Value]) -> Result<Value> {

@@ -32,6 +32,43 @@ impl Parsed {
         &self.text
     }
 
+    /// If it is a query with no clause but its select list, its number of items, and the query with only some of those.
+    pub fn as_select_list(&self) -> Option<(usize, impl Fn(std::ops::Range<usize>) -> Parsed)> {
+        let Some(NodeEnum::SelectStmt(select)) = self.node.as_deref() else { return None };
+        let only = |items: &[pg_query::Node]| pg_query::protobuf::SelectStmt {
+            target_list: items.to_vec(),
+            op: select.op,
+            limit_option: select.limit_option,
+            ..Default::default()
+        };
+        let items = &select.target_list;
+        let part = move |range| {
+            Parsed::new(NodeEnum::SelectStmt(Box::new(only(&items[range]))), &self.text)
+        };
+        (only(items) == **select).then_some((items.len(), part))
+    }
+
+    /// A query of only those of its subqueries that PostgreSQL never merges into it, since they are `MATERIALIZED` or have a
+    /// limit or an offset.
+    pub fn fenced_sources(&self) -> Option<Parsed> {
+        let Some(NodeEnum::SelectStmt(select)) = self.node.as_deref() else { return None };
+        let has_limit = |query: &Option<Box<pg_query::Node>>| matches!(query.as_ref().and_then(|it| it.node.as_ref()), Some(NodeEnum::SelectStmt(it)) if it.limit_count.is_some() || it.limit_offset.is_some());
+        let is_fenced = |item: &pg_query::Node| match &item.node {
+            Some(NodeEnum::RangeSubselect(it)) => has_limit(&it.subquery),
+            Some(NodeEnum::CommonTableExpr(it)) => {
+                it.ctematerialized() == pg_query::protobuf::CteMaterialize::Always
+                    || has_limit(&it.ctequery)
+            }
+            _ => false,
+        };
+        let mut sources = query("SELECT").ok()?;
+        (sources.from_clause, sources.with_clause) =
+            (select.from_clause.clone(), select.with_clause.clone());
+        sources.from_clause.retain(is_fenced);
+        sources.with_clause.iter_mut().for_each(|it| it.ctes.retain(is_fenced));
+        Some(Parsed::new(NodeEnum::SelectStmt(sources.into()), &self.text))
+    }
+
     /// Whether it is one of the statements that a failed transaction still accepts.
     pub fn ends_failed_transaction(&self) -> bool {
         use TransactionStmtKind::{TransStmtCommit, TransStmtRollback, TransStmtRollbackTo};

@@ -355,6 +355,7 @@ impl Binder<'_> {
             SvfopLocaltimestampN => Type::Timestamp,
             SvfopLocaltimeN => Type::Time,
             SvfopCurrentRole | SvfopCurrentUser | SvfopUser => {
+                self.setting("role")?;
                 let role = self.session()?.path().role;
                 return Ok((Expr::literal(self.viewpoint.role_name(role)), Type::Name));
             }
@@ -362,7 +363,9 @@ impl Binder<'_> {
                 return Ok((Expr::literal(self.setting("session_authorization")?), Type::Name));
             }
             SvfopCurrentCatalog => return self.current_database(),
-            SvfopCurrentSchema => return self.current_schema(),
+            SvfopCurrentSchema => {
+                return self.setting("search_path").and_then(|_| self.current_schema());
+            }
             SvfopCurrentTime | SvfopCurrentTimeN => return Err(Error::unsupported("CURRENT_TIME")),
             SqlvalueFunctionOpUndefined => return Err(ast::malformed()),
         };
@@ -373,6 +376,10 @@ impl Binder<'_> {
 
     fn session_function(&mut self, name: &str, args: &[Typed]) -> Result<Option<Typed>> {
         let constants: Vec<_> = args.iter().map(|(expr, _)| expr.as_literal()).collect();
+        if name.starts_with("current_schema") {
+            // The session learns by this what a `set_config` of the same query must not change.
+            self.setting("search_path")?;
+        }
         Ok(Some(match (name, constants.as_slice()) {
             ("version", []) => {
                 let compatible = self.setting("server_version")?.unwrap_or_default();

@@ -91,7 +91,14 @@ impl Binder<'_> {
             let columns = self.chain(&arguments, &[])?.columns().unwrap_or_default().to_vec();
             (Parsed::new(arguments, text), columns)
         } else {
-            self.part(&arguments, text)?
+            // A setting that it reads may be one that an earlier call makes.
+            let session = self.session;
+            if effect == Effect::SetConfig && calls.len() > 1 {
+                self.session = Some(&super::AnySession);
+            }
+            let part = self.part(&arguments, text);
+            self.session = session;
+            part?
         };
         let (calls, arity) = (calls.len(), call.args.len());
         columns.splice(columns.len() - calls * arity - usize::from(has_offset).., results);
