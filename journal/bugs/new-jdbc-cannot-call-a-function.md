@@ -1,11 +1,13 @@
-# JDBC's `{? = call f(?)}` gets `42883`
+# JDBC's `{? = call f(?)}` got `42883`
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of clients.
 
+**How it showed.** `function f(void, integer) does not exist`.
+
 **Cause.** The driver sends a parameter of type `void` for the result, which PostgreSQL leaves out of the call.
 
-**To try.** Do likewise in `sql/src/bind/routine/choose.rs`. Not attempted.
+**Fix.** `sql/src/bind/arguments.rs` does likewise, for built-in functions too.
 
-**Expected failure.** `tests/known-bugs/jdbc_cannot_call_a_function.py`.
+**Test.** `a_void_parameter_is_no_argument`, in `crates/weir/tests/sessions/transcripts.rs`.

@@ -384,6 +384,11 @@ impl<'a> Viewpoint<'a> {
         if ty.element().is_some() { name + "[]" } else { name }
     }
 
+    /// The same, as a [cast](Type::in_cast) must have it.
+    pub fn type_in_cast(&self, ty: &Type) -> String {
+        if ty.has_enum() || ty.extension().is_some() { self.type_name(ty) } else { ty.in_cast() }
+    }
+
     /// A relation as SQL, with its schema.
     pub fn full_name(&self, schema: NamespaceId, name: &str) -> String {
         format!("{}.{}", quote_ident(self.name_of(schema)), quote_ident(name))

@@ -408,6 +408,16 @@ impl Type {
         self.is_string() || *self == Self::Citext
     }
 
+    /// Its name in a cast. There, a bare `character` or `bit` would have a length of one.
+    pub fn in_cast(&self) -> String {
+        match self {
+            Self::Array(element) => element.in_cast() + "[]",
+            Self::Bpchar(None) => "bpchar".to_owned(),
+            Self::Bit(None) => "\"bit\"".to_owned(),
+            _ => self.to_string(),
+        }
+    }
+
     fn entry(&self) -> &'static Entry {
         match self {
             Self::Array(element) => element.entry(),

@@ -30,6 +30,8 @@ pub(super) static TABLE: &[Builtin] = &[
     refused("timezone(interval, timestamptz) -> timestamp"),
     refused("timezone(interval, time) -> foreign"),
     refused("timezone(text, time) -> foreign"),
+    refused("timestamp(date, time) -> timestamp"),
+    refused("timestamptz(date, time) -> timestamptz"),
     refused("to_char(interval, text) -> text"),
     // The C library's last digit is often not the nearest, and Rust has its own function.
     refused("cbrt(float8) -> float8"),

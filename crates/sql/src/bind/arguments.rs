@@ -1,7 +1,7 @@
 //! The arguments of a call: by position, by name, and after `VARIADIC`.
 
-use pg_query::NodeEnum;
 use pg_query::protobuf::FuncCall;
+use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Typed};
 use weir_types::{Error, Result, Type, Value};
 
@@ -38,6 +38,7 @@ impl Binder<'_> {
                 _ => (None, node),
             };
             match &name {
+                None if self.is_void_parameter(node) => {}
                 None if args.last().is_some_and(|it| it.name.is_some()) => {
                     bail!(SYNTAX_ERROR, "positional argument cannot follow named argument")
                 }
@@ -54,6 +55,14 @@ impl Binder<'_> {
             }
         }
         Ok(args)
+    }
+
+    /// JDBC sends one for each result of a call. As in PostgreSQL, it is no argument.
+    fn is_void_parameter(&self, node: &Node) -> bool {
+        let Some(NodeEnum::ParamRef(param)) = &node.node else { return false };
+        let declared =
+            usize::try_from(param.number - 1).ok().and_then(|it| self.resolver.params.get(it));
+        self.frames.is_empty() && declared == Some(&Type::Void)
     }
 }
 

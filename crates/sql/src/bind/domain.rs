@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use weir_expr::{Expr, Typed};
 use weir_plan::{Catalog, Column, Definition, Domain, ObjectId};
-use weir_types::{DomainId, Result, ViewId};
+use weir_types::{DomainId, Result, Type, ViewId};
 
 use super::definition::expression;
 use super::scope::{Relation, Scope};
@@ -66,7 +66,11 @@ impl<'a> Binder<'a> {
     pub(super) fn cast_to_domain(&mut self, value: Typed, domain: &Domain) -> Result<Typed> {
         self.mentions.insert(ObjectId::Domain(domain.id));
         let ty = &domain.base.ty;
-        let value = domain.base.rounded(self.explicit_cast(value, ty)?);
+        // A parameter that has no type yet takes the domain's, and is read as that. So it is never cut to its length.
+        let value = match value {
+            (Expr::Param(_), Type::Unknown) => self.assign(value, &domain.base)?,
+            _ => domain.base.rounded(self.explicit_cast(value, ty)?),
+        };
         let collation = super::collation::Collation::implicit(domain.base.is_ascii);
         self.collation.set(self.collation.get().max(collation));
         let mut branches = Vec::new();

@@ -302,7 +302,7 @@ impl Binder<'_> {
         let types = [value].into_iter().chain(list.iter().filter(|it| is_shared(it)));
         let common = Resolver::common_type("IN", types.map(|it| &it.1)).ok();
         let common = common.filter(|ty| ty.element().is_none());
-        let common = common.map(|ty| self.viewpoint.type_name(&ty.base()));
+        let common = common.map(|ty| self.viewpoint.type_in_cast(&ty.base()));
         self.note_sides(test, |value, items| {
             let (value, items) = (operand(value)?, operands(&cast!(items, List).items)?);
             let (shared, own): (Vec<_>, Vec<_>) =

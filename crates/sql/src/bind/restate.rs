@@ -416,7 +416,7 @@ impl<'a> Edits<'a> {
                     self.surround(argument.start - 1, "", "(");
                     self.surround(
                         argument.end,
-                        &format!(")::{}", self.viewpoint.type_name(&parameter.ty)),
+                        &format!(")::{}", self.viewpoint.type_in_cast(&parameter.ty)),
                         "",
                     );
                 }
@@ -602,7 +602,10 @@ impl<'a> Edits<'a> {
                     let value = match (place.map(|place| (place, &now.columns[place])), object) {
                         (Some((_, Some(present))), _) => quote_ident(present),
                         (Some((place, None)), Object::Table(table)) => {
-                            format!("NULL::{}", self.viewpoint.type_name(&table.columns[place].ty))
+                            format!(
+                                "NULL::{}",
+                                self.viewpoint.type_in_cast(&table.columns[place].ty)
+                            )
                         }
                         _ => "NULL".to_owned(),
                     };

@@ -186,6 +186,9 @@ impl Binder<'_> {
             returning.exprs.push(expr);
             returning.columns.push(OutputColumn { is_ascii, ..OutputColumn::new(name, ty) });
         }
+        if returning.columns.is_empty() {
+            bail!(SYNTAX_ERROR, "RETURNING must have at least one column");
+        }
         Ok(Some(returning))
     }
 

@@ -350,9 +350,8 @@ fn default_text(node: &Node, ty: &Type) -> Result<String> {
     let text = bind::write(node)?.split_off("SELECT ".len());
     let is_untyped = matches!(ast::node(node)?, NodeEnum::AConst(constant)
         if matches!(constant.val, None | Some(a_const::Val::Sval(_))));
-    // An enum may be renamed, and a bare `character` has one letter.
-    let can_be_named = !ty.any_scalar(&|ty| matches!(ty, Type::Enum(_) | Type::Bpchar(_)));
-    Ok(if is_untyped && can_be_named { format!("{text}::{ty}") } else { text })
+    // An enum may be renamed.
+    Ok(if is_untyped && !ty.has_enum() { format!("{text}::{}", ty.in_cast()) } else { text })
 }
 
 fn check_parameter(new: &Parameter, earlier: &[Parameter]) -> Result<()> {

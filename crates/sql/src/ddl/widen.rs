@@ -243,7 +243,7 @@ impl Editor {
         if let Some(default) = &table.columns[number].default_definition
             && bind::is_untyped(default)?
         {
-            let sql = format!("{}::{}", default.sql, table.columns[number].ty);
+            let sql = format!("{}::{}", default.sql, table.columns[number].ty.in_cast());
             self.edit_table(table.id, |table| {
                 table.columns[number].default_definition =
                     Some(Definition { sql, ..default.clone() });

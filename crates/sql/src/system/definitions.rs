@@ -126,7 +126,7 @@ fn of_row(
 pub(crate) fn generated(column: &Column, table: &Table, at: &Viewpoint, pretty: bool) -> Printed {
     let own = column.generated.as_ref().ok_or(None)?;
     if let (true, Some(cast)) = (column.hidden, own.expr.as_column()) {
-        let (name, ty) = (quote_ident(&table.columns[cast].name), at.type_name(&column.ty));
+        let (name, ty) = (quote_ident(&table.columns[cast].name), at.type_in_cast(&column.ty));
         return Ok(if pretty { format!("{name}::{ty}") } else { format!("({name})::{ty}") });
     }
     let meaning = |text: Text| match column.hidden {
@@ -422,7 +422,7 @@ impl Writer<'_> {
                 format!(
                     "{}::{}",
                     self.operand(operand, Some(&cast.from)),
-                    self.at.type_name(&cast.to)
+                    self.at.type_in_cast(&cast.to)
                 ),
             ),
             Expr::Call(function, args) => match as_written(function.name(), args) {
@@ -493,10 +493,7 @@ fn literal(value: &Value, ty: Option<&Type>, at: &Viewpoint) -> String {
             let quoted = format!("'{}'", text.replace('\'', "''"));
             match ty {
                 Type::Unknown => quoted,
-                // A bare `character` would mean `character(1)`.
-                Type::Bpchar(_) => format!("{quoted}::bpchar"),
-                Type::Bit(_) => format!("{quoted}::\"bit\""),
-                ty => format!("{quoted}::{}", at.type_name(&ty)),
+                ty => format!("{quoted}::{}", at.type_in_cast(&ty)),
             }
         }
     }

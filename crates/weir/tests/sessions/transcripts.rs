@@ -627,8 +627,36 @@ fn settings_outlast_only_what_succeeds_and_calls_see_those_before_them() {
          SELECT n, pg_notify('c', n::text) FROM generate_series(1, 4) n OFFSET 1 LIMIT 0
          SELECT n, pg_notify('c', n::text) FROM generate_series(1, 4) n OFFSET -1",
     );
-    let counts = "SELECT set_config('app.a', current_setting('app.a') || name, false) FROM t";
-    assert_eq!(pair.weir.ask(counts), "ERROR 0A000; ready I");
+    pair.script(
+        "CREATE SEQUENCE s; CREATE SEQUENCE u
+         SELECT setval('s', 500), setval('u', currval('s')), setval('s', nextval('u') + 1)
+         SELECT setval('u', nextval('s')) FROM generate_series(1, 3)
+         SELECT set_config('app.new', '5', false), set_config('app.a', current_setting('app.new'), false)
+         SELECT set_config('app.a', '2', false), set_config('app.b', a, false) FROM (SELECT current_setting('app.a') a OFFSET 0) old
+         SELECT set_config('TimeZone', 'Asia/Tokyo', true), set_config('app.a', to_timestamp(0)::text, false)
+         SELECT set_config('search_path', 'pg_catalog', true), set_config('app.a', current_schema(), false)",
+    );
+    for sees_an_earlier_call in [
+        "SELECT set_config('app.a', current_setting('app.a') || name, false) FROM t",
+        "SELECT set_config('TimeZone', 'Asia/Tokyo', true), set_config('app.a', to_timestamp(id)::text, true) FROM t",
+        "SELECT set_config('search_path', 'pg_catalog', true), set_config('app.a', current_schema(), true) FROM t",
+        "SELECT setval('s', nextval('s') + 10) FROM t",
+    ] {
+        assert_eq!(pair.weir.ask(sees_an_earlier_call), "ERROR 0A000; ready I");
+    }
+    pair.finish();
+}
+
+#[test]
+fn a_void_parameter_is_no_argument() {
+    const VOID: i32 = 2278;
+    let mut pair = Pair::start();
+    pair.script("CREATE FUNCTION f(n int) RETURNS int LANGUAGE sql AS 'SELECT n + 1'");
+    // This is what JDBC makes of `{? = call f(?)}`.
+    for text in ["SELECT * FROM f($1, $2) AS result", "SELECT * FROM upper($1, $2) AS result"] {
+        let parse = frame(b'P', &[b"\0", text.as_bytes(), b"\0\0\x01", &VOID.to_be_bytes()]);
+        pair.both(&[parse, call("", &["", "1"]), sync()], 1);
+    }
     pair.finish();
 }
 

@@ -80,7 +80,7 @@ impl Viewpoint<'_> {
         let written = parameter.default.as_ref()?;
         let restated = || {
             let definition = match routine.definition() {
-                Some(body) => Definition { sql: format!("SELECT {written}"), ..body.clone() },
+                Some(body) => Definition { sql: as_query(written), ..body.clone() },
                 None => {
                     let (node, makers) =
                         (parse(written).ok()?, makers_viewpoint(routine, self.catalog));
@@ -99,8 +99,16 @@ impl Viewpoint<'_> {
     }
 }
 
+/// Release 0.2 gave a string the type `bit`, which has one bit. A cast that a user has written is never spelled so.
+fn as_query(default: &str) -> String {
+    match default.rsplit_once("'::bit") {
+        Some((string, brackets @ ("" | "[]"))) => format!("SELECT {string}'::\"bit\"{brackets}"),
+        _ => format!("SELECT {default}"),
+    }
+}
+
 fn parse(default: &str) -> Result<Node> {
-    let select = parse_body(&format!("SELECT {default}"))?;
+    let select = parse_body(&as_query(default))?;
     Ok(Node { node: Some(NodeEnum::SelectStmt(Box::new(select))) })
 }
 
@@ -160,4 +168,11 @@ impl Binder<'_> {
         self.require_simple(&value.0, "DEFAULT expressions")?;
         self.assign(value, &Column::new(&parameter.name, self.present_type(&parameter.ty)))
     }
+}
+
+#[test]
+fn a_bit_string_that_release_0_2_stored_keeps_its_length() {
+    assert_eq!(as_query("'101'::bit"), r#"SELECT '101'::"bit""#);
+    let written = write(&parse("'101'::bit /* by a user */").unwrap()).unwrap();
+    assert_eq!(as_query(&written["SELECT ".len()..]), written);
 }
