@@ -1,6 +1,6 @@
 # 10.6 A volatile function ran once for many rows, or for rows that did not reach it
 
-**Status:** fixed, but for one case (`tests/known-bugs/limit_does_not_stop_locks.py`)
+**Status:** fixed
 
 **Found by** an independent test of the answers.
 
@@ -8,10 +8,12 @@
 
 **Cause.** Such a call becomes a subquery, and a subquery becomes a join. The join was tied to the rows of its own query only, before a set-returning function had multiplied them. A query around it took it for a sample that PostgreSQL draws once. No volatile subquery had a guard.
 
-**Fix.** `sql/src/bind/volatile.rs` now has these rules together. A set-returning function comes first. A correlated query that calls such a function is run for each outer row, even if the body ignores its argument, or the outer rows are equal rows of a recursion. A subquery that draws or locks is guarded by the conditions around it. A limit is applied before the draws, and `currval` is read in the operator that draws.
+**Fix.** `sql/src/bind/volatile.rs` has the rules for a subquery that is only random. A set-returning function comes first. A correlated query that calls such a function is run for each outer row, even if the body ignores its argument, or the outer rows are equal rows of a recursion.
 
-Four cases get `0A000`, since a join cannot run as often as PostgreSQL's subplan: such a function in `ON CONFLICT`; a correlated subquery that draws or locks in a query with a limit; an uncorrelated one that only some rows reach; and `currval` beside the rows of a `WITH` query that draws for each. A volatile function that reads the table being written is now refused within a plain view too.
+A subquery that draws or locks is no join, but [a subplan](../subplans.md) that is run when a row reaches it. So a limit stops it, even from above a `WITH` query or a view. A limit is applied before the draws of its own query, a draw beneath any other limit or a condition is made only when it is reached, and `currval` is read in the operator that draws.
 
-**Test.** The ends of `tests/sql/volatile.slt` and `routines.slt`.
+Three cases get `0A000`: a `LIMIT` above a `LATERAL` subquery of several rows that draws or locks; `currval` beside several rows of a `WITH` query that has drawn from that sequence for each; and a volatile function that reads the table being written, within a plain view too.
 
-**Cost.** Those refusals, of statements that 0.2 answered wrongly. A limit still does not stop such a subquery early if that is in a `WITH` query or a view.
+**Test.** `tests/sql/subplans.slt`, and the ends of `volatile.slt` and `routines.slt`.
+
+**Cost.** Those refusals. A subplan is planned for each row, and each draw that is made on demand waits for the leader.

@@ -1,11 +1,13 @@
-# A volatile function is refused under a `LIMIT`, though a unique key picks one row
+# A volatile function was refused where release 0.2 had answered rightly
 
-**Status:** open
+**Status:** fixed
 
-**Found by** an independent test of the fix for 10.6. Release 0.2 answered it rightly.
+**Found by** an independent test of the fix for 10.6.
 
-**Cause.** `has_at_most_one_row` knows only primary keys, since stored plans rely on it and a unique index can be dropped.
+**How it showed.** `SELECT ticket(id) FROM users WHERE email = 'ann' LIMIT 1` got `0A000` if `ticket` calls `nextval`. So did such a function in the `ON CONFLICT` of several rows, and `currval` of any sequence beside a writing `WITH`.
 
-**To try.** A second form of that test for refusals, which may use any unique key. The fix of 10.6 stays, since wrong values are worse than `0A000`.
+**Cause.** The first fix of 10.6 refused whatever a join might run too often, and the binder cannot know how many rows there will be.
 
-**Expected failure.** `tests/known-bugs/volatile_call_by_a_unique_key_is_refused.py`.
+**Fix.** Such calls are [subplans](../subplans.md). The `currval` fails only as it runs, if the `WITH` query has drawn from that very sequence for several rows.
+
+**Test.** `tests/sql/subplans.slt`.

@@ -1,7 +1,8 @@
 //! Random numbers and sequence values.
 //!
 //! An expression cannot wait, but a sequence may have to ask the log. So whoever is about to
-//! evaluate expressions over some rows first stocks every value that they could draw.
+//! evaluate expressions over some rows first stocks the values that they will draw. One that only some rows reach is
+//! asked for [when it is](crate::calls), so that the sequence does not skip.
 //!
 //! A row that proves too costly is evaluated again, on the blocking pool. What it took the first time is put back, and it
 //! takes the same again. Otherwise a sequence would skip, and chance would favour the cheap outcomes.
@@ -17,6 +18,7 @@ use weir_expr::{Context, Effects, Expr, LockFunction};
 use weir_plan::{Restart, Sequence, SequenceState};
 use weir_types::{Error, Result, SequenceId, SqlState, Value, fuel};
 
+use crate::calls::{Call, unanswered};
 use crate::limits::MAX_RECORDED_DRAWS;
 use crate::scope::{Scope, Shared};
 
@@ -35,7 +37,12 @@ pub(crate) struct Stock {
     randoms: Vec<u64>,
     /// What has been taken since the last [attempt](Shared::attempt) began.
     taken: Vec<Taken>,
+    /// If a row is waiting for a subplan, how it had left the sequences by then, and which draws it has put back.
+    interrupted: Option<(Drawn, Vec<SequenceId>)>,
 }
+
+/// What draws change, besides the stock: the session's last values, and the transaction's own sequences.
+pub(crate) struct Drawn(SavedValues, BTreeMap<(SequenceId, Option<Restart>), SequenceState>);
 
 enum Taken {
     Random(u64),
@@ -196,13 +203,6 @@ impl Shared {
             self.stock.lock().taken.clear();
         }
     }
-
-    fn note(&self, stock: &mut Stock, taken: Taken) {
-        if fuel::is_attempt() {
-            stock.taken.push(taken);
-            self.has_taken.store(true, Relaxed);
-        }
-    }
 }
 
 impl Stock {
@@ -249,12 +249,59 @@ impl Scope {
             || self.shared.stock.lock().dropped.contains_key(&id)
     }
 
-    /// Makes sure that `exprs` can be evaluated for this many `rows`.
+    /// Makes sure that `exprs` can be evaluated for this many `rows`, by one who makes no calls.
     pub async fn stock(&self, exprs: &[Expr], rows: usize) -> Result<()> {
-        for (id, each) in draws_of(exprs, self) {
+        for (id, each) in draws_of(exprs, self, true) {
             self.stock_up(id, each * rows).await?;
         }
         Ok(())
+    }
+
+    fn note(&self, stock: &mut Stock, taken: Taken) {
+        // A row that makes a call is computed again, even on the blocking pool.
+        if fuel::is_attempt() || self.calls.is_some() {
+            stock.taken.push(taken);
+            self.shared.has_taken.store(true, Relaxed);
+        }
+    }
+
+    fn drawn(&self) -> Drawn {
+        Drawn(self.last_values.save(), self.shared.stock.lock().private.clone())
+    }
+
+    pub fn set_drawn(&self, Drawn(last_values, private): &Drawn) {
+        self.last_values.restore(last_values);
+        self.shared.stock.lock().private.clone_from(private);
+    }
+
+    /// Puts back all that the present row has taken.
+    #[cold]
+    pub fn undo_row(&self) {
+        let drawn = self.subplans.as_ref().map(|_| self.drawn());
+        let stock = &mut *self.shared.stock.lock();
+        let stocked = stock.taken.iter().filter_map(|taken| match taken {
+            Taken::Draw { id, private: None, .. } => Some(*id),
+            _ => None,
+        });
+        stock.interrupted = drawn.map(|drawn| (drawn, stocked.collect()));
+        stock.put_back();
+    }
+
+    /// Runs `work` as if the row that was last [undone](Self::undo_row) had gone on to it, so that its draws follow that
+    /// row's. Gives how it has left the sequences, for the row to [go on from](Self::set_drawn).
+    pub async fn within_row<T>(&self, work: impl Future<Output = Result<T>>) -> Result<(T, Drawn)> {
+        let start = self.drawn();
+        let (reached, sequences) =
+            self.shared.stock.lock().interrupted.take().expect("a row is waiting");
+        self.set_drawn(&reached);
+        let set_aside = |id| Some((id, self.shared.stock.lock().draws.get_mut(&id)?.pop_front()?));
+        let own = Vec::from_iter(sequences.into_iter().filter_map(set_aside));
+        let outcome = (work.await?, self.drawn());
+        self.shared.keep_taken();
+        self.set_drawn(&start);
+        let draws = &mut self.shared.stock.lock().draws;
+        own.into_iter().rev().for_each(|(id, draw)| draws.entry(id).or_default().push_front(draw));
+        Ok(outcome)
     }
 
     /// Gives up the values that earlier statements reserved and did not use. Other sessions may have drawn later ones
@@ -297,14 +344,20 @@ impl Scope {
     }
 }
 
-/// How often `exprs` may draw, for one row, from each sequence that is older than the transaction.
-pub(crate) fn draws_of(exprs: &[Expr], scope: &Scope) -> BTreeMap<SequenceId, usize> {
+/// How often `exprs` may draw, for one row, from each sequence that is older than the transaction. Draws that depend on
+/// a condition count only if it is to give the `most`.
+pub(crate) fn draws_of(exprs: &[Expr], scope: &Scope, most: bool) -> BTreeMap<SequenceId, usize> {
     let mut wanted = BTreeMap::new();
-    for expr in exprs.iter().filter(|e| !matches!(e, Expr::Column(_) | Expr::Literal(_))) {
-        expr.visit(&mut |node| match node {
+    let mut unvisited =
+        Vec::from_iter(exprs.iter().filter(|e| !matches!(e, Expr::Column(_) | Expr::Literal(_))));
+    while let Some(expr) = unvisited.pop() {
+        match expr {
             Expr::NextValue(id) if scope.is_shared(*id) => *wanted.entry(*id).or_default() += 1,
-            _ => {}
-        });
+            Expr::Case { .. } | Expr::Coalesce(_) | Expr::And(_) | Expr::Or(_) if !most => {
+                unvisited.extend(expr.children().next());
+            }
+            _ => unvisited.extend(expr.children()),
+        }
     }
     wanted
 }
@@ -313,7 +366,7 @@ impl Effects for Scope {
     fn random(&self) -> u64 {
         let stock = &mut *self.shared.stock.lock();
         let number = stock.randoms.pop().unwrap_or_else(|| self.next_random());
-        self.shared.note(stock, Taken::Random(number));
+        self.note(stock, Taken::Random(number));
         number
     }
 
@@ -322,7 +375,13 @@ impl Effects for Scope {
     }
 
     fn next_value(&self, id: SequenceId) -> Result<i64> {
+        if self.calls.as_ref().is_some_and(|calls| calls.is_waiting()) {
+            return Err(unanswered());
+        }
         let is_shared = self.is_shared(id);
+        if is_shared && self.in_stock(id) == 0 {
+            return self.answer(Call::Draw(id)).and(Err(unanswered()));
+        }
         let stock = &mut *self.shared.stock.lock();
         let sequence = self.catalog.sequence(id).or(stock.dropped.get(&id)).ok_or_else(|| {
             Error::new(SqlState::UNDEFINED_TABLE, "the sequence has been dropped")
@@ -336,7 +395,7 @@ impl Effects for Scope {
                 return Err(Error::unsupported(what));
             }
             let draw = stock.draws.get_mut(&id).and_then(VecDeque::pop_front);
-            (draw.ok_or_else(|| Error::unsupported("nextval in this part of a statement"))?, None)
+            (draw.ok_or_else(unanswered)?, None)
         } else {
             let state =
                 stock.private.entry((id, sequence.restart)).or_insert(sequence.first_state());
@@ -351,12 +410,17 @@ impl Effects for Scope {
             latest.values.retain(|&id, _| self.catalog.sequence(id).is_some());
         }
         let (before, session) = ((before, latest.sequence.replace(id)), self.last_values.clone());
-        self.shared.note(stock, Taken::Draw { id, value, private, session, before });
+        self.note(stock, Taken::Draw { id, value, private, session, before });
         Ok(value)
     }
 
     fn call(&self, function: LockFunction, arguments: Vec<i64>) -> Result<Value> {
-        self.lock_calls.as_ref().ok_or_else(crate::needs_locks)?.answer((function, arguments))
+        self.locks.as_ref().ok_or_else(crate::needs_locks)?;
+        self.answer(Call::Lock(function, arguments))
+    }
+
+    fn subplan(&self, number: usize, arguments: &[Value]) -> Result<Value> {
+        self.answer(Call::Subplan(number, arguments.to_vec()))
     }
 
     fn last_value(&self, sequence: Option<SequenceId>) -> Result<i64> {

@@ -11,6 +11,7 @@
 //! holds rows draws on a `Budget`, and whatever computes them pauses when it has spent a slice of fuel.
 
 mod basis;
+mod calls;
 mod caveat;
 mod chain;
 mod constraint;
@@ -37,6 +38,7 @@ mod skip_locked;
 mod slices;
 mod snapshot;
 mod step;
+mod subplans;
 mod transaction;
 mod violation;
 mod write;

@@ -15,7 +15,7 @@ use weir_plan::{
 };
 use weir_types::{IndexId, Key, Result, Row};
 
-use crate::lock_calls::{LockCalls, Locks};
+use crate::lock_calls::Locks;
 use crate::reads::Reads;
 use crate::scope::Scope;
 use crate::slices::pace;
@@ -54,7 +54,7 @@ pub(crate) struct NotedLocks {
 impl Transaction {
     /// Gives the next statement the means to take locks.
     pub fn lock_by(&mut self, locks: Box<dyn Locks>) {
-        self.scope.lock_calls = Some(LockCalls::new(locks));
+        self.scope.locks = Some(locks.into());
     }
 
     /// Says whether the rows that its queries and writes start from count as read, from now on. What constraints

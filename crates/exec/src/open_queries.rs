@@ -8,7 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use weir_plan::Read;
+use weir_plan::{Catalog, LockMode, ObjectId, Plan, Read, Relations};
+use weir_types::TableId;
 
 use crate::{Planned, Transaction};
 
@@ -20,6 +21,25 @@ impl OpenQueries {
         let queries = self.0.lock();
         queries.iter().filter_map(Weak::upgrade).filter(|it| !it.has_ended.load(Relaxed)).collect()
     }
+}
+
+/// The tables that these `operators` read, by themselves or through views.
+pub(crate) fn tables_beneath<'p>(
+    operators: impl Iterator<Item = &'p Plan>,
+    catalog: &Catalog,
+) -> Vec<TableId> {
+    let mut all = Relations::default();
+    for operator in operators {
+        let id = match *operator {
+            Plan::Table { id, .. } => ObjectId::Table(id),
+            Plan::View { id, .. } => ObjectId::View(id),
+            _ => continue,
+        };
+        all.add_with_beneath(id, LockMode::AccessShare, catalog);
+    }
+    all.iter()
+        .filter_map(|(id, _)| if let ObjectId::Table(id) = id { Some(id) } else { None })
+        .collect()
 }
 
 impl Transaction {
@@ -41,7 +61,10 @@ impl Transaction {
         for query in self.open_queries.unfinished().iter().filter(|it| it.scope.records_any()) {
             let catalog = &query.scope.shared.stored;
             let accesses = query.compiled.step.accesses();
-            let beneath = accesses.iter().flat_map(|access| catalog.beneath(access.table));
+            let called =
+                tables_beneath(query.scope.subplans.iter().flat_map(|it| it.operators()), catalog);
+            let beneath =
+                accesses.iter().flat_map(|access| catalog.beneath(access.table)).chain(called);
             tables.extend(
                 beneath.filter(|&id| catalog.table(id).is_some_and(|it| it.derivation.is_none())),
             );

@@ -80,7 +80,7 @@ impl Cached {
     fn compile(scope: &Scope, plan: &Plan, order: &[SortKey], _memory: Lease) -> Cached {
         let is_plain = |operator: &Plan| match operator {
             Plan::Table { id, .. } => !is_system_table(*id),
-            other => !matches!(other, Plan::View { .. }),
+            other => !matches!(other, Plan::View { .. } | Plan::WithSubplans { .. }),
         };
         let compile = || {
             foresee(plan).ok()?;

@@ -449,7 +449,11 @@ impl Scope {
         order: &[weir_expr::SortKey],
         context: &Context<'_>,
     ) -> Result<Planned> {
-        self.plan_after(false, (plan, order), context).await
+        let Some(subplans) = crate::subplans::Subplans::of(plan, self, context) else {
+            return self.plan_after(false, (plan, order), context).await;
+        };
+        self.drop_spare_draws();
+        Box::pin(self.calling(subplans).plan_after(false, (plan, order), context)).await
     }
 
     /// Likewise, and by samples if guesses `have_failed`.
@@ -502,9 +506,12 @@ impl Scope {
         width: usize,
         context: &Context<'_>,
     ) -> Result<Planned> {
-        self.drop_spare_draws();
+        // A subplan goes on with the draws of its statement.
+        if self.subplans.is_none() {
+            self.drop_spare_draws();
+        }
         let (params, mut lease) = self.arguments(&compiled, context).await?;
-        let scope = self.for_reading(&compiled.step);
+        let scope = self.for_reading(&compiled.step).with_own_calls();
         if compiled.plain.is_some() {
             let settled = scope.settle(&compiled, (&params, context.now), &mut lease);
             compiled = Arc::new(Box::pin(settled).await?);

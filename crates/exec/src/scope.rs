@@ -9,12 +9,14 @@ use parking_lot::Mutex;
 use weir_plan::{Catalog, Found, Index, KeyRange, Lookup, Table};
 use weir_types::{Error, IndexId, Key, PackedRow, Result, Row, SqlState, TableId, fuel};
 
+use crate::calls::Calls;
 use crate::effects::{LastValues, Stock};
 use crate::limits::{MAX_PAGES, ROW_FUEL};
-use crate::lock_calls::LockCalls;
+use crate::lock_calls::Locks;
 use crate::overlay::{Overlay, fit};
 use crate::reads::Reads;
 use crate::step::Access;
+use crate::subplans::Subplans;
 use crate::{Budget, Snapshot};
 
 /// What all the statements of a transaction have in common.
@@ -39,7 +41,10 @@ pub(crate) struct Scope {
     pub catalog: Arc<Catalog>,
     pub overlay: Arc<Overlay>,
     pub last_values: LastValues,
-    pub lock_calls: Option<Arc<LockCalls>>,
+    pub locks: Option<Arc<dyn Locks>>,
+    pub subplans: Option<Arc<Subplans>>,
+    /// Absent where a row cannot wait.
+    pub calls: Option<Arc<Calls>>,
     /// Whether this statement's reads count, in a transaction that records any.
     pub records_reads: bool,
 }
@@ -111,7 +116,9 @@ impl Scope {
             catalog,
             overlay,
             last_values,
-            lock_calls: None,
+            locks: None,
+            subplans: None,
+            calls: None,
             records_reads: true,
         }
     }

@@ -92,13 +92,13 @@ impl Transaction {
         skipping: &[&LockTarget],
         count: usize,
     ) -> Result<Vec<usize>> {
-        let calls = self.scope.lock_calls.as_ref().ok_or_else(needs_locks)?;
+        let table = self.scope.locks.as_ref().ok_or_else(needs_locks)?;
         let locks = rows.iter().flat_map(|row| skipping.iter().map(|it| self.lock_of(it, row)));
         let locks = locks.collect::<Result<Vec<_>>>()?;
         if locks.is_empty() {
             Ok(Vec::new())
         } else {
-            calls.locks.pick(&locks, skipping.len(), count).await
+            table.pick(&locks, skipping.len(), count).await
         }
     }
 
@@ -111,7 +111,19 @@ impl Transaction {
         context: &Context<'_>,
     ) -> Result<()> {
         let is_relation = |it: &&Plan| matches!(it, Plan::Table { .. } | Plan::View { .. });
-        if let [Plan::Table { .. }] = Vec::from_iter(plan.operators().filter(is_relation))[..] {
+        let mut others = Vec::from_iter(plan.operators().filter(is_relation));
+        let own = others
+            .iter()
+            .position(|it| matches!(it, Plan::Table { id, .. } if *id == target.table));
+        own.into_iter().for_each(|at| _ = others.remove(at));
+        // What draws or locks must not be run again, so all that it may have read counts.
+        if others.is_empty() || plan.operators().flat_map(Plan::exprs).any(Expr::has_effect) {
+            let tables =
+                crate::open_queries::tables_beneath(others.into_iter(), &self.scope.shared.stored);
+            tables
+                .into_iter()
+                .filter(|&id| self.scope.shared.stored.table(id).is_some())
+                .for_each(|id| self.assume_read(id));
             for row in picked {
                 let KeyLock { index, key, .. } = self.lock_of(target, row)?;
                 self.scope.shared.reads.lock().key(&index, &key);

@@ -29,6 +29,8 @@ pub trait Effects: Send + Sync {
     fn last_value(&self, sequence: Option<SequenceId>) -> Result<i64>;
     /// The result of a function that goes to the lock table.
     fn call(&self, function: crate::LockFunction, arguments: Vec<i64>) -> Result<Value>;
+    /// The value of one of the statement's [subplans](Expr::subplan).
+    fn subplan(&self, number: usize, arguments: &[Value]) -> Result<Value>;
 }
 
 /// All that an expression may depend on besides its row.

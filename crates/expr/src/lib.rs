@@ -20,6 +20,7 @@ mod function;
 mod resolve;
 mod rewrite;
 mod sort;
+mod subplan;
 mod sum;
 
 pub use crate::display::with_names;
@@ -32,3 +33,4 @@ pub use expr::{Comparison, Expr};
 pub use function::Function;
 pub use resolve::{Enums, Resolver, Typed};
 pub use sort::{SortKey, compare_rows};
+pub use subplan::FIRST_SUBPLAN_ARGUMENT;

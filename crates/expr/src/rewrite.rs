@@ -221,16 +221,17 @@ impl Expr {
         })
     }
 
-    /// Whether it draws from a sequence.
+    /// Whether it may draw from a sequence, as any subplan may.
     pub fn draws(&self) -> bool {
-        self.contains(&|expr| matches!(expr, Self::NextValue(_)))
+        self.contains(&|expr| matches!(expr, Self::NextValue(_)) || expr.as_subplan().is_some())
     }
 
-    /// Whether evaluating it does more than give a value: it draws from a sequence, or takes or frees a lock.
+    /// Whether evaluating it may do more than give a value: draw from a sequence, or take or free a lock.
     pub fn has_effect(&self) -> bool {
         self.contains(&|expr| match expr {
             Self::Call(function, _) => {
-                function.is_volatile() && function.name().contains("advisory")
+                function.is_volatile()
+                    && (function.name().contains("advisory") || expr.as_subplan().is_some())
             }
             _ => matches!(expr, Self::NextValue(_)),
         })

@@ -61,6 +61,7 @@ fn write_operator(f: &mut Formatter<'_>, plan: &Plan, catalog: &Catalog) -> fmt:
             clause(f, "per", recursion.partition.iter().map(|column| format!("#{column}")))
         }
         Plan::WorkingTable { .. } => write!(f, "WorkingTable"),
+        Plan::WithSubplans { .. } => write!(f, "WithSubplans"),
         Plan::Union(_) => write!(f, "Union"),
         Plan::FlatMap { function, .. } => {
             write!(f, "FlatMap {}({})", function.kind.name(), list(&function.args))?;

@@ -65,7 +65,7 @@ pub use object::{
 pub use over::{Frame, FrameDistance, FrameEdge, FrameOffset, Over, WindowCall};
 pub use pairs::{PairSide, Pairs};
 pub use plan::{
-    JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, SourceColumn, Top,
+    JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, SourceColumn, Subplan, Top,
 };
 pub use range::{Heads, KeyRange, Prefix, Range, RowOrder};
 pub use recursion::Recursion;

@@ -112,6 +112,23 @@ pub enum Plan {
         /// The width of its seed.
         width: usize,
     },
+    /// The rows of `input`. The binder puts this on top of a statement's optimized plan, and never in a view's.
+    #[serde(skip)]
+    WithSubplans {
+        /// The rows.
+        input: Box<Plan>,
+        /// What the expressions of the statement may [call](Expr::subplan), and those of each subplan too.
+        subplans: Vec<Subplan>,
+    },
+}
+
+/// A subquery that is run only when an expression reaches it, since it would show if it were run too often.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Subplan {
+    /// Rows of one column. The value is NULL if there is none, and an error if there are several.
+    pub plan: Plan,
+    /// Whether it is run for each row. Otherwise its value is kept for as long as its arguments stay the same.
+    pub is_correlated: bool,
 }
 
 /// What a join yields.
@@ -231,7 +248,7 @@ impl Plan {
             Plan::Table { width, .. } | Plan::View { width, .. } | Plan::Constant { width, .. } => {
                 *width
             }
-            Plan::Filter { input, .. } => input.width(),
+            Plan::Filter { input, .. } | Plan::WithSubplans { input, .. } => input.width(),
             Plan::Project { exprs, .. } => exprs.len(),
             Plan::Join { kind, left, right, .. } => {
                 left.width() + if kind.keeps_right() { right.width() } else { 0 }
@@ -262,6 +279,9 @@ impl Plan {
             | Plan::FlatMap { input, .. } => vec![input],
             Plan::Join { left, right, .. } => vec![left, right],
             Plan::Union(inputs) => inputs.iter().collect(),
+            Plan::WithSubplans { input, subplans } => {
+                [&**input].into_iter().chain(subplans.iter().map(|it| &it.plan)).collect()
+            }
         }
     }
 
@@ -281,6 +301,10 @@ impl Plan {
             | Plan::FlatMap { input, .. } => vec![input],
             Plan::Join { left, right, .. } => vec![left, right],
             Plan::Union(inputs) => inputs.iter_mut().collect(),
+            Plan::WithSubplans { input, subplans } => [&mut **input]
+                .into_iter()
+                .chain(subplans.iter_mut().map(|it| &mut it.plan))
+                .collect(),
         }
     }
 
@@ -291,7 +315,8 @@ impl Plan {
             | Plan::View { .. }
             | Plan::Union(_)
             | Plan::Recursive { .. }
-            | Plan::WorkingTable { .. } => Vec::new(),
+            | Plan::WorkingTable { .. }
+            | Plan::WithSubplans { .. } => Vec::new(),
             Plan::Constant { rows, .. } => rows.iter().flatten().collect(),
             Plan::Filter { predicate, .. } => vec![predicate],
             Plan::Project { exprs, .. } => exprs.iter().collect(),
@@ -305,6 +330,12 @@ impl Plan {
         }
     }
 
+    /// Visits every node of its expressions and of its inputs', as [`Expr::visit_mut`] does.
+    pub fn visit_exprs_mut(&mut self, visit: &mut impl FnMut(&mut Expr)) {
+        self.exprs_mut().into_iter().for_each(|expr| expr.visit_mut(visit));
+        self.children_mut().into_iter().for_each(|input| input.visit_exprs_mut(visit));
+    }
+
     /// This operator's own expressions, for rewriting.
     pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         match self {
@@ -312,7 +343,8 @@ impl Plan {
             | Plan::View { .. }
             | Plan::Union(_)
             | Plan::Recursive { .. }
-            | Plan::WorkingTable { .. } => Vec::new(),
+            | Plan::WorkingTable { .. }
+            | Plan::WithSubplans { .. } => Vec::new(),
             Plan::Constant { rows, .. } => rows.iter_mut().flatten().collect(),
             Plan::Filter { predicate, .. } => vec![predicate],
             Plan::Project { exprs, .. } => exprs.iter_mut().collect(),

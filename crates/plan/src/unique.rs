@@ -42,7 +42,7 @@ fn is_unique_within(
             plan.is_some_and(|plan| is_unique(plan, &split(columns, plan).0))
         }
         Plan::Constant { rows, .. } => rows.len() <= 1,
-        Plan::Filter { input, .. } => is_unique(input, columns),
+        Plan::Filter { input, .. } | Plan::WithSubplans { input, .. } => is_unique(input, columns),
         Plan::Project { input, exprs } => {
             let sources: Vec<_> = columns.iter().filter_map(|&c| exprs[c].as_column()).collect();
             is_unique(input, &sources)

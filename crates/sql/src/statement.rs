@@ -331,6 +331,16 @@ impl Statement {
         }
     }
 
+    /// Visits every node of the expressions that may hold subqueries: those of its plans, and of `ON CONFLICT`.
+    pub(crate) fn visit_exprs_mut(&mut self, visit: &mut impl FnMut(&mut weir_expr::Expr)) {
+        if let Statement::Insert(Insert { on_conflict: Some(clause), .. }) = self
+            && let ConflictAction::Update { row, filter } = &mut clause.action
+        {
+            row.iter_mut().chain(filter).for_each(|expr| expr.visit_mut(visit));
+        }
+        self.plans_mut().into_iter().for_each(|plan| plan.visit_exprs_mut(visit));
+    }
+
     /// Whether it is a statement that writes rows.
     pub fn writes(&self) -> bool {
         use Statement::{Chain, CopyIn, Delete, Insert, Truncate, Update};

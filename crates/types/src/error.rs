@@ -222,6 +222,12 @@ impl Error {
         )
     }
 
+    /// 21000, for a subquery that stands for a value.
+    pub fn several_rows() -> Self {
+        let message = "more than one row returned by a subquery used as an expression";
+        Self::new(SqlState::CARDINALITY_VIOLATION, message)
+    }
+
     /// Division by zero.
     pub fn division_by_zero() -> Self {
         Self::new(SqlState::DIVISION_BY_ZERO, "division by zero")

@@ -36,6 +36,7 @@ impl<'a> Evaluation<'a> {
     /// One in a transaction.
     pub fn new(step: &'a Step, scope: &'a Scope, params: &Row, now: i64) -> Evaluation<'a> {
         let shared = &scope.shared;
+        scope.calls.iter().for_each(|calls| calls.clear());
         let mut run = Run::new((&*shared.snapshot, &shared.budget), Some(scope), now);
         run.size_batches();
         Self::of(step, params, run)
@@ -124,9 +125,8 @@ impl<'a> Evaluation<'a> {
 
     /// Makes the calls and the requests that the cursors are waiting for, and lets others run if that is due.
     async fn wait(&mut self) -> Result<()> {
-        let calls = self.run.scope.and_then(|scope| scope.lock_calls.as_ref());
-        if let Some(calls) = calls.filter(|_| self.run.is_calling.take()) {
-            calls.make().await?;
+        if let Some(scope) = self.run.scope.filter(|_| self.run.is_calling.take()) {
+            scope.make_call().await?;
         }
         if self.run.has_requests() {
             let bytes = self.run.make_requests().await?;

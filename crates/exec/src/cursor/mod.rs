@@ -111,6 +111,9 @@ fn open<'a>(step: &'a Step, params: &Row, run: &mut Run) -> Input<'a> {
         Step::Aggregate(grouping) => Box::new(aggregate::Aggregation::new(grouping, params, run)),
         Step::Sort(sort) => Box::new(sort::Sorter::new(sort, params, run)),
         Step::Limit { input, limit } => {
+            run.limits += usize::from(
+                run.scope.is_some() && limit.count.is_some() && input.all().any(project::draws),
+            );
             Box::new(limit::Limiter::new(open(input, params, run), limit, own()))
         }
         Step::Union { inputs, order } if order.is_empty() => {

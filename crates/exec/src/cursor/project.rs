@@ -17,11 +17,14 @@ pub(super) fn open<'a>(
     params: &Row,
     run: &mut Run,
 ) -> BoxCursor<'a> {
+    // The binder repeats a query's own limit beneath its select list.
+    let is_cut = matches!(input, Step::Limit { limit, .. } if limit.count.is_some());
+    let may_be_stopped = run.limits > usize::from(is_cut);
     let (input, params) = (super::open(input, params, run), params.clone());
     let operands = Operands::of(exprs.iter().filter(|expr| !is_plain(expr)), run);
     if operands.is_volatile && exprs.iter().any(Expr::draws) {
         // Rows that are gathered are computed before this step has drawn for the earlier ones.
-        let batch_rows = if step.all().any(reads_last_draw) { 1 } else { BATCH_ROWS };
+        let batch_rows = if may_be_stopped || step.all().any(sees_draws) { 1 } else { BATCH_ROWS };
         let (rows, is_stocked, lease) = Default::default();
         return Box::new(Drawing { input, exprs, params, batch_rows, rows, is_stocked, lease });
     }
@@ -34,12 +37,16 @@ pub(super) fn values<'a>(rows: &'a [Vec<Expr>], params: Row, run: &mut Run) -> B
     Box::new(Values { rows: rows.iter(), params })
 }
 
-fn reads_last_draw(step: &Step) -> bool {
+pub(super) fn draws(step: &Step) -> bool {
+    matches!(step, Step::Project { exprs, .. } if exprs.iter().any(Expr::draws))
+}
+
+/// Whether `step` has a `currval` or the like, or a subplan that may have one or draw too.
+fn sees_draws(step: &Step) -> bool {
+    let sees = |expr: &Expr| expr.reads_last_draw() || expr.runs_subplan();
     match step {
-        Step::Values(rows) => rows.iter().flatten().any(Expr::reads_last_draw),
-        Step::Project { exprs, .. } | Step::Filter { tests: exprs, .. } => {
-            exprs.iter().any(Expr::reads_last_draw)
-        }
+        Step::Values(rows) => rows.iter().flatten().any(sees),
+        Step::Project { exprs, .. } | Step::Filter { tests: exprs, .. } => exprs.iter().any(sees),
         _ => false,
     }
 }

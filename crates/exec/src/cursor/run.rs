@@ -50,10 +50,12 @@ pub(crate) struct Run<'a> {
     /// Whether this slice is being run on the blocking pool, and whether the next must be.
     pub(super) is_blocking: bool,
     pub(super) is_stuck: Cell<bool>,
-    /// Whether a row is waiting for a [call](crate::lock_calls).
+    /// Whether a row is waiting for a [call](crate::calls).
     pub(super) is_calling: Cell<bool>,
     /// Whether any cursor has a volatile expression, whose effects would show if rows were read ahead.
     pub(super) is_volatile: bool,
+    /// How many limits have been opened that are above a draw, and so may stop before it has had all its rows.
+    pub(super) limits: usize,
     requests: Option<Box<Requests>>,
     pub(super) siblings: Vec<Siblings>,
     /// The bytes that cursors have taken from the cache in this slice.
@@ -86,6 +88,7 @@ impl<'a> Run<'a> {
             is_stuck: Cell::new(false),
             is_calling: Cell::new(false),
             is_volatile: false,
+            limits: 0,
             requests: None,
             siblings: Vec::new(),
             taken_in: 0,
@@ -201,23 +204,23 @@ impl<'a> Run<'a> {
     /// then spent. The cursor must say that it is pending, and do the same again when it is next asked.
     #[inline]
     pub fn compute<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
-        self.scope.inspect(|scope| scope.shared.keep_taken());
-        let outcome = match self.is_blocking {
-            true => Some(fuel::for_row(work)),
-            false => fuel::attempt(fuel::SLICE, work),
-        };
-        if outcome.is_none() {
-            self.is_stuck.set(true);
-        }
-        if let Some(scope) = self.scope {
-            let must_wait =
-                scope.lock_calls.as_ref().is_some_and(|it| it.must_wait(outcome.is_some()));
-            if must_wait || outcome.is_none() {
-                scope.shared.stock.lock().put_back();
-                self.is_calling.set(self.is_calling.get() || must_wait);
-                return Ok(None);
+        let attempt = || {
+            let outcome = match self.is_blocking {
+                true => Some(fuel::for_row(work)),
+                false => fuel::attempt(fuel::SLICE, work),
+            };
+            if outcome.is_none() {
+                self.is_stuck.set(true);
             }
+            outcome
+        };
+        let Some(scope) = self.scope else { return attempt().transpose() };
+        // Another cursor's row must not take the draws or the answers of one that is waiting.
+        if self.is_calling.get() {
+            return Ok(None);
         }
+        let (outcome, must_wait) = scope.attempt_row(attempt);
+        self.is_calling.set(must_wait);
         outcome.transpose()
     }
 
@@ -299,7 +302,7 @@ impl<'a> Run<'a> {
     /// enough for `expected` rows.
     pub fn has_stock(&mut self, exprs: &[Expr], rows: usize, expected: usize) -> bool {
         let (Some(scope), mut has_stock) = (self.scope, true) else { return true };
-        for (sequence, each) in effects::draws_of(exprs, scope) {
+        for (sequence, each) in effects::draws_of(exprs, scope, false) {
             if scope.in_stock(sequence) < each * rows {
                 // A cursor may be asked again before its request is made.
                 let wanted = self.requests().draws.entry(sequence).or_default();

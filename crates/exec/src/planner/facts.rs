@@ -306,7 +306,8 @@ pub(super) fn is_fixed(plan: &Plan, column: usize) -> bool {
         Plan::Table { .. }
         | Plan::View { .. }
         | Plan::Recursive { .. }
-        | Plan::WorkingTable { .. } => false,
+        | Plan::WorkingTable { .. }
+        | Plan::WithSubplans { .. } => false,
     }
 }
 

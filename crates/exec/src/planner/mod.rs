@@ -271,6 +271,7 @@ impl<'a> Planner<'a> {
                 self.recursive((seed, step, recursion), tests, want)
             }
             &Plan::WorkingTable { id, width } => Ok(self.working_table(id, width)?.filter(tests)),
+            Plan::WithSubplans { input, .. } => self.plan(input, tests, want),
             Plan::Union(_) if let Some(view) = plan.as_barrier() => self.plan(view, tests, want),
             Plan::Union(inputs) => {
                 let branches = inputs.iter().map(|input| self.plan(input, tests.clone(), want));
@@ -294,6 +295,19 @@ impl<'a> Planner<'a> {
                 // What the function yields for one row comes in the order of its numbers, which never tie.
                 let number = SortKey::ascending(width + function.width() - 1);
                 if planned.is_single && function.ordinality && want.order.first() == Some(&number) {
+                    planned.ordered = want.order.len();
+                }
+                // A sort would read the next input row to see that this one's have ended, and that may have an effect.
+                let (met, rest) = want.order.split_at(planned.ordered.min(want.order.len()));
+                if function.ordinality
+                    && rest.first() == Some(&number)
+                    && self.is_volatile(plan)
+                    && weir_plan::is_unique(
+                        input,
+                        &Vec::from_iter(met.iter().map(|key| key.column)),
+                        &self.catalog,
+                    )
+                {
                     planned.ordered = want.order.len();
                 }
                 planned.rows *= each;
@@ -515,6 +529,10 @@ pub(crate) fn foresee(plan: &Plan) -> Result<()> {
 /// `plan` with the parameters and the time of `context` written in, and its constants computed.
 pub(crate) fn bound(plan: &Plan, context: &Context) -> Plan {
     fn bind(plan: &mut Plan, context: &Context) {
+        // A subplan is planned when it is called.
+        if let Plan::WithSubplans { input, .. } = plan {
+            *plan = std::mem::replace(input, Plan::unit());
+        }
         let open = plan.exprs_mut().into_iter();
         let open = open.filter(|expr| !matches!(expr, Expr::Column(_) | Expr::Literal(_)));
         open.for_each(|expr| *expr = expr.bind(context));

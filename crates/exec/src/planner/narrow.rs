@@ -20,7 +20,8 @@ pub(super) fn narrow(plan: &mut Plan, read: &Columns) -> Vec<Columns> {
         Plan::Table { .. }
         | Plan::View { .. }
         | Plan::Constant { .. }
-        | Plan::WorkingTable { .. } => Vec::new(),
+        | Plan::WorkingTable { .. }
+        | Plan::WithSubplans { .. } => Vec::new(),
         Plan::Window { input, over } => vec![&within(read, input.width()) | &over.columns()],
         Plan::Recursive { seed, .. } => vec![(0..seed.width()).collect(); 2],
         Plan::Filter { predicate, .. } => vec![read | &predicate.columns()],

@@ -22,7 +22,9 @@ use self::amend::Candidate;
 pub(crate) use self::foreign::Queue;
 use self::writer::{Edit, Need, Writer};
 use crate::overlay::fit;
+use crate::scope::Scope;
 use crate::slices::pace;
+use crate::subplans::Subplans;
 use crate::{Transaction, Written, violation};
 
 impl Writer<'_> {
@@ -67,7 +69,9 @@ impl Transaction {
             rows.into_iter().map(|row| Edit::new(&table, None, row)).collect();
         let edits = match &insert.on_conflict {
             Some(on_conflict) => {
-                let (edits, places) = writer.upsert(&table, proposed, on_conflict).await?;
+                let subplans = Subplans::of(&insert.source, &writer.transaction.source(), context);
+                let (edits, places) =
+                    writer.upsert(&table, proposed, on_conflict, subplans).await?;
                 extras = places.into_iter().filter_map(|at| extras.get(at).cloned()).collect();
                 edits
             }
@@ -312,12 +316,30 @@ impl Writer<'_> {
         Ok(self.keep(Written { count, rows }))
     }
 
+    /// What `DO UPDATE` makes of an old row and a proposed one, which are `both` given, unless its `filter` drops them.
+    async fn updated(
+        &self,
+        both: &Row,
+        (exprs, filter): (&[Expr], &Option<Expr>),
+        subplans: Option<Arc<Subplans>>,
+    ) -> Result<Option<Row>> {
+        let scope = &Scope { subplans, ..self.transaction.scope.clone() }.with_own_calls();
+        let context = Context { effects: Some(scope), ..*self.context };
+        if let Some(test) = filter
+            && !scope.compute_row(|| test.holds(both, &context)).await?
+        {
+            return Ok(None);
+        }
+        scope.compute_row(|| weir_expr::evaluate(exprs, both, &context)).await.map(Some)
+    }
+
     /// Stores the rows in order, each seeing those before it, and returns what was done and for which of them.
     async fn upsert(
         &mut self,
         table: &Table,
         proposed: Vec<Edit>,
         on_conflict: &OnConflict,
+        subplans: Option<Arc<Subplans>>,
     ) -> Result<(Vec<Edit>, Vec<usize>)> {
         self.fetch_for(table, &proposed).await?;
         let (catalog, primary) = (self.transaction.scope.catalog.clone(), self.primary(table));
@@ -358,16 +380,9 @@ impl Writer<'_> {
                 }
                 (Some((_, old)), ConflictAction::Update { row: exprs, filter }) => {
                     self.lock_conflicting(table, &old, exprs)?;
-                    let scope = &self.transaction.scope;
-                    let context = Context { effects: Some(scope), ..*self.context };
                     let both: Row = old.iter().chain(row.iter()).cloned().collect();
-                    let holds = || filter.as_ref().map_or(Ok(true), |f| f.holds(&both, &context));
-                    if !shared.compute(holds).await?.0 {
-                        continue;
-                    }
-                    scope.stock(exprs, 1).await?;
-                    let (mut new, _) =
-                        shared.compute(|| weir_expr::evaluate(exprs, &both, &context)).await?;
+                    let updated = self.updated(&both, (exprs, filter), subplans.clone());
+                    let Some(mut new) = updated.await? else { continue };
                     self.generate(table, std::slice::from_mut(&mut new), 0).await?;
                     Edit::new(table, Some(old), new)
                 }

@@ -37,7 +37,7 @@ pub fn evaluate(plan: &Plan, data: &Data) -> Option<Vec<Row>> {
             let partitions = divide(rows, &over.partition).into_values();
             partitions.flat_map(|rows| with_calls(over, rows, &context)).collect()
         }
-        Plan::Recursive { .. } | Plan::WorkingTable { .. } => {
+        Plan::Recursive { .. } | Plan::WorkingTable { .. } | Plan::WithSubplans { .. } => {
             unreachable!("these are compared with PostgreSQL instead")
         }
         Plan::Table { id, .. } => data.rows[id].clone(),

@@ -66,6 +66,7 @@ static GENERAL: &[Builtin] = &[
     lenient("overlaps(time, time, time, time) -> bool", overlaps),
     volatile("random() -> float8", |a| ok((a.context.effects()?.random() >> 11) as f64 / (1_u64 << 53) as f64)),
     volatile("current value(regclass) -> int8", |a| a.maybe_int(0).map_or(Ok(Value::Null), |oid| ok(a.context.effects()?.last_value(Some(SequenceId(oid as u32)))?))),
+    volatile("run subplan(int4, T?...) -> T", |a| a.context.effects()?.subplan(a.int(0) as usize, &a.values[1..])),
     volatile("lastval() -> int8", |a| ok(a.context.effects()?.last_value(None)?)),
     volatile("clock_timestamp() -> timestamptz", |a| Ok(Value::Timestamp(a.context.effects()?.clock()))),
 ];

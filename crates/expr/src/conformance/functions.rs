@@ -33,6 +33,7 @@ const INTERNAL: [&str; 25] = [
     "row of",
     "for elements",
     "field of",
+    "run subplan",
     "null fields",
     "sorted mode",
     "sorted percentile_cont",

@@ -35,6 +35,13 @@ impl Resolver {
         Expr::Call(Function::known("field of(T, int4)"), vec![record, Expr::literal(place as i64)])
     }
 
+    /// Whether `array` has more than one element.
+    pub fn has_several(array: Expr) -> Expr {
+        let length =
+            Expr::Call(Function::known("array_length(T[], int4)"), vec![array, Expr::literal(1)]);
+        length.compare(crate::Comparison::Gt, Expr::literal(1))
+    }
+
     /// `value IS NULL`, or `IS NOT NULL`. Either is true of a record only if it is true of every field.
     pub fn null_test((value, ty): Typed, negated: bool) -> Expr {
         let Some(fields) = ty.fields() else {

@@ -3,22 +3,22 @@
 //! To the steps after it, what one returns is parameters: one array for each column. So a
 //! plan needs no operator for it. Their numbers follow the client's own, which are known only at the end.
 
+mod last_draws;
 mod lock_demand;
 
 use std::iter::repeat_n;
 use std::sync::Arc;
 
 use pg_query::{Node, NodeEnum};
-use weir_expr::Expr;
+use weir_expr::{Expr, FIRST_SUBPLAN_ARGUMENT};
 use weir_plan::{Plan, TableFunction, TableFunctionKind, Top};
-use weir_types::{Error, HashSet, Result};
+use weir_types::{Error, HashMap, HashSet, Result};
 
 use super::Binder;
-use super::deferred::{Kind, Stage};
+use super::deferred::{Deferred, Kind, Stage};
 use super::expr::MAX_PARAMS;
 use super::order::Order;
 use super::query::{Rows, Ties};
-use crate::optimize::has_at_most_one_row;
 use crate::{ChainKind, Statement, ast};
 
 pub(super) struct Step {
@@ -65,35 +65,14 @@ impl Binder<'_> {
                 (*expr, column.ty) = self.resolver.on_wire(value);
             }
         }
-        self.check_last_draws(&mut main)?;
+        self.guard_last_draws(&mut main);
         Ok(self.with_steps(main))
     }
 
-    /// Refuses a `currval` beside the rows of a step that draws for each. PostgreSQL takes those one at a time, but here
-    /// it would see only the last. An aggregate of them sees that there too.
-    fn check_last_draws(&mut self, main: &mut Statement) -> Result<()> {
-        let (catalog, mut draws_often) = (self.catalog, Vec::new());
-        let has =
-            |plan: &Plan, test: fn(&Expr) -> bool| plan.operators().flat_map(Plan::exprs).any(test);
-        let main = (!self.steps.is_empty()).then_some((main, &self.steps_read));
-        for (statement, reads) in
-            self.steps.iter_mut().map(|it| (&mut it.statement, &it.reads)).chain(main)
-        {
-            let plans = statement.plans_mut();
-            let for_each_row =
-                |test| plans.iter().any(|it| has(it, test) && !has_at_most_one_row(it, catalog));
-            ast::refuse(
-                reads.iter().any(|&step| draws_often[step]) && for_each_row(Expr::reads_last_draw),
-                "currval or lastval beside the rows of a WITH query that calls nextval for each",
-            )?;
-            draws_often.push(for_each_row(Expr::draws));
-        }
-        Ok(())
-    }
-
     /// The whole statement that `main` is the last part of.
-    pub(super) fn with_steps(&mut self, main: Statement) -> Statement {
+    pub(super) fn with_steps(&mut self, mut main: Statement) -> Statement {
         if self.steps.is_empty() {
+            self.attach_subplans(&mut main);
             return main;
         }
         let (mut steps, main) = self.scheduled(main);
@@ -111,7 +90,8 @@ impl Binder<'_> {
     }
 
     /// All the steps and `main`, in the order in which they run, and the place of `main` among them.
-    pub(super) fn scheduled(&mut self, main: Statement) -> (Vec<Statement>, usize) {
+    pub(super) fn scheduled(&mut self, mut main: Statement) -> (Vec<Statement>, usize) {
+        self.attach_subplans(&mut main);
         let reads = std::mem::take(&mut self.steps_read);
         self.steps.push(Step { statement: main, reads, is_fenced: false });
         self.narrow_locks(0, None);
@@ -177,24 +157,32 @@ impl Binder<'_> {
         Ok(self.add_step(write, reads))
     }
 
-    /// Makes a step of each subquery in `expr` that takes nothing from the row. It `is_once` if there is one row at most.
-    pub(super) fn compute_first(&mut self, expr: &mut Expr, is_once: bool) -> Result<()> {
-        if crate::symbol::as_deferred(expr).is_none() {
-            return expr
-                .children_mut()
-                .try_for_each(|operand| self.compute_first(operand, is_once));
+    /// Makes a subplan of each volatile subquery in `expr`, and a step of each other that takes nothing from the row.
+    /// `known` has what has been made of those that were met before.
+    pub(super) fn compute_apart(
+        &mut self,
+        expr: &mut Expr,
+        known: &mut HashMap<usize, Expr>,
+    ) -> Result<()> {
+        let Some(part) = crate::symbol::as_deferred(expr) else {
+            return expr.children_mut().try_for_each(|operand| self.compute_apart(operand, known));
+        };
+        if let Some(value) = known.get(&part) {
+            return self.budget.charge_made(value).map(|()| *expr = value.clone());
         }
         let parts = self.deferred_in(expr, |_| true);
-        // A call of a volatile routine takes a constant from the row, just so as to be run for each.
-        let is_for_each_row = |&part: &usize| {
-            matches!(&self.deferred[part].kind, Kind::Subquery(it)
-                if it.level.is_in_plan(&it.plan) && self.budget.is_volatile(&it.plan))
-        };
-        ast::refuse(
-            !is_once && parts.iter().any(is_for_each_row),
-            "a volatile function whose body is more than one expression, in ON CONFLICT,",
-        )?;
-        if parts.iter().flat_map(|&part| &self.deferred[part].args).all(Expr::is_constant) {
+        let is_volatile = |&part: &usize| matches!(&self.deferred[part].kind, Kind::Subquery(it) if self.budget.is_volatile(&it.plan));
+        if parts.iter().any(is_volatile) {
+            let Deferred { mut args, kind } = self.deferred[part].clone();
+            args.iter_mut().try_for_each(|arg| self.compute_apart(arg, known))?;
+            *expr = match kind {
+                Kind::Subquery(subquery) => self.subplan_value(subquery, args)?,
+                Kind::Field(at) => weir_expr::Resolver::field(args.swap_remove(0), at),
+                Kind::First => args.swap_remove(0),
+                _ => return Ok(()),
+            };
+            known.insert(part, expr.clone());
+        } else if parts.iter().flat_map(|&part| &self.deferred[part].args).all(Expr::is_constant) {
             let mut stage = Stage::new(Plan::unit());
             let value = self.realize(&mut stage, expr.clone())?;
             let query = self.finish(Rows::new(
@@ -212,7 +200,8 @@ impl Binder<'_> {
     }
 
     /// Adds a step and takes it as read. Gives its rows, if it has any.
-    pub(super) fn add_step(&mut self, statement: Statement, reads: Vec<usize>) -> Option<Rows> {
+    pub(super) fn add_step(&mut self, mut statement: Statement, reads: Vec<usize>) -> Option<Rows> {
+        self.attach_subplans(&mut statement);
         let earlier: usize = self.steps.iter().map(Step::width).sum();
         let rows = statement.columns().map(|columns| {
             let args = (MAX_PARAMS + earlier..).take(columns.len()).map(Expr::Param).collect();
@@ -257,30 +246,11 @@ fn schedule(steps: Vec<Step>, first_param: usize) -> (Vec<Statement>, usize) {
     let mut ranked = Vec::from_iter(ranked);
     ranked.sort_by_key(|(rank, _)| *rank);
     for (_, step) in &mut ranked {
-        visit_returned(step, &mut |param| {
-            *param = numbers[*param - MAX_PARAMS].expect("a step that is named is run");
+        step.visit_exprs_mut(&mut |node| {
+            if let Expr::Param(param @ MAX_PARAMS..FIRST_SUBPLAN_ARGUMENT) = node {
+                *param = numbers[*param - MAX_PARAMS].expect("a step that is named is run");
+            }
         });
     }
     (ranked.into_iter().map(|(_, step)| step).collect(), main)
-}
-
-/// Visits the number of each parameter in `step` that stands for a returned column.
-fn visit_returned(step: &mut Statement, visit: &mut impl FnMut(&mut usize)) {
-    let mut within = |expr: &mut Expr| {
-        expr.visit_mut(&mut |node| {
-            if let Expr::Param(number @ MAX_PARAMS..) = node {
-                visit(number);
-            }
-        })
-    };
-    if let Statement::Insert(weir_plan::Insert { on_conflict: Some(clause), .. }) = step
-        && let weir_plan::ConflictAction::Update { row, filter } = &mut clause.action
-    {
-        row.iter_mut().chain(filter).for_each(&mut within);
-    }
-    let mut plans = step.plans_mut();
-    while let Some(plan) = plans.pop() {
-        plan.exprs_mut().into_iter().for_each(&mut within);
-        plans.extend(plan.children_mut());
-    }
 }

@@ -43,7 +43,9 @@ impl Binder<'_> {
             return Err(Error::unsupported("CREATE TABLE AS EXECUTE"));
         };
         let rows = self.query(select)?;
-        let query = self.finish(rows)?;
+        let (mut query, mut called) = (self.finish(rows)?, Vec::new());
+        query.plan.visit_exprs_mut(&mut |node| called.extend(node.as_subplan()));
+        self.attach(&mut query.plan, called);
         refuse(!self.steps.is_empty(), "a volatile subquery that CREATE TABLE AS reads twice")?;
         self.resolver.used_zone = true;
         let node = NodeEnum::CreateTableAsStmt(Box::new(create));

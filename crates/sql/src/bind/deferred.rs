@@ -68,11 +68,7 @@ pub(super) struct Stage {
     pub base: Option<Plan>,
     /// Whether equal rows have been given numbers, which `order` ends with.
     pub is_numbered: bool,
-    /// Whether a subquery has an [effect](super::volatile) for all its rows, even those that are never read.
-    pub has_eager_effect: bool,
     realized: HashMap<usize, Expr>,
-    /// For each of those that has an effect, the conditions under which it has a value.
-    guards: HashMap<usize, Vec<Expr>>,
     /// The keys of windows, and the column that holds each.
     window_keys: Vec<(Expr, usize)>,
 }
@@ -83,17 +79,8 @@ impl Stage {
     }
 
     pub fn ordered(plan: Plan, order: Order) -> Stage {
-        let (has_eager_effect, realized, guards, window_keys) = Default::default();
-        Stage {
-            plan,
-            order,
-            base: None,
-            is_numbered: false,
-            has_eager_effect,
-            realized,
-            guards,
-            window_keys,
-        }
+        let (realized, window_keys) = Default::default();
+        Stage { plan, order, base: None, is_numbered: false, realized, window_keys }
     }
 
     /// Follows each row by what a function yields for it, in order. Returns the first new column.
@@ -267,8 +254,13 @@ impl Binder<'_> {
         conditions: &mut Vec<Expr>,
     ) -> Result<Expr> {
         if let Some(value) = stage.realized.get(&index) {
-            let is_known = stage.guards.get(&index).is_none_or(|it| conditions.starts_with(it));
-            return if is_known { Ok(value.clone()) } else { Err(limits::volatile_twice()) };
+            // The copies of a subplan's call share its value, but would each compute its arguments.
+            let draws_twice = value.contains(&|it| matches!(it, Expr::NextValue(_)));
+            return if draws_twice {
+                Err(limits::volatile_twice())
+            } else {
+                self.budget.charge_made(value).map(|()| value.clone())
+            };
         }
         let Deferred { mut args, kind } = self.deferred[index].clone();
         if kind == Kind::First {
@@ -288,11 +280,14 @@ impl Binder<'_> {
         };
         let is_nested = args.iter().any(|arg| self.has(arg, |_| true));
         args.iter_mut().try_for_each(|arg| self.realize_if(stage, arg, conditions))?;
+        if self.needs_subplan(&subquery, !conditions.is_empty()) {
+            self.volatile_calls += usize::from(subquery.is_run_for_each_row());
+            let value = self.subplan_value(subquery, args)?;
+            stage.realized.insert(index, value.clone());
+            return Ok(value);
+        }
         let unguarded = args.clone();
         self.guard(stage, &mut subquery, &mut args, conditions)?;
-        if self.has_effect(&subquery.plan) {
-            stage.guards.insert(index, conditions.clone());
-        }
         // A volatile one would give another value if it were joined again.
         let holds_everywhere = conditions.is_empty()
             || !is_nested && args == unguarded

@@ -96,6 +96,7 @@ impl Binder<'_> {
             args.iter_mut()
                 .try_for_each(|arg| self.realize_if(&mut stage, arg, &mut conditions))?;
             aggregate.exprs_mut().for_each(|expr| *expr = expr.substitute(&args));
+            compute_effects_first(&mut stage, &mut aggregate);
             needed.extend(aggregate.order.iter().map(|key| args[key.column].clone()));
             aggregates.push(aggregate);
         }
@@ -231,6 +232,21 @@ impl Binder<'_> {
             expr.children_mut().try_for_each(|child| self.regroup(child, grouping))?;
         }
         Ok(())
+    }
+}
+
+/// Makes columns of the operands of `aggregate` that draw or lock. A row that waits for those is begun again, and what
+/// an aggregate has taken in cannot be.
+fn compute_effects_first(stage: &mut Stage, aggregate: &mut Aggregate) {
+    if !aggregate.exprs().any(Expr::has_effect) {
+        return;
+    }
+    let mut column = |expr| Expr::Column(stage.columns(vec![expr])[0]);
+    aggregate.filter = aggregate.filter.take().map(&mut column);
+    let reached = aggregate.filter.clone();
+    for arg in aggregate.args.iter_mut().filter(|arg| arg.has_effect()) {
+        let guard = |arg, test: &Expr| Expr::when(test.clone(), arg, Expr::NULL);
+        *arg = column(reached.iter().fold(arg.clone(), guard));
     }
 }
 

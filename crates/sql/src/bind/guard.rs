@@ -33,7 +33,7 @@ impl Binder<'_> {
         conditions: &[Expr],
     ) -> Result<()> {
         if self.budget.is_volatile(&subquery.plan) {
-            return self.run_for_each_row(stage, subquery, args, conditions);
+            return self.run_for_each_row(stage, subquery, args);
         }
         let (plan, level) = (&mut subquery.plan, subquery.level);
         if conditions.is_empty() {
@@ -100,7 +100,7 @@ impl Binder<'_> {
 }
 
 /// Whether each of `conditions` in turn is true.
-pub(super) fn all_in_turn(conditions: &[Expr]) -> Expr {
+fn all_in_turn(conditions: &[Expr]) -> Expr {
     let unmet = conditions.iter().map(|test| (!test.clone().is_true(), Expr::FALSE));
     Expr::Case { branches: unmet.collect(), otherwise: Box::new(Expr::TRUE) }
 }

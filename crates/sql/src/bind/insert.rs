@@ -100,13 +100,8 @@ impl Binder<'_> {
         let scope = Scope::of(self.table_relation(table).aliased(alias)?);
         let on_conflict = insert.on_conflict_clause.as_deref();
         let on_conflict = on_conflict.map(|clause| {
-            self.on_conflict(
-                table,
-                &scope,
-                clause,
-                crate::optimize::has_at_most_one_row(&source, self.catalog),
-            )
-            .map_err(|error| self.mark(clause.location, error))
+            self.on_conflict(table, &scope, clause)
+                .map_err(|error| self.mark(clause.location, error))
         });
         let on_conflict = on_conflict.transpose()?;
         // Applications tell by this whether an upsert has updated. It is zero if it has inserted.
@@ -265,7 +260,6 @@ impl Binder<'_> {
         table: &Table,
         scope: &Scope,
         clause: &OnConflictClause,
-        is_one_row: bool,
     ) -> Result<OnConflict> {
         let place = clause.infer.as_ref().map_or(clause.location, |it| it.location);
         let arbiters = self
@@ -291,9 +285,10 @@ impl Binder<'_> {
             let mut row = binder.assignments(table, &clause.target_list)?;
             let filter = clause.where_clause.as_deref();
             let mut filter = filter.map(|node| binder.condition(node, "WHERE")).transpose()?;
+            let mut known = Default::default();
             for expr in row.iter_mut().chain(&mut filter) {
                 binder.require_per_row(expr, "ON CONFLICT")?;
-                binder.compute_first(expr, is_one_row)?;
+                binder.compute_apart(expr, &mut known)?;
                 refuse(binder.has(expr, |_| true), "a correlated subquery in ON CONFLICT")?;
             }
             Ok(OnConflict { arbiters, action: ConflictAction::Update { row, filter } })

@@ -231,9 +231,11 @@ impl Binder<'_> {
             self.guard_inner_rows(&left.plan, level, &mut right.plan);
             let is_join = calls == self.volatile_calls && is_plain_join(&right.plan, level);
             if self.budget.is_volatile(&right.plan) && !is_join {
-                let is_eager =
-                    self.has_effect(&right.plan) && !has_at_most_one_row(&left.plan, self.catalog);
-                self.eager_queries += usize::from(is_eager);
+                self.has_eager_effect |= self.subplans.is_some()
+                    && self.has_effect(&right.plan)
+                    && ![&left.plan, &right.plan]
+                        .iter()
+                        .any(|it| has_at_most_one_row(it, self.catalog));
                 self.number_equal_rows(&mut left.plan, &mut left.order);
                 let keys = left.order.all();
                 self.call_only_if(
@@ -307,6 +309,14 @@ impl Binder<'_> {
         right: Plan,
         spellings: &[Spelling],
     ) -> Result<Plan> {
+        if self.subplans.is_some()
+            && kind.keeps_right()
+            && self.has_effect(&right)
+            && !is_plain_join(&right, level)
+            && has_at_most_one_row(&right, self.catalog)
+        {
+            return self.join_by_subplan(kind, level, left, right);
+        }
         let columns: Vec<usize> = (0..left.width()).collect();
         Correlation { level, columns: &columns, spellings, base: None, budget: &mut self.budget }
             .apply(kind, left, right)

@@ -1,7 +1,7 @@
 //! Plain views and defaults, as they are for the statement at hand.
 //!
 //! The catalog has each as it was bound for its maker. It is bound again if it depends on the time zone or the session,
-//! or calls a routine with a quoted body, whose names go by the caller's `search_path`.
+//! or calls a routine with a quoted body, whose names go by the caller's `search_path`, or may need [subplans](super::subplan).
 
 use std::borrow::Cow;
 use std::mem::take;
@@ -82,7 +82,8 @@ impl<'a> Binder<'a> {
 
     /// Loads one `view`, or else gives another that must be loaded first.
     fn load(&mut self, view: &'a View, goes_by_path: bool) -> Result<Option<&'a View>> {
-        if !self.is_foreign(&view.definition) && !goes_by_path {
+        let may_need_subplans = self.subplans.is_some() && self.has_effect(&view.query.plan);
+        if !self.is_foreign(&view.definition) && !goes_by_path && !may_need_subplans {
             let order = Order::of_view(&view.query.order, &view.key_origins);
             self.plain_views.insert(view.id, (Cow::Borrowed(&view.query), order));
             return Ok(None);
@@ -100,14 +101,15 @@ impl<'a> Binder<'a> {
             return Ok(Some(first));
         }
         let mut binder = self.local_binder(&view.definition);
-        binder.plain_views = take(&mut self.plain_views);
+        (binder.plain_views, binder.subplans) = (take(&mut self.plain_views), self.subplans.take());
         let bound =
             binder.define(Text::Kept(&view.definition), |it, node| it.view_query(node, false));
-        self.plain_views = take(&mut binder.plain_views);
+        (self.plain_views, self.subplans) = (take(&mut binder.plain_views), binder.subplans.take());
         if binder.missing_view.is_some() {
             return Ok(binder.missing_view);
         }
         let (local, _) = bound?;
+        self.has_eager_effect |= binder.has_eager_effect;
         self.answer_for_bodies(binder, &view.definition);
         let order = Order::of_view(&local.query.order, &local.key_origins);
         self.plain_views.insert(view.id, (Cow::Owned(local.query), order));
@@ -134,7 +136,7 @@ impl<'a> Binder<'a> {
     {
         let mut binder = Binder::for_text(Text::Kept(definition), self.catalog);
         binder.resolver.zone = self.resolver.zone.clone();
-        binder.session = self.session;
+        (binder.session, binder.has_eager_effect) = (self.session, self.has_eager_effect);
         let found = self.environment.is_none().then_some(self.inlined_before);
         let mut path = self.viewpoint.path.clone();
         if self.environment.is_none() && self.vocabulary.is_some() {

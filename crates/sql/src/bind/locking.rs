@@ -143,7 +143,9 @@ impl Binder<'_> {
                     through(&query.plan, &|column| (column < *width).then_some(column))
                 })
             }
-            Plan::Constant { .. } | Plan::WorkingTable { .. } => Vec::new(),
+            Plan::Constant { .. } | Plan::WorkingTable { .. } | Plan::WithSubplans { .. } => {
+                Vec::new()
+            }
             Plan::Filter { input, .. } | Plan::FlatMap { input, .. } => self.origins(input),
             Plan::Project { input, exprs } => {
                 through(input, &|column| exprs.iter().position(|it| it.as_column() == Some(column)))

@@ -47,6 +47,7 @@ mod session;
 mod share;
 mod sources;
 mod spread;
+mod subplan;
 mod subquery;
 mod system;
 mod types;
@@ -151,6 +152,7 @@ pub fn bind(
     let attempt = |sharing, breaks_ties| {
         let mut binder = Binder { sharing, breaks_ties, ..Binder::new(catalog, Some(environment)) };
         (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
+        binder.subplans = Some(Vec::new());
         binder.resolver.literal_zone = environment.literal_zone();
         let statement = match parsed.node.as_deref() {
             // Folding its constants cannot pause, so all of them share the fuel of one row.
@@ -250,8 +252,10 @@ struct Binder<'a> {
     missing_view: Option<&'a weir_plan::View>,
     /// How many volatile routines and subqueries are run for each row, apart from those in uncorrelated queries.
     volatile_calls: usize,
-    /// How many queries so far have had an [eager effect](deferred::Stage::has_eager_effect).
-    eager_queries: usize,
+    /// Whether a lateral join so far draws or locks for all its rows, even those that are never read.
+    has_eager_effect: bool,
+    /// Its [subplans](subplan). Absent if what it binds will be stored, and not run.
+    subplans: Option<Vec<weir_plan::Subplan>>,
     /// The calls whose bodies are being bound, outermost first.
     frames: Vec<routine::Frame>,
     /// For one that is being printed, the parts that may have to be written otherwise.
@@ -312,7 +316,8 @@ impl<'a> Binder<'a> {
             caller: None,
             missing_view: None,
             volatile_calls: 0,
-            eager_queries: 0,
+            has_eager_effect: false,
+            subplans: None,
             frames: Vec::new(),
             sites: None,
             ignores_keys: false,

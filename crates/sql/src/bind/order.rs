@@ -350,7 +350,8 @@ fn streams_in_order(plan: &Plan, keys: &[(usize, Origin)]) -> bool {
         | Plan::TopK { .. }
         | Plan::Window { .. }
         | Plan::Recursive { .. }
-        | Plan::WorkingTable { .. } => false,
+        | Plan::WorkingTable { .. }
+        | Plan::WithSubplans { .. } => false,
     }
 }
 

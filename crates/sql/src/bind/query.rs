@@ -17,7 +17,7 @@ use super::select::{Targets, require_groupable};
 use crate::algebra::{columns, distinct, same_prefix};
 use crate::ast::{self, bail, cast, refuse};
 use crate::limits;
-use crate::optimize::{inline, optimize};
+use crate::optimize::{has_at_most_one_row, inline, optimize};
 use crate::symbol::innermost_level;
 
 /// The result of a query. Columns of the plan past the visible ones are there to be sorted by.
@@ -365,6 +365,13 @@ impl Binder<'_> {
             let plan = if is_barrier { shield(rows.plan) } else { rows.plan };
             return Ok(Rows { plan, ..rows });
         }
+        refuse(
+            self.has_eager_effect
+                && limit.is_some()
+                && self.has_effect(&rows.plan)
+                && !has_at_most_one_row(&rows.plan, self.catalog),
+            "LIMIT above a LATERAL subquery of several rows that calls nextval or takes a lock",
+        )?;
         let order = match ties {
             // A probe such as `SELECT 1` can stop at the first row of any index.
             Ties::Last if rows.are_all_alike() => rows.order.expected(),
@@ -459,9 +466,9 @@ fn with_duplicates(plan: Plan) -> Plan {
 
 /// The rows of `plan` that `top` keeps. As in PostgreSQL, its select list draws from sequences and takes locks only for
 /// the rows that `top` comes to.
-fn cut_before_effects(plan: Plan, top: Top) -> Plan {
-    match (plan, &top.limit) {
-        (Plan::Project { input, mut exprs }, Some(limit))
+pub(super) fn cut_before_effects(plan: Plan, top: Top) -> Plan {
+    match (plan, rows_reached(&top)) {
+        (Plan::Project { input, mut exprs }, limit @ Some(_))
             if exprs.iter().any(Expr::has_effect)
                 && top.order.iter().all(|key| !exprs[key.column].is_volatile()) =>
         {
@@ -471,12 +478,19 @@ fn cut_before_effects(plan: Plan, top: Top) -> Plan {
                 exprs[key.column] = Expr::Column(column);
                 SortKey { column, ..*key }
             });
-            let skipped = top.offset.iter().cloned();
-            let skipped = skipped.map(|it| it.extreme(Ordering::Greater, Expr::literal(0_i64)));
-            let limit = Some(skipped.fold(limit.clone(), Expr::plus));
             let reached = Top { order: order.collect(), limit, offset: None, ..top.clone() };
             input.top_k(reached).project(exprs).top_k(top)
         }
         (plan, _) => plan.top_k(top),
     }
+}
+
+/// How many rows `top` comes to, with those that it skips, if it has a limit.
+pub(super) fn rows_reached(top: &Top) -> Option<Expr> {
+    let limit = top.limit.clone()?;
+    let Some(offset) = top.offset.clone() else { return Some(limit) };
+    let skipped = offset.extreme(Ordering::Greater, Expr::literal(0_i64));
+    // Applications write the largest number for no limit.
+    let most = Expr::literal(i64::MAX).minus(skipped.clone());
+    Some(limit.extreme(Ordering::Less, most).plus(skipped))
 }

@@ -108,13 +108,11 @@ impl Binder<'_> {
     }
 
     fn select_once(&mut self, select: &SelectStmt) -> Result<(Rows, Vec<LockTarget>)> {
-        let eager_queries = self.eager_queries;
         let source = self.product_of(None, &select.from_clause)?;
         let mut locked = self.lock_targets(select, &source)?;
         let windows = named_windows(&select.window_clause, &self.budget)?;
         let outer = std::mem::replace(&mut self.windows, windows);
-        let mut stage = Stage::ordered(source.plan, source.order);
-        stage.has_eager_effect = self.eager_queries > eager_queries;
+        let stage = Stage::ordered(source.plan, source.order);
         let has_grouping_sets =
             select.group_clause.iter().any(|it| matches!(it.node, Some(NodeEnum::GroupingSet(_))));
         let scope = super::scope::Scope { may_be_grouped: true, has_grouping_sets, ..source.scope };
@@ -209,7 +207,8 @@ impl Binder<'_> {
         let is_first = !read.is_empty() && predicate.conjuncts().iter().any(is_tried_first);
         let at = if is_first { 0 } else { self.steps_read.len() };
         self.steps_read.splice(at..at, read);
-        let takes_lock = |test: &Expr| test.has_effect() && !test.draws();
+        let takes_lock =
+            |test: &Expr| test.has_effect() && !test.draws() || self.has_subquery_with_effect(test);
         if !takes_lock(&predicate) || stage.order.written().is_empty() {
             return self.restrict(stage, predicate);
         }
@@ -311,11 +310,6 @@ impl Binder<'_> {
         let Expr::Array(mut exprs) = self.realize(&mut stage, all)? else {
             unreachable!("realizing keeps an expression's shape")
         };
-        ast::refuse(
-            has_limit && stage.has_eager_effect,
-            "LIMIT or OFFSET above a subquery that calls nextval or takes a lock for each row",
-        )?;
-        self.eager_queries += usize::from(stage.has_eager_effect);
         if exprs.iter().any(Expr::has_effect)
             && !sorted.iter().any(|key| exprs[key.column].is_volatile())
         {

@@ -65,6 +65,7 @@ fn of_plan(plan: &Plan, column: usize, catalog: &Catalog) -> Option<SourceColumn
         | Plan::TopK { input, .. }
         | Plan::FlatMap { input, .. }
         | Plan::Window { input, .. }
+        | Plan::WithSubplans { input, .. }
             if column < input.width() =>
         {
             (input, column)

@@ -8,13 +8,13 @@ use pg_query::Node;
 use pg_query::protobuf::{SubLink, SubLinkType};
 use weir_expr::{Aggregate, AggregateFunction, CastContext, Comparison, Expr, Typed};
 use weir_plan::{JoinKind, Plan, Top};
-use weir_types::{Error, Result, SqlState, Type, Value};
+use weir_types::{Error, Result, Type, Value};
 
 use super::Binder;
 use super::collation::Collation;
 use super::deferred::{Kind, Stage};
 use super::query::{Output, Rows};
-use crate::algebra::{columns, filter, truncate};
+use crate::algebra::{columns, distinct, filter, truncate};
 use crate::ast::{self, bail, cast};
 use crate::decorrelate::{Correlation, Spelling, is_matched_by_equality};
 use crate::optimize::{has_at_most_one_row, is_never_null};
@@ -25,12 +25,12 @@ use crate::symbol::{Level, as_deferred};
 pub(super) struct Subquery {
     pub plan: Plan,
     pub level: Level,
-    question: Question,
+    pub question: Question,
     spellings: Vec<Spelling>,
 }
 
 #[derive(Clone, PartialEq)]
-enum Question {
+pub(super) enum Question {
     /// The only value of the only row.
     Value,
     /// The values of the only row, which are realized as an array.
@@ -39,12 +39,6 @@ enum Question {
     Exists { may_be_join: bool },
     /// The `OR` of this test over all rows.
     Any(Expr),
-}
-
-impl Subquery {
-    pub fn may_be_join(&self) -> bool {
-        self.question == Question::Exists { may_be_join: true }
-    }
 }
 
 impl Binder<'_> {
@@ -66,6 +60,8 @@ impl Binder<'_> {
                     plan => plan.select([]),
                 };
                 self.narrow_locks(steps, Some(&plan));
+                let stops_early = self.has_effect(&plan) && !self.level().is_in_plan(&plan);
+                let plan = if stops_early { distinct(plan) } else { plan };
                 let question = Question::Exists { may_be_join: calls == self.volatile_calls };
                 Ok((self.defer_subquery(plan, question, Vec::new())?, Type::Bool))
             }
@@ -187,8 +183,11 @@ impl Binder<'_> {
     /// Keeps the rows of `stage` for which `predicate` is true.
     pub(super) fn restrict(&mut self, stage: &mut Stage, predicate: Expr) -> Result<()> {
         let conjuncts = predicate.into_conjuncts().into_iter();
-        let (with_subqueries, plain): (Vec<_>, _) = conjuncts.partition(|c| self.has(c, |_| true));
+        let (mut with_subqueries, plain): (Vec<_>, _) =
+            conjuncts.partition(|c| self.has(c, |_| true));
         stage.then(|plan| Ok(filter(plan, plain)))?;
+        // What has an effect sees only the rows that all else has kept, and no join reads ahead of a limit above it.
+        with_subqueries.sort_by_cached_key(|test| self.has_subquery_with_effect(test));
         for conjunct in with_subqueries {
             let (symbol, kind) = match &conjunct {
                 Expr::Not(operand) => (&**operand, JoinKind::Anti),
@@ -197,6 +196,7 @@ impl Binder<'_> {
             if let Some(deferred) = as_deferred(symbol).map(|index| self.deferred[index].clone())
                 && let Kind::Subquery(mut subquery) = deferred.kind
                 && matches!(subquery.question, Question::Exists { .. } | Question::Any(_))
+                && !self.needs_subplan(&subquery, false)
             {
                 let mut args = self.realize_all(stage, deferred.args)?;
                 self.guard(stage, &mut subquery, &mut args, &[])?;
@@ -332,8 +332,7 @@ impl Binder<'_> {
         let totals = [Aggregate::count_rows()].into_iter().chain((0..width).map(only));
         self.apply(site, JoinKind::Inner, plan.aggregate(Vec::new(), totals.collect()))?;
         let count = Expr::Column(site.stage.plan.width() - width - 1);
-        let message = "more than one row returned by a subquery used as an expression";
-        let error = Expr::Fail(Error::new(SqlState::CARDINALITY_VIOLATION, message));
+        let error = Expr::Fail(Error::several_rows());
         let several = count.compare(Comparison::Gt, Expr::literal(1));
         let checked = |only| Expr::when(several.clone(), error.clone(), only);
         Ok(values(site).into_iter().map(checked).collect())

@@ -1,8 +1,8 @@
 //! Has a volatile subquery run as often as in PostgreSQL: once for each outer row that reaches it, if it is correlated.
 //!
 //! A subquery is computed as a join, once for each distinct value that it takes from the outer rows. So a volatile one is
-//! made to take what identifies a row. One that is run too often shows that only if it has an *effect*: it draws from
-//! a sequence, or takes a lock. Where such a one cannot be held to the rows that reach it, it is refused.
+//! made to take what identifies a row. One that is run too often shows that only if it draws from a sequence or takes a
+//! lock, and that is a [subplan](super::subplan) instead.
 
 use weir_expr::Expr;
 use weir_plan::{Plan, Top};
@@ -10,60 +10,28 @@ use weir_types::Result;
 
 use super::Binder;
 use super::deferred::{Kind, Stage};
-use super::guard::all_in_turn;
 use super::subquery::Subquery;
-use crate::ast::refuse;
-use crate::optimize::has_at_most_one_row;
 use crate::symbol::{Level, Symbol};
 
 impl Binder<'_> {
-    /// Does that for a `subquery` which is reached only if each of `conditions` in turn is true. `args` are what it
-    /// takes from the rows of `stage`, and may gain some.
+    /// Does that for `subquery`. `args` are what it takes from the rows of `stage`, and may gain some.
     pub(super) fn run_for_each_row(
         &mut self,
         stage: &mut Stage,
         subquery: &mut Subquery,
         args: &mut Vec<Expr>,
-        conditions: &[Expr],
     ) -> Result<()> {
-        let may_be_join = subquery.may_be_join();
-        let (plan, level) = (&mut subquery.plan, subquery.level);
-        let has_effect = self.has_effect(plan);
-        let is_guarded = has_effect && !conditions.is_empty();
-        if !level.is_in_plan(plan) || may_be_join && is_plain_join(plan, level) {
-            if !is_guarded {
-                return Ok(());
-            }
-            // It is to be run once if any row reaches it.
-            refuse(
-                !has_at_most_one_row(&stage.plan, self.catalog),
-                "an uncorrelated subquery that calls nextval or takes a lock, and that only some rows reach,",
-            )?;
+        if !subquery.is_run_for_each_row() {
+            return Ok(());
         }
         if !stage.is_numbered && self.number_equal_rows(&mut stage.plan, &mut stage.order) {
             (stage.is_numbered, stage.base) = (true, None);
         }
-        if has_effect {
-            // The base still has the rows that earlier subqueries have dropped.
-            stage.base = None;
-            stage.has_eager_effect |= !has_at_most_one_row(&stage.plan, self.catalog);
-        }
         self.volatile_calls += 1;
         let first = args.len();
         args.extend(stage.order.all().iter().map(|key| Expr::Column(key.column)));
-        let mut reached = vec![depending_on((first..args.len()).map(|at| level.value(at)))];
-        if is_guarded {
-            reached.push(level.value(args.len()));
-            args.push(self.budget.repeat_expr(&all_in_turn(conditions))?);
-        }
-        self.call_only_if(plan, &Expr::and(reached))
-    }
-
-    /// Whether running `plan` draws from a sequence or takes a lock.
-    pub(super) fn has_effect(&self, plan: &Plan) -> bool {
-        let is_in = |plan: &Plan| plan.operators().flat_map(Plan::exprs).any(Expr::has_effect);
-        let is_in_view = |operator: &Plan| matches!(operator, Plan::View { id, .. } if self.plain_views.get(id).is_some_and(|it| is_in(&it.0.plan)));
-        is_in(plan) || plan.operators().any(is_in_view)
+        let reached = depending_on((first..args.len()).map(|at| subquery.level.value(at)));
+        self.call_only_if(&mut subquery.plan, &reached)
     }
 
     /// A test that is true, and takes from outer queries all that `args` do. A query that gives an outer value to a

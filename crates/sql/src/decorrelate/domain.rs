@@ -61,6 +61,7 @@ impl Domain<'_> {
         }
         Ok(match plan {
             Plan::Table { .. } | Plan::View { .. } => unreachable!("a leaf is not correlated"),
+            Plan::WithSubplans { .. } => unreachable!("it is only above a whole statement"),
             Plan::Constant { rows, .. } => {
                 let rows = rows.iter().map(|row| Ok(self.rows()?.project(self.projection(row))));
                 Plan::Union(rows.collect::<Result<_>>()?)

@@ -55,7 +55,8 @@ fn origin(plan: &Plan, column: usize) -> Option<(&Plan, usize)> {
         | Plan::Constant { .. }
         | Plan::Union(_)
         | Plan::Recursive { .. }
-        | Plan::WorkingTable { .. } => None,
+        | Plan::WorkingTable { .. }
+        | Plan::WithSubplans { .. } => None,
     }
 }
 
@@ -96,6 +97,7 @@ fn is_unique(plan: &Plan, mut fixed: Vec<usize>, catalog: &Catalog) -> bool {
         Plan::Project { input, exprs } => {
             is_unique(input, fixed.iter().filter_map(|&c| exprs[c].as_column()).collect(), catalog)
         }
+        Plan::WithSubplans { input, .. } => is_unique(input, fixed, catalog),
         Plan::Aggregate { group, .. } => (0..group.len()).all(|c| fixed.contains(&c)),
         Plan::TopK { input, top } => {
             fixed.retain(|&column| column < input.width());

@@ -52,9 +52,10 @@ fn exactly(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
 fn at_least(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
     let width = plan.width();
     match plan {
-        Plan::Table { .. } | Plan::View { .. } | Plan::WorkingTable { .. } => {
-            Pruned { plan, kept: (0..width).collect() }
-        }
+        Plan::Table { .. }
+        | Plan::View { .. }
+        | Plan::WorkingTable { .. }
+        | Plan::WithSubplans { .. } => Pruned { plan, kept: (0..width).collect() },
         Plan::Constant { rows, .. } => {
             let needed = &rows.iter().fold(needed.clone(), |all, row| with_effects(all, row));
             let rows = rows.into_iter().map(|row| pick(row, needed)).collect();

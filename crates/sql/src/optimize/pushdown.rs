@@ -43,7 +43,8 @@ pub(super) fn push(plan: Plan, predicates: Vec<Expr>, movable: Movable) -> Plan 
         Plan::Table { .. }
         | Plan::View { .. }
         | Plan::Constant { .. }
-        | Plan::WorkingTable { .. } => (plan, predicates),
+        | Plan::WorkingTable { .. }
+        | Plan::WithSubplans { .. } => (plan, predicates),
         Plan::Filter { input, predicate } => {
             (push(*input, [predicate].into_iter().chain(predicates).collect()), Vec::new())
         }

@@ -113,6 +113,7 @@ files!(
     series,
     sets,
     spellings,
+    subplans,
     subqueries,
     tables,
     ties,

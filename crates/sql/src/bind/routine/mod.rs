@@ -25,7 +25,7 @@ use super::Binder;
 use super::deferred::{Deferred, Kind, Stage};
 use super::from::Source;
 use super::order::Order;
-use super::query::Rows;
+use super::query::{Rows, cut_before_effects};
 use super::scope::{Field, Relation, Scope};
 use crate::algebra::{columns, filter};
 use crate::ast::{self, refuse};
@@ -122,7 +122,7 @@ impl<'a> Binder<'a> {
         if !routine.returns_set && !has_at_most_one_row(&rows.plan, self.catalog) {
             self.find_spare_keys(&rows.plan, &mut rows.order)?;
             let (order, limit) = (rows.order.decisive(), Some(Expr::literal(1_i64)));
-            rows.plan = rows.plan.top_k(Top { order, limit, ..Top::default() });
+            rows.plan = cut_before_effects(rows.plan, Top { order, limit, ..Top::default() });
         }
         // Only a subquery that takes something from the row is run anew for each.
         if self.budget.is_volatile(&rows.plan) {
