@@ -15,7 +15,7 @@ use crate::{CastContext, Context, Expr, Function, Resolver};
 
 /// The functions that only the binder calls, with what it knows of the catalog. The scripts in
 /// `crates/sql/tests/sql/answers` compare the statements that use them.
-const INTERNAL: [&str; 25] = [
+const INTERNAL: [&str; 26] = [
     "privileges in",
     "with element",
     "with member",
