@@ -91,9 +91,7 @@ impl Upstreams {
         let subscription_at =
             |step: &Step| step.state.subscriptions.get(id).cloned().ok_or_else(superseded);
         // No term is claimed while the upstream is away.
-        let server = Server::parse(
-            &subscription_at(&self.0.gateway.stream().head())?.definition.connection,
-        )?;
+        let server = Server::of(&subscription_at(&self.0.gateway.stream().head())?.definition)?;
         let connection = server.connect(&self.0.gateway).await?;
         let (term, subscription) =
             Term::claim(self, id).await.map(|(term, step)| (term, subscription_at(&step)))?;

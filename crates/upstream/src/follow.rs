@@ -22,6 +22,7 @@ use crate::recopy::Recopies;
 use crate::slot::{self, Lifetime};
 use crate::snapshot::Snapshot;
 use crate::term::{self, Term};
+use crate::upgrade::Comparisons;
 use crate::wire::Connection;
 use crate::{Waiter, copy, indexes, publication, unfit};
 
@@ -151,15 +152,16 @@ async fn run(
     mut applier: Applier,
     inbox: &mut mpsc::Receiver<Waiter>,
 ) -> Result<Infallible> {
-    let (mut recopies, mut indexing, mut waiters) =
-        (Recopies::new(term), JoinSet::new(), Vec::new());
-    term.spawn(&mut indexing, indexes::follow(term.clone()));
+    let (mut recopies, mut tasks, mut waiters) = (Recopies::new(term), JoinSet::new(), Vec::new());
+    term.spawn(&mut tasks, indexes::follow(term.clone()));
+    let mut comparisons = Comparisons::start(term, &mut tasks);
     loop {
         let began = Instant::now();
         waiters.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
         applier.round(std::mem::take(&mut waiters)).await?;
         recopies.attend(&mut applier).await?;
-        if let Some(ended) = indexing.try_join_next() {
+        comparisons.attend(&mut applier).await?;
+        if let Some(ended) = tasks.try_join_next() {
             return ended.map_err(|_| in_doubt())?;
         }
 

@@ -15,6 +15,7 @@ use crate::editor::{self, Editor};
 use crate::limits::{INDEX_INTERVAL, MAX_MEND_PAUSE};
 use crate::publication::{self, Extent};
 use crate::term::{Haste, Term};
+use crate::upgrade::FORMAT_AFTER_0_2;
 use crate::wire::Connection;
 use crate::{POSTPONED, altered, is_passing, mirror};
 
@@ -31,19 +32,24 @@ pub async fn follow(term: Term) -> Result<Infallible> {
     let (mut mend_at, mut pause) = (None, INDEX_INTERVAL);
     loop {
         sleep(INDEX_INTERVAL).await;
-        let catalog = term.gateway.stream().head().state.catalog.clone();
+        let state = term.gateway.stream().head().state.clone();
+        let (catalog, has_0_2) = (&state.catalog, state.format.0 < FORMAT_AFTER_0_2);
         // An index may be on a column that the applier has yet to add.
         let shapes =
             Vec::from_iter(catalog.followed_by(term.id).map(|(_, mark)| mark.shape.clone()));
-        let schemas = Some((connection.query(&format!("{DIGEST}; {MORE_DIGEST}")).await?, shapes));
+        let schemas =
+            Some((connection.query(&format!("{DIGEST}; {MORE_DIGEST}")).await?, shapes, has_0_2));
         if seen != schemas {
             mend_at = mend_at.or_else(|| term.definition.manages_publication.then(Instant::now));
             let failures = refresh(&term, &mut connection).await?;
             seen = schemas.filter(|_| failures.iter().all(|(_, error)| error.code != POSTPONED));
         }
         if mend_at.take_if(|due| *due <= Instant::now()).is_some() {
-            let left_out =
-                publication::mend(&mut connection, &term.definition, Extent::All).await?;
+            let shapes = catalog.followed_by(term.id).flat_map(|(_, mark)| Shape::of(mark));
+            let roots = Vec::from_iter(shapes.filter(Shape::is_listed_needlessly).map(|it| it.oid));
+            // The publication stays as release 0.2 expects it, for as long as that may take over.
+            let extent = if has_0_2 { Extent::Urgent } else { Extent::All(&roots) };
+            let left_out = publication::mend(&mut connection, &term.definition, extent).await?;
             let is_done = left_out.iter().all(|(_, error)| error.code != POSTPONED);
             mend_at = (!is_done).then(|| Instant::now() + pause);
             pause = if is_done { INDEX_INTERVAL } else { (2 * pause).min(MAX_MEND_PAUSE) };

@@ -24,6 +24,7 @@ mod limits;
 mod mirror;
 mod pairing;
 mod publication;
+mod query;
 mod reads;
 mod recopy;
 mod rows;
@@ -32,6 +33,7 @@ mod snapshot;
 mod statements;
 pub mod status;
 mod term;
+mod upgrade;
 mod wire;
 
 use std::collections::BTreeMap;

@@ -41,6 +41,11 @@ pub const PAUSES_PER_FAILED_COPY: u32 = 4;
 /// The least time between two copies of all tables for slots that have failed. It doubles up to the second.
 pub const NEW_SLOT_PAUSE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(600));
 
+/// The pause before the tables of release 0.2 are compared with the upstream's. It doubles up to the second while that fails.
+pub const PROOF_PAUSE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(4));
+/// The most shapes of that release which one entry completes.
+pub const SHAPES_PER_ENTRY: usize = 64;
+
 /// How often a copy looks whether any session of the upstream is waiting for it.
 pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a query of a copy may keep such a session waiting.
@@ -67,6 +72,8 @@ pub const READ_WAITS: [Duration; 3] =
 pub const MIN_STAGED_BYTES: u64 = 8 << 20;
 /// The fewest and the most of the upstream's pages that one query of a copy reads.
 pub const RANGE_PAGES: (u64, u64) = (256, 8192);
+/// About what it costs to read and apply a byte of the upstream's text.
+pub const BYTE_FUEL: u64 = 8;
 /// What a change takes in memory, besides its rows.
 pub const CHANGE_BYTES: usize = 128;
 /// The fewest and the most rows that are looked up together.

@@ -76,7 +76,8 @@ pub fn rename(editor: &mut Editor, moves: &[(Shape, Shape)]) -> Result<()> {
     Ok(())
 }
 
-fn mark_as(editor: &mut Editor, shape: &Shape) -> Result<()> {
+/// Records that the table with the name of `shape` matches that.
+pub fn mark_as(editor: &mut Editor, shape: &Shape) -> Result<()> {
     let (table, name, shape) = (editor.table(shape)?, shape.name(), shape.encode());
     editor.mark(&table, table.followed.as_deref().map(|it| Followed { name, shape, ..it.clone() }));
     Ok(())
@@ -141,8 +142,13 @@ pub fn rebuild(
         free_index_name(editor, &shape.schema, &identity_index(shape))?;
         editor.run(&format!("CREATE INDEX {} ON {name} ({columns})", identity_index(shape)))?;
     }
-    let mark =
-        Followed { subscription: id, name, shape: shape.encode(), dependents: dependents.encode() };
+    let proved = shape.proved(editor.draft().origin().state.format.0);
+    let mark = Followed {
+        subscription: id,
+        name,
+        shape: proved.encode(),
+        dependents: dependents.encode(),
+    };
     editor.mark(&*editor.table(shape)?, Some(mark));
     enums::drop_replaced(editor);
     Ok(())
@@ -202,7 +208,20 @@ fn has_current_enum(editor: &Editor, shape: &Shape, column: &ColumnShape) -> Res
         .is_some_and(|it| table.columns[it].ty.enums().contains(&current.id)))
 }
 
-fn ensure_types(editor: &mut Editor, shape: &Shape) -> Result<()> {
+/// Whether `column` still has a type that release 0.2 gave it in place of its own, such as `text` for `citext`.
+pub fn has_type_of_release_0_2(
+    editor: &Editor,
+    shape: &Shape,
+    column: &ColumnShape,
+) -> Result<bool> {
+    let table = editor.table(shape)?;
+    let number = table.column_named(&column.name).filter(|_| column.may_have_type_of_release_0_2());
+    let Some(found) = number.map(|it| &table.columns[it]) else { return Ok(false) };
+    typed(editor, shape, column).map(|own| (&own.ty, own.is_ascii) != (&found.ty, found.is_ascii))
+}
+
+/// Makes the schema, the extensions and the enums that the table of `shape` needs.
+pub fn ensure_types(editor: &mut Editor, shape: &Shape) -> Result<()> {
     editor.ensure_schema(&shape.schema)?;
     for (name, schema) in shape.columns.iter().flat_map(|it| &it.extension).unique() {
         editor.ensure_schema(schema)?;
@@ -303,7 +322,10 @@ fn reshape(
     let mut actions = Vec::new();
     for (was, column) in kept {
         let name = quote_ident(&column.name);
-        if !column.has_type_of(was) || !has_current_enum(editor, new, column)? {
+        if !column.has_type_of(was)
+            || !has_current_enum(editor, new, column)?
+            || has_type_of_release_0_2(editor, new, column)?
+        {
             actions.push(format!("ALTER {name} TYPE {} USING NULL", column.local_type()));
         }
         if was.not_null != column.not_null {
@@ -333,7 +355,7 @@ fn kept_columns<'a>(
     (new, dependents): (&'a Shape, &Dependents),
     by_name_first: bool,
 ) -> Vec<Kept<'a>> {
-    let is_same_table = new.is_same_table(old) || old.server.is_empty() && old.oid == new.oid;
+    let is_same_table = new.is_same_table(old) || old.is_of_release_0_2() && old.oid == new.oid;
     let (mut kept, mut rest) = (Vec::<Kept>::new(), &old.columns[..]);
     for column in &new.columns {
         let itself = rest.iter().position(|was| is_same_table && was.number == column.number);

@@ -33,7 +33,7 @@ impl Pairing {
         let by_oid = BTreeMap::from_iter(upstream.iter().map(|it| (it.oid, it)));
         let original = |old: &Shape| {
             // Release 0.2 knew a table by its name first.
-            let is_renamed = old.server.is_empty() && !names.contains(&old.name());
+            let is_renamed = old.is_of_release_0_2() && !names.contains(&old.name());
             by_oid.get(&old.oid).copied().filter(|new| new.is_same_table(old) || is_renamed)
         };
         // A table that was built to replace another, which has been dropped, is to serve that one's views.

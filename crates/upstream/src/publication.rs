@@ -29,9 +29,15 @@ struct Member {
     name: String,
     is_partitioned: bool,
     is_listed: bool,
+    /// Release 0.2 listed a partitioned table by its root.
+    is_root_listed: bool,
     identity: (char, Option<String>),
     /// Whether its identity is a key, which exists.
     has_key: bool,
+    /// Whether that is the primary key of its root, by which Weir finds its rows under `REPLICA IDENTITY FULL` too.
+    is_keyed_as_root: bool,
+    /// Whether any of its generated columns is stored.
+    has_stored_columns: bool,
     /// Whether its user publishes it too, so that it needs an identity anyway.
     is_shared: bool,
     /// Whether any other publication names it.
@@ -42,10 +48,11 @@ struct Member {
 
 /// Which tables to attend to.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Extent {
+pub enum Extent<'a> {
     /// Those that cannot be followed or updated until then.
     Urgent,
-    All,
+    /// These roots are to be left out, since Weir has recorded that their partitions are listed.
+    All(&'a [u32]),
 }
 
 impl Member {
@@ -54,7 +61,9 @@ impl Member {
     }
 
     fn wants_whole_rows(&self) -> bool {
-        let needs_none = self.is_partitioned || self.has_key && self.is_shared;
+        // Another way to find its rows would take another copy.
+        let relies_on_key = (self.is_listed || self.is_root_listed) && !self.is_keyed_as_root;
+        let needs_none = self.is_partitioned || self.has_key && (self.is_shared || relies_on_key);
         !(needs_none || self.logs_whole_rows() || self.refuses_whole_rows)
     }
 
@@ -85,11 +94,14 @@ impl Member {
         let is_safe = self.has_key || self.logs_whole_rows() && !self.refuses_whole_rows;
         let (full, mut remedies) = (self.set_identity("FULL"), Vec::new());
         if self.is_partitioned {
-            remedies.extend(self.is_listed.then_some(remove));
+            let is_needless = matches!(extent, Extent::All(roots) if roots.contains(&self.oid));
+            remedies.extend((self.is_listed && is_needless).then_some(remove));
+        } else if self.is_root_listed && is_safe && extent == Extent::Urgent {
+            // It is published already.
         } else if !self.is_listed {
             remedies.extend(self.wants_whole_rows().then(|| format!("{full}; {add}")));
             remedies.extend(is_safe.then_some(add));
-        } else if !is_safe || extent == Extent::All {
+        } else if !is_safe || extent != Extent::Urgent {
             remedies.extend(self.wants_whole_rows().then_some(full));
             remedies
                 .extend(self.restoration(former).into_iter().chain([remove]).filter(|_| !is_safe));
@@ -148,31 +160,37 @@ pub async fn extend(
         connection.query(&format!("CREATE PUBLICATION {0}; COMMENT ON PUBLICATION {0} IS '{COMMENT}'", quoted(name))).await.map_err(|error| {
             error.with_hint("Connect as the owner of the database and its tables, or name a publication that exists.")
         })?;
-    }
-    // From version 18 on, whole rows are an identity only if their generated columns are published.
-    let sql = format!(
-        "SELECT to_jsonb(p) ->> 'pubgencols' FROM pg_publication p WHERE pubname = {}",
-        literal(name)
-    );
-    if connection.values(&sql).await? == ["n"] {
-        connection
-            .query(&format!(
-                "ALTER PUBLICATION {} SET (publish_generated_columns = stored)",
-                quoted(name)
-            ))
-            .await?;
+        publish_generated_columns(connection, name).await?;
     }
     mend(connection, definition, Extent::Urgent).await
+}
+
+/// From version 18 on, whole rows are an identity only if their generated columns are published. Any change of a
+/// publication has all its tables copied again.
+async fn publish_generated_columns(connection: &mut Connection, name: &str) -> Result<()> {
+    let (text, name) = (literal(name), quoted(name));
+    let sql =
+        format!("SELECT to_jsonb(p) ->> 'pubgencols' FROM pg_publication p WHERE pubname = {text}");
+    if connection.values(&sql).await? == ["n"] {
+        let sql = format!("ALTER PUBLICATION {name} SET (publish_generated_columns = stored)");
+        connection.query(&sql).await?;
+    }
+    Ok(())
 }
 
 /// Gives the tables of a publication that exists what they need. Others may be doing so too.
 pub async fn mend(
     connection: &mut Connection,
     definition: &SubscriptionDefinition,
-    extent: Extent,
+    extent: Extent<'_>,
 ) -> Result<Vec<(String, Error)>> {
-    let ((members, recorded), name) =
+    let ((mut members, mut recorded), name) =
         (survey(connection, definition).await?, quoted(name_of(definition)));
+    if members.iter().any(|it| it.has_stored_columns && !it.has_key && !it.is_partitioned) {
+        let published = publish_generated_columns(connection, name_of(definition)).await;
+        published.err().filter(is_passing).map_or(Ok(()), Err)?;
+        (members, recorded) = survey(connection, definition).await?;
+    }
     let identity = |it: &Member| match it.wants_whole_rows() {
         true => Some((it.oid, it.identity.clone())),
         false => Some((it.oid, recorded.get(&it.oid)?.clone())),

@@ -51,6 +51,11 @@ impl RowMaker {
             .map_err(|it| self.blame(column, it))
     }
 
+    /// The text of a column's value.
+    pub fn print(&self, column: usize, value: &Value) -> Option<String> {
+        (!value.is_null()).then(|| value.to_text(&self.types[column]))
+    }
+
     /// Completes and packs a row whose published columns are set. It takes the row id of the `old` row, if any.
     pub fn finish(&mut self, row: &mut [Value], old: Option<&PackedRow>) -> Result<PackedRow> {
         for &column in &self.generated {

@@ -8,7 +8,7 @@ use weir_cluster::{Lsn, Subscription, UpstreamPosition};
 use weir_plan::SubscriptionId;
 use weir_types::{Error, Result, SqlState};
 
-use crate::apply::Feed;
+use crate::apply::{EmptyCommits, Feed};
 use crate::catalog::literal;
 use crate::limits::{LOGIN_TIMEOUT, RETRY_PAUSE};
 use crate::term::Term;
@@ -118,7 +118,8 @@ pub async fn fault(
             // a crash might take it. So what has been applied since the slot's position must be found there again.
             let start = UpstreamPosition { lsn: confirmed, changes: 0 };
             let replication = term.connect_for_replication().await?;
-            let feed = Feed::start(term, replication, &slot.name, start).await?;
+            let mut feed = Feed::start(term, replication, &slot.name, start).await?;
+            feed.empty_commits = EmptyCommits::Only(subscription.last_commit);
             let found = feed.find_last_commit(subscription.position).await?;
             take_over(term, connection, Some(&slot.name)).await?;
             let applied = subscription.last_commit.filter(|it| it.lsn >= confirmed);

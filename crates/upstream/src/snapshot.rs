@@ -45,9 +45,10 @@ pub struct Reader {
     processes: Processes,
 }
 
+const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
 fn begin_at(snapshot: &str) -> String {
-    let name = literal(snapshot);
-    format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {name}")
+    format!("{BEGIN}; SET TRANSACTION SNAPSHOT {}", literal(snapshot))
 }
 
 impl Snapshot {
@@ -57,22 +58,26 @@ impl Snapshot {
         slot: &NewSlot,
         replication: &mut Connection,
     ) -> Result<Snapshot> {
-        let (mut holder, mut watcher) = (term.connect().await?, JoinSet::new());
+        let mut holder = term.connect().await?;
         let export = format!("{}; SELECT pg_export_snapshot()", begin_at(&slot.snapshot));
         let [name] = holder.values(&export).await.map_err(|it| lost(&it.message))?;
         slot::identify(replication).await?;
-        let (idle, processes) = (Mutex::default(), Processes::default());
+        Ok(Snapshot::held_by(holder, term, name, slot.start))
+    }
+
+    /// Takes one of no slot through `holder`, and gives its `pg_snapshot` too. It may lack some commits before its `end`.
+    pub async fn present(term: &Term, mut holder: Connection) -> Result<(Snapshot, String)> {
+        let sql = "SELECT pg_export_snapshot(), pg_current_snapshot(), pg_current_wal_insert_lsn()";
+        let [name, xids, end] = holder.values(&format!("{BEGIN}; {sql}")).await?;
+        Ok((Snapshot::held_by(holder, term, name, slot::parse_lsn(&end)?), xids))
+    }
+
+    fn held_by(holder: Connection, term: &Term, name: String, end: Lsn) -> Snapshot {
+        let (idle, processes, mut watcher) =
+            (Mutex::default(), Processes::default(), JoinSet::new());
         let used = Arc::new(Mutex::new(Instant::now()));
         watcher.spawn(watch(holder, processes.clone(), used.clone()));
-        Ok(Snapshot {
-            term: term.clone(),
-            end: slot.start,
-            name,
-            idle,
-            processes,
-            used,
-            _watcher: watcher,
-        })
+        Snapshot { term: term.clone(), end, name, idle, processes, used, _watcher: watcher }
     }
 
     pub async fn reader(&self) -> Result<Reader> {

@@ -67,7 +67,8 @@ impl Upstreams {
     ) -> Result<Vec<Notice>> {
         let step = self.0.gateway.latest().await?.outline();
         step.state.subscriptions.check_name_free(&definition.name)?;
-        let mut connection = guard.run(self.try_out(&definition.connection)).await?;
+        let mut connection =
+            guard.run(self.try_out(Server::parse(&definition.connection)?)).await?;
         if definition.manages_publication
             && publication::exists(&mut connection, definition).await?
         {
@@ -86,8 +87,8 @@ impl Upstreams {
     }
 
     /// A connection to a server that can be followed by that role.
-    pub(crate) async fn try_out(&self, connection: &ConnectionString) -> Result<Connection> {
-        let (gateway, server) = (&self.0.gateway, Server::parse(connection)?);
+    pub(crate) async fn try_out(&self, server: Server) -> Result<Connection> {
+        let gateway = &self.0.gateway;
         let mut connection = server.connect(gateway).await?;
         catalog::check_server(&mut connection).await?;
         server.connect_for_replication(gateway).await.map(|_| connection)
@@ -125,7 +126,7 @@ impl Upstreams {
             };
             return guard.run(refresh).await;
         };
-        let mut trial = guard.run(self.try_out(&connection)).await?;
+        let mut trial = guard.run(self.try_out(Server::parse(&connection)?)).await?;
         let definition = self
             .0
             .gateway
@@ -185,8 +186,7 @@ impl Upstreams {
             .get(id)
             .filter(|it| it.definition.manages_publication && !it.is_ending);
         let Some(Subscription { definition, .. }) = managed else { return Ok(Vec::new()) };
-        let mut connection =
-            Server::parse(&definition.connection)?.connect(&self.0.gateway).await?;
+        let mut connection = Server::of(definition)?.connect(&self.0.gateway).await?;
         connection.query(IMPATIENCE).await?;
         publication::mend(&mut connection, definition, publication::Extent::Urgent).await
     }

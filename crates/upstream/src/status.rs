@@ -69,7 +69,7 @@ pub fn subscriptions(step: &Step, now: i64) -> Vec<Row> {
                 .get(definition.database)
                 .map(|it| Value::text(&it.name))
                 .into(),
-            Server::parse(&definition.connection).ok().map(|server| server.to_string()).into(),
+            Server::of(definition).ok().map(|server| server.to_string()).into(),
             Vec::from_iter(definition.publications.iter().map(Value::text)).into(),
             it.slot.as_ref().map(|slot| Value::text(&slot.name)).into(),
             state.into(),

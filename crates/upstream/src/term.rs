@@ -95,12 +95,12 @@ impl Term {
 
     /// A new connection to the upstream.
     pub async fn connect(&self) -> Result<Connection> {
-        Server::parse(&self.definition.connection)?.connect(&self.gateway).await
+        Server::of(&self.definition)?.connect(&self.gateway).await
     }
 
     /// The same, for the commands of logical replication.
     pub async fn connect_for_replication(&self) -> Result<Connection> {
-        Server::parse(&self.definition.connection)?.connect_for_replication(&self.gateway).await
+        Server::of(&self.definition)?.connect_for_replication(&self.gateway).await
     }
 
     /// The same, with [`IMPATIENCE`].

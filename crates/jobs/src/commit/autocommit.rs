@@ -85,8 +85,10 @@ impl Migrations {
                 self.declare_alone(stage, (None, Some(id)), &Guard::default()).await?;
             let Attempt::Unfilled = attempt else { return Ok(()) };
             let statement = statement_at(draft.origin()).ok_or_else(concurrent_change)?;
-            Box::pin(self.run_filling(Request::of(&statement, &draft.origin().state.catalog)?, id))
-                .await
+            Box::pin(
+                self.run_filling(Request::of(&statement, &draft.origin().state.catalog)?, Some(id)),
+            )
+            .await
         };
         let passing = [
             SqlState::CANNOT_CONNECT_NOW,

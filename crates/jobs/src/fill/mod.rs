@@ -149,10 +149,11 @@ impl Migrations {
         locked
     }
 
-    /// Runs the autocommit statement that is waiting as the migration `id`, as a transaction whose commit ends that.
-    pub(crate) async fn run_filling(&self, request: Request, id: MigrationId) -> Result<()> {
+    /// Runs an autocommit statement that fills a table, as a transaction. If it is waiting as the migration `id`, its commit ends that.
+    pub async fn run_filling(&self, request: Request, id: Option<MigrationId>) -> Result<()> {
         let (gateway, guard) = (&self.0.gateway, &Guard::default());
-        let (mut locks, context) = (self.locks_for(id), &Context::at(self.0.stream.now()));
+        let mut locks = id.map_or_else(|| RelationLocks::new(gateway, 0), |id| self.locks_for(id));
+        let context = &Context::at(self.0.stream.now());
         let (mut before, mut early) = (Draft::new(&self.0.stream.head()), Relations::default());
         loop {
             let step = self.latest().await?;
@@ -170,7 +171,7 @@ impl Migrations {
                 after: &after,
                 context,
                 guard,
-                statement: Some(id),
+                statement: id,
                 is_alone: true,
             };
             let mut workspace =

@@ -17,10 +17,7 @@ use super::overlay::{Edit, Overlay};
 use super::tables::{Mirrored, Tables};
 use super::{DIVERGED, diverged};
 use crate::is_passing;
-use crate::limits::{LOOKAHEAD_ROWS, batch_bytes};
-
-/// About what it costs to read and apply a byte of an event.
-const BYTE_FUEL: u64 = 8;
+use crate::limits::{BYTE_FUEL, LOOKAHEAD_ROWS, batch_bytes};
 
 pub struct Batch<'a> {
     gateway: &'a Gateway,

@@ -56,6 +56,12 @@ pub enum Event {
     Reached(Lsn),
 }
 
+/// Which of the transactions that have no change count as [commits](Feed::last_commit). Release 0.2 is sent none of them.
+pub enum EmptyCommits {
+    All,
+    Only(Option<UpstreamCommit>),
+}
+
 /// A connection that streams a slot's changes.
 pub struct Feed {
     connection: Connection,
@@ -67,6 +73,9 @@ pub struct Feed {
     described: Option<u32>,
     /// The open transaction, and the position of its next change.
     transaction: Option<(u32, UpstreamPosition)>,
+    /// The open transaction, until it is among `commits`.
+    opening: Option<UpstreamCommit>,
+    pub empty_commits: EmptyCommits,
     /// The transactions that have begun to arrive, and that the log has yet to be told of.
     commits: VecDeque<UpstreamCommit>,
     /// Changes before this were applied in an earlier term.
@@ -127,6 +136,8 @@ impl Feed {
             relations: HashMap::default(),
             described: None,
             transaction: None,
+            opening: None,
+            empty_commits: EmptyCommits::Only(None),
             commits: VecDeque::new(),
             start,
             reached: start.lsn,
@@ -243,6 +254,7 @@ impl Feed {
             is_cut,
         };
         next.changes += 1;
+        self.commits.extend(self.opening.take());
         if change.at >= self.start {
             self.push(Event::Change(change));
         }
@@ -252,11 +264,15 @@ impl Feed {
     fn take_frame(&mut self, decoded: Decoded) {
         match decoded {
             Decoded::Begin { final_lsn, xid, timestamp } => {
-                self.commits.push_back(UpstreamCommit { lsn: Lsn(final_lsn), time: timestamp });
+                self.opening = Some(UpstreamCommit { lsn: Lsn(final_lsn), time: timestamp });
                 self.transaction =
                     Some((xid, UpstreamPosition { lsn: Lsn(final_lsn), changes: 0 }));
             }
             Decoded::Commit { end_lsn, .. } => {
+                self.commits.extend(self.opening.take().filter(|it| match self.empty_commits {
+                    EmptyCommits::All => true,
+                    EmptyCommits::Only(wanted) => wanted == Some(*it),
+                }));
                 self.transaction = None;
                 self.reach(Lsn(end_lsn));
             }

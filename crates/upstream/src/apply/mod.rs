@@ -6,12 +6,14 @@
 
 mod batch;
 mod feed;
+mod horizon;
 mod layout;
 mod names;
 mod overlay;
 mod probe;
 mod schema;
 mod tables;
+mod unpublished;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -26,15 +28,18 @@ use weir_types::{Change, Error, Lease, Position, Result, SqlState};
 
 use self::batch::Batch;
 use self::feed::Event;
-pub use self::feed::{Feed, UNDECODABLE};
+pub use self::feed::{EmptyCommits, Feed, UNDECODABLE};
+use self::horizon::Horizon;
 use self::probe::{Probe, Prober};
 pub use self::tables::{Scope, Tables};
+use self::unpublished::Unpublished;
 use crate::Waiter;
 use crate::limits::{
     ARRIVAL_WAIT, BATCHES_HELD, FLUSH_WAIT, HEARTBEAT_INTERVAL, LOOKAHEAD_ROWS, MAX_GOALS,
     RETRY_PAUSE, ROUND_INTERVAL, ROUNDS_PER_PROBE, batch_bytes,
 };
 use crate::term::Term;
+use crate::upgrade::FORMAT_AFTER_0_2;
 
 /// The code of an error which says that a table's rows may differ from the upstream's. A copy mends that.
 const DIVERGED: SqlState = SqlState::INTERNAL_ERROR;
@@ -59,6 +64,8 @@ pub struct Applier {
     pub position: UpstreamPosition,
     pub as_of: Option<i64>,
     goals: VecDeque<Goal>,
+    horizon: Option<Horizon>,
+    unpublished: Vec<Unpublished>,
     recorded: Recorded,
     lookahead: usize,
     _lease: Lease,
@@ -103,6 +110,8 @@ impl Applier {
             position,
             as_of: None,
             goals: VecDeque::new(),
+            horizon: None,
+            unpublished: Vec::new(),
             recorded: Recorded { position, unreadable: None, at: Instant::now(), changed },
             lookahead: LOOKAHEAD_ROWS.0,
             _lease: grant.charge_in_turn(BATCHES_HELD * batch_bytes(&term.gateway)).await?,
@@ -141,8 +150,12 @@ impl Applier {
 
     /// Makes one round. `waiters` are answered once all that the upstream has committed by now is in the log.
     pub async fn round(&mut self, waiters: Vec<Waiter>) -> Result<()> {
+        if self.term.gateway.stream().head().state.format.0 >= FORMAT_AFTER_0_2 {
+            self.feed.empty_commits = EmptyCommits::All;
+        }
         self.feed.read_arrived()?;
         let probe = self.follow_schema().await?;
+        self.watch_unpublished().await?;
         self.goals.iter_mut().for_each(|goal| goal.waiters.retain(|it| !it.is_closed()));
         if self.goals.len() >= MAX_GOALS {
             self.goals.pop_back_if(|goal| goal.waiters.is_empty());
@@ -169,8 +182,9 @@ impl Applier {
 
     /// How many of the events can be applied: whole transactions that `probe` covers, or the start of a very large one.
     fn applicable(&self, probe: &Probe) -> usize {
-        let is_covered =
-            |event: &&Event| !matches!(event, Event::Change(it) if !probe.covers(it.xid));
+        let covers =
+            |xid| probe.visible.covers(xid) && self.horizon.iter().all(|it| it.visible.covers(xid));
+        let is_covered = |event: &&Event| !matches!(event, Event::Change(it) if !covers(it.xid));
         let covered = self.feed.events.iter().take_while(is_covered).count();
         match self
             .feed

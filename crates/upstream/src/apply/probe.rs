@@ -20,7 +20,12 @@ pub struct Probe {
     pub end: Lsn,
     /// The upstream sends nothing past this yet.
     pub flushed: Lsn,
-    /// The transactions whose DDL it may have missed: those from the first on, and the others.
+    /// The transactions whose DDL it has seen.
+    pub visible: Visibility,
+}
+
+/// The transactions that a snapshot of the upstream has: those before `next_xid` that were not `running`.
+pub struct Visibility {
     pub next_xid: u32,
     running: Vec<u32>,
 }
@@ -35,8 +40,16 @@ pub struct Prober {
     pub cost: Duration,
 }
 
-impl Probe {
-    /// Whether the probe saw all that this committed transaction did to the schema.
+impl Visibility {
+    /// Reads a `pg_snapshot`.
+    pub fn parse(snapshot: &str) -> Result<Visibility> {
+        let xids = snapshot.split([':', ',']).skip(1).filter(|xid| !xid.is_empty());
+        let mut xids = xids.map(|xid| Ok(number::<u64>(xid)? as u32));
+        let next_xid = xids.next().ok_or_else(malformed)??;
+        Ok(Visibility { next_xid, running: xids.collect::<Result<_>>()? })
+    }
+
+    /// Whether it has this committed transaction.
     pub fn covers(&self, xid: u32) -> bool {
         (xid.wrapping_sub(self.next_xid) as i32) < 0 && !self.running.contains(&xid)
     }
@@ -71,21 +84,12 @@ impl Prober {
         if is_awaited == "t" {
             return Err(awaited());
         }
-        let xids = snapshot.split([':', ',']).skip(1).filter(|xid| !xid.is_empty());
-        let xids: Vec<u32> =
-            xids.map(|xid| Ok(number::<u64>(xid)? as u32)).collect::<Result<_>>()?;
-        let (&next_xid, running) = xids.split_first().ok_or_else(malformed)?;
+        let visible = Visibility::parse(&snapshot)?;
         (self.snapshot, self.cost) = (snapshot, began.elapsed().min(self.cost + self.cost / 16));
         if !digest.is_empty() {
             self.digest = digest;
         }
-        Ok(Probe {
-            time,
-            end: parse_lsn(&end)?,
-            flushed: parse_lsn(&flushed)?,
-            next_xid,
-            running: running.to_vec(),
-        })
+        Ok(Probe { time, end: parse_lsn(&end)?, flushed: parse_lsn(&flushed)?, visible })
     }
 
     /// Commits a transaction that changes nothing, but that the stream has. The upstream flushes its log for that.
@@ -97,8 +101,7 @@ impl Prober {
 
 #[test]
 fn a_probe_covers_the_transactions_that_had_ended_though_their_ids_wrap() {
-    let (end, flushed) = Default::default();
-    let probe = Probe { time: 0, end, flushed, next_xid: 10, running: vec![7] };
+    let probe = Visibility { next_xid: 10, running: vec![7] };
     assert_eq!(
         [u32::MAX, 6, 7, 9, 10, 11].map(|xid| probe.covers(xid)),
         [true, true, false, true, false, false]

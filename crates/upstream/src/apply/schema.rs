@@ -12,13 +12,14 @@ use weir_types::{Result, SqlState};
 
 use super::feed::Event;
 use super::probe::Probe;
+use super::unpublished::Unpublished;
 use super::{Applier, Scope};
 use crate::catalog::Shape;
 use crate::editor::Editor;
 use crate::publication::{self, Extent};
 use crate::term::Haste;
 use crate::wire::malformed;
-use crate::{POSTPONED, enums, is_passing, mirror, unfit};
+use crate::{POSTPONED, enums, is_passing, mirror, unfit, upgrade};
 
 impl Applier {
     /// Probes the upstream, and makes the tables match the schema that the probe saw.
@@ -55,7 +56,9 @@ impl Applier {
         let seen = self.seen.replace(fit.clone().map(Shape::encode).collect());
         self.published = fit.map(Shape::name).collect();
         let mut unsettled = BTreeSet::new();
+        self.unpublished = upstream.iter().filter_map(Unpublished::of).collect();
         if is_main {
+            upgrade::complete_shapes(&self.term, &upstream, &self.tables).await?;
             unsettled = self.follow_names(&upstream, probe.end).await?;
         }
         let catalog = self.term.editor().await?.catalog().clone();
@@ -81,17 +84,19 @@ impl Applier {
             let may_be_mended =
                 is_stopped && seen.as_ref().is_some_and(|it| !it.contains(&shape.encode()));
             if let Some(old) = old {
-                shape.inherit_doubts(
+                shape.inherit(
                     old,
-                    probe.next_xid,
+                    probe.visible.next_xid,
                     !self.tables.unreadable.contains_key(&name),
                 );
             }
             let is_own = self.tables.scope.has(&name) && !unsettled.contains(&name);
+            let may_go_on =
+                is_main && shape.is_partitioned && old.is_some() && self.tables.is_followed(&name);
             match (shape.obstacle(), old) {
                 _ if !is_own => {}
                 (Some(obstacle), _) => self.tables.stop(&name, &obstacle),
-                _ if shape.is_unpublished => {
+                _ if shape.is_unpublished && !may_go_on => {
                     self.tables.copy_again(&name, "it is yet to be published")
                 }
                 _ if may_be_mended => {
@@ -103,7 +108,7 @@ impl Applier {
                 _ => {}
             }
             if old.is_none_or(|old| old.encode() != shape.encode()) {
-                if is_own {
+                if is_own && !old.is_some_and(|old| shape.has_stream_of(old)) {
                     self.tables.hide_until(&name, probe.end, None);
                 }
                 new.extend((is_own && old.is_none()).then(|| shape.clone()));
@@ -158,6 +163,11 @@ impl Applier {
 
     /// Alters a table in place, or fails if it has to be copied.
     async fn evolve(&mut self, old: &Shape, new: &Shape, end: Lsn) -> Result<()> {
+        if new.has_stream_of(old) {
+            // If a migration is in the way, the old record serves until the next change.
+            let marked = self.term.alter(Haste::AtOnce, |it| mirror::mark_as(it, new)).await;
+            return marked.err().filter(|it| it.code != POSTPONED).map_or(Ok(()), Err);
+        }
         let provisos = new
             .keeps_rows_of(old)
             .ok_or_else(|| unfit("its rows may have changed with its definition"))?;

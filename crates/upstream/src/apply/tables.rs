@@ -30,6 +30,8 @@ pub struct Tables {
     pub scope: Scope,
     /// As the next commit will record them, unless it reaches the end of what some are catching up with.
     pub unreadable: UnreadableTables,
+    /// Those that stay hidden for now, however far they have caught up.
+    pub in_doubt: BTreeSet<Arc<str>>,
     by_oid: HashMap<u32, Arc<Mirrored>>,
     /// The shapes that tables have had, each with a position after which no change has it.
     former: Vec<(Shape, Lsn)>,
@@ -55,7 +57,8 @@ impl Scope {
 
 impl Tables {
     pub fn new(scope: Scope, unreadable: UnreadableTables) -> Tables {
-        Tables { scope, unreadable, by_oid: HashMap::default(), former: Vec::new(), version: None }
+        let (in_doubt, by_oid, former, version) = Default::default();
+        Tables { scope, unreadable, in_doubt, by_oid, former, version }
     }
 
     /// Goes by `catalog` from now on, having applied all before `lsn`.
@@ -140,7 +143,9 @@ impl Tables {
     /// The tables that are unreadable once all before `lsn` has been applied.
     pub fn unreadable_at(&self, lsn: Lsn) -> UnreadableTables {
         let later = self.unreadable.iter().filter_map(|(name, state)| match state {
-            Unreadable::CatchingUp { until, rewritten_by, .. } if *until <= lsn => {
+            Unreadable::CatchingUp { until, rewritten_by, .. }
+                if *until <= lsn && !self.in_doubt.contains(name) =>
+            {
                 rewritten_by.map(|_| (name.clone(), Unreadable::Copying))
             }
             _ => Some((name.clone(), state.clone())),

@@ -5,7 +5,8 @@ SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = r.oid AND indimmediate AND 
        count(*) FILTER (WHERE has_list) > 0 OR EXISTS (
            SELECT FROM pg_attribute
            WHERE attrelid = r.oid AND NOT attisdropped AND current_setting('server_version_num')::int >= 180000
-             AND (attgenerated = 'v' OR attgenerated = 's' AND count(others.has_list) > 0)) AS refuses_whole_rows
+             AND (attgenerated = 'v' OR attgenerated = 's' AND (count(others.has_list) > 0 OR EXISTS (
+                 SELECT FROM pg_publication own WHERE pubname IN (:publications) AND to_jsonb(own) ->> 'pubgencols' = 'n')))) AS refuses_whole_rows
 FROM (
     -- The publications of its updates that no Weir manages.
     SELECT l.prattrs IS NOT NULL AS has_list

@@ -7,41 +7,46 @@ WITH RECURSIVE publication AS (
 ), way AS (
     -- Once any publication sends a table's changes as its root's, the upstream goes only by those that do.
     SELECT ways.*, c.relkind = 'r' OR pubviaroot = bool_or(pubviaroot) OVER (PARTITION BY oid) AS counts
-    FROM (SELECT prrelid AS oid, version, pubviaroot, prqual IS NOT NULL AS is_filtered, prattrs::int2[] AS list FROM listed
+    FROM (SELECT prrelid AS oid, version, NULL::xid AS moved_by, pubviaroot, prqual IS NOT NULL AS is_filtered, prattrs::int2[] AS list FROM listed
           UNION ALL
-          SELECT c.oid, p.version, pubviaroot, false, NULL FROM publication p, pg_class c WHERE p.puballtables
+          SELECT c.oid, p.version, NULL, pubviaroot, false, NULL FROM publication p, pg_class c WHERE p.puballtables
           UNION ALL
-          SELECT c.oid, p.version, pubviaroot, false, NULL FROM publication p, (:wanted) c
+          SELECT c.oid, p.version, NULL, pubviaroot, false, NULL FROM publication p, (:wanted) c
           WHERE :is_managed AND c.oid NOT IN (SELECT prrelid FROM listed)
           UNION ALL
           -- The row that ties a table to its schema changes whenever it moves, even if it comes back.
-          SELECT d.objid, concat(p.version, '.', n.oid, '.', d.xmin), pubviaroot, false, NULL
+          SELECT d.objid, concat(p.version, '.', n.oid), d.xmin, pubviaroot, false, NULL
           FROM publication p JOIN pg_publication_namespace n ON n.pnpubid = p.oid
           JOIN pg_depend d ON d.classid = 'pg_class'::regclass AND d.refclassid = 'pg_namespace'::regclass AND d.refobjid = n.pnnspid
          ) ways JOIN pg_class c USING (oid)
     WHERE oid >= 16384 AND c.relkind IN ('r', 'p') AND c.relpersistence = 'p'
 ), member AS (
     SELECT oid, string_agg(version, ' ' ORDER BY version) AS versions, bool_and(is_filtered) FILTER (WHERE counts) AS is_filtered,
-           min(list) FILTER (WHERE counts) AS list,
+           min(moved_by::text) AS moved_by, min(list) FILTER (WHERE counts) AS list,
            count(DISTINCT array_to_string(coalesce(list, ARRAY(
                SELECT attnum FROM pg_attribute WHERE attrelid = way.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY 1
            )), ' ')) FILTER (WHERE counts) AS lists
     FROM way GROUP BY oid
 ), tree AS (
-    SELECT oid AS root, oid, '' AS attached_by FROM member
+    SELECT oid AS root, oid, '' AS attached_by, ARRAY(
+        SELECT r.oid::int8 FROM pg_publication_rel r JOIN publication p ON p.oid = r.prpubid
+        WHERE :is_managed AND r.prrelid = member.oid) AS listings
+    FROM member
     UNION ALL
-    SELECT t.root, i.inhrelid, concat_ws(' ', i.xmin, (
-        SELECT sum(r.oid::int8) FROM pg_publication_rel r JOIN publication p ON p.oid = r.prpubid WHERE r.prrelid = i.inhrelid))
+    SELECT t.root, i.inhrelid, i.xmin::text, t.listings || ARRAY(
+        SELECT r.oid::int8 FROM pg_publication_rel r JOIN publication p ON p.oid = r.prpubid WHERE r.prrelid = i.inhrelid ORDER BY 1)
     FROM tree t JOIN pg_inherits i ON i.inhparent = t.oid JOIN pg_class c ON c.oid = i.inhrelid
     WHERE c.relispartition AND NOT i.inhdetachpending
 ), part AS (
-    SELECT t.root, t.attached_by, c.xmin, c.* FROM tree t JOIN pg_class c USING (oid)
+    SELECT t.root, t.attached_by, t.listings, c.xmin, c.*,
+           :is_managed AND t.listings = '{}' AND c.relkind = 'r' AND c.relpersistence = 'p' AS is_unpublished
+    FROM tree t JOIN pg_class c USING (oid)
 ), domain AS (
     SELECT oid, typbasetype AS base, typtypmod AS modifier FROM pg_type WHERE typtype = 'd'
     UNION ALL
     SELECT d.oid, t.typbasetype, t.typtypmod FROM domain d JOIN pg_type t ON t.oid = d.base WHERE t.typtype = 'd'
 ), base AS (
-    SELECT d.* FROM domain d JOIN pg_type t ON t.oid = d.base WHERE t.typtype <> 'd'
+    SELECT d.*, t.typarray FROM domain d JOIN pg_type t ON t.oid = d.base WHERE t.typtype <> 'd'
 ), nested AS (
     SELECT atttypid AS root, atttypid AS oid FROM pg_attribute WHERE attrelid IN (SELECT oid FROM member) AND atttypid >= 16384
     UNION
@@ -59,7 +64,8 @@ SELECT json_build_object(
     'oid', c.oid::int8,
     'server', concat(:system, '.', (SELECT oid FROM pg_database WHERE datname = current_database())),
     'made_by', (SELECT xmin::text::int8 FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1),
-    'lineage', concat(m.versions, ' key ', k.oid),
+    'lineage', concat(m.versions, ' ', k.oid),
+    'membership', concat(CASE WHEN :is_managed THEN (SELECT min(version) FROM publication) ELSE m.versions END, ' ', m.moved_by, ' ', k.oid),
     'may_hide_in_root', EXISTS (SELECT FROM publication WHERE pubviaroot),
     'is_filtered', m.is_filtered,
     'is_partitioned', c.relkind = 'p',
@@ -76,20 +82,23 @@ SELECT json_build_object(
             'version', a.xmin::text::int8,
             'type_oid', t.oid::int8,
             'type_name', format_type(t.oid, coalesce(b.modifier, a.atttypmod)),
+            'base_array', CASE WHEN u.oid <> t.oid THEN json_build_array(u.oid::int8, format_type(u.oid, eb.modifier)) END,
             'type_versions', (
                 SELECT coalesce(sum(v.xmin::text::int8), 0) FROM nested x JOIN pg_type i USING (oid), LATERAL (
                     SELECT xmin FROM pg_enum WHERE enumtypid = i.oid
                     UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = i.typrelid) v
-                WHERE a.atttypid >= 16384 AND x.root = a.atttypid) + CASE WHEN 'regclass'::regtype IN (t.oid, t.typelem) THEN (
+                WHERE a.atttypid >= 16384 AND x.root = a.atttypid),
+            'relation_names', CASE WHEN 'regclass'::regtype IN (u.oid, u.typelem) THEN (
                 SELECT sum(hashtext(concat(r.oid, r.relname, '.', s.nspname))::int8 & 4294967295)
                 FROM pg_class r JOIN pg_namespace s ON s.oid = r.relnamespace
                 WHERE r.relpersistence <> 't' AND s.nspname <> 'pg_toast') ELSE 0 END,
             'extension', (
                 SELECT json_build_array(x.extname, s.nspname)
                 FROM pg_depend d JOIN pg_extension x ON x.oid = d.refobjid JOIN pg_namespace s ON s.oid = x.extnamespace
-                WHERE d.classid = 'pg_type'::regclass AND d.objid IN (t.oid, t.typelem) AND d.deptype = 'e'
+                WHERE d.classid = 'pg_type'::regclass AND d.objid IN (u.oid, u.typelem) AND d.deptype = 'e'
                   AND x.extname IN ('citext', 'hstore') LIMIT 1),
-            'is_ascii', coalesce((SELECT cases IN ('C', 'POSIX') FROM locale WHERE oid = a.attcollation), false),
+            'is_ascii', a.attcollation IN (SELECT oid FROM pg_collation WHERE collname IN ('C', 'POSIX')),
+            'has_ascii_cases', coalesce((SELECT cases IN ('C', 'POSIX') FROM locale WHERE oid = a.attcollation), false),
             'is_nondeterministic', coalesce((SELECT NOT is_deterministic FROM locale WHERE oid = a.attcollation), false),
             'not_null', a.attnotnull AND NOT EXISTS (
                 SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'n' AND NOT convalidated AND a.attnum = ANY (conkey)),
@@ -114,14 +123,16 @@ SELECT json_build_object(
                     'labels', ARRAY(
                         SELECT json_build_array(oid::int8, enumlabel) FROM pg_enum WHERE enumtypid = e.oid ORDER BY enumsortorder))
                 FROM pg_type e JOIN pg_namespace en ON en.oid = e.typnamespace
-                WHERE e.oid IN (t.oid, t.typelem) AND e.typtype = 'e'))
+                WHERE e.oid IN (u.oid, u.typelem) AND e.typtype = 'e'))
         FROM pg_attribute a LEFT JOIN base b ON b.oid = a.atttypid JOIN pg_type t ON t.oid = coalesce(b.base, a.atttypid)
+        LEFT JOIN base eb ON eb.oid = t.typelem JOIN pg_type u ON u.oid = coalesce(nullif(eb.typarray, 0), t.oid)
         WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
           AND (m.list IS NULL OR a.attnum = ANY (m.list))
         ORDER BY a.attnum),
     'parts', ARRAY(
         SELECT json_build_object(
             'oid', p.oid::int8, 'attached_by', p.attached_by, 'file', p.relfilenode::int8, 'written_by', p.xmin::text::int8,
+            'listings', p.listings, 'is_unpublished', p.is_unpublished,
             'order', (SELECT nullif(array_agg(a.attnum ORDER BY v.attnum), array_agg(a.attnum ORDER BY a.attnum))
                       FROM pg_attribute v JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = v.attname
                       WHERE p.oid <> c.oid AND v.attrelid = p.oid AND v.attnum > 0 AND NOT v.attisdropped))
@@ -155,7 +166,7 @@ CROSS JOIN LATERAL (
     SELECT count(*) > 0 AS is_unpublished, bool_or(NOT pg_has_role(r.relowner, 'USAGE')) AS is_anothers,
            bool_or(NOT has_key AND refuses_whole_rows) AS is_unfit
     FROM part r, LATERAL (:identity) i
-    WHERE :is_managed AND r.root = c.oid AND r.relkind = 'r' AND r.relpersistence = 'p' AND r.oid NOT IN (SELECT prrelid FROM listed)) u
+    WHERE r.root = c.oid AND r.is_unpublished) u
 LEFT JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p' AND NOT k.condeferrable
 WHERE NOT EXISTS (SELECT FROM tree t WHERE t.oid = c.oid AND t.root <> c.oid)
 ORDER BY c.oid

@@ -77,9 +77,13 @@ impl Waivers {
         words.map(kind).try_collect().map(Waivers)
     }
 
+    pub(crate) fn has(&self, kind: Kind) -> bool {
+        self.0.contains(&kind)
+    }
+
     /// Fails unless they cover all of `losses`.
     pub(crate) fn check(&self, losses: &[Loss]) -> Result<()> {
-        let refused = losses.iter().filter(|it| it.kind.is_some_and(|it| !self.0.contains(&it)));
+        let refused = losses.iter().filter(|it| it.kind.is_some_and(|it| !self.has(it)));
         let list = refused.map(|it| &it.message).join("; ");
         if list.is_empty() {
             return Ok(());

@@ -5,7 +5,6 @@
 //! one entry. Each step before that can be taken again, so if the worker dies another starts from the top.
 
 mod losses;
-mod query;
 mod rules;
 mod sequences;
 mod statement;
@@ -170,12 +169,13 @@ fn set_default(
     column: &ColumnShape,
     mut default: &str,
 ) -> Result<()> {
+    let constant =
+        default.strip_suffix(&format!("::{}", column.type_name)).filter(|it| it.starts_with('\''));
     if column.becomes_text() {
         // A constant of a type that Weir lacks is as good as text. No other expression is.
-        let constant = default
-            .strip_suffix(&format!("::{}", column.type_name))
-            .filter(|it| it.starts_with('\''));
         default = constant.ok_or_else(|| unfit(format!("Weir lacks type {}", column.type_name)))?;
+    } else if column.base_array.is_some() {
+        default = constant.unwrap_or(default);
     }
     editor.run(&format!(
         "ALTER TABLE {} ALTER {} SET DEFAULT {default}",

@@ -6,13 +6,13 @@ use weir_expr::quote_ident;
 use weir_plan::{Index, Timing};
 use weir_types::{Error, Result};
 
+use super::Described;
 use super::losses::{Kind, Loss};
-use super::{Described, query};
 use crate::catalog::{Dependents, Meaning, Shape, UpstreamConstraint, UpstreamIndex};
 use crate::editor::Editor;
 use crate::indexes::has_index;
 use crate::term::{Haste, Term};
-use crate::{is_passing, unfit};
+use crate::{is_passing, query, unfit};
 
 /// The most unique indexes of single partitions that a table is given. Here each of them holds all of its rows.
 const MAX_PARTITION_KEYS: usize = 16;

@@ -10,13 +10,13 @@ use weir_expr::quote_ident;
 use weir_plan::{Object, Sequence, SequenceState};
 use weir_types::{Error, Result, SqlState};
 
+use super::Described;
 use super::losses::{Kind, Loss};
-use super::{Described, query};
 use crate::catalog::{SequenceUse, Shape, UpstreamSequence, literal};
 use crate::editor::Editor;
-use crate::is_passing;
 use crate::term::Term;
 use crate::wire::{Connection, number};
+use crate::{is_passing, query};
 
 /// Where each of the upstream's sequences stands, if that could be read.
 pub type Positions = BTreeMap<UpstreamSequence, Option<SequenceState>>;

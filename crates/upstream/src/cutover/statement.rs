@@ -20,7 +20,8 @@ use crate::editor::Editor;
 use crate::limits::{LOGIN_TIMEOUT, READ_WAITS, RETRY_PAUSE};
 use crate::statements::warning;
 use crate::term::{Haste, Term, submit, superseded};
-use crate::{Freshness, POSTPONED, Upstreams, indexes, is_passing, unfit};
+use crate::wire::Server;
+use crate::{Freshness, POSTPONED, Upstreams, indexes, is_passing, unfit, upgrade};
 
 /// Asks the worker that has ended a subscription for the warnings.
 #[derive(Serialize, Deserialize)]
@@ -105,6 +106,14 @@ impl Upstreams {
         let Some((before, was_drained)) = self.settle(id, cascade).await? else { return Ok(None) };
         let term = Term::join(self, id, &before);
         let editor = term.editor().await?;
+        if let Some(shape) = upgrade::comparable(&editor.draft().origin().state, id).first()
+            && was_drained
+            && !waivers.has(Kind::Upstream)
+        {
+            let table = shape.name();
+            let message = format!("table {table} is yet to be compared with the upstream's");
+            return Err(Error::new(POSTPONED, message));
+        }
         let keeps_tables = editor
             .catalog()
             .followed_by(id)
@@ -194,7 +203,8 @@ impl Upstreams {
         let Some(Subscription { definition, .. }) = state.subscriptions.get(id) else {
             return false;
         };
-        let Ok(mut connection) = self.try_out(&definition.connection).await else { return false };
+        let Ok(server) = Server::of(definition) else { return false };
+        let Ok(mut connection) = self.try_out(server).await else { return false };
         catalog::check_publications(&mut connection, &definition.publications).await.is_ok()
     }
 }

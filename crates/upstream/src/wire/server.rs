@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use postgres_protocol::message::frontend;
 use tokio::time::timeout;
-use weir_cluster::ConnectionString;
+use weir_cluster::{ConnectionString, SubscriptionDefinition};
 use weir_net::{Address, Socket};
 use weir_txn::Gateway;
 use weir_types::{Error, Result, SqlState};
@@ -91,6 +91,20 @@ impl Server {
     /// Reads a URL, or a list of `name=value`.
     pub fn parse(connection: &ConnectionString) -> Result<Server> {
         Server::new(ConnectionOptions::parse(connection.expose())?)
+    }
+
+    /// The same for the string that a subscription has. Release 0.2 may have taken it with options that it did not obey.
+    /// Those that only tune the connection are no reason to stop following.
+    pub fn of(definition: &SubscriptionDefinition) -> Result<Server> {
+        let mut options = ConnectionOptions::parse(definition.connection.expose())?;
+        for (name, _) in LIMITED_OPTIONS {
+            if name.starts_with("keepalives")
+                || matches!(name, "tcp_user_timeout" | "load_balance_hosts")
+            {
+                options.take(name);
+            }
+        }
+        Server::new(options)
     }
 
     /// An option that Weir would not obey is refused.

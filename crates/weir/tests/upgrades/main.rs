@@ -3,6 +3,8 @@
 //! `scripts/build-release` makes the other builds, which takes some minutes the first time. `WEIR_OLD_BINARY` may
 //! name one of release 0.1 instead.
 
+#[path = "../releases/build.rs"]
+mod build;
 mod conversion;
 mod folders;
 #[path = "../releases/mod.rs"]
@@ -11,23 +13,15 @@ mod rolling;
 
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use weir_harness::wait_for;
 
-const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+use crate::build::build;
 
-/// The binary of a commit, or of the `next` release.
-fn build(release: &str) -> Result<PathBuf> {
-    let profile = Path::new(WEIR).parent().and_then(Path::file_name).context("no profile")?;
-    let mut script =
-        Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-release"));
-    let output = script.arg(release).arg(profile).stderr(Stdio::inherit()).output()?;
-    ensure!(output.status.success(), "cannot build {release}");
-    Ok(String::from_utf8(output.stdout)?.trim_end().into())
-}
+const WEIR: &str = env!("CARGO_BIN_EXE_weir");
 
 /// A command that is killed when this is dropped.
 struct Running(Child);

@@ -3,6 +3,8 @@
 //! A read of tables waits for all that the upstream has committed. So these tests compare the first answer that Weir
 //! gives, and try again only if it refuses.
 
+#[path = "../releases/build.rs"]
+mod build;
 mod cutover;
 mod failures;
 mod harm;
@@ -13,6 +15,7 @@ mod rows;
 mod schema;
 mod setup;
 mod tls;
+mod upgrade;
 
 use std::time::Instant;
 

@@ -284,3 +284,20 @@ fn a_type_or_a_collation_keeps_its_meaning_or_stops_its_table() {
     pair.here("DROP SUBSCRIPTION site CASCADE");
     pair.assert_alike(&["INSERT INTO a VALUES (2, 'AL')"]);
 }
+
+#[test]
+fn an_array_keeps_its_collation_and_the_type_beneath_its_domain() {
+    let mut pair = Pair::managing(
+        r#"CREATE EXTENSION citext; CREATE DOMAIN email AS citext; CREATE DOMAIN work_email AS email; CREATE DOMAIN emails AS email[];
+        CREATE DOMAIN price AS numeric(4, 1); CREATE TYPE level AS ENUM ('low', 'high'); CREATE DOMAIN grade AS level;
+        CREATE DOMAIN code AS text COLLATE "C";
+        CREATE TABLE t (a work_email[] DEFAULT '{Al}', b emails DEFAULT '{Al}', c text[] COLLATE "C" DEFAULT '{É}',
+            d price[] DEFAULT '{9.99}', e grade[] DEFAULT '{high}', f code[] DEFAULT '{É}');
+        INSERT INTO t DEFAULT VALUES"#,
+    );
+    let query = "SELECT a = '{al}', b = '{al}', lower(c[1]), d[1] + 1, e[1]::level > 'low', lower(f[1]) FROM t";
+    pair.there("INSERT INTO t DEFAULT VALUES");
+    assert_eq!(pair.here(query), pair.there(query));
+    pair.here("DROP SUBSCRIPTION site");
+    pair.assert_alike(&["INSERT INTO t DEFAULT VALUES RETURNING *", query]);
+}

@@ -144,3 +144,31 @@ fn a_change_within_a_type_is_noticed() {
         pair.assert_same(&["notes", "twos", "feelings"]);
     }
 }
+
+#[test]
+fn a_partition_that_is_locked_before_it_is_published_costs_a_copy_only_if_it_gets_rows() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE t (k int PRIMARY KEY, n int) PARTITION BY LIST (k);
+         CREATE TABLE p0 PARTITION OF t FOR VALUES IN (0); INSERT INTO t VALUES (0, 0); CREATE TABLE other (n int)",
+    );
+    let add = |pair: &mut Pair, k, locking| {
+        pair.there(&format!(
+            "BEGIN; CREATE TABLE p{k} PARTITION OF t FOR VALUES IN ({k}); COMMIT; BEGIN; {locking}"
+        ));
+        pair.here("TABLE other");
+    };
+    add(&mut pair, 1, "UPDATE t SET n = 1");
+    assert_eq!(pair.here("TABLE t"), "0|0");
+    pair.there("COMMIT");
+    add(&mut pair, 2, "LOCK t");
+    pair.there("COMMIT");
+    pair.here("ALTER SUBSCRIPTION site REFRESH PUBLICATION");
+    pair.there("INSERT INTO t VALUES (1), (2)");
+    pair.assert_same(&["t"]);
+    assert_eq!(pair.recopies(), 0);
+    for (k, locking) in [(3, "UPDATE t SET n = 2"), (4, "LOCK t")] {
+        add(&mut pair, k, locking);
+        pair.there(&format!("INSERT INTO t VALUES ({k}); COMMIT"));
+        pair.assert_same(&["t"]);
+    }
+}

@@ -4,6 +4,8 @@
 //! detached. So two shapes are compared, and the table is copied again unless its rows are sure to be the same.
 //! Names prove nothing: a table is known by its oid, a column by its number, and a label by its oid.
 
+mod release_0_2;
+
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -38,8 +40,15 @@ pub struct Shape {
     /// Whether its changes would be sent as another table's, if it were that one's partition for a moment.
     #[serde(default)]
     may_hide_in_root: bool,
-    /// Changes if it leaves a publication or loses its primary key, even for a moment.
+    /// Changes if it leaves a publication or loses its primary key, even for a moment. Under a managed publication,
+    /// the [listings](PartShape::listings) of its parts tell the former.
+    #[serde(default)]
+    membership: String,
+    /// What release 0.2 has in place of that.
     lineage: String,
+    /// The cluster's format when its rows were last copied, or found equal to the upstream's. Release 0.2 erases this.
+    #[serde(default)]
+    proved_in: u32,
     /// Whether only some of its rows are published.
     pub is_filtered: bool,
     pub is_partitioned: bool,
@@ -75,12 +84,20 @@ pub struct ColumnShape {
     version: u32,
     type_oid: u32,
     pub type_name: String,
+    /// If it is an array of a domain, the oid and the name of the array of the type beneath that.
+    pub base_array: Option<(u32, String)>,
     /// Changes with any label or attribute within its type.
     #[serde(default)]
     type_versions: u64,
+    /// Changes with the name of any relation, if its values are printed as those.
+    #[serde(default)]
+    relation_names: u64,
     /// The name and the schema of the extension that has its type, if Weir has that too.
     pub extension: Option<(String, String)>,
+    /// Whether its collation is called `C` or `POSIX`, and whether it has the cases of those under any name.
     is_ascii: bool,
+    #[serde(default)]
+    has_ascii_cases: bool,
     /// Whether its collation takes some different strings for equal.
     #[serde(default)]
     is_nondeterministic: bool,
@@ -141,8 +158,14 @@ pub struct EnumShape {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PartShape {
     pub oid: u32,
-    /// Changes if it is detached or leaves a publication, even for a moment.
+    /// Changes if it is detached, even for a moment.
     attached_by: String,
+    /// The rows of `pg_publication_rel` that publish it. Its stream has no gap for as long as one of them lasts.
+    #[serde(default)]
+    listings: Vec<u32>,
+    /// Whether a managed publication has yet to be given it.
+    #[serde(default)]
+    pub is_unpublished: bool,
     /// Its `relfilenode`. That is its oid at first, and zero if it is partitioned.
     file: u32,
     /// The transaction that last changed its row in `pg_class`.
@@ -169,7 +192,7 @@ pub enum Identity<'a> {
 pub struct Provisos {
     /// This transaction, which gave it a new file, was a `TRUNCATE`.
     pub rewritten_by: Option<u32>,
-    /// These partitions were empty when they were attached.
+    /// These partitions were empty when they were published.
     pub new_partitions: Vec<u32>,
 }
 
@@ -187,7 +210,7 @@ impl Shape {
         };
         let is_managed = definition.manages_publication.to_string();
         let sql = fill(
-            &about_locales(include_str!("shapes.sql")),
+            &about_locales(include_str!("../shapes.sql")),
             &[(":system", system), (":is_managed", &is_managed)],
         );
         documents(connection, &about_publications(&sql, &definition.publications)).await
@@ -270,9 +293,10 @@ impl Shape {
         }
     }
 
-    /// Takes over the doubts of `old`, and adds those about the labels that it lacked. The transactions from `next_xid`
+    /// Takes over the proof and the doubts of `old`, and adds doubts about the labels that it lacked. The transactions from `next_xid`
     /// on began after this shape came about. Unless `is_caught_up`, changes from before `old` are yet to come too.
-    pub fn inherit_doubts(&mut self, old: &Shape, next_xid: u32, is_caught_up: bool) {
+    pub fn inherit(&mut self, old: &Shape, next_xid: u32, is_caught_up: bool) {
+        self.proved_in = old.proved_in;
         for column in &mut self.columns {
             let was = old.column(column.number);
             let known = was.iter().flat_map(|it| &it.enumeration).flat_map(|it| &it.labels);
@@ -296,8 +320,8 @@ impl Shape {
     /// `None` unless the rows of `old`, and the changes that have been published since, make the rows of this.
     pub fn keeps_rows_of(&self, old: &Shape) -> Option<Provisos> {
         let is_same_stream = self.is_same_table(old)
-            && (&self.lineage, &self.primary_key, self.identity())
-                == (&old.lineage, &old.primary_key, old.identity());
+            && (&self.membership, &self.primary_key, self.identity())
+                == (&old.membership, &old.primary_key, old.identity());
         // Attaching a table alters all of its columns.
         let is_untouched =
             |it: &ColumnShape| old.column(it.number).is_some_and(|was| was.version == it.version);
@@ -311,10 +335,7 @@ impl Shape {
 
         let mut provisos = Provisos::default();
         for was in &old.parts {
-            let part = self
-                .parts
-                .iter()
-                .find(|it| (it.oid, &it.attached_by) == (was.oid, &was.attached_by))?;
+            let part = self.parts.iter().find(|it| it.continues(was))?;
             if part.file != was.file {
                 let may_be_truncation = (self.column_versions, self.logged_since)
                     == (old.column_versions, old.logged_since);
@@ -322,12 +343,42 @@ impl Shape {
                 provisos.rewritten_by = Some(part.written_by);
             }
         }
-        let is_new =
-            |part: &&PartShape| part.file != 0 && old.parts.iter().all(|it| it.oid != part.oid);
+        let is_new = |part: &&PartShape| {
+            part.file != 0 && old.parts.iter().all(|it| it.oid != part.oid || it.is_unpublished)
+        };
         for part in self.parts.iter().filter(is_new) {
-            provisos.new_partitions.push((part.file == part.oid).then_some(part.oid)?);
+            (part.file == part.oid).then_some(())?;
+            provisos.new_partitions.extend((!part.is_unpublished).then_some(part.oid));
         }
         Some(provisos)
+    }
+
+    /// Whether it differs from `old` only in how it is published, so that a change means the same under both.
+    pub fn has_stream_of(&self, old: &Shape) -> bool {
+        let definition = |shape: &Shape| {
+            let (lineage, logs_whole_rows, logged_keys) = Default::default();
+            let mut shape = Shape { lineage, logs_whole_rows, logged_keys, ..shape.clone() };
+            shape.parts.iter_mut().for_each(|it| it.listings.clear());
+            shape.encode()
+        };
+        definition(self) == definition(old) && self.keeps_rows_of(old).is_some()
+    }
+
+    /// Whether a managed publication names it although it names each of its partitions.
+    pub fn is_listed_needlessly(&self) -> bool {
+        let mut partitions = self.parts.iter().filter(|it| it.file != 0);
+        self.is_partitioned && partitions.all(|it| it.listings.len() > 1)
+    }
+}
+
+impl PartShape {
+    /// Whether it is the part that `was`, and has been published ever since if that was.
+    fn continues(&self, was: &PartShape) -> bool {
+        (self.oid, &self.attached_by) == (was.oid, &was.attached_by)
+            && (was.is_unpublished
+                || self.file == 0
+                || self.listings == was.listings
+                || self.listings.iter().any(|it| was.listings.contains(it)))
     }
 }
 
@@ -340,7 +391,8 @@ impl ColumnShape {
                 && *ty != Type::Int2Vector
                 && !matches!(scalar, Type::RegType | Type::Char)
         };
-        Type::from_oid(self.type_oid).filter(|ty| self.type_oid < 16384 && is_storable(ty))
+        let oid = self.base_array.as_ref().map_or(self.type_oid, |it| it.0);
+        Type::from_oid(oid).filter(|ty| oid < 16384 && is_storable(ty))
     }
 
     /// Whether the stream's rows have it.
@@ -360,11 +412,15 @@ impl ColumnShape {
             return qualified(schema, name)
                 + if self.type_name.ends_with("[]") { "[]" } else { "" };
         }
-        let is_string = |ty: Type| matches!(ty, Type::Text | Type::Varchar(_) | Type::Bpchar(_));
-        match self.is_ascii && self.builtin_type().is_some_and(is_string) {
+        let is_string = |ty: Type| {
+            matches!(ty.element().unwrap_or(&ty), Type::Text | Type::Varchar(_) | Type::Bpchar(_))
+        };
+        let name = self.base_array.as_ref().map_or(&self.type_name, |it| &it.1);
+        match (self.is_ascii || self.has_ascii_cases) && self.builtin_type().is_some_and(is_string)
+        {
             _ if self.becomes_text() => "text".to_owned(),
-            true => format!("{} COLLATE \"C\"", self.type_name),
-            false => self.type_name.clone(),
+            true => format!("{name} COLLATE \"C\""),
+            false => name.clone(),
         }
     }
 
@@ -389,17 +445,9 @@ impl ColumnShape {
         };
         (self.type_oid == old.type_oid || is_text(self) && is_text(old))
             && (&self.generation, &self.missing) == (&old.generation, &old.missing)
+            && (self.is_generated, self.relation_names) == (old.is_generated, old.relation_names)
             && keeps_labels
     }
-}
-
-#[test]
-fn a_table_that_release_0_2_has_followed_is_copied_again() {
-    let recorded = r#"{"schema": "public", "table": "t", "oid": 16384, "lineage": "", "is_filtered": false, "is_partitioned": false,
-        "width": 0, "columns": [], "column_versions": 0, "primary_key": [], "parts": [], "logs_whole_rows": true, "logged_keys": []}"#;
-    let old: Shape = serde_json::from_str(recorded).unwrap();
-    let new = Shape { server: "7.5".to_owned(), ..old.clone() };
-    assert!(new.keeps_rows_of(&new).is_some() && new.keeps_rows_of(&old).is_none());
 }
 
 #[test]

@@ -4,6 +4,8 @@
 //! copy begins by emptying its table, which the log allows only in the latest term, and which dooms any load that an
 //! earlier applier has yet to publish.
 
+mod compare;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -21,7 +23,7 @@ use weir_txn::interrupt::Guard;
 use weir_txn::relation_locks::RelationLocks;
 use weir_txn::size::check_changed_rows;
 use weir_txn::workspace::Observed;
-use weir_types::{Change, Error, Result};
+use weir_types::{Change, Error, Lease, Result};
 
 use crate::catalog::{Dependents, LEAVE_OUT, Shape, check_names, literals, qualified, quoted};
 use crate::editor::Editor;
@@ -40,19 +42,20 @@ use crate::{POSTPONED, altered, is_passing, mirror, unfit};
 const TABLES_AT_ONCE: usize = 3;
 
 /// What the copies of some tables share.
-struct Copier {
+pub struct Copier {
     term: Term,
     snapshot: Snapshot,
     /// One for each connection that may be in use.
     turns: Semaphore,
     copied_rows: AtomicU64,
+    _lease: Lease,
 }
 
-/// A table that is empty, and how to read its rows.
+/// A table, and how to read its rows from the upstream.
 struct Job {
     shape: Shape,
     table: Arc<Table>,
-    /// A step of this term at which it was empty.
+    /// A step of this term. A table that is to be copied was empty there.
     step: Arc<Step>,
     /// The table's column for each that the queries give.
     columns: Vec<usize>,
@@ -85,15 +88,8 @@ pub async fn copy(
     shapes.retain(|it| {
         listed.contains_key(&it.name()) && !moving.contains(&it.name()) && !it.is_unpublished
     });
-    let grant = term.gateway.shares().migrations.grant();
-    let _lease = grant.charge_in_turn(BATCHES_HELD * batch_bytes(&term.gateway)).await?;
     let end = snapshot.end;
-    let copier = Arc::new(Copier {
-        term: term.clone(),
-        snapshot,
-        turns: Semaphore::new(copy_connections(&term.gateway)),
-        copied_rows: AtomicU64::new(0),
-    });
+    let copier = Arc::new(Copier::new(term, snapshot).await?);
     let mut outcomes = UnreadableTables::new();
     let mut note = |name: Arc<str>, outcome: Result<()>| {
         let state = match outcome {
@@ -174,6 +170,17 @@ async fn excuse_altered(
 }
 
 impl Copier {
+    pub async fn new(term: &Term, snapshot: Snapshot) -> Result<Copier> {
+        let grant = term.gateway.shares().migrations.grant();
+        Ok(Copier {
+            term: term.clone(),
+            snapshot,
+            turns: Semaphore::new(copy_connections(&term.gateway)),
+            copied_rows: AtomicU64::new(0),
+            _lease: grant.charge_in_turn(BATCHES_HELD * batch_bytes(&term.gateway)).await?,
+        })
+    }
+
     /// Gives those of the tables which have `failed` to be rebuilt alone that now have been, together.
     async fn rebuild_together<'a>(&self, failed: &[&'a Shape]) -> Result<Vec<&'a Shape>> {
         let (mut described, id) = (Vec::new(), self.term.id);
@@ -225,7 +232,11 @@ impl Copier {
 
         let step = term.gateway.stream().head().outline();
         term.check(&step)?;
-        let table = Editor::new(&step, &term.definition).table(shape)?;
+        self.job(shape, step, source)
+    }
+
+    fn job(&self, shape: &Shape, step: Arc<Step>, source: Source) -> Result<Job> {
+        let table = Editor::new(&step, &self.term.definition).table(shape)?;
         let columns = shape
             .columns
             .iter()
@@ -300,11 +311,7 @@ impl Copier {
 
     async fn copy_table(&self, job: Arc<Job>) -> Result<()> {
         let ((batches, arriving), job) = (mpsc::channel(2), &job);
-        let read = async move {
-            let queries = futures::stream::iter(0..job.source.queries.len()).map(Ok);
-            let most = copy_connections(&self.term.gateway);
-            queries.try_for_each_concurrent(most, |nth| self.read(job, nth, &batches)).await
-        };
+        let read = self.read_all(job, batches);
         if job.source.bytes < MIN_STAGED_BYTES {
             return tokio::try_join!(biased; read, self.write_to_log(job, arriving)).map(drop);
         }
@@ -313,6 +320,12 @@ impl Copier {
         load.commit(Guard::default(), job.observed(), RelationLocks::new(&self.term.gateway, 0))
             .await
             .map(drop)
+    }
+
+    async fn read_all(&self, job: &Arc<Job>, batches: mpsc::Sender<Vec<Change>>) -> Result<()> {
+        let queries = futures::stream::iter(0..job.source.queries.len()).map(Ok);
+        let most = copy_connections(&self.term.gateway);
+        queries.try_for_each_concurrent(most, |nth| self.read(job, nth, &batches)).await
     }
 
     /// Sends the rows of one query of `job`.

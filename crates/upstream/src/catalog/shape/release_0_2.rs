@@ -1,0 +1,70 @@
+//! The shapes that release 0.2 has recorded.
+//!
+//! The applier may move to and fro between that release and this one during an upgrade. So each field that it knows keeps
+//! its meaning, and whatever it lacks is taken from the upstream. That proves nothing of the rows, which are
+//! [compared](crate::upgrade) later.
+
+use super::{ColumnShape, Shape};
+use crate::upgrade::FORMAT_AFTER_0_2;
+
+impl Shape {
+    pub fn is_of_release_0_2(&self) -> bool {
+        self.server.is_empty()
+    }
+
+    /// Whether release 0.2 may have written its rows since they were proved, and can be ruled out further in `format`.
+    pub fn awaits_proof(&self, format: u32) -> bool {
+        self.proved_in < format.min(FORMAT_AFTER_0_2)
+    }
+
+    /// The same, for rows that are known to be right while the cluster has `format`.
+    pub fn proved(&self, format: u32) -> Shape {
+        Shape { proved_in: format, ..self.clone() }
+    }
+
+    /// One of release 0.2, with the rest as in the `present` shape of its table. The two then differ wherever that release
+    /// would have seen a change.
+    pub fn completed_by(mut self, present: &Shape) -> Shape {
+        (self.server, self.made_by) = (present.server.clone(), present.made_by);
+        self.may_hide_in_root = present.may_hide_in_root;
+        if self.lineage == present.lineage {
+            self.membership.clone_from(&present.membership);
+        }
+        for column in &mut self.columns {
+            present.column(column.number).into_iter().for_each(|it| column.complete(it));
+        }
+        for part in &mut self.parts {
+            if let Some(now) = present.parts.iter().find(|it| it.oid == part.oid) {
+                (part.listings, part.order) = (now.listings.clone(), now.order.clone());
+            }
+        }
+        self
+    }
+}
+
+impl ColumnShape {
+    fn complete(&mut self, present: &ColumnShape) {
+        (self.version, self.missing) = (present.version, present.missing.clone());
+        self.generation = present.generation.clone().filter(|_| self.is_generated);
+        if (self.type_oid, self.is_ascii) == (present.type_oid, present.is_ascii) {
+            let enumeration = match (self.enumeration.take(), present.enumeration.clone()) {
+                (Some(known), Some(now)) => Some(super::EnumShape { oid: now.oid, ..known }),
+                (known, now) => known.or(now),
+            };
+            *self = ColumnShape {
+                base_array: present.base_array.clone(),
+                relation_names: present.relation_names,
+                extension: present.extension.clone(),
+                has_ascii_cases: present.has_ascii_cases,
+                is_nondeterministic: present.is_nondeterministic,
+                enumeration,
+                ..self.clone()
+            };
+        }
+    }
+
+    /// Whether release 0.2 may have given it another type than its [own](Self::local_type).
+    pub fn may_have_type_of_release_0_2(&self) -> bool {
+        self.extension.is_some() || self.base_array.is_some() || self.has_ascii_cases
+    }
+}

@@ -1,0 +1,52 @@
+//! A subscription's own queries of its tables. They run as its owner.
+
+use futures::{Stream, TryStreamExt};
+use weir_expr::Context;
+use weir_plan::SearchPath;
+use weir_txn::statement::Source;
+use weir_txn::workspace::{Purpose, Workspace};
+use weir_types::{Result, Row};
+
+use crate::editor::path_of;
+use crate::term::Term;
+
+struct Owner(SearchPath);
+
+impl weir_sql::Environment for Owner {
+    fn setting(&self, _: &str) -> Option<String> {
+        None
+    }
+
+    fn path(&self) -> SearchPath {
+        self.0.clone()
+    }
+}
+
+/// Weir's tables at one position.
+pub struct LocalSnapshot {
+    pub workspace: Workspace,
+    owner: Owner,
+}
+
+impl LocalSnapshot {
+    pub async fn latest(term: &Term) -> Result<LocalSnapshot> {
+        let (gateway, step) = (&term.gateway, term.gateway.latest().await?);
+        let owner = Owner(path_of(&term.definition, &step.state.catalog));
+        let mut workspace =
+            Workspace::within(gateway.shares().migrations.grant(), gateway, step, Purpose::Reading);
+        workspace.transaction.will_not_write();
+        Ok(LocalSnapshot { workspace, owner })
+    }
+
+    pub async fn query(&self, sql: &str) -> Result<impl Stream<Item = Result<Vec<Row>>> + use<>> {
+        let step = self.workspace.step();
+        let source = Source::new(weir_sql::parse(sql)?.pop().unwrap_or_default(), Vec::new());
+        let binding = source.bind(step.state.catalog.clone(), step.position, &self.owner)?;
+        self.workspace.query(&binding, &Context::default()).await
+    }
+}
+
+/// The rows of `sql` at the latest position.
+pub async fn rows(term: &Term, sql: &str) -> Result<Vec<Row>> {
+    LocalSnapshot::latest(term).await?.query(sql).await?.try_concat().await
+}

@@ -1,0 +1,238 @@
+//! Takes over the tables that release 0.2 has followed, while they go on being read and written.
+//!
+//! That release could get rows and types wrong. So its columns are given their own types in place, and each table is
+//! compared with the upstream's at a moment when the two must be equal. Only one that is found to differ is copied again.
+//! A table is compared as soon as this release applies it, and once more when 0.2 can no longer run in the cluster.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use weir_cluster::ClusterState;
+use weir_plan::SubscriptionId;
+use weir_txn::interrupt::Guard;
+use weir_txn::schema::draft::Request;
+use weir_types::{Error, HashMap, Result};
+
+use crate::apply::{Applier, Tables};
+use crate::catalog::{Shape, quoted};
+use crate::copy::Copier;
+use crate::editor::{self, Editor};
+use crate::limits::{PAUSES_PER_FAILED_COPY, PROOF_PAUSE, SHAPES_PER_ENTRY};
+use crate::query::LocalSnapshot;
+use crate::snapshot::Snapshot;
+use crate::term::{Haste, Term, superseded};
+use crate::wire::Connection;
+use crate::{POSTPONED, altered, mirror};
+
+/// The first format that no applier of release 0.2 can run in.
+pub const FORMAT_AFTER_0_2: u32 = 3;
+
+/// Completes the shapes that release 0.2 has recorded for any `tables` that are followed, by those of the `upstream`.
+pub async fn complete_shapes(term: &Term, upstream: &[Shape], tables: &Tables) -> Result<()> {
+    let present = HashMap::from_iter(upstream.iter().map(|it| (it.oid, it)));
+    let mut completed = Vec::new();
+    for (_, mark) in term.editor().await?.catalog().followed_by(term.id) {
+        let old = Shape::of(mark)?;
+        if old.is_of_release_0_2() && tables.is_followed(&mark.name) {
+            completed.extend(present.get(&old.oid).map(|it| old.completed_by(it)));
+        }
+    }
+    for shapes in completed.chunks(SHAPES_PER_ENTRY) {
+        let mark =
+            |editor: &mut Editor| shapes.iter().try_for_each(|it| mirror::mark_as(editor, it));
+        term.alter(Haste::MayWait, mark).await?;
+    }
+    Ok(())
+}
+
+/// The shapes of the subscription's tables that are yet to be compared.
+pub fn unproved(state: &ClusterState, id: SubscriptionId) -> Vec<Shape> {
+    let shapes = state.catalog.followed_by(id).flat_map(|(_, mark)| Shape::of(mark));
+    shapes.filter(|it| it.awaits_proof(state.format.0)).collect()
+}
+
+/// Those of them that can be read.
+pub fn comparable(state: &ClusterState, id: SubscriptionId) -> Vec<Shape> {
+    let (mut shapes, subscription) = (unproved(state, id), state.subscriptions.get(id));
+    shapes
+        .retain(|shape| subscription.is_some_and(|it| !it.unreadable.contains_key(&shape.name())));
+    shapes
+}
+
+/// The same commits, at the upstream and in Weir.
+type Snapshots = (Snapshot, LocalSnapshot);
+
+/// What the comparisons need of the applier.
+enum Need {
+    /// A connection to hold the upstream's, and where they go.
+    Snapshots(Connection, oneshot::Sender<Snapshots>),
+    /// A new copy of the table that has this shape.
+    Copy(Box<Shape>),
+}
+
+/// The applier's side of the comparisons, which run beside it.
+pub struct Comparisons {
+    term: Term,
+    needs: mpsc::Receiver<Need>,
+    /// The snapshot that the applier is being held at.
+    held: Option<(Snapshot, oneshot::Sender<Snapshots>)>,
+}
+
+impl Comparisons {
+    pub fn start(term: &Term, tasks: &mut JoinSet<Result<Infallible>>) -> Comparisons {
+        let (applier, needs) = mpsc::channel(1);
+        term.spawn(tasks, Prover { term: term.clone(), applier }.run());
+        Comparisons { term: term.clone(), needs, held: None }
+    }
+
+    /// Does what they need between two rounds of the subscription's `applier`.
+    pub async fn attend(&mut self, applier: &mut Applier) -> Result<()> {
+        if let Some(is_exact) = applier.release()
+            && let Some((snapshot, reply)) = self.held.take().filter(|_| is_exact)
+        {
+            let _ = reply.send((snapshot, LocalSnapshot::latest(&self.term).await?));
+        }
+        match self.needs.try_recv() {
+            Ok(Need::Snapshots(holder, reply)) => {
+                self.held = applier.hold(holder).await.ok().map(|it| (it, reply));
+            }
+            Ok(Need::Copy(shape)) => {
+                // A `TRUNCATE` shows even at an older snapshot.
+                let (state, name) = (self.term.gateway.latest().await?.state.clone(), shape.name());
+                let (mut marks, compared) =
+                    (state.catalog.followed_by(self.term.id), shape.encode());
+                if marks.any(|(_, it)| it.shape == compared) && applier.tables.is_followed(&name) {
+                    tracing::warn!(table = %name, "a followed table differs from the upstream's");
+                    applier.tables.copy_again(&name, "release 0.2 has left it wrong");
+                }
+            }
+            Err(_) => {}
+        }
+        Ok(())
+    }
+}
+
+struct Prover {
+    term: Term,
+    applier: mpsc::Sender<Need>,
+}
+
+impl Prover {
+    async fn run(self) -> Result<Infallible> {
+        let (mut pause, mut proved_at) = (PROOF_PAUSE.0, None);
+        loop {
+            sleep(pause).await;
+            let (state, began) = (self.term.gateway.stream().head().state.clone(), Instant::now());
+            let versions = Some((state.catalog.version(), state.format));
+            if proved_at == versions || unproved(&state, self.term.id).is_empty() {
+                (pause, proved_at) = (PROOF_PAUSE.0, versions);
+            } else if let Err(error) = self.prove_all(&comparable(&state, self.term.id)).await {
+                tracing::info!(%error, "some tables are left for the next comparison");
+                pause =
+                    (2 * pause).min(PROOF_PAUSE.1).max(began.elapsed() * PAUSES_PER_FAILED_COPY);
+            }
+        }
+    }
+
+    /// One table's failure holds up no other.
+    async fn prove_all(&self, shapes: &[Shape]) -> Result<()> {
+        if shapes.is_empty() {
+            return Ok(());
+        }
+        let mut outcome = Ok(());
+        for shape in shapes {
+            outcome = outcome.and(self.retype(shape).await);
+        }
+        let (reply, snapshots) = oneshot::channel();
+        self.ask(Need::Snapshots(self.term.connect().await?, reply)).await?;
+        let missed = |_| Error::new(POSTPONED, "the snapshot is no prefix of the stream");
+        let (snapshot, local) = snapshots.await.map_err(missed)?;
+        let upstream =
+            HashMap::from_iter(snapshot.shapes().await?.into_iter().map(|it| (it.oid, it)));
+        let copier = Copier::new(&self.term, snapshot).await?;
+        for shape in comparable(&local.workspace.step().state, self.term.id) {
+            outcome =
+                outcome.and(self.prove(&shape, upstream.get(&shape.oid), &copier, &local).await);
+        }
+        outcome
+    }
+
+    /// Compares the table that has `shape` at the `local` snapshot, and `theirs` at the upstream's.
+    async fn prove(
+        &self,
+        shape: &Shape,
+        theirs: Option<&Shape>,
+        copier: &Copier,
+        local: &LocalSnapshot,
+    ) -> Result<()> {
+        let (mut theirs, step) = (theirs.ok_or_else(altered)?.clone(), local.workspace.step());
+        theirs.inherit(shape, 0, true);
+        let editor = Editor::new(step, &self.term.definition);
+        if theirs.encode() != shape.encode() && !theirs.has_stream_of(shape)
+            || retyping(&editor, shape).await?.is_some()
+        {
+            return Err(altered());
+        } else if !copier.finds_equal(shape, local).await? {
+            return self.ask(Need::Copy(shape.clone().into())).await;
+        }
+        let mark = |editor: &mut Editor| {
+            let latest = Shape::of(editor.table(shape)?.followed.as_ref().ok_or_else(altered)?)?;
+            match latest.is_same_table(shape) {
+                true => mirror::mark_as(editor, &latest.proved(step.state.format.0)),
+                false => Err(altered()),
+            }
+        };
+        self.term.alter(Haste::MayWait, mark).await?;
+        tracing::info!(table = %shape.name(), "a followed table equals the upstream's");
+        Ok(())
+    }
+
+    /// Gives the columns of a table their own types, by a migration that keeps its rows.
+    async fn retype(&self, shape: &Shape) -> Result<()> {
+        if shape.columns.iter().any(|it| it.extension.is_some() || it.base_array.is_some()) {
+            self.term.alter(Haste::MayWait, |editor| mirror::ensure_types(editor, shape)).await?;
+        }
+        let editor = self.term.editor().await?;
+        let Some(sql) = retyping(&editor, shape).await? else { return Ok(()) };
+        let catalog = Arc::clone(editor.catalog());
+        let request =
+            editor::request(&sql, &editor::path_of(&self.term.definition, &catalog), &catalog)?;
+        let request = Request { ddl: request.ddl.by_subscription(), statement: None, ..request };
+        let mut draft = editor.draft().clone();
+        let trial = || draft.stage(&request.ddl, 0);
+        match Guard::default().run_blocking(trial).await {
+            Ok(_) if draft.fill().is_some() => {
+                Box::pin(self.term.migrations.run_filling(request, None)).await
+            }
+            Ok(_) => self.term.migrations.run(request, Guard::default()).await.map(drop),
+            Err(_) => self.ask(Need::Copy(shape.clone().into())).await,
+        }
+    }
+
+    async fn ask(&self, need: Need) -> Result<()> {
+        self.applier.send(need).await.map_err(|_| superseded())
+    }
+}
+
+/// The statement that gives the columns of a table their own types, if any lacks that.
+async fn retyping(editor: &Editor, shape: &Shape) -> Result<Option<String>> {
+    let find = || {
+        let mut actions = Vec::new();
+        for column in &shape.columns {
+            if mirror::has_type_of_release_0_2(editor, shape, column)? {
+                let (name, ty) = (quoted(&column.name), column.local_type());
+                actions.push(match column.extension.is_some() || column.base_array.is_some() {
+                    true => format!("ALTER {name} TYPE {ty} USING {name}::{ty}"),
+                    false => format!("ALTER {name} TYPE {ty}"),
+                });
+            }
+        }
+        Ok(actions)
+    };
+    let actions = Guard::default().run_blocking(find).await?.iter().join(", ");
+    Ok((!actions.is_empty()).then(|| format!("ALTER TABLE {} {actions}", shape.name())))
+}

@@ -1,0 +1,135 @@
+//! A cluster of release 0.2 is upgraded while it follows.
+
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::sync::mpsc::{self, TryRecvError};
+
+use anyhow::ensure;
+use weir_harness::{Options, wait_for};
+
+use crate::{Pair, WEIR, answer, small};
+
+static RELEASE_0_2: LazyLock<PathBuf> = LazyLock::new(|| crate::build::build("7dcebcae").unwrap());
+
+const TABLES: [&str; 5] = ["typed", "keyless", "indexed", "parted", "people"];
+const SCHEMA: &str = r#"
+    CREATE EXTENSION citext; CREATE DOMAIN email AS citext; CREATE TYPE level AS ENUM ('low', 'high');
+    CREATE TABLE typed (id serial PRIMARY KEY, n int DEFAULT 0, a numeric DEFAULT 1.50, b float8 DEFAULT '-0', c level[] DEFAULT '{high}',
+        d jsonb DEFAULT '{"b": [1.0]}', e point DEFAULT '(1,2)', f regclass DEFAULT 'pg_class', g char(3) DEFAULT 'x',
+        h timestamptz DEFAULT now(), twice int GENERATED ALWAYS AS (2 * id) STORED);
+    INSERT INTO typed DEFAULT VALUES; ALTER TABLE typed ADD later level DEFAULT 'low';
+    CREATE TABLE keyless (id serial, n int DEFAULT 0);
+    CREATE TABLE indexed (id serial CONSTRAINT once UNIQUE, n int DEFAULT 0); ALTER TABLE indexed REPLICA IDENTITY USING INDEX once;
+    CREATE TABLE parted (id serial PRIMARY KEY, n int DEFAULT 0) PARTITION BY RANGE (id);
+    CREATE TABLE early PARTITION OF parted FOR VALUES FROM (0) TO (3); CREATE TABLE late PARTITION OF parted DEFAULT;
+    CREATE TABLE people (id serial PRIMARY KEY, n int DEFAULT 0, name citext DEFAULT 'Al', mails email[] DEFAULT '{Al}',
+        code text COLLATE ucs_basic DEFAULT 'É');
+    CREATE INDEX ON people (name)"#;
+
+fn followed_by_0_2(workers: usize, sql: &str) -> Pair {
+    let mut pair = Pair::apart(Options { binary: RELEASE_0_2.clone(), workers, ..small() }, sql);
+    // A new subscription is refused this option.
+    let create = pair.subscription().replace("/weir'", "/weir?keepalives_idle=5'");
+    pair.here(&format!("{create} WITH (manage_publication)"));
+    pair
+}
+
+fn writes() -> String {
+    let write = |table| {
+        format!(
+            "INSERT INTO {table} DEFAULT VALUES; UPDATE {table} SET n = n + 1 WHERE id > lastval() - 2;
+             DELETE FROM {table} WHERE id BETWEEN 2 AND lastval() - 50;"
+        )
+    };
+    TABLES.map(write).concat()
+}
+
+impl Pair {
+    fn replace(&mut self, worker: usize, binary: &Path) {
+        self.cluster.workers[worker].kill().unwrap();
+        self.cluster.workers[worker].start_as(binary).unwrap();
+        self.weir = wait_for("the worker", || self.cluster.workers[worker].connect()).unwrap();
+    }
+
+    fn upgrade_all(&mut self) {
+        self.cluster.voters[0].stop().unwrap();
+        self.cluster.voters[0].start_as(WEIR.as_ref()).unwrap();
+        (0..self.cluster.workers.len()).rev().for_each(|it| self.replace(it, WEIR.as_ref()));
+    }
+
+    fn await_there(&mut self, sql: &str, expected: &str) {
+        wait_for(sql, || Ok(ensure!(self.there(sql) == expected))).unwrap();
+    }
+}
+
+#[test]
+fn no_table_is_copied_again_however_the_applier_moves_between_the_releases() {
+    let mut pair = followed_by_0_2(1, &format!("{SCHEMA}; {}", writes()));
+    pair.here(
+        "CREATE MATERIALIZED VIEW namesakes AS SELECT name, count(*) FROM people GROUP BY name",
+    );
+    let slot = pair.here("SELECT slot FROM weir_subscriptions");
+    for binary in [WEIR.as_ref(), &**RELEASE_0_2, WEIR.as_ref(), &**RELEASE_0_2] {
+        // Either release commits such a transaction now and then, and only the later is sent it.
+        pair.there("SELECT pg_logical_emit_message(true, 'weir', '')");
+        pair.here("TABLE keyless");
+        pair.replace(0, binary);
+        pair.there(&writes());
+        pair.assert_same(&["keyless"]);
+    }
+    std::thread::scope(|scope| {
+        let ((_writing, stop), mut writer) =
+            (mpsc::channel::<()>(), pair.postgres.connect().unwrap());
+        scope.spawn(move || {
+            while stop.try_recv() == Err(TryRecvError::Empty) {
+                answer(&mut writer, &(writes() + "SELECT pg_sleep(0.005)")).unwrap();
+            }
+        });
+        pair.upgrade_all();
+        pair.await_answer("SELECT DISTINCT pg_typeof(mails)::text FROM people", "citext[]");
+        pair.await_there(
+            "SELECT count(*) FROM pg_publication_rel WHERE prrelid = 'parted'::regclass",
+            "0",
+        );
+    });
+    pair.assert_same(&TABLES);
+    assert_eq!(pair.here("SELECT slot FROM weir_subscriptions"), slot);
+    pair.here("DROP SUBSCRIPTION site");
+    pair.assert_same(&TABLES);
+    pair.assert_alike(&["SELECT id, lower(code) FROM people WHERE name = 'al' AND mails = '{al}'"]);
+    let count = pair.there("SELECT count(*) FROM people");
+    assert_eq!(pair.here("SELECT count FROM namesakes WHERE name = 'AL'"), count);
+    assert_eq!(pair.recopies(), 0);
+}
+
+#[test]
+fn no_row_is_lost_if_the_upstream_dies_before_it_could_be_read_again() {
+    let mut pair =
+        followed_by_0_2(1, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    pair.there("BEGIN; LOCK t");
+    pair.upgrade_all();
+    assert_eq!(pair.here("TABLE t"), "1");
+    pair.postgres.crash();
+    pair.here("SET weir.cutover_without = 'upstream'");
+    pair.here("DROP SUBSCRIPTION site");
+    assert_eq!(pair.here("TABLE t"), "1");
+}
+
+#[test]
+fn a_table_that_0_2_has_got_wrong_is_copied_again_before_the_cutover() {
+    let mut pair = followed_by_0_2(
+        1,
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int) PARTITION BY RANGE (id); CREATE TABLE whole PARTITION OF t DEFAULT;
+         CREATE TABLE sound (id int PRIMARY KEY); INSERT INTO sound VALUES (1)",
+    );
+    let swap =
+        "ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME x TO b";
+    pair.there(&format!("{swap}; INSERT INTO t VALUES (3, 1, 2); {swap}"));
+    assert_eq!(pair.here("TABLE t"), "3|2|1");
+    pair.upgrade_all();
+    pair.here("TABLE sound");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.assert_same(&["t", "sound"]);
+    let log = pair.cluster.workers[0].log();
+    assert!(!log.lines().any(|it| it.contains("to be copied") && it.contains("sound")), "{log}");
+}
