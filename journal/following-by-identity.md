@@ -29,7 +29,7 @@ A table is its oid, with the server, the database and the transaction that made 
 The log lists unreadable tables by name, and 0.2 must be able to read that during an upgrade. So the names stay, and a rename changes the list in its own entry. A copy that is under way also goes by names.
 Cancelling its task would leave its commit requests in flight, so the applier ends its term instead, which fences them.
 
-Shapes of 0.2 name no server, so they equal none. That is how its tables, which may be wrong, are copied again after the upgrade.
+Shapes of 0.2 name no server. Its tables, which may be wrong, are [compared with the upstream's](upgrading-followed-tables.md) after the upgrade.
 
 ## Checked
 

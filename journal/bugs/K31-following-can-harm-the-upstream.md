@@ -6,15 +6,35 @@
 
 **How it showed.** A key that was dropped while Weir was stopped made PostgreSQL refuse updates. And the upstream's log grows for as long as Weir is stopped.
 
-**Fixed.** The first: see [13.17](13.17-upstream-updates-fail.md).
+The first fix, [`REPLICA IDENTITY FULL`](13.17-upstream-updates-fail.md), made it refuse updates of a table that was later published with a list of columns.
 
-**Open: the log.** A slot that outlives its connection keeps the log. Only `max_slot_wal_keep_size` bounds that, and a role that is no superuser cannot set it.
-A temporary slot would do no harm, but every broken connection would then copy all tables again, which harms the upstream more often. Refusing a server without
-that setting would refuse every server as it is installed. `CREATE SUBSCRIPTION` gives a notice.
+## The log
 
-**Open: what PostgreSQL refuses of a published table.** No replica identity allows everything. With a key, updates fail once the key is dropped. With `FULL`, they fail
-once another publication lists some of the table's columns, or from version 18 on once it has a virtual column. Weir chooses `FULL`, since replacing a key is the usual one of these,
-and restores the key within a round when it sees either of the others. So updates fail only within that transaction and that round, or while Weir is stopped. For tables with keys this is new.
-`SET UNLOGGED` fails for any table that is published by name. An event trigger could mend all of these in time, but takes a superuser.
+**Cause.** A slot that outlives its connection keeps the log.
 
-**Tests.** `crates/weir/tests/upstream/harm.rs`. Expected failures: `tests/known-bugs/stopped_subscription_keeps_the_log.py` and `full_identity_refuses_column_lists.py`.
+| Option | Why not |
+|---|---|
+| Set `max_slot_wal_keep_size` | It takes a superuser, and would cost other people's standbys their slots |
+| Refuse a server without that setting | That is every server as it is installed |
+| A temporary slot | Every broken connection would empty and copy all tables |
+| **Leave a loop running at the upstream** | Chosen. It takes only `REPLICATION` |
+
+**Fix.** The loop (`upstream/src/watchdog.sql`) outlives its connection, and drops the slot once `max_wal_size` has been written since the slot was last used. It holds no snapshot, and gives way to `DROP DATABASE`.
+
+**Cost.** One session. A long stop ends in a new copy. A smart shutdown waits for the session, unless the role can read the server's files and so see it coming.
+
+**Open.** If the upstream restarts while Weir is stopped, the loop is gone and the slot stays. PostgreSQL runs no SQL when it starts, so only the options above would help.
+
+## Replica identities
+
+**Cause.** No fixed identity allows everything. With a key, updates fail once the key is dropped. With `FULL`, they fail once another publication lists some columns, or from version 18 on once the table has a virtual column.
+A second unique index as the identity would go on refusing duplicates after the key had gone.
+
+**Fix.** An event trigger (`upstream/src/publication/trigger.sql`) changes the identity within the statement that spoils it. Tables with keys then keep those, as in 0.2.
+
+**Cost.** A query of the catalog in each `ALTER TABLE` and `DROP`.
+
+**Open.** Only a superuser can make an event trigger, and nothing else runs within another session's DDL. For other roles Weir still chooses `FULL`, since replacing a key is the more usual migration,
+and restores the key within a round. `SET UNLOGGED` fails for any table that is published by name.
+
+**Tests.** `crates/weir/tests/upstream/harm.rs`. Expected failures: `tests/known-bugs/restarted_upstream_keeps_the_log.py` and `full_identity_refuses_column_lists.py`.

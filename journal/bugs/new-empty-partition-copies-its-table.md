@@ -1,11 +1,13 @@
 # A new, empty partition has its whole table copied again
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of following. Release 0.2 did not copy it.
 
 **Cause.** A transaction that locked the partition before Weir published it might have written to it (`upstream/src/apply/schema.rs`).
 
-**To try.** Wait for those transactions, and then look whether the partition is empty. Not attempted.
+**Fix.** The table goes on, and each round checks after its probe that the partition still has no page (`apply/unpublished.rs`). It is published as soon as its locks have gone.
 
-**Expected failure.** `tests/known-bugs/empty_partition_copies_its_table.py`.
+**Cost.** One more query in each round meanwhile. Under an exclusive lock the size cannot be read, so the table's readers wait, as they would at the upstream.
+
+**Test.** `crates/weir/tests/upstream/schema.rs`: `a_partition_that_is_locked_before_it_is_published_costs_a_copy_only_if_it_gets_rows`.

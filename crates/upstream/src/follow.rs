@@ -24,7 +24,7 @@ use crate::snapshot::Snapshot;
 use crate::term::{self, Term};
 use crate::upgrade::Comparisons;
 use crate::wire::Connection;
-use crate::{Waiter, copy, indexes, publication, unfit};
+use crate::{Waiter, copy, indexes, publication, unfit, watchdog};
 
 /// A shorter sleep would take as long as this all the same.
 const TIMER_TICK: Duration = Duration::from_millis(1);
@@ -95,6 +95,8 @@ async fn start(
         let error = unfit(format!("{fault}, so all tables were copied again"));
         term::submit(&term.gateway, term.id, SubscriptionCommand::Fail(error)).await?;
         slot::take_over(term, &mut connection, None).await?;
+    } else if let Some(name) = name {
+        watchdog::ensure(term, &mut connection, name, None).await?;
     }
     drop(connection);
     let (name, position, unreadable) = match name.filter(|_| fault.is_none()) {
@@ -134,6 +136,7 @@ async fn copy_all(
 ) -> Result<(String, UpstreamPosition, UnreadableTables)> {
     let new = slot::create(term, replication, Lifetime::Subscription).await?;
     let snapshot = Snapshot::take_over(term, &new, replication).await?;
+    watchdog::ensure(term, &mut term.connect().await?, &new.name, Some(snapshot.holder)).await?;
     let shapes = snapshot.shapes().await?;
     let catalog = term.gateway.latest().await?.state.catalog.clone();
     let names = catalog

@@ -17,13 +17,15 @@ use crate::publication::{self, Extent};
 use crate::term::{Haste, Term};
 use crate::upgrade::FORMAT_AFTER_0_2;
 use crate::wire::Connection;
-use crate::{POSTPONED, altered, is_passing, mirror};
+use crate::{POSTPONED, altered, is_passing, mirror, watchdog};
 
 /// Changes with whatever `dependents.sql` reads, and [`DIGEST`] does not.
 const MORE_DIGEST: &str = "SELECT concat(count(*), ' ', sum(xmin::text::int8)) FROM (
     SELECT xmin FROM pg_class WHERE oid >= 16384 AND relpersistence = 'p'
     UNION ALL SELECT xmin FROM pg_constraint UNION ALL SELECT xmin FROM pg_attrdef UNION ALL SELECT xmin FROM pg_sequence
-    UNION ALL SELECT xmin FROM pg_trigger UNION ALL SELECT xmin FROM pg_policy) versions";
+    UNION ALL SELECT xmin FROM pg_trigger UNION ALL SELECT xmin FROM pg_policy UNION ALL SELECT xmin FROM pg_rewrite
+    UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typtype = 'd' UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384
+    UNION ALL SELECT xmin FROM pg_collation WHERE oid >= 16384) versions";
 
 /// Runs until the connection fails or the term ends.
 pub async fn follow(term: Term) -> Result<Infallible> {
@@ -34,6 +36,10 @@ pub async fn follow(term: Term) -> Result<Infallible> {
         sleep(INDEX_INTERVAL).await;
         let state = term.gateway.stream().head().state.clone();
         let (catalog, has_0_2) = (&state.catalog, state.format.0 < FORMAT_AFTER_0_2);
+        if let Some(slot) = state.subscriptions.get(term.id).and_then(|it| it.slot.as_ref()) {
+            // Somebody may have ended it.
+            watchdog::ensure(&term, &mut connection, &slot.name, None).await?;
+        }
         // An index may be on a column that the applier has yet to add.
         let shapes =
             Vec::from_iter(catalog.followed_by(term.id).map(|(_, mark)| mark.shape.clone()));

@@ -34,6 +34,7 @@ mod statements;
 pub mod status;
 mod term;
 mod upgrade;
+mod watchdog;
 mod wire;
 
 use std::collections::BTreeMap;

@@ -30,6 +30,8 @@ pub struct Snapshot {
     term: Term,
     /// It has the transactions that commit before this.
     pub end: Lsn,
+    /// The upstream's process that holds it.
+    pub holder: u32,
     name: String,
     idle: Mutex<Vec<Reader>>,
     processes: Processes,
@@ -59,25 +61,31 @@ impl Snapshot {
         replication: &mut Connection,
     ) -> Result<Snapshot> {
         let mut holder = term.connect().await?;
-        let export = format!("{}; SELECT pg_export_snapshot()", begin_at(&slot.snapshot));
-        let [name] = holder.values(&export).await.map_err(|it| lost(&it.message))?;
+        let export =
+            format!("{}; SELECT pg_export_snapshot(), pg_backend_pid()", begin_at(&slot.snapshot));
+        let [name, pid] = holder.values(&export).await.map_err(|it| lost(&it.message))?;
         slot::identify(replication).await?;
-        Ok(Snapshot::held_by(holder, term, name, slot.start))
+        Ok(Snapshot::held_by((holder, number(&pid)?), term, name, slot.start))
     }
 
     /// Takes one of no slot through `holder`, and gives its `pg_snapshot` too. It may lack some commits before its `end`.
     pub async fn present(term: &Term, mut holder: Connection) -> Result<(Snapshot, String)> {
-        let sql = "SELECT pg_export_snapshot(), pg_current_snapshot(), pg_current_wal_insert_lsn()";
-        let [name, xids, end] = holder.values(&format!("{BEGIN}; {sql}")).await?;
-        Ok((Snapshot::held_by(holder, term, name, slot::parse_lsn(&end)?), xids))
+        let sql = "SELECT pg_export_snapshot(), pg_backend_pid(), pg_current_snapshot(), pg_current_wal_insert_lsn()";
+        let [name, pid, xids, end] = holder.values(&format!("{BEGIN}; {sql}")).await?;
+        Ok((Snapshot::held_by((holder, number(&pid)?), term, name, slot::parse_lsn(&end)?), xids))
     }
 
-    fn held_by(holder: Connection, term: &Term, name: String, end: Lsn) -> Snapshot {
+    fn held_by(
+        (connection, holder): (Connection, u32),
+        term: &Term,
+        name: String,
+        end: Lsn,
+    ) -> Snapshot {
         let (idle, processes, mut watcher) =
             (Mutex::default(), Processes::default(), JoinSet::new());
         let used = Arc::new(Mutex::new(Instant::now()));
-        watcher.spawn(watch(holder, processes.clone(), used.clone()));
-        Snapshot { term: term.clone(), end, name, idle, processes, used, _watcher: watcher }
+        watcher.spawn(watch(connection, processes.clone(), used.clone()));
+        Snapshot { term: term.clone(), end, holder, name, idle, processes, used, _watcher: watcher }
     }
 
     pub async fn reader(&self) -> Result<Reader> {

@@ -218,7 +218,7 @@ async fn examine_tables(
     let mut notices = Vec::from_iter(left_out.into_iter().map(notice));
     if connection.values("SHOW max_slot_wal_keep_size").await? == ["-1"] {
         notices.push(Notice::new(
-            "until DROP SUBSCRIPTION, the upstream keeps all of its log that Weir has not read. Set max_slot_wal_keep_size there to bound that",
+            "if the upstream restarts while Weir is stopped, it keeps all of its log until Weir is back. Set max_slot_wal_keep_size there to bound that",
         ));
     }
     Ok(notices)

@@ -48,7 +48,15 @@ WITH RECURSIVE tree AS (
         WHEN p.is_root THEN NOT (i.indisprimary AND i.indimmediate)
         ELSE i.indisunique AND NOT EXISTS (SELECT FROM pg_inherits JOIN pg_index above ON above.indexrelid = inhparent
                                            WHERE inhrelid = x.oid AND above.indisvalid) END
-), constraints (name, definition, is_foreign_key, columns, breach, nodes) AS (
+), partitionings AS (
+    -- Each partitioned part whose own partitions leave some rows out, with a test that those fail.
+    SELECT p.oid, p.name, k.partstrat, k.partcollation, k.partexprs, concat_ws(' OR ', 'NOT ' || p.bounds, coalesce((
+        SELECT string_agg(bounds, ' OR ' ORDER BY oid) FROM pg_inherits JOIN part ON oid = inhrelid WHERE inhparent = p.oid), 'false')) AS test
+    FROM part p JOIN pg_partitioned_table k ON k.partrelid = p.oid
+    WHERE k.partdefid = 0 AND NOT EXISTS (
+        SELECT FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid WHERE inhparent = p.oid AND k.partstrat = 'h'
+        HAVING round(sum(1.0 / nullif(substring(c.relpartbound::text, ':modulus (\d+)')::int, 0)), 12) = 1)
+), constraints (name, definition, is_foreign_key, columns, breach, nodes, ordered_by) AS (
     SELECT CASE WHEN p.is_root THEN k.conname::text ELSE concat_ws('_', p.name, left(k.conname, 20), k.oid) END,
            CASE WHEN p.bounds IS NULL THEN pg_get_constraintdef(k.oid)
                 WHEN k.contype = 'c' THEN format('CHECK (NOT %s OR %s) %s', p.bounds, pg_get_expr(k.conbin, p.oid),
@@ -56,7 +64,7 @@ WITH RECURSIVE tree AS (
            k.contype = 'f',
            ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = p.oid AND attnum = ANY (k.conkey) ORDER BY attnum),
            CASE WHEN k.contype = 'c' AND k.convalidated THEN concat('WHERE ', p.bounds || ' AND ', 'NOT ', pg_get_expr(k.conbin, p.oid)) END,
-           k.conbin::text
+           k.conbin::text, NULL::oid[]
     FROM part p JOIN pg_constraint k ON k.conrelid = p.oid
     WHERE (k.contype IN ('c', 'f', 'x', 't') OR k.contype = 'n' AND NOT k.convalidated
            OR k.contype IN ('p', 'u') AND EXISTS (SELECT FROM pg_index WHERE indexrelid = k.conindid AND indisexclusion))
@@ -64,23 +72,33 @@ WITH RECURSIVE tree AS (
       AND NOT EXISTS (SELECT FROM pg_constraint above WHERE above.oid = k.conparentid AND above.conrelid IN (TABLE tree))
     UNION ALL
     SELECT concat_ws('_', p.name, p.oid, v.attnum, 'not_null'),
-           format('CHECK (NOT %s OR %I IS NOT NULL)', coalesce(p.bounds, 'true'), v.attname), false, '{}', NULL, NULL
+           format('CHECK (NOT %s OR %I IS NOT NULL)', coalesce(p.bounds, 'true'), v.attname), false, '{}', NULL, NULL, NULL
     FROM part p JOIN pg_attribute v ON v.attrelid = p.oid JOIN pg_attribute a ON a.attrelid = :table AND a.attname = v.attname
     WHERE v.attnotnull AND NOT a.attnotnull
     UNION ALL
-    SELECT concat_ws('_', t.typname, n.attname, 'not_null'), NULL, false, '{}', NULL, NULL
+    SELECT concat_ws('_', t.typname, n.attname, 'not_null'), NULL, false, '{}', NULL, NULL, NULL
     FROM typed n JOIN pg_type t USING (oid) WHERE t.typnotnull AND NOT n.is_whole
     UNION ALL
     SELECT concat_ws('_', left(k.conname, 40), k.oid, n.attnum),
            'CHECK (' || test || ')' || CASE WHEN k.convalidated THEN '' ELSE ' NOT VALID' END, false, ARRAY[n.attname],
-           CASE WHEN k.convalidated THEN 'WHERE NOT ' || test END, k.conbin::text
+           CASE WHEN k.convalidated THEN 'WHERE NOT ' || test END, k.conbin::text, NULL
     FROM typed n JOIN pg_constraint k ON k.contypid = n.oid AND k.contype = 'c', LATERAL (
         SELECT string_agg(CASE token[1] WHEN 'VALUE' THEN quote_ident(n.attname) ELSE token[1] END, '' ORDER BY place) AS test
         FROM regexp_matches(pg_get_expr(k.conbin, 0), $$'[^']*'|"[^"]*"|\w+|.$$, 'g') WITH ORDINALITY tokens (token, place)
         WHERE n.is_whole) tests
+    UNION ALL
+    SELECT concat_ws('_', p.name, nullif(p.oid, :table), 'partition_bounds'), 'CHECK (' || test || ')', false, ARRAY(
+               SELECT attname FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (objid, objsubid)
+               WHERE classid = 'pg_class'::regclass AND objid = p.oid AND refobjid = p.oid AND deptype = 'i' ORDER BY attnum),
+           'WHERE NOT (' || test || ')', p.partexprs::text, CASE WHEN p.partstrat = 'r' THEN p.partcollation::oid[] END
+    FROM partitionings p
 ), draws AS (
     SELECT objid AS oid, refobjsubid AS attnum, true AS is_owned FROM pg_depend
     WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_class'::regclass AND refobjid = :table
+    UNION ALL
+    SELECT d.objid, a.attnum, false FROM pg_depend d JOIN pg_attribute v ON (v.attrelid, v.attnum) = (d.refobjid, d.refobjsubid)
+    JOIN pg_attribute a ON a.attrelid = :table AND a.attname = v.attname
+    WHERE d.classid = 'pg_class'::regclass AND d.refclassid = 'pg_class'::regclass AND d.refobjid = ANY (ARRAY(TABLE tree))
     UNION ALL
     SELECT p.refobjid, d.adnum, false FROM pg_attrdef d JOIN pg_depend p ON p.objid = d.oid
     WHERE d.adrelid = :table AND p.classid = 'pg_attrdef'::regclass AND p.refclassid = 'pg_class'::regclass
@@ -99,7 +117,8 @@ SELECT json_build_object(
     'constraints', ARRAY(
         SELECT json_build_object(
             'name', name, 'definition', coalesce(definition, ''), 'is_foreign_key', is_foreign_key, 'columns', columns,
-            'needs_locale', EXISTS (:needs_locale), 'breach', breach)
+            'needs_locale', EXISTS (:needs_locale) OR EXISTS (SELECT FROM (:locales) l WHERE oid = ANY (ordered_by) AND NOT is_by_code_point),
+            'breach', breach)
         FROM constraints ORDER BY name),
     'required', ARRAY(SELECT DISTINCT attname FROM typed JOIN pg_type USING (oid) WHERE typnotnull AND is_whole ORDER BY 1),
     'expressions', (SELECT coalesce(json_object_agg(attname, expression), '{}') FROM expressions),
@@ -116,7 +135,7 @@ SELECT json_build_object(
     'left_behind', ARRAY(
         SELECT 'trigger ' || quote_ident(tgname) FROM pg_trigger WHERE tgrelid IN (TABLE tree) AND tgconstraint = 0
         UNION
-        SELECT 'policy ' || quote_ident(polname) FROM pg_policy WHERE polrelid = :table
+        SELECT 'policy ' || quote_ident(polname) FROM pg_policy WHERE polrelid IN (TABLE tree)
         UNION
-        SELECT 'rule ' || quote_ident(rulename) FROM pg_rewrite WHERE ev_class = :table
+        SELECT 'rule ' || quote_ident(rulename) FROM pg_rewrite WHERE ev_class IN (TABLE tree)
         ORDER BY 1))

@@ -25,7 +25,7 @@ pub struct Follow {
     /// Copy this PostgreSQL database's tables, and keep them current. The password may be in PGPASSWORD.
     #[arg(long, value_name = "URL")]
     follow: Option<String>,
-    /// Follow only this publication's tables. Otherwise Weir makes a publication, and gives tables with no key REPLICA IDENTITY FULL.
+    /// Follow only this publication's tables. Otherwise Weir makes a publication, and may give tables REPLICA IDENTITY FULL.
     #[arg(long, value_name = "NAME", requires = "follow")]
     publication: Option<String>,
 }

@@ -172,3 +172,54 @@ fn it_is_refused_for_an_operator_class_with_an_equality_of_its_own() {
     pair.there("DROP INDEX by_case, by_domain, by_padding");
     pair.here("DROP SUBSCRIPTION site");
 }
+
+#[test]
+fn a_locked_table_loses_nothing_that_was_changed_beside_it() {
+    let changes = [
+        "ALTER DOMAIN d SET DEFAULT 7",
+        "ALTER DOMAIN d SET NOT NULL",
+        "ALTER SEQUENCE t_id_seq INCREMENT 5",
+        "ALTER SEQUENCE t_id_seq RENAME TO ids",
+        "ALTER TYPE level RENAME TO grade",
+    ];
+    let check = |change: &str| {
+        let mut pair = Pair::managing(
+            "CREATE DOMAIN d AS int; CREATE TYPE level AS ENUM ('low'); CREATE TABLE other (l level);
+             CREATE TABLE t (id serial PRIMARY KEY, v d, l text DEFAULT 'low'::level); INSERT INTO t (v) VALUES (1)",
+        );
+        pair.while_away(|pair| _ = pair.there(&format!("BEGIN; {change}; COMMIT; BEGIN; LOCK t")));
+        let refusal = pair.refused("DROP SUBSCRIPTION site", "55000");
+        assert!(refusal.contains("the constraints of table public.t cannot be read"), "{refusal}");
+        pair.there("COMMIT");
+        pair.here("DROP SUBSCRIPTION site");
+        pair.assert_alike(&["INSERT INTO t DEFAULT VALUES RETURNING *", "SELECT nextval('ids')"]);
+    };
+    std::thread::scope(|scope| changes.iter().for_each(|it| _ = scope.spawn(|| check(it))));
+}
+
+#[test]
+fn partitions_leave_their_bounds_and_their_sequences() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE t (id int NOT NULL, k int) PARTITION BY LIST (k); CREATE TABLE one (k int, id serial);
+         ALTER TABLE t ATTACH PARTITION one FOR VALUES IN (1); INSERT INTO one VALUES (1);
+         CREATE TABLE two PARTITION OF t FOR VALUES IN (2) PARTITION BY RANGE ((id + 1));
+         CREATE TABLE small PARTITION OF two FOR VALUES FROM (0) TO (10);
+         CREATE TABLE three PARTITION OF t FOR VALUES IN (3) PARTITION BY HASH (id);
+         CREATE TABLE h0 PARTITION OF three FOR VALUES WITH (MODULUS 3, REMAINDER 0);
+         CREATE TABLE h1 PARTITION OF three FOR VALUES WITH (MODULUS 3, REMAINDER 1);
+         CREATE TABLE bare (k int) PARTITION BY LIST (k);
+         CREATE TABLE names (name text COLLATE \"und-x-icu\") PARTITION BY RANGE (name);
+         CREATE TABLE early PARTITION OF names FOR VALUES FROM ('a') TO ('m')",
+    );
+    let refusal = pair.refused("DROP SUBSCRIPTION site", "55000");
+    assert!(refusal.contains("three_") && refusal.contains("names_partition_bounds"), "{refusal}");
+    pair.there(
+        "CREATE TABLE h2 PARTITION OF three FOR VALUES WITH (MODULUS 3, REMAINDER 2);
+         CREATE TABLE late PARTITION OF names DEFAULT",
+    );
+    pair.here("DROP SUBSCRIPTION site");
+    for row in ["5, 1", "5, 99", "5, NULL", "8, 2", "9, 2", "9, 3"] {
+        pair.assert_alike(&[&format!("INSERT INTO t VALUES ({row})")]);
+    }
+    pair.assert_alike(&["SELECT nextval('one_id_seq')", "INSERT INTO bare VALUES (1)"]);
+}

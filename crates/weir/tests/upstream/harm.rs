@@ -104,3 +104,81 @@ fn a_table_gets_its_identity_back_if_another_publication_needs_that() {
         pair.assert_same(&["a"]);
     }
 }
+
+#[test]
+fn no_update_fails_for_a_list_of_columns_in_another_publication() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (id int, n int); CREATE TABLE c (id int NOT NULL, n int);
+         CREATE UNIQUE INDEX once ON c (id); ALTER TABLE c REPLICA IDENTITY USING INDEX once;
+         CREATE TABLE d (id int, n int) PARTITION BY LIST (id); CREATE TABLE whole PARTITION OF d DEFAULT;
+         CREATE ROLE app; ALTER TABLE c OWNER TO app",
+    );
+    let write = |table| format!("INSERT INTO {table} VALUES (1); UPDATE {table} SET n = 1");
+    pair.while_away(|pair| {
+        for (table, migration) in [
+            ("a", "CREATE PUBLICATION ids FOR TABLE a (id) WITH (publish_via_partition_root)"),
+            ("b", "ALTER TABLE b ADD PRIMARY KEY (id); ALTER PUBLICATION ids ADD TABLE b (id)"),
+            ("c", "SET LOCAL ROLE app; DROP INDEX once"),
+            ("d", "ALTER TABLE d ADD PRIMARY KEY (id); COMMIT; ALTER PUBLICATION ids ADD TABLE d (id)"),
+        ] {
+            pair.there(&format!("{migration}; {}", write(table)));
+        }
+    });
+    pair.assert_same(&["a", "b", "c", "d"]);
+    pair.here("DROP SUBSCRIPTION site");
+    let left = "SELECT evtname FROM pg_event_trigger UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ 'weir'";
+    assert_eq!(pair.there(left), "");
+}
+
+#[test]
+fn a_key_can_be_replaced_though_the_role_may_make_no_event_trigger() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE ROLE app LOGIN REPLICATION; ALTER DATABASE weir OWNER TO app; SET ROLE app;
+         CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (1)",
+    );
+    pair.here(&format!(
+        "{} WITH (manage_publication)",
+        pair.subscription().replace("weir@", "app@")
+    ));
+    pair.there("ALTER TABLE a DROP CONSTRAINT a_pkey, ADD n bigint; UPDATE a SET n = id; ALTER TABLE a ADD PRIMARY KEY (n)");
+    for change in ["CREATE PUBLICATION ids FOR TABLE a (n)", "UPDATE a SET id = 2"] {
+        pair.there(change);
+        pair.assert_same(&["a"]);
+    }
+}
+
+#[test]
+fn the_upstream_gives_up_the_slot_of_a_stopped_weir_before_its_log_grows_large() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE TABLE t (id serial PRIMARY KEY); CREATE PUBLICATION site FOR TABLE t;
+         CREATE ROLE app LOGIN REPLICATION; GRANT SELECT ON t TO app",
+    );
+    pair.there("ALTER SYSTEM SET max_wal_size = '64MB'");
+    pair.there("SELECT pg_reload_conf()");
+    pair.here(&pair.subscription().replace("weir@", "app@"));
+    let (slots, watchdogs) = (
+        "SELECT count(*) FROM pg_replication_slots",
+        "FROM pg_stat_activity WHERE application_name LIKE 'watchdog%' AND state = 'active'",
+    );
+    assert_eq!(pair.there(&format!("SELECT pg_terminate_backend(pid, 60000) {watchdogs}")), "t");
+    pair.await_there(&format!("SELECT count(*) {watchdogs} AND query ~ 'LOOP'"), "1");
+    for (segments, kept) in [(2, "1"), (6, "0")] {
+        pair.while_away(|pair| {
+            pair.await_there(&format!("{slots} WHERE active"), "0");
+            for _ in 0..segments {
+                pair.there("INSERT INTO t DEFAULT VALUES; SELECT pg_switch_wal()");
+            }
+            // It waits for every older snapshot.
+            pair.there("CREATE INDEX CONCURRENTLY ON t (id)");
+            pair.await_there(slots, kept);
+        });
+        pair.assert_same(&["t"]);
+    }
+    pair.cluster.workers[0].kill().unwrap();
+    let url = format!("postgres://weir@{}/postgres", pair.postgres.sql());
+    pair.upstream = postgres::Client::connect(&url, postgres::NoTls).unwrap();
+    pair.await_there(&format!("{slots} WHERE active"), "0");
+    pair.there("DROP DATABASE weir");
+}

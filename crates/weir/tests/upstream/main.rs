@@ -156,6 +156,12 @@ impl Pair {
         met.unwrap_or_else(|error| panic!("{error:#}\n{}", self.states()));
     }
 
+    /// The same for the upstream.
+    #[track_caller]
+    fn await_there(&mut self, sql: &str, expected: &str) {
+        wait_for(sql, || Ok(ensure!(self.there(sql) == expected))).unwrap();
+    }
+
     #[track_caller]
     fn await_state(&mut self, table: &str, state: &str) {
         self.await_answer(

@@ -193,11 +193,13 @@ fn random_migrations_leave_equal_tables_and_lose_nothing_at_the_cutover() {
     pair.await_answer("SELECT name FROM weir_subscription_tables", &names);
     pair.here("DROP SUBSCRIPTION site");
     pair.assert_alike(&[
-        &format!("SELECT conrelid::regclass::text, conname, contype, convalidated FROM pg_constraint WHERE contype <> 'n' AND conrelid IN (SELECT oid {ROOTS})"),
+        &format!("SELECT conrelid::regclass::text, conname, contype, convalidated FROM pg_constraint WHERE contype <> 'n' AND conname NOT LIKE '%partition_bounds' AND conrelid IN (SELECT oid {ROOTS})"),
         &format!("SELECT indrelid::regclass::text, indexrelid::regclass::text, indisunique FROM pg_index WHERE indrelid IN (SELECT oid {ROOTS})"),
     ]);
     for name in names.lines() {
         pair.assert_alike(&[&format!("INSERT INTO {name} DEFAULT VALUES RETURNING *")]);
+        // No partition takes this.
+        pair.assert_alike(&[&format!("INSERT INTO {name} (id) VALUES (-2000000)")]);
     }
     pair.cluster.check_alive().unwrap();
 }

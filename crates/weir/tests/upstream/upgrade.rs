@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::mpsc::{self, TryRecvError};
 
-use anyhow::ensure;
 use weir_harness::{Options, wait_for};
 
 use crate::{Pair, WEIR, answer, small};
@@ -55,10 +54,6 @@ impl Pair {
         self.cluster.voters[0].stop().unwrap();
         self.cluster.voters[0].start_as(WEIR.as_ref()).unwrap();
         (0..self.cluster.workers.len()).rev().for_each(|it| self.replace(it, WEIR.as_ref()));
-    }
-
-    fn await_there(&mut self, sql: &str, expected: &str) {
-        wait_for(sql, || Ok(ensure!(self.there(sql) == expected))).unwrap();
     }
 }
 

@@ -1,4 +1,4 @@
-"""While Weir is stopped, its replication slot keeps all of the upstream's log, unless max_slot_wal_keep_size bounds that.
+"""If the upstream restarts while Weir is stopped, the replication slot keeps all of its log, unless max_slot_wal_keep_size bounds that.
 
 The upstream's disk can fill. See journal/bugs/K31-following-can-harm-the-upstream.md.
 """
@@ -13,6 +13,9 @@ def attack(cluster):
         run(upstream, "CREATE TABLE t (id serial PRIMARY KEY)")
         run(cluster.connect(), f"CREATE SUBSCRIPTION s CONNECTION '{postgres.url}' PUBLICATION p WITH (manage_publication)")
         cluster.workers[0].kill()
+        postgres.crash()
+        postgres.start()
+        upstream = postgres.connect()
         for _ in range(8):
             run(upstream, "INSERT INTO t DEFAULT VALUES", "SELECT pg_switch_wal()", "CHECKPOINT")
         [(kept_mib,)] = run(upstream, "SELECT sum(size)::int8 >> 20 FROM pg_ls_waldir()")

@@ -2,8 +2,11 @@
 //!
 //! PostgreSQL refuses to update or delete from a published table that has no replica identity. So nothing may become
 //! published by itself, as under `FOR ALL TABLES` or beneath a partitioned table: each table and each partition is
-//! added by name. And a key is no safe identity, since a migration may drop it, so each gets `REPLICA IDENTITY FULL`.
+//! added by name. And a key is no safe identity, since a migration may drop it, so each gets `REPLICA IDENTITY FULL`,
+//! unless there is a [trigger] to do that when its key goes.
 //! The publication's comment has the identities that they had, which they get back in the end.
+
+mod trigger;
 
 use std::collections::BTreeMap;
 
@@ -44,6 +47,8 @@ struct Member {
     is_listed_elsewhere: bool,
     /// Whether the upstream would refuse to update it under `REPLICA IDENTITY FULL`.
     refuses_whole_rows: bool,
+    #[serde(skip)]
+    has_trigger: bool,
 }
 
 /// Which tables to attend to.
@@ -63,8 +68,14 @@ impl Member {
     fn wants_whole_rows(&self) -> bool {
         // Another way to find its rows would take another copy.
         let relies_on_key = (self.is_listed || self.is_root_listed) && !self.is_keyed_as_root;
-        let needs_none = self.is_partitioned || self.has_key && (self.is_shared || relies_on_key);
+        let needs_none = self.is_partitioned
+            || self.has_key && (self.has_trigger || self.is_shared || relies_on_key);
         !(needs_none || self.logs_whole_rows() || self.refuses_whole_rows)
+    }
+
+    /// Whether Weir or its trigger may replace the identity that it has.
+    fn may_lose_identity(&self) -> bool {
+        self.wants_whole_rows() || self.has_trigger && self.has_key && !self.is_partitioned
     }
 
     /// A statement that fails unless its name is still its own.
@@ -146,8 +157,10 @@ async fn survey(
         return Ok(Default::default());
     };
     let former = comment.strip_prefix(COMMENT).and_then(|it| serde_json::from_str(it).ok());
-    let sql = about_publications(include_str!("catalog/members.sql"), &definition.publications);
-    Ok((documents(connection, &sql).await?, former.unwrap_or_default()))
+    let sql = about_publications(include_str!("../catalog/members.sql"), &definition.publications);
+    let has_trigger = trigger::state(connection, definition).await? == Some(true);
+    let members = documents(connection, &sql).await?.into_iter();
+    Ok((members.map(|it| Member { has_trigger, ..it }).collect(), former.unwrap_or_default()))
 }
 
 /// Makes the publication if need be, and adds the tables that it lacks. Gives those that could not be added, with the reasons.
@@ -162,6 +175,7 @@ pub async fn extend(
         })?;
         publish_generated_columns(connection, name).await?;
     }
+    trigger::create(connection, definition).await?;
     mend(connection, definition, Extent::Urgent).await
 }
 
@@ -191,7 +205,7 @@ pub async fn mend(
         published.err().filter(is_passing).map_or(Ok(()), Err)?;
         (members, recorded) = survey(connection, definition).await?;
     }
-    let identity = |it: &Member| match it.wants_whole_rows() {
+    let identity = |it: &Member| match it.may_lose_identity() {
         true => Some((it.oid, it.identity.clone())),
         false => Some((it.oid, recorded.get(&it.oid)?.clone())),
     };
@@ -224,6 +238,7 @@ pub async fn remove(
     definition: &SubscriptionDefinition,
 ) -> Result<Vec<String>> {
     let ((members, former), mut kept) = (survey(connection, definition).await?, Vec::new());
+    trigger::remove(connection, definition).await?;
     connection
         .query(&format!("DROP PUBLICATION IF EXISTS {}", quoted(name_of(definition))))
         .await?;
