@@ -7,6 +7,7 @@ import time
 from typing import ClassVar
 
 import psycopg
+from check import SETTLING, overlaps
 from cluster import Cluster, attempt, run
 from lasting import Operator
 from postgres import Postgres
@@ -14,6 +15,7 @@ from record import PATIENCE, now, summary
 from trials import Abandoned, Trial
 
 ACCOUNTS = 50
+CALM = 10  # Seconds of changes and reads at the end, in which no fault excuses a refusal.
 UPSTREAM = [
     "CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL, moves int NOT NULL)",
     f"INSERT INTO accounts SELECT i, 0, 0 FROM generate_series(1, {ACCOUNTS}) i",
@@ -63,17 +65,22 @@ class Subscriber(Operator):
                 f"CREATE MATERIALIZED VIEW books AS {BOOKS}",
             )
             self.acknowledged = [(0.0, 0)]  # When the upstream was known to have so many transfers.
-            self.over = threading.Event()
-            waits = [self.meanwhile(self.transfer), self.meanwhile(self.harm, cluster)]
-            waits += [self.meanwhile(self.read_books, self.peer(), level) for level in ("auto", "session", "strict")]
+            self.over, self.spared = threading.Event(), threading.Event()
+            self.troubled, self.reads = [], {"auto": [], "session": [], "strict": []}
+            waits, await_last_fault = [self.meanwhile(self.transfer)], self.meanwhile(self.harm, cluster)
+            waits += [self.meanwhile(self.read_books, self.peer(), level) for level in self.reads]
             try:
-                deadline = now() + self.audit.options.seconds / 2
-                while now() < deadline:
-                    self.change_and_compare()
+                try:
+                    self.change_for(self.audit.options.seconds / 2)
+                finally:
+                    self.spared.set()
+                    await_last_fault()
+                self.change_for(SETTLING + CALM)
             finally:
                 self.over.set()
                 for wait in waits:
                     wait()
+            self.judge_refusals()
             self.observe(24, "health", cluster.becomes_healthy(PATIENCE), True)
             self.cut_over()
 
@@ -94,13 +101,24 @@ class Subscriber(Operator):
 
     def harm(self, cluster: Cluster) -> None:
         rng = random.Random(f"{self.audit.options.seed} harm")
-        while not self.over.wait(rng.uniform(2, 6)):
+        while not self.spared.wait(rng.uniform(2, 6)):
             node, fault = rng.choice(cluster.nodes + cluster.workers), rng.choice(["kill", "pause"])
             self.audit.record.add("fault", fault=f"following-{fault}", node=node.name)
+            began = now()
             getattr(node, fault)()
             time.sleep(rng.uniform(0, 5))
             (node.start if fault == "kill" else node.resume)()
             cluster.becomes_healthy(PATIENCE)
+            self.troubled.append((began, now() + SETTLING))
+
+    def judge_refusals(self) -> None:
+        """The run's checker does not know when this cluster's faults were. No migration touches the books."""
+        for level, reads in self.reads.items():
+            since = [read["opened" if read["code"] in ("lost", "57P01") else "sent"] for read in reads]
+            calm = [read for read, at in zip(reads, since, strict=True) if not overlaps(self.troubled, at, read["answered"])]
+            refusals = [f"{read['code']} {read['message']}" for read in calm if read["code"]]
+            self.observe(21, f"the refusals of {level} reads of followed tables, with no fault", refusals, [])
+            self.observe(24, f"whether any {level} read of followed tables was answered, with no fault", len(calm) > len(refusals), True)
 
     def read_books(self, reader: Trial, level: str) -> None:
         reader.levels, last = [(level, 1)], {}
@@ -116,14 +134,21 @@ class Subscriber(Operator):
             if count < due:
                 self.observe(80, f"the transfers that a {level} read of {sql} has", count, due)
 
+    def change_for(self, seconds: float) -> None:
+        deadline = now() + seconds
+        while now() < deadline:
+            self.change_and_compare()
+
     def change_and_compare(self) -> None:
         with self.postgres.connect() as upstream:
             for _ in range(self.rng.randint(1, 6)):
                 attempt(upstream, "; ".join(self.change() for _ in range(self.rng.randint(1, 3))))
-        if self.rng.random() < 0.03:
+        if self.rng.random() < 0.03 and not self.spared.is_set():
             self.audit.record.add("fault", fault="upstream-crash")
+            began = now()
             self.postgres.crash()
             self.postgres.start()
+            self.troubled.append((began, now() + SETTLING))
         self.compare(81, self.rng.choice(CHANGING))
 
     def change(self) -> str:
