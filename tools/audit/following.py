@@ -124,7 +124,8 @@ class Subscriber(Operator):
         reader.levels, last = [(level, 1)], {}
         while not self.over.wait(0.03):
             sql = reader.rng.choice([BOOKS, "TABLE books"])
-            if (event := reader.send(sql, excused=True))["code"]:
+            self.reads[level].append(event := reader.send(sql, excused=True))
+            if event["code"]:
                 continue
             [[total, torn, count]] = event["rows"]
             bound = 0 if level == "strict" or (level, sql) == ("auto", BOOKS) else 1

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
-use weir_cluster::SubscriptionCommand;
+use weir_cluster::{ConnectionString, Subscription, SubscriptionCommand};
 use weir_log::Step;
 use weir_net::Address;
 use weir_plan::SubscriptionId;
@@ -26,6 +26,22 @@ pub fn applier_at(step: &Step) -> Option<&Address> {
     Some(placement.address(*placement.up_workers().iter().min()?))
 }
 
+/// What a subscription's task was started for. It is replaced once that changes, since it may be waiting for a server that hangs.
+#[derive(PartialEq)]
+struct Job {
+    is_ending: bool,
+    connection: ConnectionString,
+}
+
+impl Job {
+    fn of(subscription: &Subscription) -> Job {
+        Job {
+            is_ending: subscription.is_ending,
+            connection: subscription.definition.connection.clone(),
+        }
+    }
+}
+
 impl Upstreams {
     pub(crate) fn applies_at(&self, step: &Step) -> bool {
         applier_at(step) == Some(self.0.gateway.endpoint().address())
@@ -33,24 +49,25 @@ impl Upstreams {
 
     /// It goes by a timer, and not by entries, so that a cluster with no subscription pays nothing for each commit.
     pub(crate) async fn drive(self) {
-        let mut running = BTreeMap::<(SubscriptionId, bool), JoinHandle<()>>::new();
+        let mut running = BTreeMap::<SubscriptionId, (Job, JoinHandle<()>)>::new();
         let metrics = Metrics::new(self.0.gateway.host());
         loop {
             sleep(DRIVER_INTERVAL).await;
             let head = self.0.gateway.stream().head();
             metrics.observe(&head);
             let own = head.state.subscriptions.iter().filter(|_| self.applies_at(&head));
-            let jobs = Vec::from_iter(own.map(|(id, it)| (id, it.is_ending)));
-            for ((id, _), task) in running.extract_if(.., |job, _| !jobs.contains(job)) {
+            let jobs = BTreeMap::from_iter(own.map(|(id, it)| (id, Job::of(it))));
+            for (id, (_, task)) in running.extract_if(.., |id, (job, _)| jobs.get(id) != Some(job))
+            {
                 self.0.appliers.lock().remove(&id);
                 task.abort();
             }
-            for job @ (id, is_ending) in jobs {
-                running.entry(job).or_insert_with(|| {
+            for (id, job) in jobs {
+                running.entry(id).or_insert_with(|| {
                     let (sender, waiters) = mpsc::channel(MAX_WAITERS);
                     self.0.appliers.lock().insert(id, sender);
-                    let task = Box::pin(self.clone().persist(id, is_ending, waiters));
-                    tokio::spawn(self.0.gateway.blocking_pool().movable(None, task))
+                    let task = Box::pin(self.clone().persist(id, job.is_ending, waiters));
+                    (job, tokio::spawn(self.0.gateway.blocking_pool().movable(None, task)))
                 });
             }
         }

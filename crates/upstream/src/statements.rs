@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use weir_cluster::{
-    ConnectionString, Subscription, SubscriptionCommand, SubscriptionDefinition, Unreadable,
+    ApplierCommand, Command, ConnectionString, Subscription, SubscriptionCommand,
+    SubscriptionDefinition, Unreadable, UnreadableTables,
 };
 use weir_log::Step;
 use weir_plan::SubscriptionId;
@@ -15,7 +16,7 @@ use weir_types::{Error, Notice, Position, Result, SqlState};
 
 use crate::catalog::{self, Shape};
 use crate::editor::Editor;
-use crate::term::{IMPATIENCE, submit, superseded};
+use crate::term::{IMPATIENCE, Term, submit, superseded};
 use crate::wire::{Connection, Server};
 use crate::{Freshness, Upstreams, cutover, is_passing, mirror, publication};
 
@@ -33,20 +34,23 @@ impl Upstreams {
         let (gateway, definition) = (&self.0.gateway, Arc::new(definition));
         let id = SubscriptionId(gateway.host().random());
         let mut notices = self.examine(id, &definition, guard).await?;
-        let created = submit(gateway, id, SubscriptionCommand::Create(definition.clone())).await?;
+        let created = submit(gateway, id, SubscriptionCommand::Create(definition.clone())).await;
+        if let Err(error) = &created
+            && error.code != SqlState::STATEMENT_COMPLETION_UNKNOWN
+            && definition.manages_publication
+            && let Ok(mut connection) = Server::of(&definition)?.connect(gateway).await
+        {
+            let _ = publication::remove(&mut connection, &definition).await;
+        }
+        let created = created?;
         let step = match guard.run(self.until_copied(id, created)).await {
             Ok(step) => step,
             Err(error) if error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN => {
                 return Err(error);
             }
             Err(error) => {
-                match submit(gateway, id, SubscriptionCommand::End { drops_unreadable: true }).await
-                {
-                    Err(failed) if failed.code != SqlState::SERIALIZATION_FAILURE => {
-                        return Err(follow::in_doubt());
-                    }
-                    _ => self.until_removed(id, created).await?,
-                };
+                self.abandon(id).await.map_err(|_| follow::in_doubt())?;
+                self.until_removed(id, created).await?;
                 return Err(error);
             }
         };
@@ -56,6 +60,29 @@ impl Upstreams {
             guard.run_blocking(|| describe(&step, id, &definition)).await.unwrap_or_default(),
         );
         Ok((step.position, notices))
+    }
+
+    /// Ends a new subscription, and has all of its tables dropped, even those that can be read by now.
+    async fn abandon(&self, id: SubscriptionId) -> Result<()> {
+        loop {
+            let state = self.0.gateway.latest().await?.state.clone();
+            let Some(subscription) = state.subscriptions.get(id).filter(|it| !it.is_ending) else {
+                return Ok(());
+            };
+            let mut all = UnreadableTables::clone(&subscription.unreadable);
+            all.extend(
+                state.catalog.followed_by(id).map(|(_, it)| (it.name.clone(), Unreadable::Copying)),
+            );
+            let hide = subscription.slot.clone().map_or(ApplierCommand::Fence, |slot| {
+                ApplierCommand::Restart(slot, subscription.position.lsn, Arc::new(all))
+            });
+            let end =
+                Command::Subscription(id, SubscriptionCommand::End { drops_unreadable: true });
+            match Term::join(self, id, subscription).submit(hide, vec![end]).await {
+                Err(lost) if lost.code == SqlState::SERIALIZATION_FAILURE => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Fails for whatever can be seen to be wrong before the log is told anything.

@@ -132,10 +132,10 @@ impl Term {
         Ok(self.commit(command, Vec::new(), self.gateway.stream().head().position).await?)
     }
 
-    /// Submits commands that are not about the subscription itself.
-    pub async fn submit(&self, commands: Vec<Command>) -> Result<()> {
+    /// Submits `command` with other `commands`, which need no term.
+    pub async fn submit(&self, command: ApplierCommand, commands: Vec<Command>) -> Result<()> {
         let stream = self.gateway.stream();
-        let mut commit_request = self.commit_request(ApplierCommand::Fence, stream.head().position);
+        let mut commit_request = self.commit_request(command, stream.head().position);
         commit_request.commands.extend(commands);
         Ok(stream.submit(commit_request).await.map(drop)?)
     }

@@ -27,7 +27,8 @@ pub async fn ensure(
     if connection.values(&is_needed).await? == ["f"] {
         return Ok(());
     }
-    let mut session = term.connect().await?;
+    // A server that has no connection to spare can still be followed.
+    let Ok(mut session) = term.connect().await else { return Ok(()) };
     let settings = "SET client_min_messages = error; SET client_connection_check_interval = 0";
     session.query(&format!("{settings}; SET application_name = {name}")).await?;
     let (slot, copier) = (literal(slot), copier.unwrap_or(0).to_string());

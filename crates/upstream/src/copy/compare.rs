@@ -1,6 +1,6 @@
 //! Reads a table as a copy would, only to tell whether Weir has those very rows.
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
@@ -25,7 +25,7 @@ impl Copier {
         let job = &Arc::new(self.job(shape, local.workspace.step().outline(), source)?);
 
         // The rows come in any order, so their hashes are added up.
-        let (hasher, (batches, mut arriving)) = (&RandomState::new(), mpsc::channel(2));
+        let (batches, mut arriving) = mpsc::channel(2);
         let maker = RowMaker::new(&job.table, &job.step.state.catalog, &self.term.gateway);
         let hash = |row: &[Value]| {
             let texts = job.columns.iter().zip(row).map(|(&column, it)| maker.print(column, it));
@@ -33,7 +33,7 @@ impl Copier {
             async move {
                 pace(BYTE_FUEL * texts.iter().flatten().map(|it| it.len() as u64).sum::<u64>())
                     .await;
-                u128::from(hasher.hash_one(texts))
+                u128::from(BuildHasherDefault::<DefaultHasher>::new().hash_one(texts))
             }
         };
         let read = self.read_all(job, batches);

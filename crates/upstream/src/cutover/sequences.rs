@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_cluster::Command;
+use weir_cluster::{ApplierCommand, Command};
 use weir_expr::quote_ident;
 use weir_plan::{Object, Sequence, SequenceState};
 use weir_types::{Error, Result, SqlState};
@@ -193,7 +193,7 @@ pub async fn advance(term: &Term, drawn: &Surveyed) -> Result<()> {
         let own = editor.draft().origin().state.sequence_state(local.id).filter(|it| it.is_called);
         Some(Command::Restart { sequence: local.id, state: draws.furthest(&local, own)? })
     };
-    term.submit(drawn.iter().filter_map(restart).collect()).await
+    term.submit(ApplierCommand::Fence, drawn.iter().filter_map(restart).collect()).await
 }
 
 impl Draws {

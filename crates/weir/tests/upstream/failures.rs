@@ -421,3 +421,22 @@ fn a_migration_that_the_upstream_has_lost_is_lost_here_too() {
         pair.assert_same(&["t"]);
     }
 }
+
+#[test]
+fn a_new_connection_string_does_not_wait_for_a_server_that_hangs() {
+    let mut pair = Pair::following(small(), "CREATE TABLE t (id int PRIMARY KEY)");
+    let prober = "FROM pg_stat_activity WHERE query LIKE 'EXECUTE log%' AND state = 'idle'";
+    pair.cluster.workers[0].pause().unwrap();
+    pair.await_there(&format!("SELECT count(*) {prober}"), "1");
+    let prober =
+        Pid::from_raw(pair.there(&format!("SELECT pid {prober}")).parse().unwrap()).unwrap();
+    kill_process(prober, Signal::STOP).unwrap();
+    pair.cluster.workers[0].resume().unwrap();
+    let url = format!("postgres://weir@{}/weir?application_name=anew", pair.postgres.sql());
+    pair.here("SELECT pg_sleep(1)");
+    pair.here(&format!("ALTER SUBSCRIPTION site CONNECTION '{url}'"));
+    pair.there("INSERT INTO t VALUES (1)");
+    pair.assert_same(&["t"]);
+    kill_process(prober, Signal::CONT).unwrap();
+    assert_eq!(pair.here("SELECT last_error FROM weir_subscriptions"), "NULL");
+}

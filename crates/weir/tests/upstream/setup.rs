@@ -212,3 +212,29 @@ fn up_follows_a_database_with_no_superuser_and_breaks_none_of_its_writes() {
     );
     assert_eq!(answer(upstream, "TABLE pg_publication; TABLE pg_replication_slots").unwrap(), "");
 }
+
+#[test]
+fn a_cancelled_subscription_leaves_no_table_though_some_were_whole() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS TABLE a; CREATE PUBLICATION site FOR ALL TABLES",
+    );
+    let [mut first, mut second, mut third] = [(); 3].map(|()| pair.postgres.connect().unwrap());
+    let begin = |client: &mut _| answer(client, "BEGIN; SELECT pg_current_xact_id()").unwrap();
+    let awaited = "SELECT transactionid FROM pg_locks WHERE NOT granted";
+    // A new slot waits for two generations of transactions. The third keeps its lock through the copy.
+    let mut xid = begin(&mut first);
+    let (mut maker, create) = (pair.cluster.workers[0].connect().unwrap(), pair.subscription());
+    let (token, making) =
+        (maker.cancel_token(), std::thread::spawn(move || answer(&mut maker, &create)));
+    pair.await_there(awaited, &xid);
+    xid = begin(&mut second);
+    answer(&mut first, "COMMIT").unwrap();
+    pair.await_there(awaited, &xid);
+    answer(&mut third, "BEGIN; LOCK b").unwrap();
+    answer(&mut second, "COMMIT").unwrap();
+    pair.await_state("a", "following");
+    token.cancel_query(postgres::NoTls).unwrap();
+    assert_eq!(making.join().unwrap().unwrap_err().code().code(), "57014");
+    pair.refused("TABLE a", "42P01");
+}
