@@ -159,7 +159,12 @@ impl Pair {
     /// The same for the upstream.
     #[track_caller]
     fn await_there(&mut self, sql: &str, expected: &str) {
-        wait_for(sql, || Ok(ensure!(self.there(sql) == expected))).unwrap();
+        wait_for(sql, || {
+            let found = self.there(sql);
+            ensure!(found == expected, "it is {found}");
+            Ok(())
+        })
+        .unwrap();
     }
 
     #[track_caller]
