@@ -16,6 +16,6 @@ The first version hashed packed rows, and found a sound table to differ: a query
 It also copied a partitioned table, because the root left the publication. A part's stream now counts as whole while any one of the rows that publish it lasts, and the root is dropped only once the
 partitions' own rows are on record.
 
-Columns that 0.2 kept as text, such as `citext`, are converted by an ordinary online rewrite.
+Columns that 0.2 kept as text, such as `citext`, are converted by an ordinary online rewrite. If a view needs the text, the column stays so until the view goes, and the cutover names it. Copying such a table would only have stopped it.
 
 0.2 may spoil a table without touching its shape. So a proof records the cluster's format, and one from format 2 is made again in format 3.

@@ -30,7 +30,7 @@ The first fix, [`REPLICA IDENTITY FULL`](13.17-upstream-updates-fail.md), made i
 **Cause.** No fixed identity allows everything. With a key, updates fail once the key is dropped. With `FULL`, they fail once another publication lists some columns, or from version 18 on once the table has a virtual column.
 A second unique index as the identity would go on refusing duplicates after the key had gone.
 
-**Fix.** An event trigger (`upstream/src/publication/trigger.sql`) changes the identity within the statement that spoils it. Tables with keys then keep those, as in 0.2.
+**Fix.** An event trigger (`upstream/src/publication/trigger.sql`) changes the identity within the statement that spoils it. Tables with primary keys then keep those, as in 0.2.
 
 **Cost.** A query of the catalog in each `ALTER TABLE` and `DROP`.
 

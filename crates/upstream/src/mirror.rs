@@ -208,18 +208,6 @@ fn has_current_enum(editor: &Editor, shape: &Shape, column: &ColumnShape) -> Res
         .is_some_and(|it| table.columns[it].ty.enums().contains(&current.id)))
 }
 
-/// Whether `column` still has a type that release 0.2 gave it in place of its own, such as `text` for `citext`.
-pub fn has_type_of_release_0_2(
-    editor: &Editor,
-    shape: &Shape,
-    column: &ColumnShape,
-) -> Result<bool> {
-    let table = editor.table(shape)?;
-    let number = table.column_named(&column.name).filter(|_| column.may_have_type_of_release_0_2());
-    let Some(found) = number.map(|it| &table.columns[it]) else { return Ok(false) };
-    typed(editor, shape, column).map(|own| (&own.ty, own.is_ascii) != (&found.ty, found.is_ascii))
-}
-
 /// Makes the schema, the extensions and the enums that the table of `shape` needs.
 pub fn ensure_types(editor: &mut Editor, shape: &Shape) -> Result<()> {
     editor.ensure_schema(&shape.schema)?;
@@ -324,7 +312,7 @@ fn reshape(
         let name = quote_ident(&column.name);
         if !column.has_type_of(was)
             || !has_current_enum(editor, new, column)?
-            || has_type_of_release_0_2(editor, new, column)?
+            || column.has_type_of_release_0_2(&*editor.table(new)?)
         {
             actions.push(format!("ALTER {name} TYPE {} USING NULL", column.local_type()));
         }

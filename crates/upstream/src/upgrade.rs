@@ -5,20 +5,19 @@
 //! A table is compared as soon as this release applies it, and once more when 0.2 can no longer run in the cluster.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 
 use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use weir_cluster::ClusterState;
-use weir_plan::SubscriptionId;
+use weir_plan::{SubscriptionId, Table};
 use weir_txn::interrupt::Guard;
 use weir_txn::schema::draft::Request;
 use weir_types::{Error, HashMap, Result};
 
 use crate::apply::{Applier, Tables};
-use crate::catalog::{Shape, quoted};
+use crate::catalog::{ColumnShape, Shape, quoted};
 use crate::copy::Copier;
 use crate::editor::{self, Editor};
 use crate::limits::{PAUSES_PER_FAILED_COPY, PROOF_PAUSE, SHAPES_PER_ENTRY};
@@ -50,7 +49,7 @@ pub async fn complete_shapes(term: &Term, upstream: &[Shape], tables: &Tables) -
 }
 
 /// The shapes of the subscription's tables that are yet to be compared.
-pub fn unproved(state: &ClusterState, id: SubscriptionId) -> Vec<Shape> {
+fn unproved(state: &ClusterState, id: SubscriptionId) -> Vec<Shape> {
     let shapes = state.catalog.followed_by(id).flat_map(|(_, mark)| Shape::of(mark));
     shapes.filter(|it| it.awaits_proof(state.format.0)).collect()
 }
@@ -61,6 +60,14 @@ pub fn comparable(state: &ClusterState, id: SubscriptionId) -> Vec<Shape> {
     shapes
         .retain(|shape| subscription.is_some_and(|it| !it.unreadable.contains_key(&shape.name())));
     shapes
+}
+
+/// The shapes of the subscription's tables that still have a type of release 0.2.
+fn mistyped(state: &ClusterState, id: SubscriptionId) -> Vec<Shape> {
+    let tables = state.catalog.followed_by(id);
+    tables
+        .filter_map(|(table, mark)| Shape::of(mark).ok().filter(|it| retyping(table, it).is_some()))
+        .collect()
 }
 
 /// The same commits, at the upstream and in Weir.
@@ -128,8 +135,16 @@ impl Prover {
             sleep(pause).await;
             let (state, began) = (self.term.gateway.stream().head().state.clone(), Instant::now());
             let versions = Some((state.catalog.version(), state.format));
-            if proved_at == versions || unproved(&state, self.term.id).is_empty() {
-                (pause, proved_at) = (PROOF_PAUSE.0, versions);
+            if proved_at == versions {
+                pause = PROOF_PAUSE.0;
+            } else if unproved(&state, self.term.id).is_empty() {
+                // A view that relied on an old type may have gone.
+                let mut is_done = true;
+                for shape in mistyped(&state, self.term.id) {
+                    is_done &= self.retype(&shape).await.is_ok();
+                }
+                (pause, proved_at) =
+                    if is_done { (PROOF_PAUSE.0, versions) } else { (PROOF_PAUSE.1, None) };
             } else if let Err(error) = self.prove_all(&comparable(&state, self.term.id)).await {
                 tracing::info!(%error, "some tables are left for the next comparison");
                 pause =
@@ -143,9 +158,9 @@ impl Prover {
         if shapes.is_empty() {
             return Ok(());
         }
-        let mut outcome = Ok(());
+        let (mut outcome, mut typed) = (Ok(()), Vec::new());
         for shape in shapes {
-            outcome = outcome.and(self.retype(shape).await);
+            outcome = outcome.and(self.retype(shape).await.map(|()| typed.push(shape.oid)));
         }
         let (reply, snapshots) = oneshot::channel();
         self.ask(Need::Snapshots(self.term.connect().await?, reply)).await?;
@@ -154,7 +169,9 @@ impl Prover {
         let upstream =
             HashMap::from_iter(snapshot.shapes().await?.into_iter().map(|it| (it.oid, it)));
         let copier = Copier::new(&self.term, snapshot).await?;
-        for shape in comparable(&local.workspace.step().state, self.term.id) {
+        let mut shapes = comparable(&local.workspace.step().state, self.term.id);
+        shapes.retain(|it| typed.contains(&it.oid));
+        for shape in shapes {
             outcome =
                 outcome.and(self.prove(&shape, upstream.get(&shape.oid), &copier, &local).await);
         }
@@ -171,10 +188,7 @@ impl Prover {
     ) -> Result<()> {
         let (mut theirs, step) = (theirs.ok_or_else(altered)?.clone(), local.workspace.step());
         theirs.inherit(shape, 0, true);
-        let editor = Editor::new(step, &self.term.definition);
-        if theirs.encode() != shape.encode() && !theirs.has_stream_of(shape)
-            || retyping(&editor, shape).await?.is_some()
-        {
+        if theirs.encode() != shape.encode() && !theirs.has_stream_of(shape) {
             return Err(altered());
         } else if !copier.finds_equal(shape, local).await? {
             return self.ask(Need::Copy(shape.clone().into())).await;
@@ -191,25 +205,27 @@ impl Prover {
         Ok(())
     }
 
-    /// Gives the columns of a table their own types, by a migration that keeps its rows.
+    /// Gives the columns of a table their own types, by a migration that keeps its rows. If a view relies on the old
+    /// types they stay, and the cutover names them.
     async fn retype(&self, shape: &Shape) -> Result<()> {
-        if shape.columns.iter().any(|it| it.extension.is_some() || it.base_array.is_some()) {
-            self.term.alter(Haste::MayWait, |editor| mirror::ensure_types(editor, shape)).await?;
-        }
-        let editor = self.term.editor().await?;
-        let Some(sql) = retyping(&editor, shape).await? else { return Ok(()) };
-        let catalog = Arc::clone(editor.catalog());
-        let request =
-            editor::request(&sql, &editor::path_of(&self.term.definition, &catalog), &catalog)?;
+        let Term { migrations, definition, .. } = &self.term;
+        let Some(sql) = retyping(&*self.term.editor().await?.table(shape)?, shape) else {
+            return Ok(());
+        };
+        self.term.alter(Haste::MayWait, |editor| mirror::ensure_types(editor, shape)).await?;
+        let mut draft = self.term.editor().await?.draft().clone();
+        let path = editor::path_of(definition, draft.catalog());
+        let request = editor::request(&sql, &path, draft.catalog())?;
         let request = Request { ddl: request.ddl.by_subscription(), statement: None, ..request };
-        let mut draft = editor.draft().clone();
-        let trial = || draft.stage(&request.ddl, 0);
-        match Guard::default().run_blocking(trial).await {
+        match Guard::default().run_blocking(|| draft.stage(&request.ddl, 0)).await {
             Ok(_) if draft.fill().is_some() => {
-                Box::pin(self.term.migrations.run_filling(request, None)).await
+                Box::pin(migrations.run_filling(request, None)).await
             }
-            Ok(_) => self.term.migrations.run(request, Guard::default()).await.map(drop),
-            Err(_) => self.ask(Need::Copy(shape.clone().into())).await,
+            Ok(_) => migrations.run(request, Guard::default()).await.map(drop),
+            Err(error) => {
+                tracing::warn!(table = %shape.name(), %error, "a followed table keeps the types of release 0.2");
+                Ok(())
+            }
         }
     }
 
@@ -219,20 +235,15 @@ impl Prover {
 }
 
 /// The statement that gives the columns of a table their own types, if any lacks that.
-async fn retyping(editor: &Editor, shape: &Shape) -> Result<Option<String>> {
-    let find = || {
-        let mut actions = Vec::new();
-        for column in &shape.columns {
-            if mirror::has_type_of_release_0_2(editor, shape, column)? {
-                let (name, ty) = (quoted(&column.name), column.local_type());
-                actions.push(match column.extension.is_some() || column.base_array.is_some() {
-                    true => format!("ALTER {name} TYPE {ty} USING {name}::{ty}"),
-                    false => format!("ALTER {name} TYPE {ty}"),
-                });
-            }
+fn retyping(table: &Table, shape: &Shape) -> Option<String> {
+    let action = |column: &ColumnShape| {
+        let (name, ty) = (quoted(&column.name), column.local_type());
+        match column.was_text_in_release_0_2() {
+            true => format!("ALTER {name} TYPE {ty} USING {name}::{ty}"),
+            false => format!("ALTER {name} TYPE {ty}"),
         }
-        Ok(actions)
     };
-    let actions = Guard::default().run_blocking(find).await?.iter().join(", ");
-    Ok((!actions.is_empty()).then(|| format!("ALTER TABLE {} {actions}", shape.name())))
+    let actions =
+        shape.columns.iter().filter(|it| it.has_type_of_release_0_2(table)).map(action).join(", ");
+    (!actions.is_empty()).then(|| format!("ALTER TABLE {} {actions}", shape.name()))
 }

@@ -149,6 +149,17 @@ fn make_writable(editor: &mut Editor, tables: &[Described], drawn: &Surveyed) ->
                 reason,
             ));
         }
+        let table = editor.table(shape)?;
+        for column in shape.columns.iter().filter(|it| it.has_type_of_release_0_2(&table)) {
+            let what =
+                format!("type {} of column {}", column.local_type(), quote_ident(&column.name));
+            losses.push(Loss::of(
+                Some(Kind::Constraints),
+                shape,
+                what,
+                "it still has the type that release 0.2 gave it",
+            ));
+        }
         let left_behind = dependents.left_behind.iter();
         losses.extend(
             left_behind

@@ -68,8 +68,10 @@ impl Member {
     fn wants_whole_rows(&self) -> bool {
         // Another way to find its rows would take another copy.
         let relies_on_key = (self.is_listed || self.is_root_listed) && !self.is_keyed_as_root;
+        // The trigger comes too late for `DROP INDEX CONCURRENTLY`, which cannot drop a primary key.
+        let is_key_guarded = self.has_trigger && self.identity.0 == 'd';
         let needs_none = self.is_partitioned
-            || self.has_key && (self.has_trigger || self.is_shared || relies_on_key);
+            || self.has_key && (is_key_guarded || self.is_shared || relies_on_key);
         !(needs_none || self.logs_whole_rows() || self.refuses_whole_rows)
     }
 

@@ -1,7 +1,7 @@
 //! An event trigger that mends a table's replica identity within the very statement that has spoilt it.
 //!
 //! No fixed identity lets the upstream update a published table after every migration: a key can be dropped, and whole
-//! rows rule out a list of columns in any other publication. With the trigger, a table keeps its key for as long as it has
+//! rows rule out a list of columns in any other publication. With the trigger, a table keeps its primary key for as long as it has
 //! one. PostgreSQL lets only a superuser make it.
 
 use weir_cluster::SubscriptionDefinition;

@@ -111,20 +111,21 @@ fn no_update_fails_for_a_list_of_columns_in_another_publication() {
         "CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (id int, n int); CREATE TABLE c (id int NOT NULL, n int);
          CREATE UNIQUE INDEX once ON c (id); ALTER TABLE c REPLICA IDENTITY USING INDEX once;
          CREATE TABLE d (id int, n int) PARTITION BY LIST (id); CREATE TABLE whole PARTITION OF d DEFAULT;
-         CREATE ROLE app; ALTER TABLE c OWNER TO app",
+         CREATE TABLE e (id int PRIMARY KEY, n int); CREATE ROLE app; ALTER TABLE e OWNER TO app",
     );
     let write = |table| format!("INSERT INTO {table} VALUES (1); UPDATE {table} SET n = 1");
     pair.while_away(|pair| {
         for (table, migration) in [
             ("a", "CREATE PUBLICATION ids FOR TABLE a (id) WITH (publish_via_partition_root)"),
             ("b", "ALTER TABLE b ADD PRIMARY KEY (id); ALTER PUBLICATION ids ADD TABLE b (id)"),
-            ("c", "SET LOCAL ROLE app; DROP INDEX once"),
+            ("c", "ALTER PUBLICATION ids ADD TABLE c (id)"),
+            ("e", "SET LOCAL ROLE app; ALTER TABLE e DROP CONSTRAINT e_pkey"),
             ("d", "ALTER TABLE d ADD PRIMARY KEY (id); COMMIT; ALTER PUBLICATION ids ADD TABLE d (id)"),
         ] {
             pair.there(&format!("{migration}; {}", write(table)));
         }
     });
-    pair.assert_same(&["a", "b", "c", "d"]);
+    pair.assert_same(&["a", "b", "c", "d", "e"]);
     pair.here("DROP SUBSCRIPTION site");
     let left = "SELECT evtname FROM pg_event_trigger UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ 'weir'";
     assert_eq!(pair.there(left), "");

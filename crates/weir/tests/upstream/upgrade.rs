@@ -25,8 +25,8 @@ const SCHEMA: &str = r#"
         code text COLLATE ucs_basic DEFAULT 'É');
     CREATE INDEX ON people (name)"#;
 
-fn followed_by_0_2(workers: usize, sql: &str) -> Pair {
-    let mut pair = Pair::apart(Options { binary: RELEASE_0_2.clone(), workers, ..small() }, sql);
+fn followed_by_0_2(sql: &str) -> Pair {
+    let mut pair = Pair::apart(Options { binary: RELEASE_0_2.clone(), ..small() }, sql);
     // A new subscription is refused this option.
     let create = pair.subscription().replace("/weir'", "/weir?keepalives_idle=5'");
     pair.here(&format!("{create} WITH (manage_publication)"));
@@ -44,22 +44,22 @@ fn writes() -> String {
 }
 
 impl Pair {
-    fn replace(&mut self, worker: usize, binary: &Path) {
-        self.cluster.workers[worker].kill().unwrap();
-        self.cluster.workers[worker].start_as(binary).unwrap();
-        self.weir = wait_for("the worker", || self.cluster.workers[worker].connect()).unwrap();
+    fn replace_worker(&mut self, binary: &Path) {
+        self.cluster.workers[0].kill().unwrap();
+        self.cluster.workers[0].start_as(binary).unwrap();
+        self.weir = wait_for("the worker", || self.cluster.workers[0].connect()).unwrap();
     }
 
     fn upgrade_all(&mut self) {
         self.cluster.voters[0].stop().unwrap();
         self.cluster.voters[0].start_as(WEIR.as_ref()).unwrap();
-        (0..self.cluster.workers.len()).rev().for_each(|it| self.replace(it, WEIR.as_ref()));
+        self.replace_worker(WEIR.as_ref());
     }
 }
 
 #[test]
 fn no_table_is_copied_again_however_the_applier_moves_between_the_releases() {
-    let mut pair = followed_by_0_2(1, &format!("{SCHEMA}; {}", writes()));
+    let mut pair = followed_by_0_2(&format!("{SCHEMA}; {}", writes()));
     pair.here(
         "CREATE MATERIALIZED VIEW namesakes AS SELECT name, count(*) FROM people GROUP BY name",
     );
@@ -68,7 +68,7 @@ fn no_table_is_copied_again_however_the_applier_moves_between_the_releases() {
         // Either release commits such a transaction now and then, and only the later is sent it.
         pair.there("SELECT pg_logical_emit_message(true, 'weir', '')");
         pair.here("TABLE keyless");
-        pair.replace(0, binary);
+        pair.replace_worker(binary);
         pair.there(&writes());
         pair.assert_same(&["keyless"]);
     }
@@ -99,8 +99,7 @@ fn no_table_is_copied_again_however_the_applier_moves_between_the_releases() {
 
 #[test]
 fn no_row_is_lost_if_the_upstream_dies_before_it_could_be_read_again() {
-    let mut pair =
-        followed_by_0_2(1, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    let mut pair = followed_by_0_2("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
     pair.there("BEGIN; LOCK t");
     pair.upgrade_all();
     assert_eq!(pair.here("TABLE t"), "1");
@@ -112,9 +111,7 @@ fn no_row_is_lost_if_the_upstream_dies_before_it_could_be_read_again() {
 
 #[test]
 fn a_table_that_0_2_has_got_wrong_is_copied_again_before_the_cutover() {
-    let mut pair = followed_by_0_2(
-        1,
-        "CREATE TABLE t (id int PRIMARY KEY, a int, b int) PARTITION BY RANGE (id); CREATE TABLE whole PARTITION OF t DEFAULT;
+    let mut pair = followed_by_0_2("CREATE TABLE t (id int PRIMARY KEY, a int, b int) PARTITION BY RANGE (id); CREATE TABLE whole PARTITION OF t DEFAULT;
          CREATE TABLE sound (id int PRIMARY KEY); INSERT INTO sound VALUES (1)",
     );
     let swap =
@@ -127,4 +124,21 @@ fn a_table_that_0_2_has_got_wrong_is_copied_again_before_the_cutover() {
     pair.assert_same(&["t", "sound"]);
     let log = pair.cluster.workers[0].log();
     assert!(!log.lines().any(|it| it.contains("to be copied") && it.contains("sound")), "{log}");
+}
+
+#[test]
+fn a_column_stays_text_for_as_long_as_a_view_relies_on_that() {
+    let mut pair = followed_by_0_2(
+        "CREATE DOMAIN tag AS text; CREATE TABLE t (id int PRIMARY KEY, tags tag[]); INSERT INTO t VALUES (1, '{a}')",
+    );
+    pair.here("CREATE VIEW tagged AS SELECT id FROM t WHERE tags LIKE '%a%'");
+    pair.upgrade_all();
+    pair.there("INSERT INTO t VALUES (2, '{b,a}')");
+    let refusal = pair.refused("DROP SUBSCRIPTION site", "55000");
+    assert!(refusal.contains("type text[] of column tags"), "{refusal}");
+    assert_eq!(pair.here("TABLE tagged"), "1\n2");
+    pair.here("DROP VIEW tagged");
+    pair.await_answer("SELECT tags[1] FROM t", "a\nb");
+    pair.here("DROP SUBSCRIPTION site");
+    assert_eq!(pair.recopies(), 0);
 }

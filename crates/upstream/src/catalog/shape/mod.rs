@@ -22,6 +22,8 @@ use crate::wire::Connection;
 pub const LEAVE_OUT: &str =
     "A publication's list of columns can leave out one that Weir cannot have.";
 
+const ASCII: &str = "COLLATE \"C\"";
+
 /// A published table. A partitioned one is a single table here, however it is published.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Shape {
@@ -419,7 +421,7 @@ impl ColumnShape {
         match (self.is_ascii || self.has_ascii_cases) && self.builtin_type().is_some_and(is_string)
         {
             _ if self.becomes_text() => "text".to_owned(),
-            true => format!("{name} COLLATE \"C\""),
+            true => format!("{name} {ASCII}"),
             false => name.clone(),
         }
     }

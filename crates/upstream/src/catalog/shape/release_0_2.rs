@@ -4,7 +4,10 @@
 //! its meaning, and whatever it lacks is taken from the upstream. That proves nothing of the rows, which are
 //! [compared](crate::upgrade) later.
 
-use super::{ColumnShape, Shape};
+use weir_plan::Table;
+use weir_types::Type;
+
+use super::{ASCII, ColumnShape, Shape};
 use crate::upgrade::FORMAT_AFTER_0_2;
 
 impl Shape {
@@ -63,8 +66,15 @@ impl ColumnShape {
         }
     }
 
-    /// Whether release 0.2 may have given it another type than its [own](Self::local_type).
-    pub fn may_have_type_of_release_0_2(&self) -> bool {
-        self.extension.is_some() || self.base_array.is_some() || self.has_ascii_cases
+    /// Whether `table` still has it with the type that release 0.2 gave it in place of its [own](Self::local_type).
+    pub fn has_type_of_release_0_2(&self, table: &Table) -> bool {
+        table.column_named(&self.name).map(|it| &table.columns[it]).is_some_and(|found| {
+            self.was_text_in_release_0_2() && found.ty == Type::Text
+                || self.local_type().ends_with(ASCII) && !found.is_ascii
+        })
+    }
+
+    pub fn was_text_in_release_0_2(&self) -> bool {
+        !self.becomes_text() && (self.extension.is_some() || self.base_array.is_some())
     }
 }
