@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use weir_cluster::{
-    ConnectionString, Subscription, SubscriptionCommand, SubscriptionDefinition, Unreadable,
+    ApplierCommand, Command, ConnectionString, Subscription, SubscriptionCommand,
+    SubscriptionDefinition, Unreadable, UnreadableTables,
 };
 use weir_log::Step;
 use weir_plan::SubscriptionId;
@@ -15,7 +16,7 @@ use weir_types::{Error, Notice, Position, Result, SqlState};
 
 use crate::catalog::{self, Shape};
 use crate::editor::Editor;
-use crate::term::{IMPATIENCE, submit, superseded};
+use crate::term::{IMPATIENCE, Term, submit, superseded};
 use crate::wire::{Connection, Server};
 use crate::{Freshness, Upstreams, cutover, is_passing, mirror, publication};
 
@@ -33,20 +34,23 @@ impl Upstreams {
         let (gateway, definition) = (&self.0.gateway, Arc::new(definition));
         let id = SubscriptionId(gateway.host().random());
         let mut notices = self.examine(id, &definition, guard).await?;
-        let created = submit(gateway, id, SubscriptionCommand::Create(definition.clone())).await?;
+        let created = submit(gateway, id, SubscriptionCommand::Create(definition.clone())).await;
+        if let Err(error) = &created
+            && error.code != SqlState::STATEMENT_COMPLETION_UNKNOWN
+            && definition.manages_publication
+            && let Ok(mut connection) = Server::of(&definition)?.connect(gateway).await
+        {
+            let _ = publication::remove(&mut connection, &definition).await;
+        }
+        let created = created?;
         let step = match guard.run(self.until_copied(id, created)).await {
             Ok(step) => step,
             Err(error) if error.code == SqlState::STATEMENT_COMPLETION_UNKNOWN => {
                 return Err(error);
             }
             Err(error) => {
-                match submit(gateway, id, SubscriptionCommand::End { drops_unreadable: true }).await
-                {
-                    Err(failed) if failed.code != SqlState::SERIALIZATION_FAILURE => {
-                        return Err(follow::in_doubt());
-                    }
-                    _ => self.until_removed(id, created).await?,
-                };
+                self.abandon(id).await.map_err(|_| follow::in_doubt())?;
+                self.until_removed(id, created).await?;
                 return Err(error);
             }
         };
@@ -58,6 +62,29 @@ impl Upstreams {
         Ok((step.position, notices))
     }
 
+    /// Ends a new subscription, and has all of its tables dropped, even those that can be read by now.
+    async fn abandon(&self, id: SubscriptionId) -> Result<()> {
+        loop {
+            let state = self.0.gateway.latest().await?.state.clone();
+            let Some(subscription) = state.subscriptions.get(id).filter(|it| !it.is_ending) else {
+                return Ok(());
+            };
+            let mut all = UnreadableTables::clone(&subscription.unreadable);
+            all.extend(
+                state.catalog.followed_by(id).map(|(_, it)| (it.name.clone(), Unreadable::Copying)),
+            );
+            let hide = subscription.slot.clone().map_or(ApplierCommand::Fence, |slot| {
+                ApplierCommand::Restart(slot, subscription.position.lsn, Arc::new(all))
+            });
+            let end =
+                Command::Subscription(id, SubscriptionCommand::End { drops_unreadable: true });
+            match Term::join(self, id, subscription).submit(hide, vec![end]).await {
+                Err(lost) if lost.code == SqlState::SERIALIZATION_FAILURE => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// Fails for whatever can be seen to be wrong before the log is told anything.
     async fn examine(
         &self,
@@ -67,7 +94,8 @@ impl Upstreams {
     ) -> Result<Vec<Notice>> {
         let step = self.0.gateway.latest().await?.outline();
         step.state.subscriptions.check_name_free(&definition.name)?;
-        let mut connection = guard.run(self.try_out(&definition.connection)).await?;
+        let mut connection =
+            guard.run(self.try_out(Server::parse(&definition.connection)?)).await?;
         if definition.manages_publication
             && publication::exists(&mut connection, definition).await?
         {
@@ -86,8 +114,8 @@ impl Upstreams {
     }
 
     /// A connection to a server that can be followed by that role.
-    pub(crate) async fn try_out(&self, connection: &ConnectionString) -> Result<Connection> {
-        let (gateway, server) = (&self.0.gateway, Server::parse(connection)?);
+    pub(crate) async fn try_out(&self, server: Server) -> Result<Connection> {
+        let gateway = &self.0.gateway;
         let mut connection = server.connect(gateway).await?;
         catalog::check_server(&mut connection).await?;
         server.connect_for_replication(gateway).await.map(|_| connection)
@@ -125,7 +153,7 @@ impl Upstreams {
             };
             return guard.run(refresh).await;
         };
-        let mut trial = guard.run(self.try_out(&connection)).await?;
+        let mut trial = guard.run(self.try_out(Server::parse(&connection)?)).await?;
         let definition = self
             .0
             .gateway
@@ -185,8 +213,7 @@ impl Upstreams {
             .get(id)
             .filter(|it| it.definition.manages_publication && !it.is_ending);
         let Some(Subscription { definition, .. }) = managed else { return Ok(Vec::new()) };
-        let mut connection =
-            Server::parse(&definition.connection)?.connect(&self.0.gateway).await?;
+        let mut connection = Server::of(definition)?.connect(&self.0.gateway).await?;
         connection.query(IMPATIENCE).await?;
         publication::mend(&mut connection, definition, publication::Extent::Urgent).await
     }
@@ -218,7 +245,7 @@ async fn examine_tables(
     let mut notices = Vec::from_iter(left_out.into_iter().map(notice));
     if connection.values("SHOW max_slot_wal_keep_size").await? == ["-1"] {
         notices.push(Notice::new(
-            "until DROP SUBSCRIPTION, the upstream keeps all of its log that Weir has not read. Set max_slot_wal_keep_size there to bound that",
+            "if the upstream restarts while Weir is stopped, it keeps all of its log until Weir is back. Set max_slot_wal_keep_size there to bound that",
         ));
     }
     Ok(notices)

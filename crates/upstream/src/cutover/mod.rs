@@ -5,7 +5,6 @@
 //! one entry. Each step before that can be taken again, so if the worker dies another starts from the top.
 
 mod losses;
-mod query;
 mod rules;
 mod sequences;
 mod statement;
@@ -150,6 +149,17 @@ fn make_writable(editor: &mut Editor, tables: &[Described], drawn: &Surveyed) ->
                 reason,
             ));
         }
+        let table = editor.table(shape)?;
+        for column in shape.columns.iter().filter(|it| it.has_type_of_release_0_2(&table)) {
+            let what =
+                format!("type {} of column {}", column.local_type(), quote_ident(&column.name));
+            losses.push(Loss::of(
+                Some(Kind::Constraints),
+                shape,
+                what,
+                "it still has the type that release 0.2 gave it",
+            ));
+        }
         let left_behind = dependents.left_behind.iter();
         losses.extend(
             left_behind
@@ -170,12 +180,13 @@ fn set_default(
     column: &ColumnShape,
     mut default: &str,
 ) -> Result<()> {
+    let constant =
+        default.strip_suffix(&format!("::{}", column.type_name)).filter(|it| it.starts_with('\''));
     if column.becomes_text() {
         // A constant of a type that Weir lacks is as good as text. No other expression is.
-        let constant = default
-            .strip_suffix(&format!("::{}", column.type_name))
-            .filter(|it| it.starts_with('\''));
         default = constant.ok_or_else(|| unfit(format!("Weir lacks type {}", column.type_name)))?;
+    } else if column.base_array.is_some() {
+        default = constant.unwrap_or(default);
     }
     editor.run(&format!(
         "ALTER TABLE {} ALTER {} SET DEFAULT {default}",

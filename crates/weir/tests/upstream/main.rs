@@ -3,6 +3,8 @@
 //! A read of tables waits for all that the upstream has committed. So these tests compare the first answer that Weir
 //! gives, and try again only if it refuses.
 
+#[path = "../releases/build.rs"]
+mod build;
 mod cutover;
 mod failures;
 mod harm;
@@ -13,6 +15,7 @@ mod rows;
 mod schema;
 mod setup;
 mod tls;
+mod upgrade;
 
 use std::time::Instant;
 
@@ -151,6 +154,17 @@ impl Pair {
             Ok(())
         });
         met.unwrap_or_else(|error| panic!("{error:#}\n{}", self.states()));
+    }
+
+    /// The same for the upstream.
+    #[track_caller]
+    fn await_there(&mut self, sql: &str, expected: &str) {
+        wait_for(sql, || {
+            let found = self.there(sql);
+            ensure!(found == expected, "it is {found}");
+            Ok(())
+        })
+        .unwrap();
     }
 
     #[track_caller]
