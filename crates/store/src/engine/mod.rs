@@ -257,6 +257,12 @@ impl Batch {
         self.writes.push((kind, key.len(), value.len()));
     }
 
+    /// Keeps only the first `count` writes.
+    pub fn truncate(&mut self, count: usize) {
+        let dropped: usize = self.writes.drain(count..).map(|(_, key, value)| key + value).sum();
+        self.bytes.truncate(self.bytes.len() - dropped);
+    }
+
     /// How many writes there are.
     pub fn len(&self) -> usize {
         self.writes.len()

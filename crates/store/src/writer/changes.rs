@@ -32,8 +32,23 @@ impl Writer {
         rows.numbers().filter(is_here)
     }
 
-    /// Whether the writes that `changes` take here are too large for one batch.
-    pub(super) fn outgrow_a_batch(&self, changes: &Changes) -> bool {
+    /// Adds the writes of `changes` to `batch`, or gives them as a parcel if they are too large for that.
+    pub(super) fn write_changes(
+        &mut self,
+        changes: &Changes,
+        batch: &mut Batch,
+    ) -> Option<Box<dyn Parcel>> {
+        let (before, most) = (batch.len(), self.engine.max_batch_bytes());
+        if !self.outgrow_a_batch(changes) && self.apply_changes(changes, batch, most) {
+            return None;
+        }
+        batch.truncate(before);
+        self.pack_changes(changes)
+    }
+
+    /// Whether the writes that `changes` take here would be too large for one batch, if each were as large as its row.
+    /// One of a computed index can be far larger.
+    fn outgrow_a_batch(&self, changes: &Changes) -> bool {
         let most = self.engine.max_batch_bytes();
         let at_most = changes.size() + 2 * WRITE_BYTES * changes.len();
         if at_most.saturating_mul(self.schema.ids().len()) <= most {
@@ -50,7 +65,7 @@ impl Writer {
     }
 
     /// The writes of `changes` as a parcel, unless the disk has failed.
-    pub(super) fn pack_changes(&mut self, changes: &Changes) -> Option<Box<dyn Parcel>> {
+    fn pack_changes(&mut self, changes: &Changes) -> Option<Box<dyn Parcel>> {
         let packed = self.until_packed(|writer| writer.try_to_pack(changes));
         packed.inspect_err(|error| self.suffer(error, Condition::Stale)).ok()
     }
@@ -107,11 +122,12 @@ impl Writer {
         parcel.append(of_parents).map(|()| parcel)
     }
 
-    /// Adds the writes of `changes` to `batch`.
-    pub(super) fn apply_changes(&mut self, changes: &Changes, batch: &mut Batch) {
+    /// Adds the writes of `changes` to `batch`, and says whether it added all. It stops once they pass `most` bytes.
+    fn apply_changes(&mut self, changes: &Changes, batch: &mut Batch, most: usize) -> bool {
         if changes.is_empty() {
-            return;
+            return true;
         }
+        let full = batch.bytes().saturating_add(most);
         let (schema, state) = (self.schema.clone(), self.state.clone());
         let (mut here, mut entries) = (Vec::new(), <[Entry; 2]>::default());
         for rows in changes.by_table(&state.catalog, |_| true) {
@@ -128,9 +144,13 @@ impl Writer {
                             self.write_entry(layout.index, entry, is_put, batch);
                         },
                     );
+                    if batch.bytes() > full {
+                        return false;
+                    }
                 }
             }
         }
+        true
     }
 
     /// Puts or deletes an entry, in those of its shards that are here.

@@ -172,10 +172,13 @@ impl Writer {
             && self.follow_placement(&old, &mut batch);
 
         let parcel = match parcel {
-            None if self.outgrow_a_batch(&entry.changes) => self.pack_changes(&entry.changes),
-            _ => {
-                self.apply_changes(&entry.changes, &mut batch);
-                parcel
+            None => self.write_changes(&entry.changes, &mut batch),
+            Some(mut staged) => {
+                let changes = self.write_changes(&entry.changes, &mut batch);
+                if let Some(Err(error)) = changes.map(|changes| staged.append(changes)) {
+                    self.suffer(&error, Condition::Stale);
+                }
+                Some(staged)
             }
         };
         let is_now_done = |index| old.is_backfilling(index) && !state.is_backfilling(index);
