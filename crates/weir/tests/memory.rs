@@ -892,3 +892,39 @@ fn a_line_that_is_far_too_long_is_refused_within_memory() {
     }
     site.assert_within_memory("refusing long lines");
 }
+
+#[test]
+fn small_rows_with_wide_entries_in_a_computed_index_stay_within_memory() {
+    let mut site = Site::start();
+    site.run(
+        "CREATE MATERIALIZED VIEW last WITH (key = 'author_id') AS
+         SELECT author_id, max(repeat(title, 20000)) FROM stories GROUP BY author_id",
+    );
+    site.run("INSERT INTO stories SELECT n, n % 100, 't' || n FROM generate_series(1000, 2999) n");
+    let read = "SELECT left(max, 5) FROM last WHERE author_id = 7";
+    assert_eq!(text_rows(&mut site.client, read), ["t2907"]);
+    site.assert_within_memory("storing wide entries");
+}
+
+#[test]
+fn an_upquery_of_rows_that_share_a_wide_partner_stays_within_memory() {
+    let mut site = Site::start();
+    site.run("INSERT INTO stories SELECT n, 0, repeat('x', 500000) FROM generate_series(0, 2) n");
+    site.run(
+        "CREATE TABLE comments (id bigint PRIMARY KEY, story bigint, topic int);
+         INSERT INTO comments SELECT n, n % 3, 1 FROM generate_series(1, 999) n",
+    );
+    let joined = "FROM comments c JOIN stories s ON s.id = c.story";
+    for query in [
+        format!("SELECT topic, max(c.id || title) AS text {joined} GROUP BY topic"),
+        format!(
+            "SELECT topic, max(c.id) || title AS text {joined} GROUP BY topic, title, c.id / 100"
+        ),
+    ] {
+        site.run(&format!("CREATE MATERIALIZED VIEW wide WITH (key = 'topic') AS {query}"));
+        let read = "SELECT max(left(text, 4)) FROM wide WHERE topic = 1";
+        assert_eq!(text_rows(&mut site.client, read), ["999x"]);
+        site.assert_within_memory(&query);
+        site.run("DROP MATERIALIZED VIEW wide");
+    }
+}

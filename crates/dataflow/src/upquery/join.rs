@@ -10,13 +10,14 @@ use weir_expr::{Context, evaluate_into};
 use weir_plan::{Derivation, Joining, Route, StoredJoin, Way};
 use weir_types::{HashMap, Key, Lease, Result, Row, Value, blocking, fuel};
 
+use super::allowance::Allowance;
 use super::limits::BATCH_ROWS;
 use super::replay::{Pieces, Probe, Replay, Rows};
 
 pub(super) fn open(route: Arc<Route>, probes: Arc<[Probe]>, replay: &Replay) -> Box<dyn Rows> {
     let root = &parts_of(&route).1.root;
     let roots = replay.open(&root.route, probes.iter().map(|probe| probe.carried(root)).collect());
-    Box::new(Join { route, probes, roots, waiting: Vec::new().into_iter() })
+    Box::new(Join { route, probes, roots, waiting: Vec::new().into_iter(), joined: None })
 }
 
 fn parts_of(route: &Route) -> (&StoredJoin, &Joining) {
@@ -32,6 +33,8 @@ struct Join {
     roots: Box<dyn Pieces>,
     /// What is kept of the root's rows that have come, each with its probe.
     waiting: std::vec::IntoIter<(usize, Row)>,
+    /// A batch that has its partners, and of which only some rows have been given.
+    joined: Option<Batch>,
 }
 
 /// Some rows of the join, side by side, as their partners are filled in.
@@ -40,6 +43,9 @@ struct Batch {
     probes: Vec<(usize, usize)>,
     values: Vec<Value>,
     width: usize,
+    /// How many have been given.
+    given: usize,
+    partners: Vec<Partners>,
 }
 
 /// The rows that were found of one partner, and for each row of a batch, which of those it refers to.
@@ -109,13 +115,11 @@ impl Join {
                 values[start + join.start_of(nth)..][..columns.len()].clone_from_slice(columns);
             }
         }
-        Batch { probes, values, width }
+        Batch { probes, values, width, given: 0, partners: Vec::new() }
     }
-}
 
-#[async_trait]
-impl Rows for Join {
-    async fn next(&mut self, replay: &Replay) -> Result<Option<Vec<(usize, Row)>>> {
+    /// The next batch, with its partners.
+    async fn join_more(&mut self, replay: &Replay<'_>) -> Result<Option<Batch>> {
         while self.waiting.len() == 0 {
             let Some(pieces) = self.roots.next(replay).await? else { return Ok(None) };
             let rows = pieces
@@ -123,7 +127,7 @@ impl Rows for Join {
                 .flat_map(|piece| piece.found.rows.into_iter().map(move |row| (piece.probe, row)));
             self.waiting = Vec::from_iter(rows).into_iter();
         }
-        let (mut batch, mut held) = (self.batch(replay), Vec::new());
+        let mut batch = self.batch(replay);
         let (join, joining) = parts_of(&self.route);
         for round in &joining.rounds {
             let mut lookups = Vec::new();
@@ -137,9 +141,21 @@ impl Rows for Join {
                         row[start..][..partner.len()].clone_from_slice(partner);
                     }
                 }
-                held.push(partners);
+                batch.partners.push(partners);
             }
         }
+        Ok(Some(batch))
+    }
+}
+
+#[async_trait]
+impl Rows for Join {
+    async fn next(&mut self, replay: &Replay) -> Result<Option<Vec<(usize, Row)>>> {
+        if self.joined.is_none() {
+            self.joined = self.join_more(replay).await?;
+        }
+        let Some(mut batch) = self.joined.take() else { return Ok(None) };
+        let (join, _) = parts_of(&self.route);
         let finish = |columns: &[Value], computed: &mut Vec<Value>| {
             computed.clear();
             fuel::for_row(|| {
@@ -147,15 +163,19 @@ impl Rows for Join {
             })?;
             Ok(columns.iter().chain(&*computed).cloned().collect())
         };
-        let finished: Vec<Result<Row>> = blocking::if_long(|| {
-            let mut computed = Vec::new();
-            batch.values.chunks(batch.width).map(|row| finish(row, &mut computed)).collect()
+        let (finished, allowance) = blocking::if_long(|| {
+            let (mut computed, mut allowance) = (Vec::new(), Allowance::start());
+            let rows = batch.values.chunks(batch.width).skip(batch.given);
+            let rows = rows.take_while(|row| allowance.admits(row));
+            (Vec::from_iter(rows.map(|row| finish(row, &mut computed))), allowance)
         })
         .await;
         let row = |(&(probe, owner), row): (&(usize, usize), Result<Row>)| {
             Some((probe, row.inspect_err(|_| replay.fail(owner)).ok()?))
         };
-        let rows = Vec::from_iter(batch.probes.iter().zip(finished).filter_map(row));
-        replay.pace(rows.len()).await.map(|()| Some(rows))
+        let rows = Vec::from_iter(batch.probes[batch.given..].iter().zip(finished).filter_map(row));
+        batch.given += allowance.rows;
+        self.joined = allowance.is_spent.then_some(batch);
+        replay.pace(allowance.paced_rows()).await.map(|()| Some(rows))
     }
 }

@@ -16,6 +16,8 @@ pub const FEW_WRITES: usize = 64;
 
 /// How many rows are joined, or looked for, together.
 pub const BATCH_ROWS: usize = 1024;
+/// A batch also ends once the bytes of its rows and the fuel of their expressions come to this.
+pub const BATCH_WEIGHT: u64 = weir_types::fuel::SLICE * 3 / 4;
 /// The most lookups in a round, and how many shards a scan asks at first.
 pub const MAX_LOOKUPS: usize = 1024;
 pub const FIRST_SHARDS: usize = 8;

@@ -7,6 +7,7 @@
 //! Trouble is one key's. A key that costs more than its caller allows is [`Heavy`](Outcome::Heavy), one for which an
 //! expression fails has [`Failed`](Outcome::Failed), and the rest of the batch goes on.
 
+mod allowance;
 mod either;
 mod extremes;
 mod fan_out;

@@ -14,6 +14,7 @@ use weir_planted::Bug;
 use weir_types::{Key, PackedRow, Result, Row, SqlState, blocking};
 
 use super::Outcome;
+use super::allowance::Allowance;
 use super::replay::{
     Owner, Piece, Pieces, Portion, Probe, Replay, Reuse, Rows, pinned, select, selection_of,
 };
@@ -28,6 +29,8 @@ pub(super) struct Selecting {
     probes: Arc<[Probe]>,
     places: Vec<usize>,
     computed: Box<dyn Rows>,
+    /// Those of its rows that an earlier batch had no room for.
+    waiting: std::vec::IntoIter<(usize, Row)>,
     /// The rows that cells had, each with its probe and the owner of that.
     cached: Vec<(usize, usize, Row)>,
     /// An owner for each computed probe, if keepers could give their rows, and whether each has had its row.
@@ -71,7 +74,8 @@ impl Selecting {
         let (probes, selection) = (Arc::from(missing), selection_of(&route, replay.sources));
         let inner = owners.as_ref().map(|owners| replay.within(owners));
         let computed = open(route.clone(), Arc::clone(&probes), inner.as_ref().unwrap_or(replay));
-        Selecting { route, selection, probes, places, computed, cached, owners, is_found }
+        let waiting = Default::default();
+        Selecting { route, selection, probes, places, computed, waiting, cached, owners, is_found }
     }
 
     /// Whether `row` has the values of `probe` in the pins that are columns.
@@ -124,9 +128,9 @@ impl Selecting {
     }
 
     /// What becomes of some `rows` of one `probe`.
-    fn select(&self, probe: &Probe, rows: &[(usize, Row)]) -> Found {
+    fn select<'r>(&self, probe: &Probe, rows: impl Iterator<Item = &'r Row>) -> Found {
         let pins = || self.route.pins.iter().zip(&probe.values);
-        let rows = rows.iter().map(|(_, row)| row).filter(|row| self.has_values(probe, row));
+        let rows = rows.filter(|row| self.has_values(probe, row));
         let selection =
             pinned(&self.selection, pins().filter(|(pin, _)| pin.as_column().is_none()));
         match *selection == Selection::default() {
@@ -141,30 +145,40 @@ impl Pieces for Selecting {
     async fn next(&mut self, replay: &Replay) -> Result<Option<Vec<Piece>>> {
         let inner = self.owners.as_ref().map(|owners| replay.within(owners));
         let inner = inner.as_ref();
-        let (computed, cached) =
-            (self.compute(inner.unwrap_or(replay)).await?, std::mem::take(&mut self.cached));
-        if computed.is_none() && cached.is_empty() {
-            return Ok(None);
+        let cached = std::mem::take(&mut self.cached);
+        if self.waiting.len() == 0 {
+            match self.compute(inner.unwrap_or(replay)).await? {
+                None if cached.is_empty() => return Ok(None),
+                computed => self.waiting = computed.unwrap_or_default().into_iter(),
+            }
         }
-        let (computed, this) = (computed.unwrap_or_default(), &*self);
-        let selected = blocking::if_long(|| {
-            let cached = cached.iter().map(|(probe, owner, row)| {
+        let this = &*self;
+        let (selected, allowance) = blocking::if_long(|| {
+            let mut selected = Vec::from_iter(cached.iter().map(|(probe, owner, row)| {
                 (*probe, *owner, select(&this.selection, std::iter::once(row)))
-            });
-            let computed = computed.chunk_by(|a, b| a.0 == b.0).map(|rows| {
-                let probe = &this.probes[rows[0].0];
+            }));
+            let mut allowance = Allowance::start();
+            let mut runs = this.waiting.as_slice().chunk_by(|a, b| a.0 == b.0);
+            while let Some(run) = runs.next().filter(|_| !allowance.is_spent) {
+                let probe = &this.probes[run[0].0];
                 let outer = inner.and_then(|it| it.outer_of(probe.owner));
                 let owner = outer.map_or(probe.owner, |(_, owner)| owner);
-                (this.places[rows[0].0], owner, this.select(probe, rows))
-            });
-            Vec::from_iter(cached.chain(computed))
-        });
+                let rows = run.iter().map(|(_, row)| row).take_while(|row| allowance.admits(row));
+                selected.push((this.places[run[0].0], owner, this.select(probe, rows)));
+            }
+            (selected, allowance)
+        })
+        .await;
+        self.waiting.by_ref().take(allowance.rows).for_each(drop);
+        if allowance.is_spent {
+            replay.pace(allowance.paced_rows()).await?;
+        }
         let piece = |(probe, owner, found): (usize, usize, Found)| {
             if !found.errors.is_empty() {
                 replay.fail(owner);
             }
             Piece { probe, found, lane: None }
         };
-        Ok(Some(selected.await.into_iter().map(piece).collect()))
+        Ok(Some(selected.into_iter().map(piece).collect()))
     }
 }
