@@ -9,7 +9,6 @@ use futures::future::{join_all, try_join};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use weir_cluster::WorkerId;
 use weir_exec::{Page, Snapshot};
@@ -33,7 +32,7 @@ pub struct Source<'a> {
     /// Whether it is for a heavy key, which gives way to other reads.
     is_heavy: bool,
     /// Its turn, if it is for a portion of another upquery.
-    pub turn: Mutex<Option<OwnedSemaphorePermit>>,
+    pub turn: Mutex<Option<crate::keeper::Turn>>,
     memory: Account,
 }
 
@@ -400,7 +399,7 @@ impl Snapshot for Source<'_> {
     async fn pause(&self) -> Result<()> {
         self.cells.shards.keep(self.step.position);
         match self.is_heavy {
-            true => self.cells.keeper.pause().await,
+            true => self.cells.keeper.pause(&self.turn, &self.cells.budget).await,
             false => tokio::task::yield_now().await,
         }
         Ok(())

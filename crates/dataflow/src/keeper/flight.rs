@@ -1,13 +1,13 @@
 //! A keeper's side: gives the heads that it has, and gets each that it lacks in one *flight*, whoever else asks.
 //!
-//! A flight is a task of its own, so it goes on when its askers have given up. It first looks for a copy: at the other
+//! A flight is a task of its own, so a few can go on when their askers have given up. It first looks for a copy: at the other
 //! keepers, and at those who took the key from here. So a worker that is new or has restarted computes nothing that another
 //! still has. A flight waits only for those that are computing, and those wait only for the keys beneath theirs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
@@ -18,10 +18,11 @@ use weir_plan::Range;
 use weir_types::{Budget, HashMap, IndexId, Lease, Memory, Result};
 
 use super::limits::{
-    BACKUP_FACTOR, COMPUTED_AT_ONCE, CROWDED_ATTEMPTS, CROWDED_PAUSE, FLIGHT_BYTES,
-    FULL_HEAD_BYTES, MAX_FLIGHTS, OPERATOR_PATIENCE, POLL,
+    ASKER_PATIENCE, BACKUP_FACTOR, COMPUTED_AT_ONCE, CROWDED_ATTEMPTS, CROWDED_PAUSE, FLIGHT_BYTES,
+    FULL_HEAD_BYTES, MAX_FLIGHTS, MAX_UNASKED_FLIGHTS, OPERATOR_PATIENCE, POLL,
 };
 use super::messages::{Head, Purpose, Reply, Seek};
+use super::semaphores::Semaphores;
 use crate::asker::Asker;
 use crate::cell::CellId;
 use crate::cells::Cells;
@@ -32,7 +33,9 @@ pub struct Flights {
     by_key: Mutex<HashMap<CellId, Arc<Flight>>>,
     /// Each length of key of each index has its own turns, so a cold ranking does not hold up the counts that it waits for.
     /// Nor do computations for one reader hold up those that all share.
-    turns: Mutex<BTreeMap<(IndexId, usize, Audience), Weak<Semaphore>>>,
+    turns: Semaphores<(IndexId, usize, Audience)>,
+    /// The places of those that nobody asks for any more.
+    unasked: Semaphore,
 }
 
 /// Whom a key is computed for.
@@ -47,15 +50,34 @@ struct Flight {
     rows: usize,
     /// Whether it has given up looking for a copy.
     is_computing: AtomicBool,
+    /// Whether anybody has asked for it since that was last looked at.
+    is_asked: AtomicBool,
     outcome: watch::Sender<Option<Reply>>,
     _lease: Lease,
 }
 
 impl Flight {
     async fn outcome(&self) -> Reply {
+        self.is_asked.store(true, Relaxed);
         let mut outcome = self.outcome.subscribe();
         let landed = outcome.wait_for(Option::is_some).await.expect("it has the sender");
         landed.clone().expect("it has landed")
+    }
+
+    /// Ends when nobody asks for it, and its view `is_dropped` or other such flights have all the `places`.
+    async fn unwanted(&self, places: &Semaphore, is_dropped: impl Fn() -> bool) {
+        let mut place = None;
+        loop {
+            sleep(ASKER_PATIENCE).await;
+            if self.is_asked.swap(false, Relaxed) {
+                place = None;
+            } else if is_dropped() {
+                return;
+            } else if place.is_none() {
+                let Ok(free) = places.try_acquire() else { return };
+                place = Some(free);
+            }
+        }
     }
 }
 
@@ -63,19 +85,8 @@ impl Flights {
     /// None yet. They may take so many `bytes` of a `pool`.
     pub fn within(pool: &Memory, bytes: usize) -> Flights {
         let (by_key, turns) = Default::default();
-        Flights { budget: pool.assured_budget(bytes, bytes / 8), by_key, turns }
-    }
-
-    /// Those for keys like that of `range`. If none is taken, there will be this `count`.
-    fn turns(&self, range: &Range, audience: Audience, count: usize) -> Arc<Semaphore> {
-        let (kind, mut all) =
-            ((range.index, range.key.columns().count(), audience), self.turns.lock());
-        all.retain(|_, turns| turns.strong_count() > 0);
-        all.get(&kind).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let turns = Arc::new(Semaphore::new(count));
-            all.insert(kind, Arc::downgrade(&turns));
-            turns
-        })
+        let unasked = Semaphore::new(MAX_UNASKED_FLIGHTS);
+        Flights { budget: pool.assured_budget(bytes, bytes / 8), by_key, turns, unasked }
     }
 }
 
@@ -167,21 +178,33 @@ impl Cells {
             return flights.get(id).cloned();
         }
         let _lease = self.keeper.flights.budget.charge(FLIGHT_BYTES).ok()?;
-        let (is_computing, outcome) = Default::default();
-        let flight = Arc::new(Flight { rows: seek.range.rows, is_computing, outcome, _lease });
+        let (is_computing, is_asked, outcome) = Default::default();
+        let flight =
+            Arc::new(Flight { rows: seek.range.rows, is_computing, is_asked, outcome, _lease });
         flights.insert(id.clone(), flight.clone());
         let (cells, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
         let fly = async move {
-            let mut outcome = cells.copy(&seek).await.map(Reply::Head);
-            if outcome.is_none() && seek.purpose == Purpose::Read {
-                flown.is_computing.store(true, Relaxed);
-                outcome = cells.compute_and_keep(&seek).await;
-            }
+            let is_dropped = || !cells.can_keep(&seek.range, &cells.stream.head());
+            let outcome = tokio::select! {
+                biased;
+                outcome = cells.copy_or_compute(&seek, &flown) => outcome,
+                () = flown.unwanted(&cells.keeper.flights.unasked, is_dropped) => None,
+            };
             cells.keeper.flights.by_key.lock().remove(&id);
             flown.outcome.send_replace(Some(outcome.unwrap_or(Reply::Absent)));
         };
         tokio::spawn(self.keeper.blocking.movable(None, Box::pin(fly)));
         Some(flight)
+    }
+
+    async fn copy_or_compute(self: &Arc<Self>, seek: &Seek, flight: &Flight) -> Option<Reply> {
+        match self.copy(seek).await {
+            None if seek.purpose == Purpose::Read => {
+                flight.is_computing.store(true, Relaxed);
+                self.compute_and_keep(seek).await
+            }
+            copy => copy.map(Reply::Head),
+        }
     }
 
     /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it.
@@ -241,8 +264,8 @@ impl Cells {
         let crew = CellId::of(range).and_then(|id| self.crew(&id, &reached, placement));
         let share = crew.map_or(1, |crew| placement.up_workers().len() / crew.len().max(1));
         let count = COMPUTED_AT_ONCE * share.clamp(1, self.shards.cores());
-        let turns = self.keeper.flights.turns(range, audience, count);
-        turns.acquire_owned().await.expect("it is never closed")
+        let kind = (range.index, range.key.columns().count(), audience);
+        self.keeper.flights.turns.acquire(kind, count).await
     }
 
     /// Computes a key in its turn, makes a cell of it, and has the next keeper copy that.
@@ -293,5 +316,22 @@ impl Cells {
         let outcome = Box::pin(upquerier.heads(std::slice::from_ref(range), None)).await?.remove(0);
         self.keeper.computed.inc();
         Ok(outcome.done().map(|(prefix, cost)| Head { prefix, at: step.position, cost }))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_few_flights_go_on_without_askers() {
+    let (budget, places) = (Budget::new(0), Semaphore::new(1));
+    let [asked, first, second] = [(); 3].map(|()| {
+        let (rows, is_computing, is_asked, outcome) = Default::default();
+        Flight { rows, is_computing, is_asked, outcome, _lease: budget.lease() }
+    });
+    let is_given_up = async |it: &Flight| {
+        timeout(10 * ASKER_PATIENCE, it.unwanted(&places, || false)).await.is_ok()
+    };
+    let ask = async { while timeout(POLL, asked.outcome()).await.is_err() {} };
+    tokio::select! {
+        given_up = join_all([&asked, &first, &second].map(is_given_up)) => assert_eq!(given_up, [false, false, true]),
+        () = ask => unreachable!("it never lands"),
     }
 }

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use weir_cluster::WorkerId;
 use weir_log::Step;
@@ -15,7 +14,7 @@ use weir_types::{Position, ShardId};
 
 use super::limits::{
     CHURNED_PORTION_ROWS, CHURNED_REDUCED_BYTES, PING_INTERVAL, PING_PATIENCE, PORTION_PATIENCE,
-    PORTIONS_PER_CORE, POSITION_PATIENCE,
+    POSITION_PATIENCE,
 };
 use super::messages::Help;
 use super::on_own_task;
@@ -23,16 +22,6 @@ use crate::blocking::Movable;
 use crate::cells::Cells;
 use crate::miss::Source;
 use crate::upquery::{Helpers, Outcome, Reduced, Task};
-
-/// The portions that a worker may compute at once: of lists, which are short, and of shards. Each kind is taken in order,
-/// so that of many cold keys the first is soon done.
-pub struct Turns([Arc<Semaphore>; 2]);
-
-impl Turns {
-    pub fn new(cores: usize) -> Turns {
-        Turns([(); 2].map(|()| Arc::new(Semaphore::new(PORTIONS_PER_CORE * cores))))
-    }
-}
 
 impl Helpers for Source<'_> {
     fn deal(&self) -> Vec<(Option<WorkerId>, Vec<ShardId>)> {
@@ -87,7 +76,22 @@ impl Helpers for Source<'_> {
 
 impl Cells {
     pub(super) async fn help(self: Arc<Self>, Help { at, task }: Help) -> Option<Outcome<Reduced>> {
-        on_own_task(async move { self.reduce(self.step_for_peer(at).await?, task).await }).await
+        on_own_task(async move {
+            let (step, table) = (self.step_for_peer(at).await?, task.table());
+            // Nothing says that its sender has given it up. One that still wants it, at an old snapshot, computes it itself.
+            let is_dropped = async {
+                sleep(PING_INTERVAL).await;
+                while self.stream.head().state.catalog.table(table).is_some() {
+                    sleep(PING_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                reduced = self.reduce(step, task) => reduced,
+                () = is_dropped => None,
+            }
+        })
+        .await
     }
 
     /// The step at which another worker asks for something, unless that is too far from this one's.
@@ -102,9 +106,8 @@ impl Cells {
         let reduce = async move {
             let (source, mut lease) = (Source::heavy(&cells, &step), cells.budget.lease());
             lease.grow(task.size()).ok()?;
-            let turns = cells.keeper.helping.0[usize::from(task.is_scan())].clone();
-            let turn = turns.acquire_owned().await;
-            *source.turn.lock() = turn.ok();
+            let turn = cells.keeper.helping.take((task.kind(), task.is_scan())).await;
+            *source.turn.lock() = Some(turn);
             cells.keeper.portions.inc();
             source.upquerier().reduce(task).await.ok()
         };

@@ -35,6 +35,9 @@ pub const SUSPICION: Duration = Duration::from_millis(500);
 
 /// How many portions of each kind a worker computes at once, for each of its cores. They also wait for disks and for other workers.
 pub const PORTIONS_PER_CORE: usize = 4;
+/// A portion gives way after so many slices, and is then charged for about the round of rows that it holds.
+pub const SLICES_PER_TURN: usize = 32;
+pub const SUSPENDED_PORTION_BYTES: usize = 1 << 20;
 /// How often the worker of a portion is pinged, how long it has to answer, and how long it has for the portion.
 pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 pub const PING_PATIENCE: Duration = Duration::from_millis(1500);
@@ -70,6 +73,9 @@ pub const MAX_FLIGHTS: usize = 16 << 10;
 pub const COMPUTED_AT_ONCE: usize = 4;
 /// About what each of those holds while it waits for its turn.
 pub const FLIGHT_BYTES: usize = 4 << 10;
+/// A flight that nobody has asked for in this time is given up, unless it is one of so many. Those are for readers that retry.
+pub const ASKER_PATIENCE: Duration = Duration::from_millis(1500);
+pub const MAX_UNASKED_FLIGHTS: usize = COMPUTED_AT_ONCE;
 /// A computation that others have crowded out of memory is tried so often, with this pause in between.
 pub const CROWDED_ATTEMPTS: u32 = 40;
 pub const CROWDED_PAUSE: Duration = Duration::from_millis(250);

@@ -2,7 +2,7 @@
 //!
 //! A worker computes a light key itself. One that takes several lookups is [recalled](medium) from its home. One that passes
 //! [`MAX_LIGHT_COST`] is *heavy*, and is [asked](ask) of its *keepers*: the replicas of the list that it starts from, or some of its operator's [crew]. The
-//! first that answers computes it in one [flight], which outlives its askers, and with the [help] of all workers if it is
+//! first that answers computes it in one [flight], which can outlive its askers, and with the [help] of all workers if it is
 //! long. It keeps the key as a cell of its own, and has the next keeper copy that.
 //!
 //! A head always travels with the position at which it is true, and whoever gets it takes it to the position that it
@@ -16,6 +16,8 @@ mod help;
 mod limits;
 mod medium;
 mod messages;
+mod semaphores;
+mod turns;
 mod warming;
 
 use std::hash::BuildHasher;
@@ -28,15 +30,16 @@ use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
 use weir_net::Host;
 use weir_plan::Range;
-use weir_types::{FixedState, HashMap, Memory};
+use weir_types::{Budget, FixedState, HashMap, Memory};
 
 pub use self::ask::SharedReply;
 use self::flight::Flights;
-use self::help::Turns;
 pub use self::limits::MAX_LIGHT_COST;
 use self::limits::{CHURNED_LIGHT_COST, MAX_KNOWN_KEYS};
 use self::medium::Recalls;
 use self::messages::{CountCells, Reply, Seek};
+pub use self::turns::Turn;
+use self::turns::Turns;
 use crate::blocking::BlockingPool;
 use crate::cell::CellId;
 use crate::cells::Cells;
@@ -102,8 +105,9 @@ impl Keeper {
         }
     }
 
-    /// Lets other tasks run, between two slices of a heavy computation.
-    pub async fn pause(&self) {
+    /// Lets other tasks run, between two slices of a heavy computation. One that is a portion has a `turn`.
+    pub async fn pause(&self, turn: &Mutex<Option<Turn>>, budget: &Budget) {
+        self.helping.give_way(turn, budget).await;
         let _turn = self.turn.lock().await;
         tokio::task::yield_now().await;
     }

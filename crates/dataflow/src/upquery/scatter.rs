@@ -65,6 +65,20 @@ pub struct Reduced {
 }
 
 impl Task {
+    /// The table or the materialization whose rows it reduces.
+    pub fn table(&self) -> weir_types::TableId {
+        self.route.table.id
+    }
+
+    /// A number that the tasks of one materialization share, whatever their keys.
+    pub fn kind(&self) -> u64 {
+        let Route { table, pins, selection, .. } = &*self.route;
+        std::hash::BuildHasher::hash_one(
+            &weir_types::FixedState::default(),
+            (table.id, pins, selection),
+        )
+    }
+
     /// Whether it is of a whole shard, and so may be long.
     pub fn is_scan(&self) -> bool {
         matches!(self.portion, Portion::Shard(_))
