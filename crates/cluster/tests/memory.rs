@@ -20,6 +20,7 @@ fn table(number: u32) -> [Edit; 2] {
         is_shadow: false,
         followed: None,
         on_commit: Default::default(),
+        first_id: None,
     };
     [table.into(), Index::new(primary, id, vec![0]).into()]
 }

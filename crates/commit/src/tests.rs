@@ -49,6 +49,7 @@ fn table(id: TableId, primary: IndexId) -> Table {
         is_shadow: false,
         followed: None,
         on_commit: Default::default(),
+        first_id: None,
     }
 }
 

@@ -65,6 +65,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         is_shadow: false,
         followed: None,
         on_commit: Default::default(),
+        first_id: None,
     };
     let (name, columns) = ("t_pkey".into(), vec![0]);
     let primary = Index {

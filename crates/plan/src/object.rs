@@ -44,6 +44,9 @@ pub struct Table {
     /// What each commit does to it, if it is temporary.
     #[serde(default)]
     pub on_commit: OnCommit,
+    /// The id that it had before a rewrite first gave it another.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub first_id: Option<TableId>,
 }
 
 /// The `ON COMMIT` of a table.
@@ -82,6 +85,7 @@ impl Table {
             is_shadow,
             followed: None,
             on_commit: Default::default(),
+            first_id: None,
         }
     }
 

@@ -9,6 +9,7 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 
 use weir_plan::{Catalog, RoleId};
+use weir_sql::ddl::Ddl;
 use weir_sql::{Needs, Statement};
 use weir_txn::statement::Binding;
 use weir_types::{Error, Result, SqlState};
@@ -77,11 +78,29 @@ impl Session {
         let (role, head) = (self.role(), self.worker.stream().head());
         let latest = &head.state.catalog;
         self.check_identity(latest)?;
-        let Some(before) = self.catalog_before_own_changes() else {
+        if self.catalog_before_own_changes().is_none() {
             return needs.check_since(role, bound, latest);
+        }
+        // The latest catalog lacks what the transaction has made or granted.
+        let own = self.catalog();
+        needs.check_since(role, bound, self.less_revoked(&own).as_ref().unwrap_or(&own))
+    }
+
+    /// Fails if `ddl`, which checks ownership and privileges by the transaction's `own` catalog, relies on any that is gone.
+    pub(crate) async fn authorize_ddl(&mut self, ddl: &Ddl, own: &Catalog, now: i64) -> Result<()> {
+        let Some(restricted) = self.less_revoked(own) else { return Ok(()) };
+        let check = || match ddl.apply(&restricted, now, weir_exec::advise) {
+            Err(denied) if denied.code == SqlState::INSUFFICIENT_PRIVILEGE => Err(denied),
+            _ => Ok(()),
         };
-        needs.check_since(role, bound, &self.catalog())?;
-        needs.check_unrevoked(role, (before, bound), latest)
+        self.guard.run_blocking(check).await
+    }
+
+    /// The transaction's `own` catalog without the rights that have gone since its snapshot, unless none can have.
+    fn less_revoked(&self, own: &Catalog) -> Option<Catalog> {
+        let (before, head) = (self.snapshot_catalog()?, self.worker.stream().head());
+        let latest = &head.state.catalog;
+        (before.version() != latest.version()).then(|| own.less_revoked(before, latest))
     }
 
     /// Admits a statement outside a transaction, if its `binding` is for `catalog`, which is as fresh as it must be.

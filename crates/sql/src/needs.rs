@@ -22,8 +22,6 @@ pub struct Needs {
     schemas: BTreeSet<NamespaceId>,
     /// The relations that it locks. Any one of several privileges will do for each.
     locks: Vec<(ObjectId, LockMode)>,
-    /// What the owners of views need, where the latest catalog does not have those views as the statement does.
-    of_owners: Vec<(RoleId, ObjectId, Privilege)>,
     superuser: bool,
     /// Whether it changes the schema or a sequence, and is checked against their owners as it runs.
     is_for_owners: bool,
@@ -161,64 +159,50 @@ impl Needs {
             }
         }
         let lacked =
-            self.privileges.iter().find(|(it, needed)| !catalog.allows(role, *it, *needed));
-        match lacked.map(|(object, _)| *object).or_else(|| self.closed_to_an_owner(catalog)) {
+            self.privileges.iter().find(|&&need| !still_allows(role, need, bound, catalog));
+        match lacked.map(|(object, _)| *object).or_else(|| self.closed_to_an_owner(bound, catalog))
+        {
             // Its grants have been cleared away since, so there is no telling whether this one was revoked.
             Some(object)
-                if let (Some(gone), None) = (bound.object(object), catalog.object(object)) =>
+                if let Some(gone) = bound.object(object)
+                    && catalog.object(catalog.successor(object, bound)).is_none() =>
             {
                 bail!(UNDEFINED_TABLE, "relation \"{}\" does not exist", gone.name())
             }
             Some(object) => {
+                let object = catalog.successor(object, bound);
                 bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", describe(object, catalog))
             }
             None => Ok(()),
         }
     }
 
-    /// Something that a view of the statement uses, and that the view's owner may not.
-    fn closed_to_an_owner(&self, catalog: &Catalog) -> Option<ObjectId> {
-        let is_lacked = |&&(owner, object, needed): &&_| !allows(owner, object, needed, catalog);
-        if let Some(&(_, object, _)) = self.of_owners.iter().find(is_lacked) {
-            return Some(object);
-        }
+    /// Something that a view of the statement uses, as that was `bound`, and that the view's owner may not.
+    fn closed_to_an_owner(&self, bound: &Catalog, catalog: &Catalog) -> Option<ObjectId> {
         // Most clusters have only superusers, and every statement comes this way.
-        catalog.roles().iter().find(|role| !role.superuser && role.id != RoleId::PUBLIC)?;
-        let views = views_beneath(self.privileges.iter().map(|(object, _)| *object), catalog);
-        views.into_iter().find_map(|view| closed_to_owner(view, catalog))
+        let mut roles = catalog.roles().iter().chain(bound.roles().iter());
+        roles.find(|role| !role.superuser && role.id != RoleId::PUBLIC)?;
+        let views = views_beneath(self.privileges.iter().map(|(object, _)| *object), bound);
+        views.into_iter().find_map(|view| {
+            let owner = match catalog.view(view.id) {
+                Some(latest) => Some(acting_owner(latest, catalog)),
+                None => catalog.roles().get(acting_owner(view, bound).id).map(|it| &**it),
+            };
+            let is_met = |need| owner.is_some_and(|it| still_allows(it, need, bound, catalog));
+            Some(view.uses.iter().map(to_use).find(|&need| !is_met(need))?.0)
+        })
     }
+}
 
-    /// Fails if the `latest` catalog lacks a right that `role` had `before` its transaction changed the schema. Any other
-    /// right is the transaction's own doing, which the latest catalog does not show and nobody else can revoke.
-    pub fn check_unrevoked(
-        &self,
-        role: RoleId,
-        (before, bound): (&Catalog, &Catalog),
-        latest: &Catalog,
-    ) -> Result<()> {
-        let Some(known) = before.roles().get(role) else { return Ok(()) };
-        self.met_in(known, (before, bound)).check_since(role, bound, latest)
-    }
-
-    /// Those of its needs in its transaction's `own` catalog that were met in `catalog`, from before that made any change.
-    fn met_in(&self, role: &Role, (catalog, own): (&Catalog, &Catalog)) -> Needs {
-        let mut met = Needs { superuser: self.superuser && role.superuser, ..self.clone() };
-        met.privileges.retain(|&(object, needed)| catalog.allows(role, object, needed));
-        met.schemas.retain(|&id| {
-            catalog
-                .namespaces()
-                .get(id)
-                .is_some_and(|it| catalog.allows_in(role, it, Privilege::Usage))
-        });
-        met.locks.retain(|&lock| may_lock(role, lock, catalog));
-        for view in views_beneath(self.privileges.iter().map(|(object, _)| *object), own) {
-            let uses =
-                view.uses.iter().map(to_use).map(|(it, needed)| (view.belongs.owner, it, needed));
-            met.of_owners
-                .extend(uses.filter(|&(owner, it, needed)| allows(owner, it, needed, catalog)));
-        }
-        met
-    }
+/// Whether `catalog` gives `role` a privilege on an object of the `bound` one.
+fn still_allows(
+    role: &Role,
+    (object, privilege): (ObjectId, Privilege),
+    bound: &Catalog,
+    catalog: &Catalog,
+) -> bool {
+    catalog.allows(role, object, privilege)
+        || catalog.allows(role, catalog.successor(object, bound), privilege)
 }
 
 pub(crate) fn allows(

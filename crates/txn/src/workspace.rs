@@ -354,7 +354,7 @@ fn shown_for(catalog: &Catalog, moved: &Catalog, shown: &Catalog) -> Arc<Catalog
         return Arc::new(catalog.clone());
     }
     let mut shown = shown.clone();
-    shown.apply(&own);
+    shown.apply_from(moved, &own);
     Arc::new(shown)
 }
 

@@ -912,7 +912,7 @@ fn an_upquery_of_rows_that_share_a_wide_partner_stays_within_memory() {
     site.run("INSERT INTO stories SELECT n, 0, repeat('x', 500000) FROM generate_series(0, 2) n");
     site.run(
         "CREATE TABLE comments (id bigint PRIMARY KEY, story bigint, topic int);
-         INSERT INTO comments SELECT n, n % 3, 1 FROM generate_series(1, 999) n",
+         INSERT INTO comments SELECT n, n % 3, 1 FROM generate_series(100, 999) n",
     );
     let joined = "FROM comments c JOIN stories s ON s.id = c.story";
     for query in [

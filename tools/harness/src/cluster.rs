@@ -157,6 +157,14 @@ impl Cluster {
         command
     }
 
+    /// Waits until a new cluster has left the format of release 0.2, in which it begins.
+    pub fn await_newest_format(&self) -> Result<()> {
+        wait_for("the newest format", || {
+            ensure!(self.status()?["cluster"]["format"] != 2);
+            Ok(())
+        })
+    }
+
     /// What `weir status --json` prints.
     pub fn status(&self) -> Result<serde_json::Value> {
         let output = self.command("status").arg("--json").output()?;

@@ -192,6 +192,7 @@ fn schema() -> Vec<Edit> {
         is_shadow: false,
         followed: None,
         on_commit: Default::default(),
+        first_id: None,
         id: TABLE,
         name: "counters".into(),
         belongs: Default::default(),

@@ -107,9 +107,11 @@ impl Session {
         loop {
             let data = self.data();
             let draft = data.draft.get_or_insert_with(|| Draft::new(data.workspace.step()));
+            let own = draft.catalog().clone();
             let extended = guard.run(migrations.extend(draft, request, now, &guard)).await;
             let (next, notices) = self.confirm(extended).await?;
             if self.secure_draft(&next, first).await? {
+                self.authorize_ddl(&request.ddl, &own, now).await?;
                 return Ok((next, notices));
             }
             let step = guard.run(self.worker.latest()).await?;

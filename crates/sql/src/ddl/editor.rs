@@ -31,12 +31,14 @@ pub(super) struct Editor {
     pub advise: Advise,
     pub notices: Vec<Notice>,
     pub rewrite: Option<super::rewrite::Rewrite>,
+    /// The tables that it has given new ids, each with its old id and its new.
+    pub successors: Vec<(TableId, TableId)>,
     ids: Ids,
 }
 
 impl Editor {
     pub fn new(catalog: &Catalog, now: i64, advise: Advise) -> Editor {
-        let (zone, check_zones, path, notices, rewrite) = Default::default();
+        let (zone, check_zones, path, notices, rewrite, successors) = Default::default();
         Editor {
             catalog: catalog.clone(),
             now,
@@ -46,6 +48,7 @@ impl Editor {
             advise,
             notices,
             rewrite,
+            successors,
             ids: catalog.ids(),
         }
     }

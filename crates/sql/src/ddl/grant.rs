@@ -9,7 +9,7 @@ use pg_query::protobuf::{
     AlterDefaultPrivilegesStmt, GrantStmt, GrantTargetType, ObjectType, RoleSpecType,
 };
 use weir_plan::{
-    Catalog, DefaultGrant, Edit, Namespace, Object, ObjectId, Privilege, Role, RoleId,
+    Belonging, Catalog, DefaultGrant, Edit, Namespace, Object, ObjectId, Privilege, Role, RoleId,
 };
 use weir_types::{Error, Result, fuel};
 
@@ -114,20 +114,24 @@ impl Editor {
         Ok(())
     }
 
-    /// Grants what the default privileges say on the relations that were not there `before`.
+    /// Grants what the default privileges say on the relations that were not there `before`. A table's successor has its grants.
     pub(super) fn grant_by_default(&mut self, before: &Catalog) {
         let (namespaces, mut roles) = (self.catalog.namespaces(), BTreeMap::new());
         let schemas = Vec::from_iter(self.viewpoint().schemas().map(|schema| schema.id));
         let defaults_of = |schema| {
             let places =
                 [schema, self.path.database].into_iter().filter_map(|id| namespaces.get(id));
-            places.flat_map(|place| &place.default_grants).filter(|it| it.maker == self.path.role)
+            places.flat_map(|place| &place.default_grants)
         };
         let schemas =
             Vec::from_iter(schemas.into_iter().filter(|&id| defaults_of(id).next().is_some()));
-        for new in self.relations_in(&schemas).iter().filter(|it| before.object(it.id()).is_none())
-        {
-            let defaults = defaults_of(self.catalog.belonging(new).schema);
+        let is_new = |id| {
+            before.object(id).is_none()
+                && !self.successors.iter().any(|it| ObjectId::Table(it.1) == id)
+        };
+        for new in self.relations_in(&schemas).iter().filter(|it| is_new(it.id())) {
+            let Belonging { schema, owner } = self.catalog.belonging(new);
+            let defaults = defaults_of(schema).filter(|it| it.maker == owner);
             for default in defaults.filter(|it| is_of_kind(new, it.on_sequences)) {
                 let Some(role) = self.catalog.roles().get(default.grantee) else { continue };
                 let role = roles.entry(role.id).or_insert_with(|| role.clone());

@@ -114,6 +114,8 @@ pub struct Applied {
     pub notices: Vec<Notice>,
     /// The rows that a table of that catalog must first be given.
     pub fill: Option<Fill>,
+    /// The tables that have got new ids, each with its old id and its new.
+    pub successors: Vec<(weir_types::TableId, weir_types::TableId)>,
 }
 
 impl Ddl {
@@ -315,7 +317,12 @@ impl Ddl {
             Err(error)
                 if self.tolerated.as_ref().is_some_and(|codes| codes.contains(&error.code)) =>
             {
-                Ok(Applied { catalog: catalog.clone(), notices: Vec::new(), fill: None })
+                Ok(Applied {
+                    catalog: catalog.clone(),
+                    notices: Vec::new(),
+                    fill: None,
+                    successors: Vec::new(),
+                })
             }
             applied => applied,
         }
@@ -412,6 +419,7 @@ impl Ddl {
             let mut drawn = fill.iter().flat_map(|fill| &fill.row).flat_map(sequence::drawn_by);
             drawn.try_for_each(|id| editor.require(weir_plan::Privilege::Usage, id))?;
         }
+        let successors = std::mem::take(&mut editor.successors);
         let (after, notices) = editor.finish();
         if !self.is_restore() {
             check_integrity(catalog, &after)?;
@@ -419,7 +427,7 @@ impl Ddl {
         if !self.is_subscriptions {
             crate::subscription::check_change(catalog, &after, fill.as_ref())?;
         }
-        Ok(Applied { catalog: after, notices, fill })
+        Ok(Applied { catalog: after, notices, fill, successors })
     }
 }
 

@@ -79,6 +79,7 @@ impl Editor {
         self.put(table);
         let edits = Succession { old, new, indexes }.edits(&self.catalog);
         self.catalog.apply(&edits);
+        self.successors.push((old, new));
         for key in &self.table(new).foreign_keys {
             self.index_references(new, &key.columns)?;
         }

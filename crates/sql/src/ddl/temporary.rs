@@ -10,6 +10,7 @@ use pg_query::protobuf::{OnCommitAction, RangeVar};
 use weir_expr::Expr;
 use weir_plan::{
     Definition, Namespace, NamespaceId, Object, ObjectId, OnCommit, Plan, Privilege, RoleId, View,
+    split_identifiers,
 };
 use weir_types::{Error, Result, SqlState, TableId, fuel};
 
@@ -36,8 +37,15 @@ impl Ddl {
 
     /// Whether it makes a temporary relation, and so must be bound for a path that has a schema for those.
     pub fn is_temporary(&self) -> bool {
-        self.made()
-            .is_some_and(|(name, _)| name.relpersistence == "t" || name.schemaname == PG_TEMP)
+        let is_usual = || {
+            split_identifiers(&self.path.setting, ',')
+                .is_some_and(|it| it.first().is_some_and(|it| it == PG_TEMP))
+        };
+        self.made().is_some_and(|(name, _)| {
+            name.relpersistence == "t"
+                || name.schemaname == PG_TEMP
+                || name.schemaname.is_empty() && is_usual()
+        })
     }
 
     /// Whether it says `ON COMMIT DROP` or `DELETE ROWS`, and so must run in a transaction.

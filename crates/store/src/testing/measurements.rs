@@ -75,6 +75,7 @@ impl Bench {
             is_shadow: false,
             followed: None,
             on_commit: Default::default(),
+            first_id: None,
         };
         let index = |id: IndexId, column| {
             let (name, columns) = (id.to_string(), vec![column]);

@@ -51,6 +51,7 @@ fn state() -> ClusterState {
         is_shadow: false,
         followed: None,
         on_commit: Default::default(),
+        first_id: None,
     };
     let edits = indexes().into_iter().map(Into::into).chain([table.into()]).collect();
     let mut state = ClusterState::default();

@@ -227,6 +227,7 @@ impl Writer {
             is_shadow: false,
             followed: None,
             on_commit: Default::default(),
+            first_id: None,
         }
         .into()
     }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use weir_cluster::{ClusterState, MigrationId, WaitingStatement};
 use weir_exec::advise;
+use weir_format::Version;
 use weir_log::Step;
 use weir_plan::{
     Catalog, Constraint, Edit, Fill, Ids, Index, Object, ObjectId, Reader, Relations, RoleId,
-    SearchPath, View,
+    SearchPath, Table, View,
 };
 use weir_sql::ddl::{Applied, Ddl, OldRows};
 use weir_sql::{Bound, Environment, Needs, Statement};
@@ -192,7 +193,16 @@ impl Draft {
 
     /// Adds a statement that runs at the time `now`, unless it fails.
     pub fn stage(&mut self, ddl: &Ddl, now: i64) -> Result<Vec<Notice>> {
-        let Applied { catalog, notices, fill } = ddl.apply(&self.catalog, now, advise)?;
+        let Applied { mut catalog, notices, fill, successors } =
+            ddl.apply(&self.catalog, now, advise)?;
+        if self.origin.state.format >= Version(3) {
+            for (old, new) in successors {
+                let mut table =
+                    Table::clone(catalog.table(new).expect("the statement has made it"));
+                table.first_id.get_or_insert(old);
+                catalog.apply(&[table.into()]);
+            }
+        }
         self.fill = fill.map(Arc::new);
         if ddl.is_restore() {
             self.is_restore = true;
@@ -248,7 +258,7 @@ impl Draft {
             return Err(concurrent_change());
         }
         let mut next = self.clone();
-        Arc::make_mut(&mut next.catalog).apply(&ours);
+        Arc::make_mut(&mut next.catalog).apply_from(&before.catalog, &ours);
         next.remember(after.requests.last().expect("it has the statement").clone(), &self.catalog);
         next.settled.extend_from_slice(inherited);
         next.shadows.push(shadow);
@@ -310,7 +320,7 @@ impl Draft {
         }
         let is_still_skipped = |(ddl, earlier): &(Ddl, Vec<Edit>)| {
             let mut before = Catalog::clone(&latest);
-            before.apply(earlier);
+            before.apply_from(&self.base, earlier);
             ddl.apply(&before, 0, advise)
                 .is_ok_and(|after| is_skipped(ddl, &before, &after.catalog))
         };
@@ -357,7 +367,9 @@ impl Draft {
     /// would not have come out the same in the other order, or have taken away the right to make these.
     pub fn merged_into(&self, step: &Arc<Step>) -> Result<Draft> {
         assert!(self.has_reserved_its_ids());
-        self.requests.iter().try_for_each(|request| request.authorize(&step.state.catalog))?;
+        // The others have gone by roles or grants of its own.
+        let mut allowed = self.requests.iter().filter(|it| it.authorize(&self.base).is_ok());
+        allowed.try_for_each(|request| request.authorize(&step.state.catalog))?;
         let mut merged = Draft {
             settled: self.settled.clone(),
             is_restore: self.is_restore,
@@ -380,7 +392,7 @@ impl Draft {
                 *table = Arc::new(with_places_of(table, latest));
             }
         }
-        Arc::make_mut(&mut merged.catalog).apply(&ours);
+        Arc::make_mut(&mut merged.catalog).apply_from(&self.base, &ours);
         Ok(merged)
     }
 

@@ -6,7 +6,7 @@ use weir_cluster::{ClusterState, MigrationId};
 use weir_expr::Expr;
 use weir_plan::{
     Catalog, Definition, Edit, ForeignKey, Index, LockMode, NamespaceId, Object, ObjectId, Plan,
-    Relations, RoleId, Table, View,
+    Relations, Role, RoleId, Table, View,
 };
 use weir_sql::ddl::unused;
 use weir_types::{HashMap, TableId};
@@ -27,8 +27,10 @@ pub struct Footprint {
     enters: BTreeSet<NamespaceId>,
     /// Those that it drops or renames.
     closes: BTreeSet<NamespaceId>,
-    /// The roles that own what it puts.
+    /// The roles that own what it puts, or whose grants it changes.
     owners: BTreeSet<RoleId>,
+    /// The roles that it writes whole. Their grants can be merged into a draft, but not into a declared migration.
+    put_roles: BTreeSet<RoleId>,
     /// The roles that it drops.
     dropped_roles: BTreeSet<RoleId>,
     /// The names that its statements were resolved by.
@@ -49,6 +51,8 @@ enum Claim {
     ConstraintName(TableId, String),
     Role(RoleId),
     RoleName(String),
+    /// What a role was granted on an object.
+    Grants(RoleId, ObjectId),
     /// A new index. Waiting for a twin of it is quicker than building both.
     Columns(TableId, Vec<usize>),
 }
@@ -127,7 +131,9 @@ impl Footprint {
         let mut running = draft.origin().state.migrations.iter();
         let meets = |edits: &[Edit]| {
             let theirs = Footprint::of(edits, draft.base());
-            !ours.follows(&theirs) || !theirs.follows(&ours)
+            !ours.follows(&theirs)
+                || !theirs.follows(&ours)
+                || !ours.put_roles.is_disjoint(&theirs.put_roles)
         };
         running.find(|(_, running)| meets(&running.migration.publish)).map(|(id, _)| *id)
     }
@@ -209,20 +215,30 @@ impl Footprint {
                         }
                     }
                 }
-                Edit::PutRole(role) => {
-                    let claims = [Claim::Role(role.id), Claim::RoleName(role.name.clone())];
-                    self.claims.extend(claims);
-                    let none = BTreeSet::new();
-                    let before = base.roles().get(role.id).map_or(&none, |old| &old.grants);
-                    let changed = role.grants.symmetric_difference(before);
-                    self.names.extend(changed.map(|&(object, _)| Name::Relation(object)));
-                }
+                Edit::PutRole(role) => self.role(role, base),
                 Edit::RemoveRole(id) => {
                     self.claims.insert(Claim::Role(*id));
                     self.dropped_roles.insert(*id);
                 }
                 Edit::Remove(_) | Edit::Take(_) => {}
             }
+        }
+    }
+
+    fn role(&mut self, role: &Role, base: &Catalog) {
+        let (old, none) = (base.roles().get(role.id), BTreeSet::new());
+        let before = old.map_or(&none, |old| &old.grants);
+        self.put_roles.insert(role.id);
+        self.owners.insert(role.id);
+        // An edit that changes nothing does not show what it was about.
+        if old.is_none_or(|old| !role.has_attributes_of(old)) || role.grants == *before {
+            self.claims.extend([Claim::Role(role.id), Claim::RoleName(role.name.clone())]);
+        }
+        // Grants on objects that have gone are cleared away by whoever comes next.
+        let revoked = before.difference(&role.grants).filter(|it| base.object(it.0).is_some());
+        for &(object, _) in role.grants.difference(before).chain(revoked) {
+            self.claims.insert(Claim::Grants(role.id, object));
+            self.names.insert(Name::Relation(object));
         }
     }
 

@@ -248,3 +248,89 @@ fn a_change_of_the_schema_gives_its_transaction_no_right_that_it_has_not_granted
         bob4> SELECT setval('own', 5) => (5)",
     );
 }
+
+#[test]
+fn a_transaction_can_commit_what_it_did_by_roles_and_grants_of_its_own() {
+    play(
+        &crate::cluster(),
+        "weir> BEGIN; CREATE ROLE made; CREATE SCHEMA own AUTHORIZATION made; SET LOCAL ROLE made
+        weir> CREATE TABLE own.t AS SELECT 1 n; COMMIT
+        weir> CREATE ROLE old
+        weir> BEGIN; GRANT ALL ON SCHEMA own TO old; GRANT SELECT ON own.t TO old; SET LOCAL ROLE old
+        weir> CREATE TABLE own.copy AS TABLE own.t; COMMIT
+        weir> TABLE own.copy => (1)",
+    );
+}
+
+#[test]
+fn a_transaction_that_stays_at_an_old_schema_loses_its_memberships_and_what_it_owned() {
+    let cluster = crate::cluster();
+    play(&cluster, "weir> CREATE ROLE staff; CREATE ROLE bob LOGIN; CREATE TABLE secrets AS SELECT 1 n; CREATE SCHEMA s
+        weir> CREATE TABLE news AS SELECT generate_series(1, 50000) n; GRANT SELECT ON news TO bob");
+    let through_a_view = "CREATE VIEW s.v AS TABLE secrets; ALTER VIEW s.v OWNER TO staff";
+    for (before, loss, after) in [
+        ("SELECT", "REVOKE staff FROM bob", "GRANT ALL ON secrets TO PUBLIC"),
+        ("SELECT", "REVOKE staff FROM bob", through_a_view),
+        (through_a_view, "REVOKE staff FROM bob", "TABLE s.v"),
+        ("SELECT", "REVOKE CREATE ON SCHEMA s FROM staff", "CREATE TABLE s.t ()"),
+    ] {
+        play(
+            &cluster,
+            &format!(
+                "weir> GRANT staff TO bob; ALTER TABLE secrets OWNER TO staff; GRANT ALL ON SCHEMA s TO staff
+                bob> BEGIN; CREATE TEMP SEQUENCE q; DECLARE c CURSOR FOR TABLE news; {before}
+                weir> {loss}
+                bob> {after} => 42501"
+            ),
+        );
+    }
+}
+
+#[test]
+fn an_old_query_of_a_view_needs_the_rights_for_what_it_reads() {
+    play(
+        &crate::cluster(),
+        "weir> CREATE ROLE bob LOGIN; CREATE SCHEMA bob AUTHORIZATION bob
+        weir> CREATE TABLE secrets AS SELECT 1 n; GRANT SELECT ON secrets TO bob
+        bob1> CREATE VIEW v AS TABLE secrets
+        bob1> DECLARE c CURSOR WITH HOLD FOR TABLE v
+        weir> REVOKE SELECT ON secrets FROM bob
+        bob2> CREATE OR REPLACE VIEW v AS SELECT 0 n
+        bob1> FETCH c => 42501",
+    );
+}
+
+#[test]
+fn a_table_keeps_just_its_grants_through_a_rewrite() {
+    let cluster = crate::cluster();
+    cluster.await_newest_format().unwrap();
+    play(
+        &cluster,
+        "weir> CREATE ROLE bob LOGIN; CREATE ROLE analyst LOGIN; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO analyst
+        weir> CREATE TABLE t (n int); INSERT INTO t VALUES (1); GRANT SELECT ON t TO bob; REVOKE ALL ON t FROM analyst
+        bob1> BEGIN READ ONLY; TABLE t
+        bob2> DECLARE c CURSOR WITH HOLD FOR TABLE t
+        weir> ALTER TABLE t ALTER n TYPE text
+        weir> ALTER TABLE t RENAME TO u; ALTER TABLE u ADD id serial
+        bob1> TABLE t => (1)
+        bob2> FETCH c => (1)
+        weir> REVOKE SELECT ON u FROM bob
+        bob1> TABLE t => 42501
+        weir> TRUNCATE u RESTART IDENTITY
+        analyst> TABLE u => 42501",
+    );
+}
+
+#[test]
+fn transactions_that_grant_on_different_tables_to_one_role_both_commit() {
+    play(
+        &crate::cluster(),
+        "weir> CREATE ROLE bob LOGIN; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO bob; CREATE TABLE closed ()
+        weir1> BEGIN; CREATE TABLE first ()
+        weir2> CREATE TABLE second (); REVOKE ALL ON closed FROM bob; ALTER ROLE bob CREATEDB
+        weir1> COMMIT
+        bob> TABLE first; TABLE second
+        bob> TABLE closed => 42501
+        bob> CREATE DATABASE his",
+    );
+}

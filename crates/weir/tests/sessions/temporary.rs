@@ -167,3 +167,14 @@ fn an_index_does_not_go_on_by_a_body_that_another_session_has_replaced() {
         weir2> TABLE pg_indexes; DROP INDEX seats
         weir2> INSERT INTO draft VALUES (7, 1); CREATE TABLE bookings (LIKE draft INCLUDING ALL)");
 }
+
+#[test]
+fn a_path_that_begins_with_pg_temp_makes_temporary_tables() {
+    crate::privileges::play(
+        &crate::cluster(),
+        "weir1> SET search_path = pg_temp, public
+        weir1> CREATE TABLE t (n int)
+        weir1> TABLE pg_temp.t
+        weir2> TABLE t => 42P01",
+    );
+}

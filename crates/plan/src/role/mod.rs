@@ -3,13 +3,15 @@
 //! A superuser may do everything. Any other role may use what it owns, and do what was granted to it
 //! or to `PUBLIC`. It also has the rights of the roles that it is a member of, but for being a superuser.
 
+mod merge;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_scram::Verifier;
 
-use crate::{Catalog, Namespace, NamespaceId, ObjectId, SharedMap};
+use crate::{Catalog, Namespace, NamespaceId, Object, ObjectId, SharedMap};
 
 /// The identity of a [`Role`]. A role that is dropped and made again is another role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -221,6 +223,15 @@ impl Catalog {
         role.superuser
             || matches!(object, ObjectId::Routine(_))
             || self.roles().memberships(role).into_iter().any(holds)
+    }
+
+    /// What holds the grants of an object of an `earlier` catalog: itself, or the table that has succeeded it.
+    pub fn successor(&self, id: ObjectId, earlier: &Catalog) -> ObjectId {
+        let (None, Some(Object::Table(old))) = (self.object(id), earlier.object(id)) else {
+            return id;
+        };
+        let heir = self.tables().find(|it| it.first_id == Some(old.first_id.unwrap_or(old.id)));
+        heir.map_or(id, |heir| ObjectId::Table(heir.id))
     }
 
     /// Whether `role` has `privilege` on a database or a schema.
