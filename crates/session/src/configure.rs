@@ -35,7 +35,7 @@ pub(super) struct VisibleSettings {
     max_backfill_rate: u32,
     process_id: i32,
     max_connections: u32,
-    statement_time: Option<i64>,
+    pub(crate) statement_time: Option<i64>,
     pub literal_zone: Option<Zone>,
 }
 

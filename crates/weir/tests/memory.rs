@@ -900,8 +900,13 @@ fn small_rows_with_wide_entries_in_a_computed_index_stay_within_memory() {
         "CREATE MATERIALIZED VIEW last WITH (key = 'author_id') AS
          SELECT author_id, max(repeat(title, 20000)) FROM stories GROUP BY author_id",
     );
-    site.run("INSERT INTO stories SELECT n, n % 100, 't' || n FROM generate_series(1000, 2999) n");
+    site.run(
+        "BEGIN; INSERT INTO stories SELECT n, n % 100, 't' || n FROM generate_series(1000, 2999) n",
+    );
     let read = "SELECT left(max, 5) FROM last WHERE author_id = 7";
+    assert_eq!(text_rows(&mut site.client, read), ["t2907"]);
+    site.assert_within_memory("reading its own rows");
+    site.run("COMMIT");
     assert_eq!(text_rows(&mut site.client, read), ["t2907"]);
     site.assert_within_memory("storing wide entries");
 }

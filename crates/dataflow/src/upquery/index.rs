@@ -122,20 +122,21 @@ impl Lookups {
         let (catalog, shards) = (replay.sources.catalog, replay.sources.snapshot.shard_count());
         let index = catalog.index(access_of(&self.route).index).expect("it was routed with this");
         let key = if let Target::Key(key) = &lookup.target { key } else { &Key::EMPTY };
-        let mut rows = match self.route.table.derivation.as_deref() {
-            Some(Derivation::Join(join)) => {
-                let primary = catalog.table(join.parts[0].table).expect("a source exists").primary;
-                let rows = transaction.rows(primary, &Key::EMPTY)?;
-                rows.iter()
-                    .filter_map(|row| join.project(row).transpose())
-                    .collect::<Result<_>>()?
-            }
-            _ => transaction.rows(index.id, key)?,
-        };
-        rows.retain(|row: &Row| match lookup.target {
+        let is_wanted = |row: &Row| match lookup.target {
             Target::Shard(shard) => row.key(&index.columns[..1]).shard(shards) == shard,
             _ => row.key(&index.columns[..key.columns().count()]) == *key,
-        });
+        };
+        let Some(Derivation::Join(join)) = self.route.table.derivation.as_deref() else {
+            return Ok(transaction.rows(index.id, key)?.into_iter().filter(is_wanted).collect());
+        };
+        let primary = catalog.table(join.parts[0].table).expect("a source exists").primary;
+        let (mut rows, mut lease) = (Vec::new(), replay.sources.budget.lease());
+        for row in transaction.rows(primary, &Key::EMPTY)? {
+            if let Some(projected) = join.project(&row)?.filter(is_wanted) {
+                lease.grow(projected.heap_size())?;
+                rows.push(projected);
+            }
+        }
         Ok(rows)
     }
 

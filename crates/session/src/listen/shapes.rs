@@ -89,9 +89,16 @@ impl Shape {
     pub fn new(
         source: Arc<Source>,
         binding: &Arc<Binding>,
-        (settings, identity): (VisibleSettings, Identity),
+        (mut settings, identity): (VisibleSettings, Identity),
         budget: &Budget,
     ) -> Result<Shape> {
+        // A transaction's binding has `statement_timestamp()` as a constant, which hides that it reads the clock.
+        if settings.statement_time.take().is_some() && binding.reads_settings() {
+            let catalog = &binding.catalog;
+            let timeless =
+                source.bind_by_names(catalog, catalog.clone(), Default::default(), &settings)?;
+            Planned::of(&Arc::new(timeless), &settings.zone())?;
+        }
         let (zone, bytes) = (settings.zone(), source.bytes + binding.bytes);
         Ok(Shape {
             planned: Mutex::new(Arc::new(Planned::of(binding, &zone)?)),
@@ -108,7 +115,8 @@ impl Shape {
     }
 
     /// The same, for one of the sessions that have shared it.
-    pub fn for_one(&self, settings: VisibleSettings, budget: &Budget) -> Result<Shape> {
+    pub fn for_one(&self, mut settings: VisibleSettings, budget: &Budget) -> Result<Shape> {
+        settings.statement_time = None;
         Ok(Shape {
             source: self.source.clone(),
             settings,

@@ -328,3 +328,17 @@ fn a_watch_takes_no_other_column_for_one_that_a_rebuilt_table_lacks() {
          DROP TABLE goods; ALTER TABLE rebuilt RENAME TO goods");
     assert_eq!(watcher.next()["error"]["code"], "42703");
 }
+
+#[test]
+fn a_watch_of_the_statements_time_is_refused_like_one_of_now() {
+    let (_cluster, mut client) = site(|_| {});
+    for time in ["now()", "statement_timestamp()"] {
+        let watch =
+            format!("SELECT weir_watch('page', 'SELECT story, {time} FROM votes WHERE id = 1')");
+        assert_eq!(
+            client.batch_execute(&watch).unwrap_err().code().unwrap().code(),
+            "0A000",
+            "{time}"
+        );
+    }
+}
