@@ -441,44 +441,76 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [15.9](15.9-timeout-or-upgrade-stops-backups.md): A stored timeout, or an upgrade, stopped backups
 - [15.10](15.10-dump-does-not-load.md): A dump did not load, with a function over a view or a check in another zone
 - [K14](K14-late-commits-pass-memory.md): Commits that had stopped waiting could pass `--memory`
+- [K20](K20-load-fails-its-writers.md): A transaction got `40001` if a staged `COPY` into its table ended
 - [K31](K31-following-can-harm-the-upstream.md): Following can harm the upstream
-- [abandoned-statement-runs-late](new-abandoned-statement-runs-late.md): A paused worker runs a statement whose client has long gone
+- [abandoned-keys-starve-other-views](new-abandoned-keys-starve-other-views.md): Heavy keys whose readers had left kept those of other views waiting
+- [abandoned-statement-runs-late](new-abandoned-statement-runs-late.md): A paused worker ran a statement whose client had long gone
 - [backup-waits-for-a-paused-worker](new-backup-waits-for-a-paused-worker.md): A backup waited for ever for a paused worker
 - [batches-starve-on-one-row](new-batches-starve-on-one-row.md): Batches on one row waited for ever
-- [bit-default-is-cut-short](new-bit-default-is-cut-short.md): A function's default of type `bit(3)` is cut to one bit
+- [bit-default-is-cut-short](new-bit-default-is-cut-short.md): A default of type `bit` or `bpchar` was cut to a length of one
+- [cancelled-subscription-keeps-tables](new-cancelled-subscription-keeps-tables.md): A cancelled `CREATE SUBSCRIPTION` kept some of its tables
+- [closed-round-waits-for-its-own-queue](new-closed-round-waits-for-its-own-queue.md): A drain held all newcomers back for a transaction that it was itself holding back
+- [costly-index-stops-every-table](new-costly-index-stops-every-table.md): A large write beneath a costly computed index holds up every table
 - [cut-log-loses-writes-in-silence](new-cut-log-loses-writes-in-silence.md): A lone voter whose log was cut short dropped acknowledged writes in silence
 - [cutover-ignores-an-operator-class](new-cutover-ignores-an-operator-class.md): The cutover ignored an operator class
 - [cutover-misses-domains-and-partitions](new-cutover-misses-domains-and-partitions.md): The cutover silently loses a domain's newest rules, and what only a partition has
 - [damaged-manifests-set-every-store-aside](new-damaged-manifests-set-every-store-aside.md): A bit in the manifest of each replica put all their rows out of reach
+- [ddl-waives-rights](new-ddl-waives-rights.md): Any DDL in a transaction waived the rights that it had lacked before
+- [domain-cuts-a-parameter](new-domain-cuts-a-parameter.md): `$1::d` cut a string to the length of its domain
 - [drained-worker-given-up-at-once](new-drained-worker-given-up-at-once.md): A drained worker lost its sessions' locks after a short pause
 - [dropped-view-breaks-a-query](new-dropped-view-breaks-a-query.md): A query of tables failed for good once a view that served it was dropped
 - [dump-beside-a-migration](new-dump-beside-a-migration.md): A dump had the old schema and a migration's new rows
 - [dump-changes-literals](new-dump-changes-literals.md): A dump had old labels and shifted times
 - [dump-of-functions-does-not-load](new-dump-of-functions-does-not-load.md): Dumps of functions did not load
 - [empty-partition-copies-its-table](new-empty-partition-copies-its-table.md): A new, empty partition has its whole table copied again
+- [executor-panic-stops-its-node](new-executor-panic-stops-its-node.md): A panic in the executor stopped its node
+- [false-constraints-survive-the-upgrade](new-false-constraints-survive-the-upgrade.md): False constraints survived the upgrade, and their backups did not restore
 - [faults-of-random-ddl](new-faults-of-random-ddl.md): Three faults that random changes of the schema found
 - [followed-array-loses-its-type](new-followed-array-loses-its-type.md): A followed array of a domain over `citext` becomes text
 - [function-default-bound-at-each-call](new-function-default-bound-at-each-call.md): The default of a function's parameter changed with labels and with the caller's path
+- [grants-conflict-by-role](new-grants-conflict-by-role.md): Transactions that granted to one role failed each other
+- [image-keeps-its-old-format](new-image-keeps-its-old-format.md): A backup's schema had new fields under the old number
 - [index-forgets-its-cast](new-index-forgets-its-cast.md): A unique index on a cast that changes no value became one on the bare column
-- [jdbc-cannot-call-a-function](new-jdbc-cannot-call-a-function.md): JDBC's `{? = call f(?)}` gets `42883`
+- [jdbc-cannot-call-a-function](new-jdbc-cannot-call-a-function.md): JDBC's `{? = call f(?)}` got `42883`
+- [largest-limit-overflows](new-largest-limit-overflows.md): The largest `LIMIT` overflowed with an `OFFSET`
 - [locks-differ-from-postgresql](new-locks-differ-from-postgresql.md): Three waits differed from PostgreSQL's
 - [many-backfills-pass-memory](new-many-backfills-pass-memory.md): Backfills of many tables at once passed `--memory`
 - [migrate-loads-twice](new-migrate-loads-twice.md): `weir migrate` sent a large `COPY` twice, and shifted its serial numbers
-- [migrate-sends-a-large-copy-twice](new-migrate-sends-a-large-copy-twice.md): `weir migrate` sends a large `COPY` twice
+- [migrate-sends-a-large-copy-twice](new-migrate-sends-a-large-copy-twice.md): `weir migrate` sent a large `COPY` twice
+- [old-catalog-keeps-memberships](new-old-catalog-keeps-memberships.md): An open transaction went on using a membership that had been revoked
 - [old-disks-shun-an-empty-heir](new-old-disks-shun-an-empty-heir.md): Voters on disks from before `weir replace-voter` never recover beside an empty new voter
 - [one-view-fails-another](new-one-view-fails-another.md): A row that failed one view's expression failed another view
 - [orderly-stop-holds-up-writes](new-orderly-stop-holds-up-writes.md): Stopping a worker and then the leader holds up writes for 10 s
+- [own-role-cannot-commit](new-own-role-cannot-commit.md): A transaction could not commit DDL that it ran as a role of its own making
+- [own-rows-of-a-view-pass-memory](new-own-rows-of-a-view-pass-memory.md): A transaction's read of a view over its own rows took its worker to four times `--memory`
 - [partial-backup-succeeds](new-partial-backup-succeeds.md): A backup that left a table out reported success
+- [pg-temp-first-makes-a-lasting-table](new-pg-temp-first-makes-a-lasting-table.md): With `pg_temp` first on the path, `CREATE TABLE` made a lasting table
+- [read-only-reader-gets-40001](new-read-only-reader-gets-40001.md): A read-only transaction at `READ COMMITTED` got `40001` after a rewrite
 - [reader-gets-40001-for-its-error](new-reader-gets-40001-for-its-error.md): A transaction that had only read got 40001 in place of its error
+- [reconnection-waits-for-a-hung-upstream](new-reconnection-waits-for-a-hung-upstream.md): A new connection string waited for the old server
 - [renamed-label-hangs-its-table](new-renamed-label-hangs-its-table.md): A renamed label left its table unreadable
+- [returning-no-columns](new-returning-no-columns.md): `RETURNING *` of a table with no columns got `XX000`
 - [revocation-names-no-worker](new-revocation-names-no-worker.md): A worker that pauses during an election loses its locks if another's lease has just ended
+- [rewrite-hides-a-table](new-rewrite-hides-a-table.md): After a rewrite, a plain role was told that the table did not exist
+- [rollup-passes-memory](new-rollup-passes-memory.md): Nested casts under `ROLLUP` passed the memory limit
+- [setval-misses-earlier-calls](new-setval-misses-earlier-calls.md): `setval` and `set_config` missed the calls before them
 - [short-pop-stalls-producers](new-short-pop-stalls-producers.md): A serializable `SKIP LOCKED` that comes up short holds up its queue's producers
+- [small-silences-of-the-tools](new-small-silences-of-the-tools.md): Three things that Weir should have said
 - [staged-copy-leaves-currval](new-staged-copy-leaves-currval.md): A staged `COPY` left `currval` and `lastval` as they were
 - [stopped-worker-saves-nothing](new-stopped-worker-saves-nothing.md): A worker that was stopped cleanly could not make up for an old log
+- [table-lock-lapses-unnoticed](new-table-lock-lapses-unnoticed.md): A transaction committed after its lock on a table had been given away
+- [temporary-index-keeps-an-old-body](new-temporary-index-keeps-an-old-body.md): A temporary table's unique index went on by a function's old body
+- [truncate-cascades-without-rights](new-truncate-cascades-without-rights.md): `TRUNCATE ... RESTART IDENTITY CASCADE` emptied others' tables
 - [unknown-write-lands-late](new-unknown-write-lands-late.md): A write that had ended in `40003` took effect after its client had checked
 - [up-fails-after-the-cutover](new-up-fails-after-the-cutover.md): `weir up --follow` did not start after the cutover
+- [upgrade-empties-followed-tables](new-upgrade-empties-followed-tables.md): The upgrade from 0.2 emptied followed tables before it had a new copy
 - [upgrade-loses-serials-at-the-cutover](new-upgrade-loses-serials-at-the-cutover.md): After an upgrade, a cutover without the upstream kept no serial
+- [upgraded-views-keep-wrong-plans](new-upgraded-views-keep-wrong-plans.md): Views of 0.2 kept their wrong plans after the upgrade
 - [view-misses-a-new-collation](new-view-misses-a-new-collation.md): A view that was built beside a change of collation kept the old one
 - [view-names-an-enum-by-number](new-view-names-an-enum-by-number.md): In a view, `pg_typeof` of an enum was a number
-- [volatile-call-by-a-unique-key](new-volatile-call-by-a-unique-key.md): A volatile function is refused under a `LIMIT`, though a unique key picks one row
+- [volatile-call-by-a-unique-key](new-volatile-call-by-a-unique-key.md): A volatile function was refused where release 0.2 had answered rightly
+- [watch-stops-the-clock](new-watch-stops-the-clock.md): A watch with `statement_timestamp()` kept the time at which it was made
+- [watch-takes-another-column](new-watch-takes-another-column.md): A watch sent another column's values after its table was rebuilt
+- [wide-entries-pass-memory](new-wide-entries-pass-memory.md): A small `INSERT` beneath an unread view took a replica to six times `--memory`
+- [wide-partner-passes-memory](new-wide-partner-passes-memory.md): One cold read of a join took a worker to six times `--memory`
 - [widened-column-kills-every-worker](new-widened-column-kills-every-worker.md): After a column was widened, one row killed every worker for good
