@@ -205,6 +205,11 @@ impl Placement {
         self.workers.len() < self.next_worker as usize
     }
 
+    /// A number that grows whenever a worker joins.
+    pub fn joins(&self) -> u32 {
+        self.next_worker
+    }
+
     /// The address of a member.
     pub fn address(&self, worker: WorkerId) -> &Address {
         &self.workers[&worker].address

@@ -14,6 +14,7 @@ use crate::advice::{STRANGERS, advise};
 use crate::protocol::{Envelope, Refusal, Submit};
 use crate::reach::{MEND_LINKS, broken_links};
 use crate::voter::LOG_IS_GONE;
+use crate::voter::stakes::{AskStakes, READ_TIMEOUT};
 use crate::voter::standing::{Force, Found, Inquire, Inspect, Standing};
 use crate::voter::types::term;
 
@@ -459,11 +460,16 @@ pub async fn replace_voter(
 ///
 /// This is for when they are gone for good. If its own disk is not the one that it last ran with,
 /// acknowledged writes that no running worker has may be lost. A voter that is waiting for workers
-/// goes ahead without those instead.
-pub async fn force_recovery(endpoint: &Endpoint, voter: &Address) -> Result<()> {
+/// goes ahead without those instead. It gives an account of what is kept and what may be lost, for the operator.
+pub async fn force_recovery(endpoint: &Endpoint, voter: &Address) -> Result<String> {
     let unreachable = |error| Error::new(SqlState::CANNOT_CONNECT_NOW, format!("{voter}: {error}"));
     endpoint.host().look_up(voter).await;
-    endpoint.call(voter, Force, CALL_TIMEOUT).await.map_err(unreachable)
+    let stakes = match endpoint.call(voter, AskStakes, READ_TIMEOUT).await {
+        Err(CallError::Refused(_)) => "Its release cannot tell which writes may be lost.".into(),
+        reply => reply.map_err(unreachable)?,
+    };
+    endpoint.call(voter, Force, CALL_TIMEOUT).await.map_err(unreachable)?;
+    Ok(stakes)
 }
 
 async fn command(endpoint: &Endpoint, voters: &[Address], command: Command) -> Result<()> {

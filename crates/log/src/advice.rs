@@ -3,7 +3,7 @@
 use weir_cluster::{Status, WorkerStatus};
 use weir_net::Address;
 
-use crate::voter::{LOG_IS_GONE, LOG_IS_SHORT, NEEDS_WORKERS, TWO_HISTORIES};
+use crate::voter::{LATER_WORKERS, LOG_IS_GONE, LOG_IS_SHORT, NEEDS_WORKERS, TWO_HISTORIES};
 use crate::{LogStatus, VoterRole};
 
 /// A longer list of addresses is cut short.
@@ -96,6 +96,12 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
             "Start the workers, with their folders. In place of one that is lost, start an empty \
              one at its address. Only if you cannot, run `weir force-recovery` on \
              the voters that wait for them: read docs/failures.md first."
+                .into(),
+        );
+    } else if status.problems.iter().any(|problem| problem.contains(LATER_WORKERS)) {
+        advice.push(
+            "Start every worker that has joined since the folders were copied, with its own folder. If \
+             all are running, run `weir force-recovery` on the voters: read docs/failures.md first."
                 .into(),
         );
     } else if status.problems.iter().any(|problem| problem.contains(LOG_IS_SHORT)) {

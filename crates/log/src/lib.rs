@@ -22,6 +22,7 @@ mod disk;
 mod draws;
 mod encoded;
 mod fan_out;
+mod folder_mark;
 mod freshness;
 mod pace;
 mod protocol;
@@ -35,6 +36,7 @@ pub use admin::{
 };
 pub use disk::{FileDisk, LogDisk, SimulatedDisk, create_durable_directory};
 pub use draws::{BlockSize, Drawn};
+pub use folder_mark::FolderMark;
 pub use protocol::{Parting, Refusal};
 pub use size::{
     CommitRequestSize, MAX_COMMIT_REQUEST_BYTES, check_decoded_row_size, check_row_size,

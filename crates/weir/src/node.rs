@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::fs::Mode;
 use rustix::process::{Resource, getrlimit, setrlimit, umask};
 use tokio::net::TcpListener;
-use weir_log::{FileDisk, Voter};
+use weir_log::{FileDisk, FolderMark, Voter};
 use weir_net::{Address, Endpoint, Host};
 use weir_store_rocks::RocksEngine;
 use weir_worker::{Config, Worker};
@@ -210,6 +210,9 @@ impl Node {
         tracing::info!(%address, sql = %self.sql, %dir, threads, ?memory, "starting a worker");
         let sql = host.listen(&self.sql).await;
         let sql = sql.with_context(|| format!("cannot bind --sql {}", self.sql))?;
+        let mark = FolderMark::open(&folder.join(""), store.exists());
+        let mark = mark.context("cannot read the folder's mark")?;
+        mark.serve(&endpoint);
         set_store_aside(folder).context("cannot set the store aside")?;
         let engine = open_store(&store, memory.engine).await?;
         let config = Config {
@@ -221,8 +224,9 @@ impl Node {
             threads,
             keeping: forced_keeping()?,
         };
-        let worker = weir_worker::start(host, endpoint, Arc::new(engine), config);
+        let worker = weir_worker::start(host.clone(), endpoint, Arc::new(engine), config);
         let worker = worker.context("cannot start the worker")?;
+        tokio::spawn(mark.follow(host, worker.stream().clone()));
         if let Err(error) = watch_resident_size(memory.total, worker.memory().clone()) {
             tracing::warn!(%error, "cannot watch the resident size; going by estimates alone");
         }

@@ -636,6 +636,38 @@ fn a_worker_that_was_stopped_gives_an_old_log_all_its_writes() {
     assert_notes(&cluster.workers[0], 20);
 }
 
+/// The only voter and its first worker go back to copies from before two more workers joined, which are paused.
+fn restored_to_before_two_joined() -> Cluster {
+    let mut cluster = with_lone_voter();
+    let copies = [&cluster.voters[0], &cluster.workers[0]].map(copy_folder);
+    (0..2).for_each(|_| _ = cluster.add_worker().unwrap());
+    cluster.wait_healthy().unwrap();
+    cluster.workers[0].connect().unwrap().batch_execute(&insert(11, 20)).unwrap();
+    cluster.workers.iter().for_each(|worker| assert_notes(worker, 20));
+    cluster.workers[1..].iter().for_each(|worker| worker.pause().unwrap());
+    let mut old = [&mut cluster.voters[0], &mut cluster.workers[0]];
+    old.iter_mut().for_each(|node| node.kill().unwrap());
+    for (node, copy) in old.into_iter().zip(copies) {
+        restore_folder(node, &copy);
+        node.start().unwrap();
+    }
+    wait_for("the voter to ask for later workers", || {
+        let status = cluster.status()?;
+        assert!(status["leader"].is_null(), "the log went on without acknowledged writes");
+        ensure!(status["problems"].to_string().contains("joined later"), "{status}");
+        Ok(())
+    })
+    .unwrap();
+    cluster
+}
+
+#[test]
+fn copies_from_before_workers_joined_wait_for_those() {
+    let cluster = restored_to_before_two_joined();
+    cluster.workers[1..].iter().for_each(|worker| worker.resume().unwrap());
+    cluster.workers.iter().for_each(|worker| assert_notes(worker, 20));
+}
+
 /// The workers crash before they have applied a load, and the first few have each lost other rows of it.
 fn crash_with_damaged_load(damaged: usize) {
     let mut cluster = Cluster::start(Options::new(WEIR)).unwrap();

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use weir_net::Host;
 
 use super::LogDisk;
+use crate::FolderMark;
 
 const SEGMENT_BYTES: u64 = 16 << 20;
 /// A small append that passes a multiple of this leaves zeros up to the next.
@@ -32,6 +33,7 @@ const DESCRIPTOR_RETRY: Duration = Duration::from_millis(100);
 pub struct FileDisk {
     host: Host,
     directory: Arc<Path>,
+    mark: FolderMark,
 }
 
 impl FileDisk {
@@ -39,7 +41,8 @@ impl FileDisk {
     pub fn open(host: Host, directory: impl Into<PathBuf>) -> io::Result<Self> {
         let directory = std::path::absolute(directory.into())?;
         create_durable_directory(&directory)?;
-        Ok(Self { host, directory: directory.into() })
+        let mark = FolderMark::open(&directory, fs::read_dir(&directory)?.next().is_some())?;
+        Ok(Self { host, directory: directory.into(), mark })
     }
 
     async fn with_file<T: Send + 'static>(
@@ -57,6 +60,10 @@ impl FileDisk {
 impl LogDisk for FileDisk {
     fn segment_bytes(&self) -> u64 {
         SEGMENT_BYTES
+    }
+
+    fn mark(&self) -> FolderMark {
+        self.mark.clone()
     }
 
     async fn list(&self) -> io::Result<Vec<(u64, u64)>> {

@@ -17,6 +17,9 @@ pub trait LogDisk: Send + Sync + 'static {
     /// The size at which a segment should be closed, and the next begun.
     fn segment_bytes(&self) -> u64;
 
+    /// Whether this is the disk that the voter last ran with. It is asked once, before anything is written.
+    fn mark(&self) -> crate::FolderMark;
+
     /// Each segment's number and length, in order. One that is not yet to be closed may end in zeros that nobody appended.
     async fn list(&self) -> io::Result<Vec<(u64, u64)>>;
 

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::LogDisk;
+use crate::FolderMark;
 
 /// Small, so that a short simulation closes and removes many segments.
 const SEGMENT_BYTES: u64 = 8 << 10;
@@ -122,6 +123,11 @@ impl SimulatedDisk {
 impl LogDisk for SimulatedDisk {
     fn segment_bytes(&self) -> u64 {
         SEGMENT_BYTES
+    }
+
+    /// A [restored](Self::restore) disk passes for the original, as a snapshot of a volume does.
+    fn mark(&self) -> FolderMark {
+        FolderMark::in_memory(!self.0.lock().segments.is_empty())
     }
 
     async fn list(&self) -> io::Result<Vec<(u64, u64)>> {

@@ -12,6 +12,7 @@ mod fitness;
 mod followers;
 mod headroom;
 pub(crate) mod intake;
+mod later_workers;
 mod leadership;
 mod ledger;
 mod loans;
@@ -23,6 +24,7 @@ mod record;
 mod recovery;
 mod rollback;
 mod sequencer;
+pub(crate) mod stakes;
 pub(crate) mod standing;
 mod storage;
 #[cfg(test)]
@@ -37,6 +39,7 @@ use std::{io, time::Duration};
 use farewell::Tokens;
 use followers::Followers;
 use intake::Intake;
+pub(crate) use later_workers::LATER_WORKERS;
 use leadership::Leadership;
 use ledger::Ledger;
 use openraft::async_runtime::WatchReceiver;
@@ -53,7 +56,7 @@ use weir_cluster::{Roster, Stamp, Term};
 use weir_net::{Address, Endpoint, Host, Request};
 use weir_types::Position;
 
-use crate::LogDisk;
+use crate::{FolderMark, LogDisk};
 use crate::draws::Draw;
 use crate::fan_out::FanOut;
 use crate::protocol::{
@@ -86,6 +89,7 @@ struct Shared {
     /// The voters that it was started with.
     listed: Arc<Roster>,
     storage: Storage,
+    mark: FolderMark,
     /// The largest commit request that it can hold.
     capacity_bytes: u64,
     /// For the commit requests that it passes on to the leader.
@@ -174,6 +178,7 @@ impl Voter {
         }
         endpoint.gather_replies();
         endpoint.limit_arriving(memory_bytes / ARRIVING_DIVISOR);
+        let mark = disk.mark();
         let storage = Storage::open(disk).await?;
         storage.limit_sending(memory_bytes / SENDING_DIVISOR);
         storage.contents().base.as_ref().inspect(|base| endpoint.join_cluster(base.cluster));
@@ -184,6 +189,7 @@ impl Voter {
             endpoint,
             listed: Arc::new(Roster::founding(&voters)),
             storage,
+            mark,
             capacity_bytes: crate::size::capacity_of(memory_bytes),
             relayed: Intake::new((memory_bytes / INTAKE_DIVISOR) as usize),
             obstacle: Mutex::new("it has just started".into()),
@@ -202,6 +208,7 @@ impl Voter {
         shared.serve_recovery();
         shared.serve_farewells();
         shared.serve_heads();
+        shared.serve_stakes();
         shared.serve_raft();
         shared.serve_workers();
         tokio::spawn(Runtime::scope(shared.host.random(), shared.clone().run(memory_bytes)));
@@ -244,6 +251,7 @@ impl Shared {
     async fn run(self: Arc<Self>, memory_bytes: u64) {
         let metrics = Metrics::register(&self.host);
         let seat = self.recover().await;
+        self.mark.renew(&self.host, self.mark.provenance().joins).await;
         let storage = self.storage.clone();
         let ledger =
             Ledger::new(self.host.clone(), storage.clone(), memory_bytes / HISTORY_DIVISOR);
@@ -260,11 +268,20 @@ impl Shared {
             () = self.until_phase(Phase::Leaving) => {}
             () = self.lead_when_elected(member, intake_bytes) => {}
             () = member.keep_house() => {}
+            () = self.renew_mark(member) => {}
         }
         *self.leadership.lock() = None;
         member.metrics.leading.set(0);
         self.say_farewell(member).await;
         self.phase.send_replace(Phase::Left);
+    }
+
+    async fn renew_mark(&self, member: &Member) {
+        loop {
+            sleep(crate::folder_mark::RENEWAL_INTERVAL).await;
+            let joins = member.ledger.applied().state.placement.joins();
+            self.mark.renew(&self.host, joins).await;
+        }
     }
 
     async fn until_phase(&self, wanted: Phase) {

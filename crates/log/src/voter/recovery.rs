@@ -138,7 +138,9 @@ impl Shared {
         if !is_sure && best.is_none_or(|best| best.voters == voters) {
             self.seat(&voters)?;
             let missing = missing.join(" or ");
-            return Err(format!("to be sure that it has lost nothing, it needs {missing}"));
+            let is_original = self.mark.provenance().is_original;
+            let folder = if is_original { "" } else { "; its folder is a copy, or was empty" };
+            return Err(format!("to be sure that it has lost nothing, it needs {missing}{folder}"));
         }
         let mut clusters = answers.iter().chain([&ours]).filter_map(|answer| answer.cluster);
         let Some(cluster) = clusters.next() else {

@@ -16,6 +16,7 @@
 //!
 //! **It listens for the full time, whoever has spoken.** The log and any worker may be older than some of the members,
 //! so no list of theirs shows that everyone has been heard. Only time does: a running worker speaks within [`LISTENING`].
+//! For those that are not running, see [`later_workers`](super::later_workers).
 //!
 //! **It begins an epoch** (see [`Lineage`](weir_cluster::Lineage)), by voting for itself in a term far ahead.
 //! To Raft that is a candidate that failed, which is always safe. Every majority then includes a voter that has
@@ -30,7 +31,7 @@ use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_cluster::{ClusterState, Lineage, Placement, Stamp, Term};
+use weir_cluster::{Entry, Lineage, Placement, Stamp, Term};
 use weir_net::Address;
 use weir_types::ShardId;
 
@@ -65,13 +66,13 @@ pub struct Heads {
     /// When the voter started, and whether that was on a blank disk.
     started: Option<Instant>,
     was_blank: bool,
-    /// The last placement looked up in the log, and the log's end then.
-    placement: Option<(LogId, Arc<Placement>)>,
+    /// What the log added up to when it was last read.
+    end: Option<Checkpoint>,
     /// Whether it waits for workers that have not spoken, and whether it has been told not to.
-    is_stuck: bool,
-    is_forced: bool,
-    /// Likewise for entries that it knows to be lost.
-    is_short: bool,
+    pub(super) is_stuck: bool,
+    pub(super) is_forced: bool,
+    /// The last position that it knows to be lost, and whether it has been told to give that up.
+    pub(super) known_loss: Option<u64>,
     may_lose: bool,
 }
 
@@ -80,6 +81,14 @@ pub struct Heads {
 enum Start {
     OwnEnd,
     HeadOf(Address, Stamp),
+}
+
+/// The members that may be ahead of all others.
+pub(super) fn awaited(placement: &Placement) -> impl Iterator<Item = &Address> {
+    let members = placement.workers.iter().filter(|(id, it)| {
+        (it.up && !it.draining) || placement.shards_of(**id).next().is_some()
+    });
+    members.map(|(_, it)| &it.address)
 }
 
 impl Heads {
@@ -109,6 +118,17 @@ impl Heads {
         self.latest.insert(head.address.clone(), (head, now));
     }
 
+    pub(super) fn has_spoken(&self, worker: &Address) -> bool {
+        self.latest.contains_key(worker)
+    }
+
+    /// The worker with the most up-to-date head.
+    pub(super) fn furthest(&mut self, now: Instant) -> Option<Address> {
+        self.forget_silent(now);
+        let heads = self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
+        heads.max_by_key(|head| head.head).map(|head| head.address.clone())
+    }
+
     fn forget_silent(&mut self, now: Instant) {
         self.latest.retain(|_, (_, at)| now - *at < LISTENING);
         self.heard_since.take_if(|_| self.latest.is_empty());
@@ -117,7 +137,7 @@ impl Heads {
     /// An operator who forces past missing voters has not yet been told of missing workers, nor then of a loss.
     pub fn force(&mut self) {
         self.is_forced |= self.is_stuck;
-        self.may_lose |= self.is_short;
+        self.may_lose |= self.known_loss.is_some();
     }
 
     /// Chooses, for a log that ends at `last`, has had `placement`, and holds the entries that `has` says.
@@ -177,11 +197,7 @@ impl Heads {
 
     /// Names the members of `placement` that are silent, if there are any and the operator has not said to go on.
     fn check_all_spoke(&mut self, placement: &Placement) -> Result<(), String> {
-        let members = placement.workers.iter();
-        let awaited = members.filter(|(id, it)| {
-            (it.up && !it.draining) || placement.shards_of(**id).next().is_some()
-        });
-        let silent = awaited.map(|(_, it)| &it.address).filter(|it| !self.latest.contains_key(it));
+        let silent = awaited(placement).filter(|it| !self.has_spoken(it));
         let silent = Vec::from_iter(silent.map(Address::to_string));
         if silent.is_empty() || self.is_forced {
             return Ok(());
@@ -196,7 +212,7 @@ impl Heads {
         let Some(lost) = acknowledged.filter(|&id| id > start && !self.may_lose) else {
             return Ok(());
         };
-        self.is_short = true;
+        self.known_loss = Some(lost.index);
         Err(format!("{LOG_IS_SHORT} (after position {}, up to {})", start.index, lost.index))
     }
 
@@ -239,8 +255,10 @@ impl Shared {
 
     /// Makes this log reach the workers, and begins an epoch. Or says what is in the way.
     pub(super) async fn guard_against_rollback(&self, seat: u64) -> Result<(), String> {
-        let last = self.storage.contents().last().expect("the log has a base");
-        let placement = self.placement_up_to(last).await.ok_or("it cannot read its log")?;
+        let end = self.end_of_log().await.ok_or("it cannot read its log")?;
+        // Until there are shards, no worker has anything to lose.
+        let placement = Some(end.state.placement.clone()).filter(|it| it.is_placed());
+        let (last, placement) = (end.id, placement.unwrap_or_default());
         let has = |stamp| self.storage.contents().descends_from(log_id(stamp));
         let start = self.heads.lock().choose((stamp(last), &placement), has, Instant::now())?;
         let base = match start {
@@ -250,6 +268,8 @@ impl Shared {
         if let Some(base) = &base {
             self.heads.lock().check_all_spoke(&base.state.placement)?;
         }
+        let members = base.as_ref().map_or(&placement, |base| &base.state.placement);
+        self.rule_out_later_workers(members).await?;
         let acknowledged = self.storage.acknowledged();
         self.heads.lock().check_reach(base.as_ref().map_or(last, |base| base.id), acknowledged)?;
         let vote = self.storage.contents().vote.map(|vote| vote.leader_id);
@@ -305,25 +325,25 @@ impl Shared {
         Ok(Checkpoint { cluster, voters: state.voters.clone(), id: log_id(head), time, state })
     }
 
-    /// The placement at the end of the log, which tells whom to expect.
-    async fn placement_up_to(&self, last: LogId) -> Option<Arc<Placement>> {
-        if let Some((_, known)) = self.heads.lock().placement.clone().filter(|(at, _)| *at == last)
-        {
+    /// What the whole log adds up to, committed or not.
+    pub(super) async fn end_of_log(&self) -> Option<Checkpoint> {
+        let last = self.storage.contents().last()?;
+        if let Some(known) = self.heads.lock().end.clone().filter(|end| end.id == last) {
             return Some(known);
         }
-        let base = self.storage.contents().base.clone()?;
-        let (mut state, mut next) = (ClusterState::clone(&base.state), base.id.index + 1);
-        while next <= last.index {
-            let entries = self.storage.read(next..last.index + 1).await.ok()?;
-            next = entries.last()?.log_id.index + 1;
+        let mut end = self.storage.contents().base.clone()?;
+        while end.id.index < last.index {
+            let entries = self.storage.read(end.id.index + 1..last.index + 1).await.ok()?;
+            end.id = entries.last()?.log_id;
             for proposal in entries.into_iter().filter_map(proposal_of) {
-                state.apply(&proposal.entry.decode()?);
+                let entry: Entry = proposal.entry.decode()?;
+                Arc::make_mut(&mut end.state).apply(&entry);
+                end.time = end.time.max(entry.time);
             }
         }
-        // Until there are shards, no worker has anything to lose.
-        let placement = Some(state.placement).filter(|it| it.is_placed()).unwrap_or_default();
-        self.heads.lock().placement = Some((last, placement.clone()));
-        Some(placement)
+        (end.id, end.voters) = (last, self.voters());
+        self.heads.lock().end = Some(end.clone());
+        Some(end)
     }
 
     /// This voter's parts, unless a message shows that it has diverged: `ids` are in the log of a later

@@ -179,6 +179,32 @@ fn a_disk_from_before_two_replacements_recovers_by_the_list() {
 }
 
 #[test]
+fn disks_from_before_a_replacement_learn_of_the_heir_from_the_workers() {
+    let mut cluster = Cluster::running(37, 3, 3);
+    let old = ["v0", "v1"].map(|voter| (voter, cluster.disk(voter).copy()));
+    cluster.replace("v2", "v3");
+    cluster.converge();
+    cluster.lose_log();
+    old.iter().for_each(|(voter, disk)| cluster.disk(voter).restore(disk));
+    cluster.converge();
+}
+
+#[test]
+fn forcing_tells_how_far_the_writes_are_kept_and_who_may_have_more() {
+    let mut cluster = Cluster::running(38, 3, 3);
+    cluster.lose_log();
+    cluster.crash("w2");
+    ["v0", "v1"].iter().for_each(|voter| cluster.restart(voter));
+    cluster.run_for(5 * SECOND);
+    let kept = format!("up to position {},", cluster.record().saved["w0"].0);
+    let force = async |endpoint, _| weir_log::force_recovery(&endpoint, &address("v0")).await;
+    let stakes = cluster.operate(force).unwrap();
+    for part in ["was empty", &kept, "later writes: voter v2:1, worker w2:1."] {
+        assert!(stakes.contains(part), "{stakes}");
+    }
+}
+
+#[test]
 fn voters_that_have_all_lost_their_disks_go_on_from_the_workers() {
     for voters in [1, 3] {
         let mut cluster = Cluster::running(26, voters, 3);

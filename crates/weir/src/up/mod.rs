@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::TryFutureExt;
 use serde_json::json;
+use weir_log::FolderMark;
 
 use self::follow::Follow;
 pub use self::layout::Layout;
@@ -51,6 +52,7 @@ impl Up {
             crate::upgrade::ensure_current(&folder.join(&member.name))?;
         }
         let layout = Layout::resolve(&self.shape, &folder)?;
+        adopt_copy(&layout, &folder)?;
         let _ = std::fs::remove_file(folder.join(CLUSTER_FILE));
         let start = |member| Process::start(member, &layout, &folder, &self.limits);
         let mut nodes = layout.members().map(start).collect::<Result<Vec<_>>>()?;
@@ -66,6 +68,17 @@ impl Up {
             }
         }
     }
+}
+
+/// A copy of the whole folder has every worker of its cluster, so its voters need not wait for later ones.
+fn adopt_copy(layout: &Layout, folder: &Folder) -> Result<()> {
+    let marked = Vec::from_iter(layout.members().map(|member| {
+        folder.join(&member.name).join(if member.is_worker { "" } else { crate::node::LOG_FOLDER })
+    }));
+    if !marked.iter().any(|it| it.exists() && FolderMark::is_original(it)) {
+        marked.iter().try_for_each(|it| FolderMark::vouch_for(it))?;
+    }
+    Ok(())
 }
 
 /// Announces the cluster once it serves, and then each node that dies. Returns only a failure to start.

@@ -1,0 +1,66 @@
+//! Whether a log that may have [gone back](super::rollback) can have workers that it does not know of.
+//!
+//! Those may be silent, and have the only copies of acknowledged rows. Only a node that remembers their joining can tell,
+//! so the log goes on only if such a node would have spoken. It goes by the [marks](crate::FolderMark) of the folders:
+//!
+//! - No member may have seen more workers join than the log has.
+//! - A voter whose own folder is a copy, or was empty, needs half of the members to have kept theirs.
+//!
+//! Each voter decides for itself. If most have kept their folders they elect a leader, from which the rest recover.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use weir_cluster::Placement;
+use weir_net::{Address, CallError};
+
+use super::Shared;
+use super::rollback::awaited;
+use crate::folder_mark::{AskProvenance, Provenance};
+
+const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub const LATER_WORKERS: &str = "workers that joined later may have rows that its log lacks";
+
+impl Shared {
+    /// Checks that the members of `placement`, which have spoken, are all the workers that there are.
+    pub(super) async fn rule_out_later_workers(&self, placement: &Placement) -> Result<(), String> {
+        if self.heads.lock().is_forced {
+            return Ok(());
+        }
+        let members = awaited(placement).map(|worker| self.provenance_of(worker));
+        let members = try_join_all(members).await;
+        let is_original = self.mark.provenance().is_original;
+        let verdict = members.and_then(|members| judge(is_original, placement.joins(), &members));
+        self.heads.lock().is_stuck |= verdict.is_err();
+        verdict
+    }
+
+    async fn provenance_of(&self, worker: &Address) -> Result<Provenance, String> {
+        match self.endpoint.call(worker, AskProvenance, ASK_TIMEOUT).await {
+            // A worker of release 0.2 has no mark.
+            Err(CallError::Refused(_)) => Ok(Provenance { is_original: true, joins: 0 }),
+            reply => reply.map_err(|error| format!("{LATER_WORKERS} (worker {worker}: {error})")),
+        }
+    }
+}
+
+fn judge(is_original: bool, joins: u32, members: &[Provenance]) -> Result<(), String> {
+    let originals = members.iter().filter(|member| member.is_original).count();
+    if members.iter().any(|member| member.joins > joins) {
+        Err(format!("{LATER_WORKERS} (a worker remembers that some did join)"))
+    } else if !is_original && originals * 2 < members.len() {
+        Err(format!("{LATER_WORKERS} (its folder and most workers' are copies, or were empty)"))
+    } else {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_copy_needs_half_of_the_members_and_no_log_passes_a_join_that_one_remembers() {
+    let [kept, copy] = [true, false].map(|is_original| Provenance { is_original, joins: 3 });
+    assert!(judge(true, 3, &[copy; 3]).is_ok());
+    assert!(judge(false, 3, &[kept, copy]).is_ok());
+    assert!(judge(false, 3, &[kept, copy, copy]).is_err());
+    assert!(judge(true, 2, &[kept]).is_err());
+}
