@@ -14,6 +14,7 @@ mod entry;
 mod layout;
 mod lineage;
 mod locks;
+mod memberships;
 mod migration;
 mod placement;
 mod report;
@@ -32,13 +33,14 @@ pub use entry::{
 };
 pub use lineage::{Lineage, Stamp, Term};
 pub use locks::{LockRequest, StrongLocks};
+pub use memberships::Memberships;
 pub use migration::{
     Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, Waiting,
     WaitingStatement, abridged,
 };
 pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
 pub use report::{Connectivity, Progress, Report, Room};
-pub use roll::{Attendance, EXCUSE_LIFETIME};
+pub use roll::{Attendance, EXCUSE_LIFETIME, SHORT_ROLL_LIFETIME};
 pub use roster::Roster;
 pub use state::{ClusterState, Setting, Settings};
 pub use status::{Status, WorkerStatus};

@@ -105,9 +105,8 @@ impl Lineage {
         stamp.or((position == Position(0)).then(Stamp::default))
     }
 
-    /// Whether this log is known to have been through `epoch`. Of two that each have an epoch which the other
-    /// lacks, only the clocks say which is the newer.
-    pub fn has_epoch(&self, epoch: u64) -> bool {
+    /// Whether a term of `epoch` is remembered.
+    pub(crate) fn has_epoch(&self, epoch: u64) -> bool {
         epoch == 0 || self.starts.iter().any(|start| start.term.epoch() == epoch)
     }
 
@@ -117,9 +116,12 @@ impl Lineage {
         later.last().map(|start| start.position)
     }
 
-    pub(crate) fn begin(&mut self, start: Stamp) {
+    /// Adds a term, and gives the epoch whose last term that has pushed out, if any.
+    pub(crate) fn begin(&mut self, start: Stamp) -> Option<u64> {
         self.starts.push_front(start);
+        let oldest = self.starts.get(TERMS_REMEMBERED)?.term.epoch();
         self.starts.truncate(TERMS_REMEMBERED);
+        Some(oldest).filter(|&epoch| !self.has_epoch(epoch))
     }
 }
 
@@ -134,7 +136,7 @@ mod tests {
     #[test]
     fn an_entry_beyond_the_end_of_its_term_is_of_another_history() {
         let mut lineage = Lineage::default();
-        [stamp(1, 1), stamp(9, 50)].into_iter().for_each(|start| lineage.begin(start));
+        [stamp(1, 1), stamp(9, 50)].into_iter().for_each(|start| _ = lineage.begin(start));
         assert!(
             [stamp(0, 0), stamp(1, 49), stamp(9, 50), stamp(9, 99)].iter().all(|&s| lineage.has(s))
         );
@@ -145,7 +147,7 @@ mod tests {
     fn nothing_but_the_beginning_is_vouched_for_once_it_is_forgotten() {
         let mut lineage = Lineage::default();
         let start = |epoch: u64| stamp(epoch << ELECTION_BITS, 10 * epoch);
-        (1..=TERMS_REMEMBERED as u64 + 1).for_each(|epoch| lineage.begin(start(epoch)));
+        (1..=TERMS_REMEMBERED as u64 + 1).for_each(|epoch| _ = lineage.begin(start(epoch)));
         assert_eq!([0, 1, 2].map(|epoch| lineage.has(start(epoch))), [true, false, true]);
         assert_eq!([0, 1, 2].map(|epoch| lineage.has_epoch(epoch)), [true, false, true]);
         assert!(!lineage.rules_out(start(1)));

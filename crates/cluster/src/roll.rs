@@ -22,8 +22,11 @@
 //! All that is about one history. A log that begins an [epoch](crate::Lineage) may have forgotten whom it excused, so
 //! its introduced members are then *in doubt*. But each roll that it has forgotten has over half of the members, and a
 //! worker in the new epoch answers no call from an older one. So the doubt ends once no more than half have yet to
-//! hear of the epoch, or else after [`EXCUSE_LIFETIME`]. That does not cover a log which has also forgotten that members
-//! joined or were removed: it cannot know whom to wait for.
+//! hear of the epoch, or else after [`EXCUSE_LIFETIME`].
+//!
+//! The log may also have forgotten that members joined or left. So a roll call's [lifetime](ClusterState::roll_lifetime) is that long
+//! only if its roll has over half of [every set of members](crate::Memberships) that the log could go back to. Any other lasts
+//! [`SHORT_ROLL_LIFETIME`]. The doubt outlasts that, unless every member has heard of the epoch and so could tell of later ones.
 //!
 //! A drained member may be stopped for good, so the doubt must end without it. That is safe, by two rules:
 //!
@@ -32,19 +35,22 @@
 //! - No drain begins while the members are in doubt. So one that is draining now was so before whatever the log has forgotten.
 //!
 //! A forgotten roll then has over half of the members among those that are not draining now. Or else no excuse was
-//! forgotten, and it has all that are in doubt. Like a removal, a drain is not covered if one restore of the log forgets it
-//! and another brings it back.
+//! forgotten, and it has all that are in doubt. None of this covers two histories that part at a restore, if the voters are then moved
+//! back to the first while the second still runs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_net::Address;
 
 use crate::report::{Reports, SILENCE};
-use crate::{Adjustment, Member, Placement};
+use crate::{Adjustment, ClusterState, Member, Placement};
 
-/// A roll call that leaves a member out counts only for this long after its placement was last proved to be the latest.
+/// A roll call counts only for this long after its placement was last proved to be the latest.
 pub const EXCUSE_LIFETIME: Duration = Duration::from_secs(3600);
+/// Or for this long, if a log that has gone back could do without all who are on its roll.
+pub const SHORT_ROLL_LIFETIME: Duration = Duration::from_secs(15);
 
 /// How a member stands towards roll calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,10 +87,10 @@ impl Roll {
         let may_excuse = staying.count() * 2 > placement.workers.len();
         let is_known = |since| heard.iter().any(|&version| version >= since);
         let earlier = std::mem::take(&mut self.returns);
-        let mut has_waited = |since| {
+        let mut waited = |since| {
             let began = earlier.get(&since).copied().unwrap_or(now);
             self.returns.insert(since, began);
-            now - began >= EXCUSE_LIFETIME
+            now - began
         };
         let mut next = |Member { address, attendance, .. }: &Member| match *attendance {
             Attendance::Introduced | Attendance::Returned(_)
@@ -96,11 +102,11 @@ impl Roll {
                 Some(Attendance::Returned(placement.version + 1))
             }
             Attendance::Joined(since) if is_known(since) => Some(Attendance::Introduced),
-            Attendance::Returned(since) if is_known(since) || has_waited(since) => {
+            Attendance::Returned(since) if is_known(since) || waited(since) >= EXCUSE_LIFETIME => {
                 Some(Attendance::Introduced)
             }
             Attendance::InDoubt(since)
-                if half_have_heard(placement, reports, since) || has_waited(since) =>
+                if waited(since) >= length_of_doubt(placement, reports, since) =>
             {
                 Some(Attendance::Introduced)
             }
@@ -111,12 +117,26 @@ impl Roll {
     }
 }
 
+/// How long a roll call that an epoch has forgotten may still count, given who has heard of the epoch's `version`.
+fn length_of_doubt(placement: &Placement, reports: &Reports, version: u64) -> Duration {
+    if !half_have_heard(placement, reports, version) {
+        EXCUSE_LIFETIME
+    } else if placement.awaited().all(|member| has_heard(reports, member, version)) {
+        Duration::ZERO
+    } else {
+        SHORT_ROLL_LIFETIME
+    }
+}
+
+fn has_heard(reports: &Reports, worker: &Address, version: u64) -> bool {
+    reports.last(worker).is_some_and(|it| it.placement >= version)
+}
+
 /// Whether those that have not heard of `version` are too few to be a roll by themselves. One that has only
 /// joined may be of a later time than that roll, so it does not add to what the roll must be half of.
 /// One that is draining and has not heard is taken to have left, since the log may have forgotten that it did.
 fn half_have_heard(placement: &Placement, reports: &Reports, version: u64) -> bool {
-    let has_heard =
-        |it: &&Member| reports.last(&it.address).is_some_and(|it| it.placement >= version);
+    let has_heard = |it: &&Member| has_heard(reports, &it.address, version);
     let members = || placement.workers.values().filter(|it| !it.draining || has_heard(it));
     let settled = members().filter(|it| !matches!(it.attendance, Attendance::Joined(_)));
     members().filter(|it| !has_heard(it)).count() * 2 <= settled.count()
@@ -151,7 +171,26 @@ impl Member {
     }
 }
 
+impl ClusterState {
+    /// How long a roll call by this state counts, after that was last proved to be the latest.
+    pub fn roll_lifetime(&self) -> Duration {
+        match self.memberships.are_mostly_on_roll(&self.placement) {
+            true => EXCUSE_LIFETIME,
+            false => SHORT_ROLL_LIFETIME,
+        }
+    }
+}
+
 impl Placement {
+    /// The members that a new epoch waits for: all but those that have been drained or given up on, and have no shard left.
+    pub fn awaited(&self) -> impl Iterator<Item = &Address> {
+        let members = self
+            .workers
+            .iter()
+            .filter(|(id, it)| (it.up && !it.draining) || self.shards_of(**id).next().is_some());
+        members.map(|(_, it)| &it.address)
+    }
+
     /// Whether the members wait for half of them to hear of a new epoch.
     pub(crate) fn is_in_doubt(&self) -> bool {
         self.workers.values().any(|it| matches!(it.attendance, Attendance::InDoubt(_)))

@@ -14,14 +14,17 @@ use weir_plan::{Catalog, Constraint, Edit, Object, ObjectId, Sequence, SequenceS
 use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
-    Absorption, Adjustment, Backfill, Command, Course, Entry, Lineage, MigrationId, Placement,
-    Roster, RunningMigration, StrongLocks, Subscriptions, abridged,
+    Absorption, Adjustment, Backfill, Command, Course, Entry, Lineage, Memberships, MigrationId,
+    Placement, Roster, RunningMigration, StrongLocks, Subscriptions, abridged,
 };
 
 /// How many migrations keep their outcome, for the statements that wait on them.
 const OUTCOMES_REMEMBERED: usize = 256;
 /// How many dropped sequences keep their count of draws.
 const DROPPED_SEQUENCES_REMEMBERED: usize = 256;
+
+/// How many epochs are remembered after their terms have been forgotten.
+const EPOCHS_REMEMBERED: usize = 4096;
 
 /// About what a command copies of the state at the least, and what one edit copies of the catalog's maps.
 const COMMAND_BYTES: usize = 1 << 10;
@@ -66,6 +69,12 @@ pub struct ClusterState {
     /// The tables whose indexes and cached views release 0.2 may have left wrong, until their indexes have been verified.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub unverified_tables: Arc<BTreeSet<TableId>>,
+    /// Who has been a member.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub memberships: Arc<Memberships>,
+    /// The epochs of the terms that `lineage` has forgotten, newest first.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    earlier_epochs: Arc<VecDeque<u64>>,
 }
 
 /// Settings of the whole cluster.
@@ -223,6 +232,12 @@ impl ClusterState {
         closing.find(|(other, it)| **other != id && it.migration.loads == table).map(|it| *it.0)
     }
 
+    /// Whether this log is known to have been through `epoch`. Of two that each have an epoch which the other
+    /// lacks, only the clocks say which is the newer.
+    pub fn has_epoch(&self, epoch: u64) -> bool {
+        self.lineage.has_epoch(epoch) || self.earlier_epochs.contains(&epoch)
+    }
+
     /// Whether a migration is waiting for open transactions or for loads.
     pub fn is_waiting(&self, id: MigrationId) -> bool {
         self.migrations.iter().any(|(&own, running)| {
@@ -317,7 +332,12 @@ impl ClusterState {
                 if start.term.epoch() != self.lineage.term().epoch() && self.placement.is_placed() {
                     Arc::make_mut(&mut self.placement).begin_epoch();
                 }
-                Arc::make_mut(&mut self.lineage).begin(*start);
+                let forgotten = Arc::make_mut(&mut self.lineage).begin(*start);
+                if let Some(epoch) = forgotten.filter(|_| self.format >= Version(3)) {
+                    let epochs = Arc::make_mut(&mut self.earlier_epochs);
+                    epochs.truncate(EPOCHS_REMEMBERED - 1);
+                    epochs.push_front(epoch);
+                }
             }
             Command::Vacate { old, heir } => Arc::make_mut(&mut self.voters).vacate(old, heir),
             Command::Seat(_) => Arc::make_mut(&mut self.voters).seat_heir(),
@@ -369,6 +389,9 @@ impl ClusterState {
             Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,
             Command::Set(Setting::ReadCommitted(is)) => self.settings.is_read_committed = *is,
             Command::Set(Setting::MaxBackfillRate(rate)) => self.settings.max_backfill_rate = *rate,
+        }
+        if self.format >= Version(3) && changes_members(command) {
+            Arc::make_mut(&mut self.memberships).record(&self.placement);
         }
     }
 
@@ -431,6 +454,17 @@ impl ClusterState {
 
     fn migration(&self, id: MigrationId) -> Result<&RunningMigration> {
         self.migrations.get(&id).map(Arc::as_ref).ok_or_else(|| lost_race("the migration is over"))
+    }
+}
+
+fn changes_members(command: &Command) -> bool {
+    use Adjustment::{Join, JoinDrained, Remove};
+    match command {
+        Command::Adjust { adjustments, .. } => {
+            adjustments.iter().any(|it| matches!(it, Join(..) | JoinDrained(..) | Remove(_)))
+        }
+        Command::Drain(_) | Command::Shrink(_) | Command::RaiseFormat { .. } => true,
+        _ => false,
     }
 }
 

@@ -117,6 +117,18 @@ fn up_serves_stops_everything_and_resumes() {
 }
 
 #[test]
+fn up_resumes_in_a_copy_of_its_folder() {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim(21).unwrap());
+    let (original, copy, sql) = (dir.path().join("a"), dir.path().join("b"), ports.address(0));
+    let mut up = Up::start(&original, &["--port", &sql.port().to_string()]);
+    connect(sql).unwrap().batch_execute(NOTE).unwrap();
+    assert!(up.end(Signal::TERM));
+    assert!(Command::new("cp").arg("-a").args([&original, &copy]).status().unwrap().success());
+    let _up = Up::start(&copy, &[]);
+    assert_has_note(sql);
+}
+
+#[test]
 fn only_init_creates_a_cluster_and_only_once() {
     let mut cluster = Cluster::launch(Options::new(WEIR)).unwrap();
     let worker = cluster.workers[0].http();

@@ -1,6 +1,7 @@
 //! Scenes in which the log loses entries that were committed.
 
 use anyhow::{Context, Result, ensure};
+use weir_log::VoterRole;
 
 use crate::convergence::{await_equal_replicas, await_health};
 use crate::network::{Millis, Name};
@@ -49,10 +50,24 @@ fn waiting_for(world: &World, worker: Name) -> Vec<Name> {
     world.voters().into_iter().filter(waits).collect()
 }
 
-/// Does as `weir status` advises, and starts an empty worker in place of each destroyed one that the voters wait for.
+/// Does as `weir status` advises, and starts an empty worker in place of each destroyed one that the voters must wait for.
+///
+/// They must only if most of them are recovering, and no worker has ever heard that its shards had all gone elsewhere.
+/// In any other case the cluster has to heal with no operator.
 pub fn replace_the_awaited(world: &mut World) {
     for worker in world.removed_workers() {
-        if !waiting_for(world, worker).is_empty() {
+        let voters = world.status_since(0).map(|status| status.voters).unwrap_or_default();
+        let recovering = voters.iter().filter(|it| it.role == VoterRole::Recovering).count();
+        let placement = &world.newest_placement;
+        let may_be_furthest = placement.worker_at(&worker.address()).is_some_and(|id| {
+            let member = &placement.workers[&id];
+            placement.shards_of(id).next().is_some() || (member.up && !member.draining)
+        });
+        if recovering * 2 > voters.len()
+            && may_be_furthest
+            && !waiting_for(world, worker).is_empty()
+        {
+            tracing::info!("an empty worker is started in place of {worker}");
             world.add_again(worker);
         }
     }

@@ -103,6 +103,8 @@ pub enum Scene {
     CompletionAtReturningWorker,
     /// Nor is the schema changed through a worker that was done without, by a log that has forgotten so.
     ChangeAfterLostExcuse,
+    /// Nor does a worker miss a change that is made through another, whose removal the log has forgotten.
+    ChangeAfterLostRemoval,
     /// The schema can be changed through the last worker of all, or through the first that starts again.
     ChangeThroughLastWorker,
     /// Whatever sides the nodes are diverged into, one after another, no worker serves a view that has been replaced.
@@ -155,7 +157,11 @@ impl Scene {
                 _ => shape.voters,
             },
             // One of three has every shard, so the log can go on with it alone.
-            workers: if matches!(self, Scene::ChangeAfterLostExcuse) { 3 } else { 4 },
+            workers: match self {
+                Scene::ChangeAfterLostExcuse => 3,
+                Scene::ChangeAfterLostRemoval => 2,
+                _ => 4,
+            },
             worker_memory_bytes: 64 << 20,
             rows_per_page: Some(1),
             max_latency: 2,
@@ -202,6 +208,7 @@ impl Scene {
             Scene::ChangeThroughReturningWorker => outages::through_returning_worker(world),
             Scene::CompletionAtReturningWorker => outages::completion_at_returning_worker(world),
             Scene::ChangeAfterLostExcuse => outages::after_lost_excuse(world),
+            Scene::ChangeAfterLostRemoval => outages::after_lost_removal(world),
             Scene::ChangeThroughLastWorker => outages::through_last_worker(world),
             Scene::ChangesAcrossPartitions => outages::across_partitions(world),
             Scene::TimeFloor => time::time_floor(world),

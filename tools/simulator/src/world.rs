@@ -44,6 +44,8 @@ pub struct World {
     /// Fails once the clients have seen a promise broken.
     pub verdict_so_far: Box<dyn Fn() -> Result<()>>,
     pub editions: Option<Editions>,
+    /// The newest placement that any worker has ever had, even one that has since forgotten it.
+    pub newest_placement: Arc<Placement>,
     workers_added: usize,
     /// The latest `weir status`, and when it was asked for.
     status: Rc<RefCell<Option<(Millis, LogStatus)>>>,
@@ -69,6 +71,7 @@ impl World {
             calm_since: Rc::default(),
             verdict_so_far: Box::new(|| Ok(())),
             editions,
+            newest_placement: Arc::default(),
             workers_added: 0,
             status,
         };
@@ -193,6 +196,12 @@ impl World {
                 }
             }
             self.outside.run(now);
+            if now.is_multiple_of(10)
+                && let Some(placement) = self.placement()
+                && placement.version > self.newest_placement.version
+            {
+                self.newest_placement = placement;
+            }
         }
     }
 

@@ -27,10 +27,10 @@ fn with_no_fault_nothing_is_refused_beside_migrations() {
 
 #[test]
 fn shards_split_with_nothing_refused_and_among_faults() {
-    let calm = simulate(&["2..3", "--faults", "double-the-shards"]);
+    let calm = simulate(&["0..3", "--faults", "double-the-shards"]);
     let faults =
         "double-the-shards,crash,lose-all-power,swap-a-workers-disk,corrupt-a-store,add-a-worker";
-    let stormy = simulate(&["2..4", "--faults", faults]);
+    let stormy = simulate(&["0..4", "--faults", faults]);
     let has_split =
         |summary: &str| summary.contains(" 64 shards") || summary.contains(" 128 shards");
     assert!(has_split(&calm) || has_split(&stormy), "{calm}{stormy}");
@@ -88,6 +88,7 @@ fn a_raised_bound_serves_with_a_worker_away_and_misses_no_migration() {
         "change-through-returning-worker",
         "completion-at-returning-worker",
         "change-after-lost-excuse",
+        "change-after-lost-removal",
         "change-through-last-worker",
         "changes-across-partitions",
     ] {

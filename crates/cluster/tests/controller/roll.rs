@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use itertools::{Itertools, iproduct};
 use proptest::prelude::*;
-use weir_cluster::{Command, EXCUSE_LIFETIME, Placement, Setting};
+use weir_cluster::{Command, EXCUSE_LIFETIME, Placement, SHORT_ROLL_LIFETIME, Setting};
 use weir_net::Address;
 
 use crate::rig::{Rig, address};
@@ -100,6 +100,8 @@ fn no_drain_begins_until_half_have_heard_of_a_new_epoch() {
     assert!(rig.state.check(&Command::Drain(address(0))).is_ok());
     rig.worker(2).silent = false;
     rig.run_ms(300);
+    assert_eq!(introduced(&rig), [], "the silent one may be on a roll with strangers");
+    rig.run_ms(SHORT_ROLL_LIFETIME.as_millis() as u64 - 3000);
     assert!(rig.state.check(&Command::Shrink(address(1))).is_ok());
 }
 
@@ -138,6 +140,21 @@ fn an_epoch_introduces_nobody_that_a_forgotten_roll_could_miss() {
             let introduced = introduced(&rig);
             assert!(introduced.iter().all(|it| roll.contains(it)), "{introduced:?} and {roll:?}");
         }
+    }
+}
+
+#[test]
+fn a_roll_call_lasts_long_only_with_most_of_every_past_set_of_members() {
+    let mut rig = Rig::new(&["a"; 3]);
+    let (base, to) = (rig.placement().version, weir_format::Version(3));
+    rig.commit(&Command::RaiseFormat { base, to });
+    for (replaced, lifetime) in [(0, EXCUSE_LIFETIME), (1, SHORT_ROLL_LIFETIME)] {
+        rig.start("a");
+        rig.settle();
+        assert_eq!(rig.state.roll_lifetime(), EXCUSE_LIFETIME);
+        rig.worker(replaced).silent = true;
+        rig.run_ms(3000);
+        assert_eq!(rig.state.roll_lifetime(), lifetime);
     }
 }
 

@@ -15,7 +15,6 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until, timeout};
-use weir_cluster::EXCUSE_LIFETIME;
 use weir_types::Position;
 
 use super::Shared;
@@ -85,11 +84,9 @@ impl Shared {
     async fn ask_every_member(&self) -> Option<Position> {
         let head = self.window.head();
         let placement = &head.state.placement;
-        // One that is excused may have returned since, and waits only so long to be introduced.
-        let is_recent =
-            self.proofs.required(EXCUSE_LIFETIME).is_some_and(|it| it.position <= head.position);
-        let is_everyone = placement.roll().count() == placement.workers.len();
-        (placement.is_placed() && (is_everyone || is_recent)).then_some(())?;
+        // A member that returns, or a log that has gone back, waits only so long for this side.
+        let proof = self.proofs.required(head.state.roll_lifetime())?;
+        (placement.is_placed() && proof.position <= head.position).then_some(())?;
         let members = placement.roll();
         let calls = members.map(|member| self.endpoint.call(&member.address, Roll, ANSWER_TIMEOUT));
         join_all(calls).await.into_iter().try_fold(head.position, |furthest, answer| {

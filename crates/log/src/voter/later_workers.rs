@@ -10,12 +10,11 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use weir_cluster::Placement;
+use futures::future::join_all;
+use weir_cluster::{Placement, SHORT_ROLL_LIFETIME};
 use weir_net::{Address, CallError};
 
 use super::Shared;
-use super::rollback::awaited;
 use crate::folder_mark::{AskProvenance, Provenance};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,15 +24,25 @@ pub const LATER_WORKERS: &str = "workers that joined later may have rows that it
 impl Shared {
     /// Checks that the members of `placement`, which have spoken, are all the workers that there are.
     pub(super) async fn rule_out_later_workers(&self, placement: &Placement) -> Result<(), String> {
-        if self.heads.lock().is_forced {
-            return Ok(());
-        }
-        let members = awaited(placement).map(|worker| self.provenance_of(worker));
-        let members = try_join_all(members).await;
+        let members = join_all(placement.awaited().map(|worker| self.provenance_of(worker))).await;
         let is_original = self.mark.provenance().is_original;
+        let heads = &mut *self.heads.lock();
+        // A member that has been forced past vouches for nothing.
+        let or_passed =
+            |error| if heads.is_forced { Ok(Provenance::default()) } else { Err(error) };
+        let members: Result<Vec<_>, _> =
+            members.into_iter().map(|it| it.or_else(or_passed)).collect();
         let verdict = members.and_then(|members| judge(is_original, placement.joins(), &members));
-        self.heads.lock().is_stuck |= verdict.is_err();
-        verdict
+        heads.is_stuck |= verdict.is_err();
+        // Later workers may still be serving under a raised staleness bound.
+        let may_serve = heads.started.is_some_and(|at| at.elapsed() < SHORT_ROLL_LIFETIME);
+        match verdict {
+            Err(_) if heads.is_forced && may_serve => {
+                Err(format!("it is forced, and goes ahead {SHORT_ROLL_LIFETIME:?} after its start"))
+            }
+            Err(_) if heads.is_forced => Ok(()),
+            verdict => verdict,
+        }
     }
 
     async fn provenance_of(&self, worker: &Address) -> Result<Provenance, String> {

@@ -56,13 +56,13 @@ use weir_cluster::{Roster, Stamp, Term};
 use weir_net::{Address, Endpoint, Host, Request};
 use weir_types::Position;
 
-use crate::{FolderMark, LogDisk};
 use crate::draws::Draw;
 use crate::fan_out::FanOut;
 use crate::protocol::{
     AskTerm, CallLocks, Confirm, Confirmed, Fetch, Fetched, HOLD, ReadIndex, SUBMIT_TIMEOUT,
     Submit, Verdict,
 };
+use crate::{FolderMark, LogDisk};
 
 /// Workers are sent to a leader only if it was heard from this lately, about two heartbeats.
 const LEADER_ALIVE: Duration = Duration::from_millis(120);

@@ -137,6 +137,9 @@ impl Shared {
         let best = answers.iter().max_by_key(|answer| answer.last).filter(|b| b.last > ours.last);
         if !is_sure && best.is_none_or(|best| best.voters == voters) {
             self.seat(&voters)?;
+            if self.learn_voters_from_workers().await.is_some() {
+                return Err("it has just learned who the voters are".into());
+            }
             let missing = missing.join(" or ");
             let is_original = self.mark.provenance().is_original;
             let folder = if is_original { "" } else { "; its folder is a copy, or was empty" };

@@ -31,7 +31,7 @@ use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_cluster::{Entry, Lineage, Placement, Stamp, Term};
+use weir_cluster::{ClusterState, Entry, Placement, Stamp, Term};
 use weir_net::Address;
 use weir_types::ShardId;
 
@@ -64,10 +64,12 @@ pub struct Heads {
     /// The start of the present unbroken run of words.
     heard_since: Option<Instant>,
     /// When the voter started, and whether that was on a blank disk.
-    started: Option<Instant>,
+    pub(super) started: Option<Instant>,
     was_blank: bool,
     /// What the log added up to when it was last read.
     end: Option<Checkpoint>,
+    /// The last head of a worker that was looked at for a newer roster.
+    examined: Option<Stamp>,
     /// Whether it waits for workers that have not spoken, and whether it has been told not to.
     pub(super) is_stuck: bool,
     pub(super) is_forced: bool,
@@ -81,14 +83,6 @@ pub struct Heads {
 enum Start {
     OwnEnd,
     HeadOf(Address, Stamp),
-}
-
-/// The members that may be ahead of all others.
-pub(super) fn awaited(placement: &Placement) -> impl Iterator<Item = &Address> {
-    let members = placement.workers.iter().filter(|(id, it)| {
-        (it.up && !it.draining) || placement.shards_of(**id).next().is_some()
-    });
-    members.map(|(_, it)| &it.address)
 }
 
 impl Heads {
@@ -197,7 +191,7 @@ impl Heads {
 
     /// Names the members of `placement` that are silent, if there are any and the operator has not said to go on.
     fn check_all_spoke(&mut self, placement: &Placement) -> Result<(), String> {
-        let silent = awaited(placement).filter(|it| !self.has_spoken(it));
+        let silent = placement.awaited().filter(|it| !self.has_spoken(it));
         let silent = Vec::from_iter(silent.map(Address::to_string));
         if silent.is_empty() || self.is_forced {
             return Ok(());
@@ -216,9 +210,9 @@ impl Heads {
         Err(format!("{LOG_IS_SHORT} (after position {}, up to {})", start.index, lost.index))
     }
 
-    /// Checks that `lineage` is later than a log that ends at `last`, and than every worker, whatever clocks have said.
-    fn check_descent(&mut self, lineage: &Lineage, last: Stamp) -> Result<(), String> {
-        let is_apart = |stamp: Stamp| !lineage.has_epoch(stamp.term.epoch());
+    /// Checks that `state` is later than a log that ends at `last`, and than every worker, whatever clocks have said.
+    fn check_descent(&mut self, state: &ClusterState, last: Stamp) -> Result<(), String> {
+        let is_apart = |stamp: Stamp| !state.has_epoch(stamp.term.epoch());
         let mut heads =
             self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
         let worker =
@@ -226,6 +220,15 @@ impl Heads {
         let rival = is_apart(last).then(|| "its log".into()).or(worker);
         self.is_stuck |= rival.is_some();
         rival.filter(|_| !self.is_forced).map_or(Ok(()), Err)
+    }
+
+    /// The head that a log which ends at `last` would go on from, unless that has been examined.
+    fn unexamined_head(&mut self, last: Stamp, now: Instant) -> Option<(Address, Stamp)> {
+        let was_stuck = self.is_stuck;
+        let start = self.choose((last, &Placement::default()), |_| false, now);
+        self.is_stuck = was_stuck;
+        let Ok(Start::HeadOf(worker, head)) = start else { return None };
+        (self.examined != Some(head)).then_some((worker, head))
     }
 
     /// Chooses for a voter that has no log. A stray folder or two must not keep a new cluster from being
@@ -296,10 +299,17 @@ impl Shared {
         base.voters.seat_of(self.endpoint.address())?;
         let _one_at_a_time = self.founding.lock();
         let is_blank = self.storage.contents().base.is_none();
-        is_blank.then(|| {
-            self.storage.write(Record::Vote(Vote::new(head.term.number, head.term.seat)));
-            self.go_on_from(&base);
-        })
+        is_blank.then(|| self.go_on_from(&base))
+    }
+
+    /// Takes the workers' head if that has newer voters, since those of this log may never answer again. Like any
+    /// copy of a more up-to-date log that is safe at any time. The voter must still survey the voters that it then knows.
+    pub(super) async fn learn_voters_from_workers(&self) -> Option<()> {
+        let last = stamp(self.storage.contents().last()?);
+        let (worker, head) = self.heads.lock().unexamined_head(last, Instant::now())?;
+        let base = self.copy_head(&worker, head).await.ok()?;
+        self.heads.lock().examined = Some(head);
+        (base.voters.version() > self.voters().version()).then(|| self.go_on_from(&base))
     }
 
     fn go_on_from(&self, base: &Checkpoint) {
@@ -309,6 +319,11 @@ impl Shared {
              only writes that were acknowledged after that, if any, are lost",
             base.position()
         );
+        // No log may be ahead of its voter's vote.
+        let vote = Vote::new(base.id.leader_id.term, base.id.leader_id.node_id);
+        if self.storage.contents().vote < Some(vote) {
+            self.storage.write(Record::Vote(vote));
+        }
         self.storage.start_from(base);
     }
 
@@ -320,7 +335,7 @@ impl Shared {
         let cluster = state.id.filter(|_| (ours.is_none() || state.id == ours) && head == wanted);
         let cluster = cluster.ok_or_else(|| format!("worker {worker} has moved on"))?;
         let last = self.storage.contents().last().map(stamp).unwrap_or_default();
-        let descent = self.heads.lock().check_descent(&state.lineage, last);
+        let descent = self.heads.lock().check_descent(&state, last);
         descent.map_err(|rival| format!("{rival} and worker {worker} have {TWO_HISTORIES}"))?;
         Ok(Checkpoint { cluster, voters: state.voters.clone(), id: log_id(head), time, state })
     }

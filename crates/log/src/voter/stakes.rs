@@ -9,7 +9,6 @@ use tokio::time::Instant;
 use weir_net::{Address, Request};
 
 use super::Shared;
-use super::rollback::awaited;
 use super::standing::Inquire;
 use super::types::{Checkpoint, log_id};
 use crate::protocol::CopyHead;
@@ -53,7 +52,7 @@ impl Shared {
         let kept = match furthest.max_by_key(|end| end.id) {
             Some(end) => {
                 let heads = self.heads.lock();
-                let workers = awaited(&end.state.placement).filter(|it| !heads.has_spoken(it));
+                let workers = end.state.placement.awaited().filter(|it| !heads.has_spoken(it));
                 silent.extend(workers.map(|worker| format!("worker {worker}")));
                 let time = jiff::Timestamp::from_microsecond(end.time).unwrap_or_default();
                 format!("the writes up to position {}, at {time}", end.position())

@@ -108,11 +108,20 @@ fn a_worker_that_is_cut_off_with_a_deposed_leader_reads_nothing_stale() {
 
 #[test]
 fn a_disk_that_hangs_hardly_delays_a_write_whichever_voter_has_it() {
-    // For so many workers the entries are spaced, so one follower is a spare.
-    let mut cluster = Cluster::running(37, 3, 18);
+    hang_each_disk(4);
+}
+
+/// For so many workers the entries are spaced, so one follower is a spare.
+#[test]
+fn a_disk_that_hangs_hardly_delays_a_write_beside_a_spare_follower() {
+    hang_each_disk(18);
+}
+
+fn hang_each_disk(workers: usize) {
+    let mut cluster = Cluster::running(37, 3, workers);
     let longest_write = |cluster: &mut Cluster| {
         cluster.record().start_measuring();
-        cluster.run_for(SECOND);
+        cluster.run_for(2 * SECOND);
         cluster.record().longest_write
     };
     for voter in cluster.voters() {

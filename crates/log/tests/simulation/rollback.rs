@@ -262,9 +262,15 @@ fn outlast_the_lineage(cluster: &mut Cluster) {
 fn a_worker_replays_more_terms_than_a_state_remembers() {
     let mut cluster = Cluster::running(35, 1, 2);
     cluster.crash("w1");
+    let old = cluster.disk("v0").copy();
     outlast_the_lineage(&mut cluster);
     cluster.converge();
     assert_eq!(cluster.record().gaps, 0);
+
+    // Nor is a log from before all those terms taken for another history.
+    cluster.lose_log();
+    cluster.disk("v0").restore(&old);
+    cluster.converge();
 }
 
 #[test]

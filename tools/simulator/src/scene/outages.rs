@@ -145,6 +145,29 @@ pub fn after_lost_excuse(world: &mut World) -> Result<String> {
     Ok("it was refused until most workers were with the log".to_owned())
 }
 
+pub fn after_lost_removal(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    let (stayed, removed) = (Name::Worker(0), Name::Worker(1));
+    let old = back_up(world, world.nodes.keys().copied().filter(|&it| it != stayed).collect());
+    let (endpoint, voters) = (world.endpoint.clone(), world.shape.voter_addresses());
+    let shrink = async move { weir_log::shrink(&endpoint, &voters, removed.address()).await };
+    world.perform("the worker is drained", shrink)??;
+    world.node(removed).kill();
+    world.until(100, |world| {
+        ensure!(world.placement().is_some_and(|it| it.workers.len() == 1), "it is never removed");
+        Ok(())
+    })?;
+
+    keep_with_the_log(world, &[1]);
+    restore(world, old);
+    world.run_for(5000);
+    execute(world, 0, &read(1))?;
+    force_past(world, stayed)?;
+    world.until(100, |world| execute(world, 1, "CREATE VIEW another AS SELECT 1 n"))?;
+    expect_refusal(world, 0, "TABLE another")?;
+    Ok("the change waited until the other worker served no more".to_owned())
+}
+
 pub fn through_last_worker(world: &mut World) -> Result<String> {
     for worker in 1..4 {
         world.node(Name::Worker(worker)).kill();
