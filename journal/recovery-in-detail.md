@@ -36,7 +36,7 @@ anywhere after it is damage, and the voter refuses to start. A bad record with n
 ## A log that has gone back
 
 When most voters have restarted together, or the only one has, or one was forced, their folders may all be old. So they first listen to the workers for 1.5 s,
-of which **a replica of every shard must be running**. Until then `weir status` says that they need one. If some shard has none left,
+of which **every one with a shard must be running**. Until then `weir status` names the silent ones. If one is lost,
 `weir force-recovery` on a voter that says so makes it go on without. They wait in the same way if a worker is ahead of the log, and some shard at its position may be on a worker that is not running.
 
 If workers are ahead of the log, it goes on from their position, once they have flushed their stores there. That takes up to half a minute, and each voter that does it logs both positions.

@@ -19,7 +19,8 @@ to faults that the contract allows. So B must wait in both. It is no better if A
 
 Whatever B does must rest on its folder, on C, or on the workers. The folder is the same by construction. C and the workers can differ only if one of them hears of each commit of A and B *before* it is acknowledged, and cannot forget it.
 That is a third durable copy on the path of every write, and so a larger cluster of voters: five already allow one away and one restarting. Promising C not to go on without it would end the tolerance of one failure.
-Marks of the file system, such as inode numbers and times, come back with a snapshot of the volume.
+Marks of the file system, such as inode numbers and times, come back with a snapshot of the volume. So [a folder's mark](../telling-a-copy.md) can show that B must wait, and never that it may go on.
+A counter kept off the volume comes back with a snapshot of the machine. And a third witness that every commit waits for is a node whose loss stops the log, unless A and B may drop it, which gives the second run again.
 
 Those runs restart a worker, and the script does not. So could B go on if *every* worker has kept running, and vouches that it knows of nothing beyond C's log? Take a third run.
 

@@ -18,4 +18,3 @@ A worker also cuts a batch of entries short where the state would forget its hea
 **Test.** `a_worker_of_an_ended_history_is_not_taken_back_after_many_terms` and `a_worker_replays_more_terms_than_a_state_remembers`, in `crates/log/tests/simulation/rollback.rs`.
 
 **Cost.** A worker whose store is 128 terms older than the log's base sets it aside, though it may be of this history. It had to copy its shards anyway.
-If a node that old speaks while most voters recover, they may report `two histories` and wait for the operator.

@@ -13,9 +13,12 @@ That also closes a hole of [2.21](2.21-migration-through-new-worker.md): a gatew
 **What remains, and why.** Take workers A, B and C, and two runs. In the first, C and the voters die together. In the second they are only cut off from A and B, and a client replaces a view through C.
 A and B see the same in both. C and the voters see the same as if A and B had died, when the migration must complete. So A and B must refuse in the second run, and therefore in the first.
 
+That assumes nothing of the protocol. For any split of the workers, either the side without the voters may read, or the side with them may migrate, and never both. A design only chooses which.
+
 Each way out breaks another promise:
 
-- *A migration needs most workers.* The last worker of three could no longer change the schema, though it serves reads and writes.
+- *A migration needs most workers.* The last worker of three could no longer change the schema, though it serves reads and writes. Nor could it run `TRUNCATE`, `setval` or a staged `COPY`.
+  So losing two workers would refuse writes for an hour, to spare stale reads after losing most voters and a worker. The scenes `change-while-cut-off` and `change-through-last-worker` are the second run, and demand that it completes. This was not built.
 - *A migration waits out the silent workers' bound.* Any session may set that to an hour or more, and the migration cannot ask.
 - *A refused connection counts as death.* It shows that C is not running now. C may have acknowledged the view a moment before it died, with A and B cut off for just over a second.
 - *The voters' refusals date their death.* If every voter refused within a second of A's last proof, no migration can have passed A over. But a firewall that rejects gives the same refusals while all of them run.

@@ -1,13 +1,23 @@
-"""The only voter and its worker return on disks from before two workers joined. Those are paused, so the log goes on without their rows."""
-import time
+"""The only voter and its worker return on snapshots of their volumes from before two workers joined. Those are paused, so the log goes on without their rows."""
+import glob, os, time
 
 from lab import attempt, eventually, main, run
+
+
+def snapshot(node):
+    """A copy whose mark keeps its time of creation, as on a snapshot of the volume."""
+    copy = node.copy_disk()
+    for mark in glob.glob("**/original", root_dir=copy, recursive=True):
+        os.remove(f"{copy}/{mark}")
+        os.link(f"{node.dir}/{mark}", f"{copy}/{mark}")
+    return copy
 
 
 def attack(cluster):
     old = [cluster.workers[0], cluster.voters[0]]
     run(cluster.connect(), "CREATE TABLE t (id int PRIMARY KEY)")
-    disks = {node: node.copy_disk() for node in old}
+    time.sleep(1)
+    disks = {node: snapshot(node) for node in old}
     later = [cluster.add(), cluster.add()]
     for node in later:
         node.start()
@@ -17,7 +27,8 @@ def attack(cluster):
     for node in later:
         node.pause()
     for node, disk in disks.items():
-        node.restore_disk(disk)
+        node.wipe()
+        os.rename(disk, node.dir)
     for node in old:
         node.start()
     time.sleep(10)

@@ -1,4 +1,4 @@
-//! A summary of every set of members that the log has had, which tells whether a [roll](crate::roll) has most of each.
+//! A summary of every set of members that the log has had, which tells how much of each a [roll](crate::roll) has.
 //!
 //! Addresses are kept in the order of their first joining. Each past set lies within a prefix of that list, so it is enough to
 //! count the absentees of each prefix. That errs only towards saying no, and grows only with new addresses.
@@ -10,7 +10,7 @@ use weir_net::Address;
 
 use crate::{Attendance, Placement};
 
-/// With so many addresses it records no more, and no roll has most of every set.
+/// With so many addresses it records no more, and no roll is enough.
 const MAX_ADDRESSES: usize = 4096;
 
 /// The sets of members since the cluster was raised to format 3.
@@ -45,14 +45,23 @@ impl Memberships {
     }
 
     /// Whether the roll of `placement` has over half of every set.
-    pub fn are_mostly_on_roll(&self, placement: &Placement) -> bool {
+    pub(crate) fn most_are_on_roll(&self, placement: &Placement) -> bool {
+        self.all_sets(placement, |absent, members| absent * 2 < members)
+    }
+
+    /// Whether it has a member of every set.
+    pub(crate) fn some_are_on_roll(&self, placement: &Placement) -> bool {
+        self.all_sets(placement, |absent, members| absent < members)
+    }
+
+    fn all_sets(&self, placement: &Placement, is_enough: fn(usize, usize) -> bool) -> bool {
         let mut absent = 0;
-        let has_most = |past: &PastMember| {
+        let passes = |past: &PastMember| {
             let member = placement.worker_at(&past.address).map(|id| &placement.workers[&id]);
             let is_on_roll = member.is_some_and(|it| it.attendance != Attendance::Excused);
             absent += usize::from(past.was_drained || !is_on_roll);
-            absent * 2 < past.fewest_members
+            is_enough(absent, past.fewest_members)
         };
-        self.0.len() < MAX_ADDRESSES && self.0.iter().all(has_most)
+        self.0.len() < MAX_ADDRESSES && self.0.iter().all(passes)
     }
 }

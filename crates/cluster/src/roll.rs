@@ -25,8 +25,8 @@
 //! hear of the epoch, or else after [`EXCUSE_LIFETIME`].
 //!
 //! The log may also have forgotten that members joined or left. So a roll call's [lifetime](ClusterState::roll_lifetime) is that long
-//! only if its roll has over half of [every set of members](crate::Memberships) that the log could go back to. Any other lasts
-//! [`SHORT_ROLL_LIFETIME`]. The doubt outlasts that, unless every member has heard of the epoch and so could tell of later ones.
+//! only if its roll has over half of [every set of members](crate::Memberships) that the log could go back to. With at least one
+//! member of each it is [`SHORT_ROLL_LIFETIME`], and the doubt lasts that long unless every member has heard of the epoch. No other roll counts.
 //!
 //! A drained member may be stopped for good, so the doubt must end without it. That is safe, by two rules:
 //!
@@ -49,7 +49,7 @@ use crate::{Adjustment, ClusterState, Member, Placement};
 
 /// A roll call counts only for this long after its placement was last proved to be the latest.
 pub const EXCUSE_LIFETIME: Duration = Duration::from_secs(3600);
-/// Or for this long, if a log that has gone back could do without all who are on its roll.
+/// Or for this long, if its roll has no more than half of some past set of members.
 pub const SHORT_ROLL_LIFETIME: Duration = Duration::from_secs(15);
 
 /// How a member stands towards roll calls.
@@ -121,7 +121,11 @@ impl Roll {
 fn length_of_doubt(placement: &Placement, reports: &Reports, version: u64) -> Duration {
     if !half_have_heard(placement, reports, version) {
         EXCUSE_LIFETIME
-    } else if placement.awaited().all(|member| has_heard(reports, member, version)) {
+    } else if placement
+        .workers
+        .values()
+        .all(|it| it.draining || has_heard(reports, &it.address, version))
+    {
         Duration::ZERO
     } else {
         SHORT_ROLL_LIFETIME
@@ -174,9 +178,12 @@ impl Member {
 impl ClusterState {
     /// How long a roll call by this state counts, after that was last proved to be the latest.
     pub fn roll_lifetime(&self) -> Duration {
-        match self.memberships.are_mostly_on_roll(&self.placement) {
-            true => EXCUSE_LIFETIME,
-            false => SHORT_ROLL_LIFETIME,
+        if self.memberships.most_are_on_roll(&self.placement) {
+            EXCUSE_LIFETIME
+        } else if self.memberships.some_are_on_roll(&self.placement) {
+            SHORT_ROLL_LIFETIME
+        } else {
+            Duration::ZERO
         }
     }
 }

@@ -156,6 +156,8 @@ fn a_roll_call_lasts_long_only_with_most_of_every_past_set_of_members() {
         rig.run_ms(3000);
         assert_eq!(rig.state.roll_lifetime(), lifetime);
     }
+    rig.commit(&Command::Shrink(address(2)));
+    assert!(rig.state.roll_lifetime().is_zero(), "none of the first three is left");
 }
 
 proptest! {
