@@ -19,6 +19,11 @@ fn introduced(rig: &Rig) -> Vec<Address> {
     members.map(|member| member.address.clone()).collect()
 }
 
+fn raise_format(rig: &mut Rig) {
+    let (base, to) = (rig.placement().version, weir_format::Version(3));
+    rig.commit(&Command::RaiseFormat { base, to });
+}
+
 #[test]
 fn silent_members_are_excused_only_while_most_remain() {
     let mut rig = Rig::new(&["a"; 5]);
@@ -146,8 +151,7 @@ fn an_epoch_introduces_nobody_that_a_forgotten_roll_could_miss() {
 #[test]
 fn a_roll_call_lasts_long_only_with_most_of_every_past_set_of_members() {
     let mut rig = Rig::new(&["a"; 3]);
-    let (base, to) = (rig.placement().version, weir_format::Version(3));
-    rig.commit(&Command::RaiseFormat { base, to });
+    raise_format(&mut rig);
     for (replaced, lifetime) in [(0, EXCUSE_LIFETIME), (1, SHORT_ROLL_LIFETIME)] {
         rig.start("a");
         rig.settle();
@@ -156,8 +160,26 @@ fn a_roll_call_lasts_long_only_with_most_of_every_past_set_of_members() {
         rig.run_ms(3000);
         assert_eq!(rig.state.roll_lifetime(), lifetime);
     }
-    rig.commit(&Command::Shrink(address(2)));
+    (0..2).for_each(|_| rig.start("a"));
+    rig.settle();
+    rig.worker(2).silent = true;
+    rig.run_ms(3000);
     assert!(rig.state.roll_lifetime().is_zero(), "none of the first three is left");
+}
+
+#[test]
+fn draining_each_worker_and_starting_another_at_its_address_shortens_no_roll_call() {
+    let mut rig = Rig::new(&["a"; 4]);
+    raise_format(&mut rig);
+    for number in 0..4 {
+        rig.commit(&Command::Drain(address(number)));
+        for is_silent in [false, true, false] {
+            rig.worker(number).silent = is_silent;
+            rig.run_ms(3000);
+            rig.settle();
+        }
+        assert_eq!(rig.state.roll_lifetime(), EXCUSE_LIFETIME);
+    }
 }
 
 proptest! {
