@@ -1,7 +1,8 @@
 //! A summary of every set of members that the log has had, which tells how much of each a [roll](crate::roll) has.
 //!
-//! Addresses are kept in the order of their first joining. Each past set lies within a prefix of that list, so it is enough to
-//! count the absentees of each prefix. That errs only towards saying no, and grows only with new addresses.
+//! It lists each address's first joining, and its leaving unless it has come back. Each past set lies within what some prefix of
+//! that list adds up to, so it is enough to count the absentees of each prefix. That errs only towards saying no, and grows only
+//! with new addresses.
 
 use std::collections::BTreeMap;
 
@@ -10,59 +11,86 @@ use weir_net::Address;
 
 use crate::{Attendance, Placement};
 
-/// With so many addresses it records no more, and no roll is enough.
-const MAX_ADDRESSES: usize = 4096;
+/// With a list so long it records no more, and no roll is enough.
+const MAX_EVENTS: usize = 4096;
 
 /// The sets of members since the cluster was raised to format 3.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Memberships(Vec<PastMember>);
+pub struct Memberships(Vec<Turnover>);
 
-/// An address, and the sets that there were while it was the newest.
+/// An address's joining or leaving, and the sets that there were until the next in the list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct PastMember {
+struct Turnover {
     address: Address,
+    is_leaving: bool,
     was_drained: bool,
     /// What those sets can spare of all their members.
-    of_all: Spare,
+    of_all: Leeway,
     /// And of those that were not draining. A log that goes back to a set waits only for these.
-    of_staying: Spare,
+    of_staying: Leeway,
 }
 
 /// How many members may be absent, and leave over half of a set, or leave one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Spare {
+struct Leeway {
     for_most: i32,
     for_one: i32,
 }
 
-impl Spare {
+impl Leeway {
     const ANY: Self = Self { for_most: i32::MAX, for_one: i32::MAX };
 
-    fn limit_to(&mut self, counted: usize, members: usize) {
-        self.for_most = self.for_most.min(counted as i32 - members as i32 / 2 - 1);
-        self.for_one = self.for_one.min(counted as i32 - 1);
+    fn of(counted: usize, members: usize) -> Self {
+        Self { for_most: counted as i32 - members as i32 / 2 - 1, for_one: counted as i32 - 1 }
+    }
+
+    fn limit_to(&mut self, other: Self) {
+        self.for_most = self.for_most.min(other.for_most);
+        self.for_one = self.for_one.min(other.for_one);
     }
 }
 
 impl Memberships {
     pub(crate) fn record(&mut self, placement: &Placement) {
+        if self.0.len() >= MAX_EVENTS {
+            return;
+        }
         let members = placement.workers.values();
         let (all, staying) = (members.len(), members.clone().filter(|it| !it.draining).count());
-        let mut members = BTreeMap::from_iter(members.map(|it| (&it.address, it.draining)));
-        for past in &mut self.0 {
-            past.was_drained |= members.remove(&past.address).unwrap_or(false);
+        self.forget_leaving_of_members(placement);
+        let mut joined = BTreeMap::from_iter(members.map(|it| (it.address.clone(), it.draining)));
+        let mut left = BTreeMap::new();
+        for event in &mut self.0 {
+            match joined.remove(&event.address) {
+                Some(is_draining) => event.was_drained |= is_draining,
+                None if event.is_leaving => _ = left.remove(&event.address),
+                None => _ = left.insert(event.address.clone(), event.was_drained),
+            }
         }
-        self.0.extend(members.into_iter().map(|(address, was_drained)| PastMember {
-            address: address.clone(),
-            was_drained,
-            of_all: Spare::ANY,
-            of_staying: Spare::ANY,
-        }));
-        self.0.truncate(MAX_ADDRESSES);
+        for (addresses, is_leaving) in [(joined, false), (left, true)] {
+            self.0.extend(addresses.into_iter().map(|(address, was_drained)| Turnover {
+                address,
+                is_leaving,
+                was_drained,
+                of_all: Leeway::ANY,
+                of_staying: Leeway::ANY,
+            }));
+        }
         if let Some(newest) = self.0.last_mut() {
-            newest.of_all.limit_to(all, all);
-            newest.of_staying.limit_to(staying, all);
+            newest.of_all.limit_to(Leeway::of(all, all));
+            newest.of_staying.limit_to(Leeway::of(staying, all));
         }
+    }
+
+    fn forget_leaving_of_members(&mut self, placement: &Placement) {
+        self.0.dedup_by(|event, earlier| {
+            let is_undone = event.is_leaving && placement.worker_at(&event.address).is_some();
+            if is_undone {
+                earlier.of_all.limit_to(event.of_all);
+                earlier.of_staying.limit_to(event.of_staying);
+            }
+            is_undone
+        });
     }
 
     /// Whether the roll of `placement` has over half of every set.
@@ -76,15 +104,16 @@ impl Memberships {
     }
 
     /// A member that was draining in a set does not count for that set. Either of two counts is sure to leave it out.
-    fn can_spare_absentees(&self, placement: &Placement, allowed: fn(Spare) -> i32) -> bool {
+    fn can_spare_absentees(&self, placement: &Placement, allowed: fn(Leeway) -> i32) -> bool {
         let (mut absent, mut absent_or_drained) = (0, 0);
-        let passes = |past: &PastMember| {
-            let member = placement.worker_at(&past.address).map(|id| &placement.workers[&id]);
+        let passes = |event: &Turnover| {
+            let member = placement.worker_at(&event.address).map(|id| &placement.workers[&id]);
             let is_absent = member.is_none_or(|it| it.attendance == Attendance::Excused);
-            absent += i32::from(is_absent);
-            absent_or_drained += i32::from(is_absent || past.was_drained);
-            absent <= allowed(past.of_staying) || absent_or_drained <= allowed(past.of_all)
+            let sign = if event.is_leaving { -1 } else { 1 };
+            absent += sign * i32::from(is_absent);
+            absent_or_drained += sign * i32::from(is_absent || event.was_drained);
+            absent <= allowed(event.of_staying) || absent_or_drained <= allowed(event.of_all)
         };
-        self.0.len() < MAX_ADDRESSES && self.0.iter().all(passes)
+        self.0.len() < MAX_EVENTS && self.0.iter().all(passes)
     }
 }

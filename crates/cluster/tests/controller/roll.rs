@@ -186,6 +186,37 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
+    fn no_roll_call_lasts_longer_than_some_past_set_of_members_would_wait(
+        workers in 1..7usize,
+        events in prop::collection::vec((0..5u8, 0..100usize, 0..60u32), 0..20),
+    ) {
+        let mut rig = Rig::new(&vec!["a"; workers]);
+        raise_format(&mut rig);
+        rig.commit(&Command::Set(Setting::GiveUpAfter(std::time::Duration::from_secs(2))));
+        let mut past = BTreeMap::from([(0, rig.state.placement.clone())]);
+        for (kind, number, ticks) in events {
+            let number = number % rig.workers.len();
+            let shrink = Command::Shrink(address(number));
+            match kind {
+                0 => rig.start("a"),
+                1 if rig.state.check(&shrink).is_ok() => rig.commit(&shrink),
+                _ => rig.worker(number).silent ^= true,
+            }
+            for _ in 0..=ticks {
+                past.insert(rig.placement().version, rig.state.placement.clone());
+                let (roll, lifetime) = (roll(rig.placement()), rig.state.roll_lifetime());
+                for members in past.values().map(|it| &it.workers) {
+                    let staying = members.values().filter(|it| !it.draining);
+                    let shared = staying.filter(|it| roll.contains(&it.address)).count();
+                    assert!(shared * 2 > members.len() || lifetime <= SHORT_ROLL_LIFETIME);
+                    assert!(shared > 0 || lifetime.is_zero());
+                }
+                rig.run_ms(100);
+            }
+        }
+    }
+
+    #[test]
     fn whoever_is_introduced_is_on_every_roll_that_can_still_be_called(
         workers in 1..7usize,
         events in prop::collection::vec((0..8u8, 0..100usize, 0..40u32), 0..30),
