@@ -160,8 +160,8 @@ impl ForceRecovery {
     pub async fn run(self) -> Result<()> {
         let client = self.voters.client()?;
         ensure!(client.voters.contains(&self.voter), "--log does not name {}", self.voter);
-        weir_log::force_recovery(&client.endpoint, &self.voter).await?;
-        out!("{} will go ahead with the nodes that answer", self.voter)?;
+        let stakes = weir_log::force_recovery(&client.endpoint, &self.voter).await?;
+        out!("{} will go ahead with the nodes that answer.\n{stakes}", self.voter)?;
         Ok(())
     }
 }

@@ -616,7 +616,9 @@ fn a_lone_voter_whose_log_is_cut_short_gives_up_writes_only_when_forced() {
         .unwrap();
     }
     let voter = cluster.voters[0].listen().to_string();
-    assert!(cluster.command("force-recovery").arg(voter).status().unwrap().success());
+    let forced = cluster.command("force-recovery").arg(voter).output().unwrap();
+    let said = String::from_utf8_lossy(&forced.stdout);
+    assert!(forced.status.success() && said.contains("Those after that, up to position"), "{said}");
     assert_notes(&cluster.workers[0], 10);
     cluster.voters[0].kill().unwrap();
     cluster.voters[0].start().unwrap();
