@@ -16,6 +16,7 @@
 //!
 //! **It listens for the full time, whoever has spoken.** The log and any worker may be older than some of the members,
 //! so no list of theirs shows that everyone has been heard. Only time does: a running worker speaks within [`LISTENING`].
+//! For those that are not running, see [`later_workers`](super::later_workers).
 //!
 //! **It begins an epoch** (see [`Lineage`](weir_cluster::Lineage)), by voting for itself in a term far ahead.
 //! To Raft that is a candidate that failed, which is always safe. Every majority then includes a voter that has
@@ -30,7 +31,7 @@ use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_cluster::{ClusterState, Lineage, Placement, Stamp, Term};
+use weir_cluster::{ClusterState, Entry, Placement, Stamp, Term};
 use weir_net::Address;
 use weir_types::ShardId;
 
@@ -63,15 +64,17 @@ pub struct Heads {
     /// The start of the present unbroken run of words.
     heard_since: Option<Instant>,
     /// When the voter started, and whether that was on a blank disk.
-    started: Option<Instant>,
+    pub(super) started: Option<Instant>,
     was_blank: bool,
-    /// The last placement looked up in the log, and the log's end then.
-    placement: Option<(LogId, Arc<Placement>)>,
+    /// What the log added up to when it was last read.
+    end: Option<Checkpoint>,
+    /// The last head of a worker that was looked at for a newer roster.
+    examined: Option<Stamp>,
     /// Whether it waits for workers that have not spoken, and whether it has been told not to.
-    is_stuck: bool,
-    is_forced: bool,
-    /// Likewise for entries that it knows to be lost.
-    is_short: bool,
+    pub(super) is_stuck: bool,
+    pub(super) is_forced: bool,
+    /// The last position that it knows to be lost, and whether it has been told to give that up.
+    pub(super) known_loss: Option<u64>,
     may_lose: bool,
 }
 
@@ -109,6 +112,17 @@ impl Heads {
         self.latest.insert(head.address.clone(), (head, now));
     }
 
+    pub(super) fn has_spoken(&self, worker: &Address) -> bool {
+        self.latest.contains_key(worker)
+    }
+
+    /// The worker with the most up-to-date head.
+    pub(super) fn furthest(&mut self, now: Instant) -> Option<Address> {
+        self.forget_silent(now);
+        let heads = self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
+        heads.max_by_key(|head| head.head).map(|head| head.address.clone())
+    }
+
     fn forget_silent(&mut self, now: Instant) {
         self.latest.retain(|_, (_, at)| now - *at < LISTENING);
         self.heard_since.take_if(|_| self.latest.is_empty());
@@ -117,7 +131,7 @@ impl Heads {
     /// An operator who forces past missing voters has not yet been told of missing workers, nor then of a loss.
     pub fn force(&mut self) {
         self.is_forced |= self.is_stuck;
-        self.may_lose |= self.is_short;
+        self.may_lose |= self.known_loss.is_some();
     }
 
     /// Chooses, for a log that ends at `last`, has had `placement`, and holds the entries that `has` says.
@@ -177,11 +191,7 @@ impl Heads {
 
     /// Names the members of `placement` that are silent, if there are any and the operator has not said to go on.
     fn check_all_spoke(&mut self, placement: &Placement) -> Result<(), String> {
-        let members = placement.workers.iter();
-        let awaited = members.filter(|(id, it)| {
-            (it.up && !it.draining) || placement.shards_of(**id).next().is_some()
-        });
-        let silent = awaited.map(|(_, it)| &it.address).filter(|it| !self.latest.contains_key(it));
+        let silent = placement.awaited().filter(|it| !self.has_spoken(it));
         let silent = Vec::from_iter(silent.map(Address::to_string));
         if silent.is_empty() || self.is_forced {
             return Ok(());
@@ -196,13 +206,13 @@ impl Heads {
         let Some(lost) = acknowledged.filter(|&id| id > start && !self.may_lose) else {
             return Ok(());
         };
-        self.is_short = true;
+        self.known_loss = Some(lost.index);
         Err(format!("{LOG_IS_SHORT} (after position {}, up to {})", start.index, lost.index))
     }
 
-    /// Checks that `lineage` is later than a log that ends at `last`, and than every worker, whatever clocks have said.
-    fn check_descent(&mut self, lineage: &Lineage, last: Stamp) -> Result<(), String> {
-        let is_apart = |stamp: Stamp| !lineage.has_epoch(stamp.term.epoch());
+    /// Checks that `state` is later than a log that ends at `last`, and than every worker, whatever clocks have said.
+    fn check_descent(&mut self, state: &ClusterState, last: Stamp) -> Result<(), String> {
+        let is_apart = |stamp: Stamp| !state.has_epoch(stamp.term.epoch());
         let mut heads =
             self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
         let worker =
@@ -210,6 +220,15 @@ impl Heads {
         let rival = is_apart(last).then(|| "its log".into()).or(worker);
         self.is_stuck |= rival.is_some();
         rival.filter(|_| !self.is_forced).map_or(Ok(()), Err)
+    }
+
+    /// The head that a log which ends at `last` would go on from, unless that has been examined.
+    fn unexamined_head(&mut self, last: Stamp, now: Instant) -> Option<(Address, Stamp)> {
+        let was_stuck = self.is_stuck;
+        let start = self.choose((last, &Placement::default()), |_| false, now);
+        self.is_stuck = was_stuck;
+        let Ok(Start::HeadOf(worker, head)) = start else { return None };
+        (self.examined != Some(head)).then_some((worker, head))
     }
 
     /// Chooses for a voter that has no log. A stray folder or two must not keep a new cluster from being
@@ -239,8 +258,10 @@ impl Shared {
 
     /// Makes this log reach the workers, and begins an epoch. Or says what is in the way.
     pub(super) async fn guard_against_rollback(&self, seat: u64) -> Result<(), String> {
-        let last = self.storage.contents().last().expect("the log has a base");
-        let placement = self.placement_up_to(last).await.ok_or("it cannot read its log")?;
+        let end = self.end_of_log().await.ok_or("it cannot read its log")?;
+        // Until there are shards, no worker has anything to lose.
+        let placement = Some(end.state.placement.clone()).filter(|it| it.is_placed());
+        let (last, placement) = (end.id, placement.unwrap_or_default());
         let has = |stamp| self.storage.contents().descends_from(log_id(stamp));
         let start = self.heads.lock().choose((stamp(last), &placement), has, Instant::now())?;
         let base = match start {
@@ -250,6 +271,8 @@ impl Shared {
         if let Some(base) = &base {
             self.heads.lock().check_all_spoke(&base.state.placement)?;
         }
+        let members = base.as_ref().map_or(&placement, |base| &base.state.placement);
+        self.rule_out_later_workers(members).await?;
         let acknowledged = self.storage.acknowledged();
         self.heads.lock().check_reach(base.as_ref().map_or(last, |base| base.id), acknowledged)?;
         let vote = self.storage.contents().vote.map(|vote| vote.leader_id);
@@ -276,10 +299,17 @@ impl Shared {
         base.voters.seat_of(self.endpoint.address())?;
         let _one_at_a_time = self.founding.lock();
         let is_blank = self.storage.contents().base.is_none();
-        is_blank.then(|| {
-            self.storage.write(Record::Vote(Vote::new(head.term.number, head.term.seat)));
-            self.go_on_from(&base);
-        })
+        is_blank.then(|| self.go_on_from(&base))
+    }
+
+    /// Takes the workers' head if that has newer voters, since those of this log may never answer again. Like any
+    /// copy of a more up-to-date log that is safe at any time. The voter must still survey the voters that it then knows.
+    pub(super) async fn learn_voters_from_workers(&self) -> Option<()> {
+        let last = stamp(self.storage.contents().last()?);
+        let (worker, head) = self.heads.lock().unexamined_head(last, Instant::now())?;
+        let base = self.copy_head(&worker, head).await.ok()?;
+        self.heads.lock().examined = Some(head);
+        (base.voters.version() > self.voters().version()).then(|| self.go_on_from(&base))
     }
 
     fn go_on_from(&self, base: &Checkpoint) {
@@ -289,6 +319,11 @@ impl Shared {
              only writes that were acknowledged after that, if any, are lost",
             base.position()
         );
+        // No log may be ahead of its voter's vote.
+        let vote = Vote::new(base.id.leader_id.term, base.id.leader_id.node_id);
+        if self.storage.contents().vote < Some(vote) {
+            self.storage.write(Record::Vote(vote));
+        }
         self.storage.start_from(base);
     }
 
@@ -300,30 +335,30 @@ impl Shared {
         let cluster = state.id.filter(|_| (ours.is_none() || state.id == ours) && head == wanted);
         let cluster = cluster.ok_or_else(|| format!("worker {worker} has moved on"))?;
         let last = self.storage.contents().last().map(stamp).unwrap_or_default();
-        let descent = self.heads.lock().check_descent(&state.lineage, last);
+        let descent = self.heads.lock().check_descent(&state, last);
         descent.map_err(|rival| format!("{rival} and worker {worker} have {TWO_HISTORIES}"))?;
         Ok(Checkpoint { cluster, voters: state.voters.clone(), id: log_id(head), time, state })
     }
 
-    /// The placement at the end of the log, which tells whom to expect.
-    async fn placement_up_to(&self, last: LogId) -> Option<Arc<Placement>> {
-        if let Some((_, known)) = self.heads.lock().placement.clone().filter(|(at, _)| *at == last)
-        {
+    /// What the whole log adds up to, committed or not.
+    pub(super) async fn end_of_log(&self) -> Option<Checkpoint> {
+        let last = self.storage.contents().last()?;
+        if let Some(known) = self.heads.lock().end.clone().filter(|end| end.id == last) {
             return Some(known);
         }
-        let base = self.storage.contents().base.clone()?;
-        let (mut state, mut next) = (ClusterState::clone(&base.state), base.id.index + 1);
-        while next <= last.index {
-            let entries = self.storage.read(next..last.index + 1).await.ok()?;
-            next = entries.last()?.log_id.index + 1;
+        let mut end = self.storage.contents().base.clone()?;
+        while end.id.index < last.index {
+            let entries = self.storage.read(end.id.index + 1..last.index + 1).await.ok()?;
+            end.id = entries.last()?.log_id;
             for proposal in entries.into_iter().filter_map(proposal_of) {
-                state.apply(&proposal.entry.decode()?);
+                let entry: Entry = proposal.entry.decode()?;
+                Arc::make_mut(&mut end.state).apply(&entry);
+                end.time = end.time.max(entry.time);
             }
         }
-        // Until there are shards, no worker has anything to lose.
-        let placement = Some(state.placement).filter(|it| it.is_placed()).unwrap_or_default();
-        self.heads.lock().placement = Some((last, placement.clone()));
-        Some(placement)
+        (end.id, end.voters) = (last, self.voters());
+        self.heads.lock().end = Some(end.clone());
+        Some(end)
     }
 
     /// This voter's parts, unless a message shows that it has diverged: `ids` are in the log of a later
