@@ -347,17 +347,7 @@ impl ClusterState {
             }
             Command::Drain(address) => Arc::make_mut(&mut self.placement).drain(address),
             Command::Shrink(address) => Arc::make_mut(&mut self.placement).shrink(address),
-            Command::Lead(start) => {
-                if start.term.epoch() != self.lineage.term().epoch() && self.placement.is_placed() {
-                    Arc::make_mut(&mut self.placement).begin_epoch();
-                }
-                let forgotten = Arc::make_mut(&mut self.lineage).begin(*start);
-                if let Some(epoch) = forgotten.filter(|_| self.format >= Version(3)) {
-                    let epochs = Arc::make_mut(&mut self.earlier_epochs);
-                    epochs.truncate(EPOCHS_REMEMBERED - 1);
-                    epochs.push_front(epoch);
-                }
-            }
+            Command::Lead(start) => self.begin_term(*start),
             Command::Vacate { old, heir } => Arc::make_mut(&mut self.voters).vacate(old, heir),
             Command::Seat(_) => Arc::make_mut(&mut self.voters).seat_heir(),
             Command::Declare { base, edits, migration } => {
@@ -414,6 +404,18 @@ impl ClusterState {
         }
         if self.format >= Version(3) && changes_members(command) {
             Arc::make_mut(&mut self.memberships).record(&self.placement);
+        }
+    }
+
+    fn begin_term(&mut self, start: crate::Stamp) {
+        if start.term.epoch() != self.lineage.term().epoch() && self.placement.is_placed() {
+            Arc::make_mut(&mut self.placement).begin_epoch();
+        }
+        let forgotten = Arc::make_mut(&mut self.lineage).begin(start);
+        if let Some(epoch) = forgotten.filter(|_| self.format >= Version(3)) {
+            let epochs = Arc::make_mut(&mut self.earlier_epochs);
+            epochs.truncate(EPOCHS_REMEMBERED - 1);
+            epochs.push_front(epoch);
         }
     }
 
