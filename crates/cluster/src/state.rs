@@ -15,7 +15,7 @@ use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
     Absorption, Adjustment, Backfill, Command, Course, Entry, Lineage, Memberships, MigrationId,
-    Placement, Roster, RunningMigration, StrongLocks, Subscriptions, abridged,
+    Placement, Roster, RunningMigration, Stamp, StrongLocks, Subscriptions, abridged,
 };
 
 /// How many migrations keep their outcome, for the statements that wait on them.
@@ -345,17 +345,7 @@ impl ClusterState {
             }
             Command::Drain(address) => Arc::make_mut(&mut self.placement).drain(address),
             Command::Shrink(address) => Arc::make_mut(&mut self.placement).shrink(address),
-            Command::Lead(start) => {
-                if start.term.epoch() != self.lineage.term().epoch() && self.placement.is_placed() {
-                    Arc::make_mut(&mut self.placement).begin_epoch();
-                }
-                let forgotten = Arc::make_mut(&mut self.lineage).begin(*start);
-                if let Some(epoch) = forgotten.filter(|_| self.format >= Version(3)) {
-                    let epochs = Arc::make_mut(&mut self.earlier_epochs);
-                    epochs.truncate(EPOCHS_REMEMBERED - 1);
-                    epochs.push_front(epoch);
-                }
-            }
+            Command::Lead(start) => self.begin_term(*start),
             Command::Vacate { old, heir } => Arc::make_mut(&mut self.voters).vacate(old, heir),
             Command::Seat(_) => Arc::make_mut(&mut self.voters).seat_heir(),
             Command::Declare { base, edits, migration } => {
@@ -409,6 +399,18 @@ impl ClusterState {
         }
         if self.format >= Version(3) && changes_members(command) {
             Arc::make_mut(&mut self.memberships).record(&self.placement);
+        }
+    }
+
+    fn begin_term(&mut self, start: Stamp) {
+        if start.term.epoch() != self.lineage.term().epoch() && self.placement.is_placed() {
+            Arc::make_mut(&mut self.placement).begin_epoch();
+        }
+        let forgotten = Arc::make_mut(&mut self.lineage).begin(start);
+        if let Some(epoch) = forgotten.filter(|_| self.format >= Version(3)) {
+            let epochs = Arc::make_mut(&mut self.earlier_epochs);
+            epochs.truncate(EPOCHS_REMEMBERED - 1);
+            epochs.push_front(epoch);
         }
     }
 
