@@ -82,7 +82,7 @@ impl Shared {
             let answer = self.endpoint.call(voter, Inquire, CALL_TIMEOUT).await;
             answer.map_err(|_| format!("voter {voter}"))
         };
-        let answers = join_all(others.map(|voter| ask(voter))).await;
+        let answers = join_all(others.map(ask)).await;
         let best = answers.iter().flatten().max_by_key(|it| it.last);
         let theirs = match best.filter(|best| best.last > ours.last) {
             Some(best) => self.endpoint.call(&best.address, AskEnd, READ_TIMEOUT / 2).await.ok(),
