@@ -15,7 +15,7 @@ use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
     Absorption, Adjustment, Backfill, Command, Course, Entry, Lineage, Memberships, MigrationId,
-    Placement, Roster, RunningMigration, StrongLocks, Subscriptions, abridged,
+    Placement, Roster, RunningMigration, Stamp, StrongLocks, Subscriptions, abridged,
 };
 
 /// How many migrations keep their outcome, for the statements that wait on them.
@@ -407,7 +407,7 @@ impl ClusterState {
         }
     }
 
-    fn begin_term(&mut self, start: crate::Stamp) {
+    fn begin_term(&mut self, start: Stamp) {
         if start.term.epoch() != self.lineage.term().epoch() && self.placement.is_placed() {
             Arc::make_mut(&mut self.placement).begin_epoch();
         }
