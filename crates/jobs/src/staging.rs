@@ -130,13 +130,18 @@ impl Migrations {
         guard: &Guard,
     ) -> Result<bool> {
         let mut wait = Wait::new(self, locks);
-        let running = Draft::new(&self.0.stream.head());
         let edits = Phases { edits: written(draft.base(), draft.catalog()), migration: None };
-        let outcome = match Footprint::blocker(&running, &edits) {
+        let blocker = || Footprint::blocker(&Draft::new(&self.0.stream.head()), &edits);
+        let before = wait.locks.savepoint();
+        let outcome = match blocker() {
             Some(id) => wait.for_migration(draft, id, guard).await,
             None if wait.holds(wanted)? => return Ok(false),
             None => wait.for_locks(draft, wanted, guard).await,
         };
+        // The last holder may have declared a migration, which will need those locks to be published.
+        if blocker().is_some() {
+            wait.locks.roll_back(&before);
+        }
         wait.end().await;
         outcome.map(|()| true)
     }

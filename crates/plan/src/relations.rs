@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
-use weir_types::{HashMap, HashSet, TableId};
+use weir_types::{HashMap, HashSet, IndexId, TableId};
 
 use crate::{
     Catalog, Column, ForeignKey, Object, ObjectId, ReferentialAction, Table, Timing, View,
@@ -177,6 +177,13 @@ impl Relations {
         }
     }
 
+    /// Adds what it takes to keep new rows from referring to one of `table`. A staged write locks no parent's row, and
+    /// waits only for those who have locked its own table.
+    pub fn add_referrers(&mut self, table: TableId, catalog: &Catalog) {
+        let keys = catalog.foreign_keys().filter(|(_, key)| parent_of(key, catalog) == table);
+        self.extend(keys.map(|(child, _)| (ObjectId::Table(child.id), RowShare)));
+    }
+
     /// Adds what it takes to update `table` or delete from it. That includes the tables that refer to it,
     /// and whatever their foreign keys' actions can reach.
     pub fn add_change(&mut self, table: TableId, catalog: &Catalog) {
@@ -292,12 +299,12 @@ fn shape((table, catalog): (&Table, &Catalog)) -> (Table, Vec<usize>) {
     (Table { columns, primary, checks, foreign_keys, comment, ..table.clone() }, numbers)
 }
 
-/// A constraint, without the ids of indexes, which a bulk load changes.
+/// A constraint, with the storage of its index, by which its keys are locked. A bulk load changes only the id.
 #[derive(PartialEq, Eq, Hash)]
 enum Rule<'a> {
     NotNull(usize),
     Check(&'a str, &'a Expr),
-    Unique(&'a str, &'a [usize], Option<&'a Expr>, bool),
+    Unique(&'a str, IndexId, &'a [usize], Option<&'a Expr>, bool),
 }
 
 fn rules<'a>((table, catalog): (&'a Table, &'a Catalog)) -> HashSet<Rule<'a>> {
@@ -308,6 +315,7 @@ fn rules<'a>((table, catalog): (&'a Table, &'a Catalog)) -> HashSet<Rule<'a>> {
         .chain(unique.map(|index| {
             Rule::Unique(
                 &index.name,
+                index.storage(),
                 &index.columns,
                 index.predicate(),
                 index.clauses.equates_nulls,
@@ -322,6 +330,7 @@ struct Reference<'a> {
     name: &'a str,
     child: TableId,
     parent: TableId,
+    storage: IndexId,
     columns: (&'a [usize], &'a [usize]),
     behavior: (ReferentialAction, ReferentialAction, Timing, [bool; 2]),
 }
@@ -333,6 +342,7 @@ fn references(catalog: &Catalog) -> HashSet<Reference<'_>> {
             name: &key.name,
             child: child.id,
             parent: index.table,
+            storage: index.storage(),
             columns: (&key.columns, &index.columns),
             behavior: (
                 key.on_delete,

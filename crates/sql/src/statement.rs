@@ -304,6 +304,9 @@ impl Statement {
                 all.extend(
                     targets.iter().map(|it| (ObjectId::Table(it.table), LockMode::RowShare)),
                 );
+                let exclusive =
+                    targets.iter().filter(|it| it.strength == weir_plan::LockStrength::Update);
+                exclusive.for_each(|it| all.add_referrers(it.table, catalog));
             }
             Statement::Lock { relations, mode, .. } => {
                 relations.iter().for_each(|&id| all.add_with_beneath(id, *mode, catalog));

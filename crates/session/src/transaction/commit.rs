@@ -125,7 +125,7 @@ impl Session {
         data: Data,
         notifications: Vec<Notification>,
     ) -> Result<Position> {
-        let guard = self.guard.clone();
+        let (guard, run) = (self.guard.clone(), data.run());
         let retry = if self.in_block() { Retry::Clients } else { Retry::Ours };
         let position = if let Some(load) = data.load {
             let observed = Observed { notifications, ..data.workspace.observed() };
@@ -134,9 +134,8 @@ impl Session {
             // Boxed, or every statement's future would have room for a migration's.
             let transaction =
                 Committing::new(data.workspace, self.now(), retry).notifying(notifications);
-            Box::pin(self.commit_migration(draft, transaction)).await.map_err(expired)?
+            Box::pin(self.commit_migration(draft, transaction, run)).await.map_err(expired)?
         } else {
-            let run = data.run();
             let transaction =
                 Committing::new(data.workspace, self.now(), retry).notifying(notifications);
             let locks = &mut self.relation_locks;

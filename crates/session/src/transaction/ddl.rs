@@ -6,6 +6,7 @@
 //! At `READ COMMITTED` nothing validates what it has read there, so it cannot commit if those locks have lapsed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_expr::Context;
 use weir_jobs::{Filled, Filling};
@@ -231,16 +232,28 @@ impl Session {
         &mut self,
         draft: Draft,
         transaction: Committing,
+        run: Duration,
     ) -> Result<Position> {
         let (mut wanted, locks) = (draft.locks_to_publish(), self.relation_locks.take());
         wanted.extend(locks.strong().iter());
-        // If it loses to a write of a table that it has used, its next try keeps the writers out.
         let (own, may_lock) = (transaction.transaction(), self.may_lock_any_table());
-        let used = if may_lock { own.tables() } else { own.tables_written().collect() };
-        wanted.extend(used.into_iter().map(|id| (ObjectId::Table(id), LockMode::Exclusive)));
+        // A batch that changes no relation locks its reads for its next run, like any other that loses.
+        let reads = (wanted.is_empty() && !self.in_block()).then(|| own.reads_to_validate());
+        if reads.is_none() {
+            // If it loses to a write of a table that it has used, its next try keeps the writers out.
+            let used = if may_lock { own.tables() } else { own.tables_written().collect() };
+            wanted.extend(used.into_iter().map(|id| (ObjectId::Table(id), LockMode::Exclusive)));
+        }
         let committed =
             self.worker.migrations().commit(draft, transaction, locks, self.guard.clone());
         let outcome = committed.await;
+        let has_lost = outcome.as_ref().is_err_and(|it| it.code == SqlState::SERIALIZATION_FAILURE);
+        let (contention, to_log) =
+            (&mut self.locks.contention, (self.worker.stream(), &self.guard));
+        match reads.filter(|_| has_lost) {
+            Some(reads) => contention.lock_reads((&reads, false), run, to_log).await?,
+            None => contention.release(),
+        }
         outcome.map_err(|error| self.migration_lost(&wanted, error))
     }
 
@@ -257,8 +270,9 @@ impl Session {
     /// If a statement that uses `used` looks like the next try of a migration that has lost, takes all the
     /// locks of that one together. Says whether it has.
     pub(super) async fn retake_lost_locks(&mut self, used: &Relations) -> Result<bool> {
-        // A block may begin with the read that it lost by.
-        let least = if self.in_block() { LockMode::AccessShare } else { LockMode::RowExclusive };
+        // It may begin with the read that it lost by.
+        let may_follow = self.transaction.as_ref().is_some_and(|it| it.explicit || it.is_rerun);
+        let least = if may_follow { LockMode::AccessShare } else { LockMode::RowExclusive };
         let is_next_try = |(id, mode)| mode >= least && self.lost_locks.names(id);
         if self.transaction.is_none() || !used.iter().any(is_next_try) {
             return Ok(false);

@@ -110,3 +110,22 @@ fn a_place_in_line_is_a_wait_like_any_other() -> Result<()> {
     assert_eq!(outcomes([first, last, reader])?, ["ok", "ok ok ok ok", "ok ok"]);
     Ok(())
 }
+
+#[test]
+fn migrations_of_one_table_take_turns() -> Result<()> {
+    let cluster = cluster()?;
+    let mut gate = connect(&cluster, 0)?;
+    gate.batch_execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")?;
+    gate.batch_execute("BEGIN; LOCK t")?;
+    let migrations = [0, 1, 2, 3].map(|n| {
+        // It has seen the schema, and so cannot be staged again after a deadlock.
+        let script = format!(
+            "BEGIN; ALTER TABLE t ADD v{n} int DEFAULT 1; ALTER TABLE t ADD CHECK (v{n} >= id);
+             SELECT FROM pg_class; COMMIT"
+        );
+        blocked(&cluster, connect(&cluster, n % 3).unwrap(), &script).unwrap()
+    });
+    gate.batch_execute("COMMIT")?;
+    assert_eq!(outcomes(migrations)?, ["ok ok ok ok ok"; 4]);
+    Ok(())
+}

@@ -123,9 +123,12 @@ fn a_load_waits_for_the_writers_of_its_table_and_not_for_another_copy() -> Resul
             ("INSERT INTO u VALUES (3)", "23505", "1 3 4"),
             ("DELETE FROM u WHERE id = 1", "ok", "3 4"),
             ("INSERT INTO child VALUES (1)", "ok", "1 3 4"),
+            ("SELECT FROM parent WHERE id = 3 FOR UPDATE", "ok", "1 3 4"),
         ] {
             writer.batch_execute(
-                "DROP TABLE IF EXISTS child, u; CREATE TABLE u (id int PRIMARY KEY);
+                "DROP TABLE IF EXISTS child, u, parent; CREATE TABLE parent (id int PRIMARY KEY);
+                 INSERT INTO parent SELECT generate_series(1, 4);
+                 CREATE TABLE u (id int PRIMARY KEY REFERENCES parent);
                  CREATE TABLE child (id int PRIMARY KEY REFERENCES u); INSERT INTO u VALUES (1)",
             )?;
             writer.batch_execute(&format!("BEGIN ISOLATION LEVEL {level}; {write}"))?;

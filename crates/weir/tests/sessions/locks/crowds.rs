@@ -152,3 +152,22 @@ fn a_purge_that_keeps_losing_holds_up_no_child_of_another_parent() {
     assert_eq!(purge.join().unwrap(), "DELETE 2000");
     assert!(inserts_under_locks > 0);
 }
+
+#[test]
+fn a_batch_with_ddl_gets_past_a_busy_row() {
+    const UPDATE: &str = "UPDATE t SET n = n + 1 WHERE id = 1";
+    let cluster = crate::cluster();
+    let [mut client, mut rival] = super::workers(&cluster).map(Client::connect);
+    client.must(super::TABLES);
+    // The rival commits between the snapshot and the commit of each run that has not locked it out.
+    let batches = std::thread::spawn(move || {
+        for ddl in ["CREATE TEMP TABLE s () ON COMMIT DROP", "ALTER TABLE child ADD x int"] {
+            client.must(&format!(
+                "{ddl}; SELECT n FROM t WHERE id = 1; SELECT pg_sleep(0.2); {UPDATE}"
+            ));
+        }
+    });
+    let writes = (0..5000).take_while(|_| !batches.is_finished()).map(|_| rival.must(UPDATE));
+    assert!(Vec::from_iter(writes).len() < 5000, "the batches have starved");
+    batches.join().unwrap();
+}

@@ -508,3 +508,22 @@ fn a_deferred_duplicate_does_not_hold_up_the_update_that_frees_its_key() {
          a: COMMIT => COMMIT",
     );
 }
+
+#[test]
+fn a_constraint_that_is_made_again_waits_for_the_holders_of_its_keys() {
+    const AGAIN: &str = "ALTER TABLE t DROP CONSTRAINT t_name_key CASCADE, ADD UNIQUE (name)";
+    const KEY: &str = "ALTER TABLE child ADD FOREIGN KEY (name) REFERENCES t (name)";
+    at_both_levels(&format!(
+        "a: BEGIN; INSERT INTO t VALUES (4, 0, 'four')
+         b: {AGAIN}  => waits
+         a: COMMIT   => COMMIT
+         b: => ALTER TABLE
+
+         a: ALTER TABLE child ADD name text; {KEY}
+         a: BEGIN; DELETE FROM t WHERE id = 1
+         b: {AGAIN}; {KEY}  => waits
+         a: COMMIT => COMMIT
+         b: => ALTER TABLE
+         b: INSERT INTO child VALUES (1, NULL, 'one')  => 23503"
+    ));
+}
