@@ -6,6 +6,7 @@
 //! The locks are in the order in which the statement came to their rows, since applications avoid deadlocks by that.
 //! Where SQL gives the rows no order, it is that of their primary keys, whatever the plan.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -214,7 +215,24 @@ impl Transaction {
             };
             Some((shared.stored.table(*table)?.primary, key.clone(), strength))
         });
-        noted.chain(rewritten).collect()
+        noted.chain(rewritten).chain(self.parents_by_new_keys()).collect()
+    }
+
+    /// The locks on the parents of its rows by the foreign keys that it has made itself, which the leader does not know.
+    fn parents_by_new_keys(&self) -> BTreeSet<(IndexId, Key, LockStrength)> {
+        let (Scope { catalog, overlay, shared, .. }, mut parents) = (&self.scope, BTreeSet::new());
+        let written = self.tables_written().take_while(|_| !Arc::ptr_eq(catalog, &shared.stored));
+        for table in written.filter_map(|id| catalog.table(id)) {
+            let known = shared.stored.table(table.id).map_or(&[][..], |it| &it.foreign_keys);
+            let new = table.foreign_keys.iter().filter(|key| !known.contains(key));
+            for key in new.filter(|key| shared.stored.index(key.references).is_some()) {
+                let locks = overlay.versions(table.id).filter_map(|version| {
+                    KeyLock::of_parent((key, catalog), (None, version.after.as_ref()))
+                });
+                parents.extend(locks.map(|lock| (lock.index.id, lock.key, lock.strength)));
+            }
+        }
+        parents
     }
 
     pub(crate) fn lock_of(&self, target: &LockTarget, row: &Row) -> Result<KeyLock> {

@@ -299,7 +299,7 @@ fn shape((table, catalog): (&Table, &Catalog)) -> (Table, Vec<usize>) {
     (Table { columns, primary, checks, foreign_keys, comment, ..table.clone() }, numbers)
 }
 
-/// A constraint, with the storage of its index, by which its keys are locked. A bulk load changes only the id.
+/// A constraint. An index is known by its storage, as the locks on its keys are, since a bulk load changes its id.
 #[derive(PartialEq, Eq, Hash)]
 enum Rule<'a> {
     NotNull(usize),
@@ -330,7 +330,7 @@ struct Reference<'a> {
     name: &'a str,
     child: TableId,
     parent: TableId,
-    storage: IndexId,
+    referent: IndexId,
     columns: (&'a [usize], &'a [usize]),
     behavior: (ReferentialAction, ReferentialAction, Timing, [bool; 2]),
 }
@@ -342,7 +342,7 @@ fn references(catalog: &Catalog) -> HashSet<Reference<'_>> {
             name: &key.name,
             child: child.id,
             parent: index.table,
-            storage: index.storage(),
+            referent: index.storage(),
             columns: (&key.columns, &index.columns),
             behavior: (
                 key.on_delete,

@@ -119,6 +119,7 @@ impl Committing {
         let worker = self.workspace.worker().clone();
         let (mut attempts, mut is_first) = (0..MAX_ATTEMPTS, true);
         let mut lost_snapshots = 0..MAX_LOST_SNAPSHOTS;
+        self.workspace.reread_unlocked_keys().await;
         loop {
             let started = Instant::now();
             let mut commit_request = match guard.run(self.prepare(None)).await {

@@ -20,7 +20,7 @@ use crate::Gateway;
 const REMEMBERED: Duration = Duration::from_secs(5);
 /// The most that it adds to one commit, and how much more for each read.
 const MAX_TIME: Duration = Duration::from_secs(2);
-const MAX_TIME_PER_READ: Duration = Duration::from_micros(250);
+const MAX_TIME_PER_READ: Duration = Duration::from_millis(1);
 /// How many lists are asked for together, and how many rows of each.
 const LISTS_AT_ONCE: usize = 64;
 const PAGE_ROWS: usize = 256;
@@ -39,8 +39,7 @@ impl Gateway {
 
     /// Marks the tables as [confirmed](CommitRequest::confirmed) in which all that was read is at `head` as it was.
     pub(crate) async fn reread(&self, commit_request: &mut CommitRequest, head: &Step) {
-        let deadline =
-            Instant::now() + MAX_TIME + MAX_TIME_PER_READ * commit_request.reads.len() as u32;
+        let deadline = deadline(&commit_request.reads);
         let mut tables = BTreeMap::<TableId, Vec<&Read>>::new();
         for read in &commit_request.reads {
             let table = match read {
@@ -60,6 +59,16 @@ impl Gateway {
                 commit_request.confirmed.insert(table, head.position);
             }
         }
+    }
+
+    /// The head, if the keys among `reads` are there as they were at `snapshot`. Otherwise `snapshot`.
+    pub(crate) async fn reread_keys(&self, reads: &[Read], snapshot: Position) -> Position {
+        let keys = Vec::from_iter(reads.iter().filter(|read| !matches!(read, Read::Table(_))));
+        let head = self.stream().head().outline();
+        let is_alike = snapshot < self.stream().committed_before(REMEMBERED)
+            && timeout_at(deadline(reads), self.compare(&keys, snapshot, &head)).await
+                == Ok(Some(()));
+        if is_alike { head.position } else { snapshot }
     }
 
     /// Succeeds if each of `reads` gives the same at `head` as at `snapshot`.
@@ -87,6 +96,10 @@ impl Gateway {
         }
         Some(())
     }
+}
+
+fn deadline(reads: &[Read]) -> Instant {
+    Instant::now() + MAX_TIME + MAX_TIME_PER_READ * reads.len() as u32
 }
 
 /// The first rows of what `read` covers, unless that is a whole table.

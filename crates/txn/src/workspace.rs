@@ -1,6 +1,6 @@
 //! Runs bound statements on the store as of one step of the log, and keeps what they add up to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -58,6 +58,8 @@ pub struct Workspace {
 struct Locked {
     /// The rows and keys that it has locked, by statement, with where it read them.
     reads: Vec<(LockMark, (Position, Vec<Read>))>,
+    /// The snapshots of the statements that could not lock all their keys.
+    unlocked: BTreeMap<Position, Pin>,
     /// The primary indexes of the tables in which its constraints have looked.
     indexes: BTreeSet<IndexId>,
     lease: Lease,
@@ -68,7 +70,12 @@ impl Workspace {
     pub fn within(grant: MemoryGrant, worker: &Gateway, step: Arc<Step>, purpose: Purpose) -> Self {
         let (catalog, budget) = (step.state.catalog.clone(), grant.budget().clone());
         let snapshot = StoreAt::new(worker, step, purpose, grant);
-        let locked = Locked { reads: Vec::new(), indexes: BTreeSet::new(), lease: budget.lease() };
+        let locked = Locked {
+            reads: Vec::new(),
+            unlocked: BTreeMap::new(),
+            indexes: BTreeSet::new(),
+            lease: budget.lease(),
+        };
         let transaction = Transaction::new(snapshot.clone(), catalog, budget);
         let (relations, overwritten) = Default::default();
         Workspace { transaction, snapshot, relations, locker: None, locked, overwritten }
@@ -131,12 +138,23 @@ impl Workspace {
         };
         let bytes = of_locks.iter().map(|read| 2 * size_of::<Read>() + key_bytes(read)).sum();
         self.locked.lease.grow(bytes)?;
+        if self.locker.as_ref().is_some_and(Locker::take_unlocked_keys) {
+            self.locked.unlocked.insert(*position, self.snapshot.worker.pins().pin(*position));
+        }
         let mark = self.locker.as_ref().map(Locker::mark).unwrap_or_default();
         self.locked.reads.extend((!of_locks.is_empty()).then_some((mark, (*position, of_locks))));
         let tables =
             looked_up.iter().filter_map(|it| state.catalog.table(it.table(&state.catalog)?));
         self.locked.indexes.extend(tables.map(|table| table.primary));
         Ok(())
+    }
+
+    /// [Rereads](crate::reread) the keys that went without locks. If they are as they were, the leader need check them only from now on.
+    pub(crate) async fn reread_unlocked_keys(&mut self) {
+        let (worker, Locked { reads, unlocked, .. }) = (&self.snapshot.worker, &mut self.locked);
+        for (_, (position, reads)) in reads.iter_mut().filter(|it| unlocked.contains_key(&it.1.0)) {
+            *position = Box::pin(worker.reread_keys(reads, *position)).await;
+        }
     }
 
     /// Stops relying on the locks that were taken since `mark`, whose statements have been undone.

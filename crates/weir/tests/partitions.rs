@@ -160,3 +160,19 @@ fn links_that_only_the_next_leader_would_need_are_tried() {
         victim.hear_everyone().unwrap();
     }
 }
+
+#[test]
+fn a_worker_that_is_cut_off_from_the_log_grants_no_lock_against_a_drain_that_it_has_answered()
+-> anyhow::Result<()> {
+    let test =
+        "a_worker_that_is_cut_off_from_the_log_grants_no_lock_against_a_drain_that_it_has_answered";
+    let Some(cluster) = cluster_in_namespaces(test, 3) else { return Ok(()) };
+    let [mut closer, mut writer] = [0, 1].map(|n| cluster.workers[n].connect().unwrap());
+    writer.batch_execute("CREATE TABLE t (id int PRIMARY KEY); SET lock_timeout = '1s'")?;
+    writer.batch_execute("BEGIN; SELECT FROM pg_class")?;
+    cluster.workers[1].lose_packets_from(&addresses(&cluster.voters), 100)?;
+    closer.batch_execute("BEGIN; LOCK t")?;
+    let error = writer.batch_execute("TABLE t").unwrap_err();
+    assert!(matches!(error.code().map(|it| it.code()), Some("55P03" | "57P03")), "{error:?}");
+    Ok(())
+}

@@ -69,6 +69,8 @@ struct State {
     notices: Vec<Notice>,
     /// Whether it has released any since it last [flushed](Locker::flush).
     has_released: bool,
+    /// Whether a statement has gone without the locks of some keys, and its workspace is yet to learn so.
+    has_unlocked_keys: bool,
     /// Whether it may have any that are [brief](Purpose::is_brief).
     has_brief: bool,
     /// Covers the commits of all who held its locks before.

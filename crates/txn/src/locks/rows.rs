@@ -146,6 +146,11 @@ impl Locker {
         self.0.state.lock().covers(&Lock { purpose: Purpose::Transaction, ..*lock })
     }
 
+    /// Whether a statement at `READ COMMITTED` has gone without the locks of some keys, since the last call.
+    pub(crate) fn take_unlocked_keys(&self) -> bool {
+        std::mem::take(&mut self.0.state.lock().has_unlocked_keys)
+    }
+
     /// Takes the locks of `request`, and learns whether its statement still stands.
     pub async fn lock_rows(&self, request: RowRequest<'_>, guard: &Guard) -> Result<RowsLocked> {
         let RowRequest { wanted, nowait, snapshot: (snapshot, catalog), insists, .. } = request;
@@ -195,7 +200,7 @@ impl Locker {
                         && escalates_keys
                         && tables.values().any(|it| it.is_too_large && !it.has_rows) =>
                 {
-                    escalates_keys = false;
+                    (escalates_keys, self.0.state.lock().has_unlocked_keys) = (false, true);
                 }
                 Err(error) => return Err(error),
             }

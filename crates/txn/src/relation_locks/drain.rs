@@ -282,7 +282,7 @@ impl Drain<'_> {
         let placement = gateway.stream().head().state.placement.clone();
         let (owner, wanted, silent_since) = (self.locks.id, &self.wanted, &self.silent_since);
         let ask = async |worker: WorkerId| {
-            // One that is down may be far behind, and can begin no transaction until it has caught up.
+            // One that is down may be far behind.
             let after = if placement.is_up(worker) { after } else { Position::default() };
             let (wanted, spares_copies) = (wanted.clone(), self.locks.only_copies);
             let request =

@@ -151,8 +151,8 @@ impl RelationLocks {
         }
         self.note_lapses();
         let is_granted = self.table().try_share((self.id, self.pid), wanted, || {
-            let head = self.gateway.stream().head();
-            (head.position, head.state.locks.clone())
+            let head = self.table().informed_head(self.gateway.stream())?;
+            Some((head.position, head.state.locks.clone()))
         });
         if is_granted {
             self.is_listed = true;
@@ -164,6 +164,9 @@ impl RelationLocks {
     /// Takes the weak locks `wanted`. Safe to cancel.
     pub async fn share(&mut self, wanted: &Relations) -> Result<()> {
         while !self.try_share(wanted) {
+            if self.table().informed_head(self.gateway.stream()).is_none() {
+                self.gateway.latest().await?;
+            }
             let (id, held) = (self.id, &self.weak);
             let free = follow::until(self.gateway.stream(), |step| {
                 table::may_share((id, held), wanted, &step.state.locks)
@@ -208,16 +211,12 @@ impl RelationLocks {
     }
 
     /// Takes note if the cluster has taken its locks away, as it does when their worker is silent. That fails the
-    /// transaction if strong ones were firm, or if it had weak ones for more than plain reads.
+    /// transaction if strong ones were firm, or if its client has asked for any. Otherwise it can go on until its commit.
     pub fn check_held(&mut self) -> Result<()> {
         self.note_lapses();
         let has_lost_strong = !self.strong.relations.is_empty() && !self.has_request();
-        let only_reads = || self.weak.iter().all(|(_, mode)| mode == LockMode::AccessShare);
-        if has_lost_strong && self.strong.is_firm
-            || self.has_lapsed && (self.is_explicit || !only_reads())
-        {
-            let message = "the transaction lost its locks while its worker was down";
-            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+        if has_lost_strong && self.strong.is_firm || self.has_lapsed && self.is_explicit {
+            return Err(lost());
         } else if has_lost_strong {
             self.keep_strong(&StrongHoldings::default());
         }
@@ -245,6 +244,9 @@ impl RelationLocks {
         // What a migration is about to publish rests on its strong locks, even if they are not firm.
         commit_request.commands.extend(self.unlock());
         self.check_held()?;
+        if self.has_lapsed {
+            return Err(lost());
+        }
         let can_say = self.gateway.stream().head().state.format >= Version(3);
         commit_request.lapses_seen = self.lapses_seen.filter(|_| can_say && !self.weak.is_empty());
         Ok(())
@@ -329,6 +331,11 @@ impl RelationLocks {
     fn table(&self) -> &LockTable {
         self.gateway.lock_table()
     }
+}
+
+fn lost() -> Error {
+    let message = "the transaction lost its locks while its worker was down";
+    Error::new(SqlState::SERIALIZATION_FAILURE, message)
 }
 
 impl Drop for RelationLocks {

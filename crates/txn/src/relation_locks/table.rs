@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use weir_cluster::{
     Command, CommitRequestId, LockRequest, MigrationId, Placement, StrongLocks, WorkerId,
 };
-use weir_log::Stream;
+use weir_log::{Step, Stream};
 use weir_net::Request;
 use weir_plan::Relations;
 use weir_types::{HashMap, Position};
@@ -65,6 +65,8 @@ pub struct LockTable {
     /// Wakes the drains.
     stirred: Notify,
     strong_released: Notify,
+    /// When it last answered a drain that its head may still lack.
+    answered_early: Mutex<Option<Instant>>,
     /// When this worker first saw each of the others marked down.
     down_since: Mutex<BTreeMap<WorkerId, Instant>>,
 }
@@ -116,10 +118,10 @@ impl LockTable {
         &self,
         (id, pid): (CommitRequestId, i32),
         wanted: &Relations,
-        head: impl FnOnce() -> (Position, Arc<StrongLocks>),
+        head: impl FnOnce() -> Option<(Position, Arc<StrongLocks>)>,
     ) -> bool {
         let mut holders = self.holders.lock();
-        let ((position, locks), none) = (head(), Relations::default());
+        let (Some((position, locks)), none) = (head(), Relations::default()) else { return false };
         let held = holders.get(&id).map_or(&none, |holder| &holder.weak);
         let is_granted = may_share((id, held), wanted, &locks);
         if is_granted {
@@ -127,6 +129,13 @@ impl LockTable {
             holder.weak.extend(wanted.iter());
         }
         is_granted
+    }
+
+    /// The head of `stream`, unless that may lack a drain which this worker has answered.
+    pub(super) fn informed_head(&self, stream: &Stream) -> Option<Arc<Step>> {
+        let (mut answered, head) = (self.answered_early.lock(), stream.head());
+        answered.take_if(|at| stream.proved(at.elapsed()).is_some_and(|it| it <= head.position));
+        answered.is_none().then_some(head)
     }
 
     pub(super) fn list(&self, (id, pid): (CommitRequestId, i32), head: Position) {
@@ -248,7 +257,7 @@ impl LockTable {
 pub(super) struct AwaitDrained {
     pub owner: CommitRequestId,
     pub wanted: Relations,
-    /// The position that the worker must have reached first.
+    /// The position that the worker must have reached first. With none, it grants no lock until it has caught up.
     pub after: Position,
     /// Later transactions do not count.
     pub began_before: Position,
@@ -292,6 +301,9 @@ pub(crate) fn serve(gateway: &Gateway) {
     gateway.endpoint().serve(move |request: AwaitDrained| {
         let this = this.clone();
         async move {
+            if request.after == Position::default() {
+                *this.lock_table().answered_early.lock() = Some(Instant::now());
+            }
             this.reach(request.after).await.ok()?;
             let drained = this.lock_table().until_drained(&request, this.stream());
             Some(timeout(request.patience, drained).await == Ok(true))

@@ -40,7 +40,7 @@ impl Script {
     }
 
     fn try_share(&self, name: &str, wanted: &Relations) -> bool {
-        let head = || (self.position, self.state.locks.clone());
+        let head = || Some((self.position, self.state.locks.clone()));
         self.table(name).try_share((id_of(name), 0), wanted, head)
     }
 

@@ -31,7 +31,8 @@
 //!
 //! A history is *undecided*, and judged only up to that point, if PostgreSQL cannot run one of its
 //! statements, as when it will not alter a table whose rows await a deferred check. So is one with a statement
-//! that read its rows before it waited for a lock, if no one place explains both.
+//! that read its rows before it waited for a lock, if no one place explains both. A query must still give
+//! the rows of a place where it would wait.
 //!
 //! The same seed gives the same steps as long as it gets the same replies, which races can change.
 //! So a failure is reported as a script, made as short as possible, that can be played again.

@@ -9,7 +9,7 @@ use super::audit::IN_POSTGRES;
 use super::connection::Connection;
 use super::record::{Transaction, is_refused};
 use super::reply::{Reply, show};
-use super::script::{BATCH, Kind, SESSIONS, is_load};
+use super::script::{BATCH, Kind, SESSIONS, STRENGTHS, is_load};
 use super::session::{Exchange, Status};
 use crate::pair::Row;
 
@@ -105,9 +105,17 @@ impl Oracle {
             if theirs.code().is_some() {
                 return Ok((!agree(ours, &theirs)).then_some(Mismatch { at, theirs }));
             }
-            let theirs = translated(session, sql)?;
+            let mut theirs = translated(session, sql)?;
             if has_failed || !agree(ours, &theirs) {
                 session.must("ROLLBACK TO trial")?;
+            }
+            // A query may have read its rows here and then waited, but only if these are its rows.
+            if let Some(query) =
+                without_locks(sql).filter(|_| !has_failed && theirs.code() == Some(WOULD_WAIT))
+            {
+                let rows = translated(session, query)?;
+                session.must("ROLLBACK TO trial")?;
+                theirs = if agree(ours, &rows) { theirs } else { rows };
             }
             session.must("RELEASE trial")?;
             if !agree(ours, &theirs) {
@@ -169,6 +177,11 @@ impl Oracle {
         }
         Ok(None)
     }
+}
+
+/// The plain query, if `sql` is one that waits for its rows' locks.
+fn without_locks(sql: &str) -> Option<&str> {
+    STRENGTHS.iter().find_map(|strength| sql.strip_suffix(strength)).map(str::trim_end)
 }
 
 fn translated(client: &mut Connection, sql: &str) -> Result<Reply> {

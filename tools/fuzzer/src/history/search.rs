@@ -360,7 +360,11 @@ impl Search<'_> {
                 && other.last().sent < ours.answered
                 && ours.sent < other.last().answered
         };
-        if self.waiters.contains(&self.furthest) && self.transactions.iter().any(ends_meanwhile) {
+        let has_rows = ours.kind() != Kind::Commit;
+        if has_rows
+            && self.waiters.contains(&self.furthest)
+            && self.transactions.iter().any(ends_meanwhile)
+        {
             *tally.undecided.entry("a statement waited for a lock".into()).or_default() += 1;
             return;
         }

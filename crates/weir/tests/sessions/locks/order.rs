@@ -120,3 +120,31 @@ fn a_batch_that_is_run_again_keeps_the_row_that_it_has_waited_for() {
          b: => UPDATE 1",
     );
 }
+
+#[test]
+fn a_batch_waits_for_the_parents_of_a_table_that_it_makes() {
+    at_both_levels(
+        "a: BEGIN; SELECT FROM t WHERE id = 1 FOR UPDATE
+         b: CREATE TABLE k (parent int REFERENCES t); INSERT INTO k VALUES (1)  => waits
+         a: COMMIT
+         b: => INSERT 0 1
+         b: DROP TABLE k",
+    );
+}
+
+#[test]
+fn large_inserts_commit_after_the_leader_has_forgotten_which_other_keys_were_written() {
+    let cluster = crate::cluster();
+    let mut sessions = Sessions::on(&cluster, READ_COMMITTED);
+    // The keys of `a` go without locks, since it cannot have its table's.
+    sessions.play(
+        "a: CREATE TABLE u (a int PRIMARY KEY, b int UNIQUE, c int UNIQUE, d int UNIQUE)
+         c: BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO child SELECT generate_series(1, 70000)
+         a: BEGIN; UPDATE t SET n = 1
+         b: BEGIN; INSERT INTO u VALUES (0); UPDATE t SET n = 2  => waits
+         a: INSERT INTO u SELECT n, n, n, n FROM generate_series(1, 70000) n
+         d: INSERT INTO u VALUES (-1); INSERT INTO child VALUES (-1)",
+    );
+    std::thread::sleep(std::time::Duration::from_secs(75));
+    sessions.play("a: COMMIT => COMMIT\nc: COMMIT => COMMIT");
+}
