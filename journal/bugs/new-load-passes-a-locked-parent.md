@@ -2,7 +2,8 @@
 
 **Status:** fixed
 
-**Found by** an independent record of requests.
+**Found by** an independent record of requests. It also found an orphan, when a load was published between the deferred check and the commit of a `DELETE` of the parent.
+The load now waits for that transaction, whose check also notes the indexes that it has used.
 
 **Cause.** A staged write locks no rows, and the holder had no lock on its table.
 

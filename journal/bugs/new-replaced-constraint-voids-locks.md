@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by** an independent record of requests. At `READ COMMITTED` an orphan committed, and two transactions held one key.
+**Found by** an independent record of requests. At `READ COMMITTED` an orphan committed, two transactions held one key, and a deferred duplicate outlived the deferral.
 
 **Cause.** Two catalogs were compared by the names and columns of their constraints, so this change took no lock. But keys are locked by their index, which was new.
 

@@ -119,7 +119,9 @@ impl Session {
             let transaction = &mut self.data().workspace.transaction;
             let trial = transaction.begin_trial();
             let result = guard.run(transaction.check_references(due)).await;
+            let looked_up = transaction.reads();
             transaction.keep(trial, false);
+            self.data().workspace.rely_on_locks(Vec::new(), &looked_up)?;
             return result.map_err(expired);
         }
         let result = guard.run(self.data().workspace.transaction.check_references(due)).await;

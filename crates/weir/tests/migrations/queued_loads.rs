@@ -116,6 +116,7 @@ fn a_staged_load_leaves_its_last_draw_as_currval() -> Result<()> {
 #[test]
 fn a_load_waits_for_the_writers_of_its_table_and_not_for_another_copy() -> Result<()> {
     let cluster = cluster()?;
+    cluster.await_newest_format()?;
     let (mut writer, mut copier) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
     for level in ["SERIALIZABLE", "READ COMMITTED"] {
         for (write, loaded, expected) in [

@@ -136,10 +136,6 @@ fn a_consumer_that_comes_up_short_commits_beside_producers_unless_that_is_write_
          b: INSERT INTO child VALUES (1); COMMIT  => 40001"
     );
     let cluster = crate::cluster();
-    wait_for("the newest format", || {
-        ensure!(cluster.status()?["cluster"]["format"] == weir_format::Version::NEWEST.0);
-        Ok(())
-    })
-    .unwrap();
+    cluster.await_newest_format().unwrap();
     play("Weir", workers(&cluster), SERIALIZABLE, &scripts);
 }
