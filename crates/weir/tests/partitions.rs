@@ -173,7 +173,7 @@ fn a_worker_that_is_cut_off_from_the_log_grants_no_lock_against_a_drain_that_it_
     let insert = writer.prepare("INSERT INTO t VALUES (1)")?;
     cluster.workers[1].lose_packets_from(&addresses(&cluster.voters), 100)?;
     wait_for("it to be marked down", || {
-        ensure!(cluster.status()?["problems"].to_string().contains("down"));
+        ensure!(cluster.status()?["problems"].to_string().contains("has not reported"));
         Ok(())
     })?;
     closer.batch_execute("BEGIN; LOCK t")?;
