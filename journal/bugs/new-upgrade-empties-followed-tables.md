@@ -15,6 +15,7 @@ Options that only tune a connection are refused in new strings alone.
 
 **Cost.** Each table is read at the upstream up to twice, and more often if the applier returns to 0.2. Rows that 0.2 got wrong are served until their comparison ends.
 
-**Left.** A table that is found to differ is emptied and copied, like one that the upstream has rewritten. So are all tables if 0.2 made the publication on PostgreSQL 18, and a table without a key has a generated column.
+**Left.** A table that is found to differ is emptied and copied, like one that the upstream has rewritten. So is one in which a generated column reads a column that 0.2 gave the wrong type or collation.
+So are all tables if 0.2 made the publication on PostgreSQL 18, and a table without a key has a generated column.
 
 **Tests.** `crates/weir/tests/upstream/upgrade.rs`.

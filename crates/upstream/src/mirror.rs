@@ -109,12 +109,23 @@ pub fn rebuild(
                     editor.run(&format!("DROP INDEX {}", qualified(&old.schema, index)))?;
                 }
             }
-            let mut attempt = |by_name_first| {
-                let kept = kept_columns((&old, &had), (shape, dependents), by_name_first);
+            // A column that a generated one reads can be given its own type only if that is made again.
+            let table = editor.table(shape)?;
+            let is_mistyped = |&input: &i16| {
+                shape.column(input).is_some_and(|it| it.has_type_of_release_0_2(&table))
+            };
+            let in_the_way =
+                shape.columns.iter().position(|it| it.inputs().iter().any(is_mistyped));
+            let mut attempt = |by_name_first, most| {
+                let mut kept = kept_columns((&old, &had), (shape, dependents), by_name_first);
+                kept.truncate(most);
                 editor.attempt(|editor| reshape(editor, (&old, shape), &kept, dependents))
             };
-            // If a view needs a column that is gone, one that has taken its name may serve.
-            attempt(false).or_else(|error| attempt(true).map_err(|_| error))?
+            if in_the_way.is_none_or(|first| attempt(false, first).is_err()) {
+                // If a view needs a column that is gone, one that has taken its name may serve.
+                let all = shape.columns.len();
+                attempt(false, all).or_else(|error| attempt(true, all).map_err(|_| error))?
+            }
         }
         None => {
             shape
@@ -313,6 +324,7 @@ fn reshape(
         if !column.has_type_of(was)
             || !has_current_enum(editor, new, column)?
             || column.has_type_of_release_0_2(&*editor.table(new)?)
+                && kept.iter().all(|(_, it)| !it.inputs().contains(&column.number))
         {
             actions.push(format!("ALTER {name} TYPE {} USING NULL", column.local_type()));
         }
@@ -362,7 +374,7 @@ fn kept_columns<'a>(
             |input: &i16| kept.iter().any(|(was, it)| it.number == *input && it.has_type_of(was));
         column.is_generated
             && !((is_same || definition(was, had) == definition(column, dependents))
-                && column.generation.iter().flat_map(|it| &it.inputs).all(is_kept))
+                && column.inputs().iter().all(is_kept))
     }) {
         kept.truncate(first);
     }

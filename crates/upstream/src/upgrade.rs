@@ -17,7 +17,7 @@ use weir_txn::schema::draft::Request;
 use weir_types::{Error, HashMap, Result};
 
 use crate::apply::{Applier, Tables};
-use crate::catalog::{ColumnShape, Shape, quoted};
+use crate::catalog::{ColumnShape, Dependents, Shape, quoted};
 use crate::copy::Copier;
 use crate::editor::{self, Editor};
 use crate::limits::{PAUSES_PER_FAILED_COPY, PROOF_PAUSE, SHAPES_PER_ENTRY};
@@ -213,7 +213,8 @@ impl Prover {
             return Ok(());
         };
         self.term.alter(Haste::MayWait, |editor| mirror::ensure_types(editor, shape)).await?;
-        let mut draft = self.term.editor().await?.draft().clone();
+        let trial = self.term.editor().await?;
+        let mut draft = trial.draft().clone();
         let path = editor::path_of(definition, draft.catalog());
         let request = editor::request(&sql, &path, draft.catalog())?;
         let request = Request { ddl: request.ddl.by_subscription(), statement: None, ..request };
@@ -222,11 +223,24 @@ impl Prover {
                 Box::pin(migrations.run_filling(request, None)).await
             }
             Ok(_) => migrations.run(request, Guard::default()).await.map(drop),
+            Err(_) if self.would_copy_retype(trial.clone(), shape).await => {
+                self.ask(Need::Copy(shape.clone().into())).await
+            }
             Err(error) => {
                 tracing::warn!(table = %shape.name(), %error, "a followed table keeps the types of release 0.2");
                 Ok(())
             }
         }
+    }
+
+    /// Whether a copy would do that. No migration can change a column that a generated one reads.
+    async fn would_copy_retype(&self, mut trial: Editor, shape: &Shape) -> bool {
+        let rebuild = || {
+            let mark = trial.table(shape)?.followed.clone().ok_or_else(altered)?;
+            mirror::rebuild(&mut trial, shape, &Dependents::of(&mark), self.term.id)?;
+            Ok(retyping(&*trial.table(shape)?, shape).is_none())
+        };
+        Guard::default().run_blocking(rebuild).await.unwrap_or(false)
     }
 
     async fn ask(&self, need: Need) -> Result<()> {

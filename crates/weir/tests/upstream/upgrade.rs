@@ -142,3 +142,18 @@ fn a_column_stays_text_for_as_long_as_a_view_relies_on_that() {
     pair.here("DROP SUBSCRIPTION site");
     assert_eq!(pair.recopies(), 0);
 }
+
+#[test]
+fn a_column_that_a_generated_one_reads_gets_its_type_by_a_copy() {
+    let mut pair = followed_by_0_2(
+        "CREATE EXTENSION citext; CREATE TABLE t (id int PRIMARY KEY, name citext, n int GENERATED ALWAYS AS (length(name::text)) STORED);
+         INSERT INTO t VALUES (1, 'Al')",
+    );
+    pair.here("CREATE VIEW lengths AS SELECT n FROM t");
+    pair.upgrade_all();
+    pair.assert_same(&["t"]);
+    pair.there("VACUUM FULL t");
+    assert_eq!(pair.here("TABLE lengths"), "2");
+    pair.here("DROP VIEW lengths");
+    pair.await_answer("SELECT n FROM t WHERE name = 'al'", "2");
+}

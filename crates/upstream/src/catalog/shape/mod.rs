@@ -397,6 +397,11 @@ impl ColumnShape {
         Type::from_oid(oid).filter(|ty| oid < 16384 && is_storable(ty))
     }
 
+    /// The columns that it is generated from.
+    pub fn inputs(&self) -> &[i16] {
+        self.generation.as_ref().map_or(&[], |it| &it.inputs)
+    }
+
     /// Whether the stream's rows have it.
     pub fn is_sent(&self) -> bool {
         self.generation.as_ref().is_none_or(|it| it.is_sent)
