@@ -12,6 +12,7 @@ mod probes;
 mod quorum;
 mod roll_call;
 mod route;
+mod submit;
 mod uplink;
 mod window;
 
@@ -19,7 +20,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::FutureExt;
 pub use lock_lease::{LockLease, OnLoss};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
@@ -27,24 +27,19 @@ use route::Route;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::{
-    ClusterState, Command, CommitRequest, CommitRequestId, Connectivity, Placement, Progress,
-    Report, Room, Stamp,
+    ClusterState, CommitRequestId, Connectivity, Placement, Progress, Report, Room, Stamp,
 };
-use weir_format::Version;
 use weir_net::{Address, Endpoint, Host};
-use weir_types::{Error, Position, Result, SqlState};
+use weir_types::{Position, Result};
 use window::Window;
 pub use window::{Follower, Gap, Step};
 
 use crate::clock::MAX_LEAD_MICROS;
-use crate::encoded::process;
 use crate::fan_out::FanOut;
 use crate::freshness::{Proofs, SPREAD};
 use crate::pace::Meter;
-use crate::protocol::{
-    Beat, Confirm, Confirmed, Envelope, Fetch, Fetched, Parting, Refusal, Submit, Ticket, Verdict,
-};
-use crate::size::{CommitRequestSize, capacity_of};
+use crate::protocol::{Beat, Confirm, Confirmed, Fetch, Fetched, Parting, Refusal, Submit, Ticket};
+use crate::size::capacity_of;
 use crate::voter::intake::Intake;
 
 const QUEUED_COMMIT_REQUESTS: usize = 4096;
@@ -470,126 +465,11 @@ impl Stream {
         let sequence = self.0.sequence.fetch_add(1, Ordering::Relaxed);
         CommitRequestId { origin: self.0.origin, sequence }
     }
-
-    /// Appends `commit_request` to the log at most once, through any change of leader, and gives its
-    /// position. It waits for as long as there is a leader, however loaded.
-    pub async fn submit(&self, commit_request: CommitRequest) -> Result<Position, Refusal> {
-        self.submit_until(commit_request, std::future::pending()).await
-    }
-
-    /// Like [`submit`](Self::submit), but if `stop` ends before the commit request is sent, or while another's read lock holds it
-    /// back, it is withdrawn. It is then rejected with that error, unless it has taken effect after all.
-    pub async fn submit_until(
-        &self,
-        commit_request: CommitRequest,
-        stop: impl Future<Output = Error>,
-    ) -> Result<Position, Refusal> {
-        let (shared, mut stop) = (&self.0, std::pin::pin!(stop));
-        let ready = async {
-            if !shared.proofs.any_within(IN_TOUCH) {
-                timeout(PATIENCE, shared.proofs.next()).await.map_err(|_| Refusal::Unavailable)?;
-            }
-            let proved = shared.proofs.newest().map(|proof| proof.position);
-            let head = self.head().stamp();
-            let born = head.position.max(proved.unwrap_or_default());
-            // It is better refused now than left in doubt afterwards.
-            if commit_request.commands.iter().any(is_news) {
-                let introduced = timeout(PATIENCE, Box::pin(shared.await_introduction(born))).await;
-                let has_log = || shared.proofs.any_within(IN_TOUCH) && self.head().position >= born;
-                introduced
-                    .map_err(|_| if has_log() { not_introduced() } else { Refusal::Unavailable })?;
-            }
-            Ok::<_, Refusal>((head, born))
-        };
-        let (head, born) = tokio::select! {
-            biased;
-            ready = ready => ready?,
-            error = &mut stop => return Err(Refusal::Rejected(error)),
-        };
-        let bytes = commit_request.changes.len() * TYPICAL_ROW_BYTES;
-        let size = CommitRequestSize::counting(&commit_request);
-        let (id, base) = (commit_request.id, commit_request.base());
-        let envelope =
-            process(&shared.host, bytes, move || Envelope::new(&commit_request, born)).await;
-        let envelope = Envelope { head: Some(head), ..envelope };
-        let size = CommitRequestSize { bytes: envelope.commit_request.size(), ..size };
-        size.check(&self.head().state.placement).map_err(Refusal::Rejected)?;
-        let lifetime = Mutex::new(COPY_LIFETIME);
-        tokio::select! {
-            biased;
-            Some(()) = async { Box::pin(shared.overtaken(id, base?, head.position)).await } => {
-                Err(Refusal::overtaken())
-            }
-            verdict = shared.insist(envelope, &lifetime, stop) => verdict,
-            () = shared.out_of_touch(&lifetime) => Err(Refusal::Unknown),
-        }
-    }
 }
 
 impl Shared {
     fn epoch(&self) -> u64 {
         self.window.head().stamp().term.epoch()
-    }
-
-    async fn insist(
-        &self,
-        mut envelope: Envelope,
-        lifetime: &Mutex<Duration>,
-        stop: impl Future<Output = Error>,
-    ) -> Verdict {
-        let (mut pause, mut stop, mut reason) = (MIN_DEFERRAL, std::pin::pin!(stop), None);
-        loop {
-            let (head, sent) = (self.window.head(), Instant::now());
-            let proof = self.proofs.newest().filter(|_| head.state.format >= Version(3));
-            envelope.expires = proof.map(|it| it.time + lifetime.lock().as_micros() as i64);
-            let sent_after = head.position;
-            drop(head);
-            // This follows the choice of its expiry, so that no pause gives a new lifetime to a request that is not wanted.
-            reason = reason.or_else(|| stop.as_mut().now_or_never());
-            envelope.is_withdrawn = reason.is_some();
-            match Ticket::take(envelope.clone(), &self.commit_requests).await.await {
-                Ok(Err(Refusal::Deferred)) => {
-                    envelope.unjudged = envelope.unjudged.max(sent_after);
-                    // A slow link or a long queue must not outlast every copy.
-                    let longest = (COPY_LIFETIME + sent.elapsed()).max(*lifetime.lock());
-                    *lifetime.lock() = longest;
-                    match reason {
-                        None => reason = timeout(pause, &mut stop).await.ok(),
-                        Some(_) => sleep(pause).await,
-                    }
-                    pause = (pause * 2).min(MAX_DEFERRAL);
-                }
-                Ok(Err(refusal)) if refusal == Refusal::withdrawn() => {
-                    return Err(reason.map_or(refusal, Refusal::Rejected));
-                }
-                Ok(verdict) => return verdict,
-                Err(_) if self.commit_requests.is_closed() => return Err(Refusal::Unknown),
-                Err(_) => {}
-            }
-        }
-    }
-
-    /// Gives `Some` once the stream shows that another entry has ended the catalog's version `base`. The declaration `id`,
-    /// which was first sent after `position`, can then never take effect. Its refusal would take one more commit to come.
-    async fn overtaken(&self, id: CommitRequestId, base: u64, position: Position) -> Option<()> {
-        let mut step = self.window.at(position)?;
-        while step.state.catalog.version() <= base {
-            self.window.wait_for(step.position.next()).await;
-            let next = self.window.at(step.position.next())?;
-            // A step from which the window has started over has no entry.
-            self.window.at(step.position)?;
-            step = next;
-        }
-        (!step.entry.ids.contains(&id)).then_some(())
-    }
-
-    /// Ends when there has been no leader for so long that no copy with this `lifetime` could still be admitted.
-    async fn out_of_touch(&self, lifetime: &Mutex<Duration>) {
-        let patience = || *lifetime.lock() + EXPIRY_MARGIN;
-        sleep(patience()).await;
-        while self.proofs.any_within(patience()) {
-            sleep(IN_TOUCH).await;
-        }
     }
 
     async fn entries_after(&self, after: Stamp, deadline: Instant) -> (Fetched, Stamp) {
@@ -632,15 +512,4 @@ impl Shared {
             }
         });
     }
-}
-
-fn not_introduced() -> Refusal {
-    let message = "this worker changes no schema, setting or sequence until another has heard that it is here";
-    let error = Error::new(SqlState::CANNOT_CONNECT_NOW, message);
-    Refusal::Rejected(error.with_hint("Retry on another worker, or see `weir status`."))
-}
-
-/// Whether `command` begins something that must be in force [everywhere](Stream::everywhere) when it ends.
-fn is_news(command: &Command) -> bool {
-    matches!(command, Command::Declare { .. } | Command::Set(_) | Command::Restart { .. })
 }
