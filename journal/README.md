@@ -32,6 +32,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [referrals](referrals.md): when all workers turn to the leader, it passes most of them on to each other.
 - [formats-and-upgrades](formats-and-upgrades.md): backups are read by name, old folders go through the old binary, and each value is written in the oldest format that holds it.
 - [suspicions-in-the-cluster](suspicions-in-the-cluster.md): what else an audit suspected of the log, the store and the commands, and what was found.
+- [telling-a-copy](telling-a-copy.md): a file that holds its own time of creation shows that a folder is a copy.
 
 ## The store
 
@@ -107,6 +108,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [unicode-cases](unicode-cases.md): Unicode's cases and classes, without breaking old rows or large patterns.
 - [files-as-people-save-them](files-as-people-save-them.md): encodings and bad lines in `COPY`, and the history that `weir migrate` keeps.
 - [checking-orders](checking-orders.md): deriving orders in one place, and checking them as rows pass.
+- [subplans](subplans.md): a subquery that draws or locks is run only when a row reaches it.
 
 ## Sessions
 
@@ -125,6 +127,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [implicit-transactions](implicit-transactions.md): a batch that conflicts is run again, not refused.
 - [admitting-statements](admitting-statements.md): admitting statements.
 - [locks-after-an-election](locks-after-an-election.md): whom a new leader waits for.
+- [consumers-before-producers](consumers-before-producers.md): a serializable `SKIP LOCKED` that comes up short is ordered before the inserts that it missed.
 
 ## Migrations
 
@@ -151,6 +154,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [a-cutover-that-refuses](a-cutover-that-refuses.md): a cutover that refuses.
 - [following-by-identity](following-by-identity.md): following by identity.
 - [running-a-file-once](running-a-file-once.md): running a file once.
+- [mending-what-0.2-stored](mending-what-0.2-stored.md): the upgrade plans views again, and marks the constraints that are false.
+- [upgrading-followed-tables](upgrading-followed-tables.md): followed tables are compared after the upgrade, and not copied.
 
 ## Speed
 
@@ -178,6 +183,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 ## Testing
 
 - [the-simulator](the-simulator.md): the whole cluster on one thread, from a seed.
+- [planted-bugs-of-leases](planted-bugs-of-leases.md): the faults that catch a lock which is given back or used too late.
 - [searching-for-an-order](searching-for-an-order.md): checking what clients saw against the promises.
 - [auditing-gates-and-new-sql](auditing-gates-and-new-sql.md): an independent audit of gates, scattered upqueries, `MERGE`, domains and temporary tables.
 - [auditing-homes-and-direct-reads](auditing-homes-and-direct-reads.md): the audit before release 0.2, of forwarding, hints, proofs, direct reads, races of plans and deferred keys.

@@ -226,7 +226,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [late-closing-of-a-gate](new-late-closing-of-a-gate.md): A late request closed a gate that had been opened
 - [late-opening-of-a-gate](new-late-opening-of-a-gate.md): A late request opened the gate of a later migration
 - [line-outlasts-a-timeout](new-line-outlasts-a-timeout.md): A write in the line for a hot row outlasted its `statement_timeout`
-- [log-forgets-an-excuse](new-log-forgets-an-excuse.md) (**partly fixed**): Workers missed a migration under a raised bound, after the log had forgotten whom it excused
+- [log-forgets-an-excuse](new-log-forgets-an-excuse.md): Workers missed a migration under a raised bound, after the log had forgotten whom it excused
 - [login-outlives-its-password](new-login-outlives-its-password.md): A login that had begun was let in after its role had been shut out
 - [long-array-not-restored](new-long-array-not-restored.md): A row with a very long array could not be restored into nodes of the same size
 - [long-fractions-hold-up-writes](new-long-fractions-hold-up-writes.md): Indexed numbers with long fractions held up other writes for seconds
@@ -319,7 +319,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [uncommitted-tail-of-an-old-disk](new-uncommitted-tail-of-an-old-disk.md): Two workers of one epoch could exchange rows of two histories
 - [unsound-stores-need-an-operator](new-unsound-stores-need-an-operator.md) (**partly fixed**): Damaged stores with no room wait for an operator
 - [update-evades-a-unique-index](new-update-evades-a-unique-index.md): An `UPDATE` could give two rows one key of a unique index, or lose one of them
-- [used-up-reserve-stays-full](new-used-up-reserve-stays-full.md): A replica that has used up its reserve can stay full after a `DELETE`
+- [used-up-reserve-stays-full](new-used-up-reserve-stays-full.md) (**partly fixed**): A replica that has used up its reserve can stay full after a `DELETE`
 - [using-compares-in-the-common-type](new-using-compares-in-the-common-type.md): A join with `USING` matched other rows than the same join with `ON`
 - [waiting-commit-loses-with-the-leader](new-waiting-commit-loses-with-the-leader.md): A commit that was waiting for a migration lost its rows when the leader changed
 - [waiting-migration-ends-with-its-worker](new-waiting-migration-ends-with-its-worker.md): A migration that is waiting for open writers was undone if its worker dies
@@ -440,8 +440,10 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [15.8](15.8-status-misses-cut-voters.md): `weir status` said healthy while voters were cut off
 - [15.9](15.9-timeout-or-upgrade-stops-backups.md): A stored timeout, or an upgrade, stopped backups
 - [15.10](15.10-dump-does-not-load.md): A dump did not load, with a function over a view or a check in another zone
+- [K8](K8-force-does-not-say-what-is-lost.md): `weir force-recovery` did not say which writes it gave up
 - [K14](K14-late-commits-pass-memory.md): Commits that had stopped waiting could pass `--memory`
 - [K20](K20-load-fails-its-writers.md): A transaction got `40001` if a staged `COPY` into its table ended
+- [K26](K26-old-node-is-taken-for-another-history.md): A node that was 128 terms old was taken for another history
 - [K31](K31-following-can-harm-the-upstream.md): Following can harm the upstream
 - [abandoned-keys-starve-other-views](new-abandoned-keys-starve-other-views.md): Heavy keys whose readers had left kept those of other views waiting
 - [abandoned-statement-runs-late](new-abandoned-statement-runs-late.md): A paused worker ran a statement whose client had long gone

@@ -1,6 +1,6 @@
 # A replica that has used up its reserve can stay full after a `DELETE`
 
-**Status:** fixed
+**Status:** fixed for one replica of a shard. Open for a lone worker, and for two replicas at once.
 
 **How it showed.** A store with about 1 MiB left of a disk of 128 applied the deletion of a third of its rows, and freed nothing. Nothing is lost or wrong, and the other replicas take the writes.
 
@@ -21,5 +21,6 @@ Once the room is gone, a file cannot be made smaller without writing its other r
 
 **Test.** `a_store_that_has_used_up_its_reserve_is_copied_anew_once_it_would_fit_and_its_peers_are_well`, in `crates/store/tests/cluster/damage.rs`, on a simulated disk.
 `a_store_that_has_used_up_its_reserve_has_the_room_that_it_foretold_once_it_is_wiped`, in `crates/store-rocks/tests/full_disk.rs`, on a real one.
+`deleting_frees_a_store_that_has_used_up_its_reserve`, beside that, is expected to fail.
 
 **Cost.** Its shards have two replicas until they have been copied.

@@ -210,18 +210,34 @@ fn a_flush_that_fits_is_not_given_the_room_that_the_store_holds() {
     assert!(free() < 30 * MIB, "{} MiB are free", free() / MIB);
 }
 
+/// Fills the disk with rows, and gives those that fitted above the reserve.
+fn use_up_reserve(engine: &RocksEngine) -> Keys {
+    let [most, rest] = [0..2_436, 2_436..2_540].map(|rows| rows.map(ascending).collect());
+    // The second parcel finds no room until the store gives up what it holds.
+    [&most, &rest].into_iter().for_each(|keys| apply(engine, keys, Some(50_000), true));
+    most
+}
+
+/// A known issue: see `journal/bugs/new-used-up-reserve-stays-full.md`. If it cannot be run, it fails as expected.
+#[test]
+#[should_panic(expected = "it stays full")]
+fn deleting_frees_a_store_that_has_used_up_its_reserve() {
+    let is_freed = |engine: &RocksEngine| {
+        apply(engine, &use_up_reserve(engine).into_iter().step_by(3).collect(), None, false);
+        engine.flush().unwrap();
+        engine.reclaim();
+        engine.space().for_rows > 0
+    };
+    assert!(SmallDisk::mount().is_some_and(|disk| disk.with_engine(is_freed)), "it stays full");
+}
+
 /// A store that has no room to compact relies on this, to be copied anew from its peers.
 #[test]
 fn a_store_that_has_used_up_its_reserve_has_the_room_that_it_foretold_once_it_is_wiped() {
     let Some(disk) = SmallDisk::mount() else { return };
     disk.with_engine(|engine| {
         assert_eq!(engine.room_if_emptied(), None);
-        let rows = Vec::from_iter((0..2_540).map(ascending));
-        // The second parcel finds no room until the store gives up what it holds.
-        let (most, rest) = rows.split_at(2_436);
-        for keys in [most, rest] {
-            apply(engine, &keys.iter().cloned().collect(), Some(50_000), true);
-        }
+        use_up_reserve(engine);
         let room = engine.room_if_emptied().expect("the reserve is used up");
         assert!(room > 100 * MIB, "{} MiB", room / MIB);
         // The first attempt may fail, and gives up the last of what the store holds.
