@@ -3,7 +3,8 @@
 Each row's expression is within its limit of fuel, but nothing limits an entry's. With CONTROL=1 the rows come first, and other
 tables are served during the backfill of the same index.
 """
-import os, time
+import os
+import time
 
 import lab
 

@@ -1,5 +1,7 @@
 """The only voter and its worker return on snapshots of their volumes from before two workers joined. Those are paused, so the log goes on without their rows."""
-import glob, os, time
+import glob
+import os
+import time
 
 from lab import attempt, eventually, main, run
 

@@ -127,7 +127,7 @@ impl Connection {
             return result;
         }
         self.session.await_client(self.wire.flush_replies()).await?;
-        let mut unwatched = pin!(sleep_until(began + UNWATCHED));
+        let mut unwatched = pin!(tokio::task::unconstrained(sleep_until(began + UNWATCHED)));
         loop {
             tokio::select! {
                 biased;

@@ -195,7 +195,8 @@ impl Guard {
     ///
     /// An `async fn` would hold `work` twice, and these nest.
     pub fn run<T>(&self, work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
-        Guarded { unchecked: Some(self), work, stopped: self.stopped() }
+        // No timer fires for a task that has used up its turn, as `work` may do every time.
+        Guarded { unchecked: Some(self), work, stopped: tokio::task::unconstrained(self.stopped()) }
     }
 }
 
@@ -237,4 +238,18 @@ async fn work_on_the_blocking_pool_learns_of_a_cancel_request_while_it_runs() {
         Ok(())
     };
     assert_eq!(guard.run_blocking(work).await.unwrap_err().code, SqlState::QUERY_CANCELED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_that_always_uses_up_its_turn_times_out() {
+    let limit = Duration::from_secs(1);
+    let guard = Guard { deadline: Some(Instant::now() + limit), ..Guard::default() };
+    tokio::spawn(tokio::time::advance(2 * limit));
+    let work = async {
+        for _ in 0..100_000 {
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    };
+    assert_eq!(guard.run(work).await, Err(canceled("statement timeout")));
 }

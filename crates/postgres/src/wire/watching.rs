@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::maybe_done;
 use tokio::io::AsyncReadExt;
+use tokio::task::unconstrained;
 use tokio::time::{Instant, timeout_at};
 use weir_session::Interrupt;
 use weir_types::Result;
@@ -67,7 +68,8 @@ impl Wire {
                     || tokio::select! {
                         biased;
                         () = &mut work => false,
-                        () = self.departure(most_input) => true,
+                        // The work may use up the task's turn every time.
+                        () = unconstrained(self.departure(most_input)) => true,
                     };
                 if has_left {
                     interrupt.cancel();
