@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use tokio::time::{Instant, sleep};
 use weir_cluster::{
     ApplierCommand, Command, ConnectionString, Subscription, SubscriptionCommand,
     SubscriptionDefinition, Unreadable, UnreadableTables,
@@ -16,9 +17,10 @@ use weir_types::{Error, Notice, Position, Result, SqlState};
 
 use crate::catalog::{self, Shape};
 use crate::editor::Editor;
+use crate::limits::{INDEX_INTERVAL, LOCK_WAIT};
 use crate::term::{IMPATIENCE, Term, submit, superseded};
 use crate::wire::{Connection, Server};
-use crate::{Freshness, Upstreams, cutover, is_passing, mirror, publication};
+use crate::{Freshness, POSTPONED, Upstreams, cutover, is_passing, mirror, publication};
 
 pub(crate) fn warning(message: String) -> Notice {
     Notice::warning(SqlState::WARNING, message)
@@ -141,7 +143,14 @@ impl Upstreams {
     ) -> Result<Position> {
         let Some(connection) = connection else {
             let refresh = async {
-                self.publish_new_tables(id).await?;
+                // The lock that is in the way may be the applier's, which is publishing the same table.
+                let (began, is_busy) =
+                    (Instant::now(), |(_, it): &(_, Error)| it.code == POSTPONED);
+                while self.publish_new_tables(id).await?.iter().any(is_busy)
+                    && began.elapsed() < LOCK_WAIT
+                {
+                    sleep(INDEX_INTERVAL).await;
+                }
                 let barrier = self
                     .await_readable(
                         (&FollowedTables::default(), id),

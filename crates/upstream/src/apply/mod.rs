@@ -154,8 +154,12 @@ impl Applier {
             self.feed.empty_commits = EmptyCommits::All;
         }
         self.feed.read_arrived()?;
-        let probe = self.follow_schema().await?;
-        self.watch_unpublished().await?;
+        let mut probe = self.follow_schema().await?;
+        // A partition that has just been published must be seen to be empty before its first rows come.
+        if self.watch_unpublished().await? {
+            probe = self.follow_schema().await?;
+            self.watch_unpublished().await?;
+        }
         self.goals.iter_mut().for_each(|goal| goal.waiters.retain(|it| !it.is_closed()));
         if self.goals.len() >= MAX_GOALS {
             self.goals.pop_back_if(|goal| goal.waiters.is_empty());

@@ -32,7 +32,9 @@ impl Unpublished {
 
 impl Applier {
     /// Makes sure that no transaction which the last probe has seen has written to any. A table is hidden while that cannot be told.
-    pub(super) async fn watch_unpublished(&mut self) -> Result<()> {
+    /// Says whether it has tried to publish some.
+    pub(super) async fn watch_unpublished(&mut self) -> Result<bool> {
+        let mut has_tried = false;
         let (connection, tables) = (&mut self.prober.connection, &mut self.tables);
         self.unpublished.retain(|it| tables.is_followed(&it.table));
         tables.in_doubt.clear();
@@ -55,8 +57,9 @@ impl Applier {
             }
             if !std::mem::replace(were_free, are_free == "t") && *were_free {
                 publication::mend(connection, &self.term.definition, Extent::Urgent).await?;
+                has_tried = true;
             }
         }
-        Ok(())
+        Ok(has_tried)
     }
 }
