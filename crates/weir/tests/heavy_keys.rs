@@ -368,7 +368,7 @@ fn a_crowd_of_readers_of_cold_keys_beside_writers_is_answered_within_memory() {
                 (cluster.workers[worker].connect().unwrap(), Arc::downgrade(&is_reading));
             scope.spawn(move || {
                 // Each write has one vote for every topic.
-                while is_reading.strong_count() > 0 && next_vote.load(Relaxed) < 4 * STORIES {
+                while is_reading.strong_count() > 0 {
                     let first = next_vote.fetch_add(TOPICS, Relaxed);
                     let ids = format!("generate_series({first}, {first} + {TOPICS} - 1) n");
                     writer
