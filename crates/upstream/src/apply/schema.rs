@@ -171,14 +171,27 @@ impl Applier {
         let provisos = new
             .keeps_rows_of(old)
             .ok_or_else(|| unfit("its rows may have changed with its definition"))?;
+        let new = &mut new.clone();
         if !provisos.new_partitions.is_empty() {
             let sizes = provisos
                 .new_partitions
                 .iter()
                 .map(|oid| format!("pg_relation_size({oid})"))
                 .join(" + ");
-            if self.prober.connection.values(&format!("SELECT {sizes}")).await? != ["0"] {
-                return Err(unfit("it has a new partition with rows"));
+            match self.prober.connection.values(&format!("SELECT {sizes}")).await {
+                Ok(bytes) if bytes == ["0"] => {}
+                Ok(_) => return Err(unfit("it has a new partition with rows")),
+                // They count as unpublished until their locks have gone.
+                Err(error)
+                    if error.code == POSTPONED && matches!(self.tables.scope, Scope::AllBut(_)) =>
+                {
+                    for part in &mut new.parts {
+                        part.is_unpublished |= provisos.new_partitions.contains(&part.oid);
+                    }
+                    new.is_unpublished = true;
+                    self.unpublished.extend(Unpublished::of(new));
+                }
+                Err(error) => return Err(error),
             }
         }
         self.tables.hide_until(&new.name(), end, provisos.rewritten_by);

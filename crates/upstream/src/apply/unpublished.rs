@@ -56,8 +56,10 @@ impl Applier {
                 tables.copy_again(table, "a partition was written to before it could be published");
             }
             if !std::mem::replace(were_free, are_free == "t") && *were_free {
-                publication::mend(connection, &self.term.definition, Extent::Urgent).await?;
-                has_tried = true;
+                if self.term.definition.manages_publication {
+                    publication::mend(connection, &self.term.definition, Extent::Urgent).await?;
+                }
+                (has_tried, self.digest) = (true, None);
             }
         }
         Ok(has_tried)
