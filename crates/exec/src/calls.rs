@@ -8,14 +8,13 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use weir_expr::LockFunction;
 use weir_types::{Error, Lease, Result, SequenceId, Value};
 
 use crate::effects::Drawn;
 use crate::scope::Scope;
 
 pub(crate) enum Call {
-    Lock(LockFunction, Vec<i64>),
+    Lock(crate::lock_calls::Call),
     Subplan(usize, Vec<Value>),
     /// For a draw that is not in stock. Its answer is that it is.
     Draw(SequenceId),
@@ -24,7 +23,7 @@ pub(crate) enum Call {
 impl Call {
     fn repeats(&self, other: &Call) -> bool {
         match (self, other) {
-            (Call::Lock(a, of_a), Call::Lock(b, of_b)) => (a, of_a) == (b, of_b),
+            (Call::Lock(a), Call::Lock(b)) => a == b,
             (Call::Subplan(a, _), Call::Subplan(b, _)) => a == b,
             _ => false,
         }
@@ -136,7 +135,7 @@ impl Scope {
         let Some(call) = calls.state.lock().wanted.take() else { return Ok(()) };
         let (value, drawn, _memory) = match &call {
             Call::Draw(id) => return self.stock_up(*id, self.in_stock(*id) + 1).await,
-            Call::Lock(function, arguments) => {
+            Call::Lock((function, arguments)) => {
                 let locks = self.locks.as_ref().ok_or_else(crate::needs_locks)?;
                 (locks.call(*function, arguments).await?, None, None)
             }

@@ -416,7 +416,7 @@ impl Effects for Scope {
 
     fn call(&self, function: LockFunction, arguments: Vec<i64>) -> Result<Value> {
         self.locks.as_ref().ok_or_else(crate::needs_locks)?;
-        self.answer(Call::Lock(function, arguments))
+        self.answer(Call::Lock((function, arguments)))
     }
 
     fn subplan(&self, number: usize, arguments: &[Value]) -> Result<Value> {

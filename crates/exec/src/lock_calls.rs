@@ -20,3 +20,6 @@ pub trait Locks: Send + Sync {
 pub fn needs_locks() -> Error {
     Error::unsupported("taking a lock in this place")
 }
+
+/// An advisory lock's function, with its arguments.
+pub(crate) type Call = (LockFunction, Vec<i64>);

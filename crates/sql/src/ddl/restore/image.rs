@@ -40,7 +40,7 @@ pub(super) struct Image {
     #[serde(default)]
     pub namespaces: Namespaces,
     /// Whether nothing in it is [outdated](crate::ddl::outdated), and every [rule](crate::ddl::Rule) that a row breaks is marked.
-    #[serde(default)]
+    #[serde(default, with = "weir_format::Since::<3>")]
     pub is_verified: bool,
 }
 
