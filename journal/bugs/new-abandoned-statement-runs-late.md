@@ -7,7 +7,9 @@
 **Cause.** The statement was still in the socket, and nothing looked whether its client had gone. PostgreSQL does not either, but has no second server to write through meanwhile.
 
 **Fix.** A connection keeps a time at which its client was still there (`crates/net/src/presence.rs`). Once that is 3 s old it asks the kernel, and ends the session if the client has hung up.
-It looks before each message, and again after each copy of a commit request has been given its expiry, so a pause at any point in between is seen.
+It looks before each message and each statement, and again after each copy of a commit request has been given its expiry, so a pause at any point in between is seen.
+
+At first every request with a change of the schema was exempt, since a migration outlives its client. An independent test of this fix showed that a staged `COPY`, or a batch with `CREATE TEMP TABLE`, then still came late. Now only those that write no rows are, or that publish a running migration.
 
 To drop the work of every closed connection would have been simpler. But PostgreSQL runs a statement that a client sends on its way out, and it would take a system call for each commit.
 

@@ -100,6 +100,9 @@ impl Connection {
         company: Company,
     ) -> Result<Ran> {
         let outcome = loop {
+            if self.session.interrupt().end_if_abandoned() {
+                self.session.interrupt().check()?;
+            }
             let implicit = self.session.in_batch()
                 || ((company != Company::Alone || statement.defers_its_effect())
                     && !self.session.in_block());

@@ -401,10 +401,7 @@ impl Gateway {
         contention: &mut Contention,
         guard: &Guard,
     ) -> Result<Position, Refusal> {
-        // A migration goes on without its client.
-        let is_migration = commit_request.base().is_some();
-        let stop =
-            async { if is_migration { guard.stopped().await } else { guard.withdrawn().await } };
+        let stop = guard.stop_for(&commit_request);
         let submit = |commit_request| self.submit_until(commit_request, stop);
         contention.contend(commit_request, (run, retry), (self.stream(), guard), submit).await
     }

@@ -14,6 +14,7 @@ use futures::task::AtomicWaker;
 use pin_project_lite::pin_project;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use weir_cluster::{Command, CommitRequest};
 use weir_net::Client;
 use weir_types::{Error, Result, SqlState, blocking, fuel};
 
@@ -164,6 +165,15 @@ impl Guard {
             stopped.as_mut().poll(context)
         })
         .await
+    }
+
+    /// What withdraws `request`. A migration goes on without its client, unless it has yet to begin and also writes rows.
+    pub fn stop_for(&self, request: &CommitRequest) -> impl Future<Output = Error> + use<'_> {
+        let has = |is: fn(&Command) -> bool| request.commands.iter().any(is);
+        let writes = !request.changes.is_empty() || has(|it| matches!(it, Command::Absorb(_)));
+        let goes_on =
+            request.base().is_some() && !writes || has(|it| matches!(it, Command::Publish(_)));
+        async move { if goes_on { self.stopped().await } else { self.withdrawn().await } }
     }
 
     /// Leaves a request to cancel, which has just been used up, for somebody else to find.

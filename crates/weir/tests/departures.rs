@@ -108,3 +108,23 @@ fn a_write_that_is_sent_on_the_way_out_takes_effect() -> Result<()> {
     assert_eq!(values(&mut other)?, "first first first last");
     Ok(())
 }
+
+#[test]
+fn a_staged_load_that_has_waited_is_not_committed_for_a_client_that_left_long_ago() -> Result<()> {
+    let (cluster, mut other) = cluster()?;
+    cluster.await_newest_format()?;
+    other.batch_execute("BEGIN; UPDATE t SET v = 'newest' WHERE id = 1")?;
+    let mut leaver = Leaver::after("SET weir.copy = staged", &cluster.workers[0])?;
+    leaver.send("COPY t FROM STDIN")?;
+    let mut rows = BytesMut::new();
+    frontend::CopyData::new(&b"5\tabandoned\n"[..])?.write(&mut rows);
+    frontend::copy_done(&mut rows);
+    leaver.0.write_all(&rows)?;
+    await_sessions(&mut cluster.workers[0].connect()?, "AND wait_event_type = 'Lock'", 1)?;
+    leaver.0.shutdown(Shutdown::Write)?;
+    std::thread::sleep(ABSENCE);
+    other.batch_execute("COMMIT")?;
+    _ = leaver.0.read_to_end(&mut Vec::new());
+    assert_eq!(values(&mut other)?, "newest first first first");
+    Ok(())
+}

@@ -50,9 +50,10 @@ impl<'a> Race<'a> {
         commit_request.commands.insert(0, command);
         let (stream, run) = (&migrations.0.stream, (self.began.elapsed(), Retry::Ours));
         let Race { turn, contention, guard, .. } = self;
+        let stop = guard.stop_for(&commit_request);
         let submit = |commit_request| async move {
             let _turn = turn;
-            stream.submit_until(commit_request, guard.stopped()).await
+            stream.submit_until(commit_request, stop).await
         };
         match contention.contend(commit_request, run, (stream, guard), submit).await {
             Ok(position) => Ok(Some(position)),
