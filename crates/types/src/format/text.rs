@@ -87,6 +87,8 @@ impl Value {
         match ty {
             Type::Array(element) => array::parse(text, &|it| Self::parse_backed_up(element, it)),
             _ if let Some(fields) = ty.fields() => array::parse_record(text, &fields),
+            // It may be of a type that only PostgreSQL has a name for.
+            Type::RegType if let Ok(oid) = text.parse::<u32>() => Ok(Self::Int(oid.into())),
             _ => Self::parse_text(ty, text),
         }
     }
