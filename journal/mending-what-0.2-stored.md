@@ -32,4 +32,4 @@ The first version could not be mended by its own advice. To delete one of two du
 
 A backup says whether its cluster had been through all this. If not, its rows are loaded with only the primary keys in force, and tested before the last call of the restore. So a restored cluster never trusts a false constraint.
 
-**Costs.** After the upgrade each table is scanned once for its checks, and once for each unique and foreign key, through one worker. An old backup's restore does the same, where the loads used to check as they went. Until a view's or a table's turn has come, it is as 0.2 left it. Neither was timed at full size.
+**Costs.** After the upgrade each table is scanned once for its checks, and once for each unique and foreign key, through one worker. An old backup's restore does the same, where all the workers used to share that. With 3 million rows on three workers it took 69 s for 26 s (one run each, a development build against a release build, on a busy machine). Until a view's or a table's turn has come, it is as 0.2 left it. Neither was timed at full size.

@@ -87,7 +87,29 @@ pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
         status.healthy = status.problems.is_empty();
         status.advice.extend((!status.healthy).then(|| MEND_LINKS.to_owned()));
     }
+    if status.healthy && is_about_to_be_raised(endpoint, &status).await {
+        status.healthy = false;
+        status
+            .problems
+            .push("every node has been upgraded, and the format has yet to be raised".into());
+    }
     status
+}
+
+/// Whether every node can read a newer format than the cluster's. The upgrade has not ended then: some fixes begin at the raise.
+async fn is_about_to_be_raised(endpoint: &Endpoint, status: &LogStatus) -> bool {
+    let cluster = status.cluster.as_ref();
+    let Some(cluster) = cluster.filter(|it| it.format < weir_format::Version::NEWEST.0) else {
+        return false;
+    };
+    let workers = cluster.workers.iter().map(|it| &it.address);
+    for node in status.voters.iter().map(|it| &it.address).chain(workers) {
+        let newest = endpoint.call(node, weir_net::NewestFormat, CALL_TIMEOUT).await;
+        if !newest.is_ok_and(|newest| newest > cluster.format) {
+            return false;
+        }
+    }
+    true
 }
 
 /// All that the voters know without trying anything.

@@ -95,7 +95,7 @@ impl ObjectId {
         !matches!(self, ObjectId::Enum(_) | ObjectId::Routine(_) | ObjectId::Domain(_))
     }
 
-    /// The id as PostgreSQL's catalogs would show it.
+    /// The id as a number. That is its object's [oid](Object::oid), unless that is a table which has been rewritten.
     pub fn oid(self) -> u32 {
         match self {
             ObjectId::Table(TableId(id))
@@ -121,6 +121,11 @@ impl Object {
             Object::Domain(domain) => ObjectId::Domain(domain.id),
             Object::Sequence(sequence) => ObjectId::Sequence(sequence.id),
         }
+    }
+
+    /// Its number in PostgreSQL's catalogs.
+    pub fn oid(&self) -> u32 {
+        if let Object::Table(table) = self { table.oid() } else { self.id().oid() }
     }
 
     /// Its name.
@@ -498,6 +503,11 @@ impl Catalog {
     /// The object with this id, ready or not.
     pub fn object(&self, id: ObjectId) -> Option<&Object> {
         self.objects.about(|| Subject::Object(id)).get(&id)
+    }
+
+    /// The [oid](Object::oid) of the object with this id.
+    pub fn oid_of(&self, id: ObjectId) -> u32 {
+        self.object(id).map_or(id.oid(), Object::oid)
     }
 
     /// The objects of the same kind as `first`, from that one on.

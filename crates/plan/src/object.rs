@@ -94,6 +94,11 @@ impl Table {
         self.checks.iter().filter(|check| check.domain.is_none())
     }
 
+    /// What SQL knows it by, before and after a rewrite.
+    pub fn oid(&self) -> u32 {
+        self.first_id.unwrap_or(self.id).0
+    }
+
     /// Whether SQL knows of it.
     pub fn is_visible(&self) -> bool {
         self.derivation.is_none() && !self.is_shadow

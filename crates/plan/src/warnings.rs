@@ -13,7 +13,7 @@ impl Plan {
     }
 
     /// The error of a [`failing`](Self::failing) plan.
-    fn failure(&self) -> Option<&Error> {
+    pub fn failure(&self) -> Option<&Error> {
         let Plan::Filter { predicate: Expr::Fail(error), .. } = self else { return None };
         (*self == Plan::failing(self.width(), error.clone())).then_some(error)
     }

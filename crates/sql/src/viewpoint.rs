@@ -34,6 +34,8 @@ pub(crate) struct Viewpoint<'a> {
     listed: Vec<NamespaceId>,
     /// The privileges by which names have been found. A transaction keeps its catalog, so they are checked again by the latest.
     pub needs: Rc<RefCell<Needs>>,
+    /// Whether it reads a text whose author has been found to have the use of every schema that the text names.
+    pub is_authorized: bool,
 }
 
 /// What the name of a relation can mean.
@@ -48,7 +50,7 @@ pub(crate) enum Named<'a> {
 impl Named<'_> {
     pub fn oid(self) -> u32 {
         match self {
-            Named::Object(object) => object.id().oid(),
+            Named::Object(object) => object.oid(),
             Named::Reader(_, reader) => reader.id.0,
             Named::System(table) => table.id.0,
         }
@@ -57,7 +59,13 @@ impl Named<'_> {
 
 impl<'a> Viewpoint<'a> {
     pub fn new(catalog: &'a Catalog, path: SearchPath) -> Viewpoint<'a> {
-        let mut viewpoint = Viewpoint { catalog, path, listed: Vec::new(), needs: Rc::default() };
+        let mut viewpoint = Viewpoint {
+            catalog,
+            path,
+            listed: Vec::new(),
+            needs: Rc::default(),
+            is_authorized: false,
+        };
         for name in split_identifiers(&viewpoint.path.setting, ',').unwrap_or_default() {
             let name =
                 if name == "$user" { viewpoint.role_name(viewpoint.path.role) } else { &name };
@@ -163,6 +171,7 @@ impl<'a> Viewpoint<'a> {
     pub fn may(&self, privilege: Privilege, id: NamespaceId) -> bool {
         match self.catalog.namespaces().get(id) {
             Some(it) if it.is_temporary() => !self.is_others_temporary(id),
+            Some(_) if self.is_authorized => privilege == Privilege::Usage,
             Some(it) => {
                 // A role that has been dropped is still one of everybody.
                 let role = self

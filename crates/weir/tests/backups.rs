@@ -882,6 +882,36 @@ fn rows_of_an_old_backup_that_break_checks_and_not_nulls_are_restored_too() -> R
 }
 
 #[test]
+fn nothing_that_names_a_temporary_sequence_fails_a_backup_or_another_session() -> Result<()> {
+    let (source, dir) = (cluster(1)?, tempfile::tempdir()?);
+    let (own, other) = (&mut source.workers[0].connect()?, &mut source.workers[0].connect()?);
+    own.batch_execute("CREATE TEMP SEQUENCE s")?;
+    let oid = value(own, "SELECT 's'::regclass::oid");
+    for user in ["FUNCTION f() RETURNS bigint RETURN", "VIEW v AS SELECT"] {
+        assert_eq!(code(other, &format!("CREATE {user} nextval({oid})")), "0A000");
+    }
+    run_all(
+        own,
+        &[
+            "CREATE TABLE t (id bigint DEFAULT nextval('s'))",
+            "CREATE VIEW v AS SELECT 's'::regclass::oid",
+        ],
+    );
+    succeeds(weir("backup", dir.path(), &addresses(&source)).output());
+    Ok(())
+}
+
+#[test]
+fn a_regtype_that_has_no_name_here_is_restored() -> Result<()> {
+    let (dir, expected) = backup_of(&[
+        "CREATE TABLE kinds AS SELECT pg_typeof(ROW(1)) AS one, ARRAY[pg_typeof(ROW(1))] AS many",
+    ])?;
+    let target = cluster(1)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    assert_holds(&mut target.workers[0].connect()?, &expected)
+}
+
+#[test]
 fn a_check_reads_the_rows_and_the_schema_and_not_only_their_checksums() -> Result<()> {
     use sha2::{Digest, Sha256};
     let (dir, _) = backup_of(&["CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)"])?;

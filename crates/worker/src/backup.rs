@@ -43,7 +43,8 @@ pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {
     let position = step.position.0 as i64;
     let (tables, statements) = (Vec::from_iter(tables), Vec::from_iter(statements));
     let cluster = state.id.unwrap_or_default().to_string();
-    let left_out = left_out(whole, catalog);
+    // What depends on a temporary relation will go with that, and is no loss.
+    let left_out = left_out(&weir_sql::ddl::backed_up(whole, &[], weir_exec::advise)?, catalog);
     Ok([
         position.into(),
         image.into(),

@@ -23,7 +23,7 @@ pub(crate) async fn rows(worker: &Gateway) -> Result<Vec<Row>> {
     // An advisory lock may be held both for the session and for its transaction.
     rows.dedup();
     for RelationLock { pid, relation, mode, is_granted } in relation_locks::list(worker).await {
-        let target = (Target::Relation(relation.oid()), database_of(relation, catalog));
+        let target = (Target::Relation(catalog.oid_of(relation)), database_of(relation, catalog));
         rows.push(row(target, pid, &format!("{mode:?}Lock"), is_granted));
     }
     Ok(rows)
@@ -38,9 +38,10 @@ fn row_of_lock(
     catalog: &Catalog,
 ) -> Row {
     let Lock { resource, strength, purpose } = lock;
+    let oid = |table| catalog.oid_of(ObjectId::Table(table));
     let target = match resource {
-        Resource::Rows(table, _) if is_on_keys => Target::Tuple(table.0),
-        Resource::Rows(table, _) => Target::Relation(table.0),
+        Resource::Rows(table, _) if is_on_keys => Target::Tuple(oid(table)),
+        Resource::Rows(table, _) => Target::Relation(oid(table)),
         Resource::Advisory(_, key) => Target::Advisory(key),
         Resource::Catalog => Target::Catalog,
     };

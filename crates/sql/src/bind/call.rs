@@ -374,6 +374,20 @@ impl Binder<'_> {
         Ok((digits.into_iter().fold(now, Expr::rounded_time), ty))
     }
 
+    /// Notes a draw from `sequence`. That may have been given by its oid, which can reach what no name can.
+    fn use_sequence(&mut self, sequence: &weir_plan::Sequence) -> Result<()> {
+        let (id, schema, at) =
+            (ObjectId::Sequence(sequence.id), sequence.belongs.schema, &self.viewpoint);
+        let is_in_reach =
+            at.path.crosses_databases || at.has(schema) && !at.is_others_temporary(schema);
+        refuse(
+            !is_in_reach && self.known_names(id).is_none(),
+            "a sequence of another session or database",
+        )?;
+        self.uses.insert(id);
+        Ok(())
+    }
+
     fn session_function(&mut self, name: &str, args: &[Typed]) -> Result<Option<Typed>> {
         let constants: Vec<_> = args.iter().map(|(expr, _)| expr.as_literal()).collect();
         if name.starts_with("current_schema") {
@@ -432,7 +446,7 @@ impl Binder<'_> {
                 };
                 match name {
                     "nextval" => {
-                        self.uses.insert(ObjectId::Sequence(sequence.id));
+                        self.use_sequence(sequence)?;
                         (Expr::NextValue(sequence.id), Type::Int8)
                     }
                     _ => self.resolver.function("current value", vec![(oid, Type::RegClass)])?,

@@ -222,8 +222,9 @@ impl Binder<'_> {
             "pg_get_serial_sequence" => {
                 let owned = sequences(viewpoint).filter_map(|sequence| {
                     let (table, column) = sequence.owner?;
-                    let column = &self.catalog.table(table)?.columns.get(column)?.name;
-                    let key = vec![table.0.into(), Value::text(column)];
+                    let table = self.catalog.table(table)?;
+                    let key =
+                        vec![table.oid().into(), Value::text(&table.columns.get(column)?.name)];
                     Some((key, viewpoint.full_name(sequence.belongs.schema, &sequence.name)))
                 });
                 let table = self.oid_named(first, &Type::RegClass);
@@ -289,7 +290,7 @@ impl Binder<'_> {
                 const ALL_WRITES: i32 = 28;
                 let is_table = !search(
                     first,
-                    crate::system::objects::tables(viewpoint).map(|it| (it.id.0, true)),
+                    crate::system::objects::tables(viewpoint).map(|it| (it.oid(), true)),
                 )
                 .is_null();
                 if name == "pg_column_is_updatable" {

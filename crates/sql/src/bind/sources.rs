@@ -44,7 +44,7 @@ fn shown(expr: &weir_expr::Expr) -> Option<usize> {
 
 fn of_table(id: TableId, column: usize, catalog: &Catalog) -> Option<SourceColumn> {
     let table = catalog.table(id).filter(|it| column < it.columns.len())?;
-    Some(SourceColumn { relation: id.0, number: table.attnum(column) as i16 })
+    Some(SourceColumn { relation: table.oid(), number: table.attnum(column) as i16 })
 }
 
 fn of_plan(plan: &Plan, column: usize, catalog: &Catalog) -> Option<SourceColumn> {

@@ -98,6 +98,8 @@ pub struct Ddl {
     is_superusers: bool,
     /// Whether a subscription runs it, and so may change the tables that it writes.
     is_subscriptions: bool,
+    /// Whether a table that it rewrites is to remember its first id.
+    records_first_ids: bool,
     /// What that session's `check_function_bodies` said, if it makes a function.
     checks_bodies: bool,
     /// If it is in a `DO` block, the errors that this passes over.
@@ -114,8 +116,6 @@ pub struct Applied {
     pub notices: Vec<Notice>,
     /// The rows that a table of that catalog must first be given.
     pub fill: Option<Fill>,
-    /// The tables that have got new ids, each with its old id and its new.
-    pub successors: Vec<(weir_types::TableId, weir_types::TableId)>,
 }
 
 impl Ddl {
@@ -197,6 +197,7 @@ impl Ddl {
             path: viewpoint.path.clone(),
             is_superusers: viewpoint.is_superuser(),
             is_subscriptions: false,
+            records_first_ids: false,
             query: None,
             checks_bodies: false,
             tolerated: None,
@@ -211,6 +212,11 @@ impl Ddl {
     /// The same statement, as a subscription runs it.
     pub fn by_subscription(self) -> Ddl {
         Ddl { is_subscriptions: true, ..self }
+    }
+
+    /// The same statement, in a cluster whose format has [`first_id`](weir_plan::Table::first_id).
+    pub fn recording_first_ids(self, records_first_ids: bool) -> Ddl {
+        Ddl { records_first_ids, ..self }
     }
 
     pub(crate) fn checking_bodies(self, checks_bodies: bool) -> Ddl {
@@ -317,12 +323,7 @@ impl Ddl {
             Err(error)
                 if self.tolerated.as_ref().is_some_and(|codes| codes.contains(&error.code)) =>
             {
-                Ok(Applied {
-                    catalog: catalog.clone(),
-                    notices: Vec::new(),
-                    fill: None,
-                    successors: Vec::new(),
-                })
+                Ok(Applied { catalog: catalog.clone(), notices: Vec::new(), fill: None })
             }
             applied => applied,
         }
@@ -331,6 +332,7 @@ impl Ddl {
     fn try_apply(&self, catalog: &Catalog, now: i64, advise: Advise) -> Result<Applied> {
         let mut editor = Editor::new(catalog, now, advise);
         (editor.zone, editor.check_zones) = (self.zone.clone(), zones::of_checks(&self.text)?);
+        editor.records_first_ids = self.records_first_ids;
         // Nothing may come to depend on another database.
         editor.path = SearchPath { crosses_databases: false, ..self.path.clone() };
         editor.viewpoint().database()?;
@@ -419,7 +421,6 @@ impl Ddl {
             let mut drawn = fill.iter().flat_map(|fill| &fill.row).flat_map(sequence::drawn_by);
             drawn.try_for_each(|id| editor.require(weir_plan::Privilege::Usage, id))?;
         }
-        let successors = std::mem::take(&mut editor.successors);
         let (after, notices) = editor.finish();
         if !self.is_restore() {
             check_integrity(catalog, &after)?;
@@ -427,7 +428,7 @@ impl Ddl {
         if !self.is_subscriptions {
             crate::subscription::check_change(catalog, &after, fill.as_ref())?;
         }
-        Ok(Applied { catalog: after, notices, fill, successors })
+        Ok(Applied { catalog: after, notices, fill })
     }
 }
 

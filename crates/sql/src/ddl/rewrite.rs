@@ -69,8 +69,11 @@ impl Editor {
     }
 
     /// Puts `table` in the catalog under a new id, which it gives, and takes away what has its present id.
-    pub(super) fn replace_table(&mut self, table: Table) -> Result<TableId> {
+    pub(super) fn replace_table(&mut self, mut table: Table) -> Result<TableId> {
         let (old, new) = (table.id, TableId(self.fresh_id()));
+        if self.records_first_ids {
+            table.first_id.get_or_insert(old);
+        }
         self.remove_stored_above(old, None)?;
         // Views and foreign keys will ask again for the indexes that Weir made.
         let mut kept = self.catalog.indexes_of(old).to_vec();

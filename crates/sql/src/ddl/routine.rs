@@ -143,6 +143,7 @@ impl Editor {
             definition.inlined.clear();
             new.body = RoutineBody::Standard(definition);
         } else {
+            routine::check_defaults(&new, (&self.zone, &self.path), &self.catalog)?;
             if checks_bodies {
                 routine::check_body(&new, (&self.zone, &self.path), &self.catalog)?;
             }
@@ -250,15 +251,18 @@ impl Editor {
             let objects = objects.chain(after.objects().filter(|it| !is_shared(it, before)));
             Vec::from_iter(objects.map(|it| (it.id(), letters(it.name()))))
         });
-        let have_schemas_changed =
-            LazyCell::new(|| !before.namespaces().edits_to(after.namespaces()).is_empty());
+        // A path has only the schemas that its role may use.
+        let have_paths_changed = LazyCell::new(|| {
+            !before.namespaces().edits_to(after.namespaces()).is_empty()
+                || before.roles() != after.roles()
+        });
         let mut rewritten = Vec::new();
         for new in after.routines().filter(|it| it.definition().is_none()) {
             let may_change = |parameter: &Parameter| {
                 let Some(text) = parameter.default.as_deref().map(letters) else { return false };
                 let is_its_type =
                     |id| parameter.ty.enums().into_iter().any(|it| ObjectId::Enum(it) == id);
-                *have_schemas_changed
+                *have_paths_changed
                     || changed.iter().any(|(id, name)| {
                         *id == ObjectId::Routine(new.id) || is_its_type(*id) || text.contains(name)
                     })

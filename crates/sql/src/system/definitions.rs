@@ -249,7 +249,12 @@ fn include_clause(columns: &str) -> String {
 }
 
 pub(crate) fn view(view: &View, at: &Viewpoint) -> Printed {
-    let (mut text, options) = (qualify_calls(restate_view(view, at)?, at), options(view));
+    let query = match view.query.plan.failure() {
+        // Its text cannot be bound, and is what its owner needs in order to replace it.
+        Some(_) => view.definition.sql.clone(),
+        None => restate_view(view, at)?,
+    };
+    let (mut text, options) = (qualify_calls(query, at), options(view));
     if is_portable(at) && !options.is_empty() {
         // An escape keeps a name from ending the comment.
         let escape =

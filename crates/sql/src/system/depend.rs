@@ -43,13 +43,15 @@ fn dependencies(at: &Viewpoint) -> Rows {
         );
         let used =
             it.id().and_then(|id| at.catalog.object(id)).into_iter().flat_map(Object::mentions);
-        rows.extend(used.map(|id| row![relation, it.oid, class_of(id), id.oid(), 0, NORMAL]));
+        rows.extend(
+            used.map(|id| row![relation, it.oid, class_of(id), at.catalog.oid_of(id), 0, NORMAL]),
+        );
         match it.kind {
             Kind::Sequence(sequence) if let Some((table, column)) = sequence.owner => {
                 let table = at.catalog.table(table).expect("a sequence goes with its table");
                 let how =
                     if table.columns[column].identity.is_some() { INTERNAL } else { AUTOMATIC };
-                rows.push(row![relation, it.oid, relation, table.id.0, table.attnum(column), how]);
+                rows.push(row![relation, it.oid, relation, table.oid(), table.attnum(column), how]);
             }
             Kind::View(view) => {
                 rows.push(row![rule, it.oid, relation, it.oid, 0, INTERNAL]);
@@ -60,12 +62,14 @@ fn dependencies(at: &Viewpoint) -> Rows {
                     .into_iter()
                     .flat_map(|it| at.named_by_bodies(it));
                 rows.extend(
-                    in_bodies.map(|id| row![rule, it.oid, class_of(id), id.oid(), 0, NORMAL]),
+                    in_bodies.map(|id| {
+                        row![rule, it.oid, class_of(id), at.catalog.oid_of(id), 0, NORMAL]
+                    }),
                 );
                 let named = view.definition.vocabulary.iter().filter(|it| it.of.is_relation());
-                rows.extend(
-                    named.map(|used| row![rule, it.oid, relation, used.of.oid(), 0, NORMAL]),
-                );
+                rows.extend(named.map(|used| {
+                    row![rule, it.oid, relation, at.catalog.oid_of(used.of), 0, NORMAL]
+                }));
                 if at
                     .catalog
                     .object(ObjectId::View(view.id))
@@ -83,23 +87,9 @@ fn dependencies(at: &Viewpoint) -> Rows {
     }
     rows.extend(of_types(at));
     rows.extend(of_routines(at));
-    for it in &constraints {
-        let on = |column: usize| {
-            row![constraint, it.oid, relation, it.table.id.0, it.table.attnum(column), AUTOMATIC]
-        };
-        rows.extend(it.columns().into_iter().map(on));
-        rows.extend(match it.rule {
-            Rule::Primary(index) | Rule::Unique(index) => {
-                Some(row![relation, index.id.0, constraint, it.oid, 0, INTERNAL])
-            }
-            Rule::Foreign { index, .. } => {
-                Some(row![constraint, it.oid, relation, index.id.0, 0, NORMAL])
-            }
-            Rule::Check(_) => None,
-        });
-    }
+    rows.extend(of_constraints(&constraints));
     for (oid, table, number, column) in defaults(at) {
-        rows.push(row![default, oid, relation, table.id.0, number, AUTOMATIC]);
+        rows.push(row![default, oid, relation, table.oid(), number, AUTOMATIC]);
         column.default.iter().for_each(|expr| {
             expr.visit(&mut |node| {
                 if let Expr::NextValue(sequence) = node {
@@ -114,6 +104,26 @@ fn dependencies(at: &Viewpoint) -> Rows {
     rows
 }
 
+fn of_constraints(constraints: &[super::objects::Constraint]) -> Rows {
+    let ([relation, constraint], mut rows) = (["pg_class", "pg_constraint"].map(class), Vec::new());
+    for it in constraints {
+        let on = |column: usize| {
+            row![constraint, it.oid, relation, it.table.oid(), it.table.attnum(column), AUTOMATIC]
+        };
+        rows.extend(it.columns().into_iter().map(on));
+        rows.extend(match it.rule {
+            Rule::Primary(index) | Rule::Unique(index) => {
+                Some(row![relation, index.id.0, constraint, it.oid, 0, INTERNAL])
+            }
+            Rule::Foreign { index, .. } => {
+                Some(row![constraint, it.oid, relation, index.id.0, 0, NORMAL])
+            }
+            Rule::Check(_) => None,
+        });
+    }
+    rows
+}
+
 fn of_routines(at: &Viewpoint) -> Rows {
     let [schema, constraint] = ["pg_namespace", "pg_constraint"].map(class);
     let (mut rows, constraints) = (Vec::new(), constraints(at));
@@ -125,7 +135,9 @@ fn of_routines(at: &Viewpoint) -> Rows {
             .into_iter()
             .chain(at.named_by_bodies(&object))
             .filter(|&id| id != object.id());
-        rows.extend(used.map(|id| row![routine, it.id.0, class_of(id), id.oid(), 0, NORMAL]));
+        rows.extend(
+            used.map(|id| row![routine, it.id.0, class_of(id), at.catalog.oid_of(id), 0, NORMAL]),
+        );
         if relies_on_keys(&object, at) {
             let named = object.mentions();
             let keys = constraints.iter().filter(|key| {

@@ -182,7 +182,7 @@ pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
                 comment,
             });
         };
-        let (oid, name) = (object.id().oid(), object.name());
+        let (oid, name) = (object.oid(), object.name());
         match object {
             Object::Table(table) if !table.is_visible() => {}
             Object::Table(table) => add(oid, name, Kind::Table(table), table.comment.as_deref()),

@@ -215,7 +215,7 @@ fn defaults(at: &Viewpoint) -> Rows {
     all.map(|(oid, table, number, it)| {
         row![
             oid,
-            table.id.0,
+            table.oid(),
             number,
             definitions::default(it, at)
                 .or_else(|| definitions::generated(it, table, at, false).ok())
@@ -251,7 +251,7 @@ fn indexes(at: &Viewpoint) -> Rows {
         }));
         Some(row![
             relation.oid,
-            key.on.id().oid(),
+            key.on.oid(),
             all.len() as i64,
             width,
             key.unique,
@@ -282,7 +282,7 @@ fn constraint_rows(at: &Viewpoint) -> Rows {
                     definitions::condition((&check.expr, &check.definition), table, at, false).ok();
             }
             Rule::Foreign { key, parent, index } => {
-                (index_oid, parent_oid) = (index.id.0, parent.id.0);
+                (index_oid, parent_oid) = (index.id.0, parent.oid());
                 let letter = |action| definitions::action(action).0;
                 letters = [letter(key.on_update), letter(key.on_delete), "s"];
                 referenced = Some(numbers(parent, &key.as_written(&index.columns)));
@@ -291,7 +291,7 @@ fn constraint_rows(at: &Viewpoint) -> Rows {
         let mut row =
             row![constraint.oid, constraint.name, table.belongs.schema.0, constraint.kind().0];
         row.extend(constraint.deferral().map(Value::from));
-        row.extend(row![constraint.is_valid(), table.id.0, 0]);
+        row.extend(row![constraint.is_valid(), table.oid(), 0]);
         row.extend(row![index_oid, parent_oid, letters[0], letters[1], letters[2]]);
         row.extend(row![numbers(table, &constraint.columns()), referenced, condition]);
         row

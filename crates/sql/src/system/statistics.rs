@@ -45,7 +45,7 @@ fn tables(at: &Viewpoint) -> Rows {
 fn indexes(at: &Viewpoint) -> Rows {
     let rows = relations(at).into_iter().filter_map(|it| {
         let Kind::Index(key) = it.kind else { return None };
-        Some(row![key.on.id().oid(), it.oid, at.name_of(it.belongs.schema), key.on.name(), it.name])
+        Some(row![key.on.oid(), it.oid, at.name_of(it.belongs.schema), key.on.name(), it.name])
     });
     rows.collect()
 }

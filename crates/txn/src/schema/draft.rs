@@ -9,7 +9,7 @@ use weir_format::Version;
 use weir_log::Step;
 use weir_plan::{
     Catalog, Constraint, Edit, Fill, Ids, Index, Object, ObjectId, Reader, Relations, RoleId,
-    SearchPath, Table, View,
+    SearchPath, View,
 };
 use weir_sql::ddl::{Applied, Ddl, OldRows};
 use weir_sql::{Bound, Environment, Needs, Statement};
@@ -193,16 +193,8 @@ impl Draft {
 
     /// Adds a statement that runs at the time `now`, unless it fails.
     pub fn stage(&mut self, ddl: &Ddl, now: i64) -> Result<Vec<Notice>> {
-        let Applied { mut catalog, notices, fill, successors } =
-            ddl.apply(&self.catalog, now, advise)?;
-        if self.origin.state.format >= Version(3) {
-            for (old, new) in successors {
-                let mut table =
-                    Table::clone(catalog.table(new).expect("the statement has made it"));
-                table.first_id.get_or_insert(old);
-                catalog.apply(&[table.into()]);
-            }
-        }
+        let ddl = ddl.clone().recording_first_ids(self.origin.state.format >= Version(3));
+        let Applied { catalog, notices, fill } = ddl.apply(&self.catalog, now, advise)?;
         self.fill = fill.map(Arc::new);
         if ddl.is_restore() {
             self.is_restore = true;

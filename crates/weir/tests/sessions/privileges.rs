@@ -189,6 +189,20 @@ fn a_truncate_that_restarts_sequences_needs_its_rights_on_all_that_it_reaches() 
 }
 
 #[test]
+fn the_default_of_a_function_keeps_its_meaning_when_its_owner_loses_a_schema() {
+    play(&crate::cluster(), "weir> CREATE ROLE staff; CREATE ROLE ann LOGIN IN ROLE staff; CREATE SCHEMA tax; CREATE SCHEMA vault
+        weir> GRANT USAGE ON SCHEMA tax TO staff; GRANT ALL ON SCHEMA public TO ann; CREATE SEQUENCE tax.q
+        weir> CREATE FUNCTION tax.rate() RETURNS int RETURN 20; CREATE FUNCTION public.rate() RETURNS int RETURN 0
+        ann> SET search_path = tax, public
+        ann> CREATE FUNCTION public.due(n int DEFAULT rate(), m bigint DEFAULT nextval('q')) RETURNS bigint LANGUAGE sql AS 'SELECT n + m'
+        weir> BEGIN; REVOKE USAGE ON SCHEMA tax FROM staff; SELECT due(); ROLLBACK => (21)
+        weir> REVOKE staff FROM ann; SELECT due() => (22)
+        weir> ALTER SEQUENCE tax.q SET SCHEMA vault; SELECT due() => (23)
+        ann> SET check_function_bodies = off
+        ann> CREATE FUNCTION public.peek(n int DEFAULT tax.rate()) RETURNS int LANGUAGE sql AS 'SELECT n' => 42501");
+}
+
+#[test]
 fn no_definition_draws_from_a_sequence_without_the_right() {
     play(&crate::cluster(), "weir> CREATE SEQUENCE q; CREATE ROLE eve LOGIN
         eve> CREATE TEMP TABLE mine (n int); INSERT INTO mine VALUES (0)

@@ -72,7 +72,7 @@ impl Details {
                 // Without a leader there are no row locks to show.
                 let locks = crate::locks::rows(&worker).await.unwrap_or_default();
                 details.locks = listed(table("pg_locks"), locks, ("granted", true.into()));
-                let tables = catalog.tables().map(|it| (it.id.0.to_string(), &it.name));
+                let tables = catalog.tables().map(|it| (it.oid().to_string(), &it.name));
                 let views = catalog.views().map(|it| (it.id.0.to_string(), &it.name));
                 let names = BTreeMap::from_iter(tables.chain(views));
                 for relation in details.locks.iter_mut().filter_map(|it| it.get_mut("relation")) {

@@ -55,7 +55,7 @@ pub(crate) fn parse_body(text: &str) -> Result<SelectStmt> {
 }
 
 /// A body is not the text that the client has sent.
-fn without_position(mut error: Error) -> Error {
+pub(super) fn without_position(mut error: Error) -> Error {
     error.position = None;
     error
 }

@@ -1,7 +1,7 @@
 //! The defaults of a routine's parameters, which mean what they did when it was made.
 //!
 //! A standard body has recorded their names with its own. A quoted body has no such record. So its defaults are read by its
-//! maker's path, and each change of the schema that would make their text mean something else writes that anew.
+//! maker's path, and each change of the schema or the roles that would make their text mean something else writes that anew.
 
 use std::mem::{replace, take};
 
@@ -13,7 +13,7 @@ use weir_plan::{
 use weir_types::Result;
 use weir_types::datetime::Zone;
 
-use super::body::{likely_path, parse_body};
+use super::body::{likely_path, parse_body, without_position};
 use crate::bind::definition::expression;
 use crate::bind::scope::Scope;
 use crate::bind::{AnySession, Binder, Text, restate_expression, write};
@@ -50,12 +50,39 @@ pub(crate) fn carry_defaults(
     Ok(carried)
 }
 
+/// Fails unless a session with this `zone` and `path` can find all that the defaults of `routine` name. No caller needs to.
+pub(crate) fn check_defaults(
+    routine: &Routine,
+    (zone, path): (&Zone, &SearchPath),
+    catalog: &Catalog,
+) -> Result<()> {
+    for parameter in &routine.parameters {
+        let Some(text) = &parameter.default else { continue };
+        let text = Text::New(&parse(text)?, zone, path);
+        match define_default(Binder::for_text(text, catalog), text, parameter) {
+            // A quoted body that it calls may name what is yet to be made.
+            Err(error) if error.context.is_none() => return Err(without_position(error)),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 fn bind_default(
     text: Text,
     parameter: &Parameter,
     catalog: &Catalog,
 ) -> Result<(Expr, Definition)> {
     let mut binder = Binder::for_text(text, catalog);
+    binder.viewpoint.is_authorized = true;
+    define_default(binder, text, parameter)
+}
+
+fn define_default(
+    mut binder: Binder,
+    text: Text,
+    parameter: &Parameter,
+) -> Result<(Expr, Definition)> {
     binder.environment = Some(&AnySession);
     binder.session = binder.environment;
     binder.resolver.is_definition = false;
@@ -120,7 +147,9 @@ pub(in crate::bind) fn makers_viewpoint<'a>(
     let database = schema.and_then(|it| it.database).unwrap_or(NamespaceId::WEIR);
     let path = SearchPath { database, role: routine.belongs.owner, ..SearchPath::default() };
     let setting = likely_path("", routine, &Viewpoint::new(catalog, path.clone())).into();
-    Viewpoint::new(catalog, SearchPath { setting, ..path })
+    let mut viewpoint = Viewpoint::new(catalog, SearchPath { setting, ..path });
+    viewpoint.is_authorized = true;
+    viewpoint
 }
 
 impl Binder<'_> {

@@ -20,7 +20,7 @@ pub(super) use self::body::Frame;
 pub(crate) use self::body::{check_body, define_body, parse_body};
 pub(crate) use self::choose::routine_of;
 pub(super) use self::defaults::makers_viewpoint;
-pub(crate) use self::defaults::{Lacking, carry_defaults};
+pub(crate) use self::defaults::{Lacking, carry_defaults, check_defaults};
 use super::Binder;
 use super::deferred::{Deferred, Kind, Stage};
 use super::from::Source;

@@ -13,9 +13,8 @@ ALTER TABLE stories RENAME kind TO sort;
 CREATE FUNCTION new_token() RETURNS text LANGUAGE sql VOLATILE
   AS $$ SELECT string_agg(chr(97 + (random() * 25)::int), '') FROM generate_series(1, 20) $$;
 CREATE VIEW tokens AS SELECT new_token() AS token, generate_series(1, 5) AS n;
-CREATE SEQUENCE tickets;
-CREATE VIEW drawn AS
-  SELECT id, CASE WHEN id = 3 THEN (SELECT nextval('tickets') FROM generate_series(1, 1)) END AS ticket FROM stories;
+-- PostgreSQL refuses this.
+CREATE VIEW ungrouped AS SELECT score FROM stories GROUP BY ROLLUP (score::bigint);
 
 CREATE SCHEMA ann;
 CREATE SCHEMA bob;
