@@ -14,7 +14,7 @@ CREATE FUNCTION new_token() RETURNS text LANGUAGE sql VOLATILE
   AS $$ SELECT string_agg(chr(97 + (random() * 25)::int), '') FROM generate_series(1, 20) $$;
 CREATE VIEW tokens AS SELECT new_token() AS token, generate_series(1, 5) AS n;
 -- PostgreSQL refuses this.
-CREATE VIEW ungrouped AS SELECT score FROM stories GROUP BY ROLLUP (score::bigint);
+CREATE VIEW ungrouped AS SELECT score FROM stories GROUP BY ROLLUP (ROW(sort, score));
 
 CREATE SCHEMA ann;
 CREATE SCHEMA bob;
