@@ -32,7 +32,9 @@ impl Unpublished {
 
 impl Applier {
     /// Makes sure that no transaction which the last probe has seen has written to any. A table is hidden while that cannot be told.
-    pub(super) async fn watch_unpublished(&mut self) -> Result<()> {
+    /// Says whether it has tried to publish some.
+    pub(super) async fn watch_unpublished(&mut self) -> Result<bool> {
+        let mut has_tried = false;
         let (connection, tables) = (&mut self.prober.connection, &mut self.tables);
         self.unpublished.retain(|it| tables.is_followed(&it.table));
         tables.in_doubt.clear();
@@ -54,9 +56,12 @@ impl Applier {
                 tables.copy_again(table, "a partition was written to before it could be published");
             }
             if !std::mem::replace(were_free, are_free == "t") && *were_free {
-                publication::mend(connection, &self.term.definition, Extent::Urgent).await?;
+                if self.term.definition.manages_publication {
+                    publication::mend(connection, &self.term.definition, Extent::Urgent).await?;
+                }
+                (has_tried, self.digest) = (true, None);
             }
         }
-        Ok(())
+        Ok(has_tried)
     }
 }
