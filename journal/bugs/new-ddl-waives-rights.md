@@ -8,6 +8,6 @@
 
 **Cause.** [12.9's fix](12.9-revoke-misses-open-transaction.md) checked by the latest grants only the needs that were met at the snapshot. It took the others for the transaction's own grants, and counted on the binder to have checked them. `setval` and an older cursor do not come that way.
 
-**Fix.** `Session::authorize` checks every need in [the transaction's own catalog, less what has been revoked since](new-old-catalog-keeps-memberships.md).
+**Fix.** `Session::authorize` checks every need in [the transaction's own catalog, with the latest rights](new-old-catalog-keeps-memberships.md).
 
 **Test.** `crates/weir/tests/sessions/privileges.rs`, `a_change_of_the_schema_gives_its_transaction_no_right_that_it_has_not_granted`.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use weir_plan::{Catalog, RoleId};
 use weir_sql::ddl::Ddl;
-use weir_sql::{Needs, Statement};
+use weir_sql::{Needs, Statement, usable_schemas};
 use weir_txn::statement::Binding;
 use weir_types::{Error, Result, SqlState};
 
@@ -83,12 +83,16 @@ impl Session {
         }
         // The latest catalog lacks what the transaction has made or granted.
         let own = self.catalog();
-        needs.check_since(role, bound, self.less_revoked(&own).as_ref().unwrap_or(&own))
+        needs.check_since(role, bound, self.with_latest_rights(&own).as_ref().unwrap_or(&own))
     }
 
     /// Fails if `ddl`, which checks ownership and privileges by the transaction's `own` catalog, relies on any that is gone.
     pub(crate) async fn authorize_ddl(&mut self, ddl: &Ddl, own: &Catalog, now: i64) -> Result<()> {
-        let Some(restricted) = self.less_revoked(own) else { return Ok(()) };
+        let Some(restricted) = self.with_latest_rights(own) else { return Ok(()) };
+        // A schema that is closed drops off the path, so its names would no longer be those that were checked.
+        if usable_schemas(self.path(), own) != usable_schemas(self.path(), &restricted) {
+            return Err(weir_txn::follow::concurrent_change());
+        }
         let check = || match ddl.apply(&restricted, now, weir_exec::advise) {
             Err(denied) if denied.code == SqlState::INSUFFICIENT_PRIVILEGE => Err(denied),
             _ => Ok(()),
@@ -96,11 +100,11 @@ impl Session {
         self.guard.run_blocking(check).await
     }
 
-    /// The transaction's `own` catalog without the rights that have gone since its snapshot, unless none can have.
-    fn less_revoked(&self, own: &Catalog) -> Option<Catalog> {
+    /// The transaction's `own` catalog with the rights as others have changed them since its snapshot, unless none can have.
+    fn with_latest_rights(&self, own: &Catalog) -> Option<Catalog> {
         let (before, head) = (self.snapshot_catalog()?, self.worker.stream().head());
         let latest = &head.state.catalog;
-        (before.version() != latest.version()).then(|| own.less_revoked(before, latest))
+        (before.version() != latest.version()).then(|| own.with_latest_rights(before, latest))
     }
 
     /// Admits a statement outside a transaction, if its `binding` is for `catalog`, which is as fresh as it must be.

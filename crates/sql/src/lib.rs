@@ -39,7 +39,7 @@ mod viewpoint;
 pub use bind::{Arguments, Environment, bind, unknown_setting};
 pub use depth::STACK_BYTES;
 pub use footprint::footprint;
-pub use needs::Needs;
+pub use needs::{Needs, usable_schemas};
 pub use optimize::inline_views;
 pub use parse::{Parsed, parse};
 pub use secrets::before_secrets;

@@ -165,12 +165,12 @@ impl Needs {
             // Its grants have been cleared away since, so there is no telling whether this one was revoked.
             Some(object)
                 if let Some(gone) = bound.object(object)
-                    && catalog.object(catalog.successor(object, bound)).is_none() =>
+                    && catalog.object(catalog.counterpart(object, bound)).is_none() =>
             {
                 bail!(UNDEFINED_TABLE, "relation \"{}\" does not exist", gone.name())
             }
             Some(object) => {
-                let object = catalog.successor(object, bound);
+                let object = catalog.counterpart(object, bound);
                 bail!(INSUFFICIENT_PRIVILEGE, "permission denied for {}", describe(object, catalog))
             }
             None => Ok(()),
@@ -194,6 +194,11 @@ impl Needs {
     }
 }
 
+/// The schemas on `path` that its role may use.
+pub fn usable_schemas(path: &weir_plan::SearchPath, catalog: &Catalog) -> Vec<NamespaceId> {
+    crate::viewpoint::Viewpoint::new(catalog, path.clone()).listed().to_vec()
+}
+
 /// Whether `catalog` gives `role` a privilege on an object of the `bound` one.
 fn still_allows(
     role: &Role,
@@ -202,7 +207,7 @@ fn still_allows(
     catalog: &Catalog,
 ) -> bool {
     catalog.allows(role, object, privilege)
-        || catalog.allows(role, catalog.successor(object, bound), privilege)
+        || catalog.allows(role, catalog.counterpart(object, bound), privilege)
 }
 
 pub(crate) fn allows(

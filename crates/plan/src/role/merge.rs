@@ -6,6 +6,12 @@ use std::sync::Arc;
 use super::{Role, RoleId};
 use crate::{Belonging, Catalog, Edit, Namespace, Object};
 
+/// `base`, with what either of two `versions` has added, and without what either has removed.
+fn merged<T: Copy + Ord>(base: &BTreeSet<T>, versions @ [a, b]: [&BTreeSet<T>; 2]) -> BTreeSet<T> {
+    let is_kept = |it: &T| !base.contains(it) || versions.iter().all(|set| set.contains(it));
+    a.union(b).copied().filter(is_kept).collect()
+}
+
 impl Role {
     /// Whether it differs from `other` in nothing but its grants.
     pub fn has_attributes_of(&self, other: &Role) -> bool {
@@ -15,11 +21,8 @@ impl Role {
 
     /// `base` with the changes of both this and `theirs`. At most one of them may have changed its attributes.
     fn merged(&self, base: &Role, theirs: &Role) -> Role {
-        let is_kept = |grant: &&_| self.grants.contains(grant) || !base.grants.contains(grant);
-        let grants =
-            theirs.grants.iter().filter(is_kept).chain(self.grants.difference(&base.grants));
         let attributes = if self.has_attributes_of(base) { theirs } else { self };
-        Role { grants: grants.copied().collect(), ..attributes.clone() }
+        Role { grants: merged(&base.grants, [&self.grants, &theirs.grants]), ..attributes.clone() }
     }
 }
 
@@ -36,12 +39,14 @@ impl Catalog {
         ));
     }
 
-    /// This catalog, which a transaction has made of `before`, without the rights that have gone between that and `latest`.
+    /// This catalog, which a transaction has made of `before`, with the rights that have come and gone between that and `latest`.
     /// It is only for checking privileges.
     #[must_use]
-    pub fn less_revoked(&self, before: &Catalog, latest: &Catalog) -> Catalog {
+    pub fn with_latest_rights(&self, before: &Catalog, latest: &Catalog) -> Catalog {
         let since = Since { own: self, before, latest };
         let roles = self.roles().iter().filter_map(|it| since.role(it));
+        let new_roles = latest.roles().iter().filter(|it| before.roles().get(it.id).is_none());
+        let roles = roles.chain(new_roles.cloned().map(Edit::PutRole));
         let namespaces = self.namespaces().all().filter_map(|it| since.namespace(it));
         let objects = self.objects().filter_map(|it| since.object(it));
         let mut restricted = self.clone();
@@ -50,7 +55,7 @@ impl Catalog {
     }
 }
 
-/// Each method gives the edit of the transaction's `own` catalog that takes away what others have, if any.
+/// Each method gives the edit of the transaction's `own` catalog that does what others have done, if any.
 struct Since<'a> {
     own: &'a Catalog,
     before: &'a Catalog,
@@ -62,13 +67,15 @@ impl Since<'_> {
         let (old, dropped) = (self.before.roles().get(own.id)?, Role::new(own.id, ""));
         let new = self.latest.roles().get(own.id).map_or(&dropped, |it| it);
         let mut role = (**old != *new).then(|| own.clone())?;
-        role.superuser &= new.superuser || !old.superuser;
-        role.creates_databases &= new.creates_databases || !old.creates_databases;
-        role.member_of.retain(|it| new.member_of.contains(it) || !old.member_of.contains(it));
-        role.grants.retain(|&(object, privilege)| {
-            new.grants.contains(&(self.latest.successor(object, self.before), privilege))
-                || !old.grants.contains(&(object, privilege))
-        });
+        let flag = |of: fn(&Role) -> bool| if of(old) == of(new) { of(own) } else { of(new) };
+        role.superuser = flag(|it| it.superuser);
+        role.creates_databases = flag(|it| it.creates_databases);
+        role.member_of = merged(&old.member_of, [&own.member_of, &new.member_of]);
+        let theirs = new
+            .grants
+            .iter()
+            .map(|&(object, what)| (self.before.counterpart(object, self.latest), what));
+        role.grants = merged(&old.grants, [&own.grants, &theirs.collect()]);
         Some(Edit::PutRole(Arc::new(role)))
     }
 
@@ -77,13 +84,13 @@ impl Since<'_> {
         let new = self.latest.namespaces().get(own.id).filter(|&new| new != old)?;
         let mut namespace = own.clone();
         namespace.owner = self.new_owner(old.owner, new.owner).unwrap_or(own.owner);
-        namespace.grants.retain(|it| new.grants.contains(it) || !old.grants.contains(it));
+        namespace.grants = merged(&old.grants, [&own.grants, &new.grants]);
         Some(Edit::PutNamespace(Arc::new(namespace)))
     }
 
     fn object(&self, own: &Object) -> Option<Edit> {
         let old = self.before.object(own.id())?.belongs()?;
-        let new = self.latest.object(self.latest.successor(own.id(), self.before))?.belongs()?;
+        let new = self.latest.object(self.latest.counterpart(own.id(), self.before))?.belongs()?;
         let owner = self.new_owner(old.owner, new.owner)?;
         Some(Edit::Put(own.clone().reassigned(Belonging { owner, ..own.belongs()? })))
     }

@@ -225,12 +225,12 @@ impl Catalog {
             || self.roles().memberships(role).into_iter().any(holds)
     }
 
-    /// What holds the grants of an object of an `earlier` catalog: itself, or the table that has succeeded it.
-    pub fn successor(&self, id: ObjectId, earlier: &Catalog) -> ObjectId {
-        let (None, Some(Object::Table(old))) = (self.object(id), earlier.object(id)) else {
+    /// What holds the grants of an object of an `other` catalog: itself, or the same table on the other side of a rewrite.
+    pub fn counterpart(&self, id: ObjectId, other: &Catalog) -> ObjectId {
+        let (None, Some(Object::Table(old))) = (self.object(id), other.object(id)) else {
             return id;
         };
-        let heir = self.tables().find(|it| it.first_id == Some(old.first_id.unwrap_or(old.id)));
+        let heir = self.tables().find(|it| it.oid() == old.oid());
         heir.map_or(id, |heir| ObjectId::Table(heir.id))
     }
 

@@ -31,6 +31,9 @@ pub struct Footprint {
     owners: BTreeSet<RoleId>,
     /// The roles that it writes whole. Their grants can be merged into a draft, but not into a declared migration.
     put_roles: BTreeSet<RoleId>,
+    /// The objects whose grants it changes, and the tables whose grants it may move to a successor.
+    grants_on: BTreeSet<ObjectId>,
+    replaces: BTreeSet<ObjectId>,
     /// The roles that it drops.
     dropped_roles: BTreeSet<RoleId>,
     /// The names that its statements were resolved by.
@@ -153,6 +156,7 @@ impl Footprint {
             && self.owners.is_disjoint(&other.dropped_roles)
             && self.dropped_roles.is_disjoint(&other.owners)
             && self.names.is_disjoint(&other.renames)
+            && self.replaces.is_disjoint(&other.grants_on)
             && self.whole_rows.is_disjoint(&other.renames)
             && self.renames.is_disjoint(&other.whole_rows)
     }
@@ -184,6 +188,10 @@ impl Footprint {
     /// Adds that of `edits` to `base`.
     pub fn add(&mut self, edits: &[Edit], base: &Catalog) {
         self.claim_names(edits, base);
+        let is_new = |id| base.table(id).is_none_or(|old| old.is_shadow);
+        let makes_table = edits.iter().any(
+            |edit| matches!(edit, Edit::Put(Object::Table(it)) if it.is_visible() && is_new(it.id)),
+        );
         for edit in edits {
             match edit {
                 // The transaction that will name it answers for all that it needs.
@@ -204,6 +212,7 @@ impl Footprint {
                 Edit::Remove(id) if base.object(*id).is_some() => {
                     self.claims.insert(Claim::Object(*id));
                     self.breaks.insert(*id);
+                    self.replaces.extend(makes_table.then_some(*id));
                     self.renames.insert(Name::Relation(*id));
                     if let Some(Object::Index(index)) = base.object(*id) {
                         self.name_columns_of(index, base);
@@ -238,6 +247,7 @@ impl Footprint {
         let revoked = before.difference(&role.grants).filter(|it| base.object(it.0).is_some());
         for &(object, _) in role.grants.difference(before).chain(revoked) {
             self.claims.insert(Claim::Grants(role.id, object));
+            self.grants_on.insert(object);
             self.names.insert(Name::Relation(object));
         }
     }

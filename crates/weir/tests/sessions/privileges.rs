@@ -348,3 +348,45 @@ fn transactions_that_grant_on_different_tables_to_one_role_both_commit() {
         bob> CREATE DATABASE his",
     );
 }
+
+#[test]
+fn a_right_that_moves_to_a_group_stays_with_an_open_transaction() {
+    play(
+        &crate::cluster(),
+        "weir> CREATE ROLE bob LOGIN; CREATE TABLE t AS SELECT 1 n; GRANT SELECT ON t TO bob
+        bob> BEGIN; CREATE TEMP TABLE mine (); TABLE t
+        weir> CREATE ROLE staff; GRANT SELECT ON t TO staff; GRANT staff TO bob; REVOKE SELECT ON t FROM bob
+        bob> TABLE t => (1)",
+    );
+}
+
+#[test]
+fn a_former_member_reaches_no_table_by_its_old_path() {
+    play(
+        &crate::cluster(),
+        "weir> CREATE ROLE staff; CREATE ROLE bob LOGIN IN ROLE staff; CREATE SCHEMA s AUTHORIZATION staff
+        weir> CREATE TABLE s.secrets (); ALTER TABLE s.secrets OWNER TO staff
+        weir> CREATE TABLE news AS SELECT generate_series(1, 50000) n; GRANT SELECT ON news TO bob
+        bob> BEGIN; SET search_path = s, public; CREATE TEMP SEQUENCE q; DECLARE c CURSOR FOR TABLE news
+        weir> REVOKE staff FROM bob
+        bob> GRANT ALL ON secrets TO PUBLIC => 40001",
+    );
+}
+
+#[test]
+fn a_rewrite_keeps_a_grant_that_it_has_waited_for() {
+    let cluster = crate::cluster();
+    play(&cluster, "weir> CREATE ROLE bob LOGIN; CREATE TABLE t AS SELECT 1 n");
+    let [mut granter, mut rewriter, mut other] =
+        [(); 3].map(|()| Client::connect(cluster.workers[0].sql()));
+    granter.must("BEGIN; GRANT SELECT ON t TO bob");
+    rewriter.send(&[query("ALTER TABLE t ALTER n TYPE text")]);
+    wait_for("the rewrite to wait", || {
+        ensure!(other.ask("SELECT bool_or(NOT granted) FROM pg_locks").contains("(t)"));
+        Ok(())
+    })
+    .unwrap();
+    granter.must("COMMIT");
+    assert!(rewriter.exchange(&[], 1).starts_with("ALTER TABLE"));
+    play(&cluster, "bob> TABLE t => (1)");
+}
