@@ -33,8 +33,9 @@ impl Editor {
         let name = definition.type_name.as_ref().ok_or_else(ast::malformed)?;
         let Column { ty, precision, is_ascii, domain, .. } =
             self.typed_column(name, definition.coll_clause.as_deref())?;
+        let first = &original.columns[number];
         refuse(
-            old.ty != original.columns[number].ty,
+            (&old.ty, old.precision, old.domain) != (&first.ty, first.precision, first.domain),
             "changing a column's type twice in one statement",
         )?;
         let mut using = definition.raw_default.as_deref();
@@ -57,6 +58,10 @@ impl Editor {
                 || self.catalog.views().any(|view| view.uses.contains(&ObjectId::Table(table.id))));
         let is_as_exact = digits(old.precision) <= digits(precision) && !is_recollated;
         if using.is_none() && widens(&old.ty, &ty) && is_as_exact {
+            if self.rewrite.is_some() {
+                // Of two changes of a column, only the last one's `USING` counts.
+                self.rewrite_column((table.id, number), Expr::Column(number));
+            }
             self.widen((table, original), number, ty)?;
             self.edit_table(table.id, |table| {
                 (table.columns[number].precision, table.columns[number].is_ascii) =
