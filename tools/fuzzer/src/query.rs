@@ -390,6 +390,8 @@ impl<'a> Generator<'a> {
             all.iter().map(|column| format!("{}.{column}", dice.pick(&["w", "p"]))).join(", ");
         let (on, all, union) =
             (dice.pick(&all), all.join(", "), dice.pick(&["UNION", "UNION ALL"]));
+        // PostgreSQL finds a recursion's duplicates by hashing, which it cannot do to bits.
+        let union = if shape.contains(&"varbit") { "UNION ALL" } else { union };
         self.burn(2);
         format!(
             "SELECT * FROM (WITH RECURSIVE {name} AS (SELECT *, 0 AS d FROM ({seed}) s {union} SELECT {next}, d + 1 \
