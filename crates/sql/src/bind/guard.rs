@@ -12,6 +12,7 @@ use weir_types::Result;
 use super::Binder;
 use super::deferred::Stage;
 use super::subquery::Subquery;
+use crate::decorrelate::is_shared_domain;
 use crate::symbol::{Level, Symbol};
 
 /// A guarded subquery may copy the plan of the outer rows a few times, and that plan may have
@@ -142,7 +143,9 @@ impl Guard {
         }
         let is_last = is_last && matches!(plan, Plan::Project { .. });
         plan.children_mut().into_iter().for_each(|input| self.plan(input, is_last));
-        if matches!(plan, Plan::TopK { .. }) {
+        if matches!(plan, Plan::TopK { .. })
+            || matches!(self.reach, Reach::Uncorrelated) && !self.is_for_each_row(plan)
+        {
             return;
         }
         plan.exprs_mut().into_iter().for_each(|expr| self.expr(expr, is_last));
@@ -155,6 +158,13 @@ impl Guard {
                     Some(Expr::and(call.filter.take().into_iter().chain([self.reached.clone()])));
             }
         }
+    }
+
+    /// Whether `plan` takes from the outer row otherwise than through a shared domain, which has only what some row reaches.
+    fn is_for_each_row(&self, plan: &Plan) -> bool {
+        !is_shared_domain(plan)
+            && (plan.exprs().into_iter().any(|expr| self.level.is_in(expr))
+                || plan.children().into_iter().any(|input| self.is_for_each_row(input)))
     }
 
     fn reaches(&self, expr: &Expr, is_last: bool) -> bool {

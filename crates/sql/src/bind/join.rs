@@ -318,8 +318,15 @@ impl Binder<'_> {
             return self.join_by_subplan(kind, level, left, right);
         }
         let columns: Vec<usize> = (0..left.width()).collect();
-        Correlation { level, columns: &columns, spellings, base: None, budget: &mut self.budget }
-            .apply(kind, left, right)
+        Correlation {
+            level,
+            columns: &columns,
+            spellings,
+            base: None,
+            shares_domain: false,
+            budget: &mut self.budget,
+        }
+        .apply(kind, left, right)
     }
 
     /// The rows of `padded` that match a row of the side that is kept, as a subquery correlated with

@@ -344,8 +344,14 @@ impl Binder<'_> {
             Some(base) => base,
             None => self.budget.copy(&stage.plan)?,
         };
-        let mut correlation =
-            Correlation { level, columns, spellings, base: Some(&base), budget: &mut self.budget };
+        let mut correlation = Correlation {
+            level,
+            columns,
+            spellings,
+            base: Some(&base),
+            shares_domain: self.environment.is_some(),
+            budget: &mut self.budget,
+        };
         stage.then(|outer| correlation.apply(kind, outer, inner))?;
         stage.base = Some(base);
         Ok(())

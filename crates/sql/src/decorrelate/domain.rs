@@ -4,6 +4,9 @@
 //! operator is rewritten so that its rows start with the domain row that they belong to, and rows
 //! of different domain rows never meet. This is the method of Neumann and Kemper's "Unnesting
 //! Arbitrary Queries". Its cost is that the outer plan is computed twice.
+//!
+//! A domain may itself depend on a query further out. More rows in it do no harm, since they are joined to nothing. So it
+//! is then *shared*: it gets the rows for all of that query's values, and its subquery is not computed again for each.
 
 use weir_expr::{Aggregate, Expr, SortKey};
 use weir_plan::{JoinKey, JoinKind, Plan, Recursion, Top, WindowCall};
@@ -12,11 +15,21 @@ use weir_types::{Error, Result};
 use super::{Correlation, Detached, Spelling, fill_empty_groups};
 use crate::algebra::{columns, distinct, product, same_prefix};
 use crate::limits::{self, Budget};
-use crate::symbol::Level;
+use crate::symbol::{Level, innermost_level};
 
-pub(super) fn detach(correlation: &mut Correlation, outer: &Plan, inner: Plan) -> Result<Detached> {
-    let Correlation { level, columns: outer_columns, spellings, base, ref mut budget } =
-        *correlation;
+pub(super) fn detach(
+    correlation: &mut Correlation,
+    outer: &Plan,
+    mut inner: Plan,
+) -> Result<Detached> {
+    let Correlation {
+        level,
+        columns: outer_columns,
+        spellings,
+        base,
+        shares_domain,
+        ref mut budget,
+    } = *correlation;
     let values = level.used_by(&inner);
     let taken: Vec<usize> = values.iter().map(|&index| outer_columns[index]).collect();
     let base = base.filter(|base| taken.iter().all(|&column| column < base.width()));
@@ -32,13 +45,28 @@ pub(super) fn detach(correlation: &mut Correlation, outer: &Plan, inner: Plan) -
     if width > values.len() {
         rows = rows.project(exprs);
     }
-    let rows = distinct(rows);
-    let plan = Domain { level, values: &values, width, rows, budget, recursions: Vec::new() }
-        .push_into(inner)?;
+    let mut rows = distinct(rows);
+    let recurs = rows.operators().any(|it| matches!(it, Plan::WorkingTable { .. }));
+    if shares_domain && innermost_level(&rows).is_some() && !recurs && !budget.is_volatile(&inner) {
+        rows = rows.filter(mark_of_sharing());
+    }
+    let mut domain = Domain { level, values: &values, width, rows, budget, recursions: Vec::new() };
+    domain.widen_shared(&mut inner)?;
+    let plan = domain.push_into(inner)?;
     limits::check(&plan)?;
     let same = |(column, key)| Expr::Column(column).not_distinct(key);
     let predicates = keys.into_iter().enumerate().map(same).collect();
     Ok(Detached { exprs: columns(width..plan.width()), plan, predicates })
+}
+
+/// A test that is true, and that no SQL is bound to. The optimizer drops it.
+fn mark_of_sharing() -> Expr {
+    Expr::Or(vec![Expr::TRUE])
+}
+
+/// Whether `plan` is a shared domain.
+pub(crate) fn is_shared_domain(plan: &Plan) -> bool {
+    matches!(plan, Plan::Filter { predicate, .. } if *predicate == mark_of_sharing())
 }
 
 struct Domain<'a> {
@@ -54,6 +82,20 @@ struct Domain<'a> {
 }
 
 impl Domain<'_> {
+    /// Gives each shared domain in `plan` the rows that it has for any row of this one.
+    fn widen_shared(&mut self, plan: &mut Plan) -> Result<()> {
+        plan.children_mut().into_iter().try_for_each(|input| self.widen_shared(input))?;
+        if is_shared_domain(plan)
+            && let Plan::Filter { input, .. } = plan
+            && self.reaches(input)
+        {
+            let rows = self.push_into(std::mem::replace(input, Plan::unit()))?;
+            let own = self.width..rows.width();
+            **input = distinct(rows.select(own));
+        }
+        Ok(())
+    }
+
     /// Each row of the domain, followed by each row that `plan` has for it.
     fn push_into(&mut self, plan: Plan) -> Result<Plan> {
         if !self.reaches(&plan) {

@@ -12,6 +12,7 @@ use weir_expr::{Aggregate, AggregateFunction, Expr};
 use weir_plan::{JoinKind, Plan};
 use weir_types::Result;
 
+pub(crate) use self::domain::is_shared_domain;
 use crate::algebra::{columns, conjunction, extend, product};
 use crate::limits::Budget;
 use crate::symbol::Level;
@@ -44,6 +45,8 @@ pub(crate) struct Correlation<'a> {
     /// The outer rows before any subquery was joined to them, if one has been. Taking a domain from
     /// these keeps each subquery from doubling all the earlier ones.
     pub base: Option<&'a Plan>,
+    /// Whether the domain may be [shared](domain). A view could not trace its key through that.
+    pub shares_domain: bool,
     pub budget: &'a mut Budget,
 }
 
