@@ -47,6 +47,7 @@ fn four_times_the_rows_take_about_four_times_the_work() {
         "games, teams WHERE code = home AND day > 9 OR code = home AND teams.id < 9",
         "teams WHERE id = 1 OR code IN (SELECT home + 1 FROM games)",
         "games x WHERE EXISTS (SELECT FROM teams y WHERE y.id = x.home AND (code = 4 OR y.id IN (SELECT away + 1 FROM games)))",
+        "teams WHERE id % 2 = 0 OR (code, id % 3) IN (SELECT home + 1, away % 3 FROM games)",
         "teams WHERE (code, code) NOT IN (SELECT home, away FROM games)",
         "teams WHERE code IN (SELECT home + 1 FROM games WHERE day > 9 UNION ALL SELECT away FROM games)",
         "games g JOIN teams t ON (t.id = home OR code = g.id) AND code % 2 IN (0, 1)",

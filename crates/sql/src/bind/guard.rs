@@ -11,7 +11,7 @@ use weir_types::Result;
 
 use super::Binder;
 use super::deferred::Stage;
-use super::subquery::Subquery;
+use super::subquery::{Question, Subquery};
 use crate::decorrelate::is_shared_domain;
 use crate::symbol::{Level, Symbol};
 
@@ -54,6 +54,10 @@ impl Binder<'_> {
         }
         let reach = if self.environment.is_some() { Reach::All } else { Reach::Cheap };
         if Guard::apply(plan, level, level.value(args.len()), reach) {
+            // A guard yields NULLs, and in `(a, b) IN (...)` a row with a NULL is compared with every outer row.
+            if matches!(&subquery.question, Question::Any(test) if test.conjuncts().len() > 1) {
+                *plan = std::mem::replace(plan, Plan::unit()).filter(level.value(args.len()));
+            }
             args.push(self.budget.repeat_expr(&reached)?);
         }
         Ok(())

@@ -51,7 +51,10 @@ pub(super) fn detach(
         rows = rows.filter(mark_of_sharing());
     }
     let mut domain = Domain { level, values: &values, width, rows, budget, recursions: Vec::new() };
-    domain.widen_shared(&mut inner)?;
+    // In the condition of an outer join, the rows themselves use this level's number for the side that is kept.
+    if !level.is_in_plan(&domain.rows) {
+        domain.widen_shared(&mut inner)?;
+    }
     let plan = domain.push_into(inner)?;
     limits::check(&plan)?;
     let same = |(column, key)| Expr::Column(column).not_distinct(key);
