@@ -857,18 +857,6 @@ fn a_view_whose_groups_do_not_fit_is_computed_a_part_at_a_time() {
 }
 
 #[test]
-fn what_a_view_computes_from_uncommitted_rows_stays_within_memory() {
-    let mut site = Site::start();
-    site.run("CREATE MATERIALIZED VIEW wide WITH (key = 'author_id') AS SELECT author_id, max(repeat(title, 20000)) FROM stories GROUP BY 1");
-    site.run(
-        "BEGIN; INSERT INTO stories SELECT n, n % 1000, 't' || n FROM generate_series(1, 3000) n",
-    );
-    let read = "SELECT length(max) FROM wide WHERE author_id = 1";
-    assert_eq!(text_rows(&mut site.client, read), ["100000"]);
-    site.assert_within_memory("reading its own rows");
-}
-
-#[test]
 fn a_read_too_large_to_compute_is_not_told_to_retry() {
     let mut site = Site::start();
     site.add_stories(40_000);

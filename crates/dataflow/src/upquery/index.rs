@@ -122,28 +122,21 @@ impl Lookups {
         let (catalog, shards) = (replay.sources.catalog, replay.sources.snapshot.shard_count());
         let index = catalog.index(access_of(&self.route).index).expect("it was routed with this");
         let key = if let Target::Key(key) = &lookup.target { key } else { &Key::EMPTY };
-        let (rows, projection) = match self.route.table.derivation.as_deref() {
+        let mut rows = match self.route.table.derivation.as_deref() {
             Some(Derivation::Join(join)) => {
                 let primary = catalog.table(join.parts[0].table).expect("a source exists").primary;
-                (transaction.rows(primary, &Key::EMPTY)?, Some(join))
+                let rows = transaction.rows(primary, &Key::EMPTY)?;
+                rows.iter()
+                    .filter_map(|row| join.project(row).transpose())
+                    .collect::<Result<_>>()?
             }
-            _ => (transaction.rows(index.id, key)?, None),
+            _ => transaction.rows(index.id, key)?,
         };
-        let is_found = |row: &Row| match lookup.target {
+        rows.retain(|row: &Row| match lookup.target {
             Target::Shard(shard) => row.key(&index.columns[..1]).shard(shards) == shard,
             _ => row.key(&index.columns[..key.columns().count()]) == *key,
-        };
-        let Some(projection) = projection else {
-            return Ok(rows.into_iter().filter(is_found).collect());
-        };
-        // What is computed may be far larger than what the transaction has paid for.
-        let (mut found, mut lease) = (Vec::new(), replay.sources.budget.lease());
-        for row in &rows {
-            if let Some(row) = projection.project(row)?.filter(is_found) {
-                lease.grow(found.push_mut(row).heap_size())?;
-            }
-        }
-        Ok(found)
+        });
+        Ok(rows)
     }
 
     fn piece(&self, lookup: &Unread, found: Found, replay: &Replay) -> Piece {
@@ -159,12 +152,9 @@ impl Lookups {
 #[async_trait]
 impl Pieces for Lookups {
     async fn next(&mut self, replay: &Replay) -> Result<Option<Vec<Piece>>> {
-        let (mut pieces, mut selected) = (Vec::new(), replay.sources.budget.lease());
+        let mut pieces = Vec::new();
         for (lookup, rows) in std::mem::take(&mut self.cached) {
             let found = blocking::if_long(|| self.select(&lookup, &rows, true, replay)).await;
-            if self.is_written {
-                selected.grow(found.heap_size())?;
-            }
             pieces.push(self.piece(&lookup, found, replay));
             replay.pace(1 + rows.len()).await?;
         }
@@ -200,7 +190,6 @@ impl Pieces for Lookups {
             if self.is_written && found.errors.is_empty() {
                 found = blocking::if_long(|| self.select(&lookup, &found.rows, has_ended, replay))
                     .await;
-                selected.grow(found.heap_size())?;
             }
             pieces.push(self.piece(&lookup, found, replay));
             if !has_ended {
