@@ -221,7 +221,10 @@ impl Prepared {
 
     /// Whether it only reads or writes rows, and so may as well be cancelled if its client leaves.
     pub fn is_abandonable(&self) -> bool {
-        use Statement::{Chain, Delete, Execute, Fetch, Insert, Perform, Update};
+        use Statement::{
+            Chain, CopyOut, Declare, Delete, Execute, Explain, Fetch, Insert, Perform, Query,
+            Update,
+        };
         matches!(
             self.binding.lock().statement,
             Insert(_)
@@ -231,6 +234,10 @@ impl Prepared {
                 | Execute { .. }
                 | Fetch { .. }
                 | Perform { .. }
+                | Query { .. }
+                | CopyOut { .. }
+                | Declare { .. }
+                | Explain(..)
         )
     }
 

@@ -114,6 +114,32 @@ fn a_query_ends_when_its_client_leaves_and_its_memory_goes() {
 }
 
 #[test]
+fn a_query_ends_when_its_client_leaves_before_it_has_begun_to_give_rows() {
+    let (cluster, mut other) = start(1);
+    let query_text = "WITH endless AS (SELECT count(random()) FROM generate_series(1, 1000000000000000)) SELECT * FROM endless, endless again";
+    for text in [
+        query_text.to_owned(),
+        format!("COPY ({query_text}) TO STDOUT"),
+        format!("EXPLAIN ANALYZE {query_text}"),
+    ] {
+        let mut await_running = |count: usize| {
+            let running = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid()";
+            let has_count = || {
+                let reply = other.ask(running);
+                anyhow::ensure!(reply.starts_with(&format!("({count})")), "{reply}");
+                Ok(())
+            };
+            wait_for(&text, has_count).unwrap();
+        };
+        let mut leaver = Client::connect(cluster.workers[0].sql());
+        leaver.send(&[query(&text)]);
+        await_running(1);
+        drop(leaver);
+        await_running(0);
+    }
+}
+
+#[test]
 fn endless_reads_in_a_pipeline_neither_shut_their_view_nor_outlive_their_client() {
     let (cluster, mut other) = start(1);
     other.must("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 99999), 1");
