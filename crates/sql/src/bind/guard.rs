@@ -53,9 +53,14 @@ impl Binder<'_> {
             *arg = Expr::when(self.budget.repeat_expr(&reached)?, arg.clone(), Expr::NULL);
         }
         let reach = if self.environment.is_some() { Reach::All } else { Reach::Cheap };
+        let is_uncorrelated = !level.is_in_plan(plan);
         if Guard::apply(plan, level, level.value(args.len()), reach) {
+            subquery.shares_domain = is_uncorrelated && self.may_share_domains;
+            self.has_shared_domain |= subquery.shares_domain;
             // A guard yields NULLs, and in `(a, b) IN (...)` a row with a NULL is compared with every outer row.
-            if matches!(&subquery.question, Question::Any(test) if test.conjuncts().len() > 1) {
+            if subquery.shares_domain
+                && matches!(&subquery.question, Question::Any(test) if test.conjuncts().len() > 1)
+            {
                 *plan = std::mem::replace(plan, Plan::unit()).filter(level.value(args.len()));
             }
             args.push(self.budget.repeat_expr(&reached)?);

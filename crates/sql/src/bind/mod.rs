@@ -149,8 +149,13 @@ pub fn bind(
 ) -> Result<Bound> {
     let enums = enums::of(catalog);
     let params: Vec<Type> = params.iter().map(|ty| enums.off_wire(ty)).collect::<Result<_>>()?;
-    let attempt = |sharing, breaks_ties| {
-        let mut binder = Binder { sharing, breaks_ties, ..Binder::new(catalog, Some(environment)) };
+    let attempt_with = |sharing, breaks_ties, may_share_domains| {
+        let mut binder = Binder {
+            sharing,
+            breaks_ties,
+            may_share_domains,
+            ..Binder::new(catalog, Some(environment))
+        };
         (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
         binder.subplans = Some(Vec::new());
         binder.resolver.literal_zone = environment.literal_zone();
@@ -161,9 +166,17 @@ pub fn bind(
         };
         (binder, statement)
     };
-    let best_attempt = |breaks_ties| match attempt(Sharing::default(), breaks_ties) {
+    // Shared domains make a plan larger, and so perhaps too complex.
+    let attempt =
+        |sharing: fn() -> Sharing, breaks_ties| match attempt_with(sharing(), breaks_ties, true) {
+            (binder, Err(_)) if binder.has_shared_domain => {
+                attempt_with(sharing(), breaks_ties, false)
+            }
+            first => first,
+        };
+    let best_attempt = |breaks_ties| match attempt(Sharing::default, breaks_ties) {
         (binder, Err(error)) if binder.sharing.would_mend(&error) => {
-            attempt(Sharing::on(), breaks_ties)
+            attempt(Sharing::on, breaks_ties)
         }
         first => first,
     };
@@ -252,6 +265,9 @@ struct Binder<'a> {
     missing_view: Option<&'a weir_plan::View>,
     /// How many volatile routines and subqueries are run for each row, apart from those in uncorrelated queries.
     volatile_calls: usize,
+    /// Whether a subquery may [share its domain](subquery::Subquery::shares_domain), and whether any does.
+    may_share_domains: bool,
+    has_shared_domain: bool,
     /// Whether a lateral join so far draws or locks for all its rows, even those that are never read.
     has_eager_effect: bool,
     /// Its [subplans](subplan). Absent if what it binds will be stored, and not run.
@@ -316,6 +332,8 @@ impl<'a> Binder<'a> {
             caller: None,
             missing_view: None,
             volatile_calls: 0,
+            may_share_domains: false,
+            has_shared_domain: false,
             has_eager_effect: false,
             subplans: None,
             frames: Vec::new(),

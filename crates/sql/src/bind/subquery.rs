@@ -27,6 +27,8 @@ pub(super) struct Subquery {
     pub level: Level,
     pub question: Question,
     spellings: Vec<Spelling>,
+    /// Whether only its [guard](super::guard) has made it correlated, and it is to be computed once for all outer queries.
+    pub shares_domain: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -164,7 +166,10 @@ impl Binder<'_> {
         let taken = used.iter().filter_map(|column| Some((place(*column), named.remove(column)?)));
         let spellings = self.spellings(types.into_iter().enumerate().chain(taken))?;
         args.extend(used.into_iter().map(Expr::Column));
-        self.defer(Kind::Subquery(Subquery { plan, level, question, spellings }), args)
+        self.defer(
+            Kind::Subquery(Subquery { plan, level, question, spellings, shares_domain: false }),
+            args,
+        )
     }
 
     /// A spelling for each of these outer values whose type needs one.
@@ -214,10 +219,10 @@ impl Binder<'_> {
         &mut self,
         stage: &mut Stage,
         kind: JoinKind,
-        Subquery { plan, level, question, spellings }: Subquery,
+        Subquery { plan, level, question, spellings, shares_domain }: Subquery,
         columns: &[usize],
     ) -> Result<()> {
-        let mut site = Site { stage, level, columns, spellings: &spellings };
+        let mut site = Site { stage, level, columns, spellings: &spellings, shares_domain };
         let Question::Any(test) = question else { return self.apply(&mut site, kind, plan) };
         if kind == JoinKind::Semi {
             return self.apply(&mut site, kind, plan.filter(test));
@@ -244,10 +249,10 @@ impl Binder<'_> {
     pub(super) fn subquery_value(
         &mut self,
         stage: &mut Stage,
-        Subquery { plan, level, question, spellings }: Subquery,
+        Subquery { plan, level, question, spellings, shares_domain }: Subquery,
         columns: &[usize],
     ) -> Result<Expr> {
-        let mut site = Site { stage, level, columns, spellings: &spellings };
+        let mut site = Site { stage, level, columns, spellings: &spellings, shares_domain };
         match question {
             Question::Value => Ok(self.only_row(&mut site, plan)?.remove(0)),
             Question::Row => self.only_row(&mut site, plan).map(Expr::Array),
@@ -339,7 +344,7 @@ impl Binder<'_> {
     }
 
     fn apply(&mut self, site: &mut Site, kind: JoinKind, inner: Plan) -> Result<()> {
-        let Site { ref mut stage, level, columns, spellings } = *site;
+        let Site { ref mut stage, level, columns, spellings, shares_domain } = *site;
         let base = match stage.base.take() {
             Some(base) => base,
             None => self.budget.copy(&stage.plan)?,
@@ -349,7 +354,7 @@ impl Binder<'_> {
             columns,
             spellings,
             base: Some(&base),
-            shares_domain: self.environment.is_some(),
+            shares_domain,
             budget: &mut self.budget,
         };
         stage.then(|outer| correlation.apply(kind, outer, inner))?;
@@ -364,6 +369,7 @@ struct Site<'a> {
     level: Level,
     columns: &'a [usize],
     spellings: &'a [Spelling],
+    shares_domain: bool,
 }
 
 fn positive(count: Expr) -> Expr {
