@@ -48,6 +48,7 @@ fn four_times_the_rows_take_about_four_times_the_work() {
         "teams WHERE id = 1 OR code IN (SELECT home + 1 FROM games)",
         "games x WHERE EXISTS (SELECT FROM teams y WHERE y.id = x.home AND (code = 4 OR y.id IN (SELECT away + 1 FROM games)))",
         "teams WHERE id % 2 = 0 OR (code, id % 3) IN (SELECT home + 1, away % 3 FROM games)",
+        "games x WHERE day = 4 OR EXISTS (SELECT FROM teams y WHERE y.id = x.home AND (code = 4 OR (y.id, code) IN (SELECT away + 1, day FROM games)))",
         "teams WHERE (code, code) NOT IN (SELECT home, away FROM games)",
         "teams WHERE code IN (SELECT home + 1 FROM games WHERE day > 9 UNION ALL SELECT away FROM games)",
         "games g JOIN teams t ON (t.id = home OR code = g.id) AND code % 2 IN (0, 1)",

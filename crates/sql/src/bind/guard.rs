@@ -152,9 +152,15 @@ impl Guard {
         }
         let is_last = is_last && matches!(plan, Plan::Project { .. });
         plan.children_mut().into_iter().for_each(|input| self.plan(input, is_last));
-        if matches!(plan, Plan::TopK { .. })
-            || matches!(self.reach, Reach::Uncorrelated) && !self.is_for_each_row(plan)
+        if matches!(self.reach, Reach::All)
+            && self.is_correlated
+            && is_shared_domain(plan)
+            && let Plan::Filter { input, .. } = plan
         {
+            **input = std::mem::replace(&mut **input, Plan::unit()).filter(self.reached.clone());
+            self.is_used = true;
+        }
+        if matches!(plan, Plan::TopK { .. }) || self.is_correlated && !self.is_for_each_row(plan) {
             return;
         }
         plan.exprs_mut().into_iter().for_each(|expr| self.expr(expr, is_last));
