@@ -11,9 +11,11 @@
 mod controller;
 mod course;
 mod entry;
+mod lapses;
 mod layout;
 mod lineage;
 mod locks;
+mod memberships;
 mod migration;
 mod placement;
 mod report;
@@ -30,15 +32,17 @@ pub use course::Course;
 pub use entry::{
     Command, CommitRequest, CommitRequestId, Entry, LockHolder, LockOwner, Notification,
 };
+pub use lapses::LapseCount;
 pub use lineage::{Lineage, Stamp, Term};
 pub use locks::{LockRequest, StrongLocks};
+pub use memberships::Memberships;
 pub use migration::{
     Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, Waiting,
     WaitingStatement, abridged,
 };
 pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
 pub use report::{Connectivity, Progress, Report, Room};
-pub use roll::{Attendance, EXCUSE_LIFETIME};
+pub use roll::{Attendance, EXCUSE_LIFETIME, SHORT_ROLL_LIFETIME};
 pub use roster::Roster;
 pub use state::{ClusterState, Setting, Settings};
 pub use status::{Status, WorkerStatus};

@@ -14,6 +14,7 @@ use crate::advice::{STRANGERS, advise};
 use crate::protocol::{Envelope, Refusal, Submit};
 use crate::reach::{MEND_LINKS, broken_links};
 use crate::voter::LOG_IS_GONE;
+use crate::voter::stakes::{AskStakes, READ_TIMEOUT};
 use crate::voter::standing::{Force, Found, Inquire, Inspect, Standing};
 use crate::voter::types::term;
 
@@ -86,7 +87,29 @@ pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
         status.healthy = status.problems.is_empty();
         status.advice.extend((!status.healthy).then(|| MEND_LINKS.to_owned()));
     }
+    if status.healthy && is_about_to_be_raised(endpoint, &status).await {
+        status.healthy = false;
+        status
+            .problems
+            .push("every node has been upgraded, and the format has yet to be raised".into());
+    }
     status
+}
+
+/// Whether every node can read a newer format than the cluster's. The upgrade has not ended then: some fixes begin at the raise.
+async fn is_about_to_be_raised(endpoint: &Endpoint, status: &LogStatus) -> bool {
+    let cluster = status.cluster.as_ref();
+    let Some(cluster) = cluster.filter(|it| it.format < weir_format::Version::NEWEST.0) else {
+        return false;
+    };
+    let workers = cluster.workers.iter().map(|it| &it.address);
+    for node in status.voters.iter().map(|it| &it.address).chain(workers) {
+        let newest = endpoint.call(node, weir_net::NewestFormat, CALL_TIMEOUT).await;
+        if !newest.is_ok_and(|newest| newest > cluster.format) {
+            return false;
+        }
+    }
+    true
 }
 
 /// All that the voters know without trying anything.
@@ -459,11 +482,16 @@ pub async fn replace_voter(
 ///
 /// This is for when they are gone for good. If its own disk is not the one that it last ran with,
 /// acknowledged writes that no running worker has may be lost. A voter that is waiting for workers
-/// goes ahead without those instead.
-pub async fn force_recovery(endpoint: &Endpoint, voter: &Address) -> Result<()> {
+/// goes ahead without those instead. It gives an account of what is kept and what may be lost, for the operator.
+pub async fn force_recovery(endpoint: &Endpoint, voter: &Address) -> Result<String> {
     let unreachable = |error| Error::new(SqlState::CANNOT_CONNECT_NOW, format!("{voter}: {error}"));
     endpoint.host().look_up(voter).await;
-    endpoint.call(voter, Force, CALL_TIMEOUT).await.map_err(unreachable)
+    let stakes = match endpoint.call(voter, AskStakes, READ_TIMEOUT).await {
+        Err(CallError::Refused(_)) => "Its release cannot tell which writes may be lost.".into(),
+        reply => reply.map_err(unreachable)?,
+    };
+    endpoint.call(voter, Force, CALL_TIMEOUT).await.map_err(unreachable)?;
+    Ok(stakes)
 }
 
 async fn command(endpoint: &Endpoint, voters: &[Address], command: Command) -> Result<()> {

@@ -44,6 +44,9 @@ pub struct Table {
     /// What each commit does to it, if it is temporary.
     #[serde(default)]
     pub on_commit: OnCommit,
+    /// The id that it had before a rewrite first gave it another.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub first_id: Option<TableId>,
 }
 
 /// The `ON COMMIT` of a table.
@@ -82,12 +85,18 @@ impl Table {
             is_shadow,
             followed: None,
             on_commit: Default::default(),
+            first_id: None,
         }
     }
 
     /// Its checks, without those of its columns' domains.
     pub fn own_checks(&self) -> impl Iterator<Item = &Check> {
         self.checks.iter().filter(|check| check.domain.is_none())
+    }
+
+    /// What SQL knows it by, before and after a rewrite.
+    pub fn oid(&self) -> u32 {
+        self.first_id.unwrap_or(self.id).0
     }
 
     /// Whether SQL knows of it.

@@ -14,6 +14,7 @@ use futures::task::AtomicWaker;
 use pin_project_lite::pin_project;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use weir_cluster::{Command, CommitRequest};
 use weir_net::Client;
 use weir_types::{Error, Result, SqlState, blocking, fuel};
 
@@ -166,6 +167,15 @@ impl Guard {
         .await
     }
 
+    /// What withdraws `request`. A migration goes on without its client, unless it has yet to begin and also writes rows.
+    pub fn stop_for(&self, request: &CommitRequest) -> impl Future<Output = Error> + use<'_> {
+        let has = |is: fn(&Command) -> bool| request.commands.iter().any(is);
+        let writes = !request.changes.is_empty() || has(|it| matches!(it, Command::Absorb(_)));
+        let goes_on =
+            request.base().is_some() && !writes || has(|it| matches!(it, Command::Publish(_)));
+        async move { if goes_on { self.stopped().await } else { self.withdrawn().await } }
+    }
+
     /// Leaves a request to cancel, which has just been used up, for somebody else to find.
     pub(crate) fn pass_on_stop(&self) {
         if self.deadline.is_none_or(|deadline| Instant::now() < deadline) {
@@ -195,7 +205,8 @@ impl Guard {
     ///
     /// An `async fn` would hold `work` twice, and these nest.
     pub fn run<T>(&self, work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
-        Guarded { unchecked: Some(self), work, stopped: self.stopped() }
+        // No timer fires for a task that has used up its turn, as `work` may do every time.
+        Guarded { unchecked: Some(self), work, stopped: tokio::task::unconstrained(self.stopped()) }
     }
 }
 
@@ -237,4 +248,18 @@ async fn work_on_the_blocking_pool_learns_of_a_cancel_request_while_it_runs() {
         Ok(())
     };
     assert_eq!(guard.run_blocking(work).await.unwrap_err().code, SqlState::QUERY_CANCELED);
+}
+
+#[tokio::test(start_paused = true)]
+async fn work_that_always_uses_up_its_turn_times_out() {
+    let limit = Duration::from_secs(1);
+    let guard = Guard { deadline: Some(Instant::now() + limit), ..Guard::default() };
+    tokio::spawn(tokio::time::advance(2 * limit));
+    let work = async {
+        for _ in 0..100_000 {
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    };
+    assert_eq!(guard.run(work).await, Err(canceled("statement timeout")));
 }

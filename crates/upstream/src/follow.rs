@@ -22,8 +22,9 @@ use crate::recopy::Recopies;
 use crate::slot::{self, Lifetime};
 use crate::snapshot::Snapshot;
 use crate::term::{self, Term};
+use crate::upgrade::Comparisons;
 use crate::wire::Connection;
-use crate::{Waiter, copy, indexes, publication, unfit};
+use crate::{Waiter, copy, indexes, publication, unfit, watchdog};
 
 /// A shorter sleep would take as long as this all the same.
 const TIMER_TICK: Duration = Duration::from_millis(1);
@@ -94,6 +95,8 @@ async fn start(
         let error = unfit(format!("{fault}, so all tables were copied again"));
         term::submit(&term.gateway, term.id, SubscriptionCommand::Fail(error)).await?;
         slot::take_over(term, &mut connection, None).await?;
+    } else if let Some(name) = name {
+        watchdog::ensure(term, &mut connection, name, None).await?;
     }
     drop(connection);
     let (name, position, unreadable) = match name.filter(|_| fault.is_none()) {
@@ -133,6 +136,7 @@ async fn copy_all(
 ) -> Result<(String, UpstreamPosition, UnreadableTables)> {
     let new = slot::create(term, replication, Lifetime::Subscription).await?;
     let snapshot = Snapshot::take_over(term, &new, replication).await?;
+    watchdog::ensure(term, &mut term.connect().await?, &new.name, Some(snapshot.holder)).await?;
     let shapes = snapshot.shapes().await?;
     let catalog = term.gateway.latest().await?.state.catalog.clone();
     let names = catalog
@@ -151,15 +155,16 @@ async fn run(
     mut applier: Applier,
     inbox: &mut mpsc::Receiver<Waiter>,
 ) -> Result<Infallible> {
-    let (mut recopies, mut indexing, mut waiters) =
-        (Recopies::new(term), JoinSet::new(), Vec::new());
-    term.spawn(&mut indexing, indexes::follow(term.clone()));
+    let (mut recopies, mut tasks, mut waiters) = (Recopies::new(term), JoinSet::new(), Vec::new());
+    term.spawn(&mut tasks, indexes::follow(term.clone()));
+    let mut comparisons = Comparisons::start(term, &mut tasks);
     loop {
         let began = Instant::now();
         waiters.extend(std::iter::from_fn(|| inbox.try_recv().ok()));
         applier.round(std::mem::take(&mut waiters)).await?;
         recopies.attend(&mut applier).await?;
-        if let Some(ended) = indexing.try_join_next() {
+        comparisons.attend(&mut applier).await?;
+        if let Some(ended) = tasks.try_join_next() {
             return ended.map_err(|_| in_doubt())?;
         }
 

@@ -76,7 +76,8 @@ pub fn rename(editor: &mut Editor, moves: &[(Shape, Shape)]) -> Result<()> {
     Ok(())
 }
 
-fn mark_as(editor: &mut Editor, shape: &Shape) -> Result<()> {
+/// Records that the table with the name of `shape` matches that.
+pub fn mark_as(editor: &mut Editor, shape: &Shape) -> Result<()> {
     let (table, name, shape) = (editor.table(shape)?, shape.name(), shape.encode());
     editor.mark(&table, table.followed.as_deref().map(|it| Followed { name, shape, ..it.clone() }));
     Ok(())
@@ -108,12 +109,23 @@ pub fn rebuild(
                     editor.run(&format!("DROP INDEX {}", qualified(&old.schema, index)))?;
                 }
             }
-            let mut attempt = |by_name_first| {
-                let kept = kept_columns((&old, &had), (shape, dependents), by_name_first);
+            // A column that a generated one reads can be given its own type only if that is made again.
+            let table = editor.table(shape)?;
+            let is_mistyped = |&input: &i16| {
+                shape.column(input).is_some_and(|it| it.has_type_of_release_0_2(&table))
+            };
+            let in_the_way =
+                shape.columns.iter().position(|it| it.inputs().iter().any(is_mistyped));
+            let mut attempt = |by_name_first, most| {
+                let mut kept = kept_columns((&old, &had), (shape, dependents), by_name_first);
+                kept.truncate(most);
                 editor.attempt(|editor| reshape(editor, (&old, shape), &kept, dependents))
             };
-            // If a view needs a column that is gone, one that has taken its name may serve.
-            attempt(false).or_else(|error| attempt(true).map_err(|_| error))?
+            if in_the_way.is_none_or(|first| attempt(false, first).is_err()) {
+                // If a view needs a column that is gone, one that has taken its name may serve.
+                let all = shape.columns.len();
+                attempt(false, all).or_else(|error| attempt(true, all).map_err(|_| error))?
+            }
         }
         None => {
             shape
@@ -141,8 +153,13 @@ pub fn rebuild(
         free_index_name(editor, &shape.schema, &identity_index(shape))?;
         editor.run(&format!("CREATE INDEX {} ON {name} ({columns})", identity_index(shape)))?;
     }
-    let mark =
-        Followed { subscription: id, name, shape: shape.encode(), dependents: dependents.encode() };
+    let proved = shape.proved(editor.draft().origin().state.format.0);
+    let mark = Followed {
+        subscription: id,
+        name,
+        shape: proved.encode(),
+        dependents: dependents.encode(),
+    };
     editor.mark(&*editor.table(shape)?, Some(mark));
     enums::drop_replaced(editor);
     Ok(())
@@ -202,7 +219,8 @@ fn has_current_enum(editor: &Editor, shape: &Shape, column: &ColumnShape) -> Res
         .is_some_and(|it| table.columns[it].ty.enums().contains(&current.id)))
 }
 
-fn ensure_types(editor: &mut Editor, shape: &Shape) -> Result<()> {
+/// Makes the schema, the extensions and the enums that the table of `shape` needs.
+pub fn ensure_types(editor: &mut Editor, shape: &Shape) -> Result<()> {
     editor.ensure_schema(&shape.schema)?;
     for (name, schema) in shape.columns.iter().flat_map(|it| &it.extension).unique() {
         editor.ensure_schema(schema)?;
@@ -303,7 +321,11 @@ fn reshape(
     let mut actions = Vec::new();
     for (was, column) in kept {
         let name = quote_ident(&column.name);
-        if !column.has_type_of(was) || !has_current_enum(editor, new, column)? {
+        if !column.has_type_of(was)
+            || !has_current_enum(editor, new, column)?
+            || column.has_type_of_release_0_2(&*editor.table(new)?)
+                && kept.iter().all(|(_, it)| !it.inputs().contains(&column.number))
+        {
             actions.push(format!("ALTER {name} TYPE {} USING NULL", column.local_type()));
         }
         if was.not_null != column.not_null {
@@ -333,7 +355,7 @@ fn kept_columns<'a>(
     (new, dependents): (&'a Shape, &Dependents),
     by_name_first: bool,
 ) -> Vec<Kept<'a>> {
-    let is_same_table = new.is_same_table(old) || old.server.is_empty() && old.oid == new.oid;
+    let is_same_table = new.is_same_table(old) || old.is_of_release_0_2() && old.oid == new.oid;
     let (mut kept, mut rest) = (Vec::<Kept>::new(), &old.columns[..]);
     for column in &new.columns {
         let itself = rest.iter().position(|was| is_same_table && was.number == column.number);
@@ -352,7 +374,7 @@ fn kept_columns<'a>(
             |input: &i16| kept.iter().any(|(was, it)| it.number == *input && it.has_type_of(was));
         column.is_generated
             && !((is_same || definition(was, had) == definition(column, dependents))
-                && column.generation.iter().flat_map(|it| &it.inputs).all(is_kept))
+                && column.inputs().iter().all(is_kept))
     }) {
         kept.truncate(first);
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use itertools::{Itertools, iproduct};
 use proptest::prelude::*;
-use weir_cluster::{Command, EXCUSE_LIFETIME, Placement, Setting};
+use weir_cluster::{Command, EXCUSE_LIFETIME, Placement, SHORT_ROLL_LIFETIME, Setting};
 use weir_net::Address;
 
 use crate::rig::{Rig, address};
@@ -17,6 +17,11 @@ fn roll(placement: &Placement) -> Vec<Address> {
 fn introduced(rig: &Rig) -> Vec<Address> {
     let members = rig.placement().workers.values().filter(|member| member.is_introduced());
     members.map(|member| member.address.clone()).collect()
+}
+
+fn raise_format(rig: &mut Rig) {
+    let (base, to) = (rig.placement().version, weir_format::Version(3));
+    rig.commit(&Command::RaiseFormat { base, to });
 }
 
 #[test]
@@ -100,6 +105,8 @@ fn no_drain_begins_until_half_have_heard_of_a_new_epoch() {
     assert!(rig.state.check(&Command::Drain(address(0))).is_ok());
     rig.worker(2).silent = false;
     rig.run_ms(300);
+    assert_eq!(introduced(&rig), [], "the silent one may be on a roll with strangers");
+    rig.run_ms(SHORT_ROLL_LIFETIME.as_millis() as u64 - 3000);
     assert!(rig.state.check(&Command::Shrink(address(1))).is_ok());
 }
 
@@ -141,8 +148,73 @@ fn an_epoch_introduces_nobody_that_a_forgotten_roll_could_miss() {
     }
 }
 
+#[test]
+fn a_roll_call_lasts_long_only_with_most_of_every_past_set_of_members() {
+    let mut rig = Rig::new(&["a"; 3]);
+    raise_format(&mut rig);
+    for (replaced, lifetime) in [(0, EXCUSE_LIFETIME), (1, SHORT_ROLL_LIFETIME)] {
+        rig.start("a");
+        rig.settle();
+        assert_eq!(rig.state.roll_lifetime(), EXCUSE_LIFETIME);
+        rig.worker(replaced).silent = true;
+        rig.run_ms(3000);
+        assert_eq!(rig.state.roll_lifetime(), lifetime);
+    }
+    (0..2).for_each(|_| rig.start("a"));
+    rig.settle();
+    rig.worker(2).silent = true;
+    rig.run_ms(3000);
+    assert!(rig.state.roll_lifetime().is_zero(), "none of the first three is left");
+}
+
+#[test]
+fn draining_each_worker_and_starting_another_at_its_address_shortens_no_roll_call() {
+    let mut rig = Rig::new(&["a"; 4]);
+    raise_format(&mut rig);
+    for number in 0..4 {
+        rig.commit(&Command::Drain(address(number)));
+        for is_silent in [false, true, false] {
+            rig.worker(number).silent = is_silent;
+            rig.run_ms(3000);
+            rig.settle();
+        }
+        assert_eq!(rig.state.roll_lifetime(), EXCUSE_LIFETIME);
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn no_roll_call_lasts_longer_than_some_past_set_of_members_would_wait(
+        workers in 1..7usize,
+        events in prop::collection::vec((0..5u8, 0..100usize, 0..60u32), 0..20),
+    ) {
+        let mut rig = Rig::new(&vec!["a"; workers]);
+        raise_format(&mut rig);
+        rig.commit(&Command::Set(Setting::GiveUpAfter(std::time::Duration::from_secs(2))));
+        let mut past = BTreeMap::from([(0, rig.state.placement.clone())]);
+        for (kind, number, ticks) in events {
+            let number = number % rig.workers.len();
+            let shrink = Command::Shrink(address(number));
+            match kind {
+                0 => rig.start("a"),
+                1 if rig.state.check(&shrink).is_ok() => rig.commit(&shrink),
+                _ => rig.worker(number).silent ^= true,
+            }
+            for _ in 0..=ticks {
+                past.insert(rig.placement().version, rig.state.placement.clone());
+                let (roll, lifetime) = (roll(rig.placement()), rig.state.roll_lifetime());
+                for members in past.values().map(|it| &it.workers) {
+                    let staying = members.values().filter(|it| !it.draining);
+                    let shared = staying.filter(|it| roll.contains(&it.address)).count();
+                    assert!(shared * 2 > members.len() || lifetime <= SHORT_ROLL_LIFETIME);
+                    assert!(shared > 0 || lifetime.is_zero());
+                }
+                rig.run_ms(100);
+            }
+        }
+    }
 
     #[test]
     fn whoever_is_introduced_is_on_every_roll_that_can_still_be_called(

@@ -4,12 +4,13 @@
 //! own worker's [table], and costs no message. Migrations, `TRUNCATE` and `LOCK` take *strong* locks, which
 //! are in the log, and are granted once every worker has been [drained](drain) of the weak ones in their way.
 //!
-//! No answer rests on a weak lock. A commit names the relations that it used, and the leader refuses it if one has
-//! changed, or is under another's strong lock. That takes a worker that is silent for a whole [`LEASE`].
+//! A drain passes a worker that is silent for a whole [`LEASE`]. The log then says so, and a transaction whose weak lock
+//! has lapsed cannot commit. The leader also refuses a commit if a relation that it used has changed.
 //!
 //! A strong lock is *firm* if something rests on it: its client asked for it, or it stands in for reads that are not
 //! validated. A firm lock is never given up to break a deadlock, and a transaction that has lost one cannot commit.
 
+mod copies;
 mod deadlock;
 mod drain;
 mod rounds;
@@ -21,7 +22,8 @@ mod tests;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use weir_cluster::{Command, CommitRequestId, MigrationId};
+use weir_cluster::{Command, CommitRequest, CommitRequestId, LapseCount, MigrationId};
+use weir_format::Version;
 use weir_plan::{LockMode, ObjectId, Relations};
 use weir_types::{Error, Result, SqlState, TableId};
 
@@ -49,9 +51,16 @@ pub struct RelationLocks {
     /// Whether the worker's table has an entry for `id`.
     is_listed: bool,
     weak: Relations,
+    /// The lapses of its worker that it has looked at, and whether one of those was of its weak locks.
+    lapses_seen: Option<LapseCount>,
+    has_lapsed: bool,
+    /// Whether its client has said `LOCK`.
+    pub is_explicit: bool,
     strong: StrongHoldings,
     /// See [`rely_on_locks`](Self::rely_on_locks).
     relies_on_locks: bool,
+    /// See [`only_copy`](Self::only_copy).
+    only_copies: bool,
     /// The running migration that it is about to publish.
     publishes: Option<MigrationId>,
     /// The last transaction that held locks.
@@ -85,7 +94,11 @@ impl RelationLocks {
             is_listed: false,
             weak,
             strong,
+            lapses_seen: None,
+            has_lapsed: false,
+            is_explicit: false,
             relies_on_locks: false,
+            only_copies: false,
             publishes,
             previous,
         }
@@ -130,12 +143,16 @@ impl RelationLocks {
 
     /// Takes the weak locks `wanted` if that needs no wait, and says whether it has.
     pub fn try_share(&mut self, wanted: &Relations) -> bool {
+        if self.only_copies {
+            self.stop_only_copying();
+        }
         if self.weak.covers(wanted) {
             return true;
         }
+        self.note_lapses();
         let is_granted = self.table().try_share((self.id, self.pid), wanted, || {
-            let head = self.gateway.stream().head();
-            (head.position, head.state.locks.clone())
+            let head = self.table().informed_head(self.gateway.stream())?;
+            Some((head.position, head.state.locks.clone()))
         });
         if is_granted {
             self.is_listed = true;
@@ -147,6 +164,9 @@ impl RelationLocks {
     /// Takes the weak locks `wanted`. Safe to cancel.
     pub async fn share(&mut self, wanted: &Relations) -> Result<()> {
         while !self.try_share(wanted) {
+            if self.table().informed_head(self.gateway.stream()).is_none() {
+                self.gateway.latest().await?;
+            }
             let (id, held) = (self.id, &self.weak);
             let free = follow::until(self.gateway.stream(), |step| {
                 table::may_share((id, held), wanted, &step.state.locks)
@@ -190,17 +210,45 @@ impl RelationLocks {
         self.publishes.take().is_some()
     }
 
-    /// Takes note if the cluster has taken its strong locks away, as it does when their worker is down.
-    /// That fails the transaction if they were firm.
+    /// Takes note if the cluster has taken its locks away, as it does when their worker is silent. That fails the
+    /// transaction if strong ones were firm, or if its client has asked for any. Otherwise it can go on until its commit.
     pub fn check_held(&mut self) -> Result<()> {
-        if self.strong.relations.is_empty() || self.has_request() {
-            return Ok(());
+        self.note_lapses();
+        let has_lost_strong = !self.strong.relations.is_empty() && !self.has_request();
+        if has_lost_strong && self.strong.is_firm || self.has_lapsed && self.is_explicit {
+            return Err(lost());
+        } else if has_lost_strong {
+            self.keep_strong(&StrongHoldings::default());
         }
-        if self.strong.is_firm {
-            let message = "the transaction lost its locks while its worker was down";
-            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+        Ok(())
+    }
+
+    fn note_lapses(&mut self) {
+        let state = &self.gateway.stream().head().state;
+        if self.lapses_seen.is_some_and(|seen| state.has_no_lapse_since(seen)) {
+            return;
         }
-        self.keep_strong(&StrongHoldings::default());
+        let seen = self.lapses_seen.filter(|_| !self.weak.is_empty());
+        self.has_lapsed |= seen.is_some_and(|seen| !state.has_spared(self.id, &self.weak, seen));
+        let worker = state.placement.worker_at(self.gateway.endpoint().address());
+        self.lapses_seen = worker.and_then(|worker| state.lapse_count(worker));
+    }
+
+    /// Whether another transaction has been given a lock in the way of its weak ones.
+    pub fn has_lapsed(&self) -> bool {
+        self.has_lapsed
+    }
+
+    /// Has `commit_request` end its locks, and be refused unless it still has them.
+    pub fn end_with(&mut self, commit_request: &mut CommitRequest) -> Result<()> {
+        // What a migration is about to publish rests on its strong locks, even if they are not firm.
+        commit_request.commands.extend(self.unlock());
+        self.check_held()?;
+        if self.has_lapsed {
+            return Err(lost());
+        }
+        let can_say = self.gateway.stream().head().state.format >= Version(3);
+        commit_request.lapses_seen = self.lapses_seen.filter(|_| can_say && !self.weak.is_empty());
         Ok(())
     }
 
@@ -249,17 +297,6 @@ impl RelationLocks {
         self.keep_weak(self.weak.iter().map(weaken).collect());
     }
 
-    /// What a `COPY` into `table` takes among its weak locks, for as long as it may come to be staged. Others can share
-    /// that, but a transaction's DDL waits for it, since a load would fail that transaction.
-    pub fn of_copy(table: TableId) -> Relations {
-        Relations::from_iter([(ObjectId::Table(table), LockMode::ShareUpdateExclusive)])
-    }
-
-    /// Gives that up.
-    pub fn end_copy(&mut self, table: TableId) {
-        self.keep_weak(self.weak.without(&RelationLocks::of_copy(table)));
-    }
-
     fn keep_weak(&mut self, kept: Relations) {
         if kept != self.weak {
             self.table().set_weak(self.id, &kept);
@@ -269,9 +306,10 @@ impl RelationLocks {
 
     /// Releases every lock. Other workers learn a moment later that the strong ones are free.
     pub fn release(&mut self) {
+        (self.has_lapsed, self.is_explicit) = (false, false);
         if std::mem::take(&mut self.is_listed) {
             self.table().remove(self.id);
-            (self.weak, self.strong, self.publishes) = Default::default();
+            (self.weak, self.strong, self.publishes, self.only_copies) = Default::default();
             self.previous = Some(std::mem::replace(&mut self.id, self.gateway.stream().next_id()));
         }
     }
@@ -293,6 +331,11 @@ impl RelationLocks {
     fn table(&self) -> &LockTable {
         self.gateway.lock_table()
     }
+}
+
+fn lost() -> Error {
+    let message = "the transaction lost its locks while its worker was down";
+    Error::new(SqlState::SERIALIZATION_FAILURE, message)
 }
 
 impl Drop for RelationLocks {
