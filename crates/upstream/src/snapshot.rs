@@ -30,6 +30,8 @@ pub struct Snapshot {
     term: Term,
     /// It has the transactions that commit before this.
     pub end: Lsn,
+    /// The upstream's process that holds it.
+    pub holder: u32,
     name: String,
     idle: Mutex<Vec<Reader>>,
     processes: Processes,
@@ -45,9 +47,10 @@ pub struct Reader {
     processes: Processes,
 }
 
+const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
 fn begin_at(snapshot: &str) -> String {
-    let name = literal(snapshot);
-    format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {name}")
+    format!("{BEGIN}; SET TRANSACTION SNAPSHOT {}", literal(snapshot))
 }
 
 impl Snapshot {
@@ -57,22 +60,32 @@ impl Snapshot {
         slot: &NewSlot,
         replication: &mut Connection,
     ) -> Result<Snapshot> {
-        let (mut holder, mut watcher) = (term.connect().await?, JoinSet::new());
-        let export = format!("{}; SELECT pg_export_snapshot()", begin_at(&slot.snapshot));
-        let [name] = holder.values(&export).await.map_err(|it| lost(&it.message))?;
+        let mut holder = term.connect().await?;
+        let export =
+            format!("{}; SELECT pg_export_snapshot(), pg_backend_pid()", begin_at(&slot.snapshot));
+        let [name, pid] = holder.values(&export).await.map_err(|it| lost(&it.message))?;
         slot::identify(replication).await?;
-        let (idle, processes) = (Mutex::default(), Processes::default());
+        Ok(Snapshot::held_by((holder, number(&pid)?), term, name, slot.start))
+    }
+
+    /// Takes one of no slot through `holder`, and gives its `pg_snapshot` too. It may lack some commits before its `end`.
+    pub async fn present(term: &Term, mut holder: Connection) -> Result<(Snapshot, String)> {
+        let sql = "SELECT pg_export_snapshot(), pg_backend_pid(), pg_current_snapshot(), pg_current_wal_insert_lsn()";
+        let [name, pid, xids, end] = holder.values(&format!("{BEGIN}; {sql}")).await?;
+        Ok((Snapshot::held_by((holder, number(&pid)?), term, name, slot::parse_lsn(&end)?), xids))
+    }
+
+    fn held_by(
+        (connection, holder): (Connection, u32),
+        term: &Term,
+        name: String,
+        end: Lsn,
+    ) -> Snapshot {
+        let (idle, processes, mut watcher) =
+            (Mutex::default(), Processes::default(), JoinSet::new());
         let used = Arc::new(Mutex::new(Instant::now()));
-        watcher.spawn(watch(holder, processes.clone(), used.clone()));
-        Ok(Snapshot {
-            term: term.clone(),
-            end: slot.start,
-            name,
-            idle,
-            processes,
-            used,
-            _watcher: watcher,
-        })
+        watcher.spawn(watch(connection, processes.clone(), used.clone()));
+        Snapshot { term: term.clone(), end, holder, name, idle, processes, used, _watcher: watcher }
     }
 
     pub async fn reader(&self) -> Result<Reader> {

@@ -5,18 +5,18 @@
 
 use std::collections::BTreeMap;
 
-use weir_cluster::Command;
+use weir_cluster::{ApplierCommand, Command};
 use weir_expr::quote_ident;
 use weir_plan::{Object, Sequence, SequenceState};
 use weir_types::{Error, Result, SqlState};
 
+use super::Described;
 use super::losses::{Kind, Loss};
-use super::{Described, query};
 use crate::catalog::{SequenceUse, Shape, UpstreamSequence, literal};
 use crate::editor::Editor;
-use crate::is_passing;
 use crate::term::Term;
 use crate::wire::{Connection, number};
+use crate::{is_passing, query};
 
 /// Where each of the upstream's sequences stands, if that could be read.
 pub type Positions = BTreeMap<UpstreamSequence, Option<SequenceState>>;
@@ -193,7 +193,7 @@ pub async fn advance(term: &Term, drawn: &Surveyed) -> Result<()> {
         let own = editor.draft().origin().state.sequence_state(local.id).filter(|it| it.is_called);
         Some(Command::Restart { sequence: local.id, state: draws.furthest(&local, own)? })
     };
-    term.submit(drawn.iter().filter_map(restart).collect()).await
+    term.submit(ApplierCommand::Fence, drawn.iter().filter_map(restart).collect()).await
 }
 
 impl Draws {

@@ -2,8 +2,11 @@
 //!
 //! PostgreSQL refuses to update or delete from a published table that has no replica identity. So nothing may become
 //! published by itself, as under `FOR ALL TABLES` or beneath a partitioned table: each table and each partition is
-//! added by name. And a key is no safe identity, since a migration may drop it, so each gets `REPLICA IDENTITY FULL`.
+//! added by name. And a key is no safe identity, since a migration may drop it, so each gets `REPLICA IDENTITY FULL`,
+//! unless there is a [trigger] to do that when its key goes.
 //! The publication's comment has the identities that they had, which they get back in the end.
+
+mod trigger;
 
 use std::collections::BTreeMap;
 
@@ -29,23 +32,32 @@ struct Member {
     name: String,
     is_partitioned: bool,
     is_listed: bool,
+    /// Release 0.2 listed a partitioned table by its root.
+    is_root_listed: bool,
     identity: (char, Option<String>),
     /// Whether its identity is a key, which exists.
     has_key: bool,
+    /// Whether that is the primary key of its root, by which Weir finds its rows under `REPLICA IDENTITY FULL` too.
+    is_keyed_as_root: bool,
+    /// Whether any of its generated columns is stored.
+    has_stored_columns: bool,
     /// Whether its user publishes it too, so that it needs an identity anyway.
     is_shared: bool,
     /// Whether any other publication names it.
     is_listed_elsewhere: bool,
     /// Whether the upstream would refuse to update it under `REPLICA IDENTITY FULL`.
     refuses_whole_rows: bool,
+    #[serde(skip)]
+    has_trigger: bool,
 }
 
 /// Which tables to attend to.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Extent {
+pub enum Extent<'a> {
     /// Those that cannot be followed or updated until then.
     Urgent,
-    All,
+    /// These roots are to be left out, since Weir has recorded that their partitions are listed.
+    All(&'a [u32]),
 }
 
 impl Member {
@@ -54,8 +66,18 @@ impl Member {
     }
 
     fn wants_whole_rows(&self) -> bool {
-        let needs_none = self.is_partitioned || self.has_key && self.is_shared;
+        // Another way to find its rows would take another copy.
+        let relies_on_key = (self.is_listed || self.is_root_listed) && !self.is_keyed_as_root;
+        // The trigger comes too late for `DROP INDEX CONCURRENTLY`, which cannot drop a primary key.
+        let is_key_guarded = self.has_trigger && self.identity.0 == 'd';
+        let needs_none = self.is_partitioned
+            || self.has_key && (is_key_guarded || self.is_shared || relies_on_key);
         !(needs_none || self.logs_whole_rows() || self.refuses_whole_rows)
+    }
+
+    /// Whether Weir or its trigger may replace the identity that it has.
+    fn may_lose_identity(&self) -> bool {
+        self.wants_whole_rows() || self.has_trigger && self.has_key && !self.is_partitioned
     }
 
     /// A statement that fails unless its name is still its own.
@@ -85,11 +107,14 @@ impl Member {
         let is_safe = self.has_key || self.logs_whole_rows() && !self.refuses_whole_rows;
         let (full, mut remedies) = (self.set_identity("FULL"), Vec::new());
         if self.is_partitioned {
-            remedies.extend(self.is_listed.then_some(remove));
+            let is_needless = matches!(extent, Extent::All(roots) if roots.contains(&self.oid));
+            remedies.extend((self.is_listed && is_needless).then_some(remove));
+        } else if self.is_root_listed && is_safe && extent == Extent::Urgent {
+            // It is published already.
         } else if !self.is_listed {
             remedies.extend(self.wants_whole_rows().then(|| format!("{full}; {add}")));
             remedies.extend(is_safe.then_some(add));
-        } else if !is_safe || extent == Extent::All {
+        } else if !is_safe || extent != Extent::Urgent {
             remedies.extend(self.wants_whole_rows().then_some(full));
             remedies
                 .extend(self.restoration(former).into_iter().chain([remove]).filter(|_| !is_safe));
@@ -134,8 +159,10 @@ async fn survey(
         return Ok(Default::default());
     };
     let former = comment.strip_prefix(COMMENT).and_then(|it| serde_json::from_str(it).ok());
-    let sql = about_publications(include_str!("catalog/members.sql"), &definition.publications);
-    Ok((documents(connection, &sql).await?, former.unwrap_or_default()))
+    let sql = about_publications(include_str!("../catalog/members.sql"), &definition.publications);
+    let has_trigger = trigger::state(connection, definition).await? == Some(true);
+    let members = documents(connection, &sql).await?.into_iter();
+    Ok((members.map(|it| Member { has_trigger, ..it }).collect(), former.unwrap_or_default()))
 }
 
 /// Makes the publication if need be, and adds the tables that it lacks. Gives those that could not be added, with the reasons.
@@ -148,32 +175,39 @@ pub async fn extend(
         connection.query(&format!("CREATE PUBLICATION {0}; COMMENT ON PUBLICATION {0} IS '{COMMENT}'", quoted(name))).await.map_err(|error| {
             error.with_hint("Connect as the owner of the database and its tables, or name a publication that exists.")
         })?;
+        publish_generated_columns(connection, name).await?;
     }
-    // From version 18 on, whole rows are an identity only if their generated columns are published.
-    let sql = format!(
-        "SELECT to_jsonb(p) ->> 'pubgencols' FROM pg_publication p WHERE pubname = {}",
-        literal(name)
-    );
-    if connection.values(&sql).await? == ["n"] {
-        connection
-            .query(&format!(
-                "ALTER PUBLICATION {} SET (publish_generated_columns = stored)",
-                quoted(name)
-            ))
-            .await?;
-    }
+    trigger::create(connection, definition).await?;
     mend(connection, definition, Extent::Urgent).await
+}
+
+/// From version 18 on, whole rows are an identity only if their generated columns are published. Any change of a
+/// publication has all its tables copied again.
+async fn publish_generated_columns(connection: &mut Connection, name: &str) -> Result<()> {
+    let (text, name) = (literal(name), quoted(name));
+    let sql =
+        format!("SELECT to_jsonb(p) ->> 'pubgencols' FROM pg_publication p WHERE pubname = {text}");
+    if connection.values(&sql).await? == ["n"] {
+        let sql = format!("ALTER PUBLICATION {name} SET (publish_generated_columns = stored)");
+        connection.query(&sql).await?;
+    }
+    Ok(())
 }
 
 /// Gives the tables of a publication that exists what they need. Others may be doing so too.
 pub async fn mend(
     connection: &mut Connection,
     definition: &SubscriptionDefinition,
-    extent: Extent,
+    extent: Extent<'_>,
 ) -> Result<Vec<(String, Error)>> {
-    let ((members, recorded), name) =
+    let ((mut members, mut recorded), name) =
         (survey(connection, definition).await?, quoted(name_of(definition)));
-    let identity = |it: &Member| match it.wants_whole_rows() {
+    if members.iter().any(|it| it.has_stored_columns && !it.has_key && !it.is_partitioned) {
+        let published = publish_generated_columns(connection, name_of(definition)).await;
+        published.err().filter(is_passing).map_or(Ok(()), Err)?;
+        (members, recorded) = survey(connection, definition).await?;
+    }
+    let identity = |it: &Member| match it.may_lose_identity() {
         true => Some((it.oid, it.identity.clone())),
         false => Some((it.oid, recorded.get(&it.oid)?.clone())),
     };
@@ -206,6 +240,7 @@ pub async fn remove(
     definition: &SubscriptionDefinition,
 ) -> Result<Vec<String>> {
     let ((members, former), mut kept) = (survey(connection, definition).await?, Vec::new());
+    trigger::remove(connection, definition).await?;
     connection
         .query(&format!("DROP PUBLICATION IF EXISTS {}", quoted(name_of(definition))))
         .await?;
