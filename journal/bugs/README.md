@@ -441,6 +441,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [15.9](15.9-timeout-or-upgrade-stops-backups.md): A stored timeout, or an upgrade, stopped backups
 - [15.10](15.10-dump-does-not-load.md): A dump did not load, with a function over a view or a check in another zone
 - [K8](K8-force-does-not-say-what-is-lost.md): `weir force-recovery` did not say which writes it gave up
+- [K12](K12-hosts-compute-floats-differently.md): `sin`, `exp` and the like depend on the node
 - [K14](K14-late-commits-pass-memory.md): Commits that had stopped waiting could pass `--memory`
 - [K20](K20-load-fails-its-writers.md): A transaction got `40001` if a staged `COPY` into its table ended
 - [K26](K26-old-node-is-taken-for-another-history.md): A node that was 128 terms old was taken for another history
@@ -448,6 +449,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [abandoned-keys-starve-other-views](new-abandoned-keys-starve-other-views.md): Heavy keys whose readers had left kept those of other views waiting
 - [abandoned-statement-runs-late](new-abandoned-statement-runs-late.md): A paused worker ran a statement whose client had long gone
 - [backup-waits-for-a-paused-worker](new-backup-waits-for-a-paused-worker.md): A backup waited for ever for a paused worker
+- [batch-with-ddl-starves](new-batch-with-ddl-starves.md): A batch with DDL starved beside one writer
 - [batches-starve-on-one-row](new-batches-starve-on-one-row.md): Batches on one row waited for ever
 - [bit-default-is-cut-short](new-bit-default-is-cut-short.md): A default of type `bit` or `bpchar` was cut to a length of one
 - [cancelled-subscription-keeps-tables](new-cancelled-subscription-keeps-tables.md): A cancelled `CREATE SUBSCRIPTION` kept some of its tables
@@ -459,6 +461,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [damaged-manifests-set-every-store-aside](new-damaged-manifests-set-every-store-aside.md): A bit in the manifest of each replica put all their rows out of reach
 - [ddl-waives-rights](new-ddl-waives-rights.md): Any DDL in a transaction waived the rights that it had lacked before
 - [domain-cuts-a-parameter](new-domain-cuts-a-parameter.md): `$1::d` cut a string to the length of its domain
+- [down-worker-locks-by-a-stale-head](new-down-worker-locks-by-a-stale-head.md): An `INSERT` ran under another's `LOCK TABLE` after a cut of 3 s
 - [drained-worker-given-up-at-once](new-drained-worker-given-up-at-once.md): A drained worker lost its sessions' locks after a short pause
 - [dropped-view-breaks-a-query](new-dropped-view-breaks-a-query.md): A query of tables failed for good once a view that served it was dropped
 - [dump-beside-a-migration](new-dump-beside-a-migration.md): A dump had the old schema and a migration's new rows
@@ -470,15 +473,19 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [faults-of-random-ddl](new-faults-of-random-ddl.md): Three faults that random changes of the schema found
 - [followed-array-loses-its-type](new-followed-array-loses-its-type.md): A followed array of a domain over `citext` becomes text
 - [function-default-bound-at-each-call](new-function-default-bound-at-each-call.md): The default of a function's parameter changed with labels and with the caller's path
+- [function-default-follows-its-owners-rights](new-function-default-follows-its-owners-rights.md): A function's default went by its owner's present rights
 - [grants-conflict-by-role](new-grants-conflict-by-role.md): Transactions that granted to one role failed each other
 - [image-keeps-its-old-format](new-image-keeps-its-old-format.md): A backup's schema had new fields under the old number
 - [index-forgets-its-cast](new-index-forgets-its-cast.md): A unique index on a cast that changes no value became one on the bare column
 - [jdbc-cannot-call-a-function](new-jdbc-cannot-call-a-function.md): JDBC's `{? = call f(?)}` got `42883`
 - [largest-limit-overflows](new-largest-limit-overflows.md): The largest `LIMIT` overflowed with an `OFFSET`
+- [load-passes-a-locked-parent](new-load-passes-a-locked-parent.md): A staged `COPY` added children to a row that was locked `FOR UPDATE`
 - [locks-differ-from-postgresql](new-locks-differ-from-postgresql.md): Three waits differed from PostgreSQL's
 - [many-backfills-pass-memory](new-many-backfills-pass-memory.md): Backfills of many tables at once passed `--memory`
 - [migrate-loads-twice](new-migrate-loads-twice.md): `weir migrate` sent a large `COPY` twice, and shifted its serial numbers
 - [migrate-sends-a-large-copy-twice](new-migrate-sends-a-large-copy-twice.md): `weir migrate` sent a large `COPY` twice
+- [migrations-abort-each-other](new-migrations-abort-each-other.md): Three transactions that altered one table aborted each other in turn
+- [oid-reaches-anothers-sequence](new-oid-reaches-anothers-sequence.md): A function could name another session's temporary sequence
 - [old-catalog-keeps-memberships](new-old-catalog-keeps-memberships.md): An open transaction went on using a membership that had been revoked
 - [old-disks-shun-an-empty-heir](new-old-disks-shun-an-empty-heir.md): Voters on disks from before `weir replace-voter` never recover beside an empty new voter
 - [one-view-fails-another](new-one-view-fails-another.md): A row that failed one view's expression failed another view
@@ -487,13 +494,18 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [own-rows-of-a-view-pass-memory](new-own-rows-of-a-view-pass-memory.md): A transaction's read of a view over its own rows took its worker to four times `--memory`
 - [partial-backup-succeeds](new-partial-backup-succeeds.md): A backup that left a table out reported success
 - [pg-temp-first-makes-a-lasting-table](new-pg-temp-first-makes-a-lasting-table.md): With `pg_temp` first on the path, `CREATE TABLE` made a lasting table
+- [query-outlives-its-client](new-query-outlives-its-client.md): A query went on after its client had left
 - [read-only-reader-gets-40001](new-read-only-reader-gets-40001.md): A read-only transaction at `READ COMMITTED` got `40001` after a rewrite
 - [reader-gets-40001-for-its-error](new-reader-gets-40001-for-its-error.md): A transaction that had only read got 40001 in place of its error
 - [reconnection-waits-for-a-hung-upstream](new-reconnection-waits-for-a-hung-upstream.md): A new connection string waited for the old server
+- [regtype-stops-backups](new-regtype-stops-backups.md): One `regtype` value stopped every backup
 - [renamed-label-hangs-its-table](new-renamed-label-hangs-its-table.md): A renamed label left its table unreadable
+- [replaced-constraint-voids-locks](new-replaced-constraint-voids-locks.md): A unique constraint that was dropped and added again voided the locks on its keys
 - [returning-no-columns](new-returning-no-columns.md): `RETURNING *` of a table with no columns got `XX000`
 - [revocation-names-no-worker](new-revocation-names-no-worker.md): A worker that pauses during an election loses its locks if another's lease has just ended
+- [rewrite-changes-an-oid](new-rewrite-changes-an-oid.md): A rewrite changed its table's oid
 - [rewrite-hides-a-table](new-rewrite-hides-a-table.md): After a rewrite, a plain role was told that the table did not exist
+- [rewrite-loses-a-grant](new-rewrite-loses-a-grant.md): A committed `GRANT` vanished if a rewrite had waited for it
 - [rollup-passes-memory](new-rollup-passes-memory.md): Nested casts under `ROLLUP` passed the memory limit
 - [setval-misses-earlier-calls](new-setval-misses-earlier-calls.md): `setval` and `set_config` missed the calls before them
 - [short-pop-stalls-producers](new-short-pop-stalls-producers.md): A serializable `SKIP LOCKED` that comes up short holds up its queue's producers
@@ -503,6 +515,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [table-lock-lapses-unnoticed](new-table-lock-lapses-unnoticed.md): A transaction committed after its lock on a table had been given away
 - [temporary-index-keeps-an-old-body](new-temporary-index-keeps-an-old-body.md): A temporary table's unique index went on by a function's old body
 - [truncate-cascades-without-rights](new-truncate-cascades-without-rights.md): `TRUNCATE ... RESTART IDENTITY CASCADE` emptied others' tables
+- [type-changed-twice](new-type-changed-twice.md): Two changes of a column's type both took effect
 - [unknown-write-lands-late](new-unknown-write-lands-late.md): A write that had ended in `40003` took effect after its client had checked
 - [up-fails-after-the-cutover](new-up-fails-after-the-cutover.md): `weir up --follow` did not start after the cutover
 - [upgrade-empties-followed-tables](new-upgrade-empties-followed-tables.md): The upgrade from 0.2 emptied followed tables before it had a new copy

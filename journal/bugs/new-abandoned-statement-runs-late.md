@@ -10,6 +10,7 @@
 It looks before each message and each statement, and again after each copy of a commit request has been given its expiry, so a pause at any point in between is seen.
 
 At first every request with a change of the schema was exempt, since a migration outlives its client. An independent test of this fix showed that a staged `COPY`, or a batch with `CREATE TEMP TABLE`, then still came late. Now only those that write no rows are, or that publish a running migration.
+The same test showed a `TRUNCATE` that went on waiting for its lock, and then deleted newer rows. That and `LOCK` are now cancelled when their client leaves, like any write.
 
 To drop the work of every closed connection would have been simpler. But PostgreSQL runs a statement that a client sends on its way out, and it would take a system call for each commit.
 

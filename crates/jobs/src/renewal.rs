@@ -56,6 +56,7 @@ impl Migrations {
         let mut commit_request = self.empty_commit_request(step.position);
         commit_request.commands.extend(locks.unlock());
         let declaration = Phases { edits, migration: None }.declaration(&draft);
+        guard.interrupt.end_if_abandoned();
         let emptied = Race::new(&mut Contention::default(), guard)
             .run(self, declaration, commit_request)
             .await?;

@@ -92,7 +92,12 @@ impl Client {
         let shared = Arc::new(Shared { stream: Mutex::new(stream), seen_ms: 0.into(), pulse });
         shared.note_seen();
         let client = Client { address, shared: Arc::downgrade(&shared) };
-        (ClientSocket { shared, is_drained: false }, client)
+        (ClientSocket { shared }, client)
+    }
+
+    /// Notes that input has come while it was being waited for. Any other may have lain in the socket for long.
+    pub fn note_input(&self) {
+        self.shared.upgrade().inspect(|shared| shared.note_seen());
     }
 
     /// Whether it has closed its connection, and may have done so more than a few seconds ago. Few calls ask the kernel.
@@ -111,21 +116,15 @@ impl Client {
 
 pub(crate) struct ClientSocket {
     shared: Arc<Shared>,
-    /// Whether the last read found nothing. Only then is the next input news of the client.
-    is_drained: bool,
 }
 
 impl AsyncRead for ClientSocket {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let read = Pin::new(&mut *self.shared.stream.lock()).poll_read(context, buffer);
-        if std::mem::replace(&mut self.is_drained, read.is_pending()) {
-            self.shared.note_seen();
-        }
-        read
+        Pin::new(&mut *self.shared.stream.lock()).poll_read(context, buffer)
     }
 }
 

@@ -251,8 +251,12 @@ impl Connection {
         let own = [input, self.wire.output.0.as_ptr().addr(), self.last_read];
         let parts = [own, self.session.addresses()];
         {
-            let mut receive = pin!(self.wire.receive());
+            let (mut receive, mut has_waited) = (pin!(self.wire.receive()), false);
+            let interrupt = self.session.interrupt();
             poll_fn(|context| {
+                if std::mem::replace(&mut has_waited, true) {
+                    interrupt.note_input();
+                }
                 (start..start + size_of::<Self>()).step_by(CACHE_LINE).for_each(prefetch);
                 for &part in parts.as_flattened() {
                     (0..PREFETCHED_LINES).for_each(|line| prefetch(part + line * CACHE_LINE));

@@ -63,6 +63,11 @@ impl Interrupt {
         assert!(self.0.client.set(client).is_ok(), "a session has one client");
     }
 
+    /// See [`Client::note_input`].
+    pub fn note_input(&self) {
+        self.0.client.get().inspect(|client| client.note_input());
+    }
+
     /// Ends the session if its client has long gone, and says whether it has. That client may since have found that its
     /// last statement had no effect, and written something newer through another worker.
     pub fn end_if_abandoned(&self) -> bool {

@@ -128,3 +128,20 @@ fn a_staged_load_that_has_waited_is_not_committed_for_a_client_that_left_long_ag
     assert_eq!(values(&mut other)?, "newest first first first");
     Ok(())
 }
+
+#[test]
+fn a_truncation_or_a_lock_that_waits_is_given_up_when_its_client_leaves() -> Result<()> {
+    let (cluster, mut other) = cluster()?;
+    for sql in ["TRUNCATE t", "BEGIN; LOCK t; DELETE FROM t; COMMIT"] {
+        other.batch_execute("BEGIN; LOCK t IN ACCESS SHARE MODE")?;
+        let (mut leaver, watcher) =
+            (Leaver::after("SELECT", &cluster.workers[0])?, &mut cluster.workers[0].connect()?);
+        leaver.send(sql)?;
+        await_sessions(watcher, "AND state = 'active'", 1)?;
+        drop(leaver);
+        await_sessions(watcher, "", 0)?;
+        other.batch_execute("COMMIT")?;
+        assert_eq!(values(&mut other)?, "first first first first");
+    }
+    Ok(())
+}

@@ -219,11 +219,11 @@ impl Prepared {
         )
     }
 
-    /// Whether it only reads or writes rows, and so may as well be cancelled if its client leaves.
+    /// Whether it only reads, writes or locks rows, and so may as well be cancelled if its client leaves.
     pub fn is_abandonable(&self) -> bool {
         use Statement::{
-            Chain, CopyOut, Declare, Delete, Execute, Explain, Fetch, Insert, Perform, Query,
-            Update,
+            Chain, CopyOut, Declare, Delete, Execute, Explain, Fetch, Insert, Lock, Perform, Query,
+            Truncate, Update,
         };
         matches!(
             self.binding.lock().statement,
@@ -238,6 +238,8 @@ impl Prepared {
                 | CopyOut { .. }
                 | Declare { .. }
                 | Explain(..)
+                | Truncate(_)
+                | Lock { .. }
         )
     }
 

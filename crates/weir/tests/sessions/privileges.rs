@@ -355,6 +355,7 @@ fn a_right_that_moves_to_a_group_stays_with_an_open_transaction() {
         &crate::cluster(),
         "weir> CREATE ROLE bob LOGIN; CREATE TABLE t AS SELECT 1 n; GRANT SELECT ON t TO bob
         bob> BEGIN; CREATE TEMP TABLE mine (); TABLE t
+        weir> INSERT INTO t VALUES (2)
         weir> CREATE ROLE staff; GRANT SELECT ON t TO staff; GRANT staff TO bob; REVOKE SELECT ON t FROM bob
         bob> TABLE t => (1)",
     );
