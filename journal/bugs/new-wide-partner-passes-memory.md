@@ -8,6 +8,6 @@
 
 **Cause.** An upquery joined, projected and grouped 1,024 rows at a time, whatever their size.
 
-**Fix.** A batch also ends by the bytes of its rows and the fuel of their expressions (`crates/dataflow/src/upquery/allowance.rs`).
+**Fix.** A batch also ends by the bytes of its rows and the fuel of their expressions (`crates/dataflow/src/upquery/allowance.rs`). An independent test of this fix showed the same for a wide value in the key of a further join, so a batch is also split before each round of lookups.
 
 **Test.** `crates/weir/tests/memory.rs`, `an_upquery_of_rows_that_share_a_wide_partner_stays_within_memory`.

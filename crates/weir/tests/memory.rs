@@ -917,11 +917,16 @@ fn an_upquery_of_rows_that_share_a_wide_partner_stays_within_memory() {
     site.run("INSERT INTO stories SELECT n, 0, repeat('x', 500000) FROM generate_series(0, 2) n");
     site.run(
         "CREATE TABLE comments (id bigint PRIMARY KEY, story bigint, topic int);
+         CREATE TABLE notes (title text, id bigint, PRIMARY KEY (title, id));
          INSERT INTO comments SELECT n, n % 3, 1 FROM generate_series(100, 999) n",
     );
     let joined = "FROM comments c JOIN stories s ON s.id = c.story";
     for query in [
         format!("SELECT topic, max(c.id || title) AS text {joined} GROUP BY topic"),
+        format!(
+            "SELECT topic, max(c.id) + count(n.id) || 'x' AS text {joined}
+             LEFT JOIN notes n ON n.title = s.title AND n.id = c.id GROUP BY topic"
+        ),
         format!(
             "SELECT topic, max(c.id) || title AS text {joined} GROUP BY topic, title, c.id / 100"
         ),

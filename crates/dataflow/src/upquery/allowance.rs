@@ -21,11 +21,11 @@ impl Allowance {
     }
 
     /// Takes in `row`, unless the batch has ended. It always takes the first.
-    pub fn admits(&mut self, row: &[Value]) -> bool {
+    pub fn admits<'a>(&mut self, row: impl Iterator<Item = &'a Value>) -> bool {
         self.is_spent |= self.rows > 0 && self.bytes + self.meter.spent() >= BATCH_WEIGHT;
         if !self.is_spent {
             self.rows += 1;
-            self.bytes += row.iter().map(Value::heap_size).sum::<usize>() as u64;
+            self.bytes += row.map(Value::heap_size).sum::<usize>() as u64;
         }
         !self.is_spent
     }

@@ -17,7 +17,7 @@ use super::replay::{Pieces, Probe, Replay, Rows};
 pub(super) fn open(route: Arc<Route>, probes: Arc<[Probe]>, replay: &Replay) -> Box<dyn Rows> {
     let root = &parts_of(&route).1.root;
     let roots = replay.open(&root.route, probes.iter().map(|probe| probe.carried(root)).collect());
-    Box::new(Join { route, probes, roots, waiting: Vec::new().into_iter(), joined: None })
+    Box::new(Join { route, probes, roots, waiting: Vec::new().into_iter(), begun: Vec::new() })
 }
 
 fn parts_of(route: &Route) -> (&StoredJoin, &Joining) {
@@ -33,8 +33,8 @@ struct Join {
     roots: Box<dyn Pieces>,
     /// What is kept of the root's rows that have come, each with its probe.
     waiting: std::vec::IntoIter<(usize, Row)>,
-    /// A batch that has its partners, and of which only some rows have been given.
-    joined: Option<Batch>,
+    /// The batches that were too wide to be finished at once. The last comes first.
+    begun: Vec<Batch>,
 }
 
 /// Some rows of the join, side by side, as their partners are filled in.
@@ -43,7 +43,8 @@ struct Batch {
     probes: Vec<(usize, usize)>,
     values: Vec<Value>,
     width: usize,
-    /// How many have been given.
+    /// How many rounds of partners they have had, and how many of them have been given.
+    rounds: usize,
     given: usize,
     partners: Vec<Partners>,
 }
@@ -58,6 +59,23 @@ struct Partners {
 impl Batch {
     fn row(&self, at: usize) -> &[Value] {
         &self.values[at * self.width..][..self.width]
+    }
+
+    /// Keeps as many rows as there is room for the keys of these `parts`, and gives the rest, if any.
+    fn split_for<'a>(
+        &mut self,
+        parts: impl Iterator<Item = &'a Vec<usize>> + Clone,
+    ) -> Option<Batch> {
+        let mut allowance = Allowance::start();
+        for row in self.values.chunks(self.width) {
+            allowance.admits(parts.clone().flatten().map(|&column| &row[column]));
+        }
+        allowance.is_spent.then(|| Batch {
+            probes: self.probes.split_off(allowance.rows),
+            values: self.values.split_off(allowance.rows * self.width),
+            partners: std::mem::take(&mut self.partners),
+            ..*self
+        })
     }
 
     async fn look_up(
@@ -115,21 +133,23 @@ impl Join {
                 values[start + join.start_of(nth)..][..columns.len()].clone_from_slice(columns);
             }
         }
-        Batch { probes, values, width, given: 0, partners: Vec::new() }
+        Batch { probes, values, width, rounds: 0, given: 0, partners: Vec::new() }
     }
 
     /// The next batch, with its partners.
     async fn join_more(&mut self, replay: &Replay<'_>) -> Result<Option<Batch>> {
-        while self.waiting.len() == 0 {
+        while self.begun.is_empty() && self.waiting.len() == 0 {
             let Some(pieces) = self.roots.next(replay).await? else { return Ok(None) };
             let rows = pieces
                 .into_iter()
                 .flat_map(|piece| piece.found.rows.into_iter().map(move |row| (piece.probe, row)));
             self.waiting = Vec::from_iter(rows).into_iter();
         }
-        let mut batch = self.batch(replay);
+        let mut batch = self.begun.pop().unwrap_or_else(|| self.batch(replay));
         let (join, joining) = parts_of(&self.route);
-        for round in &joining.rounds {
+        for round in &joining.rounds[batch.rounds..] {
+            self.begun.extend(batch.split_for(round.iter().map(|(nth, _)| &join.parts[*nth].key)));
+            batch.rounds += 1;
             let mut lookups = Vec::new();
             for (nth, route) in round {
                 lookups.push(batch.look_up((join, *nth), route, replay));
@@ -151,10 +171,7 @@ impl Join {
 #[async_trait]
 impl Rows for Join {
     async fn next(&mut self, replay: &Replay) -> Result<Option<Vec<(usize, Row)>>> {
-        if self.joined.is_none() {
-            self.joined = self.join_more(replay).await?;
-        }
-        let Some(mut batch) = self.joined.take() else { return Ok(None) };
+        let Some(mut batch) = self.join_more(replay).await? else { return Ok(None) };
         let (join, _) = parts_of(&self.route);
         let finish = |columns: &[Value], computed: &mut Vec<Value>| {
             computed.clear();
@@ -166,7 +183,7 @@ impl Rows for Join {
         let (finished, allowance) = blocking::if_long(|| {
             let (mut computed, mut allowance) = (Vec::new(), Allowance::start());
             let rows = batch.values.chunks(batch.width).skip(batch.given);
-            let rows = rows.take_while(|row| allowance.admits(row));
+            let rows = rows.take_while(|row| allowance.admits(row.iter()));
             (Vec::from_iter(rows.map(|row| finish(row, &mut computed))), allowance)
         })
         .await;
@@ -175,7 +192,7 @@ impl Rows for Join {
         };
         let rows = Vec::from_iter(batch.probes[batch.given..].iter().zip(finished).filter_map(row));
         batch.given += allowance.rows;
-        self.joined = allowance.is_spent.then_some(batch);
+        self.begun.extend(allowance.is_spent.then_some(batch));
         replay.pace(allowance.paced_rows()).await.map(|()| Some(rows))
     }
 }

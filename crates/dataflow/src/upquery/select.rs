@@ -163,7 +163,8 @@ impl Pieces for Selecting {
                 let probe = &this.probes[run[0].0];
                 let outer = inner.and_then(|it| it.outer_of(probe.owner));
                 let owner = outer.map_or(probe.owner, |(_, owner)| owner);
-                let rows = run.iter().map(|(_, row)| row).take_while(|row| allowance.admits(row));
+                let rows =
+                    run.iter().map(|(_, row)| row).take_while(|row| allowance.admits(row.iter()));
                 selected.push((this.places[run[0].0], owner, this.select(probe, rows)));
             }
             (selected, allowance)
