@@ -17,7 +17,8 @@ The subplans hang from one operator on top of the finished plan, so whatever wal
 
 **What went wrong on the way.** An aggregate takes in its operands one by one, and cannot begin a row again. With two calls in a row, the second row got the first one's answer. Such operands are now columns.
 A row's own draws are put back while it waits, so its subplan would have drawn the same values. They are set aside meanwhile, and the answer carries the state in which the subplan left the sequences.
+An independent test then found that the value of an uncorrelated subplan was kept too long: across the calls of its function, and the uses of its view. It is now kept for one run of one operator. That test also found `ORDER BY f(id)` calling `f` again, `ANY` reading past its first match, `currval` in a subquery missing its row's draw, and a lateral call sharing its volatile argument. `tests/sql/subplans.slt` has each.
 
 **The cost.** A subplan is planned for each row, its lookups are not batched, and each of its draws waits for the leader. Subqueries with no effect are joins as before.
 
-**What is left.** A `LATERAL` subquery of several rows is still a join, and gets `0A000` under a `LIMIT` if it has an effect.
+**What is left.** A `LATERAL` subquery of several rows is still a join, and gets `0A000` under a `LIMIT` if it has an effect. [Two shapes](bugs/new-limit-leaves-locks-behind.md) still read ahead of a limit.

@@ -1,12 +1,17 @@
 # A guarded subquery within a correlated one is quadratic
 
-**Status:** open
+**Status:** fixed for uncorrelated subqueries; three other shapes are open
 
-**How it shows.** `make fuzz ARGS=growth` finds queries whose work grows with the pairs of their rows, or that run out of memory, where PostgreSQL's are linear. No answer has differed.
+**Found by** the fuzzer.
+
+**How it showed.** `make fuzz ARGS=growth` finds queries whose work grows with the pairs of their rows, or that run out of memory, where PostgreSQL's are linear. No answer has differed.
 
 **Cause.** A subquery under an `OR` must not fail unless some row reaches it, so its expressions are guarded by whether one does. That makes it correlated. If the rows that reach it belong to a subquery that is itself correlated,
-the outer domain is pushed into it too, and it is computed once for each outermost value.
+the outer domain was pushed into it too, and it was computed once for each outermost value. In `(a, b) IN (...)`, the NULLs that a guard yields were also compared with every outer row.
 
-**What would fix it.** An error that travels as a value until a row uses it would make guards needless. Leaving out the guard of what can only overflow would mend most cases, but could fail a query that PostgreSQL answers.
+**Fix.** The guard's domain is shared: it gets the rows for all outermost values, and the subquery is computed once (`sql/src/decorrelate/domain.rs`). An outer guard filters that domain. The NULLs are dropped.
+Sharing every domain was tried first, and had 49 of 2,000 random queries refused as too complex, where now 39 are. A statement that fails with shared domains is bound again without them.
 
-**Test.** `tests/known-bugs/guarded_subquery_is_quadratic.py`.
+**Test.** `four_times_the_rows_take_about_four_times_the_work`, in `crates/exec/tests/exec/growth.rs`, and the end of `tests/sql/subqueries.slt`.
+
+**What is left.** On seeds 0 to 39, 3 of 1,143 queries are quadratic, where 7 were. In those the inner subquery is correlated itself, by a range or a list. `tests/known-bugs/nested_subquery_is_quadratic.py` shows one.

@@ -7,36 +7,30 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use weir_expr::{Context, Expr, FIRST_SUBPLAN_ARGUMENT};
 use weir_plan::{Plan, Subplan};
-use weir_types::{Error, HashMap, Lease, Result, Value};
+use weir_types::{Error, HashMap, Lease, Result, Row, Value};
 
 use crate::calls::unanswered;
 use crate::scope::Scope;
 
-/// The subplans of one statement, with its parameters and its time.
+/// The subplans that one plan may call, with the parameters and the time of its statement.
 pub(crate) struct Subplans {
-    all: Vec<Subplan>,
-    params: Vec<Value>,
+    all: Arc<[Subplan]>,
+    params: Row,
     now: i64,
     /// What the statement saw when it began.
     source: Scope,
-    /// The arguments and the value of each uncorrelated one that has been run.
-    kept: Mutex<HashMap<usize, Kept>>,
-}
-
-struct Kept {
-    arguments: Vec<Value>,
-    value: Value,
-    _memory: Lease,
+    /// The value of each call that this plan has made of an uncorrelated one.
+    kept: Mutex<HashMap<(usize, Row), (Value, Lease)>>,
 }
 
 impl Subplans {
     /// Those of `plan`, if it has any. They will read `source`.
     pub fn of(plan: &Plan, source: &Scope, context: &Context) -> Option<Arc<Subplans>> {
         let all = plan.operators().find_map(|operator| match operator {
-            Plan::WithSubplans { subplans, .. } => Some(subplans.clone()),
+            Plan::WithSubplans { subplans, .. } => Some(subplans[..].into()),
             _ => None,
         })?;
-        let (params, now, source) = (context.params.to_vec(), context.now, source.clone());
+        let (params, now, source) = (context.params.into(), context.now, source.clone());
         Some(Arc::new(Subplans { all, params, now, source, kept: Mutex::default() }))
     }
 
@@ -59,40 +53,47 @@ impl Scope {
     ) -> BoxFuture<'a, Result<Value>> {
         let run = async move {
             let subplans = self.subplans.as_ref().ok_or_else(unanswered)?;
-            let Subplan { plan, is_correlated } = &subplans.all[number];
-            if let Some(kept) =
-                subplans.kept.lock().get(&number).filter(|it| it.arguments == arguments)
-            {
-                return Ok(kept.value.clone());
+            let (subplan, call) = (&subplans.all[number], (number, Row::from(arguments)));
+            if let Some((value, _)) = subplans.kept.lock().get(&call) {
+                return Ok(value.clone());
             }
-            let scope = subplans.source.calling(subplans.clone());
-            let context = Context::new(&subplans.params, subplans.now);
-            let value = scope.only_value(&with_arguments(plan, arguments), &context).await?;
-            if !is_correlated {
-                let bytes = arguments.iter().chain([&value]).map(Value::heap_size).sum();
-                let (arguments, _memory) = (arguments.to_vec(), self.shared.budget.charge(bytes)?);
-                subplans
-                    .kept
-                    .lock()
-                    .insert(number, Kept { arguments, value: value.clone(), _memory });
+            // What is kept within one run is computed again in the next.
+            let Subplans { all, params, now, source, .. } = &**subplans;
+            let own = Subplans {
+                all: all.clone(),
+                params: params.clone(),
+                now: *now,
+                source: source.clone(),
+                kept: Mutex::default(),
+            };
+            let (scope, plan) =
+                (source.calling(own.into()), with_arguments(&subplan.plan, arguments));
+            let value = scope.value_of(&plan, subplan.is_any, &Context::new(params, *now)).await?;
+            if !subplan.is_correlated {
+                let memory = self.shared.budget.charge(call.1.heap_size() + value.heap_size())?;
+                subplans.kept.lock().insert(call, (value.clone(), memory));
             }
             Ok(value)
         };
         run.boxed()
     }
 
-    async fn only_value(&self, plan: &Plan, context: &Context<'_>) -> Result<Value> {
+    async fn value_of(&self, plan: &Plan, is_any: bool, context: &Context<'_>) -> Result<Value> {
         // No run need be long enough to pause by itself, however many there are.
         self.shared.snapshot.pause().await?;
         let planned = self.plan(plan, &[], context).await?;
-        let (mut evaluation, mut rows) = (planned.evaluate(), Vec::new());
-        while let Some(batch) = evaluation.next_batch().await? {
-            rows.extend(batch);
-            if rows.len() > 1 {
-                return Err(Error::several_rows());
+        let (mut evaluation, mut found) = (planned.evaluate(), None);
+        while !evaluation.has_ended() {
+            let mut next = None;
+            evaluation.advance(|row, _| next.replace(row.unpack()[0].clone()).is_some()).await?;
+            match next {
+                Some(Value::Bool(true)) if is_any => return Ok(true.into()),
+                Some(Value::Bool(false)) if is_any => {}
+                Some(_) if found.is_some() && !is_any => return Err(Error::several_rows()),
+                next => found = found.or(next),
             }
         }
-        Ok(rows.first().map_or(Value::Null, |row| row[0].clone()))
+        Ok(found.unwrap_or(if is_any { false.into() } else { Value::Null }))
     }
 }
 

@@ -24,6 +24,15 @@ impl Expr {
         }
     }
 
+    /// If it is just such a call, adds `marks` that the subplan ignores, so that no value is kept across different ones.
+    pub fn mark_subplan(&mut self, marks: &[Expr]) {
+        if self.as_subplan().is_some()
+            && let Self::Call(_, arguments) = self
+        {
+            arguments.extend_from_slice(marks);
+        }
+    }
+
     /// Whether it is or holds such a call.
     pub fn runs_subplan(&self) -> bool {
         self.contains(&|expr| expr.as_subplan().is_some())

@@ -127,8 +127,10 @@ pub enum Plan {
 pub struct Subplan {
     /// Rows of one column. The value is NULL if there is none, and an error if there are several.
     pub plan: Plan,
-    /// Whether it is run for each row. Otherwise its value is kept for as long as its arguments stay the same.
+    /// Whether it is run for each row. Otherwise its value is kept, for calls by the same plan with the same arguments.
     pub is_correlated: bool,
+    /// Whether its value is instead the `OR` of its rows, which are read only until one is true.
+    pub is_any: bool,
 }
 
 /// What a join yields.

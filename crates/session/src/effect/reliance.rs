@@ -5,9 +5,9 @@ use std::cell::RefCell;
 
 use weir_expr::Expr;
 use weir_plan::{Plan, SearchPath};
-use weir_sql::{Effect, Environment, Parsed};
+use weir_sql::{Effect, Environment, Parsed, SystemTable};
 use weir_txn::statement::{Prepared, plan_of};
-use weir_types::{Error, Result, Value};
+use weir_types::{Error, HashSet, Result, Value};
 
 use crate::Session;
 use crate::configure::VisibleSettings;
@@ -45,7 +45,7 @@ impl Session {
             Effect::SetConfig if self.reads_settings(query, earlier, rows)? => {
                 "reading a setting that an earlier set_config of this query changes"
             }
-            Effect::SetValue if uses_sequences(query, earlier) => {
+            Effect::SetValue if uses_sequences(query, earlier, subjects) => {
                 "using a sequence that an earlier setval of this query changes"
             }
             _ => return Ok(()),
@@ -81,7 +81,8 @@ impl Session {
     }
 }
 
-fn uses_sequences(query: &Prepared, oids: &[&Value]) -> bool {
+/// Whether `query` draws from one of `oids`, reads its `currval`, or may read the last value of one that is `set` twice.
+fn uses_sequences(query: &Prepared, oids: &[&Value], set: &[&Value]) -> bool {
     let uses = |expr: &Expr| match expr {
         Expr::NextValue(id) => oids.contains(&&Value::Int(id.0.into())),
         Expr::Call(function, args) if function.is_volatile() && expr.reads_last_draw() => {
@@ -91,5 +92,11 @@ fn uses_sequences(query: &Prepared, oids: &[&Value]) -> bool {
     };
     let statement = &query.last_binding().statement;
     let plans = statement.shared().iter().map(|it| &it.plan).chain(plan_of(statement));
-    plans.flat_map(Plan::operators).flat_map(Plan::exprs).any(|expr| expr.contains(&uses))
+    let sets_one_twice = HashSet::from_iter(set).len() < set.len();
+    plans.flat_map(Plan::operators).any(|operator| match operator {
+        Plan::Table { id, .. } => {
+            sets_one_twice && SystemTable::with_id(*id).is_some_and(|it| it.shows_sequences())
+        }
+        _ => operator.exprs().iter().any(|expr| expr.contains(&uses)),
+    })
 }

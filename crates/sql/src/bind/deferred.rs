@@ -128,7 +128,9 @@ impl Binder<'_> {
     /// A symbol for `kind` applied to `args`. The same computation gets the same symbol, unless it is volatile.
     pub(super) fn defer(&mut self, kind: Kind, args: Vec<Expr>) -> Result<Expr> {
         let is_its_own = match &kind {
-            Kind::Subquery(query) if self.budget.is_volatile(&query.plan) => true,
+            Kind::Subquery(query) if self.budget.is_volatile(&query.plan) => {
+                !(self.repeats_targets && self.has_effect(&query.plan))
+            }
             // Like windows are sorted once.
             Kind::Window { .. } => false,
             _ => !self.repeats_targets && args.iter().any(Expr::is_volatile),

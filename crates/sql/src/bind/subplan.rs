@@ -7,7 +7,7 @@
 //! The catalog holds no subplan. A plain view that has an effect is bound again for each statement that reads it.
 
 use weir_expr::{Aggregate, AggregateFunction, Expr, FIRST_SUBPLAN_ARGUMENT, Resolver};
-use weir_plan::{JoinKind, Plan, Subplan, TableFunction, TableFunctionKind};
+use weir_plan::{JoinKind, ObjectId, Plan, Subplan, TableFunction, TableFunctionKind};
 use weir_types::Result;
 
 use super::Binder;
@@ -21,7 +21,11 @@ use crate::symbol::{Level, Symbol};
 impl Binder<'_> {
     /// Whether running `plan` draws from a sequence or takes a lock.
     pub(super) fn has_effect(&self, plan: &Plan) -> bool {
-        let is_in = |plan: &Plan| plan.operators().flat_map(Plan::exprs).any(Expr::has_effect);
+        self.has_expr(plan, Expr::has_effect)
+    }
+
+    fn has_expr(&self, plan: &Plan, test: fn(&Expr) -> bool) -> bool {
+        let is_in = |plan: &Plan| plan.operators().flat_map(Plan::exprs).any(test);
         let is_in_view = |operator: &Plan| matches!(operator, Plan::View { id, .. } if self.plain_views.get(id).is_some_and(|it| is_in(&it.0.plan)));
         is_in(plan) || plan.operators().any(is_in_view)
     }
@@ -34,9 +38,17 @@ impl Binder<'_> {
 
     /// Whether `subquery` must be a subplan. It `is_guarded` if only some rows may reach it.
     pub(super) fn needs_subplan(&self, subquery: &Subquery, is_guarded: bool) -> bool {
+        // A join would come before the draws of its row.
+        let sees_draws = || {
+            self.uses
+                .iter()
+                .chain(&self.uses_of_bodies)
+                .any(|it| matches!(it, ObjectId::Sequence(_)))
+                && self.has_expr(&subquery.plan, Expr::reads_last_draw)
+        };
         self.subplans.is_some()
-            && self.has_effect(&subquery.plan)
-            && (is_guarded || subquery.is_run_for_each_row())
+            && (self.has_effect(&subquery.plan) && (is_guarded || subquery.is_run_for_each_row())
+                || sees_draws())
     }
 
     /// The answer of `subquery`, which takes `args` from the row, as a call of a subplan.
@@ -73,12 +85,14 @@ impl Binder<'_> {
                     };
                     plan = Plan::FlatMap { input: Box::new(Plan::unit()), function };
                 }
-                let any = |test| Aggregate::new(AggregateFunction::BoolOr, vec![test]);
-                let flags = vec![any(Expr::Column(0)), any(Expr::Column(0).is_null())];
-                let unless_found = Expr::when(Expr::Column(1), Expr::NULL, Expr::FALSE);
-                let answer = Expr::when(Expr::Column(0), Expr::TRUE, unless_found);
-                let plan = plan.project(vec![test]).aggregate(Vec::new(), flags);
-                self.call_subplan(plan.project(vec![answer]), level, args)
+                let call = self.call_subplan(plan.project(vec![test]), level, args)?;
+                self.subplans
+                    .iter_mut()
+                    .flatten()
+                    .next_back()
+                    .expect("it has just been added")
+                    .is_any = true;
+                Ok(call)
             }
         }
     }
@@ -101,7 +115,7 @@ impl Binder<'_> {
         });
         let plan = self.optimize(plan)?;
         let subplans = self.subplans.as_mut().expect("only a statement asks for one");
-        subplans.push(Subplan { plan, is_correlated });
+        subplans.push(Subplan { plan, is_correlated, is_any: false });
         Ok(Expr::subplan(subplans.len() - 1, args))
     }
 
@@ -134,7 +148,7 @@ impl Binder<'_> {
     /// Gives `plan` the subplans that are `called`, and those that they call.
     pub(super) fn attach(&self, plan: &mut Plan, mut called: Vec<usize>) {
         let Some(all) = self.subplans.as_ref().filter(|_| !called.is_empty()) else { return };
-        let idle = Subplan { plan: Plan::unit(), is_correlated: false };
+        let idle = Subplan { plan: Plan::unit(), is_correlated: false, is_any: false };
         let mut subplans = vec![idle.clone(); all.len()];
         while let Some(number) = called.pop() {
             if subplans[number] == idle {
@@ -144,6 +158,18 @@ impl Binder<'_> {
         }
         *plan =
             Plan::WithSubplans { input: Box::new(std::mem::replace(plan, Plan::unit())), subplans };
+        // A view that is named twice has two copies of each call, which must not share a value.
+        let (mut unvisited, mut number) = (vec![plan], 0_i64);
+        while let Some(operator) = unvisited.pop() {
+            number += 1;
+            let mut mark = |node: &mut Expr| {
+                if node.as_subplan().is_some_and(|it| !all[it].is_correlated) {
+                    node.mark_subplan(&[Expr::literal(number)]);
+                }
+            };
+            operator.exprs_mut().into_iter().for_each(|expr| expr.visit_mut(&mut mark));
+            unvisited.extend(operator.children_mut());
+        }
     }
 }
 

@@ -61,7 +61,9 @@ impl Binder<'_> {
 
     /// Has each volatile function of `plan` called only if `reached` is true, and so anew for each outer value that it takes.
     pub(super) fn call_only_if(&mut self, plan: &mut Plan, reached: &Expr) -> Result<()> {
-        let mut waiting = vec![&mut *plan];
+        let (mut waiting, mut outer) = (vec![&mut *plan], Vec::new());
+        reached.visit(&mut |node| outer.extend(Symbol::of(node).map(Symbol::expr)));
+        outer.dedup();
         while let Some(plan) = waiting.pop() {
             if let Plan::View { id, .. } = *plan
                 && self.budget.is_volatile(plan)
@@ -72,6 +74,7 @@ impl Binder<'_> {
             }
             for expr in plan.exprs_mut().into_iter().filter(|expr| expr.is_volatile()) {
                 expr.visit_mut(&mut |node| {
+                    node.mark_subplan(&outer);
                     if node.is_volatile() && !node.children().any(Expr::is_volatile) {
                         *node = Expr::when(reached.clone(), node.clone(), Expr::NULL);
                     }

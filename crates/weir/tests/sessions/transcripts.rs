@@ -641,6 +641,7 @@ fn settings_outlast_only_what_succeeds_and_calls_see_those_before_them() {
         "SELECT set_config('TimeZone', 'Asia/Tokyo', true), set_config('app.a', to_timestamp(id)::text, true) FROM t",
         "SELECT set_config('search_path', 'pg_catalog', true), set_config('app.a', current_schema(), true) FROM t",
         "SELECT setval('s', nextval('s') + 10) FROM t",
+        "SELECT setval('s', pg_sequence_last_value('s') + 10) FROM t",
     ] {
         assert_eq!(pair.weir.ask(sees_an_earlier_call), "ERROR 0A000; ready I");
     }

@@ -51,6 +51,8 @@ impl<'a> Binder<'a> {
                 }
             })?;
         let parts = self.deferred_in(&value, |_| true);
+        // A volatile argument of a subquery is computed beneath it, where a lateral join would take it for a sample.
+        self.volatile_calls += usize::from(!parts.is_empty() && args.iter().any(Expr::is_volatile));
         let mut read = value.columns();
         read.extend(parts.iter().flat_map(|&it| &self.deferred[it].args).flat_map(Expr::columns));
         args.push(self.tie_to_outer_rows(&args));

@@ -1,8 +1,8 @@
-"""A subquery that may fail, under an OR within a correlated subquery, is computed again for each outermost row."""
+"""A subquery that is correlated by a list, within another correlated subquery, is joined by a column with few values."""
 from lab import main, metric, run
 
-QUERY = """SELECT count(*) FROM {0} x WHERE EXISTS (
-    SELECT FROM {0} y WHERE y.id = x.u AND (y.u = 4 OR y.id IN (SELECT u + 1 FROM {0})))"""
+QUERY = """SELECT count(*) FROM {0} x WHERE x.k NOT IN (SELECT y.k FROM {0} y WHERE y.u = x.id
+    AND y.k IN (SELECT z.k FROM {0} z WHERE z.id IN (y.id, y.u) AND z.id % 3 = 0))"""
 
 
 def attack(cluster):
@@ -12,8 +12,8 @@ def attack(cluster):
         return sum(metric(worker, "weir_statement_slices_total") for worker in cluster.workers)
 
     for rows in (500, 2000):
-        run(db, f"CREATE TABLE t{rows} (id int PRIMARY KEY, u int)",
-            f"INSERT INTO t{rows} SELECT g, g * 7 % {rows} FROM generate_series(1, {rows}) g")
+        run(db, f"CREATE TABLE t{rows} (id int PRIMARY KEY, u int, k int)",
+            f"INSERT INTO t{rows} SELECT g, g * 7 % {rows}, g % 5 FROM generate_series(1, {rows}) g")
         before = spent()
         run(db, QUERY.format(f"t{rows}"))
         slices.append(spent() - before)
