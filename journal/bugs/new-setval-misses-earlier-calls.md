@@ -1,6 +1,6 @@
 # `setval` and `set_config` missed the calls before them
 
-**Status:** fixed
+**Status:** fixed, but for five cases (`tests/known-bugs/set_config_misses_more_calls.py`)
 
 **Found by** an independent test of clients.
 
@@ -11,3 +11,5 @@
 **Fix.** In a select list with no other clause and no table, each call has a query of its own. Any other query gets `0A000` before its first call, if it reads a sequence or a setting that any but its last call changes. The zone, the path and the role count as read. What a fenced subquery of one row reads does not.
 
 **Test.** `settings_outlast_only_what_succeeds_and_calls_see_those_before_them`, in `crates/weir/tests/sessions/transcripts.rs`.
+
+**What is left.** Functions that go by the role or the search path without asking for a setting, such as `has_table_privilege` and `to_regclass`, do not count as reading it. Nor are the later calls of a bare select list checked against its further rows.

@@ -1,8 +1,8 @@
-"""A subquery that is correlated by a list, within another correlated subquery, is joined by a column with few values."""
+"""A subquery under an OR, which is correlated by a range of distinct rows, compares all pairs of rows."""
 from lab import main, metric, run
 
-QUERY = """SELECT count(*) FROM {0} x WHERE x.k NOT IN (SELECT y.k FROM {0} y WHERE y.u = x.id
-    AND y.k IN (SELECT z.k FROM {0} z WHERE z.id IN (y.id, y.u) AND z.id % 3 = 0))"""
+QUERY = """SELECT count(*) FROM {0} x WHERE x.k = 4 OR NOT EXISTS (
+    SELECT FROM (SELECT DISTINCT * FROM {0}) y WHERE y.id BETWEEN x.u AND x.u + 2 AND y.k = 3 AND y.u > 5)"""
 
 
 def attack(cluster):

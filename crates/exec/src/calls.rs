@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use weir_types::{Error, Lease, Result, SequenceId, Value};
 
-use crate::effects::Drawn;
+use crate::effects::{Drawn, Interrupted};
 use crate::scope::Scope;
 
 pub(crate) enum Call {
@@ -49,6 +49,7 @@ pub(crate) struct Calls {
 #[derive(Default)]
 struct State {
     wanted: Option<Call>,
+    interrupted: Option<Interrupted>,
     answers: Vec<Answer>,
     /// Those that the present row has used.
     taken: Vec<Answer>,
@@ -62,6 +63,11 @@ pub(crate) fn unanswered() -> Error {
 }
 
 impl Calls {
+    /// Has the row that is waiting ask for its call again.
+    pub fn withdraw(&self) {
+        self.state.lock().wanted = None;
+    }
+
     /// Forgets what an earlier run of the plan has left, if that was cut short.
     pub fn clear(&self) {
         *self.state.lock() = State::default();
@@ -124,7 +130,10 @@ impl Scope {
         let outcome = attempt();
         let must_wait = self.calls.as_ref().is_some_and(|it| it.must_wait(outcome.is_some()));
         if must_wait || outcome.is_none() {
-            self.undo_row();
+            let interrupted = self.undo_row();
+            if let Some(calls) = &self.calls {
+                calls.state.lock().interrupted = interrupted;
+            }
         }
         (outcome.filter(|_| !must_wait), must_wait)
     }
@@ -140,7 +149,9 @@ impl Scope {
                 (locks.call(*function, arguments).await?, None, None)
             }
             Call::Subplan(number, arguments) => {
-                let (value, drawn) = self.within_row(self.run_subplan(*number, arguments)).await?;
+                let row = calls.state.lock().interrupted.take().ok_or_else(unanswered)?;
+                let (value, drawn) =
+                    self.within_row(row, self.run_subplan(*number, arguments)).await?;
                 let memory = self.shared.budget.charge(value.heap_size())?;
                 (value, Some(drawn), Some(memory))
             }

@@ -37,9 +37,10 @@ pub(crate) struct Stock {
     randoms: Vec<u64>,
     /// What has been taken since the last [attempt](Shared::attempt) began.
     taken: Vec<Taken>,
-    /// If a row is waiting for a subplan, how it had left the sequences by then, and which draws it has put back.
-    interrupted: Option<(Drawn, Vec<SequenceId>)>,
 }
+
+/// How a row that waits for a subplan had left the sequences by then, and which draws it has put back.
+pub(crate) struct Interrupted(Drawn, Vec<SequenceId>);
 
 /// What draws change, besides the stock: the session's last values, and the transaction's own sequences.
 pub(crate) struct Drawn(SavedValues, BTreeMap<(SequenceId, Option<Restart>), SequenceState>);
@@ -276,23 +277,26 @@ impl Scope {
 
     /// Puts back all that the present row has taken.
     #[cold]
-    pub fn undo_row(&self) {
+    pub fn undo_row(&self) -> Option<Interrupted> {
         let drawn = self.subplans.as_ref().map(|_| self.drawn());
         let stock = &mut *self.shared.stock.lock();
         let stocked = stock.taken.iter().filter_map(|taken| match taken {
             Taken::Draw { id, private: None, .. } => Some(*id),
             _ => None,
         });
-        stock.interrupted = drawn.map(|drawn| (drawn, stocked.collect()));
+        let interrupted = drawn.map(|drawn| Interrupted(drawn, stocked.collect()));
         stock.put_back();
+        interrupted
     }
 
-    /// Runs `work` as if the row that was last [undone](Self::undo_row) had gone on to it, so that its draws follow that
+    /// Runs `work` as if a row that was [undone](Self::undo_row) had gone on to it, so that its draws follow that
     /// row's. Gives how it has left the sequences, for the row to [go on from](Self::set_drawn).
-    pub async fn within_row<T>(&self, work: impl Future<Output = Result<T>>) -> Result<(T, Drawn)> {
+    pub async fn within_row<T>(
+        &self,
+        Interrupted(reached, sequences): Interrupted,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<(T, Drawn)> {
         let start = self.drawn();
-        let (reached, sequences) =
-            self.shared.stock.lock().interrupted.take().expect("a row is waiting");
         self.set_drawn(&reached);
         let set_aside = |id| Some((id, self.shared.stock.lock().draws.get_mut(&id)?.pop_front()?));
         let own = Vec::from_iter(sequences.into_iter().filter_map(set_aside));

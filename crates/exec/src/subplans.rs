@@ -82,7 +82,7 @@ impl Scope {
         // No run need be long enough to pause by itself, however many there are.
         self.shared.snapshot.pause().await?;
         let planned = self.plan(plan, &[], context).await?;
-        let (mut evaluation, mut found) = (planned.evaluate(), None);
+        let (mut evaluation, mut found) = (planned.evaluate().row_by_row(), None);
         while !evaluation.has_ended() {
             let mut next = None;
             evaluation.advance(|row, _| next.replace(row.unpack()[0].clone()).is_some()).await?;

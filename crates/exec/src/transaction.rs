@@ -224,6 +224,8 @@ impl Transaction {
         catalog: Arc<Catalog>,
     ) {
         let Shared { budget, reads, stock, .. } = &*self.scope.shared;
+        // The new scope could not tell that an earlier statement has taken these, and would put them back.
+        self.scope.shared.keep_taken();
         // Those that still hold are noted again when they are redone.
         reads.lock().forget_revisions();
         let mut shared = Shared::new(snapshot, stored, budget.clone(), true);

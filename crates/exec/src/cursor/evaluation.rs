@@ -30,6 +30,8 @@ pub(crate) struct Evaluation<'a> {
     unmeasured: usize,
     /// For the rows of the latest batch but its last, which the cursors cover, if its reader may keep it for long.
     batch: Option<Lease>,
+    /// The most rows that it computes before it hands on the first.
+    ahead: usize,
 }
 
 impl<'a> Evaluation<'a> {
@@ -58,12 +60,17 @@ impl<'a> Evaluation<'a> {
         let batch = Batch::with_capacity(TYPICAL_ANSWER_FIELDS, TYPICAL_ANSWER_BYTES);
         let opened = panics::contain_reader(|| Ok(open(step, params, &mut run)));
         let input = opened.unwrap_or_else(|it| Input::new(Box::new(Failed(it)))).queued_in(batch);
-        Evaluation { input, run, held: None, unmeasured: 0, batch: None }
+        Evaluation { input, run, held: None, unmeasured: 0, batch: None, ahead: PULLED_ROWS }
     }
 
     /// Has it count each batch until the next is asked for, and make them short if there is little room.
     pub fn counting_batches(self) -> Self {
         Evaluation { batch: Some(self.run.lease()), ..self }
+    }
+
+    /// Has it compute no row before the last has been taken.
+    pub fn row_by_row(self) -> Self {
+        Evaluation { ahead: 1, ..self }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -166,7 +173,7 @@ impl<'a> Evaluation<'a> {
         self.run.meter = Meter::start();
         // Rows that took much fuel may be large, so a batch ends with the slice.
         while has_room && rows < BATCH_ROWS {
-            match self.input.peek(&mut self.run, PULLED_ROWS.min(BATCH_ROWS - rows))? {
+            match self.input.peek(&mut self.run, self.ahead.min(BATCH_ROWS - rows))? {
                 Next::Row(row) => has_room = take(row, &self.run),
                 Next::End => return Ok(()),
                 Next::Pending => {
@@ -176,6 +183,10 @@ impl<'a> Evaluation<'a> {
             }
             self.input.pop();
             rows += 1;
+        }
+        // Other statements may run before it is asked for more, so the next row must not yet have begun.
+        if rows > 0 && self.run.is_calling.take() {
+            self.run.scope.iter().flat_map(|scope| &scope.calls).for_each(|calls| calls.withdraw());
         }
         let spent = self.run.meter.spent();
         self.run.spent += if rows == BATCH_ROWS { fuel::SLICE } else { spent };
