@@ -10,4 +10,4 @@
 
 **Fix.** A move clears the list. An evaluation that hands on rows withdraws the next row's call, and the state of a waiting row belongs to its own plan.
 
-**Test.** `no_draw_repeats_when_a_snapshot_moves_or_a_cursor_waits`, in `crates/weir/tests/sessions/transcripts.rs`.
+**Test.** `no_draw_repeats_when_a_snapshot_moves_or_a_cursor_waits`, in `crates/weir/tests/sessions/harm.rs`.

@@ -88,7 +88,7 @@ impl Calls {
     #[cold]
     fn end_row(&self, has_ended: bool) -> bool {
         self.is_active.store(false, Relaxed);
-        let State { wanted, answers, taken } = &mut *self.state.lock();
+        let State { wanted, answers, taken, .. } = &mut *self.state.lock();
         if !has_ended || wanted.is_some() {
             answers.splice(..0, taken.drain(..));
         }
@@ -107,7 +107,7 @@ impl Scope {
     pub fn answer(&self, call: Call) -> Result<Value> {
         let calls = self.calls.as_ref().ok_or_else(unanswered)?;
         calls.is_active.store(true, Relaxed);
-        let State { wanted, answers, taken } = &mut *calls.state.lock();
+        let State { wanted, answers, taken, .. } = &mut *calls.state.lock();
         if matches!(call, Call::Subplan(..))
             && let Some(earlier) = taken.iter().find(|it| call.repeats(&it.call))
         {

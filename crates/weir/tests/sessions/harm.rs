@@ -463,3 +463,30 @@ fn a_copy_of_rows_that_are_slow_to_decode_loses_none() {
     let lines = String::from_iter((0..40).map(|id| format!("{id}\t1e131000\n")));
     assert_eq!(client.end_copy(&lines), "COPY 40; ready I");
 }
+
+#[test]
+fn no_draw_repeats_when_a_snapshot_moves_or_a_cursor_waits() {
+    let (cluster, mut client) = start(1);
+    let mut other = Client::connect(cluster.workers[0].sql());
+    client.must("CREATE SEQUENCE s; CREATE TABLE one (given bigint); INSERT INTO one VALUES (NULL); CREATE TABLE busy ()");
+    client.must("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT nextval('s') FROM one");
+    other.must("INSERT INTO busy DEFAULT VALUES");
+    assert_eq!(
+        client.ask("SELECT coalesce(given, nextval('s')) FROM one"),
+        "(2); SELECT 1; ready T"
+    );
+    client.must("COMMIT");
+
+    client.must("BEGIN; CREATE SEQUENCE own");
+    client.must("DECLARE c CURSOR FOR SELECT (SELECT nextval('own') WHERE n > 0) FROM generate_series(1, 3) n");
+    let statements = [
+        "FETCH c",
+        "SELECT nextval('own')",
+        "FETCH c",
+        "SELECT nextval('own') WHERE pg_try_advisory_lock(1)",
+        "FETCH c",
+    ];
+    let mut drawn = statements.map(|it| client.ask(it)[..3].to_owned());
+    drawn.sort();
+    assert_eq!(drawn, ["(1)", "(2)", "(3)", "(4)", "(5)"]);
+}
