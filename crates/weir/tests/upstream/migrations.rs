@@ -42,8 +42,8 @@ const STEPS: [&str; 36] = [
     "ALTER TABLE $T RENAME $C TO $D",
     "ALTER TABLE $T RENAME $C TO $D; ALTER TABLE $T ADD $C $Y",
     "ALTER TABLE $T RENAME $C TO x; ALTER TABLE $T RENAME $D TO $C; ALTER TABLE $T RENAME x TO $D",
-    "ALTER TABLE $T ALTER $C DROP DEFAULT, ALTER $C TYPE text",
-    "ALTER TABLE $T ALTER $C DROP DEFAULT, ALTER $C TYPE $Y USING $L",
+    "ALTER TABLE $T ALTER $C TYPE text",
+    "ALTER TABLE $T ALTER $C TYPE $Y USING $L",
     "ALTER TABLE $T ALTER $C DROP NOT NULL",
     "ALTER TABLE $T ALTER $C DROP EXPRESSION",
     "ALTER TABLE $T DROP CONSTRAINT $U_pkey",
@@ -189,6 +189,14 @@ fn random_migrations_leave_equal_tables_and_lose_nothing_at_the_cutover() {
         compare(&mut pair, &mut viewed);
         left -= count;
     }
+    // A change of type can leave a default that names an enum. Weir lacks one that no column has, and would refuse the cutover.
+    let drops = pair.there(
+        "SELECT format('ALTER TABLE ONLY %s ALTER %I DROP DEFAULT;', adrelid::regclass, attname)
+         FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+         JOIN pg_depend ON (classid, objid) = (d.tableoid, d.oid)
+         WHERE refobjid IN (SELECT enumtypid FROM pg_enum) AND refobjid <> atttypid",
+    );
+    pair.there(&drops);
     let names = pair.there(&format!("SELECT 'public.' || relname {ROOTS}"));
     pair.await_answer("SELECT name FROM weir_subscription_tables", &names);
     pair.here("DROP SUBSCRIPTION site");
