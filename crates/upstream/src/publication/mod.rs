@@ -4,7 +4,7 @@
 //! published by itself, as under `FOR ALL TABLES` or beneath a partitioned table: each table and each partition is
 //! added by name. And a key is no safe identity, since a migration may drop it, so each gets `REPLICA IDENTITY FULL`,
 //! unless there is a [trigger] to do that when its key goes.
-//! The publication's comment has the identities that they had, which they get back in the end.
+//! The publication's comment has the identities that Weir has replaced, which the tables get back in the end.
 
 mod trigger;
 
@@ -21,8 +21,9 @@ use crate::wire::Connection;
 /// Begins the comment. `identity.sql` looks for it.
 const COMMENT: &str = "Managed by Weir. The former replica identities of its tables: ";
 
-/// Each table's `relreplident`, with the name of its index if it has one.
-type Identities = BTreeMap<u32, (char, Option<String>)>;
+/// A table's `relreplident`, with the name and the `indkey` of its index if it has one.
+type Identity = (char, Option<(String, String)>);
+type Identities = BTreeMap<u32, Identity>;
 
 /// A table that the publication has, or is to have.
 #[derive(Deserialize)]
@@ -34,7 +35,7 @@ struct Member {
     is_listed: bool,
     /// Release 0.2 listed a partitioned table by its root.
     is_root_listed: bool,
-    identity: (char, Option<String>),
+    identity: Identity,
     /// Whether its identity is a key, which exists.
     has_key: bool,
     /// Whether that is the primary key of its root, by which Weir finds its rows under `REPLICA IDENTITY FULL` too.
@@ -49,6 +50,9 @@ struct Member {
     refuses_whole_rows: bool,
     #[serde(skip)]
     has_trigger: bool,
+    /// As SQL, if Weir has replaced it by `FULL`.
+    #[serde(skip)]
+    own_identity: Option<String>,
 }
 
 /// Which tables to attend to.
@@ -75,11 +79,6 @@ impl Member {
         !(needs_none || self.logs_whole_rows() || self.refuses_whole_rows)
     }
 
-    /// Whether Weir or its trigger may replace the identity that it has.
-    fn may_lose_identity(&self) -> bool {
-        self.wants_whole_rows() || self.has_trigger && self.has_key && !self.is_partitioned
-    }
-
     /// A statement that fails unless its name is still its own.
     fn guard(&self) -> String {
         format!("SELECT 1 / ({}::regclass::oid = {})::int", literal(&self.name), self.oid)
@@ -90,16 +89,12 @@ impl Member {
     }
 
     /// The statement that gives it back its identity, if Weir has changed that.
-    fn restoration(&self, former: &Identities) -> Option<String> {
-        Some(self.set_identity(&match former.get(&self.oid).filter(|_| self.logs_whole_rows())? {
-            (_, Some(index)) => format!("USING INDEX {}", quoted(index)),
-            ('n', None) => "NOTHING".to_owned(),
-            _ => "DEFAULT".to_owned(),
-        }))
+    fn restoration(&self) -> Option<String> {
+        self.own_identity.as_ref().map(|it| self.set_identity(it))
     }
 
     /// The transactions that would put it right, of which the first that succeeds is enough.
-    fn remedies(&self, publication: &str, former: &Identities, extent: Extent) -> Vec<String> {
+    fn remedies(&self, publication: &str, extent: Extent) -> Vec<String> {
         let [add, remove] = ["ADD", "DROP"]
             .map(|verb| format!("ALTER PUBLICATION {publication} {verb} TABLE ONLY {}", self.name));
         // A transaction that is writing to the table would have only its later changes published.
@@ -114,10 +109,10 @@ impl Member {
         } else if !self.is_listed {
             remedies.extend(self.wants_whole_rows().then(|| format!("{full}; {add}")));
             remedies.extend(is_safe.then_some(add));
+            remedies.extend(self.restoration().filter(|_| !is_safe));
         } else if !is_safe || extent != Extent::Urgent {
             remedies.extend(self.wants_whole_rows().then_some(full));
-            remedies
-                .extend(self.restoration(former).into_iter().chain([remove]).filter(|_| !is_safe));
+            remedies.extend(self.restoration().into_iter().chain([remove]).filter(|_| !is_safe));
         }
         remedies
     }
@@ -155,14 +150,27 @@ async fn survey(
     connection: &mut Connection,
     definition: &SubscriptionDefinition,
 ) -> Result<(Vec<Member>, Identities)> {
+    let sql = about_publications(include_str!("../catalog/members.sql"), &definition.publications);
+    // An identity is recorded before it is replaced, so the tables are read before the record.
+    let mut members: Vec<Member> = documents(connection, &sql).await?;
     let Some(comment) = comment(connection, definition).await? else {
         return Ok(Default::default());
     };
-    let former = comment.strip_prefix(COMMENT).and_then(|it| serde_json::from_str(it).ok());
-    let sql = about_publications(include_str!("../catalog/members.sql"), &definition.publications);
+    let recorded = comment.strip_prefix(COMMENT).and_then(|it| serde_json::from_str(it).ok());
+    let recorded: Identities = recorded.unwrap_or_default();
+    let sql = format!(
+        "{} FROM CAST({} AS jsonb) recorded",
+        trigger::about("SELECT (:restorations)", definition),
+        literal(&serde_json::json!(recorded).to_string())
+    );
+    let mut own: BTreeMap<u32, String> =
+        documents(connection, &sql).await?.pop().unwrap_or_default();
     let has_trigger = trigger::state(connection, definition).await? == Some(true);
-    let members = documents(connection, &sql).await?.into_iter();
-    Ok((members.map(|it| Member { has_trigger, ..it }).collect(), former.unwrap_or_default()))
+    for member in &mut members {
+        member.has_trigger = has_trigger;
+        member.own_identity = own.remove(&member.oid).filter(|_| member.logs_whole_rows());
+    }
+    Ok((members, recorded))
 }
 
 /// Makes the publication if need be, and adds the tables that it lacks. Gives those that could not be added, with the reasons.
@@ -207,9 +215,9 @@ pub async fn mend(
         published.err().filter(is_passing).map_or(Ok(()), Err)?;
         (members, recorded) = survey(connection, definition).await?;
     }
-    let identity = |it: &Member| match it.may_lose_identity() {
+    let identity = |it: &Member| match it.wants_whole_rows() {
         true => Some((it.oid, it.identity.clone())),
-        false => Some((it.oid, recorded.get(&it.oid)?.clone())),
+        false => Some((it.oid, recorded.get(&it.oid).filter(|_| it.logs_whole_rows())?.clone())),
     };
     let (former, mut left_out) =
         (Identities::from_iter(members.iter().filter_map(identity)), Vec::new());
@@ -221,7 +229,7 @@ pub async fn mend(
     }
     for member in members {
         let mut failure = None;
-        for remedy in member.remedies(&name, &former, extent) {
+        for remedy in member.remedies(&name, extent) {
             failure = member.run(connection, &remedy).await.err();
             match failure.take_if(|it| is_passing(it) || it.code == SqlState::DUPLICATE_OBJECT) {
                 Some(error) if is_passing(&error) => return Err(error),
@@ -234,19 +242,22 @@ pub async fn mend(
     Ok(left_out)
 }
 
-/// Drops the publication, and gives its tables back their identities. Names those that are in use, and so keep Weir's.
+/// Drops the publication, and gives its tables back their identities. Names those that keep Weir's.
 pub async fn remove(
     connection: &mut Connection,
     definition: &SubscriptionDefinition,
 ) -> Result<Vec<String>> {
-    let ((members, former), mut kept) = (survey(connection, definition).await?, Vec::new());
+    let ((members, _), mut kept) = (survey(connection, definition).await?, Vec::new());
     trigger::remove(connection, definition).await?;
     connection
         .query(&format!("DROP PUBLICATION IF EXISTS {}", quoted(name_of(definition))))
         .await?;
+    // Other plugins need no publication. If their user has asked for whole rows after Weir did, that has left no trace.
+    let sql = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput')";
+    let is_decoded = connection.values(sql).await? == ["t"];
     for member in members.into_iter().filter(|it| !it.is_shared && !it.is_listed_elsewhere) {
-        if let Some(restoration) = member.restoration(&former)
-            && member.run(connection, &restoration).await.is_err()
+        if let Some(restoration) = member.restoration()
+            && (is_decoded || member.run(connection, &restoration).await.is_err())
         {
             kept.push(member.name);
         }

@@ -3,18 +3,29 @@
 //! No fixed identity lets the upstream update a published table after every migration: a key can be dropped, and whole
 //! rows rule out a list of columns in any other publication. With the trigger, a table keeps its primary key for as long as it has
 //! one. PostgreSQL lets only a superuser make it.
+//!
+//! When it sets `FULL`, it notes the table's former identity as a function `identity_of_OID` in its schema. Migrations would
+//! wait for each other to write the publication's comment, and a table of notes would be published by `FOR ALL TABLES`.
 
 use weir_cluster::SubscriptionDefinition;
 use weir_types::Result;
 
 use super::name_of;
-use crate::catalog::{about_publications, literal, quoted};
+use crate::catalog::{about_publications, fill, literal, quoted};
 use crate::is_passing;
 use crate::wire::Connection;
 
 /// That of the trigger, and of the schema that has its function.
 fn name(definition: &SubscriptionDefinition) -> String {
     format!("{}_weir_trigger", name_of(definition))
+}
+
+/// `template` with the query `:restorations`, the trigger's `:schema`, and all that [about_publications] puts in.
+pub fn about(template: &str, definition: &SubscriptionDefinition) -> String {
+    let template = fill(template, &[(":restorations", include_str!("restorations.sql"))]);
+    let parts =
+        template.split(":schema").map(|it| about_publications(it, &definition.publications));
+    Vec::from_iter(parts).join(&literal(&name(definition)))
 }
 
 /// Whether it is enabled, if it exists.
@@ -38,7 +49,7 @@ pub async fn create(
         return Ok(());
     }
     let name = quoted(&name(definition));
-    let body = literal(&about_publications(include_str!("trigger.sql"), &definition.publications));
+    let body = literal(&about(include_str!("trigger.sql"), definition));
     let sql = format!(
         "CREATE SCHEMA {name};
          CREATE FUNCTION {name}.mend_identities() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
@@ -57,9 +68,18 @@ pub async fn remove(
     if state(connection, definition).await?.is_none() {
         return Ok(());
     }
-    let name = quoted(&name(definition));
+    let (text, name) = (literal(&name(definition)), quoted(&name(definition)));
     let sql = format!(
-        "DROP EVENT TRIGGER {name}; DROP FUNCTION {name}.mend_identities(); DROP SCHEMA {name}"
+        "SELECT f.oid::regprocedure FROM pg_proc f JOIN pg_namespace n ON n.oid = pronamespace
+         WHERE nspname = {text}::name AND proname ~ '^(mend_identities|identity_of_[0-9]+)$'"
     );
-    connection.query(&sql).await.err().filter(is_passing).map_or(Ok(()), Err)
+    let functions = connection.query(&sql).await?.concat().join(", ");
+    // The trigger goes even if a migration that is under way has a lock on the schema.
+    for sql in [
+        format!("DROP EVENT TRIGGER {name}"),
+        format!("DROP FUNCTION {functions}; DROP SCHEMA {name}"),
+    ] {
+        connection.query(&sql).await.err().filter(is_passing).map_or(Ok(()), Err)?;
+    }
+    Ok(())
 }

@@ -11,6 +11,7 @@ mod harm;
 mod identity;
 mod migrations;
 mod reads;
+mod replica_identities;
 mod rows;
 mod schema;
 mod setup;

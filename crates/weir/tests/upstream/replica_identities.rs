@@ -1,0 +1,112 @@
+//! Weir gives back the replica identities that it has replaced, and no others.
+
+use crate::Pair;
+
+const IDENTITIES: &str = "
+    SELECT relname, relreplident, (SELECT indexrelid::regclass FROM pg_index WHERE indrelid = c.oid AND indisreplident)
+    FROM pg_class c WHERE relnamespace = 'public'::regnamespace AND relkind = 'r'";
+
+#[test]
+fn dropping_a_key_alters_each_partition_once() {
+    let partitions =
+        (0..12).map(|n| format!("CREATE TABLE p{n} PARTITION OF t FOR VALUES IN ({n});"));
+    let mut pair = Pair::managing(&format!(
+        "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY LIST (id); {}
+         INSERT INTO t SELECT generate_series(0, 11)",
+        String::from_iter(partitions)
+    ));
+    pair.there(
+        "CREATE SEQUENCE alterations;
+         CREATE FUNCTION tally() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN PERFORM nextval('public.alterations'); END$$;
+         CREATE EVENT TRIGGER tally ON ddl_command_end WHEN tag IN ('ALTER TABLE') EXECUTE FUNCTION tally()",
+    );
+    let sql =
+        "ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET n = 1; SELECT currval('alterations')";
+    assert_eq!(pair.there(sql), "13");
+    pair.assert_same(&["t"]);
+}
+
+#[test]
+fn an_index_becomes_the_identity_again_whatever_has_become_of_it() {
+    let create = |t| {
+        format!(
+            "CREATE TABLE {t} (id int PRIMARY KEY, k int NOT NULL, n int); INSERT INTO {t} VALUES (1, 1);
+             CREATE UNIQUE INDEX {t}_old ON {t} (k); ALTER TABLE {t} REPLICA IDENTITY USING INDEX {t}_old;"
+        )
+    };
+    let tables = ["a", "b", "c", "d"];
+    let mut pair = Pair::managing(&tables.map(create).concat());
+    for sql in [
+        "ALTER INDEX a_old RENAME TO a_new; ALTER INDEX b_old RENAME TO b_new",
+        "REINDEX INDEX CONCURRENTLY b_new",
+        "DROP INDEX c_old; ALTER TABLE d ALTER k DROP NOT NULL",
+    ] {
+        pair.there(sql);
+    }
+    pair.assert_same(&tables);
+    pair.while_away(|pair| {
+        pair.there(
+            "LOCK a, c, d; CREATE PUBLICATION keys FOR TABLE a (id, k), c (id, k), d (id, k);
+             UPDATE a SET n = 1; UPDATE c SET n = 1; UPDATE d SET n = 1",
+        );
+    });
+    pair.assert_same(&tables);
+    pair.here("DROP SUBSCRIPTION site");
+    assert_eq!(pair.there(IDENTITIES), "a|i|a_new\nb|i|b_new\nc|d|NULL\nd|d|NULL");
+}
+
+#[test]
+fn no_update_fails_once_a_list_of_columns_applies_to_updates() {
+    let mut pair = Pair::managing("CREATE TABLE t (id int, n int); INSERT INTO t VALUES (1)");
+    pair.while_away(|pair| {
+        pair.there("CREATE PUBLICATION ids FOR TABLE t (id) WITH (publish = 'insert'); ALTER TABLE t ADD PRIMARY KEY (id)");
+        pair.there("ALTER PUBLICATION ids SET (publish = 'insert, update'); UPDATE t SET n = 1");
+    });
+    pair.assert_same(&["t"]);
+}
+
+#[test]
+fn a_table_that_was_too_busy_gets_its_identity_back_later() {
+    let mut pair = Pair::managing("CREATE TABLE t (id int, n int); INSERT INTO t VALUES (1)");
+    pair.there("ALTER TABLE t ADD PRIMARY KEY (id)");
+    let mut reader = pair.postgres.connect().unwrap();
+    reader.batch_execute("BEGIN; TABLE t").unwrap();
+    pair.there("CREATE PUBLICATION ids FOR TABLE t (id)");
+    let listed = "SELECT count(*) FROM pg_publication_tables WHERE pubname = 'site'";
+    pair.await_there(listed, "0");
+    reader.batch_execute("COMMIT").unwrap();
+    pair.await_there(listed, "1");
+    pair.there("UPDATE t SET n = 1");
+    pair.await_answer("TABLE t", "1|1");
+}
+
+#[test]
+fn the_cutover_leaves_the_identities_that_the_owner_has_set() {
+    let tables = ["a", "b", "c", "d", "e"];
+    let create = |t| format!("CREATE TABLE {t} (id int PRIMARY KEY);");
+    let mut pair = Pair::managing(&tables.map(create).concat());
+    pair.there(
+        "ALTER TABLE a REPLICA IDENTITY FULL;
+         ALTER TABLE b DROP CONSTRAINT b_pkey; ALTER TABLE b ADD PRIMARY KEY (id);
+         ALTER TABLE c DROP CONSTRAINT c_pkey; ALTER TABLE c ADD PRIMARY KEY (id), REPLICA IDENTITY DEFAULT;
+         ALTER TABLE c REPLICA IDENTITY FULL;
+         ALTER TABLE d REPLICA IDENTITY NOTHING;
+         ALTER TABLE e REPLICA IDENTITY FULL, DROP CONSTRAINT e_pkey",
+    );
+    pair.assert_same(&tables);
+    pair.here("DROP SUBSCRIPTION site");
+    assert_eq!(pair.there(IDENTITIES), "a|f|NULL\nb|d|NULL\nc|f|NULL\nd|n|NULL\ne|f|NULL");
+    assert_eq!(pair.there("SELECT nspname FROM pg_namespace WHERE nspname ~ 'weir'"), "");
+}
+
+#[test]
+fn the_cutover_takes_no_old_rows_from_a_slot_that_needs_no_publication() {
+    let mut pair = Pair::managing("CREATE TABLE t (n int); INSERT INTO t VALUES (7)");
+    pair.there("ALTER TABLE t REPLICA IDENTITY FULL");
+    pair.there("SELECT pg_create_logical_replication_slot('audit', 'test_decoding')");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.there("DELETE FROM t");
+    let sql =
+        "SELECT data FROM pg_logical_slot_get_changes('audit', NULL, NULL) WHERE data ~ 'DELETE'";
+    assert_eq!(pair.there(sql), "table public.t: DELETE: n[integer]:7");
+}
