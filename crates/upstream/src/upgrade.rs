@@ -20,7 +20,7 @@ use crate::apply::{Applier, Tables};
 use crate::catalog::{ColumnShape, Dependents, Shape, quoted};
 use crate::copy::Copier;
 use crate::editor::{self, Editor};
-use crate::limits::{PAUSES_PER_FAILED_COPY, PROOF_PAUSE, SHAPES_PER_ENTRY};
+use crate::limits::{PAUSES_PER_FAILED_COPY, PROOF_PAUSE, SHAPES_PER_ENTRY, STOPPED_PAUSE};
 use crate::query::LocalSnapshot;
 use crate::snapshot::Snapshot;
 use crate::term::{Haste, Term, superseded};
@@ -131,6 +131,7 @@ struct Prover {
 impl Prover {
     async fn run(self) -> Result<Infallible> {
         let (mut pause, mut proved_at) = (PROOF_PAUSE.0, None);
+        let (mut retype_at, mut retype_pause) = (Instant::now(), STOPPED_PAUSE.0);
         loop {
             sleep(pause).await;
             let (state, began) = (self.term.gateway.stream().head().state.clone(), Instant::now());
@@ -138,13 +139,22 @@ impl Prover {
             if proved_at == versions {
                 pause = PROOF_PAUSE.0;
             } else if unproved(&state, self.term.id).is_empty() {
-                // A view that relied on an old type may have gone.
+                pause = PROOF_PAUSE.0;
+                if began < retype_at {
+                    continue;
+                }
+                // A view that relied on an old type may have gone, or a value that did not fit the new one.
                 let mut is_done = true;
                 for shape in mistyped(&state, self.term.id) {
                     is_done &= self.retype(&shape).await.is_ok();
                 }
-                (pause, proved_at) =
-                    if is_done { (PROOF_PAUSE.0, versions) } else { (PROOF_PAUSE.1, None) };
+                if is_done {
+                    proved_at = versions;
+                } else {
+                    retype_at =
+                        Instant::now() + retype_pause.max(began.elapsed() * PAUSES_PER_FAILED_COPY);
+                    retype_pause = (2 * retype_pause).min(STOPPED_PAUSE.1);
+                }
             } else if let Err(error) = self.prove_all(&comparable(&state, self.term.id)).await {
                 tracing::info!(%error, "some tables are left for the next comparison");
                 pause =
@@ -160,7 +170,15 @@ impl Prover {
         }
         let (mut outcome, mut typed) = (Ok(()), Vec::new());
         for shape in shapes {
-            outcome = outcome.and(self.retype(shape).await.map(|()| typed.push(shape.oid)));
+            match self.retype(shape).await {
+                Ok(()) => typed.push(shape.oid),
+                // A value does not fit, so the table is compared as it is.
+                Err(error) if matches!(&error.code.to_string()[..2], "0A" | "22" | "23" | "54") => {
+                    warn_of_old_types(shape, &error);
+                    typed.push(shape.oid);
+                }
+                Err(error) => outcome = outcome.and(Err(error)),
+            }
         }
         let (reply, snapshots) = oneshot::channel();
         self.ask(Need::Snapshots(self.term.connect().await?, reply)).await?;
@@ -227,7 +245,7 @@ impl Prover {
                 self.ask(Need::Copy(shape.clone().into())).await
             }
             Err(error) => {
-                tracing::warn!(table = %shape.name(), %error, "a followed table keeps the types of release 0.2");
+                warn_of_old_types(shape, &error);
                 Ok(())
             }
         }
@@ -246,6 +264,10 @@ impl Prover {
     async fn ask(&self, need: Need) -> Result<()> {
         self.applier.send(need).await.map_err(|_| superseded())
     }
+}
+
+fn warn_of_old_types(shape: &Shape, error: &Error) {
+    tracing::warn!(table = %shape.name(), %error, "a followed table keeps the types of release 0.2");
 }
 
 /// The statement that gives the columns of a table their own types, if any lacks that.

@@ -157,3 +157,19 @@ fn a_column_that_a_generated_one_reads_gets_its_type_by_a_copy() {
     pair.here("DROP VIEW lengths");
     pair.await_answer("SELECT n FROM t WHERE name = 'al'", "2");
 }
+
+#[test]
+fn a_table_is_compared_although_a_value_does_not_fit_its_own_type() {
+    let mut pair = followed_by_0_2(
+        "CREATE DOMAIN score AS int; CREATE TABLE t (id int PRIMARY KEY, scores score[]); INSERT INTO t VALUES (1, '[0:0]={7}')",
+    );
+    pair.upgrade_all();
+    pair.there("INSERT INTO t VALUES (2, '[0:0]={8}')");
+    let refusal = pair.refused("DROP SUBSCRIPTION site", "55000");
+    assert!(refusal.contains("of column scores"), "{refusal}");
+    pair.assert_same(&["t"]);
+    pair.there("UPDATE t SET scores = scores[:]");
+    pair.await_answer("SELECT scores[1] FROM t", "7\n8");
+    pair.here("DROP SUBSCRIPTION site");
+    assert_eq!(pair.recopies(), 0);
+}
