@@ -140,6 +140,12 @@ pub struct CommitRequest {
     pub unchanged: Vec<(IndexId, Key, LockStrength)>,
     /// Its locks, if it may have any.
     pub holder: Option<LockHolder>,
+    /// Where `SKIP LOCKED` has found no more rows. Others may have added some since, if it can be ordered before them.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub searches: Vec<Read>,
+    /// The lapses that have spared its weak locks on relations. Its worker must have had no more.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub lapses_seen: Option<crate::LapseCount>,
 }
 
 impl CommitRequest {
@@ -161,6 +167,8 @@ impl CommitRequest {
             indexes: vec![],
             unchanged: vec![],
             holder: None,
+            searches: vec![],
+            lapses_seen: None,
         }
     }
 
@@ -200,6 +208,8 @@ impl CommitRequest {
             id: _,
             snapshot: _,
             reads: _,
+            searches: _,
+            lapses_seen: _,
             confirmed: _,
             reads_any_schema: _,
             relations: _,

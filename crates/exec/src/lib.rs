@@ -11,6 +11,7 @@
 //! holds rows draws on a `Budget`, and whatever computes them pauses when it has spent a slice of fuel.
 
 mod basis;
+mod calls;
 mod caveat;
 mod chain;
 mod constraint;
@@ -34,9 +35,11 @@ mod recheck;
 mod sample;
 mod scope;
 mod skip_locked;
+mod skipping_cursor;
 mod slices;
 mod snapshot;
 mod step;
+mod subplans;
 mod transaction;
 mod violation;
 mod write;
@@ -54,6 +57,7 @@ pub use plan_cache::PlanCache;
 pub use planned::{Planned, Program};
 pub use planner::{advise, pattern_of};
 pub use recheck::Recheck;
+pub use skipping_cursor::SkippingCursor;
 pub use snapshot::{Page, Snapshot};
 pub use transaction::{RowStream, Savepoint, Transaction, Written, arrays_of};
 pub use violation::{duplicate, orphan};

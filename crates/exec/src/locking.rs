@@ -15,9 +15,10 @@ use weir_plan::{
 };
 use weir_types::{IndexId, Key, Result, Row};
 
-use crate::lock_calls::{LockCalls, Locks};
+use crate::lock_calls::Locks;
 use crate::reads::Reads;
 use crate::scope::Scope;
+use crate::skipping_cursor::goes_row_by_row;
 use crate::slices::pace;
 use crate::step::Limit;
 use crate::{Planned, Savepoint, Transaction, Written};
@@ -54,7 +55,7 @@ pub(crate) struct NotedLocks {
 impl Transaction {
     /// Gives the next statement the means to take locks.
     pub fn lock_by(&mut self, locks: Box<dyn Locks>) {
-        self.scope.lock_calls = Some(LockCalls::new(locks));
+        self.scope.locks = Some(locks.into());
     }
 
     /// Says whether the rows that its queries and writes start from count as read, from now on. What constraints
@@ -149,6 +150,8 @@ impl Transaction {
         let rows = if skipping.is_empty() {
             let planned = self.plan_locking(&self.source(), locking, end, context).await?;
             planned.evaluate().collect(&mut self.lease).await?
+        } else if self.fetch.is_some() && goes_row_by_row(locking) {
+            Box::pin(self.fetch_free((locking, skipping[0]), context)).await?
         } else {
             self.pick(locking, &skipping, end, context).await?
         };

@@ -107,9 +107,11 @@ impl Session {
         loop {
             let data = self.data();
             let draft = data.draft.get_or_insert_with(|| Draft::new(data.workspace.step()));
+            let own = draft.catalog().clone();
             let extended = guard.run(migrations.extend(draft, request, now, &guard)).await;
             let (next, notices) = self.confirm(extended).await?;
             if self.secure_draft(&next, first).await? {
+                self.authorize_ddl(&request.ddl, &own, now).await?;
                 return Ok((next, notices));
             }
             let step = guard.run(self.worker.latest()).await?;
@@ -265,6 +267,13 @@ impl Session {
         }
         let head = self.worker.stream().head();
         let wanted = std::mem::take(&mut self.lost_locks).existing_in(&head.state.catalog);
-        self.make_way(&Draft::new(&head), &wanted).await
+        match self.make_way(&Draft::new(&head), &wanted).await {
+            // It may be no migration at all, and must not fail for that guess.
+            Err(error) if error.code == SqlState::DEADLOCK_DETECTED => {
+                self.lost_locks = Relations::default();
+                Ok(true)
+            }
+            outcome => outcome,
+        }
     }
 }
