@@ -70,6 +70,7 @@ fn a_new_leader_gives_a_lock_away_only_once_its_silent_holder_has_ceased_to_beli
 #[test]
 fn a_transaction_whose_lock_on_a_table_was_given_away_cannot_commit() {
     let cluster = crate::cluster();
+    cluster.await_newest_format().unwrap();
     let mut rival = Client::connect(cluster.workers[1].sql());
     rival.must("CREATE TABLE t (id int); CREATE TABLE u (id int); CREATE TABLE other (id int)");
     let cases = [
