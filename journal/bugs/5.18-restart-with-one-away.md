@@ -1,6 +1,6 @@
 # 5.18 With one voter of three away, restarting another stops the cluster
 
-**Status:** partly fixed. A voter that is stopped on purpose now comes back. For one that crashes no safe fix exists.
+**Status:** partly fixed. A voter that is stopped on purpose now comes back. One that crashes must wait, for as long as a voter may be started on an old snapshot and a write needs only two of three.
 
 **How it showed.** Voter A is down, and B restarts on its intact folder. B and C are a majority with every write, but B waited for A or for `weir force-recovery`.
 

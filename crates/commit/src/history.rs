@@ -45,6 +45,8 @@ pub struct History {
     age_micros: i64,
     max_tokens: usize,
     max_verdicts: usize,
+    /// The last entry that was no blank.
+    pub(super) last_proposal: Position,
     pub(super) revocations: Revocations,
     /// Where each worker may have locks, once an entry has said so in full.
     pub(super) lock_areas: Option<Areas>,
@@ -55,6 +57,7 @@ impl History {
     pub fn new(start: Position, memory_bytes: u64) -> Self {
         Self {
             start,
+            last_proposal: start,
             faded: Span { last: start, ..Span::default() },
             faded_indexes: BTreeMap::new(),
             spans: VecDeque::new(),
@@ -94,8 +97,9 @@ impl History {
         span.verdicts.extend(refused.iter().map(|(id, refusal)| (*id, Err(refusal.clone()))));
     }
 
-    /// Notes what the [proposal](crate::Proposal) of the entry that was recorded last says of locks.
+    /// Notes what the [proposal](crate::Proposal) of the entry that was recorded last says of locks. A blank has none.
     pub fn note_locks(&mut self, revokes: bool, note: Option<&LockNote>) {
+        self.last_proposal = self.last();
         if revokes {
             self.revocations = Revocations::of_all(self.last());
         }

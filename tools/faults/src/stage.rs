@@ -25,7 +25,7 @@ pub struct Stage {
     cluster: Cluster,
     members: Workers,
     /// How many workers the cluster was created with.
-    founders: usize,
+    pub founders: usize,
     paused: BTreeSet<Id>,
     deaf: BTreeSet<Id>,
     /// The files by which disks are being harmed.

@@ -73,6 +73,10 @@ impl LogView for Batch<'_> {
         self.checker.committed(self.history)
     }
 
+    fn last_proposal(&self) -> Position {
+        self.history.last_proposal
+    }
+
     fn has_revoked_nothing_since(&self, worker: &Address, stamp: Stamp) -> bool {
         (self.history.revocations.last_of(worker)..=self.committed().position)
             .contains(&stamp.position)

@@ -4,7 +4,7 @@
 //! - [`service`] speaks the [`protocol`] with the workers: it keeps their leases, and lets them reclaim their
 //!   locks from a new leader. [`holders`] tells that whom to wait for, and in which tables.
 //! - The [checker](crate::Checker) holds back a commit that would change what another has locked, and releases a
-//!   transaction's locks as soon as it has proposed its commit.
+//!   transaction's locks as soon as it has proposed its commit. The next holder is told once that is committed.
 //!
 //! A lock can be lost, with a lease or a leader. Two things keep that safe. A commit lists what it read, and is
 //! checked as if there were no locks. And a commit that relies on locks is refused unless this leader has them.

@@ -32,6 +32,8 @@ const RELEASE_SLOTS: usize = 1 << 16;
 pub(crate) trait LogView {
     /// The leader's term, and the last committed position.
     fn committed(&self) -> Stamp;
+    /// The last position at which a proposal has been committed. A proposal that is lost leaves its position to a blank.
+    fn last_proposal(&self) -> Position;
     /// Whether this log has `stamp`, and no entry after it that revokes the locks of `worker`.
     fn has_revoked_nothing_since(&self, worker: &Address, stamp: Stamp) -> bool;
     /// If any of `reads` has changed since `snapshot`, a position that has the change.
@@ -52,6 +54,9 @@ pub(crate) struct LockService {
     pub holders: Holders,
     /// The requests that wait for an absent worker, or for their note to be committed.
     postponed: Vec<(Address, Operation)>,
+    /// The grants whose floors have yet to be committed. If the last holder's commit is lost, that one reclaims the lock and commits
+    /// again. A worker that knew of its grant could then reclaim the lock too, with what it had read before that commit.
+    withheld: Vec<(Position, Address, (LockOwner, u64, Outcome))>,
     /// The workers whose locks the next entry must revoke, and whether it must revoke those of all.
     revoked: BTreeSet<Address>,
     revokes_all: bool,
@@ -92,11 +97,14 @@ impl LockService {
     }
 
     pub fn has_postponed(&self) -> bool {
-        !self.postponed.is_empty()
+        !self.postponed.is_empty() || !self.withheld.is_empty()
     }
 
-    /// Takes up the requests that need be postponed no longer.
+    /// Takes up the requests that need be postponed no longer, and tells of the grants that need be withheld no longer.
     pub fn resume(&mut self, log: &impl LogView) {
+        for (floor, worker, outcome) in std::mem::take(&mut self.withheld) {
+            self.tell_after(floor, worker, outcome, log);
+        }
         for (worker, operation) in std::mem::take(&mut self.postponed) {
             self.perform(&worker, operation, log);
         }
@@ -155,6 +163,7 @@ impl LockService {
         self.leases.remove(worker);
         self.holders.retire(worker);
         self.postponed.retain(|(of, _)| of != worker);
+        self.withheld.retain(|(_, of, _)| of != worker);
         let owners = self.table.owners.iter().filter(|(_, state)| state.worker == *worker);
         for owner in Vec::from_iter(owners.map(|(&owner, _)| owner)) {
             self.revoked.insert(worker.clone());
@@ -312,16 +321,19 @@ impl LockService {
     /// Releases the locks of a transaction whose commit is in the entry that is being made.
     pub fn commit(&mut self, owner: LockOwner) {
         self.released.resize(RELEASE_SLOTS, self.start);
-        for held in self.table.release(owner, Release::Committed) {
-            if held.lock.purpose == Purpose::Transaction {
+        // A session's locks stay, but may go with its lease before the entry is committed.
+        for held in self.table.owners.get(&owner).into_iter().flat_map(|it| &it.held) {
+            if !held.lock.purpose.is_brief() {
                 self.released[slot(held.lock.resource, held.lock.strength)] = self.table.position;
             }
         }
+        self.table.release(owner, Release::Committed);
     }
 
     /// Grants what has become free, and gives the workers their outcomes.
     pub fn settle(&mut self, log: &impl LogView) {
         for Ended { owner, worker, serial, request, mut outcome } in self.table.settle() {
+            let mut rests_on = Position(0);
             if let Outcome::Granted(grant) = &mut outcome {
                 let floors = |locks: &[Lock]| locks.iter().map(|it| self.last_commit(it)).max();
                 let floor = match request.on_conflict {
@@ -336,6 +348,9 @@ impl LockService {
                 };
                 grant.position = self.table.position;
                 grant.floor = floor.max(grant.changed).unwrap_or_default();
+                if request.locks.iter().any(|lock| !lock.purpose.is_brief()) {
+                    rests_on = grant.floor;
+                }
                 // Of a key that came with no read, nothing has been checked.
                 let checked =
                     BTreeSet::from_iter(request.reads.iter().filter_map(|it| log.resource_of(it)));
@@ -345,7 +360,22 @@ impl LockService {
                     grant.changed.unwrap_or(request.snapshot),
                 );
             }
-            self.tell(&worker, (owner, serial, outcome));
+            self.tell_after(rests_on, worker, (owner, serial, outcome), log);
+        }
+    }
+
+    /// Tells `worker` of an outcome once the proposal for `position` has been committed.
+    fn tell_after(
+        &mut self,
+        position: Position,
+        worker: Address,
+        outcome: (LockOwner, u64, Outcome),
+        log: &impl LogView,
+    ) {
+        if position <= log.last_proposal().max(self.start) {
+            self.tell(&worker, outcome);
+        } else {
+            self.withheld.push((position, worker, outcome));
         }
     }
 

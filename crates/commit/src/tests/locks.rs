@@ -79,8 +79,8 @@ impl Script {
         if self.log.checker.needs_entry() {
             self.log.propose(&[]);
             self.log.commit();
-            self.log.checker.resume_locks(&self.log.history);
         }
+        self.log.checker.resume_locks(&self.log.history);
         let reply = self.log.checker.reply(&self.log.history, &worker, lease);
         let Some(renewal) = reply.renewal else { return String::new() };
         self.clients.get_mut(&who).unwrap().stamp = reply.stamp;
@@ -133,7 +133,11 @@ impl Script {
     fn lock(&mut self, who: char, rows: &[i64], has: impl Fn(&str) -> bool) -> String {
         let strengths = ["key-share", "share", "no-key"].into_iter().zip(LockStrength::ALL);
         let strength = strengths.into_iter().find(|it| has(it.0)).map(|it| it.1);
-        let purposes = [("to-write", Purpose::Write), ("to-read", Purpose::Read)];
+        let purposes = [
+            ("to-write", Purpose::Write),
+            ("to-read", Purpose::Read),
+            ("for-session", Purpose::Session),
+        ];
         let purpose = purposes.into_iter().find(|it| has(it.0)).map(|it| it.1);
         let lock = |row| Lock {
             resource: self.resource(row),
@@ -155,11 +159,11 @@ impl Script {
         self.ask(who, Request::Acquire(Acquire { locks, on_conflict, snapshot, reads, term }))
     }
 
-    fn commit(&mut self, who: char, rows: &[i64], deletes: bool) -> String {
+    fn commit(&mut self, who: char, rows: &[i64], words: &[&str]) -> String {
         let change = |&id: &i64| Change {
             table: OTHER,
             before: Some(row([id, 0, 0])),
-            after: (!deletes).then(|| row([id, 0, 1])),
+            after: (!words.contains(&"deletes")).then(|| row([id, 0, 1])),
         };
         let reads = rows.iter().map(|&row| key(OTHER_PRIMARY, &[row])).collect();
         let mut commit_request = self.log.begin(reads, rows.iter().map(change).collect());
@@ -172,6 +176,9 @@ impl Script {
         let envelope = Envelope::new(&commit_request, history.last());
         let (proposal, mut verdicts) = checker.propose(history, [envelope], *time, Position(0));
         uncommitted.push(proposal);
+        if words.contains(&"uncommitted") && matches!(verdicts[0], Some(Ok(_))) {
+            return format!("{who} has its commit proposed\n");
+        }
         self.log.commit();
         match verdicts.remove(0).unwrap() {
             Ok(_) => {
@@ -197,7 +204,7 @@ impl Script {
                 String::new()
             }
             "locks" => self.lock(who, &rows, |word| words.contains(&word)),
-            "updates" | "deletes" => self.commit(who, &rows, words[0] == "deletes"),
+            "updates" | "deletes" => self.commit(who, &rows, &words),
             "looks" => self.ask(who, Request::Waits),
             "cancels" => {
                 let release = Action::Release(Release::Request(client.serial));
@@ -270,7 +277,7 @@ impl goldenscript::Runner for Script {
 
 #[test]
 fn transcripts() {
-    for name in ["1-queues", "2-deadlocks", "3-autocommit", "4-failures"] {
+    for name in ["1-queues", "2-deadlocks", "3-autocommit", "4-failures", "5-handovers"] {
         let mut script = Script { log: Log::new(1 << 20), clients: BTreeMap::new() };
         let (base, to) = (script.log.state.placement.version, weir_format::Version::NEWEST);
         // Only a new leader reads the notes of the later format, whose entries would clutter the other transcripts.

@@ -176,11 +176,9 @@ impl Ledger {
         self.0.notes.lock().add(&after, &entry, proposal.as_ref());
         let state = after.state.clone();
         self.0.applied.send_replace(after);
-        let revokes_locks = proposal.as_ref().is_some_and(|proposal| proposal.revokes_locks);
-        let lock_note = proposal.as_ref().and_then(|proposal| proposal.lock_note.clone());
-        let refused = proposal.map(|proposal| proposal.refused).unwrap_or_default();
-        history.record(&entry, &refused, entry.time - before.time, &before.state.catalog, &state);
-        history.note_locks(revokes_locks, lock_note.as_ref());
+        let refused = proposal.as_ref().map_or(&[][..], |proposal| &proposal.refused);
+        history.record(&entry, refused, entry.time - before.time, &before.state.catalog, &state);
+        proposal.inspect(|it| history.note_locks(it.revokes_locks, it.lock_note.as_ref()));
     }
 
     async fn save_base(&self, base: &Checkpoint) {

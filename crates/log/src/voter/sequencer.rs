@@ -164,7 +164,7 @@ impl<'a> Sequencer<'a> {
         checker.lock().stop_awaiting(|worker, start| self.leadership.has_no_locks(worker, start));
         let check = move || (checker.lock().propose(&history, envelopes, now, floor), history);
         let ((proposal, verdicts), history) = process(host, bytes, check).await;
-        // Those who waited for these commits' locks can get ready while the entry is being written.
+        // Autocommit statements that waited for these commits' locks can get ready while the entry is being written.
         self.polls.answer(&mut self.checker.lock(), &history);
         drop(history);
 
