@@ -281,7 +281,7 @@ fn transcripts() {
         let mut script = Script { log: Log::new(1 << 20), clients: BTreeMap::new() };
         let (base, to) = (script.log.state.placement.version, weir_format::Version::NEWEST);
         // Only a new leader reads the notes of the later format, whose entries would clutter the other transcripts.
-        if name == "4-failures" {
+        if matches!(name, "4-failures" | "5-handovers") {
             script.log.command(Command::RaiseFormat { base, to });
         }
         goldenscript::run(&mut script, format!("tests/locks/{name}")).unwrap();

@@ -60,7 +60,9 @@ impl Shared {
             None => "no write at all".into(),
         };
         let folder = match self.mark.provenance().is_original {
-            true => "is the one that it last ran with, or a snapshot of that volume",
+            true => {
+                "is not known to be a copy, but may be a snapshot, or have been restored in place"
+            }
             false => "is a copy, or was empty",
         };
         let lost = match self.heads.lock().known_loss {
