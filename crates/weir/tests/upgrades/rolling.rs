@@ -88,10 +88,7 @@ impl Operator<'_> {
             ensure!(self.status("cluster/format")? == Version::FIRST.0);
         }
         self.replace(5, new)?;
-        wait_for("the new format", || {
-            ensure!(self.status("cluster/format")? == Version::NEWEST.0);
-            Ok(())
-        })?;
+        ensure!(self.status("cluster/format")? == Version::NEWEST.0);
         self.until_serving()
     }
 
@@ -147,6 +144,25 @@ fn nodes_go_to_a_new_format_one_at_a_time_and_can_go_back_until_the_last_has_gon
 fn a_cluster_of_release_0_2_is_upgraded_one_node_at_a_time() -> Result<()> {
     let released = build(RELEASE_0_2)?;
     under_load(&released, NODES, |operator| operator.upgrade_from(&released))
+}
+
+#[test]
+fn an_upgraded_cluster_is_healthy_only_once_its_views_have_their_new_plans() -> Result<()> {
+    let released = Options { voters: 1, workers: 1, ..Options::new(build(RELEASE_0_2)?) };
+    let mut cluster = Cluster::start(released)?;
+    cluster.workers[0].connect()?.batch_execute(
+        "CREATE VIEW v AS SELECT x::bigint AS wide, x FROM (VALUES (1)) one (x) GROUP BY ROLLUP (x::bigint, x)",
+    )?;
+    let mut status = Command::new(WEIR);
+    status.args(cluster.command("status").get_args());
+    for node in cluster.voters.iter_mut().chain(&mut cluster.workers) {
+        ensure!(node.stop()?.success());
+        node.start_as(Path::new(WEIR))?;
+        wait_for("health", || status.output()?.status.success().then_some(()).context("none"))?;
+    }
+    let subtotals = cluster.workers[0].connect()?.query("SELECT FROM v WHERE x IS NULL", &[])?;
+    assert_eq!(subtotals.len(), 2);
+    Ok(())
 }
 
 /// Starts a cluster of `binary`, and checks a load of `least_rounds` or more while `work` is done to it.
