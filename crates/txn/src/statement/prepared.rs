@@ -219,9 +219,12 @@ impl Prepared {
         )
     }
 
-    /// Whether it only reads or writes rows, and so may as well be cancelled if its client leaves.
+    /// Whether it only reads, writes or locks rows, and so may as well be cancelled if its client leaves.
     pub fn is_abandonable(&self) -> bool {
-        use Statement::{Chain, Delete, Execute, Fetch, Insert, Perform, Update};
+        use Statement::{
+            Chain, CopyOut, Declare, Delete, Execute, Explain, Fetch, Insert, Lock, Perform, Query,
+            Truncate, Update,
+        };
         matches!(
             self.binding.lock().statement,
             Insert(_)
@@ -231,6 +234,12 @@ impl Prepared {
                 | Execute { .. }
                 | Fetch { .. }
                 | Perform { .. }
+                | Query { .. }
+                | CopyOut { .. }
+                | Declare { .. }
+                | Explain(..)
+                | Truncate(_)
+                | Lock { .. }
         )
     }
 
