@@ -4,8 +4,8 @@
 
 **Found by** an independent test of the fix for 10.6.
 
-**Cause.** A `UNION ALL` of limited queries is merged by its branches' numbers, which reads the first row of each. A volatile `WITH` query that is named twice is computed to its end before anything reads it. A recursion, and a join to a subquery of the select list, each read a row ahead.
+**Cause.** A `UNION ALL` of limited queries is merged by its branches' numbers, which reads the first row of each. A volatile `WITH` query that is named twice is computed to its end before anything reads it. A recursion reads a row ahead.
 
-**To try.** Read the branches in turn when their numbers lead the order. Share a `WITH` query through a buffer that is filled on demand. Neither has been attempted.
+**To try.** Read the branches in turn when their numbers lead the order. Share a `WITH` query through a buffer that is filled on demand. None of this has been attempted.
 
 **Expected failure.** `tests/known-bugs/limit_leaves_locks_behind.py`.

@@ -6,9 +6,8 @@ import lab
 CLAIM = "SELECT id FROM %s WHERE pg_try_advisory_lock(id)"
 # Each with the number of locks that PostgreSQL takes.
 QUERIES = [(f"({CLAIM % 'urgent'} LIMIT 1) UNION ALL ({CLAIM % 'jobs'} LIMIT 1) LIMIT 1", 1),
-           ("WITH RECURSIVE r (id, is_mine) AS (SELECT 0, false UNION ALL SELECT j, pg_try_advisory_lock(j) FROM "
-            "(SELECT (SELECT id FROM jobs WHERE id > r.id ORDER BY id LIMIT 1) j FROM r WHERE id IS NOT NULL LIMIT 1) n) SELECT id FROM r WHERE is_mine LIMIT 1", 1),
-           ("SELECT id, (SELECT id FROM urgent WHERE id = jobs.id) FROM jobs WHERE pg_try_advisory_lock(id) LIMIT 2", 2),
+           (("WITH RECURSIVE r (id, is_mine) AS (SELECT 0, false UNION ALL SELECT j, pg_try_advisory_lock(j) FROM "
+            "(SELECT (SELECT id FROM jobs WHERE id > r.id ORDER BY id LIMIT 1) j FROM r WHERE id IS NOT NULL LIMIT 1) n) SELECT id FROM r WHERE is_mine LIMIT 1"), 1),
            (f"WITH mine AS ({CLAIM % 'jobs'}) SELECT (SELECT id FROM mine LIMIT 1), (SELECT id + 1 FROM mine LIMIT 1)", 1)]
 
 

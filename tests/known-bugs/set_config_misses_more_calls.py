@@ -2,6 +2,7 @@
 import os
 
 import lab
+import psycopg
 
 CONTROL = bool(os.environ.get("CONTROL"))
 FROM, ROWS = ("", 1) if CONTROL else ("FROM (VALUES (1)) v", 2)
@@ -19,8 +20,8 @@ def attack(cluster):
         try:
             if (got := lab.run(db, f"SELECT {items}")[-1][1]) != wanted:
                 yield f"{got} for {wanted}: SELECT {items}"
-        except Exception as error:
-            assert getattr(error, "sqlstate", None) == "0A000", error
+        except psycopg.Error as error:
+            assert error.sqlstate == "0A000", error
 
 
 lab.main(attack, workers=1)
