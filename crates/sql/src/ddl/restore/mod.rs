@@ -283,7 +283,8 @@ impl Editor {
                 self.edit_table(table.id, |table| table.foreign_keys.push(key));
             }
         }
-        for (mut view, keys) in image.views {
+        // A plain view is complete already, and each `put` goes through the whole catalog.
+        for (mut view, keys) in image.views.into_iter().filter(|(view, _)| view.materialized) {
             for Key { name, columns, clauses, learned } in keys {
                 view.readers.push(Reader {
                     clauses,
