@@ -76,6 +76,8 @@ pub struct Heads {
     /// The last position that it knows to be lost, and whether it has been told to give that up.
     pub(super) known_loss: Option<u64>,
     may_lose: bool,
+    /// The last entry that the operator has been told is kept.
+    pub(super) promised: Option<LogId>,
 }
 
 /// Where the log is to go on from.
@@ -83,6 +85,19 @@ pub struct Heads {
 enum Start {
     OwnEnd,
     HeadOf(Address, Stamp),
+}
+
+fn is_saved(head: &CompareHead) -> bool {
+    head.progress.durable >= head.head.position
+}
+
+/// The first of `heads` at whose position all of so many `shards` are durable.
+fn furthest_whole<'a>(heads: &[&'a CompareHead], shards: usize) -> Option<&'a CompareHead> {
+    heads.iter().copied().find(|at| {
+        let level = heads.iter().filter(|head| head.head == at.head && is_saved(head));
+        let held = level.flat_map(|it| it.progress.heirs(&it.progress.saved, shards as u16));
+        BTreeSet::from_iter(held).len() >= shards
+    })
 }
 
 impl Heads {
@@ -116,11 +131,20 @@ impl Heads {
         self.latest.contains_key(worker)
     }
 
-    /// The worker with the most up-to-date head.
-    pub(super) fn furthest(&mut self, now: Instant) -> Option<Address> {
+    /// The worker that a log which ends at `last` would go on from, if it were forced now.
+    pub(super) fn source_if_forced(&mut self, last: Stamp, now: Instant) -> Option<Address> {
         self.forget_silent(now);
-        let heads = self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
-        heads.max_by_key(|head| head.head).map(|head| head.address.clone())
+        let ahead = self.ahead_of(last);
+        let shards = ahead.iter().map(|head| head.shards).max()?;
+        Some(furthest_whole(&ahead, shards).unwrap_or(ahead[0]).address.clone())
+    }
+
+    /// The heads beyond `last`, furthest first.
+    fn ahead_of(&self, last: Stamp) -> Vec<&CompareHead> {
+        let heads = self.latest.values().map(|(head, _)| head);
+        let mut ahead = Vec::from_iter(heads.filter(|it| !it.has_diverged && it.head > last));
+        ahead.sort_by_key(|head| std::cmp::Reverse(head.head));
+        ahead
     }
 
     fn forget_silent(&mut self, now: Instant) {
@@ -149,25 +173,18 @@ impl Heads {
             return Err("its log has no shards yet, but the workers may know better".into());
         }
         let covers = |held: BTreeSet<ShardId>| held.len() >= shards;
-        let is_saved = |head: &CompareHead| head.progress.durable >= head.head.position;
         let is_whole_roll = heads().all(|head| head.members <= self.latest.len());
         // With no shards anywhere the cluster is new: it has waited above, or in `allow_founding`.
         let has_listened = listened >= LISTENING || (shards == 0 && is_whole_roll);
 
-        let mut ahead = Vec::from_iter(heads().filter(|head| head.head > last));
-        ahead.sort_by_key(|head| std::cmp::Reverse(head.head));
+        let ahead = self.ahead_of(last);
         let is_level = ahead.iter().all(|head| head.head == ahead[0].head && is_saved(head));
         let is_settled = (is_level && has_listened) || listened >= LEVELLING;
         if !ahead.is_empty() && !is_settled {
             return Err("its log is behind the workers, which are saving what they have".into());
         }
-        let is_whole = |at: &&&CompareHead| {
-            let level = ahead.iter().filter(|head| head.head == at.head && is_saved(head));
-            covers(
-                level.flat_map(|it| it.progress.heirs(&it.progress.saved, shards as u16)).collect(),
-            )
-        };
-        let best = ahead.iter().find(is_whole).or(ahead.first().filter(|_| self.is_forced));
+        let best =
+            furthest_whole(&ahead, shards).or(ahead.first().copied().filter(|_| self.is_forced));
         let given_up = ahead.first().filter(|it| best.is_none_or(|best| best.head < it.head));
         if given_up.is_some_and(|it| it.members > self.latest.len()) && !self.is_forced {
             self.is_stuck = true;
@@ -201,8 +218,11 @@ impl Heads {
         Err(format!("{NEEDS_WORKERS} ({} silent: {named})", silent.len()))
     }
 
-    /// Checks that a log that goes on from `start` has what was `acknowledged`, unless the operator has given that up.
+    /// Checks that a log that goes on from `start` has what was promised, and what was `acknowledged` unless the operator has given that up.
     fn check_reach(&mut self, start: LogId, acknowledged: Option<LogId>) -> Result<(), String> {
+        if self.promised > Some(start) {
+            return Err("it can keep less than `weir force-recovery` said: run that again".into());
+        }
         let Some(lost) = acknowledged.filter(|&id| id > start && !self.may_lose) else {
             return Ok(());
         };
@@ -403,9 +423,9 @@ mod tests {
         Stamp { term: Term::default(), position: Position(position) }
     }
 
-    /// The choice after `seconds` of words from some of four workers. Each has a head, a position that
+    /// The heads and the time after `seconds` of words from some of four workers. Each has a head, a position that
     /// it has flushed, and some of two shards.
-    fn choice(workers: &[(u64, u64, &[u16])], seconds: u64) -> Option<u64> {
+    fn heard(workers: &[(u64, u64, &[u16])], seconds: u64) -> (Heads, Instant) {
         let (mut heads, began) = (Heads::default(), Instant::now());
         for now in (0..=seconds).map(|second| began + Duration::from_secs(second)) {
             for (number, &(head, durable, shards)) in workers.iter().enumerate() {
@@ -424,8 +444,12 @@ mod tests {
                 heads.hear(word, now);
             }
         }
-        let (log, now) =
-            ((at(LOG_END), &Placement::default()), began + Duration::from_secs(seconds));
+        (heads, began + Duration::from_secs(seconds))
+    }
+
+    fn choice(workers: &[(u64, u64, &[u16])], seconds: u64) -> Option<u64> {
+        let (mut heads, now) = heard(workers, seconds);
+        let log = (at(LOG_END), &Placement::default());
         match heads.choose(log, |stamp| stamp <= at(LOG_END), now).ok()? {
             Start::OwnEnd => Some(LOG_END),
             Start::HeadOf(_, head) => Some(head.position.0),
@@ -456,6 +480,15 @@ mod tests {
             [(30, 30, &[0]), (20, 20, &[0, 1]), (0, 0, &[]), (0, 0, &[])];
         assert_eq!((choice(&uneven, 2), choice(&uneven, 60)), (None, Some(20)));
         assert_eq!(choice(&[(30, 30, &[0]), (20, 20, &[1])], 60), None);
+    }
+
+    #[test]
+    fn a_forced_log_keeps_no_less_than_the_operator_is_told() {
+        let (mut heads, now) = heard(&[(30, 30, &[0]), (20, 20, &[0, 1])], 60);
+        assert_eq!(heads.source_if_forced(at(LOG_END), now), Some("w1".into()));
+        heads.promised = Some(log_id(at(20)));
+        let goes_on = [19, 20].map(|start| heads.check_reach(log_id(at(start)), None).is_ok());
+        assert_eq!(goes_on, [false, true]);
     }
 
     #[test]

@@ -6,11 +6,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use weir_cluster::Stamp;
 use weir_net::{Address, Request};
 
 use super::Shared;
 use super::standing::Inquire;
-use super::types::{Checkpoint, log_id};
+use super::types::{Checkpoint, log_id, stamp};
 use crate::protocol::CopyHead;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -48,8 +49,10 @@ impl Shared {
             return "It takes part already, so nothing changes.".into();
         }
         let (furthest, mut silent) = self.furthest_voter().await;
-        let furthest = furthest.into_iter().chain(self.furthest_worker().await);
-        let kept = match furthest.max_by_key(|end| end.id) {
+        let last = furthest.as_ref().map(|end| stamp(end.id)).unwrap_or_default();
+        let start = self.head_if_forced(last).await.or(furthest);
+        self.heads.lock().promised = start.as_ref().map(|start| start.id);
+        let kept = match start {
             Some(end) => {
                 let heads = self.heads.lock();
                 let workers = end.state.placement.awaited().filter(|it| !heads.has_spoken(it));
@@ -67,11 +70,11 @@ impl Shared {
         };
         let lost = match self.heads.lock().known_loss {
             Some(last) => format!("Those after that, up to position {last}, are lost."),
-            None => "Any that were acknowledged after that are lost.".into(),
+            None => "Any that were acknowledged after that may be lost.".into(),
         };
         let silent = if silent.is_empty() { "none".into() } else { silent.join(", ") };
         format!(
-            "Its folder {folder}.\nThe nodes that answer have {kept}. {lost}\n\
+            "Its folder {folder}.\nIt keeps {kept}. {lost}\n\
              Known nodes that do not answer, and may have later writes: {silent}."
         )
     }
@@ -97,8 +100,8 @@ impl Shared {
         (end, answers.into_iter().filter_map(Result::err).collect())
     }
 
-    async fn furthest_worker(&self) -> Option<Checkpoint> {
-        let worker = self.heads.lock().furthest(Instant::now())?;
+    async fn head_if_forced(&self, last: Stamp) -> Option<Checkpoint> {
+        let worker = self.heads.lock().source_if_forced(last, Instant::now())?;
         let (head, time, state) = self.endpoint.call(&worker, CopyHead, CALL_TIMEOUT).await.ok()?;
         let (cluster, voters) = (state.id?, state.voters.clone());
         Some(Checkpoint { cluster, voters, id: log_id(head), time, state })
