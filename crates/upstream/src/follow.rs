@@ -82,7 +82,7 @@ async fn start(
     }
     catalog::check_publications(&mut connection, &term.definition.publications).await?;
     let mut replication = term.connect_for_replication().await?;
-    let (history, end) = slot::identify(&mut replication).await?;
+    let (history, end) = slot::identify(&mut replication, &mut connection).await?;
     let name = subscription.slot.as_ref().map(|slot| slot.name.as_str());
     slot::take_over(term, &mut connection, name).await?;
     let fault = slot::fault(term, subscription, (history, end), &mut connection).await?;

@@ -41,10 +41,26 @@ pub fn parse_lsn(text: &str) -> Result<Lsn> {
     Ok(Lsn(half(high)? << 32 | half(low)?))
 }
 
+/// Stands for the timeline in a history that ends when the server stops. No real timeline has this number.
+pub const UNTIL_RESTART: u32 = 0;
+
 /// The server's system identifier and timeline, and the end of its log.
-pub async fn identify(replication: &mut Connection) -> Result<((u64, u32), Lsn)> {
+///
+/// Only Weir's own logical messages show that a server which was put back has lost some DDL. So for a role that may emit
+/// none, each start of the server begins another history.
+pub async fn identify(
+    replication: &mut Connection,
+    connection: &mut Connection,
+) -> Result<((u64, u32), Lsn)> {
+    let sql = "SELECT bool_or(has_function_privilege(oid, 'EXECUTE')), (1e6 * extract(epoch FROM pg_postmaster_start_time()))::int8
+               FROM pg_proc WHERE proname = 'pg_logical_emit_message' AND prosrc = 'pg_logical_emit_message_text'";
+    let [may_emit, started] = connection.values(sql).await?;
     let [system, timeline, end, _] = replication.values("IDENTIFY_SYSTEM").await?;
-    Ok(((number(&system)?, number(&timeline)?), parse_lsn(&end)?))
+    let history = match may_emit == "t" {
+        true => (number(&system)?, number(&timeline)?),
+        false => (number::<u64>(&system)? ^ number::<u64>(&started)?, UNTIL_RESTART),
+    };
+    Ok((history, parse_lsn(&end)?))
 }
 
 /// Makes a slot. That waits for the transactions that are writing at the upstream.
@@ -105,6 +121,11 @@ pub async fn fault(
     let confirmed =
         connection.query(&sql).await?.concat().pop().map(|it| parse_lsn(&it)).transpose()?;
     Ok(match confirmed {
+        _ if history != slot.history && [history.1, slot.history.1].contains(&UNTIL_RESTART) => {
+            Some(
+                "without the right to call pg_logical_emit_message, Weir could not check the upstream's history",
+            )
+        }
         _ if history != slot.history => {
             Some("the upstream is another server, or on a new timeline")
         }

@@ -64,7 +64,7 @@ impl Snapshot {
         let export =
             format!("{}; SELECT pg_export_snapshot(), pg_backend_pid()", begin_at(&slot.snapshot));
         let [name, pid] = holder.values(&export).await.map_err(|it| lost(&it.message))?;
-        slot::identify(replication).await?;
+        replication.query("IDENTIFY_SYSTEM").await?;
         Ok(Snapshot::held_by((holder, number(&pid)?), term, name, slot.start))
     }
 

@@ -78,6 +78,26 @@ pub async fn documents<T: DeserializeOwned>(
     connection.query(sql).await?.iter().flatten().map(read).collect()
 }
 
+/// Stands for a character that the upstream cannot convert to UTF-8. Unicode keeps it out of all text.
+const UNCONVERTIBLE: char = '\u{ffff}';
+
+/// Like [documents], for a query of all tables, which one table's [UNCONVERTIBLE] character must not fail.
+pub async fn documents_of_all_tables<T: DeserializeOwned>(
+    connection: &mut Connection,
+    sql: &str,
+) -> Result<Vec<T>> {
+    let [encoding] = connection.values("SHOW server_encoding").await?;
+    if encoding == "UTF8" || encoding == "SQL_ASCII" {
+        return documents(connection, sql).await;
+    }
+    let sql = format!(
+        r"{}; SELECT regexp_replace(document::text, current_setting('weir.unconvertible'), '\\u{:x}', 'g') FROM ({sql}) d (document)",
+        include_str!("unconvertible.sql"),
+        u32::from(UNCONVERTIBLE)
+    );
+    documents(connection, &sql).await
+}
+
 /// Fails unless the server is set up to be followed.
 pub async fn check_server(connection: &mut Connection) -> Result<()> {
     let sql = "SHOW server_version_num; SHOW wal_level; SELECT pg_is_in_recovery()";

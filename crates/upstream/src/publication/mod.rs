@@ -14,7 +14,7 @@ use serde::Deserialize;
 use weir_cluster::SubscriptionDefinition;
 use weir_types::{Error, Result, SqlState};
 
-use crate::catalog::{about_publications, documents, literal, quoted};
+use crate::catalog::{about_publications, documents, documents_of_all_tables, literal, quoted};
 use crate::is_passing;
 use crate::wire::Connection;
 
@@ -152,7 +152,7 @@ async fn survey(
 ) -> Result<(Vec<Member>, Identities)> {
     let sql = about_publications(include_str!("../catalog/members.sql"), &definition.publications);
     // An identity is recorded before it is replaced, so the tables are read before the record.
-    let mut members: Vec<Member> = documents(connection, &sql).await?;
+    let mut members: Vec<Member> = documents_of_all_tables(connection, &sql).await?;
     let Some(comment) = comment(connection, definition).await? else {
         return Ok(Default::default());
     };

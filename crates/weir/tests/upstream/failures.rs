@@ -376,7 +376,35 @@ fn a_byte_that_is_not_utf8_stops_only_its_own_table() {
     pair.there(r"INSERT INTO a VALUES (1, E'caf\xe9'); INSERT INTO b VALUES (1)");
     pair.assert_same(&["b"]);
     pair.refused("TABLE a", "55000");
+    pair.there(r"ALTER TABLE b ADD v text DEFAULT E'caf\xe9'");
+    pair.refused("TABLE b", "55000");
     assert!(!pair.cluster.workers[0].log().contains("all tables are to be copied again"));
+}
+
+#[test]
+fn a_definition_that_is_not_utf8_stops_only_its_own_table() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE DATABASE raw TEMPLATE template0 ENCODING 'WIN1252' LOCALE 'C'",
+    );
+    let url = format!("postgres://weir@{}/raw", pair.postgres.sql());
+    pair.upstream = postgres::Client::connect(&url, postgres::NoTls).unwrap();
+    pair.there("CREATE TYPE e AS ENUM ('x'); CREATE TABLE d (id int, v e)");
+    pair.there(&["a", "b", "c"].map(|it| format!("CREATE TABLE {it} AS SELECT 1 id;")).concat());
+    pair.here(&format!(
+        "CREATE SUBSCRIPTION site CONNECTION '{url}' PUBLICATION site WITH (manage_publication)"
+    ));
+    pair.there(
+        r"ALTER TABLE a ADD note text DEFAULT E'\x81'; ALTER TABLE b ADD note text DEFAULT 'é';
+          DO $$BEGIN EXECUTE E'ALTER TABLE c ADD n\x81 int; ALTER TYPE e ADD VALUE ''\x8d''; CREATE TABLE t\x90 (n int)'; END$$;
+          INSERT INTO b VALUES (2)",
+    );
+    pair.assert_same(&["b"]);
+    for table in ["a", "c", "d"] {
+        pair.refused(&format!("TABLE {table}"), "55000");
+    }
+    pair.there("ALTER TABLE a DROP note");
+    pair.await_answer("TABLE a", "1");
 }
 
 #[test]
@@ -420,6 +448,34 @@ fn a_migration_that_the_upstream_has_lost_is_lost_here_too() {
         resume_on_the_old_disk(&mut pair, &second);
         pair.assert_same(&["t"]);
     }
+}
+
+#[test]
+fn a_role_that_may_emit_no_logical_message_follows_and_keeps_no_lost_migration() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION site FOR TABLE t;
+         CREATE ROLE app LOGIN REPLICATION; GRANT SELECT ON t TO app",
+    );
+    let functions = pair
+        .there("SELECT oid::regprocedure FROM pg_proc WHERE proname = 'pg_logical_emit_message'");
+    pair.there(&format!(
+        "REVOKE EXECUTE ON FUNCTION {} FROM PUBLIC",
+        functions.replace('\n', ", ")
+    ));
+    pair.here(&format!("SET statement_timeout = {}", weir_harness::PATIENCE.as_millis()));
+    pair.here(&pair.subscription().replace("weir@", "app@"));
+    pair.there("INSERT INTO t VALUES (1)");
+    // The log then ends in what no commit has flushed.
+    pair.there("BEGIN; INSERT INTO t VALUES (2)");
+    assert_eq!(pair.here("TABLE t"), "1");
+    pair.there("COMMIT");
+    restart_after(&mut pair, SAVE_DISK);
+    pair.there("ALTER TABLE t ADD n int DEFAULT 1");
+    pair.assert_same(&["t"]);
+    pair.cluster.workers[0].kill().unwrap();
+    resume_on_the_old_disk(&mut pair, "ALTER TABLE t ADD n int DEFAULT 2");
+    pair.assert_same(&["t"]);
 }
 
 #[test]

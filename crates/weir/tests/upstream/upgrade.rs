@@ -165,8 +165,12 @@ fn a_table_is_compared_although_a_value_does_not_fit_its_own_type() {
     );
     pair.upgrade_all();
     pair.there("INSERT INTO t VALUES (2, '[0:0]={8}')");
-    let refusal = pair.refused("DROP SUBSCRIPTION site", "55000");
-    assert!(refusal.contains("of column scores"), "{refusal}");
+    wait_for("the comparison", || {
+        let refusal = pair.refused("DROP SUBSCRIPTION site", "55000");
+        anyhow::ensure!(refusal.contains("of column scores"), "{refusal}");
+        Ok(())
+    })
+    .unwrap();
     pair.assert_same(&["t"]);
     pair.there("UPDATE t SET scores = scores[:]");
     pair.await_answer("SELECT scores[1] FROM t", "7\n8");

@@ -14,7 +14,10 @@ use weir_cluster::SubscriptionDefinition;
 use weir_plan::Followed;
 use weir_types::{Error, Result, Type};
 
-use super::{about_locales, about_publications, check_publications, documents, fill, qualified};
+use super::{
+    UNCONVERTIBLE, about_locales, about_publications, check_publications, documents_of_all_tables,
+    fill, qualified,
+};
 use crate::unfit;
 use crate::wire::Connection;
 
@@ -215,7 +218,8 @@ impl Shape {
             &about_locales(include_str!("../shapes.sql")),
             &[(":system", system), (":is_managed", &is_managed)],
         );
-        documents(connection, &about_publications(&sql, &definition.publications)).await
+        documents_of_all_tables(connection, &about_publications(&sql, &definition.publications))
+            .await
     }
 
     /// Whether both are of one table of the upstream, whatever its names.
@@ -269,6 +273,8 @@ impl Shape {
         let mut keys = self.logged_keys.iter().flatten().chain(&self.primary_key);
         if let Some(obstacle) = &self.obstacle {
             Some(unfit(obstacle))
+        } else if self.name().contains(UNCONVERTIBLE) {
+            Some(unfit("its name cannot be converted to UTF-8"))
         } else if self.logged_keys.len() > 1 && self.identity() != Identity::PrimaryKey {
             Some(unfit("its partitions have different replica identities"))
         } else if keys.any(|&number| self.column(number).is_none_or(|it| it.is_generated)) {
@@ -284,6 +290,10 @@ impl Shape {
     fn fault_of(&self, column: &ColumnShape) -> Option<String> {
         if column.is_nondeterministic {
             return Some("has a nondeterministic collation, which Weir lacks".to_owned());
+        }
+        let labels = column.enumeration.iter().flat_map(|it| &it.labels).map(|it| &it.1);
+        if labels.chain([&column.name, &column.type_name]).any(|it| it.contains(UNCONVERTIBLE)) {
+            return Some("has a name or a label that cannot be converted to UTF-8".to_owned());
         }
         let generation = column.generation.as_ref()?;
         let inputs = generation.inputs.iter().filter_map(|&number| self.column(number));
@@ -330,7 +340,7 @@ impl Shape {
         let may_have_hidden = self.may_hide_in_root && !self.columns.iter().any(is_untouched);
         let keeps_column = |new: &ColumnShape| match old.column(new.number) {
             Some(old) => new.keeps_values_of(old),
-            None => new.number > old.width && !new.is_generated && new.missing.len() <= 1,
+            None => new.number > old.width && !new.is_generated && new.has_known_missing_value(),
         };
         (is_same_stream && !may_have_hidden && self.columns.iter().all(keeps_column))
             .then_some(())?;
@@ -385,6 +395,12 @@ impl PartShape {
 }
 
 impl ColumnShape {
+    /// Whether all older rows have one value, which Weir has read exactly.
+    fn has_known_missing_value(&self) -> bool {
+        let is_exact = |it: &String| !it.contains([UNCONVERTIBLE, char::REPLACEMENT_CHARACTER]);
+        self.missing.len() <= 1 && self.missing.iter().all(is_exact)
+    }
+
     /// Its type without any modifier, if that is built into Weir.
     fn builtin_type(&self) -> Option<Type> {
         let is_storable = |ty: &Type| {
