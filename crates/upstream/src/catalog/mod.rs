@@ -17,7 +17,13 @@ use crate::unfit;
 use crate::wire::{Connection, number};
 
 /// A query for a value that changes whenever any [`Shape`] may have.
-pub const DIGEST: &str = include_str!("digest.sql");
+pub const DIGEST: &str = concat!(
+    "SELECT concat(versions, ' ', (",
+    include_str!("object_names.sql"),
+    ")) FROM (",
+    include_str!("digest.sql"),
+    ") digest"
+);
 /// An expression for whether `synchronous_standby_names` matches this connection's name.
 pub const IS_AWAITED: &str = r#"EXISTS (
     SELECT FROM regexp_matches(current_setting('synchronous_standby_names'), '"((?:[^"]|"")*)"|([^\s,()"]+)', 'g') name

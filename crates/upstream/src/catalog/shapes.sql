@@ -54,7 +54,7 @@ WITH RECURSIVE publication AS (
         VALUES (t.typelem), (t.typbasetype)
         UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid
         UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) inside (oid)
-    WHERE inside.oid >= 16384
+    WHERE inside.oid <> 0 AND n.oid >= 16384
 ), locale AS NOT MATERIALIZED (
     :locales
 )
@@ -88,10 +88,9 @@ SELECT json_build_object(
                     SELECT xmin FROM pg_enum WHERE enumtypid = i.oid
                     UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = i.typrelid) v
                 WHERE a.atttypid >= 16384 AND x.root = a.atttypid),
-            'relation_names', CASE WHEN 'regclass'::regtype IN (u.oid, u.typelem) THEN (
-                SELECT sum(hashtext(concat(r.oid, r.relname, '.', s.nspname))::int8 & 4294967295)
-                FROM pg_class r JOIN pg_namespace s ON s.oid = r.relnamespace
-                WHERE r.relpersistence <> 't' AND s.nspname <> 'pg_toast') ELSE 0 END,
+            'relation_names', (
+                SELECT (:object_names) FROM (
+                    SELECT (array_agg(x.oid) || a.atttypid)::regtype[] AS types FROM nested x WHERE a.atttypid >= 16384 AND x.root = a.atttypid) own),
             'extension', (
                 SELECT json_build_array(x.extname, s.nspname)
                 FROM pg_depend d JOIN pg_extension x ON x.oid = d.refobjid JOIN pg_namespace s ON s.oid = x.extnamespace

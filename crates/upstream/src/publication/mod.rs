@@ -84,6 +84,10 @@ impl Member {
         format!("SELECT 1 / ({}::regclass::oid = {})::int", literal(&self.name), self.oid)
     }
 
+    fn listing(&self, publication: &str, verb: &str) -> String {
+        format!("ALTER PUBLICATION {publication} {verb} TABLE ONLY {}", self.name)
+    }
+
     fn set_identity(&self, clause: &str) -> String {
         format!("ALTER TABLE ONLY {} REPLICA IDENTITY {clause}", self.name)
     }
@@ -95,8 +99,7 @@ impl Member {
 
     /// The transactions that would put it right, of which the first that succeeds is enough.
     fn remedies(&self, publication: &str, extent: Extent) -> Vec<String> {
-        let [add, remove] = ["ADD", "DROP"]
-            .map(|verb| format!("ALTER PUBLICATION {publication} {verb} TABLE ONLY {}", self.name));
+        let [add, remove] = ["ADD", "DROP"].map(|verb| self.listing(publication, verb));
         // A transaction that is writing to the table would have only its later changes published.
         let add = format!("LOCK TABLE ONLY {} IN SHARE MODE; {add}", self.name);
         let is_safe = self.has_key || self.logs_whole_rows() && !self.refuses_whole_rows;
@@ -120,6 +123,14 @@ impl Member {
     async fn run(&self, connection: &mut Connection, sql: &str) -> Result<()> {
         let sql = format!("SET LOCAL lock_timeout = '100ms'; {sql}; {}", self.guard());
         connection.query(&sql).await.map(drop)
+    }
+
+    /// Fails only if it is worth trying again.
+    async fn succeeds(&self, connection: &mut Connection, sql: &str) -> Result<bool> {
+        match self.run(connection, sql).await {
+            Err(error) if is_passing(&error) => Err(error),
+            outcome => Ok(outcome.is_ok()),
+        }
     }
 }
 
@@ -247,20 +258,26 @@ pub async fn remove(
     connection: &mut Connection,
     definition: &SubscriptionDefinition,
 ) -> Result<Vec<String>> {
-    let ((members, _), mut kept) = (survey(connection, definition).await?, Vec::new());
-    trigger::remove(connection, definition).await?;
-    connection
-        .query(&format!("DROP PUBLICATION IF EXISTS {}", quoted(name_of(definition))))
-        .await?;
+    let ((mut members, _), mut kept) = (survey(connection, definition).await?, Vec::new());
+    let name = quoted(name_of(definition));
     // Other plugins need no publication. If their user has asked for whole rows after Weir did, that has left no trace.
     let sql = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput')";
     let is_decoded = connection.values(sql).await? == ["t"];
+    // A table leaves the publication as it loses `FULL`, and its root before that.
+    members.sort_by_key(|it| !it.is_partitioned);
     for member in members.into_iter().filter(|it| !it.is_shared && !it.is_listed_elsewhere) {
-        if let Some(restoration) = member.restoration()
-            && (is_decoded || member.run(connection, &restoration).await.is_err())
-        {
-            kept.push(member.name);
+        let leave =
+            if member.is_listed { member.listing(&name, "DROP") + ";" } else { String::new() };
+        if let Some(restoration) = member.restoration() {
+            if is_decoded || !member.succeeds(connection, &(leave + &restoration)).await? {
+                kept.push(member.name);
+            }
+        } else if member.is_partitioned && member.is_listed {
+            member.succeeds(connection, &leave).await?;
         }
     }
+    // These hold the record of the identities, so they go last, in case this has to be done again.
+    trigger::remove(connection, definition).await?;
+    connection.query(&format!("DROP PUBLICATION IF EXISTS {name}")).await?;
     Ok(kept)
 }

@@ -20,6 +20,11 @@ fn name(definition: &SubscriptionDefinition) -> String {
     format!("{}_weir_trigger", name_of(definition))
 }
 
+/// That of its twin, which has the same function and is told what a statement has dropped, as SQL.
+fn twin(definition: &SubscriptionDefinition) -> String {
+    quoted(&format!("on_drop_{}", name(definition)))
+}
+
 /// `template` with the query `:restorations`, the trigger's `:schema`, and all that [about_publications] puts in.
 pub fn about(template: &str, definition: &SubscriptionDefinition) -> String {
     let template = fill(template, &[(":restorations", include_str!("restorations.sql"))]);
@@ -48,14 +53,17 @@ pub async fn create(
     {
         return Ok(());
     }
-    let name = quoted(&name(definition));
+    let (name, twin) = (quoted(&name(definition)), twin(definition));
     let body = literal(&about(include_str!("trigger.sql"), definition));
     let sql = format!(
         "CREATE SCHEMA {name};
          CREATE FUNCTION {name}.mend_identities() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
-             SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' SET jit = off AS {body};
+             SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' SET jit = off
+             SET plan_cache_mode = force_generic_plan AS {body};
          CREATE EVENT TRIGGER {name} ON ddl_command_end EXECUTE FUNCTION {name}.mend_identities();
-         ALTER EVENT TRIGGER {name} ENABLE ALWAYS"
+         ALTER EVENT TRIGGER {name} ENABLE ALWAYS;
+         CREATE EVENT TRIGGER {twin} ON sql_drop EXECUTE FUNCTION {name}.mend_identities();
+         ALTER EVENT TRIGGER {twin} ENABLE ALWAYS"
     );
     connection.query(&sql).await.err().filter(is_passing).map_or(Ok(()), Err)
 }
@@ -65,18 +73,18 @@ pub async fn remove(
     connection: &mut Connection,
     definition: &SubscriptionDefinition,
 ) -> Result<()> {
-    if state(connection, definition).await?.is_none() {
-        return Ok(());
-    }
     let (text, name) = (literal(&name(definition)), quoted(&name(definition)));
     let sql = format!(
         "SELECT f.oid::regprocedure FROM pg_proc f JOIN pg_namespace n ON n.oid = pronamespace
          WHERE nspname = {text}::name AND proname ~ '^(mend_identities|identity_of_[0-9]+)$'"
     );
     let functions = connection.query(&sql).await?.concat().join(", ");
+    if functions.is_empty() {
+        return Ok(());
+    }
     // The trigger goes even if a migration that is under way has a lock on the schema.
     for sql in [
-        format!("DROP EVENT TRIGGER {name}"),
+        format!("DROP EVENT TRIGGER IF EXISTS {name}, {}", twin(definition)),
         format!("DROP FUNCTION {functions}; DROP SCHEMA {name}"),
     ] {
         connection.query(&sql).await.err().filter(is_passing).map_or(Ok(()), Err)?;

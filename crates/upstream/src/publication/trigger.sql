@@ -1,11 +1,37 @@
 -- Made by Weir, and removed by DROP SUBSCRIPTION. It keeps Weir's publication from making any table refuse updates.
 DECLARE
+    tables oid[];
     unsafe record;
     restorations jsonb;
     outdated regprocedure;
 BEGIN
     -- Its own statements fire it too.
-    IF tg_tag !~ '^(ALTER TABLE|ALTER TYPE|DROP .*|.* PUBLICATION)$' OR current_setting('weir.is_mending', true) = 'on' THEN
+    IF current_setting('weir.is_mending', true) = 'on' THEN
+        RETURN;
+    ELSIF tg_event = 'sql_drop' AND tg_tag <> 'ALTER TABLE' THEN
+        tables := ARRAY(
+            SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type IN ('table', 'table column') AND NOT is_temporary
+            UNION
+            -- Nothing says any longer whose index it was.
+            SELECT oid FROM pg_class WHERE relreplident = 'i'
+              AND EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'index' AND (original OR normal))
+              AND oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()));
+    ELSIF tg_event = 'ddl_command_end' AND tg_tag IN ('ALTER TABLE', 'CREATE PUBLICATION', 'ALTER PUBLICATION') THEN
+        tables := ARRAY(
+            WITH RECURSIVE command AS (
+                SELECT classid, objid FROM pg_event_trigger_ddl_commands()
+            ), tree (oid) AS (
+                SELECT CASE classid WHEN 'pg_class'::regclass THEN objid ELSE (SELECT prrelid FROM pg_publication_rel WHERE oid = objid) END
+                FROM command
+                UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = tree.oid)) FROM tree
+            )
+            SELECT oid FROM tree WHERE oid IS NOT NULL
+            UNION
+            -- A publication's options and schemas can bear on any table.
+            SELECT oid FROM pg_class WHERE relreplident = 'f'
+              AND EXISTS (SELECT FROM command WHERE classid IN ('pg_publication'::regclass, 'pg_publication_namespace'::regclass)));
+    END IF;
+    IF coalesce(tables, '{}') = '{}' THEN
         RETURN;
     END IF;
     PERFORM set_config('weir.is_mending', 'on', true);
@@ -15,10 +41,7 @@ BEGIN
             SELECT r.oid, r.oid::regclass AS name, r.relreplident, refuses_whole_rows, p.oid AS publication, p.pubname
             FROM pg_publication p JOIN pg_publication_rel l ON l.prpubid = p.oid JOIN pg_class r ON r.oid = l.prrelid, LATERAL (:identity) i
             WHERE p.pubname IN (:publications) AND NOT has_key AND (r.relreplident <> 'f' OR refuses_whole_rows AND pass = 1)
-              -- Only what this transaction is altering. But a publication can change with no lock on its tables.
-              AND (tg_tag ~ 'PUBLICATION' AND r.relreplident = 'f' OR r.oid IN (
-                  SELECT relation FROM pg_locks
-                  WHERE pid = pg_backend_pid() AND mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock')))
+              AND r.oid = ANY (tables) AND l.prrelid = ANY (tables)
         LOOP
             BEGIN
                 IF NOT unsafe.refuses_whole_rows THEN
@@ -41,9 +64,8 @@ BEGIN
         EXIT WHEN restorations IS NULL;
     END LOOP;
     FOR outdated IN
-        SELECT f.oid FROM pg_proc f JOIN pg_namespace n ON n.oid = pronamespace
-        WHERE nspname = :schema::name AND proname ~ '^identity_of_[0-9]+$'
-          AND proname::text NOT IN (SELECT 'identity_of_' || oid FROM pg_class WHERE relreplident = 'f')
+        SELECT note FROM unnest(tables) id, to_regprocedure(format('%I.identity_of_%s()', :schema, id)) note
+        WHERE note IS NOT NULL AND (SELECT relreplident FROM pg_class WHERE oid = id) IS DISTINCT FROM 'f'
     LOOP
         BEGIN
             EXECUTE format('DROP FUNCTION %s', outdated);

@@ -163,3 +163,19 @@ fn a_label_is_renamed_under_a_view_that_stores_it_as_text() {
     pair.here("SET weir.consistency = strict");
     assert_eq!(pair.here("TABLE v"), "x|2");
 }
+
+#[test]
+fn a_value_that_names_an_object_follows_its_new_name() {
+    let mut pair = Pair::managing(
+        "CREATE SCHEMA s; CREATE DOMAIN d AS int; CREATE FUNCTION f() RETURNS int RETURN 1; CREATE ROLE r; CREATE SEQUENCE q;
+         CREATE TYPE holder AS (it regclass); CREATE DOMAIN roles AS regrole[];
+         CREATE TABLE t0 AS SELECT 's'::regnamespace v; CREATE TABLE t1 AS SELECT 'd'::regtype v; CREATE TABLE t2 AS SELECT 'f'::regproc v;
+         CREATE TABLE t3 AS SELECT '{r}'::roles v; CREATE TABLE t4 AS SELECT ROW('q')::holder v; SET search_path = ''",
+    );
+    let objects =
+        ["SCHEMA s", "DOMAIN public.d", "FUNCTION public.f", "ROLE r", "SEQUENCE public.q"];
+    for (n, object) in objects.into_iter().enumerate() {
+        pair.there(&format!("ALTER {object} RENAME TO new{n}"));
+        pair.assert_same(&[&format!("public.t{n}")]);
+    }
+}

@@ -27,6 +27,64 @@ fn dropping_a_key_alters_each_partition_once() {
 }
 
 #[test]
+fn a_statement_costs_no_more_for_the_tables_that_its_transaction_has_altered() {
+    let each = |sql: &str| String::from_iter((0..50).map(|n| sql.replace('?', &n.to_string())));
+    let mut pair = Pair::managing(&each("CREATE TABLE t? (id int PRIMARY KEY);"));
+    let lookups = |pair: &mut Pair, sql: &str| {
+        let count =
+            "SELECT seq_scan + idx_scan FROM pg_stat_xact_sys_tables WHERE relname = 'pg_index'";
+        let [before, after] =
+            [count, &format!("{sql}; {count}")].map(|it| pair.there(it).parse::<u64>().unwrap());
+        after - before
+    };
+    pair.there("BEGIN; ALTER TABLE t0 ADD a int");
+    let early = lookups(&mut pair, "ALTER TABLE t0 ADD b int");
+    pair.there(&each("ALTER TABLE t? ADD c int;"));
+    let late = lookups(&mut pair, "ALTER TABLE t0 ADD d int");
+    assert!(late < early + 25, "{early}, and then {late}");
+}
+
+#[test]
+fn no_update_fails_after_a_key_has_gone_with_something_else() {
+    let mut pair = Pair::managing(
+        "CREATE DOMAIN code AS int; CREATE TABLE a (id code PRIMARY KEY, n int);
+         CREATE TYPE duo AS (id int, n int); CREATE TABLE b OF duo (PRIMARY KEY (id));
+         CREATE TABLE c (id int PRIMARY KEY, n int); CREATE UNIQUE INDEX once ON c (id)",
+    );
+    pair.while_away(|pair| {
+        pair.there("DROP DOMAIN code CASCADE; UPDATE a SET n = 1");
+        pair.there("ALTER TYPE duo DROP ATTRIBUTE id CASCADE; UPDATE b SET n = 1");
+        pair.there(
+            "ALTER TABLE c REPLICA IDENTITY USING INDEX once; DROP INDEX once; UPDATE c SET n = 1",
+        );
+    });
+    pair.assert_same(&["a", "b", "c"]);
+}
+
+#[test]
+fn a_cutover_that_is_interrupted_still_gives_the_identities_back() {
+    let mut pair =
+        Pair::managing("CREATE TABLE a (n int); CREATE TABLE b (n int); CREATE TABLE c (n int)");
+    pair.there(
+        "CREATE SEQUENCE alterations;
+         CREATE FUNCTION stall() RETURNS event_trigger LANGUAGE plpgsql AS
+             $$BEGIN PERFORM pg_sleep(3600) WHERE nextval('public.alterations') = 2; END$$;
+         CREATE EVENT TRIGGER stall ON ddl_command_end WHEN tag IN ('ALTER TABLE') EXECUTE FUNCTION stall()",
+    );
+    let mut client = pair.cluster.workers[0].connect().unwrap();
+    let dropping = std::thread::spawn(move || client.batch_execute("DROP SUBSCRIPTION site"));
+    let stalled =
+        "FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query ~ 'REPLICA IDENTITY'";
+    pair.await_there(&format!("SELECT count(*) {stalled}"), "1");
+    pair.while_away(|pair| {
+        pair.there(&format!("SELECT pg_terminate_backend(pid, 60000) {stalled}"));
+    });
+    dropping.join().unwrap().unwrap_err();
+    pair.await_answer("SELECT count(*) FROM weir_subscriptions", "0");
+    assert_eq!(pair.there(IDENTITIES), "a|d|NULL\nb|d|NULL\nc|d|NULL");
+}
+
+#[test]
 fn an_index_becomes_the_identity_again_whatever_has_become_of_it() {
     let create = |t| {
         format!(

@@ -94,7 +94,7 @@ pub struct ColumnShape {
     /// Changes with any label or attribute within its type.
     #[serde(default)]
     type_versions: u64,
-    /// Changes with the name of any relation, if its values are printed as those.
+    /// Changes with the name of any relation, type or other object, if its values are printed as those.
     #[serde(default)]
     relation_names: u64,
     /// The name and the schema of the extension that has its type, if Weir has that too.
@@ -216,7 +216,11 @@ impl Shape {
         let is_managed = definition.manages_publication.to_string();
         let sql = fill(
             &about_locales(include_str!("../shapes.sql")),
-            &[(":system", system), (":is_managed", &is_managed)],
+            &[
+                (":system", system),
+                (":is_managed", &is_managed),
+                (":object_names", include_str!("../object_names.sql")),
+            ],
         );
         documents_of_all_tables(connection, &about_publications(&sql, &definition.publications))
             .await
