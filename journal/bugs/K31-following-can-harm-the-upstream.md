@@ -37,4 +37,7 @@ A second unique index as the identity would go on refusing duplicates after the 
 **Open.** Only a superuser can make an event trigger, and nothing else runs within another session's DDL. For other roles Weir still chooses `FULL`, since replacing a key is the more usual migration,
 and restores the key within a round. `SET UNLOGGED` fails for any table that is published by name.
 
+The trigger reads the catalog at its transaction's snapshot, so at `REPEATABLE READ` it misses a table that was published since (`tests/known-bugs/event_trigger_misses_a_new_table.py`).
+And of two subscriptions to one database, the first to end does not hand its record of identities to the other, so tables keep `FULL` (`two_subscriptions_leave_full_identity.py`). No fix has been tried for either.
+
 **Tests.** `crates/weir/tests/upstream/harm.rs`. Expected failures: `tests/known-bugs/restarted_upstream_keeps_the_log.py` and `full_identity_refuses_column_lists.py`.
