@@ -20,12 +20,13 @@ BEGIN
         tables := ARRAY(
             WITH RECURSIVE command AS (
                 SELECT classid, objid FROM pg_event_trigger_ddl_commands()
-            ), tree (oid) AS (
-                SELECT CASE classid WHEN 'pg_class'::regclass THEN objid ELSE (SELECT prrelid FROM pg_publication_rel WHERE oid = objid) END
+            ), level (oids) AS (
+                -- With a row for each table, the planner would expect 100,000, and each statement would allocate for them.
+                SELECT array_agg(CASE classid WHEN 'pg_class'::regclass THEN objid ELSE (SELECT prrelid FROM pg_publication_rel WHERE oid = objid) END)
                 FROM command
-                UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = tree.oid)) FROM tree
+                UNION ALL SELECT ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = ANY (oids)) FROM level WHERE oids <> '{}'
             )
-            SELECT oid FROM tree WHERE oid IS NOT NULL
+            SELECT unnest(array_remove(oids, NULL)) FROM level
             UNION
             -- A publication's options and schemas can bear on any table.
             SELECT oid FROM pg_class WHERE relreplident = 'f'
