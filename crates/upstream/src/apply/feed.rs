@@ -94,7 +94,7 @@ fn decode(message: Bytes) -> Result<Decoded> {
 }
 
 fn blame_slot(mut error: Error) -> Error {
-    if !is_passing(&error) {
+    if !is_passing(&error) && error.code != SqlState::QUERY_CANCELED {
         error.code = UNDECODABLE;
     }
     error

@@ -205,6 +205,7 @@ fn server_error(body: &[u8]) -> Error {
         "42710" => SqlState::DUPLICATE_OBJECT,
         "55006" => SqlState::OBJECT_IN_USE,
         "55P03" => SqlState::LOCK_NOT_AVAILABLE,
+        "57014" => SqlState::QUERY_CANCELED,
         _ => SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
     };
     let mut error =

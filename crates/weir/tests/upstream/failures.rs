@@ -364,6 +364,23 @@ fn a_slot_that_cannot_get_past_a_change_is_replaced() {
 }
 
 #[test]
+fn a_stream_that_is_cancelled_again_and_again_keeps_its_slot() {
+    let mut pair = Pair::following(small(), "CREATE TABLE t (id int PRIMARY KEY)");
+    let slot = pair.here("SELECT slot FROM weir_subscriptions");
+    for _ in 0..4 {
+        pair.there(
+            "DO $$DECLARE pid int; BEGIN
+                 WHILE pid IS NULL LOOP SELECT active_pid INTO pid FROM pg_replication_slots, pg_sleep(0.001); END LOOP;
+                 PERFORM pg_cancel_backend(pid), pg_sleep(0.05);
+             END$$",
+        );
+    }
+    pair.there("INSERT INTO t VALUES (1)");
+    pair.assert_same(&["t"]);
+    assert_eq!(pair.here("SELECT slot FROM weir_subscriptions"), slot);
+}
+
+#[test]
 fn a_byte_that_is_not_utf8_stops_only_its_own_table() {
     let mut pair = Pair::apart(
         small(),
