@@ -17,7 +17,13 @@ use crate::unfit;
 use crate::wire::{Connection, number};
 
 /// A query for a value that changes whenever any [`Shape`] may have.
-pub const DIGEST: &str = include_str!("digest.sql");
+pub const DIGEST: &str = concat!(
+    "SELECT concat(versions, ' ', (",
+    include_str!("object_names.sql"),
+    ")) FROM (",
+    include_str!("digest.sql"),
+    ") digest"
+);
 /// An expression for whether `synchronous_standby_names` matches this connection's name.
 pub const IS_AWAITED: &str = r#"EXISTS (
     SELECT FROM regexp_matches(current_setting('synchronous_standby_names'), '"((?:[^"]|"")*)"|([^\s,()"]+)', 'g') name
@@ -76,6 +82,26 @@ pub async fn documents<T: DeserializeOwned>(
             .map_err(|error| unfit(format!("cannot read the upstream's catalog: {error}")))
     };
     connection.query(sql).await?.iter().flatten().map(read).collect()
+}
+
+/// Stands for a character that the upstream cannot convert to UTF-8. Unicode keeps it out of all text.
+const UNCONVERTIBLE: char = '\u{ffff}';
+
+/// Like [documents], for a query of all tables, which one table's [UNCONVERTIBLE] character must not fail.
+pub async fn documents_of_all_tables<T: DeserializeOwned>(
+    connection: &mut Connection,
+    sql: &str,
+) -> Result<Vec<T>> {
+    let [encoding] = connection.values("SHOW server_encoding").await?;
+    if encoding == "UTF8" || encoding == "SQL_ASCII" {
+        return documents(connection, sql).await;
+    }
+    let sql = format!(
+        r"{}; SELECT regexp_replace(document::text, current_setting('weir.unconvertible'), '\\u{:x}', 'g') FROM ({sql}) d (document)",
+        include_str!("unconvertible.sql"),
+        u32::from(UNCONVERTIBLE)
+    );
+    documents(connection, &sql).await
 }
 
 /// Fails unless the server is set up to be followed.
