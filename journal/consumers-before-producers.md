@@ -23,7 +23,8 @@ If only its searches have changed, a transaction is *backdated* to its snapshot.
 - a commit has searched where it adds or updates a row;
 - a backdated commit has added or updated a row where it has searched.
 
-The leader keeps those three sets of keys in bounded memory, and a new leader backdates nothing past its own start. A refresh still validates the searches, since the transaction would see the producers afterwards.
+The leader keeps those three sets of keys in bounded memory, and a new leader backdates nothing past its own start. Nor is anything backdated past a change of the schema that is over a minute old: an independent test found write skew through an index that had been dropped and forgotten.
+A refresh still validates the searches, since the transaction would see the producers afterwards.
 A transaction that picked nothing and writes anyway is not backdated: the absence is all that it went by.
 
 Three consumers that each worked for 2 s, beside 180 new jobs a second, committed 21 of 21 transactions. The longest insert took 0.17 s, in a debug build on a busy machine.

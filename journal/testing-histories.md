@@ -178,14 +178,25 @@ The last two came from a run of about 210 histories from seed 2100000. With the 
 
 ## The last runs before release 0.2
 
-On `15fe83e6`, 1,057 histories from seed 3100000 gave ten failures, at which the fuzzer stops, and no lost or false row.
+On `15fe83e6`, 1,057 histories from seed 3100000 gave ten failures, at which the fuzzer stops, and no lost or false row. Two of the ten were not recorded.
 
 | Failures | What | State |
 |---|---|---|
 | 6 | `ON CONFLICT` with a deferrable arbiter got `55000` where PostgreSQL first gives another error | Fixed: it is now refused when a row meets it |
 | 3100065 | `SKIP LOCKED` passed over the parent of a deferred foreign key, which Weir locks at the write | A documented difference, which the judge does not know |
-| 3100702 | Five sessions, four of them with DDL in a transaction, got no reply after a held migration was released | **Open.** It may be a deadlock that is not detected |
+| 3100702 | Five sessions, four of them with DDL in a transaction, got no reply after a held migration was released | Taken to be [bug 11.12](bugs/11.12-turn-held-across-a-wait.md), which is fixed |
 
 The simulator passed 999 of the seeds 310000 to 310999. In 310686 a transaction with no rival got `40001` across a `DROP COLUMN`. That is **open.**
 
 On `b223f6a8`, about 950 more gave two, both **open:** a `DELETE` with other rows in [3200201](bugs/history-3200201.txt), and a `0A000` with no cause in 3200934.
+
+## After release 0.2
+
+About 1,400 histories at both levels, from seeds 4400000 and 4410000, gave five failures and no lost or false row.
+
+| History | What it was |
+|---|---|
+| 4400016 | A writer got `40P01` for [a migration's locks](bugs/K20-load-fails-its-writers.md). Fixed |
+| 4400023, 4410167 | A refused `TRUNCATE`, and `DO NOTHING`, where PostgreSQL waits first. The judge allows those only outside a batch. The first may be what 3200934 was |
+| 4400062 | A `CREATE TABLE` that was later rolled back, beside another of that name. The judge finds no one place for both it and its transaction's commit |
+| 4410447 | `FOR KEY SHARE SKIP LOCKED` skipped rows that an open transaction had updated and then deleted. PostgreSQL waits there, in spite of the clause |

@@ -19,7 +19,7 @@ All of a query's rows are still locked at once if a join lies between it and the
 
 Wrong rows are worse than too many locks, so it was taken out. Another attempt must keep the binding and the snapshot of `DECLARE`, read only the locked rows anew, and follow a row whose key has changed.
 
-**The second attempt** is for the cursor of a queue: one table, `SKIP LOCKED`, no limit and nothing volatile (`exec/src/skipping_cursor.rs`). It keeps its binding, and has no other table to mix up.
+**The second attempt** is for the cursor of a queue: one table, `SKIP LOCKED`, no limit, nothing volatile, and no enum, whose labels a binding has written in (`exec/src/skipping_cursor.rs`). It keeps its binding, and has no other table to mix up.
 It skips a row whose key has changed, as it would have while that was locked. A cursor that waits may not do so, and the log has such a change only as a delete and an insert.
 
 **Test.** `crates/weir/tests/sessions/locks/needed.rs`, for the part that is fixed. Expected to fail: `tests/known-bugs/cursor_locks_all_its_rows.py`.

@@ -11,6 +11,8 @@ The transaction then fails if one was in the way of its own locks, and otherwise
 
 We also thought of resting weak locks on the worker's lease at the leader. Then one cut link would stop all DDL, and a worker that is passed would lose its transactions on every table.
 
+The planted bug `SkipCheckOfRelations` turns this guard off too, since either would refuse the same commit.
+
 **Cost.** A few bytes in each commit request. A transaction that has said `LOCK` goes to the log to commit, even if it has written nothing.
 
 **Test.** `a_transaction_whose_lock_on_a_table_was_given_away_cannot_commit` in `crates/weir/tests/sessions/locks/failures.rs`.

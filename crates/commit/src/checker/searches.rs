@@ -76,7 +76,10 @@ impl Batch<'_> {
         let Dependencies { start, read, searched, backdated } = &self.checker.dependencies;
         let spares =
             |marks: &Marks, rows: Vec<Rows>| rows.into_iter().all(|it| marks.last(it) <= *snapshot);
+        // Its writes have no tokens for an index that was dropped long ago.
+        let faded = self.history.newest_first().last().map(|span| span.catalog);
         start <= snapshot
+            && faded.is_none_or(|changed| changed <= *snapshot)
             && spares(read, self.rows_written(changes.iter().cloned()))
             && spares(searched, self.rows_added(changes))
             // One that was backdated may have come before this snapshot.

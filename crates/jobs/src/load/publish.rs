@@ -148,6 +148,7 @@ impl Load {
         let failure = async {
             loop {
                 sleep(REPORT_INTERVAL).await;
+                guard.interrupt.end_if_abandoned();
                 let is_held = self.hold.check(&self.worker.stream().head());
                 match is_held.and(self.confirm_reads().await) {
                     Err(error) if error.code != SqlState::CANNOT_CONNECT_NOW => return error,

@@ -7,7 +7,7 @@ use weir_plan::{Catalog, Plan, TableFunctionKind};
 use weir_sql::Statement;
 use weir_txn::outcome::{Outcome, Rows};
 use weir_txn::statement::{Binding, Prepared};
-use weir_types::{Error, Result, SqlState, TableId, Value};
+use weir_types::{Error, Result, SqlState, TableId, Type, Value};
 
 use crate::{Company, Input, Session};
 
@@ -26,6 +26,14 @@ fn gives_locked_rows(statement: &Statement) -> bool {
         && sorted_by.is_none_or(|column| column == Some(function.args.len())))
 }
 
+/// A binding has an enum's labels written in, so it could not read a row that has been given a newer one.
+fn locks_an_enum(binding: &Binding) -> bool {
+    let targets = binding.statement.locking_queries().flat_map(|query| &query.targets);
+    let tables = targets.filter_map(|target| binding.catalog.table(target.table));
+    let mut columns = tables.flat_map(|table| &table.columns);
+    columns.any(|column| column.ty.any_scalar(&|ty| matches!(ty, Type::Enum(_) | Type::Label(_))))
+}
+
 /// Whether a plan that was made for `table` in one of `catalogs` can read it in the other.
 fn has_same_columns(table: TableId, catalogs: [&Catalog; 2]) -> bool {
     let [old, new] = catalogs.map(|catalog| {
@@ -42,7 +50,8 @@ impl Session {
         query: &Prepared,
         params: &[Value],
     ) -> Result<(Rows, Option<SkippingCursor>)> {
-        if !gives_locked_rows(&query.last_binding().statement) {
+        let binding = query.last_binding();
+        if !gives_locked_rows(&binding.statement) || locks_an_enum(&binding) {
             return Ok((self.query(query, params, false, Company::Alone).await?, None));
         }
         self.ensure_snapshot().await?;

@@ -68,7 +68,7 @@ pub(super) fn detected() -> Error {
 }
 
 /// Who gives way, if `start` is in a cycle. First comes a migration that the cluster can run again, then a
-/// transaction's migration, then a firm lock, then a load, and last one that only waits for a migration. Among equals it is the youngest.
+/// transaction's migration, then a firm lock, then one that only waits for a migration, and last a load. Among equals it is the youngest.
 pub(super) fn victim(
     start: CommitRequestId,
     waiters: &[Holder],
@@ -83,7 +83,8 @@ pub(super) fn victim(
     });
     let others = waiters.iter().filter(|it| matches!(it.awaited, Some(Awaited::Migration(_))));
     let others = others.filter(|it| in_cycle(&it.id)).map(|it| (it.began, it.id));
-    last.map(|request| request.owner).or_else(|| Some(others.max()?.1))
+    let other = others.max().filter(|_| last.is_none_or(|it| is_for_load(it, state)));
+    other.map(|(_, id)| id).or(last.map(|request| request.owner))
 }
 
 /// The waiters to which a path of at least one edge leads from `start`.

@@ -4,7 +4,7 @@
 //! an open one only to those with stragglers. A worker that is silent is waited for until its lease has run out,
 //! and the grant then says that it was passed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -68,6 +68,7 @@ impl RelationLocks {
                 patience,
                 silent_since,
                 passed: Vec::new(),
+                spared: BTreeSet::new(),
             };
             let granted = Box::pin(drain.run()).await.map_err(harmless)?;
             table.set_strong(self.id, &granted);
@@ -89,6 +90,7 @@ impl RelationLocks {
             patience: Patience::Unlimited,
             silent_since,
             passed: Vec::new(),
+            spared: BTreeSet::new(),
         };
         while !busy.is_empty() {
             busy = drain.find_stragglers(&busy, head.position.next()).await;
@@ -131,6 +133,8 @@ struct Drain<'a> {
     silent_since: BTreeMap<WorkerId, Instant>,
     /// The workers that did not reply to the last calls, and are not waited for.
     passed: Vec<WorkerId>,
+    /// See [`spare_own_waiters`](Self::spare_own_waiters).
+    spared: BTreeSet<i32>,
 }
 
 impl Drain<'_> {
@@ -178,7 +182,9 @@ impl Drain<'_> {
                 let Some(opened) = self.post(&round).await? else { return Ok(Some(round)) };
                 self.locks.gateway.metrics().relation_lock_waits.inc();
                 while let Round::Open { stragglers, .. } = &round {
-                    if deadlock::must_yield(&self.locks.gateway, self.locks.id).await {
+                    if deadlock::must_yield(&self.locks.gateway, self.locks.id).await
+                        && !self.spare_own_waiters().await?
+                    {
                         return Err(deadlock::detected());
                     }
                     let busy = self.find_stragglers(stragglers, opened).await;
@@ -219,6 +225,21 @@ impl Drain<'_> {
             self.locks.keep_strong(&StrongHoldings::default());
         }
         can_yield
+    }
+
+    /// Has a load pass the sessions that wait for its own rows or advisory locks, and says whether there are any. Their
+    /// statements are run again after its commit.
+    async fn spare_own_waiters(&mut self) -> Result<bool> {
+        if self.locks.only_copies {
+            let mut edges = crate::locks::waits(self.locks.gateway.stream()).await?;
+            let mut blockers = vec![self.locks.pid];
+            self.spared.clear();
+            while let Some(blocker) = blockers.pop() {
+                let waiters = edges.extract_if(.., |edge| edge.1 == blocker).map(|edge| edge.0);
+                blockers.extend(waiters.filter(|&pid| pid != 0 && self.spared.insert(pid)));
+            }
+        }
+        Ok(!self.spared.is_empty())
     }
 
     /// Whether it can leave a deadlock only by failing.
@@ -285,8 +306,15 @@ impl Drain<'_> {
             // One that is down may be far behind.
             let after = if placement.is_up(worker) { after } else { Position::default() };
             let (wanted, spares_copies) = (wanted.clone(), self.locks.only_copies);
-            let request =
-                AwaitDrained { owner, wanted, after, began_before, patience, spares_copies };
+            let request = AwaitDrained {
+                owner,
+                wanted,
+                after,
+                began_before,
+                patience,
+                spares_copies,
+                spared: self.spared.clone(),
+            };
             let (address, timeout) = (placement.address(worker), patience + reply_timeout);
             let reply = gateway.endpoint().call(address, request, timeout).await;
             // Its transactions have ended with its process, unless it is a firewall that refuses.

@@ -265,6 +265,9 @@ pub(super) struct AwaitDrained {
     /// Whether it is for a load, which does not wait for those who only copy.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub spares_copies: bool,
+    /// The sessions that it does not wait for either, since they wait for its own.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub spared: BTreeSet<i32>,
 }
 
 impl AwaitDrained {
@@ -273,6 +276,7 @@ impl AwaitDrained {
             && holder.began < self.began_before
             && holder.weak.conflicts_with(&self.wanted)
             && !(self.spares_copies && holder.only_copies)
+            && !self.spared.contains(&holder.pid)
     }
 }
 

@@ -99,6 +99,7 @@ impl Script {
             began_before,
             patience: Duration::ZERO,
             spares_copies: false,
+            spared: Default::default(),
         };
         let is_futile = self.workers.iter().any(|it| it.is_futile(&request, &self.state.locks));
         let busy =

@@ -129,3 +129,20 @@ fn migrations_of_one_table_take_turns() -> Result<()> {
     assert_eq!(outcomes(migrations)?, ["ok ok ok ok ok"; 4]);
     Ok(())
 }
+
+#[test]
+fn a_load_does_not_wait_for_a_write_that_waits_for_its_transaction() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut loader, mut watcher) = (connect(&cluster, 0)?, connect(&cluster, 2)?);
+    loader.batch_execute(
+        "CREATE TABLE stories (id int PRIMARY KEY, author int); INSERT INTO stories VALUES (1, 1)",
+    )?;
+    loader.batch_execute("BEGIN; SELECT FROM stories WHERE id = 1 FOR UPDATE")?;
+    let update = "BEGIN; UPDATE stories SET author = 0 WHERE id = 1; COMMIT";
+    let writer = start(connect(&cluster, 1)?, update.into());
+    let waiting = "SELECT 1::bigint FROM pg_locks WHERE NOT granted LIMIT 1";
+    wait_for("the write to wait", || number(&mut watcher, waiting))?;
+    stage(&mut loader, 2)?;
+    assert_eq!(outcomes([start(loader, "COMMIT".into()), writer])?, ["ok", "ok ok ok"]);
+    Ok(())
+}

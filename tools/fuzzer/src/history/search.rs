@@ -20,7 +20,7 @@ use super::catalog;
 use super::oracle::{
     Mismatch, Oracle, WOULD_WAIT, agree, extra_rows, is_left_to_commit, same_error,
 };
-use super::record::{Transaction, is_refused, overlap};
+use super::record::{Transaction, are_linked, is_refused, overlap};
 use super::reply::Reply;
 use super::script::{Kind, is_load};
 use super::session::Exchange;
@@ -348,7 +348,16 @@ impl Search<'_> {
             *tally.undecided.entry(format!("PostgreSQL {why}")).or_default() += 1;
             return;
         }
-        if theirs.code() == Some(WOULD_WAIT) && skips_a_row(ours) {
+        // A foreign key's action may update rows too.
+        let may_update = |other: &Transaction| {
+            other.session != transaction.session
+                && overlap(&other.life(), &(ours.sent..ours.answered))
+                && (other.texts().any(|sql| sql.contains(" SET ")) || are_linked(self.transactions))
+        };
+        if theirs.code() == Some(WOULD_WAIT)
+            && skips_a_row(ours)
+            && self.transactions.iter().any(may_update)
+        {
             let why = "DO NOTHING skipped a row where PostgreSQL waits";
             *tally.undecided.entry(why.into()).or_default() += 1;
             return;

@@ -106,7 +106,13 @@ fn a_cursor_that_skips_locks_its_rows_as_they_are_fetched() {
              b: INSERT INTO t VALUES (0, 0); DELETE FROM t WHERE id = 1
              b: UPDATE t SET n = 7 - id WHERE id > 0
              a: FETCH ALL c  => (3, 4)
-             a: COMMIT => COMMIT"
+             a: COMMIT => COMMIT
+
+             a: CREATE TYPE kind AS ENUM ('old'); ALTER TABLE t ADD kind kind DEFAULT 'old'
+             a: BEGIN; DECLARE c CURSOR FOR SELECT kind::text FROM t FOR UPDATE SKIP LOCKED
+             b: ALTER TYPE kind ADD VALUE 'new'
+             b: UPDATE t SET kind = 'new' WHERE id IN (SELECT id FROM t FOR UPDATE SKIP LOCKED)
+             a: MOVE ALL c  => MOVE 3"
         ),
     );
     on_weir(

@@ -139,3 +139,16 @@ fn a_consumer_that_comes_up_short_commits_beside_producers_unless_that_is_write_
     cluster.await_newest_format().unwrap();
     play("Weir", workers(&cluster), SERIALIZABLE, &scripts);
 }
+
+#[test]
+fn a_producers_read_counts_after_the_leader_has_forgotten_its_index() {
+    on_weir(
+        &[SERIALIZABLE],
+        "a: CREATE TABLE u (id int PRIMARY KEY, k int); CREATE INDEX by_k ON u (k)
+         a: BEGIN; SELECT FROM t FOR UPDATE SKIP LOCKED
+         b: INSERT INTO t SELECT 4 WHERE NOT EXISTS (SELECT FROM u WHERE k = 1)
+         b: DROP INDEX by_k
+         b: SELECT pg_sleep(75)
+         a: INSERT INTO u VALUES (1, 1); COMMIT  => 40001",
+    );
+}
