@@ -169,7 +169,6 @@ fn a_worker_that_is_cut_off_from_the_log_grants_no_lock_against_a_drain_that_it_
     let Some(cluster) = cluster_in_namespaces(test, 3) else { return Ok(()) };
     let [mut closer, mut writer] = [0, 1].map(|n| cluster.workers[n].connect().unwrap());
     writer.batch_execute("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u ()")?;
-    let insert = writer.prepare("INSERT INTO t VALUES (1)")?;
     writer.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE u")?;
     cluster.workers[1].lose_packets_from(&addresses(&cluster.voters), 100)?;
     wait_for("it to be marked down", || {
@@ -177,14 +176,16 @@ fn a_worker_that_is_cut_off_from_the_log_grants_no_lock_against_a_drain_that_it_
         Ok(())
     })?;
     closer.batch_execute("SET lock_timeout = '60s'; BEGIN; LOCK t")?;
-    let inserting = std::thread::spawn(move || writer.execute(&insert, &[]));
+    let inserting = std::thread::spawn(move || writer.batch_execute("INSERT INTO t VALUES (1)"));
     // This only gives the insert its chance.
     std::thread::sleep(std::time::Duration::from_millis(300));
     cluster.workers[1].hear_everyone()?;
     wait_for("it to wait or end", || {
         ensure!(
             inserting.is_finished()
-                || closer.query_opt("SELECT FROM pg_locks WHERE NOT granted", &[])?.is_some()
+                || closer
+                    .query_opt("SELECT FROM pg_locks WHERE NOT granted LIMIT 1", &[])?
+                    .is_some()
         );
         Ok(())
     })?;
