@@ -4,7 +4,7 @@
 use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, CommitRequest};
 use weir_log::{Refusal, Step};
-use weir_plan::Read;
+use weir_plan::{ObjectId, Read};
 use weir_sql::ddl::OldRows;
 use weir_txn::activity::LockWait;
 use weir_txn::contention::{Contention, Retry};
@@ -107,7 +107,7 @@ impl Load {
     }
 
     /// Waits for the table's writers, and for the migrations and loads that are in the way. Gives the table's renewal.
-    /// While it waits for the latter, it has only its `unlocked` holdings.
+    /// While it waits for the latter, it may go back to its `unlocked` holdings.
     async fn clear_way(
         &mut self,
         (locks, unlocked): (&mut RelationLocks, &Holdings),
@@ -127,7 +127,15 @@ impl Load {
                 return Ok(renewal);
             }
             contention.release();
-            locks.roll_back(unlocked);
+            // Loads of a parent would otherwise starve it. Those that wait only for older tables form no cycle.
+            let own = ObjectId::Table(self.table);
+            let mut others = renewal.draft.origin().state.locks.others(id);
+            if renewal.blocker.is_some()
+                || others
+                    .any(|it| used.conflicts_with(&it.held) && it.held.ids().any(|it| it >= own))
+            {
+                locks.roll_back(unlocked);
+            }
             let wait = async {
                 match renewal.blocker {
                     Some(id) => locks.outlast(id).await,

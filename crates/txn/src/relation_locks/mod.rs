@@ -228,9 +228,11 @@ impl RelationLocks {
         if self.lapses_seen.is_some_and(|seen| state.has_no_lapse_since(seen)) {
             return;
         }
-        let seen = self.lapses_seen.filter(|_| !self.weak.is_empty());
-        self.has_lapsed |= seen.is_some_and(|seen| !state.has_spared(self.id, &self.weak, seen));
         let worker = state.placement.worker_at(self.gateway.endpoint().address());
+        // No drain asked this worker before it was a member.
+        let is_passed = |seen| !state.has_spared(self.id, &self.weak, seen);
+        self.has_lapsed |=
+            !self.weak.is_empty() && self.lapses_seen.map_or(worker.is_some(), is_passed);
         self.lapses_seen = worker.and_then(|worker| state.lapse_count(worker));
     }
 
