@@ -172,7 +172,8 @@ fn a_worker_that_is_cut_off_from_the_log_grants_no_lock_against_a_drain_that_it_
     writer.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE u")?;
     cluster.workers[1].lose_packets_from(&addresses(&cluster.voters), 100)?;
     wait_for("it to be marked down", || {
-        ensure!(cluster.status()?["problems"].to_string().contains("has not reported"));
+        let problems = cluster.status()?["problems"].to_string();
+        ensure!((2..60).any(|n| problems.contains(&format!("has not reported for {n} s"))));
         Ok(())
     })?;
     closer.batch_execute("SET lock_timeout = '60s'; BEGIN; LOCK t")?;
