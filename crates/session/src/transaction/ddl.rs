@@ -239,8 +239,10 @@ impl Session {
         let (mut wanted, locks) = (draft.locks_to_publish(), self.relation_locks.take());
         wanted.extend(locks.strong().iter());
         let (own, may_lock) = (transaction.transaction(), self.may_lock_any_table());
-        // A batch that changes no relation locks its reads for its next run, like any other that loses.
-        let reads = (wanted.is_empty() && !self.in_block()).then(|| own.reads_to_validate());
+        // A batch that changes no relation locks its reads for its next run, like any other that loses. A backfill
+        // outlasts those locks, so that is tried only once.
+        let may_lock_reads = !self.in_block() && !self.locks.contention.has_read_locks();
+        let reads = (wanted.is_empty() && may_lock_reads).then(|| own.reads_to_validate());
         if reads.is_none() {
             // If it loses to a write of a table that it has used, its next try keeps the writers out.
             let used = if may_lock { own.tables() } else { own.tables_written().collect() };
