@@ -11,7 +11,8 @@ use weir_types::Result;
 
 use super::Binder;
 use super::deferred::Stage;
-use super::subquery::Subquery;
+use super::subquery::{Question, Subquery};
+use crate::decorrelate::is_shared_domain;
 use crate::symbol::{Level, Symbol};
 
 /// A guarded subquery may copy the plan of the outer rows a few times, and that plan may have
@@ -52,7 +53,16 @@ impl Binder<'_> {
             *arg = Expr::when(self.budget.repeat_expr(&reached)?, arg.clone(), Expr::NULL);
         }
         let reach = if self.environment.is_some() { Reach::All } else { Reach::Cheap };
+        let is_uncorrelated = !level.is_in_plan(plan);
         if Guard::apply(plan, level, level.value(args.len()), reach) {
+            subquery.shares_domain = is_uncorrelated && self.may_share_domains;
+            self.has_shared_domain |= subquery.shares_domain;
+            // A guard yields NULLs, and in `(a, b) IN (...)` a row with a NULL is compared with every outer row.
+            if subquery.shares_domain
+                && matches!(&subquery.question, Question::Any(test) if test.conjuncts().len() > 1)
+            {
+                *plan = std::mem::replace(plan, Plan::unit()).filter(level.value(args.len()));
+            }
             args.push(self.budget.repeat_expr(&reached)?);
         }
         Ok(())
@@ -142,7 +152,15 @@ impl Guard {
         }
         let is_last = is_last && matches!(plan, Plan::Project { .. });
         plan.children_mut().into_iter().for_each(|input| self.plan(input, is_last));
-        if matches!(plan, Plan::TopK { .. }) {
+        if matches!(self.reach, Reach::All)
+            && self.is_correlated
+            && is_shared_domain(plan)
+            && let Plan::Filter { input, .. } = plan
+        {
+            **input = std::mem::replace(&mut **input, Plan::unit()).filter(self.reached.clone());
+            self.is_used = true;
+        }
+        if matches!(plan, Plan::TopK { .. }) || self.is_correlated && !self.is_for_each_row(plan) {
             return;
         }
         plan.exprs_mut().into_iter().for_each(|expr| self.expr(expr, is_last));
@@ -155,6 +173,13 @@ impl Guard {
                     Some(Expr::and(call.filter.take().into_iter().chain([self.reached.clone()])));
             }
         }
+    }
+
+    /// Whether `plan` takes from the outer row otherwise than through a shared domain, which has only what some row reaches.
+    fn is_for_each_row(&self, plan: &Plan) -> bool {
+        !is_shared_domain(plan)
+            && (plan.exprs().into_iter().any(|expr| self.level.is_in(expr))
+                || plan.children().into_iter().any(|input| self.is_for_each_row(input)))
     }
 
     fn reaches(&self, expr: &Expr, is_last: bool) -> bool {
