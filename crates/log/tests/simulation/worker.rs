@@ -101,6 +101,10 @@ impl Worker {
                 if let Ok(position) = self.stream.submit(commit_request).await {
                     self.check_spread(position).await;
                 }
+            } else if head.state.has_outdated_plans {
+                // Its table was made before the format was raised, and a real worker's job would end so.
+                commit_request.commands = vec![Command::Rebound];
+                let _ = self.stream.submit(commit_request).await;
             } else if head.position <= self.record.borrow().received() {
                 self.increment(commit_request).await;
             }
