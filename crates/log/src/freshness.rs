@@ -79,6 +79,8 @@ pub struct Proof {
     /// What the cluster's clock showed at some moment between `as_of` and this node's uptime on its `arrival`.
     pub time: i64,
     pub arrival: Duration,
+    /// See [`Confirmed::Proof`]. Such a proof does for a staleness bound, but not for a strict read.
+    pub is_overdue: bool,
 }
 
 impl Proof {
@@ -178,9 +180,11 @@ impl Proofs {
     pub async fn answer(&self, urgent: bool, epoch: impl Fn() -> u64) -> Confirmed {
         let (arrived, before) = (self.host.uptime(), epoch());
         match timeout(HOLD, self.begun_later(urgent)).await {
-            Ok(Proof { position, as_of, everywhere, time, .. }) if epoch() == before => {
+            Ok(Proof { position, as_of, everywhere, time, is_overdue, .. })
+                if epoch() == before =>
+            {
                 let waited = as_of.uptime - arrived;
-                Confirmed::Proof { epoch: before, position, waited, everywhere, time }
+                Confirmed::Proof { epoch: before, position, waited, everywhere, time, is_overdue }
             }
             _ => Confirmed::Pending,
         }

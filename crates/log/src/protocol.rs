@@ -110,7 +110,16 @@ pub struct Beat {
 pub enum Confirmed {
     /// Nothing after `position` was committed by `waited` after the request arrived. That means nothing
     /// to a worker in another epoch. The cluster's clock has shown `time` since then.
-    Proof { epoch: u64, position: Position, waited: Duration, everywhere: Position, time: i64 },
+    Proof {
+        epoch: u64,
+        position: Position,
+        waited: Duration,
+        everywhere: Position,
+        time: i64,
+        /// Whether a later entry may yet commit a write whose outcome has been called unknown.
+        #[serde(default, with = "weir_format::Since::<3>")]
+        is_overdue: bool,
+    },
     /// From a voter: this other one leads, and was heard from a moment ago.
     Redirect(Address),
     /// The node is alive, but no proof came.

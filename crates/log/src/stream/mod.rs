@@ -330,8 +330,14 @@ impl Stream {
 
     /// A position that covers everything acknowledged or seen, anywhere, before this call.
     pub async fn latest(&self) -> Result<Position> {
-        let proof = timeout(PATIENCE, self.0.proofs.begun_later(true)).await;
-        Ok(proof.map_err(|_| Refusal::Unavailable)?.position)
+        let settled = async {
+            let mut proof = self.0.proofs.begun_later(true).await;
+            while proof.is_overdue {
+                proof = self.0.proofs.begun_later(false).await;
+            }
+            proof.position
+        };
+        Ok(timeout(PATIENCE, settled).await.map_err(|_| Refusal::Unavailable)?)
     }
 
     /// Whether a stream that was started at the earlier `position` could now be given all the entries after it.

@@ -68,7 +68,14 @@ impl Shared {
                 if let Some(position) = shared.ask_every_member().await {
                     // A roll call tells of nothing but a position.
                     let (everywhere, time, arrival) = (Position(0), 0, as_of.uptime);
-                    shared.rolls.add(Proof { position, as_of, everywhere, time, arrival });
+                    shared.rolls.add(Proof {
+                        position,
+                        as_of,
+                        everywhere,
+                        time,
+                        arrival,
+                        is_overdue: false,
+                    });
                 }
                 sleep_until(began + ROUND_INTERVAL).await;
             }

@@ -1,7 +1,7 @@
 //! When the commit requests expire that are in entries which have yet to commit.
 //!
 //! Once its request has expired, a client may be told that the outcome is unknown, and look for its write. The entry can
-//! still commit. So from then on the leader proves no position before it, and the client's read waits for the outcome.
+//! still commit. So from then on the leader's proofs say so, and the client's strict read waits for the outcome.
 
 use std::collections::BTreeMap;
 

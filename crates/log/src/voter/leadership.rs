@@ -185,7 +185,7 @@ impl Leadership {
         now
     }
 
-    /// The entry that must commit before anything more is proved: see [`Expiries`].
+    /// The entry that must commit before any strict read is answered: see [`Expiries`].
     fn overdue_entry(&self) -> Option<Position> {
         let committed = self.member.ledger.applied().position();
         self.expiries.lock().last_overdue(committed, self.now())
@@ -293,6 +293,7 @@ impl Leadership {
         let roster = self.member.storage.contents().voters()?.version();
         (applied.leader_id == self.id && (request.term, request.roster) == (term(self.id), roster))
             .then(|| Confirmed::Proof {
+                is_overdue: false,
                 epoch: request.term.epoch(),
                 // A follower may have applied more than this voter, and have shown it to a worker.
                 position: Position(applied.index.max(self.member.followers.told_committed())),
@@ -355,14 +356,12 @@ impl Leadership {
         }
     }
 
-    /// Proofs write nothing, so they go on however far behind the disks or the sequencer are, until an entry is overdue.
+    /// Proofs write nothing, so they go on however far behind the disks or the sequencer are.
     async fn prove(&self) {
         let _ = self.clock.subscribe().wait_for(ClusterClock::is_started).await;
         loop {
             let (began, as_of) = (Instant::now(), Moment::now(&self.host));
-            if let Some(overdue) = self.overdue_entry() {
-                self.member.ledger.until_past(overdue.0 - 1).await;
-            }
+            let is_overdue = self.overdue_entry().is_some();
             let Ok((committed, _)) = self.member.raft.get_read_log_id(ReadPolicy::ReadIndex).await
             else {
                 sleep(RETRY_PAUSE).await;
@@ -371,7 +370,7 @@ impl Leadership {
             let (position, everywhere) = (Position(committed.index()), self.everywhere());
             // It is read after the round, so it is not before the time of any entry that the proof covers.
             let (time, arrival) = (self.now(), self.host.uptime());
-            self.proofs.add(Proof { position, as_of, everywhere, time, arrival });
+            self.proofs.add(Proof { position, as_of, everywhere, time, arrival, is_overdue });
             let _ = timeout_at(began + PROOF_INTERVAL, self.proofs.demanded()).await;
         }
     }
