@@ -452,26 +452,34 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [batch-with-ddl-starves](new-batch-with-ddl-starves.md): A batch with DDL starved beside one writer
 - [batches-starve-on-one-row](new-batches-starve-on-one-row.md): Batches on one row waited for ever
 - [bit-default-is-cut-short](new-bit-default-is-cut-short.md): A default of type `bit` or `bpchar` was cut to a length of one
+- [cancelled-stream-drops-the-slot](new-cancelled-stream-drops-the-slot.md): A stream that was cancelled twice cost its slot, and all tables were copied again
 - [cancelled-subscription-keeps-tables](new-cancelled-subscription-keeps-tables.md): A cancelled `CREATE SUBSCRIPTION` kept some of its tables
 - [closed-round-waits-for-its-own-queue](new-closed-round-waits-for-its-own-queue.md): A drain held all newcomers back for a transaction that it was itself holding back
 - [costly-index-stops-every-table](new-costly-index-stops-every-table.md): A large write beneath a costly computed index holds up every table
+- [crash-in-cutover-leaves-full-identity](new-crash-in-cutover-leaves-full-identity.md): A crash in the cutover left the upstream's tables with `REPLICA IDENTITY FULL`
 - [cut-log-loses-writes-in-silence](new-cut-log-loses-writes-in-silence.md): A lone voter whose log was cut short dropped acknowledged writes in silence
 - [cutover-ignores-an-operator-class](new-cutover-ignores-an-operator-class.md): The cutover ignored an operator class
 - [cutover-misses-domains-and-partitions](new-cutover-misses-domains-and-partitions.md): The cutover silently loses a domain's newest rules, and what only a partition has
+- [cutover-undoes-the-owners-replica-identity](new-cutover-undoes-the-owners-replica-identity.md): The cutover took away a `REPLICA IDENTITY FULL` that the upstream's owner had set
 - [damaged-manifests-set-every-store-aside](new-damaged-manifests-set-every-store-aside.md): A bit in the manifest of each replica put all their rows out of reach
 - [ddl-waives-rights](new-ddl-waives-rights.md): Any DDL in a transaction waived the rights that it had lacked before
 - [domain-cuts-a-parameter](new-domain-cuts-a-parameter.md): `$1::d` cut a string to the length of its domain
 - [down-worker-locks-by-a-stale-head](new-down-worker-locks-by-a-stale-head.md): An `INSERT` ran under another's `LOCK TABLE` after a cut of 3 s
 - [drained-worker-given-up-at-once](new-drained-worker-given-up-at-once.md): A drained worker lost its sessions' locks after a short pause
+- [draw-repeats-in-a-transaction](new-draw-repeats-in-a-transaction.md): `nextval` gave one value twice in a transaction
 - [dropped-view-breaks-a-query](new-dropped-view-breaks-a-query.md): A query of tables failed for good once a view that served it was dropped
 - [dump-beside-a-migration](new-dump-beside-a-migration.md): A dump had the old schema and a migration's new rows
 - [dump-changes-literals](new-dump-changes-literals.md): A dump had old labels and shifted times
 - [dump-of-functions-does-not-load](new-dump-of-functions-does-not-load.md): Dumps of functions did not load
 - [empty-partition-copies-its-table](new-empty-partition-copies-its-table.md): A new, empty partition has its whole table copied again
+- [event-trigger-is-cubic-in-partitions](new-event-trigger-is-cubic-in-partitions.md): Weir's event trigger kept a partitioned table locked for minutes
+- [event-trigger-slows-large-migrations](new-event-trigger-slows-large-migrations.md): Weir's event trigger made a migration of many tables quadratic
 - [executor-panic-stops-its-node](new-executor-panic-stops-its-node.md): A panic in the executor stopped its node
 - [false-constraints-survive-the-upgrade](new-false-constraints-survive-the-upgrade.md): False constraints survived the upgrade, and their backups did not restore
 - [faults-of-random-ddl](new-faults-of-random-ddl.md): Three faults that random changes of the schema found
 - [followed-array-loses-its-type](new-followed-array-loses-its-type.md): A followed array of a domain over `citext` becomes text
+- [followed-reg-column-keeps-an-old-name](new-followed-reg-column-keeps-an-old-name.md): A followed `regtype`, `regproc` or `regnamespace` kept a renamed object's old name
+- [following-needs-logical-messages](new-following-needs-logical-messages.md): A role that could not call `pg_logical_emit_message` followed nothing
 - [function-default-bound-at-each-call](new-function-default-bound-at-each-call.md): The default of a function's parameter changed with labels and with the caller's path
 - [function-default-follows-its-owners-rights](new-function-default-follows-its-owners-rights.md): A function's default went by its owner's present rights
 - [grants-conflict-by-role](new-grants-conflict-by-role.md): Transactions that granted to one role failed each other
@@ -479,12 +487,16 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [index-forgets-its-cast](new-index-forgets-its-cast.md): A unique index on a cast that changes no value became one on the bare column
 - [jdbc-cannot-call-a-function](new-jdbc-cannot-call-a-function.md): JDBC's `{? = call f(?)}` got `42883`
 - [largest-limit-overflows](new-largest-limit-overflows.md): The largest `LIMIT` overflowed with an `OFFSET`
+- [limit-leaves-locks-behind](new-limit-leaves-locks-behind.md): Some limits take advisory locks for rows that they drop
 - [load-passes-a-locked-parent](new-load-passes-a-locked-parent.md): A staged `COPY` added children to a row that was locked `FOR UPDATE`
 - [locks-differ-from-postgresql](new-locks-differ-from-postgresql.md): Three waits differed from PostgreSQL's
+- [lost-commit-hands-over-its-lock](new-lost-commit-hands-over-its-lock.md): A commit that was lost had already handed its lock over, and both holders committed
 - [many-backfills-pass-memory](new-many-backfills-pass-memory.md): Backfills of many tables at once passed `--memory`
 - [migrate-loads-twice](new-migrate-loads-twice.md): `weir migrate` sent a large `COPY` twice, and shifted its serial numbers
+- [migrate-repeats-a-function](new-migrate-repeats-a-function.md): `weir migrate` runs a `SELECT` of a function again, although it changes a sequence
 - [migrate-sends-a-large-copy-twice](new-migrate-sends-a-large-copy-twice.md): `weir migrate` sent a large `COPY` twice
 - [migrations-abort-each-other](new-migrations-abort-each-other.md): Three transactions that altered one table aborted each other in turn
+- [odd-default-stops-every-table](new-odd-default-stops-every-table.md): One default that could not be converted to UTF-8 stopped all followed tables
 - [oid-reaches-anothers-sequence](new-oid-reaches-anothers-sequence.md): A function could name another session's temporary sequence
 - [old-catalog-keeps-memberships](new-old-catalog-keeps-memberships.md): An open transaction went on using a membership that had been revoked
 - [old-disks-shun-an-empty-heir](new-old-disks-shun-an-empty-heir.md): Voters on disks from before `weir replace-voter` never recover beside an empty new voter
@@ -501,9 +513,12 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [regtype-stops-backups](new-regtype-stops-backups.md): One `regtype` value stopped every backup
 - [renamed-label-hangs-its-table](new-renamed-label-hangs-its-table.md): A renamed label left its table unreadable
 - [replaced-constraint-voids-locks](new-replaced-constraint-voids-locks.md): A unique constraint that was dropped and added again voided the locks on its keys
+- [replica-identity-is-not-given-back](new-replica-identity-is-not-given-back.md): The upstream refused updates for good once an identity index had been renamed
+- [restart-waits-for-a-dead-worker](new-restart-waits-for-a-dead-worker.md): A restart of most voters waits for a worker that is down
 - [returning-no-columns](new-returning-no-columns.md): `RETURNING *` of a table with no columns got `XX000`
 - [revocation-names-no-worker](new-revocation-names-no-worker.md): A worker that pauses during an election loses its locks if another's lease has just ended
 - [rewrite-changes-an-oid](new-rewrite-changes-an-oid.md): A rewrite changed its table's oid
+- [rewrite-changes-the-oid-of-an-index](new-rewrite-changes-the-oid-of-an-index.md): A rewrite changes the oids of its table's indexes
 - [rewrite-hides-a-table](new-rewrite-hides-a-table.md): After a rewrite, a plain role was told that the table did not exist
 - [rewrite-loses-a-grant](new-rewrite-loses-a-grant.md): A committed `GRANT` vanished if a rewrite had waited for it
 - [rollup-passes-memory](new-rollup-passes-memory.md): Nested casts under `ROLLUP` passed the memory limit
@@ -513,9 +528,11 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [staged-copy-leaves-currval](new-staged-copy-leaves-currval.md): A staged `COPY` left `currval` and `lastval` as they were
 - [stopped-worker-saves-nothing](new-stopped-worker-saves-nothing.md): A worker that was stopped cleanly could not make up for an old log
 - [table-lock-lapses-unnoticed](new-table-lock-lapses-unnoticed.md): A transaction committed after its lock on a table had been given away
+- [table-lock-passes-a-rejoining-worker](new-table-lock-passes-a-rejoining-worker.md): `LOCK TABLE` passes the writers of a worker that has yet to rejoin
 - [temporary-index-keeps-an-old-body](new-temporary-index-keeps-an-old-body.md): A temporary table's unique index went on by a function's old body
 - [truncate-cascades-without-rights](new-truncate-cascades-without-rights.md): `TRUNCATE ... RESTART IDENTITY CASCADE` emptied others' tables
 - [type-changed-twice](new-type-changed-twice.md): Two changes of a column's type both took effect
+- [unconvertible-table-is-never-compared](new-unconvertible-table-is-never-compared.md): After the upgrade, a followed table with a value that its new type refuses was never compared
 - [unknown-write-lands-late](new-unknown-write-lands-late.md): A write that had ended in `40003` took effect after its client had checked
 - [up-fails-after-the-cutover](new-up-fails-after-the-cutover.md): `weir up --follow` did not start after the cutover
 - [upgrade-empties-followed-tables](new-upgrade-empties-followed-tables.md): The upgrade from 0.2 emptied followed tables before it had a new copy

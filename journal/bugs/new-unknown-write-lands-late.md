@@ -15,5 +15,6 @@ This holds once the cluster is in format 3.
 **Test.** `a_write_whose_outcome_was_called_unknown_is_not_admitted_afterwards` in `crates/weir/tests/voters.rs`.
 
 **A second way.** An independent test of that fix paused two voters of three. The leader had appended the entry in time, and proved a read on their return just before it committed that entry, so a check still missed the write.
-Now the leader proves nothing while an entry with an expired request has yet to commit (`log/src/voter/expiries.rs`). So if most voters' disks hang under writes, reads stop after 5 s, where they used to go on.
+Now strict reads wait while an entry with an expired request has yet to commit (`log/src/voter/expiries.rs`). So if most voters' disks hang under writes, those reads stop after 5 s.
+Our first fix withheld every proof, which `full_disks_refuse_no_read` showed to stop all reads. The proof now says that an entry is overdue.
 The test is `no_strict_read_misses_a_write_whose_outcome_was_called_unknown` in `crates/log/tests/simulation/leaders.rs`.
