@@ -448,6 +448,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [K31](K31-following-can-harm-the-upstream.md): Following can harm the upstream
 - [abandoned-keys-starve-other-views](new-abandoned-keys-starve-other-views.md): Heavy keys whose readers had left kept those of other views waiting
 - [abandoned-statement-runs-late](new-abandoned-statement-runs-late.md): A paused worker ran a statement whose client had long gone
+- [backup-gives-up-on-a-slow-store](new-backup-gives-up-on-a-slow-store.md): A backup fails if a shard is silent for 3 s
 - [backup-waits-for-a-paused-worker](new-backup-waits-for-a-paused-worker.md): A backup waited for ever for a paused worker
 - [batch-with-ddl-starves](new-batch-with-ddl-starves.md): A batch with DDL starved beside one writer
 - [batches-starve-on-one-row](new-batches-starve-on-one-row.md): Batches on one row waited for ever
@@ -529,6 +530,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [stopped-worker-saves-nothing](new-stopped-worker-saves-nothing.md): A worker that was stopped cleanly could not make up for an old log
 - [table-lock-lapses-unnoticed](new-table-lock-lapses-unnoticed.md): A transaction committed after its lock on a table had been given away
 - [table-lock-passes-a-rejoining-worker](new-table-lock-passes-a-rejoining-worker.md): `LOCK TABLE` passes the writers of a worker that has yet to rejoin
+- [table-lock-passes-a-restarted-worker](new-table-lock-passes-a-restarted-worker.md): A worker that has just restarted writes to a table that another has locked
 - [temporary-index-keeps-an-old-body](new-temporary-index-keeps-an-old-body.md): A temporary table's unique index went on by a function's old body
 - [truncate-cascades-without-rights](new-truncate-cascades-without-rights.md): `TRUNCATE ... RESTART IDENTITY CASCADE` emptied others' tables
 - [type-changed-twice](new-type-changed-twice.md): Two changes of a column's type both took effect
