@@ -80,3 +80,5 @@ Other seeds would have passed it, and left it so. The bug shows only if a worker
 | One at a time, of 6 to 10 s (`delay-commits`), with twelve replacements | **14 of 40** |
 
 Without the bug, all 40 pass. The other three bugs that use only contests are caught in 14, 16 and 40 of 40.
+
+Today none of the 40 catches it, and its test fails. The cause is not known. Having the plant also turn off the expiry of commit requests did not help.

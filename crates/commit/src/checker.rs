@@ -180,12 +180,11 @@ impl Batch<'_> {
         if envelope.unjudged < self.history.verdicts_known_after() {
             return Some(Err(Refusal::Unknown));
         }
-        // It is late requests that try the check of relations, so its planted bug lets them in.
-        let is_late = envelope.expires.is_some_and(|at| at < self.entry.time)
-            && !Bug::SkipCheckOfRelations.is_planted();
         let verdict = match envelope.is_withdrawn {
             true => Err(Refusal::withdrawn()),
-            false if is_late => Err(Refusal::Deferred),
+            false if envelope.expires.is_some_and(|at| at < self.entry.time) => {
+                Err(Refusal::Deferred)
+            }
             false => self
                 .admit(envelope.commit_request.decode()?, envelope.born)
                 .map(|()| self.span.last),
