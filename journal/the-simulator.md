@@ -81,4 +81,10 @@ Other seeds would have passed it, and left it so. The bug shows only if a worker
 
 Without the bug, all 40 pass. The other three bugs that use only contests are caught in 14, 16 and 40 of 40.
 
-Today none of the 40 catches it, and its test fails. The cause is not known. Having the plant also turn off the expiry of commit requests did not help.
+Later none of the 40 caught it. Having the plant also turn off the expiry of commit requests was a guess, and did not help. Printing why each late commit failed showed three newer guards in its way:
+
+- A request that has been sent expires in 5 s, and a migration passes a worker only after 10.
+- A block's `INSERT` locks its key, and loses that lock with the worker's lease. A writer that idled for 16 s was refused for that, in every case of 6 seeds.
+- The worker notes that its weak lock has lapsed. The plant had turned off only one of the ways in which it does.
+
+So the plant now makes the worker overlook every lapse, half of the replacements have a writer that sends a slow batch, which locks no rows, and `delay-commits` pauses a worker for 12 to 14 s. **10 of 18** seeds catch it.

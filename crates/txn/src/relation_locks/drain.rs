@@ -14,7 +14,6 @@ use weir_format::Version;
 use weir_log::{Refusal, Step};
 use weir_net::CallError;
 use weir_plan::{LockMode, Relations};
-use weir_planted::Bug;
 use weir_types::{Error, Position, Result, SqlState};
 
 use super::rounds::Round;
@@ -258,7 +257,6 @@ impl Drain<'_> {
         let (stream, commit_request_id) = (gateway.stream(), gateway.stream().next_id());
         let names_passed = *round == Round::Granted
             && is_exclusive(&self.wanted)
-            && !Bug::SkipCheckOfRelations.is_planted()
             && stream.head().state.format >= Version(3);
         let request = round.shape(LockRequest {
             owner: *id,

@@ -25,6 +25,7 @@ use tokio::time::timeout;
 use weir_cluster::{Command, CommitRequest, CommitRequestId, LapseCount, MigrationId};
 use weir_format::Version;
 use weir_plan::{LockMode, ObjectId, Relations};
+use weir_planted::Bug;
 use weir_types::{Error, Result, SqlState, TableId};
 
 pub(crate) use self::deadlock::until_session_is_victim;
@@ -225,7 +226,9 @@ impl RelationLocks {
 
     fn note_lapses(&mut self) {
         let state = &self.gateway.stream().head().state;
-        if self.lapses_seen.is_some_and(|seen| state.has_no_lapse_since(seen)) {
+        if self.lapses_seen.is_some_and(|seen| state.has_no_lapse_since(seen))
+            || Bug::SkipCheckOfRelations.is_planted()
+        {
             return;
         }
         let worker = state.placement.worker_at(self.gateway.endpoint().address());

@@ -14,13 +14,19 @@ const WRITERS: usize = 3;
 /// Every row has this value once it is written.
 const VALUE: i64 = 7;
 
-pub async fn hold<C: Connect>(arena: Arena<'_, C>, number: i64, stop: &impl Fn() -> bool) {
+/// If `has_batch`, one writer sends a slow batch. That locks no rows, so only its lock on the table protects it.
+pub async fn hold<C: Connect>(
+    arena: Arena<'_, C>,
+    number: i64,
+    has_batch: bool,
+    stop: &impl Fn() -> bool,
+) {
     let table = format!("replaced_{number}");
-    let _ = replace(arena, &table).await;
+    let _ = replace(arena, &table, has_batch).await;
     drop_table(arena.run, &table, stop).await;
 }
 
-async fn replace<C: Connect>(arena: Arena<'_, C>, table: &str) -> Ending {
+async fn replace<C: Connect>(arena: Arena<'_, C>, table: &str, has_batch: bool) -> Ending {
     let migrator = arena.player().await?;
     migrator.send(&format!("CREATE TABLE {table} (id bigint PRIMARY KEY, n bigint)")).await?;
     let mut steps = vec![
@@ -28,14 +34,15 @@ async fn replace<C: Connect>(arena: Arena<'_, C>, table: &str) -> Ending {
         format!("UPDATE {table} SET successor = n"),
         format!("ALTER TABLE {table} DROP n; ALTER TABLE {table} RENAME successor TO n"),
     ];
-    let is_atomic = arena.choose(&[true, false]);
+    let is_atomic = has_batch || arena.choose(&[true, false]);
     if is_atomic {
         steps.insert(0, arena.choose(&LEVELS).to_owned());
         steps.push("COMMIT".to_owned());
     }
+    let insertion = |id: usize| format!("INSERT INTO {table} (id, n) VALUES ({id}, {VALUE})");
     let insert = async |player: &Player<'_, C>, id: usize| {
         player.send(arena.choose(&LEVELS)).await?;
-        player.send(&format!("INSERT INTO {table} (id, n) VALUES ({id}, {VALUE})")).await.map(drop)
+        player.send(&insertion(id)).await.map(drop)
     };
     // If each step commits by itself, a row that is written between two of them would lose its value anywhere.
     let is_late = |id| is_atomic && id == 0;
@@ -45,7 +52,10 @@ async fn replace<C: Connect>(arena: Arena<'_, C>, table: &str) -> Ending {
     }
     let write = async |(id, writer): (usize, Player<'_, C>)| {
         writer.dawdle().await;
-        if is_late(id) {
+        if is_late(id) && has_batch {
+            let batch = format!("{}; SELECT pg_sleep(1)", insertion(id));
+            return writer.send(&batch).await.map(drop);
+        } else if is_late(id) {
             insert(&writer, id).await?;
         }
         writer.commit().await

@@ -72,8 +72,11 @@ impl Contests {
         let counters = counters::ALL.repeat(CLIENTS_PER_COUNTER).into_iter().map(|counter| {
             self.repeat(until, async move |_| self.counters.raise(arena, counter).await)
         });
-        let replacements = (0..if are_alone { REPLACEMENTS_WHEN_ALONE } else { 1 }).map(|_| {
-            self.repeat(until, async move |number| columns::hold(arena, number, stop).await)
+        let replacements = (0..if are_alone { REPLACEMENTS_WHEN_ALONE } else { 1 }).map(|seat| {
+            let has_batch = seat % 2 == 1;
+            self.repeat(until, async move |number| {
+                columns::hold(arena, number, has_batch, stop).await
+            })
         });
         futures::join!(
             join_all(counters),

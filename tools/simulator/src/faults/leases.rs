@@ -17,12 +17,13 @@ impl Nemesis {
         self.wait(world, alone);
     }
 
-    /// Cuts a worker off for most of a lease, with no other fault near. So its clients are in the midst of their
-    /// transactions, the others go on, and its commits arrive late, but before it has given up on them.
+    /// Pauses a worker for more than a lease, with no other fault near. So its clients are in the midst of their
+    /// transactions, the others go on, and its commits come late. One that it had already sent would have expired.
     pub(super) fn delay_commits(&mut self, world: &mut World) {
         const CALM: Millis = 2000;
-        let (name, duration) = (worker(world), world.random.random_range(LEASE - 4000..LEASE));
-        self.part(world, &[name], duration);
+        let (name, duration) =
+            (worker(world), world.random.random_range(LEASE + 2000..LEASE + 4000));
+        self.pause_for(world, name, duration);
         self.wait(world, duration + CALM);
     }
 
