@@ -5,15 +5,36 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
-use weir_types::{Position, ShardId};
+use weir_types::{IndexId, Position, ShardId};
 
-/// How much of a shard is here. Either way, the stream is applied to all of it.
+/// How much of a shard is here. In each case, the stream is applied to all of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Holding {
     /// Every row.
     Whole,
     /// Every row below this key, and above it those written since the copy began.
     Copying(Bytes),
+    /// Likewise, and every row of each index that is not in the set.
+    Short(Bytes, BTreeSet<IndexId>),
+}
+
+impl Holding {
+    /// Where its copy goes on, unless it is whole.
+    pub fn cursor(&self) -> Option<Bytes> {
+        match self {
+            Self::Whole => None,
+            Self::Copying(from) | Self::Short(from, _) => Some(from.clone()),
+        }
+    }
+
+    /// What it is once its copy has come to `cursor`.
+    pub fn copied_to(&self, cursor: Option<Bytes>) -> Self {
+        match (cursor, self) {
+            (None, _) => Self::Whole,
+            (Some(from), Self::Short(_, indexes)) => Self::Short(from, indexes.clone()),
+            (Some(from), _) => Self::Copying(from),
+        }
+    }
 }
 
 /// The shards that are here, and those of them that a power loss would leave whole.

@@ -315,3 +315,35 @@ fn long_values_that_start_alike_are_told_apart_and_kept_in_order() -> Result<()>
     assert_eq!(ids(page, 150)?, [149, 148, 147]);
     Ok(())
 }
+
+#[test]
+fn the_last_replica_serves_again_once_the_loads_that_it_missed_are_given_up() -> Result<()> {
+    let options = Options { workers: 3, ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+    let mut cluster = Cluster::start(options)?;
+    cluster.await_newest_format()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute(
+        "CREATE TABLE kept (id int PRIMARY KEY); INSERT INTO kept SELECT generate_series(1, 1000);
+         CREATE TABLE t (id bigint PRIMARY KEY, a int, name text UNIQUE); CREATE TABLE u (LIKE t INCLUDING ALL)",
+    )?;
+    cluster.workers[2].stop()?;
+    for table in ["t", "u"] {
+        let mut writer = client.copy_in(&format!("COPY {table} FROM STDIN"))?;
+        send(&mut writer, 0..1000)?;
+        writer.finish()?;
+    }
+    client.batch_execute("DROP TABLE t")?;
+    for worker in &mut cluster.workers[..2] {
+        worker.kill()?;
+        std::fs::remove_dir_all(worker.dir())?;
+    }
+    cluster.workers.iter_mut().try_for_each(|worker| worker.start())?;
+    let mut client = wait_for("a session", || connect(&cluster, 2))?;
+    assert_eq!(code(client.query("SELECT count(*) FROM u", &[])), "57P03");
+
+    wait_for("the lost rows to be given up", || Ok(client.batch_execute("TRUNCATE u")?))?;
+    cluster.wait_healthy()?;
+    assert_eq!(number(&mut client, "SELECT count(*) FROM kept")?, 1000);
+    assert_eq!(number(&mut client, "SELECT count(*) FROM u")?, 0);
+    Ok(())
+}

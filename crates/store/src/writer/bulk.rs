@@ -58,8 +58,7 @@ impl Writer {
             (Purpose::Backfill(passes), _) => {
                 passes.iter().find_map(|&pass| self.intake.cursor(pass, shard))
             }
-            (Purpose::Copy, Some(Holding::Copying(from))) => Some(from.clone()),
-            (Purpose::Copy, _) => None,
+            (Purpose::Copy, holding) => holding?.cursor(),
             (Purpose::Division(index), _) => self.division_cursor(*index, shard),
         }
     }
@@ -116,16 +115,17 @@ impl Writer {
     }
 
     /// Says whether the shard is now whole.
-    fn settle_copy(&mut self, shard: ShardId, Cursor { resume, lacking, .. }: &Cursor) -> bool {
+    pub(super) fn settle_copy(
+        &mut self,
+        shard: ShardId,
+        Cursor { resume, lacking, .. }: &Cursor,
+    ) -> bool {
         let count = self.state.placement.shard_count();
         for layout in lacking.iter().filter_map(|&index| self.schema.stored(index)) {
             self.intake.owe(layout, [shard].into(), count, self.position);
         }
-        self.holdings.set(
-            shard,
-            resume.clone().map_or(Holding::Whole, Holding::Copying),
-            self.position,
-        );
+        let holding = self.holdings.all()[&shard].copied_to(resume.clone());
+        self.holdings.set(shard, holding, self.position);
         if resume.is_none() {
             tracing::info!(%shard, "copied a shard");
         }

@@ -4,11 +4,15 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use weir_cluster::{Absorption, ClusterState, Command, Entry, MigrationId};
+use weir_format::Version;
 use weir_types::{Position, ShardId};
 
 use super::{Condition, Writer};
 use crate::engine::{Batch, EngineError, Parcel, Write};
+use crate::holdings::Holding;
+use crate::inflow::Cursor;
 use crate::keys;
 use crate::staging::{Inspection, Inspections, Manifest, Packed, Records, Unstaged, chunk_key};
 
@@ -129,7 +133,7 @@ impl Writer {
             self.undivided(&manifest).filter(|it| absorption.chunks[usize::from(it.0)] > 0);
         for shard in BTreeSet::from_iter(undivided.chain(short).chain(unreadable)) {
             tracing::warn!(%shard, "a shard missed some of a load, and will be copied again");
-            self.copy_again(shard, batch);
+            self.copy_again(shard, self.left_without(&manifest, shard), batch);
             for index in manifest.indexes().filter(|_| manifest.is_edit) {
                 batch.push(Write::DeletePrefix(&keys::shard_prefix(index, self.bucket(shard))));
             }
@@ -139,6 +143,35 @@ impl Writer {
             self.written_keys.begin_era(self.position);
         }
         Some(parcel)
+    }
+
+    /// What is left of a shard that has missed a `load`, once it has given up its backfills and inheritances.
+    fn left_without(&self, load: &Manifest, shard: ShardId) -> Holding {
+        let mut short = match self.holdings.all().get(&shard) {
+            Some(Holding::Whole) if self.state.format >= Version(3) => BTreeSet::new(),
+            Some(Holding::Short(_, indexes)) => indexes.clone(),
+            _ => return Holding::Copying(Bytes::new()),
+        };
+        short.extend(load.indexes());
+        short.extend(self.schema.ids().iter().filter(|&&index| {
+            self.intake.debts().lacks(index, shard)
+                || self.inheritance.parent(index, shard).is_some()
+        }));
+        Holding::Short(Bytes::new(), short)
+    }
+
+    /// Serves each shard again that was short only of tables which have now been dropped or truncated, and of indexes that
+    /// a backfill can fill. There may be no peer left to copy it from.
+    pub(super) fn end_needless_copies(&mut self) {
+        for (shard, holding) in self.holdings.all().clone() {
+            let Holding::Short(_, short) = holding else { continue };
+            if short.iter().all(|&index| self.source_of(index) != Some(index)) {
+                // A page that is still on its way would take it back to its cursor.
+                self.written_keys.begin_era(self.position);
+                let end = Cursor { lacking: Vec::from_iter(short), ..Cursor::default() };
+                self.settle_copy(shard, &end);
+            }
+        }
     }
 
     /// Makes a parcel that the stream cannot do without, again and again while the disk refuses it.

@@ -167,6 +167,7 @@ impl Writer {
         let catalog_changed = old.catalog.version() != state.catalog.version();
         if catalog_changed {
             self.follow_catalog(&mut batch);
+            self.end_needless_copies();
         }
         let moved = old.placement.version != state.placement.version
             && self.follow_placement(&old, &mut batch);
@@ -246,15 +247,15 @@ impl Writer {
         self.history.forget();
     }
 
-    /// Stops serving a shard, if it is here, until it has been copied over whatever is left of it.
-    fn copy_again(&mut self, shard: ShardId, batch: &mut Batch) {
+    /// Stops serving a shard, if it is here, until it has been copied over what is `left` of it.
+    fn copy_again(&mut self, shard: ShardId, left: Holding, batch: &mut Batch) {
         if self.holdings.has(shard) {
             self.inspections.void_all();
             self.written_keys.begin_era(self.position);
             self.disinherit(shard, batch);
             self.intake.drop_shard(shard, self.position);
             self.holdings.remove(shard);
-            self.holdings.set(shard, Holding::Copying(Bytes::new()), self.position);
+            self.holdings.set(shard, left, self.position);
         }
     }
 

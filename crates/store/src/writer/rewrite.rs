@@ -4,11 +4,13 @@
 //! add the older rows, but for those that the stream has written since the page was read. So the
 //! successor holds only rows that are right, and in the end at least all that the old store has.
 
+use bytes::Bytes;
 use weir_types::{HashSet, IndexId, Position, ShardId};
 
 use super::{Condition, Writer};
 use crate::Bucket;
 use crate::engine::{Batch, EngineError, Snapshot, Write};
+use crate::holdings::Holding;
 use crate::messages::Stock;
 use crate::raw_page::RawPage;
 use crate::{chunks, keys};
@@ -141,7 +143,9 @@ impl Writer {
         let mut batch = Batch::default();
         if !without.is_empty() {
             self.check_rewrite()?;
-            without.iter().for_each(|&shard| self.copy_again(shard, &mut batch));
+            for &shard in without {
+                self.copy_again(shard, Holding::Copying(Bytes::new()), &mut batch);
+            }
             self.publish();
         }
         // It has only the records that have changed since it began.

@@ -1,0 +1,15 @@
+# A missed load stranded every table of the last replica
+
+**Status:** fixed
+
+**Found by** an independent test of disks. A worker was away while a `COPY` was staged into a scratch table, which was then dropped. The other two lost their disks. The first returned with its folder, and never served any table again.
+
+**Cause.** A shard that misses a load is copied again from a peer. The store forgot that it still had all its other tables, so with no peer left nothing could end that.
+
+**Fix.** Such a shard now records which indexes it is short of (`Holding::Short`), from format 3 on. It is whole again once their tables have been dropped or truncated, and a backfill makes any other index that it had owed.
+
+While the loaded table exists, the shard still serves nothing. Those rows were acknowledged and are on no disk that runs, so it is for the operator to bring one back or give them up. A shard that splits while it is short is emptied, like any that is being copied, and then needs a peer.
+
+**Cost.** A new variant in the store's record of its shards.
+
+**Test.** `the_last_replica_serves_again_once_the_loads_that_it_missed_are_given_up`, in `crates/weir/tests/loads.rs`.
