@@ -6,9 +6,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_postgres::config::Host as Target;
+use tokio_postgres::error::{DbError, SqlState};
 use tokio_postgres::{Client, Config, NoTls};
 use weir_net::{Address, Host, Socket, Tls};
 use weir_upstream::ConnectionOptions;
@@ -92,5 +93,10 @@ impl<'a> Gateway<'a> {
 
 /// The server's own words, if the error is the server's.
 pub fn explain(error: tokio_postgres::Error) -> anyhow::Error {
-    error.as_db_error().map(|error| anyhow!("{error}")).unwrap_or_else(|| error.into())
+    error.as_db_error().cloned().map_or_else(|| error.into(), anyhow::Error::new)
+}
+
+/// The code of an error that came from [`explain`], if it is the server's.
+pub fn code_of(error: &anyhow::Error) -> Option<&SqlState> {
+    error.downcast_ref().map(DbError::code)
 }

@@ -356,6 +356,31 @@ fn a_backup_does_without_a_later_worker_that_falls_silent() -> Result<()> {
 }
 
 #[test]
+fn a_backup_waits_for_a_shard_whose_replicas_are_all_silent() -> Result<()> {
+    let (source, dir) = (cluster(4)?, tempfile::tempdir()?);
+    let mut client = source.workers[0].connect()?;
+    run_all(&mut client, &BANK[..4]);
+    add_ballast(&mut client)?;
+    run_all(&mut client, &["CREATE TABLE read_last AS SELECT generate_series(1, 1000) id"]);
+    let (mut backup, resume) = held_midway("backup", dir.path(), source.workers[0].sql())?;
+    source.workers[1..].iter().try_for_each(|worker| worker.pause())?;
+    drop(resume);
+    let mut said = io::BufReader::new(backup.stdout.take().unwrap()).lines().map_while(Result::ok);
+    let has_waited = said.any(|line| line.starts_with("Waiting for the cluster"));
+    source.workers[1..].iter().try_for_each(|worker| worker.resume())?;
+    said.for_each(drop);
+    succeeds(backup.wait_with_output());
+    assert!(has_waited);
+    source.wait_healthy()?;
+    let expected = contents(&mut client)?;
+    drop((client, source));
+
+    let target = cluster(1)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    assert_holds(&mut target.workers[0].connect()?, &expected)
+}
+
+#[test]
 fn a_backup_outlasts_a_restart_of_every_other_worker() -> Result<()> {
     let (mut source, dir) = (cluster(5)?, tempfile::tempdir()?);
     let mut client = source.workers[0].connect()?;

@@ -7,6 +7,7 @@
 
 mod archive;
 mod check;
+mod patience;
 mod reader;
 mod restore;
 mod workers;
@@ -23,6 +24,7 @@ use tokio_postgres::{Client, Row};
 use weir_plan::Catalog;
 
 use self::archive::{Archive, Manifest};
+use self::patience::Patience;
 use self::reader::{PositionLost, Reader};
 pub use self::restore::Restore;
 use self::workers::Workers;
@@ -80,6 +82,16 @@ impl Backup {
     }
 
     async fn begin(&self) -> Result<Begun> {
+        let mut patience = Patience::default();
+        loop {
+            match self.begin_once().await {
+                Err(error) => patience.wait_out(error).await?,
+                begun => return begun,
+            }
+        }
+    }
+
+    async fn begin_once(&self) -> Result<Begun> {
         let clients = Vec::from_iter(
             self.workers.connect_to_those_that_answer().await?.into_iter().map(Arc::new),
         );

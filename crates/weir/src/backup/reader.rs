@@ -21,6 +21,7 @@ use tokio_postgres::error::SqlState;
 use weir_sql::BACKUP_SHARE;
 
 use super::archive::{Archive, Manifest, Part};
+use super::patience::Patience;
 use crate::client::explain;
 use crate::output::out;
 
@@ -80,6 +81,24 @@ impl Session {
             false => timeout(SILENCE, reply).await.context("its worker does not answer")?,
         }
         .map_err(explain_scan)
+    }
+
+    /// Runs a `step`. The first session runs it again, at the same position, while the cluster is unavailable.
+    /// A later one does not, since only its own worker may be cut off.
+    async fn persist<T, F: Future<Output = Result<T>>>(&self, step: impl Fn() -> F) -> Result<T> {
+        if !self.is_first {
+            return step().await;
+        }
+        let execute = |sql| self.reply(self.client.batch_execute(sql));
+        let mut patience = Patience::default();
+        execute("SAVEPOINT step").await?;
+        loop {
+            match step().await {
+                Ok(outcome) => return execute("RELEASE step").await.map(|()| outcome),
+                Err(error) => patience.wait_out(error).await?,
+            }
+            execute("ROLLBACK TO step").await?;
+        }
     }
 }
 
@@ -157,7 +176,7 @@ impl Reader {
                 session.reply(client.batch_execute(super::BEGIN)).await?;
             }
             self.keep_to(&session, &[]).await?;
-            let homes = session.reply(client.query(HOMES, &[])).await?;
+            let homes = session.persist(|| session.reply(client.query(HOMES, &[]))).await?;
             let count: i32 = homes.first().context("no shard is served")?.try_get("shards")?;
             let near =
                 homes.iter().filter(|it| it.get("is_here")).map(|it| it.get("shard")).collect();
@@ -186,14 +205,15 @@ impl Reader {
         let shards = String::from_iter(shards.iter().map(|shard| format!(" {shard}")));
         let set =
             format!("SET LOCAL {BACKUP_SHARE} = '{} {}{shards}'", self.cluster, self.position);
-        session.reply(session.client.batch_execute(&set)).await
+        session.persist(|| session.reply(session.client.batch_execute(&set))).await
     }
 
     /// Reads the tables that a share has yet to finish.
     async fn read(&self, share: &mut Share) -> Result<()> {
         self.keep_to(&share.session, &share.shards).await?;
         while let Some(table) = self.tables.get(share.done.len()) {
-            share.done.push(self.copy(&share.session, table).await.context(table.clone())?);
+            let parts = share.session.persist(|| self.copy(&share.session, table)).await;
+            share.done.push(parts.context(table.clone())?);
         }
         Ok(())
     }

@@ -22,8 +22,9 @@ use weir_net::Host;
 use weir_sql::ddl::{RESTORE_MARKER, fence_of};
 
 use super::archive::{Archive, Manifest, Part};
+use super::patience::Patience;
 use super::{Workers, bar, check, summary, unless_stopped};
-use crate::client::explain;
+use crate::client::{code_of, explain};
 use crate::migrate::show_progress;
 use crate::output::{err, out};
 
@@ -144,8 +145,14 @@ fn read_fence(run: i64) -> String {
     format!("SELECT id FROM public.{}", fence_of(run))
 }
 
+/// Runs `sql`, which must be one whole transaction.
 async fn execute(client: &Client, sql: &str) -> Result<()> {
-    client.batch_execute(sql).await.map_err(explain)
+    let mut patience = Patience::default();
+    while let Err(error) = client.batch_execute(sql).await {
+        patience.wait_out(explain(error)).await?;
+        client.batch_execute("ROLLBACK").await.map_err(explain)?;
+    }
+    Ok(())
 }
 
 /// Empties the tables of what an earlier run left, and fills them through all of `clients`.
@@ -179,13 +186,13 @@ async fn send(
 ) -> Result<()> {
     let way = if part.bytes >= STAGED_BYTES { "staged" } else { "auto" };
     execute(client, &format!("SET weir.copy = '{way}'")).await?;
-    let mut attempts = 1..MAX_ATTEMPTS;
+    let (mut attempts, mut patience) = (1..MAX_ATTEMPTS, Patience::default());
     loop {
         let Err(error) = send_once(client, archive, part, run, bar).await else { return Ok(()) };
-        let error = error.downcast::<tokio_postgres::Error>()?;
-        let is_conflict = error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE);
+        let error = explain(error.downcast()?);
+        let is_conflict = code_of(&error) == Some(&SqlState::T_R_SERIALIZATION_FAILURE);
         if !is_conflict || attempts.next().is_none() {
-            return Err(explain(error));
+            patience.wait_out(error).await?;
         }
         execute(client, "ROLLBACK").await?;
         bar.inc_length(part.bytes);
