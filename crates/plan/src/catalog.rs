@@ -4,225 +4,25 @@
 //! same edits hold equal catalogs. Ids come from one counter and are never reused.
 
 mod consulted;
+mod derived;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_expr::{AggregateFunction, Comparison, Expr};
 use weir_types::{
-    DomainId, Enum, EnumId, IndexId, ReaderId, RoutineId, SequenceId, TableId, Type, ViewId,
+    DomainId, Enum, EnumId, IndexId, ReaderId, RoutineId, SequenceId, TableId, ViewId,
 };
 
 pub use self::consulted::Consulted;
 use self::consulted::{Noted, Subject};
 use crate::{
-    Belonging, Derivation, Domain, ForeignKey, Index, Namespace, NamespaceId, Namespaces, Reader,
-    Role, RoleId, Roles, Routine, Sequence, SharedMap, Table, View, Window,
+    Belonging, Domain, ForeignKey, Index, Namespace, NamespaceId, Namespaces, Object, ObjectId,
+    Reader, Role, RoleId, Roles, Routine, Sequence, SharedMap, Table, View,
 };
 
 /// PostgreSQL's first oid for users' objects, so that ids can serve as oids.
-const FIRST_ID: u32 = 16384;
-const SYSTEM_IDS: std::ops::Range<u32> = 800..FIRST_ID;
-
-/// Whether `table` is a system table: one that no catalog holds, and whose rows are not stored.
-pub fn is_system_table(table: TableId) -> bool {
-    SYSTEM_IDS.contains(&table.0)
-}
-
-/// A read of a system table.
-#[derive(Clone, Debug, Hash)]
-pub struct SystemRead {
-    /// The table.
-    pub table: TableId,
-    /// What its last column is to equal, or NULL. A table that depends on who reads it is told that in this way.
-    pub argument: weir_types::Value,
-}
-
-impl SystemRead {
-    /// A read of `table`, which has `width` columns, for the rows that pass `tests`.
-    pub fn new(table: TableId, width: usize, tests: &[Expr]) -> SystemRead {
-        let argument = tests.iter().flat_map(Expr::conjuncts).find_map(|test| {
-            let Expr::Compare(Comparison::Eq, a, b) = test else { return None };
-            let is_last = |side: &Expr| side.as_column() == width.checked_sub(1);
-            [(a, b), (b, a)].into_iter().find(|(side, _)| is_last(side))?.1.as_literal()
-        });
-        SystemRead { table, argument: argument.cloned().unwrap_or(weir_types::Value::Null) }
-    }
-}
-
-/// Anything with a name. All kinds but routines share the names of a schema, as in PostgreSQL.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Object {
-    /// A table.
-    Table(Arc<Table>),
-    /// An index.
-    Index(Arc<Index>),
-    /// A view.
-    View(Arc<View>),
-    /// A sequence.
-    Sequence(Arc<Sequence>),
-    /// An enum type.
-    Enum(Arc<Enum>),
-    /// A function that is written in SQL.
-    Routine(Arc<Routine>),
-    /// A domain.
-    Domain(Arc<Domain>),
-}
-
-/// The identity of an [`Object`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum ObjectId {
-    /// A table's.
-    Table(TableId),
-    /// An index's.
-    Index(IndexId),
-    /// A view's.
-    View(ViewId),
-    /// A sequence's.
-    Sequence(SequenceId),
-    /// An enum's.
-    Enum(EnumId),
-    /// A routine's.
-    Routine(RoutineId),
-    /// A domain's.
-    Domain(DomainId),
-}
-
-impl ObjectId {
-    /// Whether it is of something that `pg_class` would list.
-    pub fn is_relation(self) -> bool {
-        !matches!(self, ObjectId::Enum(_) | ObjectId::Routine(_) | ObjectId::Domain(_))
-    }
-
-    /// The id as a number. That is its object's [oid](Object::oid), unless that is a table which has been rewritten.
-    pub fn oid(self) -> u32 {
-        match self {
-            ObjectId::Table(TableId(id))
-            | ObjectId::Index(IndexId(id))
-            | ObjectId::View(ViewId(id))
-            | ObjectId::Enum(EnumId(id))
-            | ObjectId::Routine(RoutineId(id))
-            | ObjectId::Domain(DomainId(id))
-            | ObjectId::Sequence(SequenceId(id)) => id,
-        }
-    }
-}
-
-impl Object {
-    /// Its identity.
-    pub fn id(&self) -> ObjectId {
-        match self {
-            Object::Table(table) => ObjectId::Table(table.id),
-            Object::Index(index) => ObjectId::Index(index.id),
-            Object::View(view) => ObjectId::View(view.id),
-            Object::Enum(of) => ObjectId::Enum(of.id),
-            Object::Routine(routine) => ObjectId::Routine(routine.id),
-            Object::Domain(domain) => ObjectId::Domain(domain.id),
-            Object::Sequence(sequence) => ObjectId::Sequence(sequence.id),
-        }
-    }
-
-    /// Its number in PostgreSQL's catalogs.
-    pub fn oid(&self) -> u32 {
-        if let Object::Table(table) = self { table.oid() } else { self.id().oid() }
-    }
-
-    /// Its name.
-    pub fn name(&self) -> &str {
-        match self {
-            Object::Table(table) => &table.name,
-            Object::Index(index) => &index.name,
-            Object::View(view) => &view.name,
-            Object::Enum(of) => &of.name,
-            Object::Routine(routine) => &routine.name,
-            Object::Domain(domain) => &domain.name,
-            Object::Sequence(sequence) => &sequence.name,
-        }
-    }
-
-    /// Its schema and its owner, unless it is an index, which [has its table's](Catalog::belonging).
-    pub fn belongs(&self) -> Option<Belonging> {
-        match self {
-            Object::Table(table) => Some(table.belongs),
-            Object::Index(_) => None,
-            Object::View(view) => Some(view.belongs),
-            Object::Routine(routine) => Some(routine.belongs),
-            Object::Domain(domain) => Some(domain.belongs),
-            Object::Enum(of) => {
-                Some(Belonging { schema: NamespaceId(of.schema), owner: RoleId(of.owner) })
-            }
-            Object::Sequence(sequence) => Some(sequence.belongs),
-        }
-    }
-
-    /// The same, under another name.
-    #[must_use]
-    pub fn renamed(mut self, name: String) -> Object {
-        match &mut self {
-            Object::Table(table) => Arc::make_mut(table).name = name,
-            Object::Index(index) => Arc::make_mut(index).name = name,
-            Object::View(view) => Arc::make_mut(view).name = name,
-            Object::Sequence(sequence) => Arc::make_mut(sequence).name = name,
-            Object::Enum(of) => Arc::make_mut(of).name = name,
-            Object::Routine(routine) => Arc::make_mut(routine).name = name,
-            Object::Domain(domain) => Arc::make_mut(domain).name = name,
-        }
-        self
-    }
-
-    /// The same, with another schema or owner. An index follows its table by itself.
-    #[must_use]
-    pub fn reassigned(mut self, belongs: Belonging) -> Object {
-        match &mut self {
-            Object::Table(table) => Arc::make_mut(table).belongs = belongs,
-            Object::Index(_) => {}
-            Object::View(view) => Arc::make_mut(view).belongs = belongs,
-            Object::Sequence(sequence) => Arc::make_mut(sequence).belongs = belongs,
-            Object::Routine(routine) => Arc::make_mut(routine).belongs = belongs,
-            Object::Domain(domain) => Arc::make_mut(domain).belongs = belongs,
-            Object::Enum(of) => {
-                let of = Arc::make_mut(of);
-                (of.schema, of.owner) = (belongs.schema.0, belongs.owner.0);
-            }
-        }
-        self
-    }
-
-    /// Whether the two are clones of one value, which is more than being equal.
-    pub fn is_shared_with(&self, other: &Object) -> bool {
-        match (self, other) {
-            (Object::Table(a), Object::Table(b)) => Arc::ptr_eq(a, b),
-            (Object::Index(a), Object::Index(b)) => Arc::ptr_eq(a, b),
-            (Object::View(a), Object::View(b)) => Arc::ptr_eq(a, b),
-            (Object::Enum(a), Object::Enum(b)) => Arc::ptr_eq(a, b),
-            (Object::Routine(a), Object::Routine(b)) => Arc::ptr_eq(a, b),
-            (Object::Domain(a), Object::Domain(b)) => Arc::ptr_eq(a, b),
-            (Object::Sequence(a), Object::Sequence(b)) => Arc::ptr_eq(a, b),
-            _ => false,
-        }
-    }
-
-    /// Whether SQL knows it by its name alone.
-    fn is_visible(&self) -> bool {
-        match self {
-            Object::Table(table) => table.is_visible(),
-            Object::Index(index) => index.ready,
-            Object::Routine(_) => false,
-            Object::View(_) | Object::Sequence(_) | Object::Enum(_) | Object::Domain(_) => true,
-        }
-    }
-
-    fn greatest_id(&self) -> u32 {
-        if let Object::Sequence(sequence) = self
-            && let Some(restart) = sequence.restart
-        {
-            return restart.id.max(sequence.id.0);
-        }
-        let readers = if let Object::View(view) = self { &view.readers[..] } else { &[] };
-        readers.iter().map(|reader| reader.id.0).fold(self.id().oid(), u32::max)
-    }
-}
+pub(crate) const FIRST_ID: u32 = 16384;
 
 /// One change to a catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -398,78 +198,6 @@ impl Catalog {
         domain.and_then(|id| self.domain(id)).map_or(column, |domain| &domain.base)
     }
 
-    /// Whether a table is a materialization whose rows are computed by upquery, and are not in the store.
-    pub fn is_virtual(&self, table: TableId) -> bool {
-        self.table(table).is_some_and(|table| table.derivation.is_some())
-    }
-
-    /// Whether computing the rows of a materialization could fail where a plan without it would not.
-    pub fn can_be_unfit(&self, table: TableId) -> bool {
-        let can_fail = |id| {
-            let derivation = self.table(id)?.derivation.as_ref()?;
-            Some(derivation.can_fail() || self.sums_widened_column(derivation))
-        };
-        // An upquery looks an expression up in any computed index that has it, and that fails with any of its other columns.
-        let has_unfit_index = |&id: &TableId| {
-            let mut computed = self.indexes_fed_by(id).filter(|index| index.table != id);
-            computed.any(|index| can_fail(index.table) == Some(true))
-        };
-        let has_expression = |&id: &TableId| {
-            self.table(id)
-                .and_then(|it| it.derivation.as_ref())
-                .is_some_and(|it| it.computes_a_column())
-        };
-        if !self.is_virtual(table) {
-            return false;
-        }
-        let beneath = self.beneath(table);
-        beneath.iter().any(|&id| can_fail(id) == Some(true))
-            || beneath.iter().any(has_expression) && beneath.iter().any(has_unfit_index)
-    }
-
-    /// Whether it has a sum that was made for a narrower type. Views that share its other columns keep it.
-    fn sums_widened_column(&self, derivation: &Derivation) -> bool {
-        let Derivation::Groups(groups) = derivation else { return false };
-        let sums =
-            groups.aggregates.iter().filter(|it| it.function == AggregateFunction::Sum(Type::Int8));
-        let origins = sums.flat_map(|sum| crate::Origin::all(self, groups.source, &sum.args[0]));
-        origins.flatten().any(|origin| {
-            let columns = self.table(origin.table).map_or(&[][..], |table| &table.columns);
-            may_be_bigint(&origin.value, columns)
-        })
-    }
-
-    /// A table, and all that its rows are derived from.
-    pub fn beneath(&self, table: TableId) -> BTreeSet<TableId> {
-        let (mut found, mut unvisited) = (BTreeSet::new(), vec![table]);
-        while let Some(id) = unvisited.pop() {
-            if found.insert(id) {
-                let derivation = self.table(id).and_then(|table| table.derivation.as_ref());
-                unvisited.extend(derivation.into_iter().flat_map(|d| d.sources()));
-            }
-        }
-        found
-    }
-
-    /// The materializations that read `table`, oldest first.
-    pub fn derived_from(&self, table: TableId) -> &[TableId] {
-        self.directory.derived.get(&table).map_or(&[], Arc::as_ref)
-    }
-
-    /// The materializations that have a window of time, each with its source.
-    pub fn windows(&self) -> impl Iterator<Item = (TableId, TableId, &Window)> {
-        self.directory.windows.iter().filter_map(|&id| {
-            let (source, window) = self.table(id)?.derivation.as_ref()?.window()?;
-            Some((id, source, window))
-        })
-    }
-
-    /// Whether the rows of a table depend on the window time.
-    pub fn is_windowed(&self, table: TableId) -> bool {
-        let windows = &self.directory.windows;
-        !windows.is_empty() && self.beneath(table).iter().any(|id| windows.contains(id))
-    }
-
     /// Every table that SQL knows of, oldest first.
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.all_tables().filter(|table| table.is_visible())
@@ -639,10 +367,3 @@ accessors!(View, ViewId, view, views, view_named);
 accessors!(Sequence, SequenceId, sequence, sequences, sequence_named);
 accessors!(Enum, EnumId, enum_type, enums, enum_named);
 accessors!(Routine, RoutineId, routine, routines);
-
-/// Whether `value` may be that of one of `columns` which is a `bigint`.
-fn may_be_bigint(value: &weir_expr::Expr, columns: &[crate::Column]) -> bool {
-    let mut values = crate::route::alternatives(value).into_iter().flatten();
-    value.as_column().and_then(|it| columns.get(it)).is_some_and(|column| column.ty == Type::Int8)
-        || values.any(|value| may_be_bigint(value, columns))
-}

@@ -14,11 +14,13 @@ mod collector;
 mod column;
 mod computed;
 mod constraint;
+mod definition;
 mod display;
 mod domain;
 mod fill;
 mod followed;
 mod groups;
+mod index;
 mod learned;
 mod lookup;
 mod materialization;
@@ -38,19 +40,24 @@ mod routine;
 mod row_lock;
 mod sequence;
 mod shared_map;
+mod system;
+mod table;
 mod table_function;
 mod unique;
+mod view;
 mod warnings;
 mod write;
 
-pub use catalog::{Catalog, Consulted, Edit, Ids, Object, ObjectId, SystemRead, is_system_table};
+pub use catalog::{Catalog, Consulted, Edit, Ids};
 pub use changes::{ChangedRows, Changes};
 pub use collector::Collector;
 pub use column::{Column, Generated, Identity};
 pub use constraint::{Constraint, Requirement};
+pub use definition::{Definition, Names};
 pub use domain::Domain;
 pub use fill::{Fill, FillSource};
 pub use followed::{Followed, SubscriptionId};
+pub use index::{Index, IndexClauses, Partial};
 pub use learned::LearnedRead;
 pub use lookup::{
     Found, Group, Lookup, Reduce, Selection, Target, filter_project, in_turn, total_order,
@@ -59,10 +66,7 @@ pub use materialization::{Advice, Derivation, Edge, Groups, Part, StoredJoin, Wi
 pub use namespace::{
     Belonging, DefaultGrant, Namespace, NamespaceId, Namespaces, SearchPath, split_identifiers,
 };
-pub use object::{
-    Check, Definition, ForeignKey, Index, IndexClauses, Names, OnCommit, Partial, Reader,
-    ReferentialAction, Table, Timing, View,
-};
+pub use object::{Object, ObjectId};
 pub use over::{Frame, FrameDistance, FrameEdge, FrameOffset, Over, WindowCall};
 pub use pairs::{PairSide, Pairs};
 pub use plan::{
@@ -81,8 +85,11 @@ pub use routine::{Inlined, Parameter, ParameterMode, Returns, Routine, RoutineBo
 pub use row_lock::{KeyLock, KeyLockKind, LockStrength, LockTarget, LockingQuery, WaitPolicy};
 pub use sequence::{Restart, Sequence, SequenceState};
 pub use shared_map::SharedMap;
+pub use system::{SystemRead, is_system_table};
+pub use table::{Check, ForeignKey, OnCommit, ReferentialAction, Table, Timing};
 pub use table_function::{TableFunction, TableFunctionKind};
 pub use unique::is_unique;
+pub use view::{Reader, View};
 pub use write::{
     ConflictAction, CopyEncoding, CopyFormat, CopyIn, Delete, Insert, OnConflict, Read, Returning,
     Update,

@@ -1,0 +1,34 @@
+//! System tables, as a plan sees them.
+
+use weir_expr::{Comparison, Expr};
+use weir_types::TableId;
+
+use crate::catalog::FIRST_ID;
+
+const SYSTEM_IDS: std::ops::Range<u32> = 800..FIRST_ID;
+
+/// Whether `table` is a system table: one that no catalog holds, and whose rows are not stored.
+pub fn is_system_table(table: TableId) -> bool {
+    SYSTEM_IDS.contains(&table.0)
+}
+
+/// A read of a system table.
+#[derive(Clone, Debug, Hash)]
+pub struct SystemRead {
+    /// The table.
+    pub table: TableId,
+    /// What its last column is to equal, or NULL. A table that depends on who reads it is told that in this way.
+    pub argument: weir_types::Value,
+}
+
+impl SystemRead {
+    /// A read of `table`, which has `width` columns, for the rows that pass `tests`.
+    pub fn new(table: TableId, width: usize, tests: &[Expr]) -> SystemRead {
+        let argument = tests.iter().flat_map(Expr::conjuncts).find_map(|test| {
+            let Expr::Compare(Comparison::Eq, a, b) = test else { return None };
+            let is_last = |side: &Expr| side.as_column() == width.checked_sub(1);
+            [(a, b), (b, a)].into_iter().find(|(side, _)| is_last(side))?.1.as_literal()
+        });
+        SystemRead { table, argument: argument.cloned().unwrap_or(weir_types::Value::Null) }
+    }
+}
