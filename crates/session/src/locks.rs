@@ -79,6 +79,11 @@ pub(super) fn unlocks_before_its_row(statement: &Statement, result: &Result<Outc
         && unlocks(statement)
 }
 
+/// Whether an expression of `statement` may draw from a sequence, or take or free an advisory lock.
+pub(super) fn has_effect(statement: &Statement) -> bool {
+    plan_of(statement).is_none_or(|it| it.operators().flat_map(Plan::exprs).any(Expr::has_effect))
+}
+
 /// Whether `statement` only reads and writes the rows of tables. It does not sleep, migrate or list locks.
 fn waits_only_for_locks(statement: &Statement) -> bool {
     let is_system = |it: &Plan| matches!(it, Plan::Table { id, .. } if is_system_table(*id));

@@ -3,17 +3,22 @@
 //! Nothing tells that update from an application's, so its table is not locked until the DDL, and by then any write of
 //! the table has defeated it. But its client has learned only a count. So it is run again under the lock, and if the
 //! count is the same, the transaction cannot be told from one that began there.
+//!
+//! For that it must do nothing but write rows, and find its session as it was the first time.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use weir_exec::SavedValues;
 use weir_log::Step;
 use weir_plan::{LockMode, ObjectId, Relations};
 use weir_sql::Statement;
 use weir_txn::outcome::{Outcome, Tag};
-use weir_txn::statement::{Binding, Prepared};
+use weir_txn::statement::{Binding, Prepared, Source};
 use weir_types::{Lease, Result, SqlState, Type, Value};
 
+use crate::locks::has_effect;
+use crate::settings::Values;
 use crate::{Input, Session};
 
 /// The most statements that are kept, and the most bytes of text and parameters for each.
@@ -34,12 +39,22 @@ pub(super) struct Replay {
     is_impossible: bool,
 }
 
-/// A statement is kept as text, since its tree and its plan can be a thousand times as large.
+/// A statement is kept without its plan, which can be a thousand times as large.
 struct Write {
-    text: Box<str>,
+    source: Arc<Source>,
     types: Vec<Type>,
+    relations: Relations,
     input: Input,
+    surroundings: Surroundings,
     told: Tag,
+}
+
+/// All that a statement can read of its session, and that a later one can change.
+#[derive(Clone)]
+struct Surroundings {
+    settings: Values,
+    custom_names: Arc<BTreeSet<String>>,
+    draws: SavedValues,
 }
 
 impl Replay {
@@ -62,7 +77,7 @@ impl Session {
         input: &Input,
         is_fresh: bool,
     ) -> Result<Outcome> {
-        let values = self.last_values.save();
+        let surroundings = self.surroundings();
         let result = self.run_bound_write((statement, binding.clone()), input, is_fresh).await;
         let bytes =
             statement.text().len() + input.params().iter().map(Value::heap_size).sum::<usize>();
@@ -71,7 +86,9 @@ impl Session {
                 && bytes <= MAX_BYTES
                 && statement.zone().is_none()
                 && self.is_plain_block()
-                && self.last_values.save() == values;
+                && !has_effect(&binding.statement)
+                && self.last_values.save() == surroundings.draws;
+        let bytes = bytes + statement.source.bytes;
         let (lease, replay) = (self.lease(), &mut self.data().replay);
         match &result {
             Ok(Outcome::Done(tag))
@@ -80,8 +97,14 @@ impl Session {
                     && replay.writes.len() < MAX_STATEMENTS
                     && replay.lease.get_or_insert(lease).grow(bytes).is_ok() =>
             {
-                let (text, types) = (statement.text().into(), statement.params().to_vec());
-                replay.writes.push(Write { text, types, input: input.clone(), told: *tag });
+                replay.writes.push(Write {
+                    source: statement.source.clone(),
+                    types: statement.params().to_vec(),
+                    relations: binding.relations.clone(),
+                    input: input.clone(),
+                    surroundings,
+                    told: *tag,
+                });
                 replay.used.extend(binding.relations.iter());
             }
             _ => replay.give_up(),
@@ -114,16 +137,44 @@ impl Session {
         transaction.forget_reads(&unseen);
         data.draft = None;
         self.refresh(step).await?;
-        for Write { text, types, input, told } in writes {
-            let script = Box::pin(self.parse(&text, &types)).await?;
-            let statement = Box::pin(self.bind(&script[0])).await?;
-            let binding = self.admit(&statement, Some(&input)).await?;
-            match Box::pin(self.run_bound_write((&statement, binding), &input, true)).await {
-                Ok(Outcome::Done(tag)) if tag == told => {}
-                Err(error) if !super::depends_on_rows(&error) => return Err(error),
-                _ => return Err(conflict),
+        for write in writes {
+            let present = self.surroundings();
+            self.set_surroundings(write.surroundings.clone());
+            let is_same = Box::pin(self.repeat_write(&write)).await;
+            self.set_surroundings(present);
+            if !is_same? {
+                return Err(conflict);
             }
         }
         Ok(())
+    }
+
+    /// Runs `write` again, and says whether its names meant the same and its client would have been told the same.
+    async fn repeat_write(&mut self, write: &Write) -> Result<bool> {
+        let statement = Box::pin(self.bind(&write.source)).await?;
+        if statement.params() != write.types {
+            return Ok(false);
+        }
+        let binding = self.admit(&statement, Some(&write.input)).await?;
+        if binding.relations != write.relations || has_effect(&binding.statement) {
+            return Ok(false);
+        }
+        match Box::pin(self.run_bound_write((&statement, binding), &write.input, true)).await {
+            Err(error) if !super::depends_on_rows(&error) => Err(error),
+            outcome => Ok(matches!(outcome, Ok(Outcome::Done(tag)) if tag == write.told)),
+        }
+    }
+
+    fn surroundings(&self) -> Surroundings {
+        Surroundings {
+            settings: self.settings.current.clone(),
+            custom_names: self.custom_settings.names.clone(),
+            draws: self.last_values.save(),
+        }
+    }
+
+    fn set_surroundings(&mut self, Surroundings { settings, custom_names, draws }: Surroundings) {
+        (self.settings.current, self.custom_settings.names) = (settings, custom_names);
+        self.last_values.restore(&draws);
     }
 }

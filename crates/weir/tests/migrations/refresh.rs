@@ -277,6 +277,34 @@ fn the_writes_before_a_migrations_first_ddl_are_repeated_only_if_its_client_cann
 }
 
 #[test]
+fn a_write_that_a_migration_repeats_means_what_it_first_meant() -> Result<()> {
+    let cluster = cluster()?;
+    let mut other = connect(&cluster, 1)?;
+    other.batch_execute("CREATE SEQUENCE s; CREATE SCHEMA b")?;
+    let mend = |value| format!("UPDATE p SET x = x + {value} WHERE x = 0");
+    let by_setting = mend("coalesce(current_setting('app.n', true), '5')::int");
+    for (before, write, after, outcome) in [
+        ("", mend("5"), format!("SET LOCAL search_path = b; {}", mend("1")), "ok"),
+        ("SET app.n = 5;", by_setting.clone(), "SET app.n = 6".to_owned(), "ok"),
+        ("", by_setting, "SET app.n = 6".to_owned(), "ok"),
+        ("SELECT setval('s', 5);", mend("currval('s')"), "SELECT nextval('s')".to_owned(), "ok"),
+        ("PREPARE w (int) AS", mend("$1"), "EXECUTE w (5); DEALLOCATE w".to_owned(), "ok"),
+        ("", mend("pg_try_advisory_lock(id)::int"), String::new(), "40001"),
+    ] {
+        let mut admin = connect(&cluster, 0)?;
+        admin.batch_execute(&format!("{FAMILY}; DROP TABLE IF EXISTS b.p"))?;
+        admin.batch_execute("CREATE TABLE b.p AS TABLE p")?;
+        admin.batch_execute(&format!("BEGIN; {before} {write}; {after}"))?;
+        other.batch_execute("INSERT INTO p VALUES (3, 7)")?;
+        let rest = codes(&mut admin, "ALTER TABLE public.p ADD CHECK (x > 0); COMMIT");
+        assert_eq!(rest, format!("{outcome} ok"), "{write}; {after}");
+        let expected = if outcome == "ok" { "5 5 7" } else { "0 0 7" };
+        assert_eq!(rows(&mut other, "SELECT x FROM p ORDER BY id")?, expected, "{write}; {after}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_transaction_finds_a_new_table_that_is_earlier_on_its_search_path() -> Result<()> {
     let cluster = cluster()?;
     let (mut writer, mut admin) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
