@@ -33,16 +33,14 @@ impl RocksEngine {
         // cut there, so each stops at level 1, which is emptied for that.
         // Meanwhile RocksDB may merge the others into a new file, so the oldest is looked up each time.
         at(0).try_for_each(|_| {
-            at(1).try_for_each(sink)?;
+            at(1).for_each(sink);
             self.compact_file(generation, &at(0).next_back()?, 1, self.sizes.step_bytes / 4)
         });
-        for file in (1..LAST_LEVEL).flat_map(at).chain(unsettled) {
-            sink(file);
-        }
+        (1..LAST_LEVEL).flat_map(at).chain(unsettled).for_each(sink);
     }
 
     /// Merges a file into the next level that it overlaps, or else the last. If it is a piece, it was cut to `cut_bytes`.
-    fn sink(&self, generation: &Generation, file: &LiveFile, cut_bytes: u64) -> Option<()> {
+    fn sink(&self, generation: &Generation, file: &LiveFile, cut_bytes: u64) {
         let overlaps = |it: &LiveFile| it.start_key <= file.end_key && file.start_key <= it.end_key;
         let others =
             Vec::from_iter(files(generation).filter(|it| overlaps(it) && it.name != file.name));
@@ -54,12 +52,13 @@ impl RocksEngine {
         // RocksDB would take a neighbour that shares a key along, and cut that again too.
         let is_alone = others.iter().all(|it| it.level != file.level);
         let cut_bytes = cut_bytes.min(file.size as u64) / 4;
+        // A piece has at least two keys, which may lie far apart. If there is no room for that one, the others still go.
         if !is_wide || !is_alone || cut_bytes == 0 {
-            return self.compact_file(generation, file, level, self.sizes.step_bytes / 4);
+            self.compact_file(generation, file, level, self.sizes.step_bytes / 4);
+        } else if self.compact_file(generation, file, file.level, cut_bytes).is_some() {
+            let pieces = files(generation).filter(|it| it.level == file.level && overlaps(it));
+            pieces.for_each(|piece| self.sink(generation, &piece, cut_bytes));
         }
-        self.compact_file(generation, file, file.level, cut_bytes)?;
-        let mut pieces = files(generation).filter(|it| it.level == file.level && overlaps(it));
-        pieces.try_for_each(|piece| self.sink(generation, &piece, cut_bytes))
     }
 
     /// Compacts a file, and what it overlaps in `level`, into files of about `file_bytes` there. One of RocksDB's

@@ -166,6 +166,27 @@ fn so_it_does_if_rows_and_deletions_come_in_parcels() {
 }
 
 #[test]
+fn giving_up_half_of_the_shards_of_many_indexes_frees_their_room() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    disk.with_engine(|engine| {
+        let key =
+            |n: u32| [&[1, (n / 64 % 40) as u8, (n % 32) as u8][..], &n.to_be_bytes()].concat();
+        let mut left = fill(engine, key, 5_000, false);
+        // Readers keep the tombstones from being dropped on their way down.
+        let reader = engine.snapshot();
+        for shard in 8..24 {
+            let prefixes = Vec::from_iter((0..40).map(|index| [1, index, shard]));
+            let drops = prefixes.iter().map(|prefix| Write::DeletePrefix(prefix));
+            engine.write(&Batch::from_iter(drops.chain([RECORD]))).unwrap();
+            engine.flush().unwrap();
+            left.retain(|key| key[2] != shard);
+        }
+        drop(reader);
+        assert_freed(engine, &left);
+    });
+}
+
+#[test]
 fn dropping_one_index_of_three_frees_its_room_even_after_a_restart() {
     let Some(disk) = SmallDisk::mount() else { return };
     let mut left = disk.with_engine(|engine| {
