@@ -240,9 +240,15 @@ impl Session {
         let guard = self.guard.clone();
         // A sequence may exist only in the transaction.
         if !statement.binding.lock().reads_data && !self.has_changed_catalog() {
-            self.transaction.iter_mut().for_each(|open| open.has_queried = true);
+            if let Some(open) = &mut self.transaction {
+                open.has_queried = true;
+                Box::pin(self.renew_schema(&statement.last_binding())).await?;
+            }
             let binding = self.current_binding(statement).await?;
             self.check_only_reads(&binding)?;
+            if binding.reads_catalog {
+                self.note_schema_read();
+            }
             let context = Context::new(params, self.now());
             self.note_present_of(&binding);
             return guard.run(self.scratch().query(&binding, &context)).await.map(Rows::streamed);

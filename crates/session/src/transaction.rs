@@ -15,6 +15,7 @@ mod relations;
 mod replay;
 mod row_locks;
 mod savepoints;
+mod schema_reads;
 mod skipping_cursor;
 mod snapshot;
 mod statements;
@@ -48,6 +49,7 @@ pub(super) struct Transaction {
     pub isolation: Isolation,
     /// Whether it has run a query that needed no snapshot.
     pub has_queried: bool,
+    first_schema_read: Option<schema_reads::SchemaRead>,
     /// Whether it is a batch that has lost a conflict, and is being run again.
     is_rerun: bool,
     /// The value of `now()`.
@@ -164,6 +166,7 @@ impl Session {
                 read_only: self.settings.current.default_read_only(),
                 isolation,
                 has_queried: false,
+                first_schema_read: None,
                 is_rerun: false,
                 began: self.worker.now(),
                 settings: self.settings.clone(),

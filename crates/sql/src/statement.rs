@@ -26,6 +26,8 @@ pub struct Bound {
     pub zone: Option<Zone>,
     /// Whether it holds a setting's present value, and so must be bound anew for each execution.
     pub reads_settings: bool,
+    /// Whether it asks about the schema, as `to_regclass` does.
+    pub reads_catalog: bool,
     /// What a role must have been granted to run it.
     pub needs: Needs,
     /// The relations that it uses, each in the mode in which it is to be locked.

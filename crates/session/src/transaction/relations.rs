@@ -38,7 +38,12 @@ impl Session {
             match binding {
                 Ok(binding) if self.secure(&binding).await? => match &binding.followed {
                     Some(tables) if !Box::pin(self.meet_upstream((&binding, tables))).await? => {}
-                    _ => return Ok(binding),
+                    _ => {
+                        if binding.reads_catalog {
+                            self.note_schema_read();
+                        }
+                        return Ok(binding);
+                    }
                 },
                 Ok(_) => {}
                 Err(error) => Box::pin(self.follow_schema_after(error)).await?,

@@ -78,6 +78,7 @@ fn part_of(oid: Expr, number: Expr) -> Expr {
 impl Binder<'_> {
     pub(super) fn may_introspect(&self, name: &str) -> Result<()> {
         if self.environment.is_some() {
+            self.reads_catalog.set(true);
             return Ok(());
         }
         Err(Error::unsupported(format!("{name} in a view, default or constraint"))

@@ -162,6 +162,7 @@ impl<'a> Binder<'a> {
         }
         self.resolver.used_zone |= binder.resolver.used_zone;
         self.reads_settings |= binder.reads_settings;
+        *self.reads_catalog.get_mut() |= binder.reads_catalog.get();
         if self.is_caller() {
             binder
                 .inlined

@@ -204,8 +204,17 @@ pub fn bind(
     let needs = Needs::of(&statement, &uses).and(binder.viewpoint.needs.take());
     let relations = statement.relations(&uses, catalog);
     crate::subscription::check_use(&relations, catalog)?;
-    let reads_settings = binder.reads_settings;
-    Ok(Bound { statement, without_ties, params, zone, reads_settings, needs, relations })
+    let (reads_settings, reads_catalog) = (binder.reads_settings, binder.reads_catalog.get());
+    Ok(Bound {
+        statement,
+        without_ties,
+        params,
+        zone,
+        reads_settings,
+        reads_catalog,
+        needs,
+        relations,
+    })
 }
 
 /// The state of binding one statement.
@@ -293,6 +302,7 @@ struct Binder<'a> {
     /// Whether its last limit may keep other rows than it would if it were.
     has_left_ties: bool,
     reads_settings: bool,
+    reads_catalog: std::cell::Cell<bool>,
     /// Where the clauses that are being bound have named columns outside any aggregate, and have called aggregates and window functions.
     places: Vec<(expr::Mention, i32)>,
 }
@@ -346,6 +356,7 @@ impl<'a> Binder<'a> {
             breaks_ties: false,
             has_left_ties: false,
             reads_settings: false,
+            reads_catalog: false.into(),
             places: Vec::new(),
         }
     }

@@ -27,6 +27,8 @@ pub struct Binding {
     pub(super) zone: Option<Zone>,
     pub(super) path: SearchPath,
     pub(super) reads_settings: bool,
+    /// Whether it asks about the schema, as `to_regclass` does.
+    pub reads_catalog: bool,
     /// What the binder has read of the catalog.
     pub(super) consulted: Consulted,
     /// What it does.

@@ -123,8 +123,16 @@ impl Source {
         }
         let (bound, consulted) =
             Consulted::by(|| weir_sql::bind(&self.parsed, names, &self.declared, environment));
-        let Bound { statement, without_ties, params, zone, reads_settings, needs, relations } =
-            bound?;
+        let Bound {
+            statement,
+            without_ties,
+            params,
+            zone,
+            reads_settings,
+            reads_catalog,
+            needs,
+            relations,
+        } = bound?;
         let binding_of =
             |statement: Statement, earlier: Option<Arc<Binding>>, params, needs, relations| {
                 let query = query_of(&statement);
@@ -149,6 +157,7 @@ impl Source {
                     zone: zone.clone(),
                     path: path.clone(),
                     reads_settings,
+                    reads_catalog,
                     consulted: consulted.clone(),
                     statement,
                     params,

@@ -12,6 +12,7 @@ mod queued_loads;
 mod read_committed;
 mod refresh;
 mod rewrites;
+mod schema_reads;
 mod stops;
 mod traffic;
 mod transactions;
