@@ -3,18 +3,21 @@
 //! It lists each address's first joining, and its leaving unless it has come back. Each past set lies within what some prefix of
 //! that list adds up to, so it is enough to count the absentees of each prefix. That errs only towards saying no, and grows only
 //! with new addresses.
+//!
+//! It is kept from format 3 on. The sets before that are [inferred](Memberships::inferred) from the members' ids.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
+use weir_plan::Catalog;
 
-use crate::{Attendance, Placement};
+use crate::{Attendance, ClusterState, Placement, WorkerId};
 
 /// With a list so long it records no more, and no roll is enough.
 const MAX_EVENTS: usize = 4096;
 
-/// The sets of members since the cluster was raised to format 3.
+/// The sets of members that a cluster has had.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memberships(Vec<Turnover>);
 
@@ -51,6 +54,35 @@ impl Leeway {
 }
 
 impl Memberships {
+    /// Covers every set that a `state` of the first format can have had.
+    ///
+    /// Ids are given in order, so such a set had the ids up to some one, less those that had left. The worst case is that none had.
+    /// The address of one that has left is not known, so it counts as absent for good.
+    pub(crate) fn inferred(ClusterState { placement, catalog, .. }: &ClusterState) -> Self {
+        // Voters that go back that far may run release 0.2 again, which waits for no short roll call.
+        let has_served = catalog.version() != Catalog::default().version();
+        let leeway = |counted, members| match Leeway::of(counted, members) {
+            _ if members < placement.initial_workers as usize => Leeway::ANY,
+            Leeway { for_most, .. } if has_served => Leeway { for_most, for_one: for_most },
+            leeway => leeway,
+        };
+        let mut staying = 0;
+        let joining = |id| {
+            let (member, all) = (placement.workers.get(&WorkerId(id)), id as usize + 1);
+            let was_drained = member.is_some_and(|it| it.draining);
+            staying += usize::from(!was_drained);
+            Turnover {
+                address: member
+                    .map_or_else(|| format!("former {id}").into(), |it| it.address.clone()),
+                is_leaving: false,
+                was_drained,
+                of_all: leeway(all, all),
+                of_staying: leeway(staying, all),
+            }
+        };
+        Self((0..placement.joins()).take(MAX_EVENTS).map(joining).collect())
+    }
+
     pub(crate) fn record(&mut self, placement: &Placement) {
         if self.0.len() >= MAX_EVENTS {
             return;

@@ -45,7 +45,7 @@ use serde::{Deserialize, Serialize};
 use weir_net::Address;
 
 use crate::report::{Reports, SILENCE};
-use crate::{Adjustment, ClusterState, Member, Placement};
+use crate::{Adjustment, ClusterState, Member, Memberships, Placement};
 
 /// A roll call counts only for this long after its placement was last proved to be the latest.
 pub const EXCUSE_LIFETIME: Duration = Duration::from_secs(3600);
@@ -178,9 +178,11 @@ impl Member {
 impl ClusterState {
     /// How long a roll call by this state counts, after that was last proved to be the latest.
     pub fn roll_lifetime(&self) -> Duration {
-        if self.memberships.most_are_on_roll(&self.placement) {
+        let inferred = (!self.has_left_first_format()).then(|| Memberships::inferred(self));
+        let memberships = inferred.as_ref().unwrap_or(&self.memberships);
+        if memberships.most_are_on_roll(&self.placement) {
             EXCUSE_LIFETIME
-        } else if self.memberships.some_are_on_roll(&self.placement) {
+        } else if memberships.some_are_on_roll(&self.placement) {
             SHORT_ROLL_LIFETIME
         } else {
             Duration::ZERO

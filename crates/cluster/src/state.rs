@@ -339,6 +339,7 @@ impl ClusterState {
                     let tables = self.catalog.all_tables().filter(|it| it.derivation.is_none());
                     self.unverified_tables = Arc::new(tables.map(|it| it.id).collect());
                     self.has_outdated_plans = self.catalog.object_count() > 0;
+                    self.memberships = Arc::new(Memberships::inferred(self));
                 }
             }
             Command::Rebound => self.has_outdated_plans = false,

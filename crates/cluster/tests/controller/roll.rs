@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use itertools::{Itertools, iproduct};
 use proptest::prelude::*;
@@ -182,6 +183,107 @@ fn draining_each_worker_and_starting_another_at_its_address_shortens_no_roll_cal
     }
 }
 
+/// Has three new workers take the place of the first three, which are then stopped.
+fn move_to_new_addresses(rig: &mut Rig) {
+    (0..3).for_each(|_| rig.start("a"));
+    rig.settle();
+    (0..3).for_each(|number| rig.commit(&Command::Drain(address(number))));
+    rig.settle();
+    (0..3).for_each(|number| rig.worker(number).silent = true);
+    rig.settle();
+}
+
+#[test]
+fn no_roll_call_counts_without_the_members_that_left_before_format_3() {
+    let mut rig = Rig::new(&["a"; 3]);
+    move_to_new_addresses(&mut rig);
+    assert!(rig.state.roll_lifetime().is_zero());
+    raise_format(&mut rig);
+    assert!(rig.state.roll_lifetime().is_zero());
+}
+
+/// Its voters wait for no more than half of the members, not even for a few seconds.
+#[test]
+fn a_roll_call_needs_most_of_the_members_that_release_0_2_had() {
+    let mut rig = Rig::new(&["a"; 3]);
+    let base = rig.state.catalog.version();
+    rig.commit(&Command::Declare { base, edits: Vec::new(), migration: None });
+    raise_format(&mut rig);
+    (0..2).for_each(|_| rig.start("a"));
+    rig.settle();
+    for (number, lifetime) in [(0, EXCUSE_LIFETIME), (1, Duration::ZERO)] {
+        rig.worker(number).silent = true;
+        rig.run_ms(3000);
+        assert_eq!(rig.state.roll_lifetime(), lifetime);
+    }
+}
+
+/// A known issue: see `journal/bugs/new-log-forgets-an-excuse.md`.
+#[test]
+#[should_panic(expected = "its roll calls miss the news")]
+fn voters_that_return_from_a_restored_copy_wait_for_its_workers() {
+    let [mut moved, mut restored] = [(); 2].map(|()| Rig::new(&["a"; 3]));
+    [&mut moved, &mut restored].into_iter().for_each(raise_format);
+    move_to_new_addresses(&mut moved);
+    restored.begin_epoch();
+    restored.settle();
+    moved.begin_epoch();
+    moved.run_ms(restored.state.roll_lifetime().as_millis() as u64 / 60);
+    assert!(introduced(&moved).is_empty(), "its roll calls miss the news");
+}
+
+/// A known issue, likewise.
+#[test]
+#[should_panic(expected = "no raised bound serves")]
+fn workers_that_all_have_new_addresses_serve_through_an_outage() {
+    let mut rig = Rig::new(&["a"; 3]);
+    raise_format(&mut rig);
+    move_to_new_addresses(&mut rig);
+    assert!(!rig.state.roll_lifetime().is_zero(), "no raised bound serves");
+}
+
+/// A known issue: see `journal/bugs/K25-forced-log-refuses-migrations.md`.
+#[test]
+#[should_panic(expected = "it changes no schema")]
+fn a_log_that_is_forced_past_most_workers_soon_changes_the_schema() {
+    let mut rig = Rig::new(&["a"; 3]);
+    raise_format(&mut rig);
+    (1..3).for_each(|number| rig.worker(number).silent = true);
+    rig.begin_epoch();
+    rig.run_ms(600_000);
+    assert!(!introduced(&rig).is_empty(), "it changes no schema");
+}
+
+/// Runs `events`, and raises the format after so many of them.
+fn check_lifetimes(workers: usize, events: Vec<(u8, usize, u32)>, raised_after: usize) {
+    let mut rig = Rig::new(&vec!["a"; workers]);
+    rig.commit(&Command::Set(Setting::GiveUpAfter(Duration::from_secs(2))));
+    let mut past = BTreeMap::from([(0, rig.state.placement.clone())]);
+    for (nth, (kind, number, ticks)) in events.into_iter().enumerate() {
+        if nth == raised_after {
+            raise_format(&mut rig);
+        }
+        let number = number % rig.workers.len();
+        let shrink = Command::Shrink(address(number));
+        match kind {
+            0 => rig.start("a"),
+            1 if rig.state.check(&shrink).is_ok() => rig.commit(&shrink),
+            _ => rig.worker(number).silent ^= true,
+        }
+        for _ in 0..=ticks {
+            past.insert(rig.placement().version, rig.state.placement.clone());
+            let (roll, lifetime) = (roll(rig.placement()), rig.state.roll_lifetime());
+            for members in past.values().map(|it| &it.workers) {
+                let staying = members.values().filter(|it| !it.draining);
+                let shared = staying.filter(|it| roll.contains(&it.address)).count();
+                assert!(shared * 2 > members.len() || lifetime <= SHORT_ROLL_LIFETIME);
+                assert!(shared > 0 || lifetime.is_zero());
+            }
+            rig.run_ms(100);
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
@@ -190,30 +292,16 @@ proptest! {
         workers in 1..7usize,
         events in prop::collection::vec((0..5u8, 0..100usize, 0..60u32), 0..20),
     ) {
-        let mut rig = Rig::new(&vec!["a"; workers]);
-        raise_format(&mut rig);
-        rig.commit(&Command::Set(Setting::GiveUpAfter(std::time::Duration::from_secs(2))));
-        let mut past = BTreeMap::from([(0, rig.state.placement.clone())]);
-        for (kind, number, ticks) in events {
-            let number = number % rig.workers.len();
-            let shrink = Command::Shrink(address(number));
-            match kind {
-                0 => rig.start("a"),
-                1 if rig.state.check(&shrink).is_ok() => rig.commit(&shrink),
-                _ => rig.worker(number).silent ^= true,
-            }
-            for _ in 0..=ticks {
-                past.insert(rig.placement().version, rig.state.placement.clone());
-                let (roll, lifetime) = (roll(rig.placement()), rig.state.roll_lifetime());
-                for members in past.values().map(|it| &it.workers) {
-                    let staying = members.values().filter(|it| !it.draining);
-                    let shared = staying.filter(|it| roll.contains(&it.address)).count();
-                    assert!(shared * 2 > members.len() || lifetime <= SHORT_ROLL_LIFETIME);
-                    assert!(shared > 0 || lifetime.is_zero());
-                }
-                rig.run_ms(100);
-            }
-        }
+        check_lifetimes(workers, events, 0);
+    }
+
+    #[test]
+    fn nor_than_a_set_from_before_format_3_would(
+        workers in 1..7usize,
+        events in prop::collection::vec((0..5u8, 0..100usize, 0..60u32), 0..20),
+        raised_after in 1..20usize,
+    ) {
+        check_lifetimes(workers, events, raised_after);
     }
 
     #[test]
@@ -222,7 +310,7 @@ proptest! {
         events in prop::collection::vec((0..8u8, 0..100usize, 0..40u32), 0..30),
     ) {
         let mut rig = Rig::new(&vec!["a"; workers]);
-        rig.commit(&Command::Set(Setting::GiveUpAfter(std::time::Duration::from_secs(2))));
+        rig.commit(&Command::Set(Setting::GiveUpAfter(Duration::from_secs(2))));
         let mut open = BTreeMap::new();
         for (kind, number, ticks) in events {
             let number = number % rig.workers.len();
