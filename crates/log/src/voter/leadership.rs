@@ -19,6 +19,7 @@ use super::Member;
 use super::admission::Admission;
 use super::draws::Blocks;
 use super::expiries::Expiries;
+use super::idling::Disks;
 use super::intake::Intake;
 use super::lock_polls::LockTicket;
 use super::peers::TellTime;
@@ -237,6 +238,13 @@ impl Leadership {
         let fits = queued + bytes as u64 <= self.last_byte.load(Relaxed);
         self.is_waiting_for_room.store(!fits, Relaxed);
         fits && unwritten <= self.max_unwritten_bytes
+    }
+
+    pub fn disks(&self) -> Disks {
+        let storage = &self.member.storage;
+        let (queued_bytes, reserve_bytes) = (storage.bytes_queued().0, storage.reserve_bytes());
+        let are_most_full = queued_bytes >= self.last_byte.load(Relaxed);
+        Disks { are_most_full, queued_bytes, reserve_bytes }
     }
 
     pub fn hears_most_workers(&self) -> bool {

@@ -12,6 +12,7 @@ mod farewell;
 mod fitness;
 mod followers;
 mod headroom;
+mod idling;
 pub(crate) mod intake;
 mod later_workers;
 mod leadership;

@@ -11,10 +11,11 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use openraft::impls::ProgressResponder;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use weir_commit::{Checker, Proposal};
 use weir_types::Position;
 
+use super::idling::Idling;
 use super::leadership::Leadership;
 use super::lock_polls::{LockPolls, LockTicket};
 use super::next_entry::NextEntry;
@@ -29,8 +30,8 @@ const COMMANDS_IN_FLIGHT: usize = 32;
 /// While writes wait for the workers, this is how often to look whether they still must.
 const PACE_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Keeps time moving for views, and shows the workers that the stream is alive.
-const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+/// While idle entries are put off, this is how often to look whether they still must be.
+const IDLE_POLL: Duration = Duration::from_secs(1);
 
 /// The commit requests that wait for the sequencer.
 pub struct Queues {
@@ -49,6 +50,7 @@ pub struct Sequencer<'a> {
     /// Whether each of those is a command's.
     are_commands: VecDeque<bool>,
     last_proposed: Instant,
+    idling: Idling,
     polls: LockPolls,
 }
 
@@ -76,6 +78,7 @@ impl<'a> Sequencer<'a> {
             in_flight: FuturesOrdered::new(),
             are_commands: VecDeque::new(),
             last_proposed: Instant::now(),
+            idling: Idling::default(),
             polls: LockPolls::default(),
         })
     }
@@ -101,8 +104,8 @@ impl<'a> Sequencer<'a> {
                 && !policy.slow_writers
                 && self.leadership.admission.lock().has_room(Instant::now());
             let due = next.due(policy.interval, (self.last_proposed, self.in_flight.is_empty()));
-            let idle =
-                if self.checker.lock().needs_entry() { policy.interval } else { IDLE_INTERVAL };
+            let idle = self.idling.interval(&self.leadership.disks(), policy.floor);
+            let idle = if self.checker.lock().needs_entry() { policy.interval } else { idle };
             let tickets = tokio::select! {
                 biased;
                 Some(verdicts) = self.in_flight.next() => {
@@ -126,6 +129,7 @@ impl<'a> Sequencer<'a> {
                     continue;
                 }
                 () = sleep_until(self.last_proposed + idle), if has_room => Vec::new(),
+                () = sleep(IDLE_POLL), if idle > IDLE_POLL => continue,
                 () = sleep_until(last_paced + PACE_INTERVAL), if !is_admitted => {
                     last_paced = Instant::now();
                     self.leadership.take_pace();
@@ -153,6 +157,7 @@ impl<'a> Sequencer<'a> {
     async fn propose(&mut self, tickets: Vec<Ticket>, floor: Position) -> Option<()> {
         let Leadership { host, member, .. } = self.leadership;
         self.last_proposed = Instant::now();
+        self.idling.note_entry(floor);
         let (envelopes, senders): (Vec<_>, Vec<oneshot::Sender<Verdict>>) =
             tickets.into_iter().map(|ticket| (ticket.envelope, ticket.verdict)).unzip();
         self.are_commands.push_back(envelopes.iter().any(|envelope| envelope.has_commands));

@@ -148,6 +148,10 @@ impl Storage {
         state.space.map(|(end, reserve)| end.saturating_sub(state.queued_bytes + reserve))
     }
 
+    pub fn reserve_bytes(&self) -> u64 {
+        self.0.state.lock().space.map_or(MAX_RESERVE_BYTES, |(_, reserve)| reserve)
+    }
+
     /// Whether entries of this size leave it enough for a base. A follower that takes no others can
     /// still be sent one, and so be rid of its log, however far the rest have gone on.
     pub fn can_take(&self, bytes: u64) -> bool {

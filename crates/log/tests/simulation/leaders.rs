@@ -85,6 +85,36 @@ fn a_log_that_has_filled_its_disks_is_cut_once_the_workers_are_back() {
 }
 
 #[test]
+fn a_log_that_stays_full_for_long_does_not_use_up_its_reserve() {
+    for voters in [1, 3] {
+        let mut cluster = Cluster::running(39, voters, 2);
+        cluster.voters().iter().for_each(|voter| cluster.disk(voter).set_capacity(400 << 10));
+        cluster.crash("w1");
+        while cluster.status().voters.iter().all(|voter| !voter.disk_full) {
+            cluster.run_for(5 * SECOND);
+        }
+        cluster.run_for(150 * SECOND);
+        cluster.converge();
+    }
+}
+
+/// A known issue: see `journal/bugs/5.9-full-log-never-cut.md`.
+#[test]
+#[should_panic(expected = "it stays full")]
+fn a_log_whose_disk_another_program_has_filled_is_cut() {
+    let mut cluster = Cluster::running(40, 1, 2);
+    cluster.disk("v0").set_capacity(400 << 10);
+    cluster.crash("w1");
+    while !cluster.status().voters[0].disk_full {
+        cluster.run_for(5 * SECOND);
+    }
+    cluster.disk("v0").set_capacity(340 << 10);
+    cluster.restart("w1");
+    cluster.run_for(60 * SECOND);
+    assert!(!cluster.status().voters[0].disk_full, "it stays full");
+}
+
+#[test]
 fn a_worker_that_is_cut_off_with_a_deposed_leader_reads_nothing_stale() {
     for voters in [3, 5] {
         let mut cluster = Cluster::running(36, voters, 3);
