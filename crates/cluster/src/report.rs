@@ -46,6 +46,9 @@ pub struct Report {
     /// Clients are connected to it.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub has_sessions: bool,
+    /// How many stores it has set aside, with entries that the log has lost.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub stores_set_aside: u32,
 }
 
 /// How many more bytes a worker's disk can take of the stream.
@@ -196,6 +199,11 @@ impl Reports {
     /// Whether a worker last said that it had sessions, and not that it was stopping.
     pub(crate) fn had_sessions(&self, address: &Address) -> bool {
         self.latest.get(address).is_some_and(|(it, _)| it.has_sessions && !it.stopping)
+    }
+
+    /// The workers that last said that they had set a store aside.
+    pub(crate) fn with_stores_set_aside(&self) -> impl Iterator<Item = &Address> {
+        self.latest.iter().filter(|(_, (it, _))| it.stores_set_aside > 0).map(|(worker, _)| worker)
     }
 
     /// The last word of a worker, however old.

@@ -35,7 +35,7 @@ pub struct Status {
     pub replicas_wanted: usize,
     /// The members.
     pub workers: Vec<WorkerStatus>,
-    /// What an earlier release has left wrong, or may have. It is no reason to put off a restart.
+    /// What an earlier release has left wrong, or a log that went back has lost, or may have. It is no reason to put off a restart.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub warnings: Vec<String>,
 }
@@ -122,6 +122,12 @@ impl Status {
             workers: workers(placement, reports, now),
             warnings: state.warnings(),
         };
+        status.warnings.extend(reports.with_stores_set_aside().map(|worker| {
+            format!(
+                "acknowledged writes may be lost: the log has gone on without entries that worker \
+                 {worker} keeps in `parted-at-*`; recover them, or move that out of its folder"
+            )
+        }));
         if state.has_outdated_plans {
             status.add_problem(
                 "the views of the last release are being planned again: see weir_migrations",

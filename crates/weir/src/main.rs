@@ -32,6 +32,7 @@ mod node;
 mod output;
 mod resources;
 mod security;
+mod set_aside;
 #[cfg(training)]
 mod training;
 mod up;

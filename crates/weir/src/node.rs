@@ -23,6 +23,7 @@ use crate::folder::Folder;
 use crate::http::Pages;
 use crate::resources::{Connections, Limits, Memory, watch_resident_size};
 use crate::security::resolve;
+use crate::set_aside;
 
 /// If this is set, the node exits when its standard input closes, as it does when its parent dies.
 pub const EXIT_WITH_STDIN: &str = "WEIR_EXIT_WITH_STDIN";
@@ -156,7 +157,10 @@ impl Node {
             let started = self.start(host, endpoint, folder, memory).await?;
             match role.get_or_init(|| started) {
                 Role::Worker(worker) => tokio::select! {
-                    head = worker.stream().until_superseded() => start_over(folder, head.0),
+                    head = worker.stream().until_superseded() => {
+                        // Nothing in its memory can be trusted: the log gives the same positions to other entries.
+                        set_aside::prepare(folder, worker, head).await.and_then(|()| run_again())
+                    }
                     () = worker.until_stranded() => {
                         tracing::warn!("no peer has a shard of the stale store; starting again");
                         run_again()
@@ -213,7 +217,7 @@ impl Node {
         let mark = FolderMark::open(&folder.join(""), store.exists());
         let mark = mark.context("cannot read the folder's mark")?;
         mark.serve(&endpoint);
-        set_store_aside(folder).context("cannot set the store aside")?;
+        set_aside::carry_out(folder).context("cannot set the store aside")?;
         let engine = open_store(&store, memory.engine).await?;
         let config = Config {
             voters,
@@ -226,6 +230,8 @@ impl Node {
         };
         let worker = weir_worker::start(host.clone(), endpoint, Arc::new(engine), config);
         let worker = worker.context("cannot start the worker")?;
+        set_aside::report(host.clone(), worker.stream().clone(), folder.join(""))
+            .context("cannot list the folder")?;
         tokio::spawn(mark.follow(host, worker.stream().clone()));
         if let Err(error) = watch_resident_size(memory.total, worker.memory().clone()) {
             tracing::warn!(%error, "cannot watch the resident size; going by estimates alone");
@@ -241,16 +247,6 @@ impl Node {
         tokio::spawn(weir_postgres::serve(sql, worker.clone(), sessions));
         Ok(Role::Worker(worker))
     }
-}
-
-/// Starts again with an empty store, for a worker with entries up to `head` that the log has
-/// lost. Nothing in its memory can be trusted, since the log gives the same positions and versions to others.
-fn start_over(folder: &Folder, head: u64) -> Result<()> {
-    let mut names = (0..).map(|n| format!("parted-at-{head}-{n}"));
-    let name = names.find(|name| !folder.join(name).exists()).expect("there is no end of names");
-    tracing::warn!("starting empty; the rows that the log has lost stay in {name}");
-    folder.write(SET_ASIDE, name.as_bytes())?;
-    run_again()
 }
 
 /// Runs this program again in the same process. It returns only if that fails.
@@ -293,17 +289,6 @@ async fn open_store(path: &Path, memory_bytes: u64) -> Result<RocksEngine> {
             opened => return opened.context("cannot open the store"),
         }
     }
-}
-
-fn set_store_aside(folder: &Folder) -> std::io::Result<()> {
-    let Ok(name) = std::fs::read_to_string(folder.join(SET_ASIDE)) else { return Ok(()) };
-    let (store, aside) = (folder.join(STORE_FOLDER), folder.join(&name));
-    // The last start may have got this far.
-    if store.exists() && !aside.exists() {
-        std::fs::rename(store, aside)?;
-        std::fs::File::open(folder.join("."))?.sync_all()?;
-    }
-    std::fs::remove_file(folder.join(SET_ASIDE))
 }
 
 fn connections(memory: &Memory) -> Connections {

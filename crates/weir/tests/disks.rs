@@ -670,6 +670,73 @@ fn copies_from_before_workers_joined_wait_for_those() {
     cluster.workers.iter().for_each(|worker| assert_notes(worker, 20));
 }
 
+/// Copies a node's folder as a snapshot of its volume would: its `mark` keeps its time of creation.
+fn snapshot_folder(node: &Node, mark: &str) -> PathBuf {
+    let (is_written, original) = (|file: fs::Metadata| file.len() > 0, node.dir().join(mark));
+    let marked = || fs::metadata(&original).is_ok_and(is_written).then_some(());
+    wait_for("the mark", || marked().ok_or(anyhow::anyhow!("it is empty"))).unwrap();
+    let copy = copy_folder(node);
+    fs::remove_file(copy.join(mark)).unwrap();
+    fs::hard_link(original, copy.join(mark)).unwrap();
+    copy
+}
+
+fn wait_for_warnings_of_loss(cluster: &Cluster, count: usize) {
+    wait_for("the warnings", || {
+        let in_sql = text_rows(&mut cluster.workers[0].connect()?, "TABLE weir_health")?;
+        for text in [cluster.status()?["cluster"]["warnings"].to_string(), format!("{in_sql:?}")] {
+            ensure!(text.matches("acknowledged writes may be lost").count() == count, "{text}");
+        }
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn writes_that_snapshots_have_lost_are_warned_of_and_can_be_recovered() {
+    let mut cluster = with_lone_voter();
+    let snapshots = [(&cluster.voters[0], "log/original"), (&cluster.workers[0], "original")]
+        .map(|(node, mark)| snapshot_folder(node, mark));
+    (0..2).for_each(|_| _ = cluster.add_worker().unwrap());
+    cluster.wait_healthy().unwrap();
+    cluster.workers[0].connect().unwrap().batch_execute(&insert(11, 20)).unwrap();
+    cluster.workers.iter().for_each(|worker| assert_notes(worker, 20));
+    cluster.workers[1..].iter().for_each(|worker| worker.pause().unwrap());
+    let mut old = [&mut cluster.voters[0], &mut cluster.workers[0]];
+    old.iter_mut().for_each(|node| node.kill().unwrap());
+    for (node, snapshot) in old.into_iter().zip(snapshots) {
+        restore_folder(node, &snapshot);
+        node.start().unwrap();
+    }
+    assert_notes(&cluster.workers[0], 10);
+    cluster.workers[1..].iter().for_each(|worker| worker.resume().unwrap());
+    wait_for_warnings_of_loss(&cluster, 2);
+
+    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.kill().unwrap());
+    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
+    wait_for_warnings_of_loss(&cluster, 2);
+    let kept = |worker: &Node| worker.dir().with_extension("kept");
+    for (worker, left) in cluster.workers[1..].iter().zip([1, 0]) {
+        let mut files = fs::read_dir(worker.dir()).unwrap().flatten();
+        let store = files.find(|it| it.file_name().to_string_lossy().starts_with("parted-at-"));
+        fs::rename(store.unwrap().path(), kept(worker)).unwrap();
+        wait_for_warnings_of_loss(&cluster, left);
+    }
+
+    for node in cluster.voters.iter_mut().chain(&mut cluster.workers) {
+        node.kill().unwrap();
+    }
+    for node in [&cluster.voters[0], &cluster.workers[0]] {
+        fs::remove_dir_all(node.dir()).unwrap();
+    }
+    for worker in &cluster.workers[1..] {
+        let store = worker.dir().join("store");
+        fs::remove_dir_all(&store).and_then(|()| fs::rename(kept(worker), store)).unwrap();
+    }
+    cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
+    cluster.workers.iter().for_each(|worker| assert_notes(worker, 20));
+}
+
 /// The workers crash before they have applied a load, and the first few have each lost other rows of it.
 fn crash_with_damaged_load(damaged: usize) {
     let mut cluster = Cluster::start(Options::new(WEIR)).unwrap();

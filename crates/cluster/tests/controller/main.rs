@@ -278,6 +278,7 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
         failing_reader: None,
         warming: false,
         has_sessions: false,
+        stores_set_aside: 0,
         connectivity: Default::default(),
         progress,
     };

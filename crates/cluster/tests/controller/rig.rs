@@ -166,6 +166,7 @@ impl Rig {
                     failing_reader: None,
                     warming: false,
                     has_sessions: worker.has_sessions,
+                    stores_set_aside: 0,
                     connectivity: worker.connectivity.clone(),
                     progress,
                 },

@@ -156,6 +156,7 @@ impl Stream {
             failing_reader: None,
             warming: false,
             has_sessions: false,
+            stores_set_aside: 0,
             capacity_bytes: capacity_of(config.memory_bytes),
             connectivity: Connectivity::Good,
             progress,
@@ -419,6 +420,11 @@ impl Stream {
     pub fn report_sessions(&self, are_any: bool) {
         let can_say = self.head().state.format >= weir_format::Version(3);
         self.0.news.lock().own.has_sessions = are_any && can_say;
+    }
+
+    /// Says how many stores this worker has set aside, with entries that the log has lost.
+    pub fn report_set_aside(&self, stores: u32) {
+        self.0.news.lock().own.stores_set_aside = stores;
     }
 
     /// Whether it was last [reported](Self::report_warming) to be warming.
