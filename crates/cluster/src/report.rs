@@ -109,6 +109,9 @@ pub struct Progress {
     pub unsound: bool,
     /// It has yet to divide the rows of some shard that has split.
     pub is_dividing: bool,
+    /// How many of the entries up to `applied`, in a row, are known to be [quiet](crate::Entry::is_quiet).
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub quiet_entries: u64,
 }
 
 impl Report {

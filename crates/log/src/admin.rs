@@ -321,7 +321,7 @@ pub async fn init(endpoint: &Endpoint, voters: &[Address], workers: u32) -> Resu
         let cluster = standings.iter().find_map(|standing| standing.cluster);
         let answering = standings.iter().map(|standing| &standing.address);
         // The workers may reach only some of the voters.
-        let is_new = standings.iter().all(|standing| standing.obstacle != LOG_IS_GONE);
+        let is_new = standings.iter().all(|standing| !standing.obstacle.starts_with(LOG_IS_GONE));
         match (cluster, find_leader(endpoint, answering).await) {
             (None, _) if is_new && standings.len() == voters.len() => {
                 // Always the same voter, so that of two runs at once only one founds anything.

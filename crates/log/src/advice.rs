@@ -3,7 +3,9 @@
 use weir_cluster::{Status, WorkerStatus};
 use weir_net::Address;
 
-use crate::voter::{LATER_WORKERS, LOG_IS_GONE, LOG_IS_SHORT, NEEDS_WORKERS, TWO_HISTORIES};
+use crate::voter::{
+    LATER_WORKERS, LOG_IS_GONE, LOG_IS_SHORT, NEEDS_WORKERS, TWO_HISTORIES, UNEVEN_WORKERS,
+};
 use crate::{LogStatus, VoterRole};
 
 /// A longer list of addresses is cut short.
@@ -96,6 +98,12 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
             "Start the workers, with their folders. In place of one that is lost, start an empty \
              one at its address. Only if you cannot, run `weir force-recovery` on \
              the voters that wait for them: read docs/failures.md first."
+                .into(),
+        );
+    } else if status.problems.iter().any(|problem| problem.contains(UNEVEN_WORKERS)) {
+        advice.push(
+            "Start the voters and the workers on their newest folders. If there are no newer ones, \
+             `weir force-recovery` on the voters gives up the later writes: read docs/failures.md first."
                 .into(),
         );
     } else if status.problems.iter().any(|problem| problem.contains(LATER_WORKERS)) {

@@ -191,6 +191,21 @@ impl Request for CompareHead {
     type Reply = (Option<Parting>, Arc<Roster>);
 }
 
+/// Has a worker go on from a later position of its history, if it has applied the entry at `quiet_since`. All those after that were
+/// [quiet](Progress::quiet_entries).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Leap {
+    pub position: Position,
+    pub time: i64,
+    pub state: Arc<ClusterState>,
+    pub quiet_since: Position,
+}
+
+impl Request for Leap {
+    const METHOD: &'static str = "log.leap";
+    type Reply = ();
+}
+
 /// Asks a worker for its head, with the log's time and the cluster's state there.
 #[derive(Serialize, Deserialize)]
 pub struct CopyHead;

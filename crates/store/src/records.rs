@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use weir_cluster::ClusterState;
 use weir_format::{Version, Versioned};
 use weir_types::{Position, ShardId};
@@ -64,12 +64,21 @@ impl Record {
     }
 }
 
-/// The records as they were last written.
-#[derive(Clone, Default)]
-pub struct Records {
+/// How far a store has come.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Reached {
     pub position: Position,
     /// The log's clock there.
     pub time: i64,
+    /// See [`weir_cluster::Progress::quiet_entries`].
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub quiet_entries: u64,
+}
+
+/// The records as they were last written.
+#[derive(Clone, Default)]
+pub struct Records {
+    pub reached: Reached,
     pub state: Arc<ClusterState>,
     pub holdings: BTreeMap<ShardId, Holding>,
     pub debts: Arc<Debts>,
@@ -92,10 +101,8 @@ impl Records {
         let mut state: ClusterState = Record::OtherState.read(snapshot)?;
         state.catalog = Record::Catalog.read(snapshot)?;
         state.placement = Record::Placement.read(snapshot)?;
-        let (position, time) = Record::Position.read(snapshot)?;
         Ok(Some(Self {
-            position,
-            time,
+            reached: Record::Position.read(snapshot)?,
             state: Arc::new(state),
             holdings: Record::Holdings.read(snapshot)?,
             debts: Record::Debts.read(snapshot)?,
@@ -112,7 +119,7 @@ impl Records {
     /// Adds to `batch` whatever differs from `written`, and makes that the new `written`.
     pub fn update(
         written: &mut Option<Self>,
-        (position, time): (Position, i64),
+        reached: Reached,
         state: &Arc<ClusterState>,
         holdings: &BTreeMap<ShardId, Holding>,
         (intake, inheritance): (&Intake, &Arc<Inheritance>),
@@ -123,8 +130,8 @@ impl Records {
         if first {
             Record::Format.write(&FORMAT, batch);
         }
-        Record::Position.write(&(position, time), batch);
-        (old.position, old.time) = (position, time);
+        Record::Position.write(&reached, batch);
+        old.reached = reached;
         if first || old.holdings != *holdings {
             Record::Holdings.write(holdings, batch);
             old.holdings.clone_from(holdings);

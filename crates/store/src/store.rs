@@ -73,7 +73,7 @@ impl Store {
     /// The stream must be started from it.
     pub fn recovered(&self) -> Option<(Position, i64, ClusterState)> {
         let records = self.records.as_ref()?;
-        Some((records.position, records.time, ClusterState::clone(&records.state)))
+        Some((records.reached.position, records.reached.time, ClusterState::clone(&records.state)))
     }
 
     /// Follows `stream`, which has just been started, and serves peers for the life of the node.
@@ -226,6 +226,10 @@ impl Replica {
         loop {
             let steps = match follower.next().await {
                 Ok(steps) => steps,
+                Err(gap) if gap.is_quiet => {
+                    self.write(move |writer| writer.leap_to(&gap.restart)).await;
+                    continue;
+                }
                 Err(gap) => {
                     let restart = gap.restart;
                     tracing::info!(to = %restart.position, "the log no longer reaches back to this store");

@@ -76,13 +76,17 @@ pub fn replace_the_awaited(world: &mut World) {
 /// Checks that every voter waits for `worker`, and forces them to go on without it.
 pub fn force_past(world: &mut World, worker: Name) -> Result<()> {
     ensure!(waiting_for(world, worker) == world.voters(), "some voter does not wait for {worker}");
+    force(world);
+    Ok(())
+}
+
+fn force(world: &mut World) {
     for voter in world.voters() {
         let endpoint = world.endpoint.clone();
         world
             .outside
             .spawn(async move { weir_log::force_recovery(&endpoint, &voter.address()).await });
     }
-    Ok(())
 }
 
 pub fn rolled_back_log(world: &mut World) -> Result<String> {
@@ -97,6 +101,43 @@ pub fn rolled_back_log(world: &mut World) -> Result<String> {
     insert(world, 2)?;
     (0..4).try_for_each(|worker| execute(world, worker, &has_only(&[1, 2])))?;
     await_equal_replicas(world).map(|()| "nothing was lost".to_owned())
+}
+
+pub fn uneven_workers(world: &mut World) -> Result<String> {
+    let old = back_up(world, world.voters());
+    let empty = Vec::from_iter(world.voters().into_iter().map(|it| (it, Disk::empty(it, 0))));
+    for (batch, disks) in (1..).zip([old, empty]) {
+        insert(world, batch)?;
+        for worker in world.workers() {
+            world.run_for(FLUSHING);
+            world.node(worker).kill();
+        }
+        restore(world, disks);
+        world.workers().into_iter().for_each(|worker| world.start(worker));
+        await_health(world)?;
+        (0..4).try_for_each(|worker| execute(world, worker, &has_only(&[1, 2][..batch])))?;
+    }
+    await_equal_replicas(world).map(|()| "nothing was lost".to_owned())
+}
+
+pub fn lone_worker_ahead(world: &mut World) -> Result<String> {
+    let ahead = Name::Worker(3);
+    insert(world, 1)?;
+    world.run_for(FLUSHING);
+    let old = back_up(world, world.nodes.keys().copied().filter(|&name| name != ahead).collect());
+    insert(world, 2)?;
+    world.run_for(FLUSHING);
+    world.node(ahead).kill();
+    restore(world, old);
+    world.start(ahead);
+    world.run_for(45_000);
+    let status = world.status_since(0).context("there is no status")?;
+    let is_named = status.problems.concat().contains(&format!("{} is at", ahead.address()));
+    ensure!(status.leader.is_none() && is_named, "its writes were given up unforced: {status:?}");
+    force(world);
+    world.run_for(20_000);
+    (0..3).try_for_each(|worker| execute(world, worker, &has_only(&[1])))?;
+    Ok("the voters waited to be forced".to_owned())
 }
 
 pub fn diverged_worker(world: &mut World) -> Result<String> {

@@ -132,6 +132,10 @@ pub enum Scene {
     Following,
     /// Every voter comes back on an old disk, and the log goes on from the workers.
     RolledBackLog,
+    /// The workers stop one by one after the last write, and the voters come back on old or empty disks. Nothing is lost.
+    UnevenWorkers,
+    /// All go back but one worker, which restarts. Its writes are given up only by force.
+    LoneWorkerAhead,
     /// A worker returns with rows that the log has lost, after the log has grown past it.
     DivergedWorker,
     /// A leader that nobody can connect to gives way to another.
@@ -222,6 +226,8 @@ impl Scene {
             Scene::EveryWayToAnswer => every_way_to_answer(world),
             Scene::Following => following::following(world),
             Scene::RolledBackLog => crate::rollback::rolled_back_log(world),
+            Scene::UnevenWorkers => crate::rollback::uneven_workers(world),
+            Scene::LoneWorkerAhead => crate::rollback::lone_worker_ahead(world),
             Scene::DivergedWorker => crate::rollback::diverged_worker(world),
             Scene::DeafLeader => deaf_leader(world),
             Scene::MigrationsOnASlowLog => slow_log::migrations(world),

@@ -72,6 +72,8 @@ fn every_scene_passes() {
         "every-way-to-answer",
         "following",
         "rolled-back-log",
+        "uneven-workers",
+        "lone-worker-ahead",
         "diverged-worker",
         "deaf-leader",
     ] {

@@ -17,7 +17,7 @@ use weir_types::Position;
 use super::window::Slot;
 use super::{IN_TOUCH, Shared, Step};
 use crate::encoded::{Encoded, process};
-use crate::protocol::{Fetch, Fetched};
+use crate::protocol::{Fetch, Fetched, Leap};
 
 /// Generous, for a very large entry. A dead parent is noticed sooner, by its missing proofs.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -70,6 +70,17 @@ impl Shared {
         }
     }
 
+    /// Goes on without some quiet entries, which a log that has gone back cannot give.
+    pub(super) fn leap(&self, Leap { position, time, state, quiet_since }: Leap) {
+        let has_the_rows = self.news.lock().own.progress.applied >= quiet_since;
+        if has_the_rows && state.id == self.window.head().state.id && !self.has_diverged() {
+            self.move_head(position, &state.clone(), || {
+                tracing::info!("leaping to position {position}, over entries that changed no row");
+                self.window.restart(position, time, state, quiet_since);
+            });
+        }
+    }
+
     /// Whether some voter gives the entries that follow `position`, and none says that it has dropped them.
     pub(super) async fn voters_have_all_after(&self, position: Position) -> bool {
         let Some(after) = self.window.head().state.lineage.stamp_at(position) else { return false };
@@ -101,7 +112,7 @@ impl Shared {
                         head.position
                     );
                     self.move_head(position, &state.clone(), || {
-                        self.window.restart(position, time, state)
+                        self.window.restart(position, time, state, position)
                     });
                     true
                 }

@@ -13,7 +13,7 @@ use weir_types::Position;
 
 use super::Shared;
 use super::uplink::STARVING;
-use crate::protocol::{CompareHead, CopyHead, Parting};
+use crate::protocol::{CompareHead, CopyHead, Leap, Parting};
 
 /// How often a worker without proofs asks around: at most, for each member, and at least. An overload leaves all workers
 /// without, and they must not add to it. The last is a third of the time for which a recovering voter listens.
@@ -31,7 +31,12 @@ impl Shared {
         (each * self.window.head().state.placement.workers.len() as u32).clamp(least, most)
     }
 
-    pub(super) fn serve_head(&self) {
+    pub(super) fn serve_head(self: &Arc<Self>) {
+        let shared = self.clone();
+        self.endpoint.serve(move |leap: Leap| {
+            shared.leap(leap);
+            std::future::ready(())
+        });
         let window = self.window.clone();
         self.endpoint.serve(move |CopyHead| {
             let head = window.head();

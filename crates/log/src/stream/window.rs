@@ -69,6 +69,8 @@ impl Step {
 pub struct Gap {
     /// The oldest step after which it can go on.
     pub restart: Arc<Step>,
+    /// Whether all the entries that were missed, up to that one, are known to be [quiet](Entry::is_quiet).
+    pub is_quiet: bool,
 }
 
 /// A step, with its entry as it came.
@@ -100,12 +102,14 @@ struct Steps {
     slots: VecDeque<Slot>,
     /// The size of all but the first.
     bytes: usize,
+    /// Two positions between which the entries are known to be quiet, though they were never held.
+    quiet: Option<(Position, Position)>,
 }
 
 impl Steps {
     fn starting_at(position: Position, time: i64, state: Arc<ClusterState>) -> Self {
         let step = Arc::new(Step { position, entry: Entry { time, ..Entry::default() }, state });
-        Self { slots: [Slot { step, encoded: Encoded::default() }].into(), bytes: 0 }
+        Self { slots: [Slot { step, encoded: Encoded::default() }].into(), bytes: 0, quiet: None }
     }
 
     /// The newest step stays however large it is, or every reader but the follower would miss it.
@@ -127,7 +131,8 @@ impl Steps {
     /// One batch of the slots after `position`.
     fn after(&self, position: Position) -> Result<impl Iterator<Item = &Slot>, Gap> {
         let first = &self.slots[0].step;
-        let gap = || Gap { restart: first.clone() };
+        let spans = |(since, until)| since <= position && until == first.position;
+        let gap = || Gap { restart: first.clone(), is_quiet: self.quiet.is_some_and(spans) };
         let skipped = position.0.checked_sub(first.position.0).ok_or_else(gap)? as usize + 1;
         let mut bytes = 0;
         Ok(self.slots.range(skipped.min(self.slots.len())..).take_while(move |slot| {
@@ -223,11 +228,18 @@ impl Window {
         });
     }
 
-    /// Jumps forward, over entries that no one has any more.
-    pub fn restart(&self, position: Position, time: i64, state: Arc<ClusterState>) {
+    /// Jumps forward, over entries that no one has any more. Those after `quiet_since` were quiet.
+    pub fn restart(
+        &self,
+        position: Position,
+        time: i64,
+        state: Arc<ClusterState>,
+        quiet_since: Position,
+    ) {
         self.steps.send_modify(|steps| {
             if position > steps.head().position {
                 *steps = Steps::starting_at(position, time, state);
+                steps.quiet = Some((quiet_since, position));
             }
         });
     }

@@ -45,7 +45,7 @@ use super::Shared;
 use super::farewell::{self, Survey};
 use super::peers::CANDIDACY_LIFETIME;
 use super::record::Record;
-use super::rollback::{LOG_IS_GONE, REPLACE_FOLDER, TWO_HISTORIES};
+use super::rollback::{REPLACE_FOLDER, TWO_HISTORIES};
 use super::standing::Standing;
 use super::types::{Checkpoint, LogId, RaftEntry, stamp};
 
@@ -149,8 +149,8 @@ impl Shared {
         let Some(cluster) = clusters.next() else {
             return Err(match self.revive().await {
                 Some(()) => "it has just learned who the voters are".into(),
-                None if self.heads.lock().show_a_cluster(Instant::now()) => LOG_IS_GONE.into(),
-                None => "the cluster has not been created: run `weir init`".into(),
+                None => (self.heads.lock().obstacle_to_revival(Instant::now()))
+                    .unwrap_or_else(|| "the cluster has not been created: run `weir init`".into()),
             });
         };
         if clusters.any(|other| other != cluster) {

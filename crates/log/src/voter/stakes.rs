@@ -48,6 +48,12 @@ impl Shared {
         if self.member().is_some() {
             return "It takes part already, so nothing changes.".into();
         }
+        if let Some(shortfall) = self.heads.lock().shortfall.as_ref().filter(|it| !it.has_fallback)
+        {
+            return format!(
+                "But it cannot yet: {shortfall}.\nStart more nodes on newer folders, or restore a backup."
+            );
+        }
         let (furthest, mut silent) = self.furthest_voter().await;
         let last = furthest.as_ref().map(|end| stamp(end.id)).unwrap_or_default();
         let start = self.head_if_forced(last).await.or(furthest);
@@ -68,7 +74,7 @@ impl Shared {
             }
             false => "is a copy, or was empty",
         };
-        let lost = match self.heads.lock().known_loss {
+        let lost = match self.heads.lock().known_loss() {
             Some(last) => format!("Those after that, up to position {last}, are lost."),
             None => "Any that were acknowledged after that may be lost.".into(),
         };

@@ -66,6 +66,28 @@ fn a_log_that_has_gone_back_hears_workers_that_it_does_not_know() {
 }
 
 #[test]
+fn a_log_that_has_heard_a_later_worker_waits_for_it_when_it_falls_silent() {
+    let mut cluster = Cluster::running(39, 1, 1);
+    let store = cluster.record().saved["w0"].clone();
+    cluster.run_for(SECOND);
+    let old = cluster.disk("v0").copy();
+    cluster.add_worker();
+    cluster.converge();
+    cluster.crash_voters_with_nothing_to_tell();
+    cluster.crash("w0");
+    cluster.disk("v0").restore(&old);
+    cluster.record().saved.insert("w0".into(), store);
+    cluster.restart("v0");
+    cluster.run_for(SECOND);
+    cluster.crash("w1");
+    cluster.restart("w0");
+    cluster.run_for(10 * SECOND);
+    let status = cluster.status();
+    assert!(status.problems.concat().contains("1 silent: w1"), "{status:?}");
+    cluster.converge();
+}
+
+#[test]
 fn a_log_that_may_have_gone_back_waits_for_a_replica_of_every_shard() {
     let mut cluster = Cluster::running(21, 1, 2);
     let old = cluster.disk("v0").copy();
@@ -307,6 +329,18 @@ fn a_worker_of_an_ended_history_does_not_prevail_by_the_clock() {
     cluster.crash("w1");
     cluster.record().saved.remove("w1");
     cluster.converge();
+}
+
+/// A known issue: see `journal/bugs/K26-old-node-is-taken-for-another-history.md`.
+#[test]
+#[should_panic(expected = "they wait for an operator")]
+fn voters_that_meet_two_histories_go_on_by_themselves() {
+    let mut cluster = Cluster::running(40, 1, 2);
+    let (mut ended, _) = fork(&mut cluster, 3600 * SECOND);
+    cluster.record().saved.insert("w1".into(), ended.saved.remove("w1").unwrap());
+    cluster.mend();
+    cluster.run_for(40 * SECOND);
+    assert!(cluster.status().leader.is_some(), "they wait for an operator");
 }
 
 #[test]

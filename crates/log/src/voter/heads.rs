@@ -1,0 +1,428 @@
+//! Where a log that may have [gone back](super::rollback) is to go on from, by what the workers say. It does no I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use weir_cluster::{ClusterState, Placement, Stamp};
+use weir_net::Address;
+use weir_types::ShardId;
+
+use super::levelling::Leaps;
+use super::types::{Checkpoint, LogId};
+use crate::protocol::CompareHead;
+
+/// Every worker that is running speaks within this long of the first, and goes on doing so.
+pub(super) const LISTENING: Duration = Duration::from_millis(1500);
+/// Workers that are ahead get this long to come to one position, and to flush their stores there.
+const LEVELLING: Duration = Duration::from_secs(30);
+
+/// The most silent workers that a status names.
+const MAX_NAMED: usize = 8;
+
+pub const NEEDS_WORKERS: &str =
+    "to be sure that the workers are not ahead of its log, it must hear from them";
+pub const LOG_IS_GONE: &str = "it has no log, but the workers have a cluster";
+pub const LOG_IS_SHORT: &str = "its log has lost acknowledged entries, which the workers lack too";
+pub const UNEVEN_WORKERS: &str =
+    "a worker is ahead of its log, but not every shard has come as far";
+
+/// What the workers have told a voter that is recovering.
+#[derive(Default)]
+pub struct Heads {
+    latest: BTreeMap<Address, (CompareHead, Instant)>,
+    /// The last head of each worker that has spoken at all, unless it had diverged.
+    remembered: BTreeMap<Address, Option<Stamp>>,
+    /// The last position that the log has dropped. It cannot bring a worker from before that up to date.
+    pub(super) cut: u64,
+    /// The start of the present unbroken run of words.
+    heard_since: Option<Instant>,
+    /// When the voter started, and whether that was on a blank disk.
+    pub(super) started: Option<Instant>,
+    was_blank: bool,
+    /// What the log added up to when it was last read.
+    pub(super) end: Option<Checkpoint>,
+    /// The last head of a worker that was looked at for a newer roster.
+    pub(super) examined: Option<Stamp>,
+    /// Whether it waits for workers that have not spoken, and whether it has been told not to.
+    pub(super) is_stuck: bool,
+    pub(super) is_forced: bool,
+    /// The last position that it has acknowledged, if that is lost.
+    lost_watermark: Option<u64>,
+    /// What it last found of the furthest head, if that lacks a shard.
+    pub(super) shortfall: Option<Shortfall>,
+    /// The last position that it has been told to give up.
+    may_lose: Option<u64>,
+    /// The last entry that the operator has been told is kept.
+    pub(super) promised: Option<LogId>,
+}
+
+/// A head that is ahead of the log, and at which some shard is durable on no worker that speaks.
+#[derive(Clone)]
+pub(super) struct Shortfall {
+    worker: Address,
+    position: u64,
+    /// Whether the log could go on from an earlier position.
+    pub has_fallback: bool,
+}
+
+impl fmt::Display for Shortfall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { worker, position, has_fallback } = self;
+        let more = if *has_fallback { "" } else { "; no earlier position has every shard either" };
+        write!(f, "{UNEVEN_WORKERS} ({worker} is at position {position}{more})")
+    }
+}
+
+/// Where the log is to go on from.
+#[derive(Debug, PartialEq)]
+pub(super) enum Start {
+    OwnEnd,
+    HeadOf(Address, Stamp),
+}
+
+fn is_saved(head: &CompareHead) -> bool {
+    head.progress.durable >= head.head.position
+}
+
+/// The first of `heads` at whose position all of so many `shards` are durable.
+fn furthest_whole<'a>(heads: &[&'a CompareHead], shards: usize) -> Option<&'a CompareHead> {
+    heads.iter().copied().find(|at| {
+        let level = heads.iter().filter(|head| head.head == at.head && is_saved(head));
+        let held = level.flat_map(|it| it.progress.heirs(&it.progress.saved, shards as u16));
+        BTreeSet::from_iter(held).len() >= shards
+    })
+}
+
+impl Heads {
+    pub fn new(started: Instant, was_blank: bool) -> Self {
+        Self { started: Some(started), was_blank, ..Self::default() }
+    }
+
+    /// Whether running workers may have yet to notice that there is no leader, and to speak.
+    fn has_just_started(&self, now: Instant) -> bool {
+        self.started.is_some_and(|at| now - at < LISTENING)
+    }
+
+    /// Whether most of the workers that speak are of a cluster. A stray folder is not enough.
+    pub fn show_a_cluster(&mut self, now: Instant) -> bool {
+        self.forget_silent(now);
+        self.latest.values().filter(|(head, _)| head.shards > 0).count() * 2 > self.latest.len()
+    }
+
+    /// What a voter with no log waits for, if the workers [show a cluster](Self::show_a_cluster).
+    pub fn obstacle_to_revival(&mut self, now: Instant) -> Option<String> {
+        self.show_a_cluster(now).then(|| match &self.shortfall {
+            Some(shortfall) => format!("{LOG_IS_GONE}: {shortfall}"),
+            None => LOG_IS_GONE.into(),
+        })
+    }
+
+    /// Whether a blank voter may found a cluster of so many `workers`. If they have one, that would shut them all out.
+    pub fn allow_founding(&mut self, workers: usize, now: Instant) -> bool {
+        !self.show_a_cluster(now) && (self.latest.len() >= workers || !self.has_just_started(now))
+    }
+
+    pub(super) fn hear(&mut self, head: CompareHead, now: Instant) {
+        self.forget_silent(now);
+        self.heard_since.get_or_insert(now);
+        self.remembered.insert(head.address.clone(), (!head.has_diverged).then_some(head.head));
+        self.latest.insert(head.address.clone(), (head, now));
+    }
+
+    pub(super) fn has_spoken(&self, worker: &Address) -> bool {
+        self.latest.contains_key(worker)
+    }
+
+    /// The worker that a log which ends at `last` would go on from, if it were forced now.
+    pub(super) fn source_if_forced(&mut self, last: Stamp, now: Instant) -> Option<Address> {
+        self.forget_silent(now);
+        let ahead = self.ahead_of(last);
+        let shards = ahead.iter().map(|head| head.shards).max()?;
+        Some(furthest_whole(&ahead, shards)?.address.clone())
+    }
+
+    /// The leaps to the furthest head beyond `last`, once the running workers have all had time to speak.
+    pub(super) fn leaps(&mut self, last: Stamp, now: Instant) -> Option<Leaps> {
+        self.forget_silent(now);
+        self.heard_since.filter(|&since| now - since >= LISTENING)?;
+        let heads = self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
+        Leaps::to(self.ahead_of(last).first()?, heads)
+    }
+
+    /// The last position that it knows to be committed, and cannot go on from.
+    pub(super) fn known_loss(&self) -> Option<u64> {
+        self.lost_watermark.max(self.shortfall.as_ref().map(|it| it.position))
+    }
+
+    /// The heads beyond `last`, furthest first.
+    fn ahead_of(&self, last: Stamp) -> Vec<&CompareHead> {
+        let heads = self.latest.values().map(|(head, _)| head);
+        let mut ahead = Vec::from_iter(heads.filter(|it| !it.has_diverged && it.head > last));
+        ahead.sort_by_key(|head| std::cmp::Reverse(head.head));
+        ahead
+    }
+
+    fn forget_silent(&mut self, now: Instant) {
+        self.latest.retain(|_, (_, at)| now - *at < LISTENING);
+        self.heard_since.take_if(|_| self.latest.is_empty());
+    }
+
+    /// An operator who forces past missing voters has not yet been told of missing workers, nor then of a loss.
+    pub fn force(&mut self) {
+        self.is_forced |= self.is_stuck;
+        self.may_lose = self.may_lose.max(self.known_loss());
+    }
+
+    /// Chooses, for a log that ends at `last`, has had `placement`, and holds the entries that `has` says.
+    pub(super) fn choose(
+        &mut self,
+        (last, placement): (Stamp, &Placement),
+        has: impl Fn(Stamp) -> bool,
+        now: Instant,
+    ) -> Result<Start, String> {
+        self.forget_silent(now);
+        self.shortfall = None;
+        let listened = self.heard_since.map_or(Duration::ZERO, |since| now - since);
+        let heads = || self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
+        let shards = heads().map(|head| head.shards).fold(placement.shards().count(), usize::max);
+        if shards == 0 && !self.was_blank && self.has_just_started(now) {
+            return Err("its log has no shards yet, but the workers may know better".into());
+        }
+        let covers = |held: BTreeSet<ShardId>| held.len() >= shards;
+        let is_whole_roll = heads().all(|head| head.members <= self.latest.len());
+        // With no shards anywhere the cluster is new: it has waited above, or in `allow_founding`.
+        let has_listened = listened >= LISTENING || (shards == 0 && is_whole_roll);
+
+        let ahead = self.ahead_of(last);
+        let is_level = ahead.iter().all(|head| head.head == ahead[0].head && is_saved(head));
+        // One that is about to leap may bring the shards that the furthest lacks.
+        let may_leap = ahead.first().is_some_and(|it| Leaps::to(it, heads()).is_some());
+        let is_settled = (is_level && !may_leap && has_listened) || listened >= LEVELLING;
+        if !ahead.is_empty() && !is_settled {
+            return Err("its log is behind the workers, which are saving what they have".into());
+        }
+        let is_served_from = |position| {
+            let within = heads().filter(|it| has(it.head) && it.head.position.0 >= position);
+            covers(
+                within
+                    .flat_map(|it| it.progress.heirs(&it.progress.serving, shards as u16))
+                    .collect(),
+            )
+        };
+        let is_served = is_served_from(0);
+        let best = furthest_whole(&ahead, shards);
+        if let Some(lost) = ahead.first().filter(|it| best.is_none_or(|best| best.head < it.head)) {
+            let (position, has_fallback) =
+                (lost.head.position.0, best.is_some() || is_served_from(self.cut));
+            if !has_fallback || self.may_lose < Some(position) {
+                let shortfall = Shortfall { worker: lost.address.clone(), position, has_fallback };
+                let obstacle = match lost.members > self.latest.len() {
+                    true => format!("{NEEDS_WORKERS}: {shortfall}"),
+                    false => shortfall.to_string(),
+                };
+                (self.is_stuck, self.shortfall) = (true, Some(shortfall));
+                return Err(obstacle);
+            }
+        }
+        if let Some(best) = best {
+            return Ok(Start::HeadOf(best.address.clone(), best.head));
+        }
+        let has_all = is_whole_roll && heads().all(|head| has(head.head));
+        self.check_all_spoke(placement)?;
+        if ((has_all || is_served) && has_listened) || self.is_forced {
+            return Ok(Start::OwnEnd);
+        }
+        self.is_stuck = true;
+        Err(NEEDS_WORKERS.into())
+    }
+
+    /// Names the members of `placement` that are silent, if there are any and the operator has not said to go on.
+    pub(super) fn check_all_spoke(&mut self, placement: &Placement) -> Result<(), String> {
+        self.check_spoke(placement.awaited().cloned().collect())
+    }
+
+    /// Likewise for the workers that were last heard to be ahead of `start`, members or not.
+    pub(super) fn check_none_ahead_fell_silent(&mut self, start: Stamp) -> Result<(), String> {
+        let ahead = self.remembered.iter().filter(|(_, head)| **head > Some(start));
+        self.check_spoke(ahead.map(|(worker, _)| worker.clone()).collect())
+    }
+
+    fn check_spoke(&mut self, workers: Vec<Address>) -> Result<(), String> {
+        let silent = workers.iter().filter(|it| !self.has_spoken(it));
+        let silent = Vec::from_iter(silent.map(Address::to_string));
+        if silent.is_empty() || self.is_forced {
+            return Ok(());
+        }
+        self.is_stuck = true;
+        let named = silent[..silent.len().min(MAX_NAMED)].join(", ");
+        Err(format!("{NEEDS_WORKERS} ({} silent: {named})", silent.len()))
+    }
+
+    /// Checks that a log that goes on from `start` has what was promised, and what was `acknowledged` unless the operator has given that up.
+    pub(super) fn check_reach(
+        &mut self,
+        start: LogId,
+        acknowledged: Option<LogId>,
+    ) -> Result<(), String> {
+        if self.promised > Some(start) {
+            return Err("it can keep less than `weir force-recovery` said: run that again".into());
+        }
+        let Some(lost) = acknowledged.filter(|&id| id > start && self.may_lose < Some(id.index))
+        else {
+            return Ok(());
+        };
+        self.lost_watermark = Some(lost.index);
+        Err(format!("{LOG_IS_SHORT} (after position {}, up to {})", start.index, lost.index))
+    }
+
+    /// Checks that `state` is later than a log that ends at `last`, and than every worker, whatever clocks have said.
+    pub(super) fn check_descent(
+        &mut self,
+        state: &ClusterState,
+        last: Stamp,
+    ) -> Result<(), String> {
+        let is_apart = |stamp: Stamp| !state.has_epoch(stamp.term.epoch());
+        let mut heads =
+            self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
+        let worker =
+            heads.find(|head| is_apart(head.head)).map(|head| format!("worker {}", head.address));
+        let rival = is_apart(last).then(|| "its log".into()).or(worker);
+        self.is_stuck |= rival.is_some();
+        rival.filter(|_| !self.is_forced).map_or(Ok(()), Err)
+    }
+
+    /// The head that a log which ends at `last` would go on from, unless that has been examined.
+    pub(super) fn unexamined_head(
+        &mut self,
+        last: Stamp,
+        now: Instant,
+    ) -> Option<(Address, Stamp)> {
+        let told = (self.is_stuck, self.shortfall.clone());
+        let start = self.choose((last, &Placement::default()), |_| false, now);
+        (self.is_stuck, self.shortfall) = told;
+        let Ok(Start::HeadOf(worker, head)) = start else { return None };
+        (self.examined != Some(head)).then_some((worker, head))
+    }
+
+    /// Chooses for a voter that has no log. A stray folder or two must not keep a new cluster from being
+    /// created, so that takes every member of the old one, unless it `is_forced`. A few may have lost their disks too.
+    pub(super) fn choose_for_blank(
+        &mut self,
+        is_forced: bool,
+        now: Instant,
+    ) -> Option<(Address, Stamp)> {
+        let start = self.choose((Stamp::default(), &Placement::default()), |_| false, now);
+        self.is_stuck = false;
+        let Ok(Start::HeadOf(worker, head)) = start else { return None };
+        let with_shards = self.latest.values().filter(|(head, _)| head.shards > 0).count();
+        let members = self.latest[&worker].0.members;
+        let all_spoke = with_shards * 2 > members && self.latest.len() >= members;
+        (is_forced || all_spoke).then_some((worker, head))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_cluster::{Progress, Term};
+    use weir_types::Position;
+
+    use super::*;
+    use crate::voter::types::log_id;
+
+    const LOG_END: u64 = 10;
+
+    fn at(position: u64) -> Stamp {
+        Stamp { term: Term::default(), position: Position(position) }
+    }
+
+    /// The heads and the time after `seconds` of words from some of four workers. Each has a head, a position that
+    /// it has flushed, and some of two shards.
+    fn heard(workers: &[(u64, u64, &[u16])], seconds: u64) -> (Heads, Instant) {
+        let (mut heads, began) = (Heads::default(), Instant::now());
+        for now in (0..=seconds).map(|second| began + Duration::from_secs(second)) {
+            for (number, &(head, durable, shards)) in workers.iter().enumerate() {
+                let saved = Vec::from_iter(shards.iter().copied().map(ShardId));
+                let (durable, serving) = (Position(durable), saved.clone());
+                let progress = Progress { durable, serving, saved, ..Progress::default() };
+                let (address, head) = (format!("w{number}").into(), at(head));
+                let word = CompareHead {
+                    address,
+                    head,
+                    progress,
+                    members: 4,
+                    shards: 2,
+                    has_diverged: false,
+                };
+                heads.hear(word, now);
+            }
+        }
+        (heads, began + Duration::from_secs(seconds))
+    }
+
+    fn choice(workers: &[(u64, u64, &[u16])], seconds: u64) -> Option<u64> {
+        let (mut heads, now) = heard(workers, seconds);
+        let log = (at(LOG_END), &Placement::default());
+        match heads.choose(log, |stamp| stamp <= at(LOG_END), now).ok()? {
+            Start::OwnEnd => Some(LOG_END),
+            Start::HeadOf(_, head) => Some(head.position.0),
+        }
+    }
+
+    #[test]
+    fn a_blank_worker_that_speaks_first_is_no_sign_that_the_cluster_is_new() {
+        let now = Instant::now();
+        let mut heads = Heads::new(now, true);
+        let (address, head, progress) = (Address::from("w0"), at(0), Progress::default());
+        heads.hear(
+            CompareHead { address, head, progress, members: 0, shards: 0, has_diverged: false },
+            now,
+        );
+        assert!(heads.allow_founding(1, now) && !heads.allow_founding(3, now));
+        assert!(heads.allow_founding(3, now + LISTENING));
+    }
+
+    #[test]
+    fn the_log_goes_on_only_from_a_position_at_which_every_shard_is_held() {
+        assert_eq!(choice(&[(9, 9, &[0, 1])], 0), None, "another may be about to speak");
+        assert_eq!(choice(&[(9, 9, &[0, 1])], 2), Some(LOG_END));
+        assert_eq!(choice(&[(9, 9, &[0])], 60), None);
+        assert_eq!(choice(&[(20, 15, &[0, 1])], 60), None, "a crash would leave it behind the log");
+        assert_eq!(choice(&[(20, 20, &[0]), (20, 20, &[1]), (9, 9, &[0, 1])], 2), Some(20));
+        let uneven: [(_, _, &[_]); 4] =
+            [(30, 30, &[0]), (20, 20, &[0, 1]), (0, 0, &[]), (0, 0, &[])];
+        assert_eq!((choice(&uneven, 2), choice(&uneven, 60)), (None, None));
+        assert_eq!(choice(&[(30, 30, &[0]), (20, 20, &[1])], 60), None);
+    }
+
+    #[test]
+    fn force_gives_up_a_head_only_for_a_position_at_which_every_shard_is_held() {
+        let forced = |workers: &[(_, _, &[_])]| {
+            let (mut heads, now) = heard(workers, 60);
+            let log = (at(LOG_END), &Placement::default());
+            heads.choose(log, |stamp| stamp <= at(LOG_END), now).unwrap_err();
+            heads.force();
+            heads.choose(log, |stamp| stamp <= at(LOG_END), now).ok()
+        };
+        let at_20 = Start::HeadOf("w1".into(), at(20));
+        assert_eq!(forced(&[(30, 30, &[0]), (20, 20, &[0, 1])]), Some(at_20));
+        assert_eq!(forced(&[(30, 30, &[0]), (9, 9, &[0, 1])]), Some(Start::OwnEnd));
+        assert_eq!(forced(&[(30, 30, &[0]), (20, 20, &[1])]), None);
+    }
+
+    #[test]
+    fn a_forced_log_keeps_no_less_than_the_operator_is_told() {
+        let (mut heads, now) = heard(&[(30, 30, &[0]), (20, 20, &[0, 1])], 60);
+        assert_eq!(heads.source_if_forced(at(LOG_END), now), Some("w1".into()));
+        heads.promised = Some(log_id(at(20)));
+        let goes_on = [19, 20].map(|start| heads.check_reach(log_id(at(start)), None).is_ok());
+        assert_eq!(goes_on, [false, true]);
+    }
+
+    #[test]
+    fn no_head_is_given_up_while_a_member_that_could_complete_it_is_away() {
+        assert_eq!(choice(&[(20, 20, &[0]), (9, 9, &[0, 1])], 60), None);
+        assert_eq!(choice(&[(30, 30, &[0]), (20, 20, &[0, 1])], 60), None);
+    }
+}
