@@ -11,5 +11,6 @@
 Two histories that really have parted still wait for the operator. Each has acknowledged writes that the other lacks, so any choice by Weir would drop some in silence.
 
 **Test.** The end of `a_worker_replays_more_terms_than_a_state_remembers` in `crates/log/tests/simulation/rollback.rs`.
+Expected to fail: `voters_that_meet_two_histories_go_on_by_themselves`, beside that.
 
 **Cost.** Up to 32 KiB in the cluster's state, from format 3.

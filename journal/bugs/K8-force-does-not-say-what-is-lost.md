@@ -12,6 +12,6 @@ keeps, and the silent nodes that may have more (`log/src/voter/stakes.rs`). Whet
 At first it named the furthest worker's position. An independent test showed that the log goes on from an earlier one if that worker lacks a shard. Both now choose by one function,
 and a voter that could keep less than it has said waits to be forced again.
 
-**Test.** `forcing_tells_how_far_the_writes_are_kept_and_who_may_have_more` in `crates/log/tests/simulation/rollback.rs`, and `a_forced_log_keeps_no_less_than_the_operator_is_told` in `crates/log/src/voter/rollback.rs`.
+**Test.** `forcing_tells_how_far_the_writes_are_kept_and_who_may_have_more` in `crates/log/tests/simulation/rollback.rs`, and `a_forced_log_keeps_no_less_than_the_operator_is_told` in `crates/log/src/voter/heads.rs`.
 
 **Cost.** The voter reads its whole log before it is forced.

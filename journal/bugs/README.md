@@ -516,6 +516,9 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [replaced-constraint-voids-locks](new-replaced-constraint-voids-locks.md): A unique constraint that was dropped and added again voided the locks on its keys
 - [replica-identity-is-not-given-back](new-replica-identity-is-not-given-back.md): The upstream refused updates for good once an identity index had been renamed
 - [restart-waits-for-a-dead-worker](new-restart-waits-for-a-dead-worker.md): A restart of most voters waits for a worker that is down
+- [K25](K25-forced-log-refuses-migrations.md): A log that is forced past most workers refuses migrations for up to an hour
+- [running-worker-is-given-up](new-running-worker-is-given-up.md): Voters gave up the writes of a worker that they had heard, with no force
+- [uneven-workers-strand-shards](new-uneven-workers-strand-shards.md): A log that had gone back could not go on from workers that had stopped at different positions
 - [returning-no-columns](new-returning-no-columns.md): `RETURNING *` of a table with no columns got `XX000`
 - [revocation-names-no-worker](new-revocation-names-no-worker.md): A worker that pauses during an election loses its locks if another's lease has just ended
 - [rewrite-changes-an-oid](new-rewrite-changes-an-oid.md): A rewrite changed its table's oid

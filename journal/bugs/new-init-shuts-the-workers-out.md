@@ -14,6 +14,6 @@ Blank voters cannot know of workers that do not speak. If those are all silent, 
 `weir status` used only to say that it was waiting for workers. It now says that they are being turned away, and how to get the old cluster back.
 
 **Test.** `crates/log/tests/simulation/rollback.rs`: `init_creates_no_cluster_while_the_workers_have_one`, `init_waits_for_a_worker_that_is_missing_from_a_cluster_with_no_log`,
-`init_creates_no_cluster_while_the_workers_reach_only_the_other_voters`, `a_cluster_that_init_creates_over_silent_workers_says_so_and_can_be_undone`. `crates/log/src/voter/rollback.rs`: `a_blank_worker_that_speaks_first_is_no_sign_that_the_cluster_is_new`.
+`init_creates_no_cluster_while_the_workers_reach_only_the_other_voters`, `a_cluster_that_init_creates_over_silent_workers_says_so_and_can_be_undone`. `crates/log/src/voter/heads.rs`: `a_blank_worker_that_speaks_first_is_no_sign_that_the_cluster_is_new`.
 
 **Cost.** Until all its workers run, a voter founds a cluster only 1.5 s after its start. A new cluster needs most of its workers' folders to be empty.

@@ -1,6 +1,6 @@
 # Workers missed a migration under a raised bound, after the log had forgotten whom it excused
 
-**Status:** fixed
+**Status:** fixed for a log that goes back. Open for voters that are moved between two histories
 
 **How it showed.** It was found by reading, and then simulated. Of three workers, one was cut off and [excused](new-outage-with-one-worker-away.md). The voters came back on older disks, and reached only that one.
 A view was replaced through it, and the other two went on serving the old view.
@@ -23,13 +23,21 @@ The other options, argued:
 - *One short lifetime, which every epoch waits out.* It nearly does too, and delays DDL after each restart of `weir up`.
 - *An hour for all, and a forced log waits that long.* One dead worker would cost an hour of DDL, and a log on snapshots is not forced.
 
-It covers a log that goes back to any point of the reader's own history since format 3. It does not cover two clusters made from one by a restore, both running, if the voters are then given the other's folders.
+**Before format 3** no such summary was kept. It is now inferred from the members' ids, which are given in order. A member that has left counts as absent for good, since its address is not known.
+Voters that go back that far may run 0.2 again, which does not wait the 15 s. So a roll needs over half of each of those sets to count at all.
+
+**What remains.** Let a cluster begin with workers A, B and C, and move to D, E and F. The voters, A, B and C are then restored from before the move, and run. Then the voters get their newer folders back, and are cut off from A, B and C.
+Those three serve their own history under a raised bound, while D, E and F replace a view.
+
+A, B and C see a power loss and then an outage. The voters, D, E and F see a plain restart. So one of those ordinary cases must give way:
+
+- *No raised bound serves in a cluster that has ever lost power.* That ends serving through an outage.
+- *Each new epoch waits an hour, unless half of the cluster's first workers have heard of it.* Every history shares that set, so this is safe. But a cluster that has moved or shrunk would refuse DDL for an hour after every restart of its voters, for good.
 
 **Test.** The scenes `change-after-lost-excuse` and `change-after-lost-removal` in `tools/simulator/src/scene/outages.rs`, and `a_roll_call_lasts_long_only_with_most_of_every_past_set_of_members` in `crates/cluster/tests/controller/roll.rs`.
+Beside that, `no_roll_call_counts_without_the_members_that_left_before_format_3`, `a_roll_call_needs_most_of_the_members_that_release_0_2_had` and the property `nor_than_a_set_from_before_format_3_would`.
+Expected to fail: `voters_that_return_from_a_restored_copy_wait_for_its_workers`, and for the cost, `workers_that_all_have_new_addresses_serve_through_an_outage`.
 
-**Why the hour cannot be shorter.** Most workers are silent, and the log is forced past them. They may be dead, or cut off and serving under a bound of an hour, and the log sees the same.
-They see the same as in a plain outage, in which they must serve. So the log must wait as long as they may.
-
-**Cost.** A cluster that has moved most of its workers to new addresses serves through an outage for 15 s, or not at all. No bound serves for over an hour. After a forced recovery with any worker away, DDL waits 15 s.
+**Cost.** A cluster that has moved most of its workers to new addresses serves through an outage for 15 s, or not at all. One in which 0.2 had removed half of its workers never does. No bound serves for over an hour. After a forced recovery with any worker away, DDL waits 15 s.
 An epoch begins when most voters restart together, or the only one does, or one is forced. Changes of the schema, of settings and of sequences then wait for the workers' next reports.
-If over half of the workers are away, they get `57P03` for up to an hour, and no member is removed. Reads and writes go on, but for `TRUNCATE` and a staged `COPY`, which change the schema. For workers that are gone for good, start empty ones at their addresses, as `weir status` says.
+If over half of the workers are away, they get `57P03` for [up to an hour](K25-forced-log-refuses-migrations.md), and no member is removed. Reads and writes go on, but for `TRUNCATE` and a staged `COPY`, which change the schema. For workers that are gone for good, start empty ones at their addresses, as `weir status` says.

@@ -6,7 +6,14 @@
 
 **Cause.** The silent worker may be the only one with the last acknowledged writes, if the voters are on old disks.
 
-**Why it was not fixed.** A [folder's mark](../telling-a-copy.md) shows that a folder is no copy, but not that it is no snapshot. Voters on snapshots, beside workers that were cut off or had not flushed, see just what they see here.
-To go on would lose rows that a known worker has.
+**Why it cannot be fixed.** Take a voter V, workers A, B and C, and two runs.
+
+1. C dies at time T. V loses power then, and starts again at U.
+2. V's volume is snapshotted at T, and A and B are cut off from V and C. A write through C is acknowledged. C is paused, and at U, V starts on the snapshot, within reach of A and B.
+
+V, A and B see the same in both, since [a folder's mark](../telling-a-copy.md) comes back with a snapshot. If they go on in run 1, they lose in run 2 a write that a known worker has.
+
+Run 2 is ruled out only if no write is acknowledged until most workers hold it, or at least its position, durably. That makes the workers voters: each write would wait for their disks, and the last worker of three could take none.
+It would trade a wait after two faults for a stop after two others, and would still lose the write if A and B were restored along with V.
 
 **Expected failure.** `tests/known-bugs/restart_waits_for_a_dead_worker.py`.

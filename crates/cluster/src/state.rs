@@ -334,14 +334,7 @@ impl ClusterState {
             Command::Adjust { adjustments, .. } => {
                 Arc::make_mut(&mut self.placement).adjust(adjustments);
             }
-            Command::RaiseFormat { to, .. } => {
-                if std::mem::replace(&mut self.format, *to) == Version::FIRST {
-                    let tables = self.catalog.all_tables().filter(|it| it.derivation.is_none());
-                    self.unverified_tables = Arc::new(tables.map(|it| it.id).collect());
-                    self.has_outdated_plans = self.catalog.object_count() > 0;
-                    self.memberships = Arc::new(Memberships::inferred(self));
-                }
-            }
+            Command::RaiseFormat { to, .. } => self.raise_format(*to),
             Command::Rebound => self.has_outdated_plans = false,
             Command::Verified(table) => {
                 _ = Arc::make_mut(&mut self.unverified_tables).remove(table)
@@ -405,6 +398,15 @@ impl ClusterState {
         }
         if self.format >= Version(3) && changes_members(command) {
             Arc::make_mut(&mut self.memberships).record(&self.placement);
+        }
+    }
+
+    fn raise_format(&mut self, to: Version) {
+        if std::mem::replace(&mut self.format, to) == Version::FIRST {
+            let tables = self.catalog.all_tables().filter(|it| it.derivation.is_none());
+            self.unverified_tables = Arc::new(tables.map(|it| it.id).collect());
+            self.has_outdated_plans = self.catalog.object_count() > 0;
+            self.memberships = Arc::new(Memberships::inferred(self));
         }
     }
 
