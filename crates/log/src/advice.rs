@@ -14,6 +14,41 @@ const NAMES_SHOWN: usize = 5;
 pub(crate) const STRANGERS: &str =
     "the voters have a new cluster, and are turning away nodes of another";
 
+/// What a recovering voter may wait for, each with its remedy. Only the first that applies is given.
+const REMEDIES: [(&str, &str); 6] = [
+    (
+        TWO_HISTORIES,
+        "The nodes have two histories. Move aside the folders of those whose history has ended, \
+         and start them empty: read docs/failures.md first.",
+    ),
+    (
+        NEEDS_WORKERS,
+        "Start the workers, with their folders. In place of one that is lost, start an empty \
+         one at its address. Only if you cannot, run `weir force-recovery` on \
+         the voters that wait for them: read docs/failures.md first.",
+    ),
+    (
+        UNEVEN_WORKERS,
+        "Start the voters and the workers on their newest folders. If there are no newer ones, \
+         `weir force-recovery` on the voters gives up the later writes: read docs/failures.md first.",
+    ),
+    (
+        LATER_WORKERS,
+        "Start every worker that has joined since the folders were copied, with its own folder. If \
+         all are running, run `weir force-recovery` on the voters: read docs/failures.md first.",
+    ),
+    (
+        LOG_IS_SHORT,
+        "The end of the voter's log is damaged. Stop it and restore its files if you can. Otherwise \
+         run `weir force-recovery` on it, which gives up those writes: read docs/failures.md first.",
+    ),
+    (
+        LOG_IS_GONE,
+        "Start every worker, and the log goes on from them. If one is lost, run `weir \
+         force-recovery` on the voters. For a new cluster, empty the workers' folders instead.",
+    ),
+];
+
 pub(crate) fn advise(status: &LogStatus) -> Vec<String> {
     if status.problems.iter().any(|problem| problem == STRANGERS) {
         return vec![
@@ -87,43 +122,9 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
             list(&recovering)
         ));
     }
-    if status.problems.iter().any(|problem| problem.contains(TWO_HISTORIES)) {
-        advice.push(
-            "The nodes have two histories. Move aside the folders of those whose history has ended, \
-             and start them empty: read docs/failures.md first."
-                .into(),
-        );
-    } else if status.problems.iter().any(|problem| problem.contains(NEEDS_WORKERS)) {
-        advice.push(
-            "Start the workers, with their folders. In place of one that is lost, start an empty \
-             one at its address. Only if you cannot, run `weir force-recovery` on \
-             the voters that wait for them: read docs/failures.md first."
-                .into(),
-        );
-    } else if status.problems.iter().any(|problem| problem.contains(UNEVEN_WORKERS)) {
-        advice.push(
-            "Start the voters and the workers on their newest folders. If there are no newer ones, \
-             `weir force-recovery` on the voters gives up the later writes: read docs/failures.md first."
-                .into(),
-        );
-    } else if status.problems.iter().any(|problem| problem.contains(LATER_WORKERS)) {
-        advice.push(
-            "Start every worker that has joined since the folders were copied, with its own folder. If \
-             all are running, run `weir force-recovery` on the voters: read docs/failures.md first."
-                .into(),
-        );
-    } else if status.problems.iter().any(|problem| problem.contains(LOG_IS_SHORT)) {
-        advice.push(
-            "The end of the voter's log is damaged. Stop it and restore its files if you can. Otherwise \
-             run `weir force-recovery` on it, which gives up those writes: read docs/failures.md first."
-                .into(),
-        );
-    } else if status.problems.iter().any(|problem| problem.contains(LOG_IS_GONE)) {
-        advice.push(
-            "Start every worker, and the log goes on from them. If one is lost, run `weir \
-             force-recovery` on the voters. For a new cluster, empty the workers' folders instead."
-                .into(),
-        );
+    let is_met = |obstacle| status.problems.iter().any(|problem| problem.contains(obstacle));
+    if let Some(&(_, remedy)) = REMEDIES.iter().find(|(obstacle, _)| is_met(obstacle)) {
+        advice.push(remedy.into());
     } else if recovering.len() == status.voters.len() && status.voters.iter().all(|v| v.term == 0) {
         advice.push("If this is a new cluster, run `weir init`.".into());
     }
