@@ -356,6 +356,17 @@ fn a_backup_does_without_a_later_worker_that_falls_silent() -> Result<()> {
 }
 
 #[test]
+fn a_backup_does_without_a_later_worker_that_is_down_when_it_begins() -> Result<()> {
+    let (mut source, target, dir) = (cluster(2)?, cluster(1)?, tempfile::tempdir()?);
+    let mut client = source.workers[0].connect()?;
+    run_all(&mut client, &BANK[..4]);
+    source.workers[1].kill()?;
+    succeeds(weir("backup", dir.path(), &addresses(&source)).output());
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    assert_holds(&mut target.workers[0].connect()?, &contents(&mut client)?)
+}
+
+#[test]
 fn a_backup_waits_for_a_shard_whose_replicas_are_all_silent() -> Result<()> {
     let (source, dir) = (cluster(4)?, tempfile::tempdir()?);
     let mut client = source.workers[0].connect()?;

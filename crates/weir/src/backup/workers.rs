@@ -3,7 +3,7 @@
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 use tokio_postgres::Client;
@@ -44,15 +44,17 @@ impl Workers {
         try_join_all(self.urls().map(|url| self.connect_to(url))).await
     }
 
-    /// Likewise, but does without the later sessions that get no answer.
+    /// Likewise, but does without the later sessions that cannot be opened.
     pub(super) async fn connect_to_those_that_answer(&self) -> Result<Vec<Client>> {
         let mut clients = vec![self.connect_to(&self.url[0]).await?];
+        let later = self.urls().skip(1).map(|url| Gateway::new(url, self.certs.as_deref()));
+        let later = later.collect::<Result<Vec<_>>>()?;
         for outcome in
-            join_all(self.urls().skip(1).map(|url| timeout(SILENCE, self.connect_to(url)))).await
+            join_all(later.iter().map(|it| timeout(SILENCE, it.connect_to_all_databases()))).await
         {
-            match outcome {
-                Ok(client) => clients.push(client?),
-                Err(_) => out!("Doing without a session: its worker does not answer")?,
+            match outcome.context("its worker does not answer").flatten() {
+                Ok(client) => clients.push(client),
+                Err(error) => out!("Doing without a session: {error:#}")?,
             }
         }
         Ok(clients)
