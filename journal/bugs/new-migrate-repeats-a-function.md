@@ -1,13 +1,18 @@
-# `weir migrate` runs a `SELECT` of a function again, although it changes a sequence
+# `weir migrate` ran a `SELECT` of a function again, although it changed a sequence
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the operator's tools.
 
-**How it shows.** If such a `SELECT` follows a file's last recorded change, each run of the file moves the sequence.
+**How it showed.** If such a `SELECT` followed a file's last recorded change, each run of the file moved the sequence. So did a `SELECT` of a view that calls `nextval`, and a cursor.
 
-**Cause.** `crates/sql/src/script/kind.rs` tells a read by its words, and knows only `setval`, `nextval` and `pg_notify`.
+**Cause.** It told a read by its words.
 
-**To try.** Ask the server whether the bound statement has effects. Not attempted.
+**Fix.** The server decides (`crates/weir/src/migrate/runner.rs`). In a transaction that has no other change, a query is first tried as read-only. If that is refused, it runs as a change and gets a row of the history.
+To record every query would have been simpler, but then no read of a file could be edited.
 
-**Expected failure.** `tests/known-bugs/migrate_repeats_a_function.py`.
+**Cost.** Two more round trips for such a query. A lone `SELECT ... FOR UPDATE` now counts as a change.
+
+**Left.** If all that remains of a resumed file is queries, and they need a temporary table that has gone, they cannot be tried. They are taken for reads, and are not run.
+
+**Test.** `migrate_runs_once_a_query_whose_function_or_view_draws_from_a_sequence` in `crates/weir/tests/files.rs`.

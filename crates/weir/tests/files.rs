@@ -318,6 +318,47 @@ fn migrate_tells_files_of_one_name_from_edits_of_one_file() {
 }
 
 #[test]
+fn migrate_runs_once_a_query_whose_function_or_view_draws_from_a_sequence() {
+    let (cluster, mut client) = with_an_amount();
+    let schema = "CREATE SEQUENCE s; CREATE VIEW ticket AS SELECT nextval('s');
+        CREATE FUNCTION skip() RETURNS int8 LANGUAGE sql AS $$ SELECT nextval('s') $$";
+    client.batch_execute(schema).unwrap();
+    let run = |name: &str, text: &str| migrate(&cluster, name, text.as_bytes(), &[]);
+    let queries = [
+        "SELECT skip()",
+        "TABLE ticket",
+        "SELECT skip() FROM t FOR UPDATE",
+        "BEGIN; SELECT 1; DECLARE c CURSOR FOR SELECT skip(); FETCH c; COMMIT",
+    ];
+    let mut drawn = 0;
+    for (nth, query) in queries.into_iter().enumerate() {
+        for (name, text, draws) in [
+            ("alone", format!("{query}; SELECT 1"), 1),
+            ("last", format!("ANALYZE; {query}; {query}"), 2),
+            ("first", format!("{query}; ANALYZE; SELECT 1"), 1),
+        ] {
+            drawn += draws;
+            for _ in 0..2 {
+                run(&format!("{name}{nth}.sql"), &text).expect(&text);
+                drawn += 1;
+                assert_eq!(rows(&mut client, "SELECT nextval('s')"), drawn.to_string(), "{text}");
+            }
+        }
+    }
+    assert_refused(run("last0.sql", "ANALYZE; SELECT skip(); SELECT skip() + 1"), "edited");
+    assert_refused(run("alone0.sql", "SET timezone = 'UTC'; SELECT skip()"), "an edited copy");
+    assert_refused(run("lock.sql", "SELECT pg_advisory_lock(skip()); SELECT 1 / 0"), "by zero");
+    assert_refused(run("lock.sql", "SELECT pg_advisory_lock(skip()); ANALYZE"), "be run again");
+    drawn += 2;
+    run("temp.sql", "CREATE TEMP TABLE t (id int)").unwrap();
+    let longer = "CREATE TEMP TABLE t (id int); SELECT skip() FROM t";
+    assert_refused(run("temp.sql", longer), "ended with the session");
+    run("alone0.sql", &format!("SELECT 2; SELECT skip(); {CENTS}")).unwrap();
+    assert_eq!(rows(&mut client, "SELECT nextval('s')"), drawn.to_string());
+    assert_eq!(rows(&mut client, "SELECT n FROM t"), "500");
+}
+
+#[test]
 fn migrate_counts_the_history_that_release_0_2_wrote() {
     let (cluster, mut client) = with_an_amount();
     let history = "CREATE TABLE weir_migrate_history (file text, statement bigint, checksum text NOT NULL,

@@ -21,6 +21,8 @@ pub struct Entry<'a> {
     pub kind: Kind,
     /// Whether running it a second time does no more than the first did.
     pub is_idempotent: bool,
+    /// Whether it runs a query, whose functions and views may draw from a sequence although its text does not say so.
+    pub is_query: bool,
     /// What it makes, drops or writes.
     pub subject: Subject,
     /// For a `COPY ... FROM stdin`, its lines.
@@ -97,11 +99,16 @@ fn statements(file: &str, part: std::ops::Range<usize>) -> Result<Vec<Entry<'_>>
             offset,
             kind: Kind::Read,
             is_idempotent: true,
+            is_query: false,
             subject: Subject::None,
             data,
         };
         if let Some(node) = parsed.node.as_deref() {
             (entry.kind, entry.is_idempotent) = kind::of(node, &entry);
+            // A `set_config` of constants is only another spelling of `SET`.
+            entry.is_query =
+                matches!(node, NodeEnum::SelectStmt(_) | NodeEnum::DeclareCursorStmt(_))
+                    && (entry.kind, entry.is_idempotent) != (Kind::Session, true);
             entry.subject = Subject::of(node).unwrap_or(Subject::None);
         }
         entry

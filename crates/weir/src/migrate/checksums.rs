@@ -6,6 +6,8 @@ use std::ops::Range;
 use sha2::{Digest, Sha256};
 use weir_sql::script::{Entry, Kind, Subject};
 
+use super::transaction;
+
 /// Bounds a row of the history, since one transaction may have any number of statements.
 const MAX_FINGERPRINTED: usize = 500;
 
@@ -14,7 +16,8 @@ pub struct Checksums<'a> {
     folder: String,
     /// For each count of statements, a checksum of all of them. Release 0.2 recorded only this.
     pub exact: Vec<String>,
-    /// Likewise, of what decides their effect: not of reads, timeouts or the case of keywords.
+    /// Likewise, of what decides their effect: not of reads, timeouts or the case of keywords. At the end of a
+    /// transaction that could only be a hidden change, it covers that transaction's queries too.
     pub effect: Vec<String>,
 }
 
@@ -24,7 +27,10 @@ impl<'a> Checksums<'a> {
         let hex = |hash: &Sha256| format!("{:x}", hash.clone().finalize());
         let (mut of_all, mut of_effect) = (Sha256::new(), Sha256::new());
         let (mut exact, mut effect) = (vec![hex(&of_all)], vec![hex(&of_effect)]);
-        for statement in statements {
+        for (end, (statement, part)) in
+            (1..).zip(statements.iter().zip(transaction::of_each(statements)))
+        {
+            let ended = part.filter(|it| it.end == end).map_or(&[][..], |it| &statements[it]);
             for part in
                 statement.tokens().map(|(_, token)| token).chain(statement.data).chain([";"])
             {
@@ -34,7 +40,9 @@ impl<'a> Checksums<'a> {
                 of_effect.update(normal_form(statement));
             }
             exact.push(hex(&of_all));
-            effect.push(hex(&of_effect));
+            let mut with_queries = of_effect.clone();
+            hidden_changes(ended).for_each(|query| with_queries.update(normal_form(query)));
+            effect.push(hex(&with_queries));
         }
         Checksums { statements, folder, exact, effect }
     }
@@ -45,8 +53,14 @@ impl<'a> Checksums<'a> {
         let is_change = |it: &&Entry| it.kind == Kind::Change;
         let first = self.statements.iter().find(is_change).map(|it| it.offset);
         let most = if is_for_row { MAX_FINGERPRINTED } else { usize::MAX };
-        let mut all = BTreeSet::new();
-        for change in self.statements[part].iter().filter(is_change).take(most) {
+        let statements = &self.statements[part];
+        let queries = match is_for_row {
+            true => Vec::from_iter(hidden_changes(statements).take(most)),
+            false => Vec::from_iter(statements.iter().filter(|it| it.is_query)),
+        };
+        let mut all =
+            BTreeSet::from_iter(queries.iter().map(|it| number_of(&["change", &normal_form(it)])));
+        for change in statements.iter().filter(is_change).take(most) {
             let form = normal_form(change);
             all.extend((first == Some(change.offset)).then(|| number_of(&["first", &form])));
             all.extend((!change.is_idempotent).then(|| number_of(&["change", &form])));
@@ -57,6 +71,12 @@ impl<'a> Checksums<'a> {
         }
         all
     }
+}
+
+/// The queries for whose sake `transaction` might be recorded, although it shows no change.
+fn hidden_changes<'a>(transaction: &'a [Entry<'a>]) -> impl Iterator<Item = &'a Entry<'a>> {
+    let shows_none = !transaction::has_change(transaction);
+    transaction.iter().filter(move |it| shows_none && it.is_query)
 }
 
 fn normal_form(statement: &Entry) -> String {

@@ -28,6 +28,9 @@ const FIRST_COLUMNS: &str = "file text, statement bigint, checksum text NOT NULL
 const LATER_COLUMNS: [&str; 3] =
     ["effect text", "fingerprints bigint[]", "is_done boolean NOT NULL DEFAULT true"];
 
+const EDITED: &str = "the statements from here on have been edited since they were run. Put the change in a new \
+                      file, or at the end of this one";
+
 /// The history of one file.
 pub struct History<'a> {
     /// Its name without its folder, and what its rows have for `file`.
@@ -35,6 +38,12 @@ pub struct History<'a> {
     key: String,
     statements: &'a [Entry<'a>],
     checksums: Checksums<'a>,
+    /// Whether its user has said that it is no edited copy.
+    is_new: bool,
+    /// Names the file and the line of a statement.
+    place: &'a dyn Fn(&Entry) -> String,
+    /// Whether an earlier run went on to changes that the file now lacks.
+    has_later_rows: bool,
     /// Added to a statement's number in its row, so that rows stay in order when a read before them is deleted.
     shift: i64,
 }
@@ -79,12 +88,26 @@ fn settle(condition: &str, took_effect: bool) -> String {
 }
 
 impl<'a> History<'a> {
-    pub fn of(file: &Path, statements: &'a [Entry<'a>]) -> Result<History<'a>> {
+    pub fn of(
+        file: &Path,
+        statements: &'a [Entry<'a>],
+        is_new: bool,
+        place: &'a dyn Fn(&Entry) -> String,
+    ) -> Result<History<'a>> {
         let name_of =
             |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let folder = std::path::absolute(file)?.parent().map(name_of).unwrap_or_default();
         let (name, checksums) = (name_of(file), Checksums::of(statements, folder));
-        Ok(History { key: name.clone(), name, statements, checksums, shift: 0 })
+        Ok(History {
+            key: name.clone(),
+            name,
+            statements,
+            checksums,
+            is_new,
+            place,
+            has_later_rows: false,
+            shift: 0,
+        })
     }
 
     /// Waits for any other run of a file of this name to end.
@@ -104,13 +127,9 @@ impl<'a> History<'a> {
         Ok(())
     }
 
-    /// How many of the statements have been run. Fails if that is in doubt, unless the file `is_new` by its user's word.
-    pub async fn resume(
-        &mut self,
-        client: &Client,
-        is_new: bool,
-        place: impl Fn(&Entry) -> String,
-    ) -> Result<usize> {
+    /// How many of the statements have been run. Fails if that is in doubt, unless the file is new by its user's word.
+    pub async fn resume(&mut self, client: &Client) -> Result<usize> {
+        let (is_new, place) = (self.is_new, self.place);
         let unusable = || format!("cannot use {TABLE}. With --no-history it is not needed");
         let files = self.files(client).await.map_err(explain).with_context(unusable)?;
         let matches =
@@ -120,7 +139,7 @@ impl<'a> History<'a> {
             |done: usize| self.statements[done..].iter().find(|it| it.kind == Kind::Change);
         // An older, shorter version of a file has nothing left to do.
         let fitting = matches.iter().filter(|(_, rows, ends)| {
-            ends.len() == rows.len() || next_change(done_by(ends)).is_none()
+            ends.len() == rows.len() || !ends.is_empty() && next_change(done_by(ends)).is_none()
         });
         let fitting = fitting.max_by_key(|(.., ends)| done_by(ends));
         let furthest = matches.iter().map(|(.., ends)| done_by(ends)).max().unwrap_or(0);
@@ -139,22 +158,25 @@ impl<'a> History<'a> {
             }
             (self.key, self.shift) =
                 ((*key).clone(), rows[ends.len() - 1].statement - done_by(ends) as i64);
+            self.has_later_rows = ends.len() < rows.len();
             self.complete(client, rows, ends).await.map_err(explain).with_context(unusable)?;
             return Ok(done_by(ends));
         }
         if !is_new {
-            let place = place(next_change(furthest).expect("a file with no change left would fit"));
-            ensure!(
-                furthest == 0,
-                "{place}: the statements from here on have been edited since they were run. Put the change in a new \
-                 file, or at the end of this one"
-            );
+            let place = place(next_change(furthest).unwrap_or(&self.statements[0]));
+            ensure!(furthest == 0, "{place}: {EDITED}");
             self.check_is_new(files.values().flatten()).context(place)?;
         }
         let keys = std::iter::once(self.name.clone())
             .chain((2..).map(|nth| format!("{}/{nth}", self.name)));
         self.key = { keys }.find(|key| !files.contains_key(key)).expect("there is no end of them");
         Ok(0)
+    }
+
+    /// Fails if a hidden change after those that have been run would take the place of another.
+    pub fn check_is_at_end(&self) -> Result<()> {
+        ensure!(!self.has_later_rows, EDITED);
+        Ok(())
     }
 
     /// Fails if the file may be an edited copy of one that left these `rows`.
@@ -182,11 +204,10 @@ impl<'a> History<'a> {
     fn ends_of(&self, rows: &[Row]) -> Vec<usize> {
         let mut end = 0;
         let find = |row: &Row| {
-            let (all, wanted) = match &row.effect {
-                Some(effect) => (&self.checksums.effect, effect),
-                None => (&self.checksums.exact, &row.checksum),
-            };
-            end += all[end..].iter().position(|it| it == wanted)?;
+            end = (end + 1..=self.statements.len()).find(|&end| match &row.effect {
+                Some(effect) => self.checksums.effect[end] == *effect,
+                None => self.checksums.exact[end] == row.checksum,
+            })?;
             Some(end)
         };
         rows.iter().map_while(find).collect()

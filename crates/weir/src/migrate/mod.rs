@@ -5,6 +5,7 @@
 
 mod checksums;
 mod history;
+mod runner;
 mod session;
 mod transaction;
 
@@ -16,10 +17,12 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, HumanDuration, MultiProgress, ProgressBar, ProgressStyle};
 use tokio_postgres::error::{ErrorPosition, SqlState};
 use tokio_postgres::{Client, NoTls};
-use weir_sql::script::{self, Entry, Kind};
+use weir_sql::script::{self, Entry};
 use weir_types::Charset;
 
 use self::history::History;
+use self::runner::Runner;
+use self::transaction::has_change;
 use crate::client::{Gateway, LOCAL_URL, explain};
 use crate::output::out;
 
@@ -60,49 +63,40 @@ impl Migrate {
         })?;
         let gateway = Gateway::new(&self.url, self.certs.as_deref())?;
         let (client, watcher) = (gateway.connect().await?, gateway.connect().await?);
-        let mut history = History::of(&self.file, &statements)?;
-        let has_change = |part: &[Entry]| part.iter().any(|it| it.kind == Kind::Change);
-        let mut done = 0;
-        if !self.no_history && has_change(&statements) {
-            history.take_turn(&client).await?;
-            done = history.resume(&client, self.new, |at| place(start_of(at))).await?;
-        }
+        let place_of = |statement: &Entry| place(start_of(statement));
+        let history = History::of(&self.file, &statements, self.new, &place_of)?;
+        let mut runner =
+            Runner::new((&client, &watcher), &statements, (!self.no_history).then_some(history));
+        let done = if has_change(&statements) { runner.done_before().await? } else { 0 };
         if done > 0 {
             out!("{done} of the {} statements of {file} have been run before", statements.len())?;
             let (before, rest) = statements.split_at(done);
             let repeated = match session::to_repeat(before, rest) {
                 _ if rest.is_empty() => return Ok(()),
                 Ok(repeated) => repeated,
-                Err(_) if !has_change(rest) => return Ok(()),
+                Err(_) if runner.only_reads_from(done).await? => return Ok(()),
                 Err(lost) => bail!(
                     "{}: what this made ended with the session of an earlier run, and the rest of the file may need \
                      it. Nothing was run. Put the statements from {} on in a new file, with what they need",
-                    place(start_of(lost)),
-                    place(start_of(&rest[0])),
+                    place_of(lost),
+                    place_of(&rest[0]),
                 ),
             };
             for statement in repeated {
                 let failed = || {
                     format!(
                         "{}: cannot be run again, as the rest of the file needs",
-                        place(start_of(statement))
+                        place_of(statement)
                     )
                 };
-                transaction::run(&client, statement).await.map_err(explain).with_context(failed)?;
+                runner.repeat(statement).await.map_err(explained).with_context(failed)?;
             }
         }
         let mut stop = std::pin::pin!(crate::stop_requested()?);
-        let steps = statements.iter().zip(transaction::committed_by_each(&statements));
-        for (number, (statement, committed)) in (1..).zip(steps).skip(done) {
+        for (number, statement) in (1..).zip(&statements).skip(done) {
             let name = format!("[{number}/{}] {}", statements.len(), headline(statement.text));
             let (began, mut interrupted) = (Instant::now(), false);
-            let mut work = std::pin::pin!(async {
-                let Some(part) = committed.filter(|_| !self.no_history) else {
-                    return transaction::run(&client, statement).await;
-                };
-                let record = history.record(part.clone());
-                transaction::commit(&client, &watcher, &statements[part], &record).await
-            });
+            let mut work = std::pin::pin!(runner.run(number - 1));
             let outcome = tokio::select! {
                 outcome = &mut work => outcome,
                 () = show_progress(&watcher) => work.await,
@@ -113,8 +107,9 @@ impl Migrate {
                 }
             };
             if let Err(error) = outcome {
-                let place = place(offset_of(&error, statement, &text));
-                return Err(explain(error).context(name).context(place));
+                let offset = error.downcast_ref().map(|it| offset_of(it, statement, &text));
+                let place = offset.map_or_else(|| place_of(statement), place);
+                return Err(explained(error).context(name).context(place));
             }
             out!("{name} ({:.1?})", began.elapsed())?;
             ensure!(!interrupted, "interrupted");
@@ -142,6 +137,11 @@ impl Migrate {
         })?;
         Ok(text.strip_prefix('\u{feff}').map(str::to_owned).unwrap_or(text))
     }
+}
+
+/// The server's own words, if the error is the driver's.
+fn explained(error: anyhow::Error) -> anyhow::Error {
+    error.downcast().map_or_else(|other| other, explain)
 }
 
 /// The line of `text` that `offset` is in, counted from one.

@@ -25,22 +25,52 @@ const MAY_SUCCEED_ALONE: [SqlState; 8] = [
     SqlState::T_R_SERIALIZATION_FAILURE,
 ];
 
-/// For each statement that commits a change, all the statements of its transaction.
-pub fn committed_by_each(statements: &[Entry]) -> Vec<Option<Range<usize>>> {
-    let (mut start, mut has_changes) = (None, false);
-    let committed = |(at, statement): (usize, &Entry)| match statement.kind {
-        Kind::End { commits, chains } => {
-            let start = std::mem::replace(&mut start, chains.then_some(at + 1))?;
-            (std::mem::take(&mut has_changes) && commits).then_some(start..at + 1)
+/// For each statement, all the statements of its transaction, if that commits.
+pub fn of_each(statements: &[Entry]) -> Vec<Option<Range<usize>>> {
+    let (mut all, mut start) = (vec![None; statements.len()], None);
+    for (at, statement) in statements.iter().enumerate() {
+        match statement.kind {
+            Kind::End { commits, chains } => {
+                let start = std::mem::replace(&mut start, chains.then_some(at + 1));
+                if let Some(start) = start.filter(|_| commits) {
+                    all[start..=at].fill(Some(start..at + 1));
+                }
+            }
+            Kind::Begin => start = start.or(Some(at)),
+            _ if start.is_none() => all[at] = Some(at..at + 1),
+            _ => {}
         }
-        Kind::Change if start.is_none() => Some(at..at + 1),
-        kind => {
-            start = start.or((kind == Kind::Begin).then_some(at));
-            has_changes |= kind == Kind::Change;
-            None
-        }
+    }
+    all
+}
+
+/// Whether the text of any of `statements` says that it may change the database.
+pub fn has_change(statements: &[Entry]) -> bool {
+    statements.iter().any(|it| it.kind == Kind::Change)
+}
+
+/// Runs a `query` if it only reads, and says whether it did.
+pub async fn run_if_read(
+    client: &Client,
+    query: &Entry<'_>,
+    is_in_block: bool,
+) -> Result<bool, Error> {
+    let [begin, keep, undo] = match is_in_block {
+        true => [
+            "SAVEPOINT weir_read; SET TRANSACTION READ ONLY",
+            "RELEASE weir_read",
+            "ROLLBACK TO weir_read; RELEASE weir_read",
+        ],
+        false => ["BEGIN READ ONLY", "COMMIT", "ROLLBACK"],
     };
-    statements.iter().enumerate().map(committed).collect()
+    client.batch_execute(begin).await?;
+    match run(client, query).await {
+        Ok(()) => client.batch_execute(keep).await.map(|()| true),
+        Err(error) if error.code() == Some(&SqlState::READ_ONLY_SQL_TRANSACTION) => {
+            client.batch_execute(undo).await.map(|()| false)
+        }
+        Err(error) => Err(error),
+    }
 }
 
 /// Runs the last statement of `transaction`, and records it. `other` is a session that the file has no hold on.
