@@ -35,9 +35,30 @@ A second unique index as the identity would go on refusing duplicates after the 
 **Cost.** A query of the catalog in each `ALTER TABLE` and `DROP`.
 
 **Open.** Only a superuser can make an event trigger, and nothing else runs within another session's DDL. For other roles Weir still chooses `FULL`, since replacing a key is the more usual migration,
-and restores the key within a round. `SET UNLOGGED` fails for any table that is published by name.
+and restores the key within a round.
 
-The trigger reads the catalog at its transaction's snapshot, so at `REPEATABLE READ` it misses a table that was published since (`tests/known-bugs/event_trigger_misses_a_new_table.py`).
-And of two subscriptions to one database, the first to end does not hand its record of identities to the other, so tables keep `FULL` (`two_subscriptions_leave_full_identity.py`). No fix has been tried for either.
+## Old snapshots
 
-**Tests.** `crates/weir/tests/upstream/harm.rs`. Expected failures: `tests/known-bugs/restarted_upstream_keeps_the_log.py` and `full_identity_refuses_column_lists.py`.
+**Cause.** The trigger read the catalog at its transaction's snapshot. At `REPEATABLE READ` it missed a table that had been published since, which then refused updates.
+
+**Fix.** At that level it also asks `pg_get_publication_tables` and `pg_get_replica_identity_index`, which see the present. A table that has no key, and that the snapshot does not show to be safe, leaves the publication.
+
+**Cost.** Weir publishes and copies that table again.
+
+## Two subscriptions
+
+**Cause.** The first to end left its tables to the other, and took its record of their identities with it.
+
+**Fix.** It hands that record to the other managed publications, or names the tables if it may not. An advisory lock makes subscriptions end one at a time.
+
+## What a publication always costs
+
+**Open.** `pgoutput` sends only what is published, and PostgreSQL itself refuses these statements for a published table: `SET UNLOGGED`, and in version 18 `SET EXPRESSION` of a virtual column. An event trigger that runs before a statement is not told its table.
+`FOR ALL TABLES` allows the first, but makes every new table without a key refuse updates while Weir is stopped.
+
+A `GRANT` takes no lock on its table, and fails with "tuple concurrently updated" if it meets `REPLICA IDENTITY FULL`, as it would beside any `ALTER TABLE`. An independent test of following found that. No lock that Weir may take keeps it out.
+
+A decoder that needs no publication, such as `test_decoding`, would end the refusals. It would take a second parser and a plugin that not every server has, and has not been tried.
+
+**Tests.** `crates/weir/tests/upstream/harm.rs`, and the last two in `replica_identities.rs`.
+Expected failures: `tests/known-bugs/restarted_upstream_keeps_the_log.py`, `full_identity_refuses_column_lists.py` and `publication_fails_upstream_statements.py`.

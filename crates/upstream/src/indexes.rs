@@ -20,7 +20,7 @@ use crate::wire::Connection;
 use crate::{POSTPONED, altered, is_passing, mirror, watchdog};
 
 /// Changes with whatever `dependents.sql` reads, and [`DIGEST`] does not.
-const MORE_DIGEST: &str = "SELECT concat(count(*), ' ', sum(xmin::text::int8)) FROM (
+const MORE_DIGEST: &str = "SELECT concat(count(*), ' ', sum(hashtextextended(xmin::text, 0))) FROM (
     SELECT xmin FROM pg_class WHERE oid >= 16384 AND relpersistence = 'p'
     UNION ALL SELECT xmin FROM pg_constraint UNION ALL SELECT xmin FROM pg_attrdef UNION ALL SELECT xmin FROM pg_sequence
     UNION ALL SELECT xmin FROM pg_trigger UNION ALL SELECT xmin FROM pg_policy UNION ALL SELECT xmin FROM pg_rewrite

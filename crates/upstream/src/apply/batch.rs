@@ -15,9 +15,10 @@ use weir_types::{Change, Error, HashSet, Result};
 use super::feed::{Event, Published};
 use super::overlay::{Edit, Overlay};
 use super::tables::{Mirrored, Tables};
-use super::{DIVERGED, diverged};
+use super::{DIVERGED, diverged, generated};
 use crate::is_passing;
 use crate::limits::{BYTE_FUEL, LOOKAHEAD_ROWS, batch_bytes};
+use crate::wire::Connection;
 
 pub struct Batch<'a> {
     gateway: &'a Gateway,
@@ -67,12 +68,13 @@ impl<'a> Batch<'a> {
         mut self,
         events: &[Event],
         position: UpstreamPosition,
+        upstream: &mut Connection,
     ) -> Result<(Vec<Change>, Progress)> {
         let mut progress = Progress { events: 0, position, meets_truncate: false };
         while progress.events < events.len() && self.take_some(events, &mut progress).await? {}
         let (state, mut all, mut bytes) = (&self.step.state, Vec::new(), 0);
         self.overlays.sort_by_key(|(overlay, _)| overlay.bytes);
-        for (overlay, changed_at) in self.overlays {
+        for (mut overlay, changed_at) in std::mem::take(&mut self.overlays) {
             let name = overlay.mirrored.name.clone();
             if !self.tables.is_followed(&name) {
                 continue;
@@ -83,7 +85,12 @@ impl<'a> Batch<'a> {
             }
             bytes += overlay.bytes;
             let (mut changes, size) =
-                (overlay.into_changes(), CommitRequestSize { bytes, rows: 0, reads: 0 });
+                (overlay.take_changes(), CommitRequestSize { bytes, rows: 0, reads: 0 });
+            let table = (&overlay.mirrored.shape, &overlay.maker);
+            if let Err(error) = generated::confirm(upstream, table, &changes).await {
+                self.give_up(&name, error)?;
+                continue;
+            }
             match check_changed_rows(&changes, &state.catalog, &state.placement) {
                 // An update has its row twice.
                 Ok(()) if size.check(&state.placement).is_err() => {
@@ -132,9 +139,14 @@ impl<'a> Batch<'a> {
             return Ok(None);
         };
         let is_unknown = |oid| mirrored.shape.parts.iter().all(|part| part.oid != oid);
-        let routed = match change.described.is_some_and(is_unknown) {
-            true => Err(diverged("it has had a partition that is gone again")),
-            false => self.overlay_of(&mirrored),
+        // It was found empty after this change. So the change was undone in silence, or made before it was attached.
+        let is_later = |oid| mirrored.former_at(change.at.lsn).any(|it| !it.publishes(oid));
+        let routed = if change.described.is_some_and(is_unknown) {
+            Err(diverged("it has had a partition that is gone again"))
+        } else if is_later(change.described.unwrap_or(relation.oid)) {
+            Err(diverged("a new partition has had rows"))
+        } else {
+            self.overlay_of(&mirrored)
         };
         match routed.and_then(|nth| Ok((nth, self.overlays[nth].0.read(change, relation)?))) {
             Ok(routed) => Ok(Some(routed)),

@@ -34,8 +34,14 @@ const DATA_HEADER_BYTES: usize = 24;
 #[derive(Default)]
 pub struct Relation {
     pub oid: u32,
-    /// The name of each, and whether it is in the replica identity.
-    pub columns: Vec<(Arc<str>, bool)>,
+    pub columns: Vec<SentColumn>,
+}
+
+pub struct SentColumn {
+    pub name: Arc<str>,
+    pub type_oid: u32,
+    /// Whether it is in the replica identity.
+    pub is_key: bool,
 }
 
 /// An insert, an update, a delete or a `TRUNCATE`.
@@ -277,7 +283,14 @@ impl Feed {
                 self.reach(Lsn(end_lsn));
             }
             Decoded::Relation { relation_id: oid, columns, .. } => {
-                let columns = columns.into_iter().map(|it| (it.name, it.flags & 1 == 1)).collect();
+                let columns = columns
+                    .into_iter()
+                    .map(|it| SentColumn {
+                        name: it.name,
+                        type_oid: it.type_id,
+                        is_key: it.flags & 1 == 1,
+                    })
+                    .collect();
                 self.relations.insert(oid, Arc::new(Relation { oid, columns }));
                 self.described = Some(oid);
             }

@@ -6,6 +6,7 @@
 
 mod batch;
 mod feed;
+mod generated;
 mod horizon;
 mod layout;
 mod names;
@@ -209,8 +210,13 @@ impl Applier {
         self.term.check(&step)?;
         self.tables.refresh(&step.state.catalog, self.term.id, self.position.lsn)?;
         let batch = Batch::new(gateway, &step, &mut self.tables, &mut self.lookahead);
-        let (changes, progress) =
-            batch.fill(&self.feed.events.make_contiguous()[..count], self.position).await?;
+        let (changes, progress) = batch
+            .fill(
+                &self.feed.events.make_contiguous()[..count],
+                self.position,
+                &mut self.prober.connection,
+            )
+            .await?;
 
         let reached =
             self.goals.iter().take_while(|goal| goal.end <= progress.position.lsn).count();

@@ -12,7 +12,7 @@ use weir_plan::{Index, Prefix, Range, RowOrder};
 use weir_txn::Gateway;
 use weir_types::{Change, HashMap, Key, PackedRow, Result, Value};
 
-use super::feed::{Published, Relation};
+use super::feed::{Published, Relation, SentColumn};
 use super::tables::Mirrored;
 use super::{diverged, layout};
 use crate::catalog::{Doubt, Identity, Shape};
@@ -37,7 +37,7 @@ pub struct Edit {
 /// The changes to one table.
 pub struct Overlay {
     pub mirrored: Arc<Mirrored>,
-    maker: RowMaker,
+    pub maker: RowMaker,
     primary: Arc<Index>,
     /// The index that rows are found by.
     finder: Arc<Index>,
@@ -131,9 +131,11 @@ impl Overlay {
                     self.maker.read(number, column.missing.first().map(String::as_bytes))?;
                 continue;
             };
-            let (name, is_key) = &relation.columns[place];
+            let SentColumn { name, type_oid, is_key } = &relation.columns[place];
             if former.is_empty() && **name != *column.name {
                 return Err(untraced());
+            } else if !column.prints_like(*type_oid) {
+                return Err(diverged("a column has had another type"));
             }
             identifies_rows &= is_root
                 || *is_key
@@ -292,9 +294,11 @@ impl Overlay {
     }
 
     /// Its net changes. Deletes come first, since another row may take the primary key that one gives up.
-    pub fn into_changes(self) -> Vec<Change> {
-        let (table, rows) =
-            (self.maker.table.id, self.groups.into_values().flat_map(|group| group.rows));
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        let (table, rows) = (
+            self.maker.table.id,
+            std::mem::take(&mut self.groups).into_values().flat_map(|group| group.rows),
+        );
         let changed = rows.filter(|row| row.before != row.after);
         let mut changes = Vec::from_iter(changed.map(|Versions { before, after }| Change {
             table,

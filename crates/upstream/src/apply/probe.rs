@@ -99,6 +99,15 @@ impl Prober {
         Ok(Probe { time, end: parse_lsn(&end)?, flushed: parse_lsn(&flushed)?, visible })
     }
 
+    /// Leaves any change of the schema since `digest` for the next probe to find. Says whether there has been none.
+    pub fn go_back_to(&mut self, digest: &str) -> bool {
+        let is_current = self.digest == digest;
+        if !is_current {
+            (self.snapshot, self.digest) = (String::new(), digest.to_owned());
+        }
+        is_current
+    }
+
     /// Commits a transaction that changes nothing, but that the stream has. The upstream flushes its log for that.
     pub async fn commit_nothing(&mut self) -> Result<()> {
         let flush = self.connection.query(match &mut self.silent_commit_at {

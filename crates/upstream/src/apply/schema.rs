@@ -24,31 +24,32 @@ use crate::{POSTPONED, enums, is_passing, mirror, unfit, upgrade};
 impl Applier {
     /// Probes the upstream, and makes the tables match the schema that the probe saw.
     pub(super) async fn follow_schema(&mut self) -> Result<Probe> {
-        let mut described = None;
-        loop {
-            let time = self.term.gateway.stream().head().entry.time;
-            let (probe, digest) = (self.prober.probe(time).await?, self.prober.digest.clone());
-            if self.digest.as_ref() == Some(&digest) {
-                return Ok(probe);
-            }
-            self.digest = None;
-            // Shapes that were read between two probes that agree are those of both.
-            if let Some((_, shapes)) = described.filter(|(before, _)| *before == digest) {
-                self.reconcile(shapes, &probe).await?;
-                self.digest = Some(digest);
-                return Ok(probe);
-            }
-            let (connection, definition) = (&mut self.prober.connection, &self.term.definition);
-            if definition.manages_publication {
-                publication::mend(connection, definition, Extent::Urgent).await?;
-            }
-            described = Some((digest, Shape::fetch_all(connection, definition).await?));
-            // The stream has no trace of DDL or of a copy's snapshot. An upstream that loses either loses this too.
-            self.prober.commit_nothing().await?;
+        let time = self.term.gateway.stream().head().entry.time;
+        let probe = self.prober.probe(time).await?;
+        if self.digest.as_ref() == Some(&self.prober.digest) {
+            return Ok(probe);
         }
+        self.digest = None;
+        let (prober, definition) = (&mut self.prober, &self.term.definition);
+        if definition.manages_publication {
+            publication::mend(&mut prober.connection, definition, Extent::Urgent).await?;
+        }
+        // One snapshot gives the shapes and their digest, so it does not matter how often the schema changes.
+        let time = self.term.gateway.stream().head().entry.time;
+        prober.connection.query("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+        let (probe, digest) = (prober.probe(time).await?, prober.digest.clone());
+        let shapes = Shape::fetch_all(&mut prober.connection, definition).await?;
+        prober.connection.query("COMMIT").await?;
+        // The stream has no trace of DDL or of a copy's snapshot. An upstream that loses either loses this too.
+        prober.commit_nothing().await?;
+        let later = prober.probe(self.term.gateway.stream().head().entry.time).await?;
+        let is_current = prober.go_back_to(&digest);
+        self.reconcile(shapes, &later).await?;
+        self.digest = Some(digest);
+        Ok(if is_current { later } else { probe })
     }
 
-    /// Makes the tables match `upstream`, which is how `probe` found them. The changes before that are of no known
+    /// Makes the tables match `upstream`, which is how they were by the time of `probe`. The changes before that are of no known
     /// shape, so a table that differs is hidden until they have been applied.
     async fn reconcile(&mut self, mut upstream: Vec<Shape>, probe: &Probe) -> Result<()> {
         let is_main = matches!(self.tables.scope, Scope::AllBut(_));

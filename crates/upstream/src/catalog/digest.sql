@@ -1,10 +1,10 @@
--- Changes whenever `shapes.sql` could give something else. Each new version of a row has a later `xmin`.
+-- Changes whenever `shapes.sql` could give something else. Each new version of a row has another `xmin`, but not always a later one.
 -- It goes with `object_names.sql` for the `types` that are in use.
 WITH attribute AS (
     SELECT xmin, atttypid FROM pg_attribute WHERE attnum > 0 AND attrelid = ANY (ARRAY(
         SELECT oid FROM pg_class WHERE oid >= 16384 AND relpersistence = 'p' AND relkind IN ('r', 'p', 'c')))
 )
-SELECT concat(count(*), ' ', sum(xmin::text::int8)) AS versions,
+SELECT concat(count(*), ' ', sum(hashtextextended(xmin::text, 0))) AS versions,
        ARRAY(SELECT atttypid FROM attribute UNION SELECT typbasetype FROM pg_type WHERE oid >= 16384)::regtype[] AS types
 FROM (
     SELECT xmin FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relkind IN ('r', 'p', 'f', 'v', 'm', 'S')

@@ -15,7 +15,7 @@ SELECT json_build_object(
     'identity', json_build_array(r.relreplident, (
         SELECT json_build_array(x.relname, indkey::text) FROM pg_index JOIN pg_class x ON x.oid = indexrelid WHERE indrelid = r.oid AND indisreplident)),
     'has_key', has_key,
-    'is_keyed_as_root', r.relreplident = 'd' AND EXISTS (SELECT FROM pg_index WHERE indrelid = root AND indisprimary),
+    'is_keyed_as_root', r.relreplident = 'd' AND EXISTS (SELECT FROM pg_index WHERE indrelid = root AND indisprimary AND indisvalid),
     'has_stored_columns', EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.oid AND attgenerated = 's' AND NOT attisdropped),
     'is_shared', is_shared,
     'refuses_whole_rows', refuses_whole_rows)

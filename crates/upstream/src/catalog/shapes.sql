@@ -3,19 +3,20 @@ WITH RECURSIVE publication AS (
     SELECT oid, concat(oid, '.', xmin) AS version, puballtables, pubviaroot, to_jsonb(p) ->> 'pubgencols' = 's' AS sends_generated
     FROM pg_publication p WHERE pubname IN (:publications)
 ), listed AS (
-    SELECT r.*, p.pubviaroot, concat(p.version, '.', r.oid) AS version FROM publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
+    SELECT r.*, p.pubviaroot, p.sends_generated, concat(p.version, '.', r.oid) AS version FROM publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
 ), way AS (
     -- Once any publication sends a table's changes as its root's, the upstream goes only by those that do.
     SELECT ways.*, c.relkind = 'r' OR pubviaroot = bool_or(pubviaroot) OVER (PARTITION BY oid) AS counts
-    FROM (SELECT prrelid AS oid, version, NULL::xid AS moved_by, pubviaroot, prqual IS NOT NULL AS is_filtered, prattrs::int2[] AS list FROM listed
+    FROM (SELECT prrelid AS oid, version, NULL::xid AS moved_by, pubviaroot, sends_generated, prqual IS NOT NULL AS is_filtered,
+                 prattrs::int2[] AS list FROM listed
           UNION ALL
-          SELECT c.oid, p.version, NULL, pubviaroot, false, NULL FROM publication p, pg_class c WHERE p.puballtables
+          SELECT c.oid, p.version, NULL, pubviaroot, sends_generated, false, NULL FROM publication p, pg_class c WHERE p.puballtables
           UNION ALL
-          SELECT c.oid, p.version, NULL, pubviaroot, false, NULL FROM publication p, (:wanted) c
+          SELECT c.oid, p.version, NULL, pubviaroot, sends_generated, false, NULL FROM publication p, (:wanted) c
           WHERE :is_managed AND c.oid NOT IN (SELECT prrelid FROM listed)
           UNION ALL
           -- The row that ties a table to its schema changes whenever it moves, even if it comes back.
-          SELECT d.objid, concat(p.version, '.', n.oid), d.xmin, pubviaroot, false, NULL
+          SELECT d.objid, concat(p.version, '.', n.oid), d.xmin, pubviaroot, sends_generated, false, NULL
           FROM publication p JOIN pg_publication_namespace n ON n.pnpubid = p.oid
           JOIN pg_depend d ON d.classid = 'pg_class'::regclass AND d.refclassid = 'pg_namespace'::regclass AND d.refobjid = n.pnnspid
          ) ways JOIN pg_class c USING (oid)
@@ -23,6 +24,7 @@ WITH RECURSIVE publication AS (
 ), member AS (
     SELECT oid, string_agg(version, ' ' ORDER BY version) AS versions, bool_and(is_filtered) FILTER (WHERE counts) AS is_filtered,
            min(moved_by::text) AS moved_by, min(list) FILTER (WHERE counts) AS list,
+           coalesce(bool_or(sends_generated) FILTER (WHERE counts), false) AS sends_generated,
            count(DISTINCT array_to_string(coalesce(list, ARRAY(
                SELECT attnum FROM pg_attribute WHERE attrelid = way.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY 1
            )), ' ')) FILTER (WHERE counts) AS lists
@@ -83,11 +85,10 @@ SELECT json_build_object(
             'type_oid', t.oid::int8,
             'type_name', format_type(t.oid, coalesce(b.modifier, a.atttypmod)),
             'base_array', CASE WHEN u.oid <> t.oid THEN json_build_array(u.oid::int8, format_type(u.oid, eb.modifier)) END,
-            'type_versions', (
-                SELECT coalesce(sum(v.xmin::text::int8), 0) FROM nested x JOIN pg_type i USING (oid), LATERAL (
-                    SELECT xmin FROM pg_enum WHERE enumtypid = i.oid
-                    UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = i.typrelid) v
-                WHERE a.atttypid >= 16384 AND x.root = a.atttypid),
+            'declared_oid', a.atttypid::int8,
+            'collation', nullif(nullif(a.attcollation, 0), 100)::regcollation::text,
+            'type_versions', coalesce(inside.versions, 0),
+            'type_digest', concat(inside.digest),
             'relation_names', (
                 SELECT (:object_names) FROM (
                     SELECT (array_agg(x.oid) || a.atttypid)::regtype[] AS types FROM nested x WHERE a.atttypid >= 16384 AND x.root = a.atttypid) own),
@@ -105,7 +106,7 @@ SELECT json_build_object(
             'generation', (
                 SELECT json_build_object(
                     'version', concat(g.oid, '.', g.xmin),
-                    'is_sent', a.attgenerated = 's' AND (m.list IS NOT NULL OR EXISTS (SELECT FROM publication WHERE sends_generated)),
+                    'is_sent', a.attgenerated = 's' AND (m.list IS NOT NULL OR m.sends_generated),
                     'inputs', ARRAY(SELECT DISTINCT v[1]::int FROM regexp_matches(g.adbin::text, ':varattno (\d+)', 'g') v ORDER BY 1),
                     'needs_locale', EXISTS (:needs_locale))
                 FROM pg_attrdef g, CAST(g.adbin AS text) nodes WHERE a.attgenerated <> '' AND g.adrelid = c.oid AND g.adnum = a.attnum),
@@ -125,6 +126,12 @@ SELECT json_build_object(
                 WHERE e.oid IN (u.oid, u.typelem) AND e.typtype = 'e'))
         FROM pg_attribute a LEFT JOIN base b ON b.oid = a.atttypid JOIN pg_type t ON t.oid = coalesce(b.base, a.atttypid)
         LEFT JOIN base eb ON eb.oid = t.typelem JOIN pg_type u ON u.oid = coalesce(nullif(eb.typarray, 0), t.oid)
+        CROSS JOIN LATERAL (
+            SELECT sum(v.xmin::text::int8) AS versions, sum(hashtextextended(v.xmin::text, 0)) AS digest
+            FROM nested x JOIN pg_type i USING (oid), LATERAL (
+                SELECT xmin FROM pg_enum WHERE enumtypid = i.oid
+                UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = i.typrelid) v
+            WHERE a.atttypid >= 16384 AND x.root = a.atttypid) inside
         WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
           AND (m.list IS NULL OR a.attnum = ANY (m.list))
         ORDER BY a.attnum),
@@ -157,6 +164,18 @@ SELECT json_build_object(
         WHEN EXISTS (SELECT FROM part p JOIN listed l ON l.prrelid = p.oid
                      WHERE p.root = c.oid AND p.oid <> c.oid AND (l.prqual IS NOT NULL OR l.prattrs IS NOT NULL))
             THEN 'one of its partitions is published with a filter or a list of columns'
+        -- Its root could be published for a moment, which leaves no trace. Its changes would then be filtered and sent as the root's.
+        WHEN c.relispartition AND EXISTS (SELECT FROM publication WHERE pubviaroot)
+            THEN 'it is a partition that is published without its root, under publish_via_partition_root'
+        WHEN c.relkind = 'p' AND EXISTS (
+            SELECT FROM part p JOIN pg_attrdef g ON g.adrelid = p.oid JOIN pg_attribute a ON (a.attrelid, a.attnum) = (p.oid, g.adnum)
+            WHERE p.root = c.oid AND a.attgenerated <> '' GROUP BY a.attname
+            -- A partition may number its columns otherwise.
+            HAVING count(DISTINCT concat(regexp_replace(g.adbin::text, ':(location|list_start|list_end|varattno|varattnosyn) -?\d+', '', 'g'), ARRAY(
+                SELECT attname FROM regexp_matches(g.adbin::text, ':varattno (\d+)', 'g') WITH ORDINALITY v (input, nth)
+                JOIN pg_attribute ON (attrelid, attnum) = (p.oid, input[1]::int2) ORDER BY nth))) > 1
+                OR count(*) < (SELECT count(*) FROM part WHERE root = c.oid))
+            THEN 'a partition has its own expression for a generated column'
         END)
 FROM member m
 JOIN pg_class c USING (oid)
@@ -167,5 +186,6 @@ CROSS JOIN LATERAL (
     FROM part r, LATERAL (:identity) i
     WHERE r.root = c.oid AND r.is_unpublished) u
 LEFT JOIN pg_constraint k ON k.conrelid = c.oid AND k.contype = 'p' AND NOT k.condeferrable
+    AND (SELECT indisvalid FROM pg_index WHERE indexrelid = k.conindid)
 WHERE NOT EXISTS (SELECT FROM tree t WHERE t.oid = c.oid AND t.root <> c.oid)
 ORDER BY c.oid

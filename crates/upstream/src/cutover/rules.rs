@@ -95,7 +95,7 @@ pub fn weakened(tables: &[Described]) -> Vec<Loss> {
 pub async fn broken(term: &Term, tables: &[Described]) -> Result<Vec<Loss>> {
     let mut losses = Vec::new();
     for (shape, rule) in of(tables, false) {
-        let Some(breach) = rule.meaning().and_then(|it| it.breach.as_ref()) else { continue };
+        let Some(breach) = rule.breach(shape) else { continue };
         match query::rows(term, &format!("SELECT 1 FROM {} {breach} LIMIT 1", shape.name())).await {
             Ok(rows) if rows.is_empty() => {}
             Ok(_) => {
@@ -163,6 +163,14 @@ impl Rule {
             Rule::Constraint(constraint) => Some(&constraint.meaning),
             Rule::NotNull(_) => None,
         }
+    }
+
+    /// The clauses of a query for the rows that break it, unless none can.
+    fn breach(&self, shape: &Shape) -> Option<String> {
+        let Rule::NotNull(name) = self else { return self.meaning()?.breach.clone() };
+        // An outer join can put NULL in a column whose domain is `NOT NULL`.
+        let is_enforced = shape.columns.iter().any(|it| it.name == *name && it.not_null);
+        (!is_enforced).then(|| format!("WHERE {} IS NULL", quote_ident(name)))
     }
 
     /// A key over text that stands for another type still stops most duplicates. A check would refuse valid rows.

@@ -16,7 +16,7 @@ use weir_types::{Error, Result, SqlState};
 
 use crate::catalog::{about_publications, documents, documents_of_all_tables, literal, quoted};
 use crate::is_passing;
-use crate::wire::Connection;
+use crate::wire::{Connection, malformed};
 
 /// Begins the comment. `identity.sql` looks for it.
 const COMMENT: &str = "Managed by Weir. The former replica identities of its tables: ";
@@ -97,6 +97,15 @@ impl Member {
         self.own_identity.as_ref().map(|it| self.set_identity(it))
     }
 
+    /// That identity. It is among the `recorded`, unless the trigger has replaced it.
+    fn former_identity(&self, recorded: &Identities) -> Option<Identity> {
+        match self.own_identity.as_deref()? {
+            "DEFAULT" => Some(('d', None)),
+            "NOTHING" => Some(('n', None)),
+            _ => recorded.get(&self.oid).cloned(),
+        }
+    }
+
     /// The transactions that would put it right, of which the first that succeeds is enough.
     fn remedies(&self, publication: &str, extent: Extent) -> Vec<String> {
         let [add, remove] = ["ADD", "DROP"].map(|verb| self.listing(publication, verb));
@@ -157,6 +166,35 @@ pub async fn exists(
     Ok(comment(connection, definition).await?.is_some())
 }
 
+fn recorded_in(comment: &str) -> Identities {
+    comment.strip_prefix(COMMENT).and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default()
+}
+
+/// Writes the comment of a publication, and says whether it has. It cannot if another connection is doing so, or another role owns it.
+async fn record(connection: &mut Connection, name: &str, former: &Identities) -> Result<bool> {
+    let text = literal(&format!("{COMMENT}{}", serde_json::json!(former)));
+    match connection.query(&format!("COMMENT ON PUBLICATION {} IS {text}", quoted(name))).await {
+        Err(error) if is_passing(&error) => Err(error),
+        outcome => Ok(outcome.is_ok()),
+    }
+}
+
+/// Gives the `former` identities to every other managed publication, so that the last to go restores them. Says whether all have them.
+async fn hand_over(connection: &mut Connection, own: &str, former: &Identities) -> Result<bool> {
+    let sql = format!(
+        "SELECT pubname, comment FROM pg_publication, obj_description(oid, 'pg_publication') comment
+         WHERE pubname <> {} AND starts_with(comment, '{COMMENT}')",
+        literal(own)
+    );
+    let mut is_done = true;
+    for heir in connection.query(&sql).await? {
+        let [name, comment] = &heir[..] else { return Err(malformed()) };
+        let all = recorded_in(comment).into_iter().chain(former.clone()).collect();
+        is_done &= record(connection, name, &all).await?;
+    }
+    Ok(is_done)
+}
+
 async fn survey(
     connection: &mut Connection,
     definition: &SubscriptionDefinition,
@@ -167,8 +205,7 @@ async fn survey(
     let Some(comment) = comment(connection, definition).await? else {
         return Ok(Default::default());
     };
-    let recorded = comment.strip_prefix(COMMENT).and_then(|it| serde_json::from_str(it).ok());
-    let recorded: Identities = recorded.unwrap_or_default();
+    let recorded = recorded_in(&comment);
     let sql = format!(
         "{} FROM CAST({} AS jsonb) recorded",
         trigger::about("SELECT (:restorations)", definition),
@@ -233,10 +270,7 @@ pub async fn mend(
     let (former, mut left_out) =
         (Identities::from_iter(members.iter().filter_map(identity)), Vec::new());
     if former != recorded {
-        let text = literal(&format!("{COMMENT}{}", serde_json::json!(former)));
-        // It fails if another connection is recording the same.
-        let noted = connection.query(&format!("COMMENT ON PUBLICATION {name} IS {text}")).await;
-        noted.err().filter(is_passing).map_or(Ok(()), Err)?;
+        record(connection, name_of(definition), &former).await?;
     }
     for member in members {
         let mut failure = None;
@@ -258,8 +292,28 @@ pub async fn remove(
     connection: &mut Connection,
     definition: &SubscriptionDefinition,
 ) -> Result<Vec<String>> {
-    let ((mut members, _), mut kept) = (survey(connection, definition).await?, Vec::new());
+    // Two that ended together would each leave their tables to the other. The lock ends with the connection.
+    if connection
+        .values("SELECT pg_try_advisory_lock(hashtextextended('weir publication', 0))")
+        .await?
+        != ["t"]
+    {
+        return Err(Error::new(
+            SqlState::OBJECT_IN_USE,
+            "another subscription is leaving the upstream",
+        ));
+    }
+    let ((mut members, recorded), mut kept) = (survey(connection, definition).await?, Vec::new());
     let name = quoted(name_of(definition));
+    let shared = members.iter().filter(|it| it.is_listed_elsewhere);
+    let former = Identities::from_iter(
+        shared.filter_map(|it| Some((it.oid, it.former_identity(&recorded)?))),
+    );
+    if !former.is_empty() && !hand_over(connection, name_of(definition), &former).await? {
+        kept.extend(
+            members.iter().filter(|it| former.contains_key(&it.oid)).map(|it| it.name.clone()),
+        );
+    }
     // Other plugins need no publication. If their user has asked for whole rows after Weir did, that has left no trace.
     let sql = "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput')";
     let is_decoded = connection.values(sql).await? == ["t"];

@@ -64,6 +64,23 @@ BEGIN
         END LOOP;
         EXIT WHEN restorations IS NULL;
     END LOOP;
+    -- An older snapshot may lack a table, its identity or its listing. These functions see the present, and Weir publishes the table again.
+    IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+        tables := tables || ARRAY(SELECT relid::oid FROM unnest(tables) id, pg_partition_tree(id));
+        FOR unsafe IN
+            WITH published AS MATERIALIZED (
+                SELECT p AS pubname, relid FROM unnest(ARRAY[:publications]) p, pg_get_publication_tables(p) WHERE relid = ANY (tables))
+            SELECT pubname, relid::regclass AS name FROM published
+            WHERE pg_get_replica_identity_index(relid) IS NULL AND NOT EXISTS (
+                SELECT FROM pg_class r, LATERAL (:identity) i WHERE r.oid = published.relid AND r.relreplident = 'f' AND NOT refuses_whole_rows)
+        LOOP
+            BEGIN
+                EXECUTE format('ALTER PUBLICATION %I DROP TABLE ONLY %s', unsafe.pubname, unsafe.name);
+            EXCEPTION WHEN OTHERS THEN
+                RAISE LOG 'Weir cannot stop publishing %: %', unsafe.name, SQLERRM;
+            END;
+        END LOOP;
+    END IF;
     FOR outdated IN
         SELECT note FROM unnest(tables) id, to_regprocedure(format('%I.identity_of_%s()', :schema, id)) note
         WHERE note IS NOT NULL AND (SELECT relreplident FROM pg_class WHERE oid = id) IS DISTINCT FROM 'f'

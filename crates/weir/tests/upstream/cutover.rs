@@ -223,3 +223,15 @@ fn partitions_leave_their_bounds_and_their_sequences() {
     }
     pair.assert_alike(&["SELECT nextval('one_id_seq')", "INSERT INTO bare VALUES (1)"]);
 }
+
+#[test]
+fn a_cutover_is_refused_if_a_column_has_a_null_that_its_domain_forbids() {
+    let mut pair = Pair::managing(
+        "CREATE DOMAIN d AS int NOT NULL; CREATE TABLE t (id int PRIMARY KEY, v d);
+         INSERT INTO t SELECT n, v FROM generate_series(1, 1) n LEFT JOIN t ON id = n",
+    );
+    assert!(pair.refused("DROP SUBSCRIPTION site", "55000").contains("NOT NULL on column v"));
+    pair.there("UPDATE t SET v = 1");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.refused("INSERT INTO t VALUES (2, NULL)", "23502");
+}

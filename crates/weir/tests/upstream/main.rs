@@ -7,9 +7,11 @@
 mod build;
 mod cutover;
 mod failures;
+mod generated;
 mod harm;
 mod identity;
 mod migrations;
+mod partitions;
 mod reads;
 mod replica_identities;
 mod rows;

@@ -168,3 +168,39 @@ fn the_cutover_takes_no_old_rows_from_a_slot_that_needs_no_publication() {
         "SELECT data FROM pg_logical_slot_get_changes('audit', NULL, NULL) WHERE data ~ 'DELETE'";
     assert_eq!(pair.there(sql), "table public.t: DELETE: n[integer]:7");
 }
+
+#[test]
+fn no_update_fails_after_a_key_is_dropped_at_a_snapshot_from_before_the_publication() {
+    let mut pair = Pair::apart(
+        crate::small(),
+        "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0);
+         CREATE TABLE p (id int PRIMARY KEY, n int) PARTITION BY RANGE (id)",
+    );
+    let mut migration = pair.postgres.connect().unwrap();
+    migration.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").unwrap();
+    pair.there("CREATE TABLE later PARTITION OF p DEFAULT");
+    pair.here(&format!("{} WITH (manage_publication)", pair.subscription()));
+    for table in ["t", "p"] {
+        let sql =
+            format!("ALTER TABLE {table} DROP CONSTRAINT {table}_pkey; UPDATE {table} SET n = 1");
+        migration.batch_execute(&sql).unwrap();
+    }
+    migration.batch_execute("COMMIT").unwrap();
+    pair.assert_same(&["t", "p"]);
+}
+
+#[test]
+fn the_last_of_two_subscriptions_gives_back_the_identities_that_the_first_replaced() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE a (n int); ALTER TABLE a REPLICA IDENTITY NOTHING; CREATE TABLE b (id int PRIMARY KEY)",
+    );
+    let second = weir_harness::Cluster::start(crate::small()).unwrap();
+    let mut other = second.workers[0].connect().unwrap();
+    other.batch_execute(&format!("{}_too WITH (manage_publication)", pair.subscription())).unwrap();
+    pair.there("ALTER TABLE b DROP CONSTRAINT b_pkey");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.there("UPDATE a SET n = 1; UPDATE b SET id = 1");
+    crate::answer(&mut other, "DROP SUBSCRIPTION site").unwrap();
+    let identities = "SELECT relname, relreplident FROM pg_class WHERE relname IN ('a', 'b')";
+    assert_eq!(pair.there(identities), "a|n\nb|d");
+}

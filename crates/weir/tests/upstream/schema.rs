@@ -172,3 +172,45 @@ fn a_partition_that_is_locked_before_it_is_published_costs_a_copy_only_if_it_get
         pair.assert_same(&["t"]);
     }
 }
+
+#[test]
+fn a_value_is_not_kept_as_a_type_that_its_new_column_had_for_a_moment() {
+    let mut pair = Pair::managing("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    pair.there(
+        "ALTER TABLE t ADD r oid; UPDATE t SET r = 1259; ALTER TABLE t ALTER r TYPE regclass",
+    );
+    pair.assert_same(&["t"]);
+}
+
+#[test]
+fn a_migration_is_noticed_although_its_transaction_id_is_the_mean_of_those_it_replaces() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 10, 20)",
+    );
+    let mut migration = pair.postgres.connect().unwrap();
+    pair.assert_same(&["t"]);
+    pair.while_away(|pair| {
+        pair.there("ALTER TABLE t ALTER a SET NOT NULL");
+        migration.batch_execute("BEGIN; SELECT pg_current_xact_id()").unwrap();
+        pair.there("ALTER TABLE t ALTER b SET NOT NULL");
+    });
+    pair.assert_same(&["t"]);
+    let swap = "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME c TO b; COMMIT";
+    migration.batch_execute(swap).unwrap();
+    pair.assert_alike(&["SELECT a, b FROM t"]);
+}
+
+/// Each of Weir's own logical messages changes the schema, and it sends one whenever it has read the schema.
+#[test]
+fn changes_are_applied_although_the_schema_never_rests() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE t (id int PRIMARY KEY); CREATE UNLOGGED TABLE staging (id int)",
+    );
+    pair.there(
+        "UPDATE pg_proc SET proname = 'emit' WHERE proname = 'pg_logical_emit_message';
+         CREATE FUNCTION pg_catalog.pg_logical_emit_message(bool, text, text) RETURNS pg_lsn LANGUAGE sql
+             AS 'TRUNCATE public.staging; SELECT emit($1, $2, $3)';
+         TRUNCATE staging; INSERT INTO t VALUES (1)",
+    );
+    pair.assert_same(&["t"]);
+}

@@ -61,7 +61,7 @@ pub struct Shape {
     pub width: i16,
     /// Its published columns.
     pub columns: Vec<ColumnShape>,
-    /// Changes whenever any column is altered, even to the type that it had.
+    /// The sum of the versions of all its columns, published or not.
     column_versions: u64,
     /// Changes if it may have been unlogged for a moment, which one that is published by name cannot be. That gives it
     /// a new TOAST table, as `TRUNCATE` does not. If it has none, the two cannot be told apart.
@@ -89,9 +89,18 @@ pub struct ColumnShape {
     version: u32,
     type_oid: u32,
     pub type_name: String,
+    /// The type that the stream names, which may be a domain.
+    #[serde(default)]
+    declared_oid: Option<u32>,
+    /// As SQL for the upstream.
+    #[serde(default)]
+    pub collation: Option<String>,
     /// If it is an array of a domain, the oid and the name of the array of the type beneath that.
     pub base_array: Option<(u32, String)>,
     /// Changes with any label or attribute within its type.
+    #[serde(default)]
+    type_digest: String,
+    /// What release 0.2 has in place of that: a sum, which two changes can leave alone. It is zero if there are none.
     #[serde(default)]
     type_versions: u64,
     /// Changes with the name of any relation, type or other object, if its values are printed as those.
@@ -256,6 +265,11 @@ impl Shape {
         self.columns.iter().find(|column| column.number == number)
     }
 
+    /// Whether it has the part `oid`, and the stream has that one's changes.
+    pub fn publishes(&self, oid: u32) -> bool {
+        self.parts.iter().any(|it| it.oid == oid && !it.is_unpublished)
+    }
+
     /// Those of its columns.
     pub fn enums(&self) -> impl Iterator<Item = &EnumShape> {
         self.columns.iter().flat_map(|it| &it.enumeration)
@@ -342,8 +356,12 @@ impl Shape {
         let is_untouched =
             |it: &ColumnShape| old.column(it.number).is_some_and(|was| was.version == it.version);
         let may_have_hidden = self.may_hide_in_root && !self.columns.iter().any(is_untouched);
+        let has_new_part =
+            self.parts.iter().any(|it| old.parts.iter().all(|was| was.oid != it.oid));
         let keeps_column = |new: &ColumnShape| match old.column(new.number) {
             Some(old) => new.keeps_values_of(old),
+            // That value may be the new part's alone.
+            None if has_new_part && !new.missing.is_empty() => false,
             None => new.number > old.width && !new.is_generated && new.has_known_missing_value(),
         };
         (is_same_stream && !may_have_hidden && self.columns.iter().all(keeps_column))
@@ -354,7 +372,8 @@ impl Shape {
             let part = self.parts.iter().find(|it| it.continues(was))?;
             if part.file != was.file {
                 let may_be_truncation = (self.column_versions, self.logged_since)
-                    == (old.column_versions, old.logged_since);
+                    == (old.column_versions, old.logged_since)
+                    && self.columns.iter().all(is_untouched);
                 (may_be_truncation && !self.is_partitioned).then_some(())?;
                 provisos.rewritten_by = Some(part.written_by);
             }
@@ -462,15 +481,23 @@ impl ColumnShape {
         }
     }
 
+    /// Whether a value that was sent as of the type `oid` has the text that it would have now.
+    pub fn prints_like(&self, oid: u32) -> bool {
+        self.declared_oid.is_none_or(|it| it == oid) || self.has_base_like(oid)
+    }
+
+    fn has_base_like(&self, oid: u32) -> bool {
+        let is_text = |oid| matches!(Type::from_oid(oid), Some(Type::Text | Type::Varchar(_)));
+        self.type_oid == oid || is_text(self.type_oid) && is_text(oid)
+    }
+
     /// Whether values that have not been rewritten since it was `old` are printed as they were.
     fn keeps_values_of(&self, old: &ColumnShape) -> bool {
-        let is_text =
-            |it: &ColumnShape| matches!(it.builtin_type(), Some(Type::Text | Type::Varchar(_)));
         let keeps_labels = match (&old.enumeration, &self.enumeration) {
             (Some(old), Some(new)) => old.versions.iter().all(|it| new.versions.contains(it)),
-            _ => self.type_versions == old.type_versions,
+            _ => (self.type_versions, &self.type_digest) == (old.type_versions, &old.type_digest),
         };
-        (self.type_oid == old.type_oid || is_text(self) && is_text(old))
+        self.has_base_like(old.type_oid)
             && (&self.generation, &self.missing) == (&old.generation, &old.missing)
             && (self.is_generated, self.relation_names) == (old.is_generated, old.relation_names)
             && keeps_labels

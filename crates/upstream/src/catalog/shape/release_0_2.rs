@@ -56,6 +56,9 @@ impl ColumnShape {
             };
             *self = ColumnShape {
                 base_array: present.base_array.clone(),
+                declared_oid: present.declared_oid,
+                collation: present.collation.clone(),
+                type_digest: present.type_digest.clone(),
                 relation_names: present.relation_names,
                 extension: present.extension.clone(),
                 has_ascii_cases: present.has_ascii_cases,
