@@ -100,7 +100,7 @@ Few of these were measured. [The journal](bugs/README.md) has the reasons.
 | A worker returns | Bulk writes run at a half to an eighth of their speed, and any write may wait 3 s. After a long absence it is healthy up to 15 s later. If all the others are silent by then, it changes no schema for up to an hour |
 | A disk is nearly full | Its last 16 MiB to 1 GiB take no rows, it may rewrite much of its store each minute, and a write must fit uncompressed on most of its replicas. A worker holds the room for its next flush. With under 1 GiB free, a backfill or a copy starts a second later. A voter keeps up to 64 MiB in reserve. A disk under 25 GiB has smaller files even when empty |
 | A store is repaired | Room for a second copy of it, also if it is only stale. A restart begins the copy again. Clients' scans get less of the processor |
-| No replica serves a shard of a stale store | After 15 s the worker restarts itself, if the log can help it, and again for as long as the fault lasts. Its clients lose their connections, and a copy begins anew. A silent voter delays that by 10 s |
+| No replica serves a shard of a stale store | After 15 s the worker restarts itself, if the log can help it and its disk takes writes. Its clients lose their connections, and a copy begins anew. A silent voter delays that by 10 s |
 | The log is out of reach | Views that read the time are one-off queries. After a second, open transactions of roles other than `weir` wait or get `57P03`, unless their bound is raised |
 | A worker is cut off, or its clock jumps | Each read asks the leader for a position, or waits for the next proof |
 | A worker is cut off or behind | A Parse of a statement that names a relation waits, and may get `57P03` |

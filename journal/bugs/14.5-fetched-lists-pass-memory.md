@@ -8,7 +8,7 @@
 
 **Cause.** A call to the store holds its pages until the last has come. If its lease was refused it went on while it was "modest", up to a sixteenth of the budget, and nothing counted such calls.
 
-**Fix.** A call that is refused drops its pages and waits in line (`crates/store/src/fetch.rs`). In its turn it leases all that it expects to need. If even that is refused it goes on without, but keeps the turn, so only one call at a time does.
+**Fix.** A call that is refused drops its pages and waits in line (`crates/store/src/fetch/`). In its turn it leases all that it expects to need. If even that is refused it goes on without, but keeps the turn, so only one call at a time does.
 To wait with the pages would deadlock, and each waiter would keep the reply that did not fit.
 
 **Cost.** Under pressure some pages are read twice. A read gets `57P03` after 20 s in line.

@@ -12,7 +12,7 @@ sometimes failed its `DELETE` with `53200`. At 256 MiB, 200 readers of rows of 3
 - Frames copied the rows of loads and repairs, and the allocator kept what had been freed ([as on voters](new-large-write-passes-voters-memory.md)).
 
 **Fix.** A replica withholds a page with a large row until its reader has taken a turn at the room for those (`store/src/large_pages.rs`). A read leases the pages that it has gathered, ends early if they are many, and merges the first rows of
-shards as they come (`store/src/fetch.rs`). They stay on a lease while it waits for its slice. Before the engine takes a very large value, it gives flushes and compactions a second to catch up. A replica that is too small for a row leaves it to another.
+shards as they come (`store/src/fetch/`). They stay on a lease while it waits for its slice. Before the engine takes a very large value, it gives flushes and compactions a second to catch up. A replica that is too small for a row leaves it to another.
 
 For the first cause, one row is limited to a twentieth of what the smallest worker has beyond 32 MiB (`log/src/size.rs`). Beyond that a write or a load gets `54000` before it commits, at once and alone: such an error used to be retried for 10 s, and then given to every write in the same line. A larger row that is there already can be read, deleted,
 and updated if it does not grow, but may take a small worker that joins past its memory. To keep the old limit the engine would have to store a row in pieces: RocksDB's blob files do not apply to the sorted files that large entries are written as.

@@ -19,7 +19,7 @@ an answer that the cache has let go of, the tree of a text of under 16 KiB, and 
 if memory is scarce (`exec/src/cursor/evaluation.rs`). An answer or a row of over 8 KiB gets room before it is sent (`worker/src/session/sending.rs`), and so do the answers of reads that a pipeline has started early.
 A text waits for room by the size of its tree, and heeds a cancel and `statement_timeout` meanwhile. An unnamed statement is counted from 32 KiB, once for all who share it.
 
-Two faults in the waits themselves were found by reading, and mended too. A call that waited for room did not attend to its other requests, one of which could be handed a thread of the store that the calls with room needed (`store/src/fetch.rs`).
+Two faults in the waits themselves were found by reading, and mended too. A call that waited for room did not attend to its other requests, one of which could be handed a thread of the store that the calls with room needed (`store/src/fetch/`).
 And a stalled client kept its room if the next in line was waiting for the process to shrink, and not for its turn (`worker/src/memory.rs`).
 
 **Test.** `store/tests/cluster/memory.rs` and `exec/tests/exec/memory.rs`; the last three of `weir/tests/sessions/crowding.rs`; `worker/src/memory.rs`, `room_is_wanted_by_one_who_has_its_turn_but_finds_the_pool_full`.

@@ -7,7 +7,7 @@
 **Cause.** The future of every statement had room for that of a migration's commit, twice over: 186 KB, on no lease. A scan's pages were on none either while it waited for the rest of their round, or for its next slice.
 A connection that was refused room for its buffers was let grow again as soon as they were small, and messages of up to 64 KiB needed no room at all.
 
-**Fix.** A migration's future is boxed. Pages are leased from when they arrive (`store/src/fetch.rs`, `exec/src/cursor/evaluation.rs`). A connection stays cramped until there is room for whole buffers, and meanwhile a message of over 16 KiB
+**Fix.** A migration's future is boxed. Pages are leased from when they arrive (`store/src/fetch/`, `exec/src/cursor/evaluation.rs`). A connection stays cramped until there is room for whole buffers, and meanwhile a message of over 16 KiB
 waits its turn (`postgres/src/wire/delivery.rs`). The three cases now take 199, 209 and 148 MiB.
 
 **Test.** `worker/src/session/mod.rs`, `a_running_statement_is_small`. By counts: `store/tests/cluster/memory.rs`, `the_pages_that_a_call_has_gathered_are_on_a_lease`;

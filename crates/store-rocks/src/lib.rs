@@ -308,6 +308,10 @@ impl Engine for RocksEngine {
         self.generations.persevere(Generation::flush)
     }
 
+    fn probe_disk(&self) -> Result<(), EngineError> {
+        Ok(ScratchFile::create(&self.generation())?.fill_durably(self.max_batch_bytes as u64)?)
+    }
+
     fn reclaim(&self) {
         let generation = self.generation();
         self.drop_obsolete(&generation);

@@ -1,7 +1,7 @@
 //! Temporary files, in the folder for parcels.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 
 use weir_store::engine::Scratch;
@@ -16,6 +16,11 @@ impl ScratchFile {
         let path = generation.next_temporary_path()?;
         let file = File::options().read(true).write(true).create_new(true).open(&path)?;
         fs::remove_file(path).map(|()| ScratchFile(file))
+    }
+
+    pub(super) fn fill_durably(mut self, bytes: u64) -> io::Result<()> {
+        io::copy(&mut io::repeat(1).take(bytes), &mut self.0)?;
+        self.0.sync_data()
     }
 }
 

@@ -58,6 +58,15 @@ struct Damage {
     is_met: bool,
 }
 
+impl Damage {
+    fn check_write(&self) -> Result<(), EngineError> {
+        match self.fails_writes {
+            true => Err(EngineError::Corrupt("a simulated failure to write".into())),
+            false => Ok(()),
+        }
+    }
+}
+
 impl MemoryEngine {
     /// Loses what has not been flushed.
     pub fn crash(&self) {
@@ -119,9 +128,7 @@ impl MemoryEngine {
 impl Engine for MemoryEngine {
     fn write(&self, batch: &Batch) -> Result<(), EngineError> {
         let disk = &mut *self.0.lock();
-        if disk.damage.lock().fails_writes {
-            return Err(EngineError::Corrupt("a simulated failure to write".into()));
-        }
+        disk.damage.lock().check_write()?;
         disk.successor.iter_mut().chain([&mut disk.written]).for_each(|map| apply(batch, map));
         Ok(())
     }
@@ -173,6 +180,11 @@ impl Engine for MemoryEngine {
             disk.flushed = disk.written.clone();
         }
         Ok(())
+    }
+
+    fn probe_disk(&self) -> Result<(), EngineError> {
+        let disk = self.0.lock();
+        disk.old_damage.as_ref().unwrap_or(&disk.damage).lock().check_write()
     }
 
     fn space(&self) -> Space {

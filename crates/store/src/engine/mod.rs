@@ -135,6 +135,8 @@ pub trait Engine: Send + Sync {
     fn snapshot(&self) -> Box<dyn Snapshot>;
     /// Makes durable what was written before the call.
     fn flush(&self) -> Result<(), EngineError>;
+    /// Tries whether the disk takes a flush's worth of bytes durably, whatever has become of the store. It may block.
+    fn probe_disk(&self) -> Result<(), EngineError>;
     /// Gives back the room of deleted prefixes that no snapshot has any more, and on a disk that is
     /// nearly full that of deleted and overwritten rows too. It may take long.
     fn reclaim(&self) {}

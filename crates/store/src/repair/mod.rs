@@ -49,11 +49,29 @@ const IN_PART_PATIENCE: Duration = Duration::from_secs(30);
 /// The least part of its time in which a worker stores what it has copied.
 const LEAST_SHARE: f32 = 0.3;
 
+/// A damaged store's wait for its next attempt to [rewrite a part](rewrite_in_part) of itself.
+struct Wait {
+    until: Instant,
+    has_tried: bool,
+}
+
+impl Wait {
+    fn first() -> Self {
+        Self { until: Instant::now() + IN_PART_PATIENCE, has_tried: false }
+    }
+
+    /// Its length varies, since two attempts that end together both fail.
+    fn again(random: u64) -> Self {
+        let length = IN_PART_PATIENCE * (75 + random % 50) as u32 / 100;
+        Self { until: Instant::now() + length, has_tried: true }
+    }
+}
+
 /// Runs for the life of the node.
 pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfills) {
     tokio::spawn(used_up::watch(replica.clone()));
     let (mut rewrite, mut had_room) = (None, true);
-    let mut waiting_since = Instant::now();
+    let mut wait = Wait::first();
     let mut inflow =
         Mutex::new(Inflow::new(backfills.clone(), Purpose::Copy, Rest::with_least(LEAST_SHARE)));
     loop {
@@ -61,8 +79,7 @@ pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfill
         inflow.get_mut().deliver().await;
         note_damage(&replica, &server).await;
         let replaced =
-            replace_unsound_store(&replica, &mut rewrite, had_room, &mut waiting_since, &backfills)
-                .await;
+            replace_unsound_store(&replica, &mut rewrite, had_room, &mut wait, &backfills).await;
         had_room = !matches!(replaced, Err(EngineError::Full(_)));
         match replaced {
             Ok(false) => {}
@@ -90,13 +107,12 @@ async fn note_damage(replica: &Replica, server: &Server) {
 
 /// Does what can be done now towards replacing a store that is damaged or stale, and tells whether it
 /// has been replaced. After an error there is no `rewrite`. The room that one takes is only a guess, so
-/// unless the last `had_room`, it looks first whether the store may be emptied instead. A damaged one has been
-/// `waiting_since` it was last worked on.
+/// unless the last `had_room`, it looks first whether the store may be emptied instead.
 async fn replace_unsound_store(
     replica: &Replica,
     rewrite: &mut Option<Rewrite>,
     had_room: bool,
-    waiting_since: &mut Instant,
+    wait: &mut Wait,
     backfills: &Backfills,
 ) -> Result<bool, EngineError> {
     let writer = replica.writer.lock().await;
@@ -106,9 +122,9 @@ async fn replace_unsound_store(
     // A rewrite takes the place of the stale store too, so it needs every shard to have been copied.
     let may_rewrite = may_keep_both && (!is_provisional || is_whole);
     if rewrite.is_some() || !writer.is_only_damaged() {
-        *waiting_since = Instant::now();
+        *wait = Wait::first();
     }
-    let is_overdue = waiting_since.elapsed() > IN_PART_PATIENCE;
+    let is_overdue = Instant::now() > wait.until;
     drop(writer);
     if condition == Condition::Sound && is_provisional {
         replica.write(Writer::confirm_if_whole).await?;
@@ -155,8 +171,8 @@ async fn replace_unsound_store(
         if !is_overdue {
             return Ok(false);
         }
-        let replaced = rewrite_in_part(replica, backfills).await;
-        *waiting_since = Instant::now();
+        let replaced = rewrite_in_part(replica, wait.has_tried, backfills).await;
+        *wait = Wait::again(replica.host.random());
         return replaced;
     }
     tracing::warn!("emptying the store, to copy its shards from peers");

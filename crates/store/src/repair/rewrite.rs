@@ -32,14 +32,20 @@ pub async fn begin_rewrite(
 /// Otherwise damaged stores with no room for a whole rewrite would wait for each other.
 ///
 /// A shard goes on the terms on which a store is emptied: it lacks no replica but this one, and the others are up to date
-/// and have just read it through. They may be damaged elsewhere, but only if their addresses are higher. So no two stores
-/// rely on each other, and the next can go only when this one has saved those shards again.
+/// and have just read it through. They may be damaged elsewhere. No two stores rely on each other, since each stops vouching
+/// before it asks for the last time, and vouches for those shards again only when it has saved them again, or has kept them.
+///
+/// The lowest address goes first, but may have less room. So one that `has_tried` goes out of turn, once no peer can be
+/// of release 0.2, which relies on that order alone.
 pub async fn rewrite_in_part(
     replica: &Replica,
+    has_tried: bool,
     backfills: &Backfills,
 ) -> Result<bool, EngineError> {
     let Some((since, holders)) = at_stake(replica).await else { return Ok(false) };
-    let vouchers = async |holders| vouching(replica, holders, since, Quorum::AllEvenDamaged).await;
+    let out_of_turn = has_tried && replica.stream.head().state.has_left_first_format();
+    let quorum = Quorum::AllEvenDamaged { out_of_turn };
+    let vouchers = async |holders| vouching(replica, holders, since, quorum).await;
     let mut spare = Holders::new();
     for (shard, peers) in vouchers(holders).await.unwrap_or_default() {
         let reads = peers.iter().map(|peer| reads_through(replica, peer, shard.shard(), backfills));
@@ -58,10 +64,16 @@ pub async fn rewrite_in_part(
         }
     }
     let _no_flush = replica.flushing.lock().await;
-    if vouchers(spare).await.is_none() {
-        return Err(EngineError::Failed("its peers can no longer do without it".into()));
-    }
-    replica.write(move |writer| writer.finish_rewrite(&without)).await?;
+    replica.writer.lock().await.set_giving_up(true);
+    let may_go = vouchers(spare).await.is_some();
+    let finish = move |writer: &mut Writer| {
+        writer.set_giving_up(false);
+        match may_go {
+            true => writer.finish_rewrite(&without),
+            false => Err(EngineError::Failed("its peers can no longer do without it".into())),
+        }
+    };
+    replica.write(finish).await?;
     tracing::warn!("a part of the damaged store has been rewritten; copying the rest from peers");
     Ok(true)
 }

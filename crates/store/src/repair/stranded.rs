@@ -8,17 +8,17 @@ use weir_net::Address;
 use super::vouching::{Holders, inventories};
 use super::{RETRY_AFTER, peers};
 use crate::Bucket;
+use crate::engine::EngineError;
 use crate::store::Replica;
 
-/// How long a stale store's shard has no source before the worker starts again. That cuts off its clients, and
-/// is done again and again while the fault lasts.
+/// How long a stale store's shard has no source before the worker starts again.
 const STRANDED_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Waits until a shard can only be brought back by the log, from this worker's stale store. All that the
 /// worker has in memory is at a later position, so it has to start again. To others that is a crash.
 ///
-/// That is of no use while the log is out of reach, or once it has been cut past the stale store. And it would
-/// discard what may then be the only copy that is up to date.
+/// That is of no use while the disk fails or the log is out of reach, or once the log has been cut past the stale store.
+/// And it would cut off the worker's clients, and discard what may then be the only copy that is up to date.
 pub async fn until_stranded(replica: &Replica) {
     let mut since = Instant::now();
     loop {
@@ -26,8 +26,22 @@ pub async fn until_stranded(replica: &Replica) {
         let is_due = since.elapsed() >= STRANDED_PATIENCE;
         if (is_due && !could_catch_up(replica).await) || !is_stranded(replica).await {
             since = Instant::now();
-        } else if is_due {
+        } else if is_due && disk_works(replica).await {
             return;
+        } else if is_due {
+            since = Instant::now();
+        }
+    }
+}
+
+/// A full disk counts as working: a start frees the room of a provisional store, and then waits for any more that it needs.
+async fn disk_works(replica: &Replica) -> bool {
+    let engine = replica.engine.clone();
+    match replica.host.blocking(move || engine.probe_disk()).await {
+        Ok(()) | Err(EngineError::Full(_)) => true,
+        Err(error) => {
+            tracing::error!(%error, "the stale store cannot catch up until the disk takes writes");
+            false
         }
     }
 }

@@ -97,8 +97,10 @@ pub enum Quorum<'a> {
     /// As many as it should have besides this one. A shard that is moving has more. To wait for them all could
     /// be to wait for ever, since one that is dead or unsound is removed only once this one is sound.
     All,
-    /// Likewise, but one that is damaged will do if its address is higher than this one's.
-    AllEvenDamaged,
+    /// Likewise, but one that is damaged will do if its address is higher than this one's, or if this one may go `out_of_turn`.
+    AllEvenDamaged {
+        out_of_turn: bool,
+    },
     /// As for `All`, less those that are damaged, and those with a stale store: any, or one that is to stay longer than this.
     AllButUnsound(Option<&'a Stock>),
 }
@@ -131,8 +133,8 @@ pub async fn vouching(
         let is_full = |it: &Progress| it.durable >= since && !it.lacking.contains(shard);
         let vouches = |it: &Progress| has_saved(it) && (one_will_do || is_full(it));
         let stays = |peer: &Address, it: &Stock| {
-            matches!(quorum, Quorum::AllEvenDamaged)
-                && peer > replica.endpoint.address()
+            let Quorum::AllEvenDamaged { out_of_turn } = quorum else { return false };
+            (out_of_turn || peer > replica.endpoint.address())
                 && it.damaged.contains(shard)
                 && is_full(&it.progress)
         };

@@ -71,6 +71,8 @@ pub struct Writer {
     /// Where the condition last got worse.
     unsound_since: Position,
     is_left_behind: bool,
+    /// Whether it is about to give up shards on its peers' word, so that none may rely on it.
+    is_giving_up: bool,
     /// The shards of the stale store beside which this one is being filled, if it is provisional. A crash
     /// would return to that, so this one has saved nothing.
     predecessor: Option<Vec<ShardId>>,
@@ -109,6 +111,7 @@ impl Writer {
             condition: Condition::Sound,
             unsound_since: position,
             is_left_behind: false,
+            is_giving_up: false,
             predecessor: None,
         };
         writer.publish();

@@ -40,6 +40,11 @@ impl Writer {
         self.holdings.whole().count() == self.holdings.all().len()
     }
 
+    /// Sets whether a damaged store leaves its shards out of its [stock](Self::stock).
+    pub fn set_giving_up(&mut self, is_giving_up: bool) {
+        self.is_giving_up = is_giving_up;
+    }
+
     pub fn stock(&self) -> Stock {
         let stale = match (&self.predecessor, self.condition) {
             _ if self.is_left_behind => Vec::new(),
@@ -48,7 +53,8 @@ impl Writer {
             (None, _) => Vec::new(),
         };
         let missing = self.holdings.all().keys().copied().filter(|shard| !stale.contains(shard));
-        let damaged = self.holdings.saved().filter(|_| self.is_only_damaged()).collect();
+        let stays = self.is_only_damaged() && !self.is_giving_up;
+        let damaged = self.holdings.saved().filter(|_| stays).collect();
         Stock { progress: self.progress(), missing: missing.collect(), stale, damaged }
     }
 

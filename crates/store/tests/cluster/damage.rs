@@ -306,6 +306,39 @@ fn two_damaged_stores_with_little_room_are_mended_from_the_third() {
     mend_two_damaged_stores(Room::Little);
 }
 
+#[test]
+fn the_second_of_two_damaged_stores_goes_first_if_only_it_has_room() {
+    let mut world = World::new(3, 48);
+    let keys = damage_at_rest(&mut world, &[1, 2]);
+    world.machines[1].disk.borrow().set_room(Room::Tight);
+    world.run_for(45 * SECOND);
+    world.until("both are replaced", |world| {
+        assert!(least_copies(world, &keys) >= 2, "a single copy is left");
+        least_copies(world, &keys) == 3
+    });
+    world.audit();
+}
+
+/// Both have tried in vain, so each may rely on the other. Their slow disks make their last steps overlap.
+#[test]
+fn two_damaged_stores_that_get_room_together_do_not_both_go() {
+    for seed in 49..53 {
+        let mut world = World::new(3, seed);
+        let keys = damage_at_rest(&mut world, &[1, 2]);
+        (1..3).for_each(|worker| world.machines[worker].disk.borrow().set_room(Room::Tight));
+        world.run_for(45 * SECOND);
+        let disks = [1, 2].map(|worker| world.machines[worker].disk.borrow().clone());
+        disks.iter().for_each(|disk| disk.set_room(Room::Little));
+        (1..3).for_each(|worker| world.machines[worker].thread_delay_ms.store(20, Relaxed));
+        for _ in 0..1500 {
+            world.run_for(SECOND / 20);
+            assert!(least_copies(&world, &keys) >= 2, "a single copy is left");
+        }
+        (1..3).for_each(|worker| world.machines[worker].thread_delay_ms.store(0, Relaxed));
+        world.audit();
+    }
+}
+
 /// A known issue: see `journal/bugs/new-unsound-stores-need-an-operator.md`.
 #[test]
 #[should_panic(expected = "they wait for each other")]
@@ -484,14 +517,15 @@ fn a_stale_store_does_not_start_again_once_the_log_has_been_cut_past_it() {
 }
 
 #[test]
-fn a_lone_stale_store_tries_the_log_until_its_fault_ends() {
+fn a_lone_stale_store_starts_again_only_once_its_fault_has_ended() {
     let mut world = World::new(1, 39);
     world.run_for(15 * SECOND);
     make_stale(&mut world, 0..1);
     world.run_for(50 * SECOND);
-    assert_eq!(own_restarts(&world), [3]);
+    assert_eq!(own_restarts(&world), [0]);
     allow_writes(&world);
     world.audit();
+    assert_eq!(own_restarts(&world), [1]);
 }
 
 #[test]
