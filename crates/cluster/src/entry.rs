@@ -143,9 +143,9 @@ pub struct CommitRequest {
     /// Where `SKIP LOCKED` has found no more rows. Others may have added some since, if it can be ordered before them.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub searches: Vec<Read>,
-    /// The lapses that have spared its weak locks on relations. Its worker must have had no more.
+    /// Its weak locks on relations, which must not have lapsed.
     #[serde(default, with = "weir_format::Since::<3>")]
-    pub lapses_seen: Option<crate::LapseCount>,
+    pub weak_locks: Option<crate::WeakLocks>,
 }
 
 impl CommitRequest {
@@ -168,7 +168,7 @@ impl CommitRequest {
             unchanged: vec![],
             holder: None,
             searches: vec![],
-            lapses_seen: None,
+            weak_locks: None,
         }
     }
 
@@ -209,7 +209,7 @@ impl CommitRequest {
             snapshot: _,
             reads: _,
             searches: _,
-            lapses_seen: _,
+            weak_locks: _,
             confirmed: _,
             reads_any_schema: _,
             relations: _,

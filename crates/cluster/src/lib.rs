@@ -11,7 +11,7 @@
 mod controller;
 mod course;
 mod entry;
-mod lapses;
+mod grants;
 mod layout;
 mod lineage;
 mod locks;
@@ -32,7 +32,7 @@ pub use course::Course;
 pub use entry::{
     Command, CommitRequest, CommitRequestId, Entry, LockHolder, LockOwner, Notification,
 };
-pub use lapses::LapseCount;
+pub use grants::WeakLocks;
 pub use lineage::{Lineage, Stamp, Term};
 pub use locks::{LockRequest, StrongLocks};
 pub use memberships::Memberships;

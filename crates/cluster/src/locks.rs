@@ -3,11 +3,13 @@
 //! They are in the log, so that every worker knows them without asking, and an election loses none.
 //! The weak locks of reads and writes are not: each worker keeps its own.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use weir_net::Address;
 use weir_plan::Relations;
 
-use crate::{CommitRequestId, MigrationId, WorkerId};
+use crate::{CommitRequestId, MigrationId};
 
 /// The strong locks that one transaction holds or waits for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,9 +30,9 @@ pub struct LockRequest {
     pub is_explicit: bool,
     /// The running migration that it will publish.
     pub publishes: Option<MigrationId>,
-    /// The workers that have not answered its drain, if it is granted in spite of that.
+    /// If it is a load's, the sessions that it does not wait for, since they wait for its own. Nor does it wait for a `COPY`.
     #[serde(default, with = "weir_format::Since::<3>")]
-    pub passed: Vec<WorkerId>,
+    pub load_spares: Option<BTreeSet<i32>>,
 }
 
 impl LockRequest {

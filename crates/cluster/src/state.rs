@@ -79,7 +79,7 @@ pub struct ClusterState {
     #[serde(default, with = "weir_format::Since::<3>")]
     pub has_outdated_plans: bool,
     #[serde(default, with = "weir_format::Since::<3>")]
-    pub(crate) lapses: Arc<crate::lapses::Lapses>,
+    pub(crate) grants: crate::grants::LockGrants,
 }
 
 /// Settings of the whole cluster.
@@ -393,8 +393,10 @@ impl ClusterState {
                 Arc::make_mut(&mut self.subscriptions).apply(*id, command);
             }
             Command::Lock(request) => {
+                if self.format >= Version(3) {
+                    self.grants.add(request, &self.locks, &self.catalog);
+                }
                 Arc::make_mut(&mut self.locks).set(request);
-                Arc::make_mut(&mut self.lapses).add(request, &self.placement);
             }
             Command::Unlock(owner) => Arc::make_mut(&mut self.locks).remove(*owner),
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_cluster::{Command, CommitRequest, LapseCount, MigrationId, Notification, abridged};
+use weir_cluster::{Command, CommitRequest, MigrationId, Notification, abridged};
 use weir_exec::{Recheck, Transaction};
 use weir_format::Version;
 use weir_log::{Refusal, Step};
@@ -135,7 +135,6 @@ impl Committing {
             };
             locks.check_held()?;
             locks.end_with(&mut commit_request)?;
-            let lapses_seen = commit_request.lapses_seen;
             commit_request.reads_any_schema = true;
             self.set_searches_apart(&mut commit_request);
             // If it has lost though its statements' reads hold, only the commit is repeated, and that here.
@@ -145,7 +144,7 @@ impl Committing {
             };
             match worker.contend(commit_request, (run, retry), contention, guard).await {
                 Err(Refusal::Conflict { .. })
-                    if self.may_be_outdated(lapses_seen) && attempts.next().is_some() => {}
+                    if self.may_be_outdated() && attempts.next().is_some() => {}
                 // It has lost its locks, or a migration that it would have failed has ended.
                 Err(Refusal::Rejected(lost))
                     if lost.code == SqlState::SERIALIZATION_FAILURE
@@ -173,10 +172,9 @@ impl Committing {
     }
 
     /// Whether a conflict may be the doing of a migration, and not of a row that its statements read.
-    fn may_be_outdated(&self, lapses_seen: Option<LapseCount>) -> bool {
+    fn may_be_outdated(&self) -> bool {
         let head = self.workspace.worker().stream().head();
         head.state.catalog.version() != self.workspace.step().state.catalog.version()
-            || lapses_seen.is_some_and(|seen| !head.state.has_no_lapse_since(seen))
             || head.state.pending_constraints().next().is_some()
     }
 

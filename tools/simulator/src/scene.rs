@@ -5,6 +5,7 @@ mod following;
 mod outages;
 mod precedence;
 mod slow_log;
+mod table_locks;
 mod time;
 
 use std::cell::Cell;
@@ -91,6 +92,10 @@ pub enum Scene {
     WriterOnDownWorker,
     /// So does the copy of a column, through another worker or through that one.
     CopyBesideDownWorker,
+    /// `LOCK TABLE` keeps out the writers of a worker that has just been started again.
+    LockBesideRestarts,
+    /// And those of one that was given up on, and has yet to rejoin.
+    LockBesideRejoins,
     /// A new leader keeps a transaction's rows locked, and its commit still fails a constraint that it breaks.
     LocksAcrossLeaders,
     /// A transaction with no rival commits, though all the replicas of some shards have lost its snapshot.
@@ -195,6 +200,8 @@ impl Scene {
             Scene::MigrationsAtTheFirstTry => precedence::migrations_at_the_first_try(world),
             Scene::BesideChangesOfTheCatalog => precedence::beside_changes_of_the_catalog(world),
             Scene::WriteBesideBusyPartner => precedence::write_beside_busy_partner(world),
+            Scene::LockBesideRestarts => table_locks::beside_restarts(world),
+            Scene::LockBesideRejoins => table_locks::beside_rejoins(world),
             Scene::BrokenLink => broken_link(world),
             Scene::ChangeWhileDown => change_while_down(world),
             Scene::ChangeWhileReturning => change_while_returning(world),

@@ -193,3 +193,10 @@ fn a_seed_replays_exactly_in_a_fresh_process() {
     assert_eq!(digest(&first), digest(&simulate(&["7", "--log", "off"])));
     assert_ne!(digest(&first), digest(&simulate(&["8"])));
 }
+
+#[test]
+fn a_table_lock_keeps_out_the_writers_of_a_worker_that_restarts_or_rejoins() {
+    for scene in ["lock-beside-restarts", "lock-beside-rejoins"] {
+        simulate(&["0..2", "--scene", scene]);
+    }
+}

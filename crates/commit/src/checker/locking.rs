@@ -132,8 +132,8 @@ impl Batch<'_> {
         commit_request: &mut CommitRequest,
     ) -> Result<(), Refusal> {
         let Checker { locks, state, .. } = &*self.checker;
-        if !commit_request.lapses_seen.is_none_or(|seen| state.has_no_lapse_since(seen)) {
-            return Err(Refusal::Conflict { at: self.span.last });
+        if commit_request.weak_locks.as_ref().is_some_and(|weak| state.have_lapsed(weak)) {
+            return Err(Refusal::lost_locks());
         }
         let fence = commit_request.holder.filter(|holder| holder.has_locks);
         if fence.is_some_and(|it| !locks.table.has_locks_of(it.owner, it.transaction))

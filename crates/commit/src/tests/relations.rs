@@ -60,7 +60,7 @@ fn a_lock_admits_only_the_commit_of_its_owner_and_only_while_it_lasts() {
     let mut log = Log::new(PLENTY);
     let owner = CommitRequestId { origin: 7, sequence: 1 };
     let drain = LockRequest {
-        passed: Vec::new(),
+        load_spares: None,
         owner,
         turn: 1,
         worker: "worker:1".parse().unwrap(),

@@ -7,7 +7,7 @@ use weir_exec::Due;
 use weir_log::Refusal;
 use weir_txn::commit::Committing;
 use weir_txn::contention::Retry;
-use weir_txn::follow::{MAX_ATTEMPTS, concurrent_change};
+use weir_txn::follow::concurrent_change;
 use weir_txn::pace;
 use weir_txn::workspace::Observed;
 use weir_types::{Error, Position, Result};
@@ -106,18 +106,11 @@ impl Session {
     /// Ends a transaction that has only taken locks or notified. Its client may have acted on those locks, and must learn if they were lost.
     async fn commit_without_data(&mut self, notifications: Vec<Notification>) -> Result<Position> {
         let (stream, run) = (self.worker.stream(), (Duration::ZERO, Retry::Clients));
-        for _ in 0..MAX_ATTEMPTS {
-            let mut empty = CommitRequest::new(stream.next_id(), stream.head().position);
-            empty.notifications.clone_from(&notifications);
-            self.relation_locks.check_held()?;
-            self.relation_locks.end_with(&mut empty)?;
-            match self.worker.contend(empty, run, &mut self.locks.contention, &self.guard).await {
-                // Some locks of this worker have lapsed, which may not be its own.
-                Err(Refusal::Conflict { .. }) => {}
-                verdict => return Ok(verdict?),
-            }
-        }
-        Err(concurrent_change())
+        let mut empty = CommitRequest::new(stream.next_id(), stream.head().position);
+        empty.notifications = notifications;
+        self.relation_locks.check_held()?;
+        self.relation_locks.end_with(&mut empty)?;
+        Ok(self.worker.contend(empty, run, &mut self.locks.contention, &self.guard).await?)
     }
 
     async fn commit_data(

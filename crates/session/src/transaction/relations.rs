@@ -111,12 +111,17 @@ impl Session {
         let mut is_due = may_migrate
             && !self.lost_locks.is_empty()
             && Box::pin(self.retake_lost_locks(&weak)).await?;
+        let new = weak.without(self.relation_locks.weak());
         if !self.relation_locks.try_share(&weak) {
             if nowait {
                 return Err(self.relation_locks.not_available(&weak));
             }
             Box::pin(self.wait_to_share(&weak)).await?;
             is_due = true;
+        } else if !new.is_empty() && self.is_read_committed() && self.executor().is_some() {
+            // Their last holder may have committed since the statement took its snapshot, and nothing will validate that.
+            let snapshot = self.data().workspace.step().clone();
+            is_due |= self.relation_locks.were_excluded_since(&new, &snapshot.state);
         }
         if !strong.is_empty() {
             is_due |= !self.relation_locks.strong().covers(&strong);

@@ -28,8 +28,10 @@ impl RelationLocks {
 
     /// Lets loads pass its weak locks until it next asks for any. Its transaction must have written no rows.
     pub fn only_copy(&mut self) {
+        let state = self.gateway.stream().head().state.clone();
         // A worker of an older release would have two loads wait for each other.
-        if self.is_listed && self.gateway.stream().head().state.format >= Version(3) {
+        if self.is_listed && state.format >= Version(3) {
+            self.note_lapses(&state);
             self.only_copies = true;
             self.table().set_only_copies(self.id, true);
         }
@@ -37,9 +39,10 @@ impl RelationLocks {
 
     /// Ends that. It gives up the locks that a load may have passed, and so must wait to take them again.
     pub(super) fn stop_only_copying(&mut self) {
-        self.only_copies = false;
         self.table().set_only_copies(self.id, false);
         let state = self.gateway.stream().head().state.clone();
+        self.note_lapses(&state);
+        self.only_copies = false;
         let weaken = |(id, mode)| {
             let mut loads = state.locks.others(self.id).filter(|it| is_for_load(it, &state));
             let is_passed = loads.any(|it| it.excludes(&Relations::from_iter([(id, mode)])));

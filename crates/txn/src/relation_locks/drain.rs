@@ -1,8 +1,7 @@
 //! Takes strong locks: queues behind other strong ones in the log, then drains the workers in [rounds](super::rounds).
 //!
 //! Only the transaction that wants the lock sends messages, one to each worker in a closed round, and in
-//! an open one only to those with stragglers. A worker that is silent is waited for until its lease has run out,
-//! and the grant then says that it was passed.
+//! an open one only to those with stragglers. A worker that is silent is waited for until its lease has run out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,11 +9,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, CommitRequest, CommitRequestId, LockRequest, StrongLocks, WorkerId};
-use weir_format::Version;
 use weir_log::{Refusal, Step};
 use weir_net::CallError;
 use weir_plan::{LockMode, Relations};
-use weir_planted::Bug;
 use weir_types::{Error, Position, Result, SqlState};
 
 use super::rounds::Round;
@@ -67,7 +64,6 @@ impl RelationLocks {
                 is_firm,
                 patience,
                 silent_since,
-                passed: Vec::new(),
                 spared: BTreeSet::new(),
             };
             let granted = Box::pin(drain.run()).await.map_err(harmless)?;
@@ -89,7 +85,6 @@ impl RelationLocks {
             is_firm: false,
             patience: Patience::Unlimited,
             silent_since,
-            passed: Vec::new(),
             spared: BTreeSet::new(),
         };
         while !busy.is_empty() {
@@ -131,8 +126,6 @@ struct Drain<'a> {
     patience: Patience,
     /// When each worker that did not reply to its last call was first called in vain.
     silent_since: BTreeMap<WorkerId, Instant>,
-    /// The workers that did not reply to the last calls, and are not waited for.
-    passed: Vec<WorkerId>,
     /// See [`spare_own_waiters`](Self::spare_own_waiters).
     spared: BTreeSet<i32>,
 }
@@ -256,10 +249,6 @@ impl Drain<'_> {
         self.locks.check_held()?;
         let RelationLocks { gateway, id, publishes, .. } = &*self.locks;
         let (stream, commit_request_id) = (gateway.stream(), gateway.stream().next_id());
-        let names_passed = *round == Round::Granted
-            && is_exclusive(&self.wanted)
-            && !Bug::SkipCheckOfRelations.is_planted()
-            && stream.head().state.format >= Version(3);
         let request = round.shape(LockRequest {
             owner: *id,
             turn: commit_request_id.sequence << 16,
@@ -269,7 +258,7 @@ impl Drain<'_> {
             is_draining: false,
             is_explicit: self.insists() || self.is_firm && *round == Round::Granted,
             publishes: *publishes,
-            passed: if names_passed { self.passed.clone() } else { Vec::new() },
+            load_spares: self.locks.only_copies.then(|| self.spared.clone()),
         });
         let empty = CommitRequest::new(commit_request_id, stream.head().position);
         match stream.submit(CommitRequest { commands: vec![Command::Lock(request)], ..empty }).await
@@ -329,7 +318,6 @@ impl Drain<'_> {
         };
         let members = workers.iter().copied().filter(|it| placement.workers.contains_key(it));
         let (replies, mut busy) = (join_all(Vec::from_iter(members.map(ask))).await, Vec::new());
-        self.passed.clear();
         for (worker, is_drained, has_expired) in replies {
             match is_drained {
                 Some(_) => _ = self.silent_since.remove(&worker),
@@ -337,7 +325,7 @@ impl Drain<'_> {
             }
             match is_drained {
                 Some(true) => {}
-                None if has_expired || !is_exclusive(&self.wanted) => self.passed.push(worker),
+                None if has_expired || !is_exclusive(&self.wanted) => {}
                 _ => busy.push(worker),
             }
         }

@@ -4,8 +4,9 @@
 //! own worker's [table], and costs no message. Migrations, `TRUNCATE` and `LOCK` take *strong* locks, which
 //! are in the log, and are granted once every worker has been [drained](drain) of the weak ones in their way.
 //!
-//! A drain passes a worker that is silent for a whole [`LEASE`]. The log then says so, and a transaction whose weak lock
-//! has lapsed cannot commit. The leader also refuses a commit if a relation that it used has changed.
+//! A drain only spares transactions a failure. If it misses one, as when a worker is silent for a whole [`LEASE`], the grant
+//! makes that one's weak locks [lapse](ClusterState::have_lapsed), and the leader refuses its commit. The leader also refuses
+//! a commit if a relation that it used has changed.
 //!
 //! A strong lock is *firm* if something rests on it: its client asked for it, or it stands in for reads that are not
 //! validated. A firm lock is never given up to break a deadlock, and a transaction that has lost one cannot commit.
@@ -19,12 +20,14 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use weir_cluster::{Command, CommitRequest, CommitRequestId, LapseCount, MigrationId};
+use weir_cluster::{ClusterState, Command, CommitRequest, CommitRequestId, MigrationId, WeakLocks};
 use weir_format::Version;
 use weir_plan::{LockMode, ObjectId, Relations};
+use weir_planted::Bug;
 use weir_types::{Error, Result, SqlState, TableId};
 
 pub(crate) use self::deadlock::until_session_is_victim;
@@ -51,8 +54,8 @@ pub struct RelationLocks {
     /// Whether the worker's table has an entry for `id`.
     is_listed: bool,
     weak: Relations,
-    /// The lapses of its worker that it has looked at, and whether one of those was of its weak locks.
-    lapses_seen: Option<LapseCount>,
+    /// The last state in which it has looked at those, and whether they had lapsed by then.
+    seen: Option<Arc<ClusterState>>,
     has_lapsed: bool,
     /// Whether its client has said `LOCK`.
     pub is_explicit: bool,
@@ -94,7 +97,7 @@ impl RelationLocks {
             is_listed: false,
             weak,
             strong,
-            lapses_seen: None,
+            seen: None,
             has_lapsed: false,
             is_explicit: false,
             relies_on_locks: false,
@@ -149,12 +152,13 @@ impl RelationLocks {
         if self.weak.covers(wanted) {
             return true;
         }
-        self.note_lapses();
+        let mut state = None;
         let is_granted = self.table().try_share((self.id, self.pid), wanted, || {
             let head = self.table().informed_head(self.gateway.stream())?;
-            Some((head.position, head.state.locks.clone()))
+            Some((head.position, state.insert(head.state.clone()).locks.clone()))
         });
-        if is_granted {
+        if let Some(state) = state.filter(|_| is_granted) {
+            self.note_lapses(&state);
             self.is_listed = true;
             self.weak.extend(wanted.iter());
         }
@@ -213,7 +217,9 @@ impl RelationLocks {
     /// Takes note if the cluster has taken its locks away, as it does when their worker is silent. That fails the
     /// transaction if strong ones were firm, or if its client has asked for any. Otherwise it can go on until its commit.
     pub fn check_held(&mut self) -> Result<()> {
-        self.note_lapses();
+        if !self.weak.is_empty() {
+            self.note_lapses(&self.gateway.stream().head().state);
+        }
         let has_lost_strong = !self.strong.relations.is_empty() && !self.has_request();
         if has_lost_strong && self.strong.is_firm || self.has_lapsed && self.is_explicit {
             return Err(lost());
@@ -223,17 +229,35 @@ impl RelationLocks {
         Ok(())
     }
 
-    fn note_lapses(&mut self) {
-        let state = &self.gateway.stream().head().state;
-        if self.lapses_seen.is_some_and(|seen| state.has_no_lapse_since(seen)) {
+    /// Finds out whether its weak locks have lapsed by `state`. Those that it takes next count from there.
+    fn note_lapses(&mut self, state: &Arc<ClusterState>) {
+        if self.seen.as_ref().is_some_and(|seen| Arc::ptr_eq(seen, state))
+            || Bug::SkipCheckOfRelations.is_planted()
+        {
             return;
         }
-        let worker = state.placement.worker_at(self.gateway.endpoint().address());
-        // No drain asked this worker before it was a member.
-        let is_passed = |seen| !state.has_spared(self.id, &self.weak, seen);
-        self.has_lapsed |=
-            !self.weak.is_empty() && self.lapses_seen.map_or(worker.is_some(), is_passed);
-        self.lapses_seen = worker.and_then(|worker| state.lapse_count(worker));
+        self.has_lapsed |= self.as_last_seen().is_some_and(|weak| state.have_lapsed(&weak));
+        self.seen = Some(state.clone());
+    }
+
+    fn as_last_seen(&self) -> Option<WeakLocks> {
+        Some(self.as_of(&self.weak, self.seen.as_ref()?))
+    }
+
+    fn as_of(&self, weak: &Relations, state: &ClusterState) -> WeakLocks {
+        WeakLocks {
+            owner: self.id,
+            pid: self.pid,
+            only_copies: self.only_copies,
+            relations: weak.existing_in(&state.catalog),
+            grants_seen: state.grant_count(),
+        }
+    }
+
+    /// Whether another transaction has had a lock in the way of `weak` at any time since the `earlier` state.
+    pub fn were_excluded_since(&self, weak: &Relations, earlier: &ClusterState) -> bool {
+        earlier.locks.others(self.id).any(|it| weak.conflicts_with(&it.held))
+            || self.gateway.stream().head().state.have_lapsed(&self.as_of(weak, earlier))
     }
 
     /// Whether another transaction has been given a lock in the way of its weak ones.
@@ -250,7 +274,7 @@ impl RelationLocks {
             return Err(lost());
         }
         let can_say = self.gateway.stream().head().state.format >= Version(3);
-        commit_request.lapses_seen = self.lapses_seen.filter(|_| can_say && !self.weak.is_empty());
+        commit_request.weak_locks = self.as_last_seen().filter(|_| can_say);
         Ok(())
     }
 
@@ -308,7 +332,7 @@ impl RelationLocks {
 
     /// Releases every lock. Other workers learn a moment later that the strong ones are free.
     pub fn release(&mut self) {
-        (self.has_lapsed, self.is_explicit) = (false, false);
+        (self.seen, self.has_lapsed, self.is_explicit) = (None, false, false);
         if std::mem::take(&mut self.is_listed) {
             self.table().remove(self.id);
             (self.weak, self.strong, self.publishes, self.only_copies) = Default::default();

@@ -65,8 +65,8 @@ pub struct LockTable {
     /// Wakes the drains.
     stirred: Notify,
     strong_released: Notify,
-    /// When it last answered a drain that its head may still lack.
-    answered_early: Mutex<Option<Instant>>,
+    /// When it last [may have missed a drain](Self::doubt_head), if its head may still lack that.
+    in_doubt_since: Mutex<Option<Instant>>,
     /// When this worker first saw each of the others marked down.
     down_since: Mutex<BTreeMap<WorkerId, Instant>>,
 }
@@ -131,11 +131,17 @@ impl LockTable {
         is_granted
     }
 
-    /// The head of `stream`, unless that may lack a drain which this worker has answered.
+    /// Notes that a drain may have gone on without waiting for this worker to hear of it. A lock that was granted by
+    /// an older head than the log's present one might lapse at once.
+    fn doubt_head(&self) {
+        *self.in_doubt_since.lock() = Some(Instant::now());
+    }
+
+    /// The head of `stream`, unless that is [in doubt](Self::doubt_head).
     pub(super) fn informed_head(&self, stream: &Stream) -> Option<Arc<Step>> {
-        let (mut answered, head) = (self.answered_early.lock(), stream.head());
-        answered.take_if(|at| stream.proved(at.elapsed()).is_some_and(|it| it <= head.position));
-        answered.is_none().then_some(head)
+        let (mut since, head) = (self.in_doubt_since.lock(), stream.head());
+        since.take_if(|at| stream.proved(at.elapsed()).is_some_and(|it| it <= head.position));
+        since.is_none().then_some(head)
     }
 
     pub(super) fn list(&self, (id, pid): (CommitRequestId, i32), head: Position) {
@@ -208,7 +214,7 @@ impl LockTable {
                 held,
                 wanted,
                 is_draining: false,
-                passed: Vec::new(),
+                load_spares: None,
                 ..request.clone()
             })
         })
@@ -301,12 +307,14 @@ impl Request for ListHolders {
 
 /// Answers the other workers' questions about the table of `gateway`.
 pub(crate) fn serve(gateway: &Gateway) {
+    // Until now an earlier process has answered for it, or none.
+    gateway.lock_table().doubt_head();
     let this = gateway.clone();
     gateway.endpoint().serve(move |request: AwaitDrained| {
         let this = this.clone();
         async move {
             if request.after == Position::default() {
-                *this.lock_table().answered_early.lock() = Some(Instant::now());
+                this.lock_table().doubt_head();
             }
             this.reach(request.after).await.ok()?;
             let drained = this.lock_table().until_drained(&request, this.stream());

@@ -71,7 +71,7 @@ impl Script {
             is_draining: false,
             is_explicit: false,
             publishes: None,
-            passed: Vec::new(),
+            load_spares: None,
         });
         if !self.append(&Command::Lock(request)) {
             return format!("{name} must queue behind another strong lock");

@@ -1,0 +1,107 @@
+//! `LOCK TABLE` excludes the writers of a worker that no drain has asked, or whose earlier process has answered.
+//!
+//! Transactions at `READ COMMITTED` read a counter and write it back. Only their locks on another table keep them apart.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::time::sleep;
+
+use super::{execute, links_of};
+use crate::convergence::await_health;
+use crate::network::{Name, Network};
+use crate::sql;
+use crate::world::World;
+
+const RETURNING: Name = Name::Worker(3);
+const LOCK: &str = "LOCK busy IN SHARE ROW EXCLUSIVE MODE";
+const WRITE: &str = "UPDATE busy SET n = n WHERE id = 1";
+
+/// The values that the committed transactions have read.
+type Readings = Rc<RefCell<Vec<i32>>>;
+
+async fn increment(network: Network, (worker, guard): (Name, &str), log: Readings) -> Result<()> {
+    let transaction = async {
+        let client = sql::connect(&network, worker).await?;
+        let begin = "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '1s'";
+        client.batch_execute(&format!("{begin}; {guard}")).await?;
+        let read: i32 = client.query_typed("SELECT n FROM quiet", &[]).await?[0].get(0);
+        sleep(Duration::from_millis(if guard == LOCK { 5 } else { 40 })).await;
+        client.batch_execute(&format!("UPDATE quiet SET n = {}; COMMIT", read + 1)).await?;
+        log.borrow_mut().push(read);
+        Ok(())
+    };
+    let has_timed_out = |error: &anyhow::Error| {
+        let code = error.downcast_ref().and_then(tokio_postgres::Error::code);
+        code == Some(&tokio_postgres::error::SqlState::LOCK_NOT_AVAILABLE)
+    };
+    transaction
+        .await
+        .or_else(|it| if sql::is_excused(&it) || has_timed_out(&it) { Ok(()) } else { Err(it) })
+}
+
+/// Has a worker `leave` and come back in each of some rounds, while another keeps locking the table.
+fn beside_returns(
+    world: &mut World,
+    leave: impl Fn(&mut World, u64) -> Result<()>,
+) -> Result<String> {
+    execute(world, 0, "INSERT INTO quiet VALUES (1, 0)")?;
+    let (locked, written) = (Readings::default(), Readings::default());
+    for round in 0..6 {
+        let (network, log, is_over) =
+            (world.network.clone(), locked.clone(), Rc::new(Cell::new(false)));
+        let has_ended = is_over.clone();
+        let mut clients = vec![world.outside.spawn(async move {
+            while !has_ended.get() {
+                increment(network.clone(), (Name::Worker(0), LOCK), log.clone()).await?;
+            }
+            Ok(())
+        })];
+        world.run_for(500);
+        leave(world, round)?;
+        for _ in 0..60 {
+            let write = increment(world.network.clone(), (RETURNING, WRITE), written.clone());
+            clients.push(world.outside.spawn(write));
+            world.run_for(25);
+        }
+        world.network.congest(RETURNING, 0);
+        is_over.set(true);
+        clients.into_iter().try_for_each(|client| world.join("a client ends", client)?)?;
+        await_health(world)?;
+    }
+    let (locked, written) = (locked.take(), written.take());
+    ensure!(!locked.is_empty() && !written.is_empty(), "one kind of transaction never committed");
+    let twice = Vec::from_iter(written.iter().filter(|read| locked.contains(read)));
+    ensure!(twice.is_empty(), "a writer and a holder of the table's lock both read {twice:?}");
+    Ok(format!("{} locks took turns with {} writers", locked.len(), written.len()))
+}
+
+pub fn beside_restarts(world: &mut World) -> Result<String> {
+    beside_returns(world, |world, round| {
+        world.node(RETURNING).hand_over();
+        world.run_for(300);
+        world.node(RETURNING).kill();
+        // Its first proofs may then come well before its entries.
+        world.network.congest(RETURNING, round % 3 * 20);
+        world.start(RETURNING);
+        Ok(())
+    })
+}
+
+pub fn beside_rejoins(world: &mut World) -> Result<String> {
+    execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1s'")?;
+    beside_returns(world, |world, _| {
+        let links = links_of(world, RETURNING);
+        links.iter().for_each(|&link| world.network.cut(link));
+        world.until(100, |world| {
+            let member = world.placement().and_then(|it| it.worker_at(&RETURNING.address()));
+            ensure!(member.is_none(), "the worker has not been given up on");
+            Ok(())
+        })?;
+        world.run_for(3000);
+        links.iter().for_each(|&link| world.network.mend(link));
+        Ok(())
+    })
+}
