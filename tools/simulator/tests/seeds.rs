@@ -197,6 +197,6 @@ fn a_seed_replays_exactly_in_a_fresh_process() {
 #[test]
 fn a_table_lock_keeps_out_the_writers_of_a_worker_that_restarts_or_rejoins() {
     for scene in ["lock-beside-restarts", "lock-beside-rejoins"] {
-        simulate(&["0..2", "--scene", scene]);
+        simulate(&["0..6", "--scene", scene]);
     }
 }

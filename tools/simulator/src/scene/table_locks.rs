@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::time::sleep;
 
-use super::{execute, links_of};
+use super::execute;
 use crate::convergence::await_health;
 use crate::network::{Name, Network};
 use crate::sql;
@@ -28,7 +28,7 @@ async fn increment(network: Network, (worker, guard): (Name, &str), log: Reading
         let begin = "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '1s'";
         client.batch_execute(&format!("{begin}; {guard}")).await?;
         let read: i32 = client.query_typed("SELECT n FROM quiet", &[]).await?[0].get(0);
-        sleep(Duration::from_millis(if guard == LOCK { 5 } else { 40 })).await;
+        sleep(Duration::from_millis(if guard == LOCK { 0 } else { 20 })).await;
         client.batch_execute(&format!("UPDATE quiet SET n = {}; COMMIT", read + 1)).await?;
         log.borrow_mut().push(read);
         Ok(())
@@ -92,16 +92,16 @@ pub fn beside_restarts(world: &mut World) -> Result<String> {
 
 pub fn beside_rejoins(world: &mut World) -> Result<String> {
     execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1s'")?;
-    beside_returns(world, |world, _| {
-        let links = links_of(world, RETURNING);
-        links.iter().for_each(|&link| world.network.cut(link));
+    beside_returns(world, |world, round| {
+        world.node(RETURNING).paused = true;
         world.until(100, |world| {
             let member = world.placement().and_then(|it| it.worker_at(&RETURNING.address()));
             ensure!(member.is_none(), "the worker has not been given up on");
             Ok(())
         })?;
-        world.run_for(3000);
-        links.iter().for_each(|&link| world.network.mend(link));
+        // The leader looks for new workers only now and then.
+        world.run_for(1000 + round * 37);
+        world.node(RETURNING).paused = false;
         Ok(())
     })
 }
