@@ -185,10 +185,12 @@ impl CommitRequest {
         })
     }
 
-    /// Whether it is only a step towards its transaction's commit: it declares a migration that the commit will publish.
+    /// Whether it is only a step towards its transaction's commit: it declares a migration whose publication needs its locks.
     pub fn is_interim(&self) -> bool {
         self.commands.iter().any(|command| match command {
-            Command::Declare { migration: Some(migration), .. } => migration.holder.is_some(),
+            Command::Declare { migration: Some(migration), .. } => {
+                migration.holder.is_some() || migration.session_locks.is_some()
+            }
             _ => false,
         })
     }

@@ -8,7 +8,7 @@ use weir_plan::{Constraint, Edit, SearchPath};
 use weir_types::datetime::Zone;
 use weir_types::{Error, IndexId, TableId};
 
-use crate::WorkerId;
+use crate::{LockHolder, WorkerId};
 
 /// The most that is kept of each text in the reason for an abort.
 const MAX_REASON_BYTES: usize = 1 << 10;
@@ -67,6 +67,10 @@ pub struct Migration {
     pub succeeds: Option<MigrationId>,
     /// The session that asked for it, in whose name the cluster takes its locks.
     pub pid: i32,
+    /// The advisory locks of that session, if it has any and has left this to the cluster. It is published only while
+    /// those are held. A successor inherits them.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub session_locks: Option<LockHolder>,
 }
 
 impl Migration {

@@ -353,7 +353,11 @@ impl ClusterState {
             Command::Declare { base, edits, migration } => {
                 self.edit(edits);
                 if let Some(migration) = migration {
-                    let running = RunningMigration::new(migration.clone());
+                    let mut running = RunningMigration::new(migration.clone());
+                    if let Some(first) = migration.succeeds.and_then(|id| self.migrations.get(&id))
+                    {
+                        running.migration.session_locks = first.migration.session_locks;
+                    }
                     self.migrations.insert(migration.id(*base), Arc::new(running));
                 }
             }

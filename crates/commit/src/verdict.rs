@@ -49,6 +49,12 @@ impl Refusal {
             .with_hint("The transaction might succeed if retried.");
         Refusal::Doomed(error)
     }
+
+    /// That of a migration whose session has lost its advisory locks. No further try can succeed.
+    pub(crate) fn lost_session_locks() -> Refusal {
+        let message = "the session that asked for the migration has lost its advisory locks";
+        Refusal::Doomed(Error::new(SqlState::LOCK_NOT_AVAILABLE, message))
+    }
 }
 
 impl From<Refusal> for Error {

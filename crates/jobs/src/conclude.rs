@@ -1,6 +1,7 @@
 //! The end of a migration: checking old rows, and publishing or aborting.
 
 use weir_cluster::{Command, CommitRequest, MigrationId, abridged};
+use weir_log::Refusal;
 use weir_txn::follow::concurrent_change;
 use weir_txn::interrupt::Guard;
 use weir_txn::relation_locks::RelationLocks;
@@ -31,7 +32,10 @@ impl Migrations {
         };
         let commands = [end].into_iter().chain(wait.locks.unlock()).collect();
         let empty = self.empty_commit_request(self.0.stream.head().position);
-        self.0.stream.submit(CommitRequest { commands, ..empty }).await?;
+        match self.0.stream.submit(CommitRequest { commands, ..empty }).await {
+            Err(Refusal::Doomed(error)) => self.submit(Command::Abort(id, error)).await?,
+            verdict => _ = verdict?,
+        }
         wait.end().await;
         Ok(())
     }

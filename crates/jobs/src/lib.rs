@@ -45,6 +45,7 @@ use weir_txn::commit::Committing;
 use weir_txn::follow::{self, in_doubt};
 use weir_txn::grant::MemoryGrants;
 use weir_txn::interrupt::{Guard, canceled};
+use weir_txn::locks::Locker;
 use weir_txn::outcome::after_effect;
 use weir_txn::relation_locks::RelationLocks;
 use weir_txn::schema::draft::{Draft, Request};
@@ -111,6 +112,16 @@ impl Migrations {
     /// Makes one change, and returns once every connection sees it. It goes on if it is dropped,
     /// and is undone if `guard` stops it in time.
     pub async fn run(&self, request: Request, guard: Guard) -> Result<(Position, Vec<Notice>)> {
+        self.run_under(None, request, guard).await
+    }
+
+    /// The same under the advisory locks of `locker`. It keeps those until it ends, and has no effect if they are lost.
+    pub async fn run_under(
+        &self,
+        locker: Option<Locker>,
+        request: Request,
+        guard: Guard,
+    ) -> Result<(Position, Vec<Notice>)> {
         let this = self.clone();
         self.detached(async move {
             let (request, doomed) = this.doomed_by(request, &guard).await?;
@@ -125,7 +136,8 @@ impl Migrations {
                 for id in doomed {
                     has_cancelled |= this.abort(id, canceled("a DROP")).await?;
                 }
-                this.run_alone(stage, request.statement.as_ref(), &guard).await
+                let (statement, locker) = (request.statement.as_ref(), locker.as_ref());
+                this.run_alone(stage, Some(commit::Sender { statement, locker }), &guard).await
             };
             change.await.map_err(|error| if has_cancelled { after_effect(error) } else { error })
         })

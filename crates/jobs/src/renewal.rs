@@ -33,7 +33,7 @@ impl Migrations {
         &self,
         tables: &[TableId],
         step: &Step,
-        locks: &mut RelationLocks,
+        (locks, contention): (&mut RelationLocks, &mut Contention),
         guard: &Guard,
     ) -> Result<Option<Position>> {
         let Some(Renewal { draft, edits, blocker }) =
@@ -57,9 +57,7 @@ impl Migrations {
         commit_request.commands.extend(locks.unlock());
         let declaration = Phases { edits, migration: None }.declaration(&draft);
         guard.interrupt.end_if_abandoned();
-        let emptied = Race::new(&mut Contention::default(), guard)
-            .run(self, declaration, commit_request)
-            .await?;
+        let emptied = Race::new(contention, guard).run(self, declaration, commit_request).await?;
         if let Some(at) = emptied {
             self.announce(at).await?;
         }

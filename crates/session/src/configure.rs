@@ -224,12 +224,13 @@ impl Session {
         Ok(())
     }
 
-    /// A commit request of `command` alone. If the session works for a run of a restore, the log refuses
-    /// it unless that run is still the current one.
+    /// A commit request of `command` alone, which relies on the session's locks. If the session works for a run of a
+    /// restore, the log refuses it unless that run is still the current one.
     pub(super) async fn command(&mut self, command: Command) -> Result<CommitRequest> {
         let stream = self.worker.stream();
         let mut commit_request = CommitRequest::new(stream.next_id(), stream.head().position);
         commit_request.commands.push(command);
+        commit_request.holder = self.locks.contention.lasting_locks();
         if let Some(run) = self.settings.current.get(RESTORE_RUN).filter(|run| !run.is_empty()) {
             let step = self.guard.run(self.worker.latest()).await?;
             let fence = run.parse().ok().map(fence_of);

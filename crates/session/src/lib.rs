@@ -48,6 +48,7 @@ use weir_expr::Context;
 pub use weir_jobs::Load;
 use weir_plan::Relations;
 use weir_sql::{Arguments, Statement};
+use weir_txn::contention::Contention;
 use weir_txn::grant::MemoryGrant;
 pub use weir_txn::input::{Copying, Input};
 use weir_txn::interrupt::Guard;
@@ -485,7 +486,9 @@ impl Session {
 
     async fn migrate(&mut self, request: Request) -> Result<()> {
         self.guard.activity.detach();
-        let (position, notices) = self.worker.migrations().run(request, self.guard.clone()).await?;
+        let locker = Some(self.locks.locker.clone()).filter(|it| it.has_locks());
+        let (position, notices) =
+            self.worker.migrations().run_under(locker, request, self.guard.clone()).await?;
         self.floor = self.floor.max(position);
         self.note_present();
         self.horizon = None;
@@ -501,7 +504,9 @@ impl Session {
             let Statement::Truncate(tables) = &binding.statement else { unreachable!() };
             let verb = writes::verb(&binding.statement);
             self.check_writable(verb)?;
-            let (migrations, locks) = (self.worker.migrations(), &mut self.relation_locks);
+            let mut contention = Box::new(Contention::new(self.locks.locker.clone()));
+            let (migrations, locks) =
+                (self.worker.migrations(), (&mut self.relation_locks, &mut *contention));
             if let Some(at) =
                 Box::pin(migrations.truncate(tables, &step, locks, &self.guard)).await?
             {

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
-use weir_cluster::CommitRequest;
+use weir_cluster::{CommitRequest, LockHolder};
 use weir_log::locks::{Lock, Purpose, Resource};
 use weir_log::{Refusal, Stream};
 use weir_plan::{Catalog, LockStrength, ObjectId, Privilege, Read, RoleId};
@@ -100,6 +100,11 @@ impl Contention {
     /// Whether its commit requests must come from itself, and not along with those of others.
     pub fn has_locks(&self) -> bool {
         self.has_read_locks() || self.locker.as_ref().is_some_and(Locker::has_locks)
+    }
+
+    /// The row locks and advisory locks on which its commit will rely, if there are any.
+    pub fn lasting_locks(&self) -> Option<LockHolder> {
+        self.locker.as_ref()?.ticket(false).holder.filter(|holder| holder.has_locks)
     }
 
     /// Whether an autocommit write should be run as a transaction, which locks its rows.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_cluster::{CommitRequest, CommitRequestId, LockHolder, LockOwner, Stamp};
+use weir_cluster::{Command, CommitRequest, CommitRequestId, LockHolder, LockOwner, Stamp};
 use weir_format::Version;
 use weir_net::Address;
 use weir_plan::{Catalog, KeyLock, LockStrength, Read};
@@ -135,12 +135,21 @@ impl Batch<'_> {
         if commit_request.weak_locks.as_ref().is_some_and(|weak| state.have_lapsed(weak)) {
             return Err(Refusal::lost_locks());
         }
+        let unless_reclaimed =
+            |lost| if locks.holders.is_any_absent() { Refusal::Deferred } else { lost };
         let fence = commit_request.holder.filter(|holder| holder.has_locks);
         if fence.is_some_and(|it| !locks.table.has_locks_of(it.owner, it.transaction))
             && !Bug::CommitWithoutLocks.is_planted()
         {
-            let may_be_reclaimed = locks.holders.is_any_absent();
-            return Err(if may_be_reclaimed { Refusal::Deferred } else { Refusal::lost_locks() });
+            return Err(unless_reclaimed(Refusal::lost_locks()));
+        }
+        for command in &commit_request.commands {
+            if let Command::Publish(id) = command
+                && let Some(it) = state.migrations.get(id).and_then(|it| it.migration.session_locks)
+                && !locks.table.has_locks_of(it.owner, it.transaction)
+            {
+                return Err(unless_reclaimed(Refusal::lost_session_locks()));
+            }
         }
         let CommitRequest { earlier_reads, reads, snapshot, indexes, .. } = commit_request;
         let catalog = &self.checker.state.catalog;

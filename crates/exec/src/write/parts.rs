@@ -60,7 +60,7 @@ impl Transaction {
         (table, source, is_update): (TableId, &Plan, bool),
         context: &Context<'_>,
     ) -> Result<Parts> {
-        let (scope, table) = (&self.scope, self.scope.table(table)?.clone());
+        let (scope, table) = (&self.source(), self.scope.table(table)?.clone());
         let is_distinct =
             is_unique(source, &scope.catalog.primary_key(&table).columns, &scope.catalog);
         let seen = (!is_distinct).then(|| (HashSet::default(), scope.shared.budget.lease()));

@@ -1,6 +1,7 @@
 //! An autocommit statement of DDL. It is bound to the latest catalog, and bound again if another change gets there first.
 //!
-//! One that has to wait is put in the log as text, and the cluster runs it. So it does not end with its worker.
+//! One that has to wait is put in the log as text, and the cluster runs it. So it does not end with its worker,
+//! unless its session has advisory locks: the next holder of those must not find it still to come.
 
 use tokio::time::{Instant, sleep};
 use weir_cluster::{Migration, MigrationId, Waiting, WaitingStatement};
@@ -8,6 +9,7 @@ use weir_log::Step;
 use weir_txn::contention::Contention;
 use weir_txn::follow::{MAX_ATTEMPTS, concurrent_change};
 use weir_txn::interrupt::Guard;
+use weir_txn::locks::Locker;
 use weir_txn::relation_locks::{Patience, RelationLocks};
 use weir_txn::schema::draft::{Draft, Request};
 use weir_txn::schema::phases::Phases;
@@ -17,19 +19,27 @@ use super::{Attempt, HEAD_START, Race};
 use crate::Migrations;
 use crate::wait::{Wait, awaits_load, waiting};
 
+/// What a session sends along with its statement. Weir's own changes have none of it.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sender<'a> {
+    /// As what the cluster takes the statement over, if that has to wait.
+    pub statement: Option<&'a WaitingStatement>,
+    /// The session's advisory locks, if it has any.
+    pub locker: Option<&'a Locker>,
+}
+
 impl Migrations {
-    /// Runs a lone statement. Returns once every connection sees the change. If it has to wait, the cluster
-    /// takes it over as `statement`, so that it does not end with this worker.
+    /// Runs a lone statement. Returns once every connection sees the change.
     pub(crate) async fn run_alone(
         &self,
         stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
-        statement: Option<&WaitingStatement>,
+        sender: Option<Sender<'_>>,
         guard: &Guard,
     ) -> Result<(Position, Vec<Notice>)> {
         let mut steps_back = 0;
         loop {
             let (attempt, draft, notices) =
-                self.declare_alone(&stage, (statement, None), guard).await?;
+                self.declare_alone(&stage, (sender.unwrap_or_default(), None), guard).await?;
             let position = match attempt {
                 Attempt::Done(position) => position,
                 Attempt::Declared(at) => {
@@ -82,7 +92,7 @@ impl Migrations {
         };
         let declared = async {
             let (attempt, draft, _) =
-                self.declare_alone(stage, (None, Some(id)), &Guard::default()).await?;
+                self.declare_alone(stage, (Sender::default(), Some(id)), &Guard::default()).await?;
             let Attempt::Unfilled = attempt else { return Ok(()) };
             let statement = statement_at(draft.origin()).ok_or_else(concurrent_change)?;
             Box::pin(
@@ -105,7 +115,7 @@ impl Migrations {
     async fn declare_alone(
         &self,
         stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
-        (statement, predecessor): (Option<&WaitingStatement>, Option<MigrationId>),
+        (sender, predecessor): (Sender<'_>, Option<MigrationId>),
         guard: &Guard,
     ) -> Result<(Attempt, Draft, Vec<Notice>)> {
         let mut locks = match predecessor {
@@ -113,7 +123,7 @@ impl Migrations {
             None => RelationLocks::new(&self.0.gateway, guard.activity.pid()),
         };
         let mut wait = Wait::new(self, &mut locks).in_place_of(predecessor);
-        let declared = self.attempt_alone(stage, statement, &mut wait, guard).await;
+        let declared = self.attempt_alone(stage, sender, &mut wait, guard).await;
         wait.locks.release();
         wait.end().await;
         declared
@@ -123,11 +133,12 @@ impl Migrations {
     async fn attempt_alone(
         &self,
         stage: impl Fn(&mut Draft, &Step) -> Result<Vec<Notice>>,
-        statement: Option<&WaitingStatement>,
+        Sender { statement, locker }: Sender<'_>,
         wait: &mut Wait<'_>,
         guard: &Guard,
     ) -> Result<(Attempt, Draft, Vec<Notice>)> {
-        let (contention, mut attempts) = (&mut Contention::default(), 0..MAX_ATTEMPTS);
+        let contention = &mut locker.cloned().map_or_else(Contention::default, Contention::new);
+        let mut attempts = 0..MAX_ATTEMPTS;
         while !attempts.is_empty() {
             let race = Race::in_turn(self, contention, guard).await?;
             let step = self.latest().await?;
@@ -175,15 +186,16 @@ impl Migrations {
     ) -> Result<(Position, Draft)> {
         let statement = Some(Box::new(statement.clone()));
         let waits = Some(Waiting { statement, ..waiting(draft, awaits_load(draft)) });
-        let migration =
-            Some(Migration { waits, pid: guard.activity.pid(), ..Migration::default() });
+        let migration = Migration { waits, pid: guard.activity.pid(), ..Migration::default() };
         // It has no edits, so any version of the catalog will do.
         for _ in 0..MAX_ATTEMPTS {
             let step = self.latest().await?;
-            let (base, migration) = (Draft::new(&step), migration.clone());
+            let (base, race) = (Draft::new(&step), Race::new(contention, guard));
+            let session_locks = race.locks_to_record(&step);
+            let migration = Some(Migration { session_locks, ..migration.clone() });
             let notice = Phases { edits: Vec::new(), migration }.declaration(&base);
             let empty = self.empty_commit_request(step.position);
-            if let Some(at) = Race::new(contention, guard).run(self, notice, empty).await? {
+            if let Some(at) = race.run(self, notice, empty).await? {
                 return Ok((at, base));
             }
         }

@@ -19,6 +19,7 @@ use weir_txn::schema::footprint::Footprint;
 use weir_txn::schema::phases::Phases;
 use weir_types::{Position, Result};
 
+pub(crate) use self::autocommit::Sender;
 pub(crate) use self::hold::Hold;
 pub(crate) use self::race::Race;
 use crate::Migrations;
@@ -99,6 +100,8 @@ impl Migrations {
         }
         let origin = draft.origin().position;
         let has_used_schema = transaction.as_ref().is_some_and(|it| it.has_used_schema());
+        // Its client's locks must last until the change takes effect.
+        let has_locks = transaction.is_some() && (wait.locks.is_explicit || race.locks().is_some());
         let mut commit_request = match transaction {
             Some(transaction) => commit_request_of(transaction, None).await?,
             None => self.empty_commit_request(origin),
@@ -112,7 +115,7 @@ impl Migrations {
             || !commit_request.commands.is_empty()
             || !commit_request.notifications.is_empty();
         let is_held = phases.migration.is_some()
-            && (has_effects || has_used_schema || !commit_request.reads.is_empty());
+            && (has_effects || has_used_schema || has_locks || !commit_request.reads.is_empty());
         wait.locks.end_with(&mut commit_request)?;
         let attempt = match &mut phases.migration {
             None if phases.edits.is_empty() && !has_effects => Some(Attempt::Done(origin)),
@@ -124,6 +127,8 @@ impl Migrations {
                 declared.await.map_err(harmless)?.map(|position| Attempt::Held(position, hold))
             }
             migration => {
+                let session_locks = race.locks_to_record(draft.origin());
+                migration.iter_mut().for_each(|it| it.session_locks = session_locks);
                 let ending = if migration.is_some() { Attempt::Declared } else { Attempt::Done };
                 race.run(self, phases.declaration(draft), commit_request).await?.map(ending)
             }

@@ -94,6 +94,10 @@ impl Session {
             let unlocked = used.iter().filter(is_free).collect();
             self.data().workspace.stop_using(&unlocked);
         }
+        if !self.has_changed_anything() && self.data().load.is_none() {
+            // They can only be those of a staged write that has been undone.
+            self.data().workspace.transaction.forget_all_reads();
+        }
         self.data().workspace.show_latest_schema();
         self.refresh(step).await
     }

@@ -2,7 +2,8 @@
 //! rows are, and take effect by one small entry.
 //!
 //! Its table is locked against other writers meanwhile, so that it need not be run twice. Readers go on, and so do the
-//! writers of other tables, unless they have made an autocommit statement that reads those tables fail once.
+//! writers of other tables, unless they have made an autocommit statement that reads those tables fail once. A transaction
+//! at `READ COMMITTED` must not fail for them, so it also locks the tables in which its constraints look.
 
 use std::collections::BTreeSet;
 
@@ -26,6 +27,15 @@ use crate::{Input, Session};
 const MAX_LOGGED_ROWS: usize = 100_000;
 /// Fewer rows are seldom too large for the log, and are not measured before the commit.
 const MIN_MEASURED_ROWS: u64 = 10_000;
+
+/// How an attempt to stage a statement ended.
+enum Staging {
+    Done(Outcome),
+    /// It cannot be run in parts.
+    Impossible,
+    /// It has read a table that it must lock first.
+    Unlocked,
+}
 
 /// Its table, its rows, and whether it is an `UPDATE`, if it is a statement that can be staged.
 fn target_of(statement: &Statement) -> Option<(TableId, &Plan, bool)> {
@@ -80,7 +90,8 @@ impl Session {
         loop {
             self.open_implicit();
             let run = async {
-                let Some(outcome) = self.stage_write((statement, input), &mut read).await? else {
+                let staging = self.stage_write((statement, input), (&mut read, false)).await?;
+                let Staging::Done(outcome) = staging else {
                     return Ok(None);
                 };
                 self.commit().await.map(|()| Some(outcome))
@@ -112,7 +123,15 @@ impl Session {
         };
         self.data().workspace.transaction.undo_writes();
         self.data().replay.give_up();
-        Box::pin(self.stage_write((statement, input), &mut BTreeSet::new())).await?.ok_or(error)
+        let (mut read, locks_all) = (BTreeSet::new(), self.is_read_committed());
+        // Each turn but the last adds a table.
+        loop {
+            match Box::pin(self.stage_write((statement, input), (&mut read, locks_all))).await? {
+                Staging::Done(outcome) => return Ok(outcome),
+                Staging::Impossible => return Err(error),
+                Staging::Unlocked => {}
+            }
+        }
     }
 
     /// Why the transaction's first change, which came to `outcome`, is too large for the log, if it is and can be staged.
@@ -130,16 +149,19 @@ impl Session {
         }
     }
 
-    /// Stages a statement, unless it cannot be run in parts. It locks the tables that an earlier attempt has `read`, and adds its own.
+    /// Stages a statement. It locks the tables that an earlier attempt has `read`, and adds its own. If it `locks_all`
+    /// that it reads, it stops as soon as it has added one.
     async fn stage_write(
         &mut self,
         (statement, input): (&Prepared, &Input),
-        read: &mut BTreeSet<TableId>,
-    ) -> Result<Option<Outcome>> {
+        (read, locks_all): (&mut BTreeSet<TableId>, bool),
+    ) -> Result<Staging> {
         let (guard, since) = (self.guard.clone(), Instant::now());
         let (binding, mut load) = loop {
             let binding = self.binding_of_write(statement, input).await?;
-            let Some((table, ..)) = target_of(&binding.statement) else { return Ok(None) };
+            let Some((table, ..)) = target_of(&binding.statement) else {
+                return Ok(Staging::Impossible);
+            };
             let latest = guard.run(self.worker.latest()).await?;
             if let Some(id) = Load::blocker_of_edit(table, &latest) {
                 guard.wait(since, self.relation_locks.outlast(id)).await?;
@@ -181,19 +203,21 @@ impl Session {
         transaction.assume_read(target.0);
         let mut parts = guard.run(transaction.parts(target, context)).await?;
         let count = loop {
-            match guard.run(parts.next(transaction, context)).await? {
+            let (part, known) = (guard.run(parts.next(transaction, context)).await?, read.len());
+            read.extend(transaction.tables().into_iter().filter(|&other| other != target.0));
+            match part {
+                Part::Entangled => return Ok(Staging::Impossible),
+                _ if locks_all && read.len() > known => return Ok(Staging::Unlocked),
                 Part::Changes(changes) => load.edit(&changes).await?,
                 Part::End(count) => break count,
-                Part::Entangled => return Ok(None),
             }
         };
-        read.extend(transaction.tables());
         drop(parts);
         load.end().await?;
         if self.in_block() {
             load.check().await?;
         }
         self.keep_load(load);
-        Ok(Some(Outcome::Done(Tag::counted(verb(&binding.statement), count))))
+        Ok(Staging::Done(Outcome::Done(Tag::counted(verb(&binding.statement), count))))
     }
 }

@@ -45,8 +45,9 @@ impl Session {
             && let Some((answer, room)) = self.read_view(read, params, snapshot).await?
             && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
         {
-            if !self.is_read_committed() {
-                self.data().view_reads.push(&binding, params);
+            match self.is_read_committed() {
+                true => self.data().workspace.uses(&binding.relations),
+                false => self.data().view_reads.push(&binding, params),
             }
             return answer.rows.map(|rows| Rows::cached(rows, room));
         }

@@ -125,3 +125,29 @@ fn large_updates_in_transactions_deadlock_with_no_writer_of_their_rows() -> Resu
     assert!(staged(&cluster)? > 0.0);
     Ok(())
 }
+
+#[test]
+fn at_read_committed_one_does_not_fail_for_the_writes_of_others() -> Result<()> {
+    let cluster = small_cluster()?;
+    let (client, other) = (&mut connect(&cluster, 0)?, &mut connect(&cluster, 1)?);
+    prepare(client)?;
+    client.batch_execute("CREATE TABLE parent (id bigint PRIMARY KEY)")?;
+    client.batch_execute("INSERT INTO parent SELECT generate_series(0, 25)")?;
+    client.batch_execute("ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent")?;
+    let update = "UPDATE t SET a = a + (SELECT count(*) FROM other)";
+    client.batch_execute("INSERT INTO other DEFAULT VALUES")?;
+    client.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED; SAVEPOINT s")?;
+    client.batch_execute(&format!("{update}; ROLLBACK TO s"))?;
+    other.batch_execute("UPDATE t SET b = -1 WHERE id = 1; INSERT INTO parent VALUES (26)")?;
+
+    let before = staged(&cluster)?;
+    assert_eq!(client.execute(update, &[])?, ROWS);
+    assert!(staged(&cluster)? > before);
+    other.batch_execute("INSERT INTO other DEFAULT VALUES")?;
+    let writes = "INSERT INTO parent VALUES (27); DELETE FROM parent WHERE id = 25";
+    let rival = crate::locks::blocked(&cluster, connect(&cluster, 2)?, writes)?;
+    client.batch_execute("COMMIT")?;
+    assert_eq!(rival.join().unwrap(), "ok 23503");
+    assert_eq!(number(other, "SELECT max(a) FROM t")?, 25);
+    Ok(())
+}

@@ -2,6 +2,7 @@
 
 mod commits;
 mod deadlocks;
+mod guarded;
 mod large_writes;
 mod locks;
 mod materializations;
