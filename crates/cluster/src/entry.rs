@@ -153,9 +153,9 @@ pub struct CommitRequest {
     /// Where `SKIP LOCKED` has found no more rows. Others may have added some since, if it can be ordered before them.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub searches: Vec<Read>,
-    /// The lapses that have spared its weak locks on relations. Its worker must have had no more.
+    /// Its weak locks on relations, which must not have lapsed.
     #[serde(default, with = "weir_format::Since::<3>")]
-    pub lapses_seen: Option<crate::LapseCount>,
+    pub weak_locks: Option<crate::WeakLocks>,
 }
 
 impl CommitRequest {
@@ -178,7 +178,7 @@ impl CommitRequest {
             unchanged: vec![],
             holder: None,
             searches: vec![],
-            lapses_seen: None,
+            weak_locks: None,
         }
     }
 
@@ -195,10 +195,12 @@ impl CommitRequest {
         })
     }
 
-    /// Whether it is only a step towards its transaction's commit: it declares a migration that the commit will publish.
+    /// Whether it is only a step towards its transaction's commit: it declares a migration whose publication needs its locks.
     pub fn is_interim(&self) -> bool {
         self.commands.iter().any(|command| match command {
-            Command::Declare { migration: Some(migration), .. } => migration.holder.is_some(),
+            Command::Declare { migration: Some(migration), .. } => {
+                migration.holder.is_some() || migration.session_locks.is_some()
+            }
             _ => false,
         })
     }
@@ -219,7 +221,7 @@ impl CommitRequest {
             snapshot: _,
             reads: _,
             searches: _,
-            lapses_seen: _,
+            weak_locks: _,
             confirmed: _,
             reads_any_schema: _,
             relations: _,
