@@ -10,6 +10,7 @@
 
 mod controller;
 mod course;
+mod doubt;
 mod entry;
 mod lapses;
 mod layout;

@@ -36,6 +36,7 @@ const ITEM_BYTES: usize = 32;
 
 /// Everything that the log says, except rows. The default is the state before the first entry.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ClusterState {
     /// Tells this cluster from any other. `None` until `weir init`.
     pub id: Option<u64>,
@@ -471,6 +472,7 @@ impl ClusterState {
         });
         let removed = Vec::from_iter(removed);
         Arc::make_mut(&mut self.catalog).apply(edits);
+        self.settle_doubt();
         for id in removed.into_iter().filter(|&id| self.catalog.sequence(id).is_none()) {
             let dropped = Arc::make_mut(&mut self.dropped_sequences);
             dropped.push_front(id);

@@ -226,6 +226,8 @@ impl Subscriptions {
             (InTerm(term, ApplierCommand::Advance { from, to, .. }), Some(it)) => {
                 *term == it.term && *from == it.position && from <= to && !it.is_ending
             }
+            // A cutover drops the tables that are listed as unreadable.
+            (InTerm(_, ApplierCommand::Restart(..)), Some(it)) if it.is_ending => false,
             (InTerm(term, _), Some(it)) => *term == it.term,
             (Fail(_) | Reconnect(_), Some(_)) => true,
             (End { drops_unreadable }, Some(it)) => {
@@ -332,6 +334,19 @@ mod tests {
             term,
             ApplierCommand::Advance { from, to, last_commit: None, as_of: None, unreadable: None },
         )
+    }
+
+    #[test]
+    fn no_term_lists_more_tables_for_a_cutover_to_drop() {
+        let all = &mut created();
+        let restart = |term| {
+            let slot = ReplicationSlot { name: "new".to_owned(), history: (1, 1) };
+            let listed = UnreadableTables::from([("public.t".into(), Unreadable::Copying)]);
+            InTerm(term, ApplierCommand::Restart(slot.into(), Lsn(1), listed.into()))
+        };
+        assert!(accepts(&mut created(), restart(0)));
+        assert!(accepts(all, End { drops_unreadable: false }) && accepts(all, Claim(2)));
+        assert!(!accepts(all, restart(2)));
     }
 
     #[test]

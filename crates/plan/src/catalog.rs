@@ -5,6 +5,7 @@
 
 mod consulted;
 mod derived;
+mod doubt;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -87,6 +88,8 @@ pub struct Catalog {
     directory: Noted<Directory>,
     roles: Roles,
     namespaces: Namespaces,
+    #[serde(skip)]
+    doubt: doubt::Doubt,
 }
 
 /// Other ways to find objects, derived from the objects alone.

@@ -110,8 +110,9 @@ impl Upstreams {
         // No term is claimed while the upstream is away.
         let server = Server::of(&subscription_at(&self.0.gateway.stream().head())?.definition)?;
         let connection = server.connect(&self.0.gateway).await?;
-        let (term, subscription) =
-            Term::claim(self, id).await.map(|(term, step)| (term, subscription_at(&step)))?;
+        let (term, subscription) = Term::claim(self, id, false)
+            .await
+            .map(|(term, step)| (term, subscription_at(&step)))?;
         let Err(error) =
             follow::follow(&term, &subscription?, connection, (waiters, failures)).await;
         Err(error)

@@ -62,11 +62,20 @@ pub fn superseded() -> Error {
 
 impl Term {
     /// Begins the next term. Gives a step at which it is the latest, and after which no earlier one commits.
-    pub async fn claim(upstreams: &Upstreams, id: SubscriptionId) -> Result<(Term, Arc<Step>)> {
+    ///
+    /// It is for a cutover if `is_ending`, and otherwise for following. A worker that is behind may have chosen the wrong one.
+    pub async fn claim(
+        upstreams: &Upstreams,
+        id: SubscriptionId,
+        is_ending: bool,
+    ) -> Result<(Term, Arc<Step>)> {
         let (gateway, migrations) = (upstreams.0.gateway.clone(), upstreams.0.migrations.clone());
         let latest = gateway.latest().await?;
-        let subscription =
-            latest.state.subscriptions.get(id).filter(|_| upstreams.applies_at(&latest));
+        let subscription = latest
+            .state
+            .subscriptions
+            .get(id)
+            .filter(|it| it.is_ending == is_ending && upstreams.applies_at(&latest));
         let subscription = subscription.ok_or_else(superseded)?;
         let (number, definition) = (subscription.term + 1, subscription.definition.clone());
         let claimed = submit(&gateway, id, SubscriptionCommand::Claim(number)).await?;

@@ -57,6 +57,8 @@ struct Fit {
     ordered: usize,
     reverse: bool,
     is_single: bool,
+    /// Whether it is taken to find one row. Under a key that is yet to be verified, no answer rests on that.
+    seems_single: bool,
     /// Whether it holds all the columns that are read.
     covers: bool,
     cost: f64,
@@ -121,7 +123,7 @@ impl Planner<'_> {
     /// The other indexes whose keys may have far fewer rows than that of the `best`.
     fn rival_fits(&self, request: &Request, best: &Fit) -> Vec<Fit> {
         let is_open = self.advisor.is_none() && request.table.derivation.is_none();
-        if !is_open || best.is_single || best.key == 0 || best.key == request.pins.len() {
+        if !is_open || best.seems_single || best.key == 0 || best.key == request.pins.len() {
             return Vec::new();
         }
         let key_of = |fit: &Fit| {
@@ -172,7 +174,7 @@ impl Planner<'_> {
         let is_reduced = want.is_reduced
             && (self.is_query || !self.reads_views)
             && self.is_pristine(id)
-            && !fit.is_single;
+            && !fit.seems_single;
         // A materialization has pages only for reads of all its rows, which do not see a transaction's writes.
         let has_pages = !is_virtual
             || fit.key == 0
@@ -264,7 +266,7 @@ impl Planner<'_> {
         let indexes = self.catalog.indexes_of(table.id).iter().filter(|i| self.is_complete(i));
         let mut fits = indexes.map(|index| self.fit(request, index)).collect_vec();
         let rows =
-            if fits.iter().any(|fit| fit.is_single) { 1.0 } else { request.rows(&request.pins) };
+            if fits.iter().any(|fit| fit.seems_single) { 1.0 } else { request.rows(&request.pins) };
         let pinned = request.tests.iter().filter(|test| as_pin(test).is_some()).count();
         let rows = rows * if pinned < request.tests.len() { FILTER_SHARE } else { 1.0 };
         if let Some(advisor) = &self.advisor {
@@ -299,8 +301,9 @@ impl Planner<'_> {
         let pins = pins.cloned().collect_vec();
         let is_primary = index.id == request.table.primary;
         let is_unique = index.unique && !index.clauses.is_broken;
-        let is_single = key == index.columns.len()
+        let seems_single = key == index.columns.len()
             && (is_primary || is_unique && pins.iter().all(|(pin, _)| !pin.null_safe));
+        let is_single = seems_single && !self.catalog.may_be_broken(index);
         let (index, ordered) = (index.clone(), request.want.order.len());
         let covers = request.read.iter().all(|&column| self.catalog.holds(&index, column));
         if is_single {
@@ -314,6 +317,7 @@ impl Planner<'_> {
                 ordered,
                 reverse: false,
                 is_single,
+                seems_single,
                 covers,
                 cost,
             };
@@ -323,6 +327,7 @@ impl Planner<'_> {
         let has_edge = bounds.as_ref().is_some_and(|b| b.least.is_some() || b.most.is_some());
         let (mut ordered, reverse) = request.order_by(rest);
         let mut cost = match key {
+            _ if seems_single => 1.02,
             0 if has_edge => RANGE_ROWS,
             0 => TABLE_ROWS,
             _ => request.rows(&pins) * if has_edge { FILTER_SHARE } else { 1.0 },
@@ -343,6 +348,7 @@ impl Planner<'_> {
             ordered,
             reverse: reverse && ordered > 0,
             is_single,
+            seems_single,
             covers,
             cost,
         }
@@ -454,7 +460,7 @@ impl Request<'_> {
 
     fn is_met(&self, fit: &Fit, ideal: &Ideal) -> bool {
         let has_range = || self.ranged().is_none() || fit.bounds.is_some();
-        fit.is_single
+        fit.seems_single
             || ideal.key.iter().all(|column| fit.index.columns[..fit.key].contains(column))
                 && fit.ordered >= ideal.ordered
                 && (ideal.ordered > 0 || has_range())

@@ -92,7 +92,7 @@ impl Block<'_> {
                     let indexes = indexes.filter(|it| it.reads(column) && !value.takes_any_value());
                     // A broken index may have a gap in any row.
                     let never =
-                        indexes.clone().any(|it| it.clauses.is_broken).then_some(Expr::FALSE);
+                        indexes.clone().any(|it| catalog.may_be_broken(it)).then_some(Expr::FALSE);
                     let conditions =
                         indexes.filter_map(|it| it.predicate()).flat_map(Expr::conjuncts);
                     held.push(Held {

@@ -232,7 +232,7 @@ impl Writer<'_> {
     ) -> Result<()> {
         let mut wanted = Vec::new();
         for (number, Reference { index, .. }) in references.iter().enumerate() {
-            if index.clauses.is_broken {
+            if self.transaction.scope.catalog.may_be_broken(index) {
                 let edits =
                     events.iter().filter(|it| it.numbers.contains(&number)).flat_map(|it| it.edits);
                 wanted.extend(
@@ -245,8 +245,9 @@ impl Writer<'_> {
 
     /// The key of `index` that its referrers lose by `edit`. To remove one of two duplicates must leave them with the other.
     fn loss<'a>(&self, edit: &'a Edit, index: &Index) -> Option<Loss<'a>> {
-        Loss::of(edit, index)
-            .filter(|loss| !index.clauses.is_broken || !self.has_twin(index, &loss.key))
+        Loss::of(edit, index).filter(|loss| {
+            !self.transaction.scope.catalog.may_be_broken(index) || !self.has_twin(index, &loss.key)
+        })
     }
 
     /// What one foreign key does about the keys that `edits` of its parent give up.

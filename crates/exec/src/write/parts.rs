@@ -98,7 +98,7 @@ impl Parts {
         let own = referred.filter(|index| index.table == table.id);
         // Each of two parts could leave a duplicate's referrers to the other's row.
         let broken = references_to(catalog, table).into_iter().map(|it| it.index);
-        let broken = broken.filter(|index| index.clauses.is_broken);
+        let broken = broken.filter(|index| catalog.may_be_broken(index));
         if own
             .map(|index| &**index)
             .chain(broken)

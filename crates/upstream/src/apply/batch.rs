@@ -10,7 +10,7 @@ use weir_log::{CommitRequestSize, Step};
 use weir_store::Priority;
 use weir_txn::size::check_changed_rows;
 use weir_txn::{Gateway, pace};
-use weir_types::{Change, Error, HashSet, Result};
+use weir_types::{Change, Error, HashSet, Result, SqlState};
 
 use super::feed::{Event, Published};
 use super::overlay::{Edit, Overlay};
@@ -216,7 +216,15 @@ impl<'a> Batch<'a> {
             }
         }
         let at = (self.step.position, &*self.step.state);
-        let prefixes = self.gateway.shards().ranges(at, &ranges, Priority::Write).await?;
+        let prefixes = match self.gateway.shards().ranges(at, &ranges, Priority::Write).await {
+            // They may be far longer than the last ones were.
+            Err(error) if error.code == SqlState::OUT_OF_MEMORY => {
+                *self.lookahead = ranges.len().div_ceil(8);
+                let name = self.overlays[owners[0]].0.mirrored.name.clone();
+                return if ranges.len() > 1 { Ok(()) } else { self.give_up(&name, error) };
+            }
+            prefixes => prefixes?,
+        };
         let (count, mut bytes) = (ranges.len(), 0);
         for ((nth, range), prefix) in owners.into_iter().zip(ranges).zip(prefixes) {
             let overlay = &mut self.overlays[nth].0;

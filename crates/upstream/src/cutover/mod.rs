@@ -28,7 +28,7 @@ type Described = (Shape, Dependents);
 
 /// Ends the subscription `id`, which has stopped following.
 pub async fn run(upstreams: &Upstreams, id: SubscriptionId) -> Result<()> {
-    let (term, step) = Term::claim(upstreams, id).await?;
+    let (term, step) = Term::claim(upstreams, id, true).await?;
     let unreadable =
         step.state.subscriptions.get(id).map(|it| it.unreadable.clone()).unwrap_or_default();
     let discard = |editor: &mut Editor| {

@@ -15,8 +15,8 @@ use weir_cluster::SubscriptionDefinition;
 use weir_types::{Error, Result, SqlState};
 
 use crate::catalog::{about_publications, documents, documents_of_all_tables, literal, quoted};
-use crate::is_passing;
 use crate::wire::{Connection, malformed};
+use crate::{POSTPONED, is_passing};
 
 /// Begins the comment. `identity.sql` looks for it.
 const COMMENT: &str = "Managed by Weir. The former replica identities of its tables: ";
@@ -279,6 +279,14 @@ pub async fn mend(
             match failure.take_if(|it| is_passing(it) || it.code == SqlState::DUPLICATE_OBJECT) {
                 Some(error) if is_passing(&error) => return Err(error),
                 _ if failure.is_none() => break,
+                // Published with its key, it would refuse updates if that went before the next try.
+                _ if !member.is_listed
+                    && !member.is_root_listed
+                    && member.has_key
+                    && failure.as_ref().is_some_and(|it| it.code == POSTPONED) =>
+                {
+                    break;
+                }
                 _ => {}
             }
         }

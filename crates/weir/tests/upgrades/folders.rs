@@ -13,7 +13,7 @@ use crate::releases::{FAULTS_OF_0_2, RELEASE_0_1, assert_answers_like};
 use crate::{WEIR, restore, run, until_flushed, up};
 
 /// A node is known by its address, so the folders have their ports: six, from this one.
-const PORT: u16 = 23990;
+pub const PORT: u16 = 23990;
 
 #[test]
 fn the_folder_that_was_recorded_for_each_format_gives_the_same_answers() -> Result<()> {

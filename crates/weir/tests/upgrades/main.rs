@@ -10,6 +10,7 @@ mod folders;
 #[path = "../releases/mod.rs"]
 mod releases;
 mod rolling;
+mod unverified;
 
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;

@@ -235,3 +235,13 @@ fn a_cutover_is_refused_if_a_column_has_a_null_that_its_domain_forbids() {
     pair.here("DROP SUBSCRIPTION site");
     pair.refused("INSERT INTO t VALUES (2, NULL)", "23502");
 }
+
+#[test]
+fn a_cutover_is_refused_for_a_comparison_of_rows_under_a_collation_that_weir_lacks() {
+    let mut pair = Pair::managing(
+        r#"CREATE TABLE t (id int, a text COLLATE "en-x-icu", b text COLLATE "C",
+             CONSTRAINT by_icu CHECK ((id, a) < (9, 'x')), CONSTRAINT by_bytes CHECK ((b, id) < ('x', 9)))"#,
+    );
+    let said = pair.refused("DROP SUBSCRIPTION site", "55000");
+    assert!(said.contains("by_icu") && !said.contains("by_bytes"), "{said}");
+}

@@ -183,3 +183,37 @@ fn the_upstream_gives_up_the_slot_of_a_stopped_weir_before_its_log_grows_large()
     pair.await_there(&format!("{slots} WHERE active"), "0");
     pair.there("DROP DATABASE weir");
 }
+
+#[test]
+fn a_connection_that_applies_nothing_does_not_renew_the_slot() {
+    let mut pair = Pair::managing("CREATE TABLE t (id serial PRIMARY KEY)");
+    pair.there("ALTER SYSTEM SET max_wal_size = 32");
+    pair.there("SELECT pg_reload_conf()");
+    // The watchdog reads no new setting, so it is started again.
+    let watchdog = "FROM pg_stat_activity WHERE application_name LIKE 'watchdog%'";
+    pair.there(&format!("SELECT pg_terminate_backend(pid, 60000) {watchdog}"));
+    pair.await_there(&format!("SELECT wait_event {watchdog}"), "PgSleep");
+    pair.cluster.workers[0].pause().unwrap();
+    for _ in 0..6 {
+        pair.there("INSERT INTO t DEFAULT VALUES; SELECT pg_switch_wal(), pg_sleep(0.1)");
+    }
+    pair.cluster.workers[0].kill().unwrap();
+    pair.await_there("SELECT count(*) FROM pg_replication_slots", "0");
+}
+
+#[test]
+fn a_table_that_is_too_busy_to_be_given_its_identity_is_not_published_meanwhile() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE ROLE app LOGIN REPLICATION; ALTER DATABASE weir OWNER TO app; SET ROLE app;
+         CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (1)",
+    );
+    pair.there("BEGIN; TABLE a");
+    pair.here("SET statement_timeout = '60s'");
+    pair.here(&format!(
+        "{} WITH (manage_publication)",
+        pair.subscription().replace("weir@", "app@")
+    ));
+    pair.there("ALTER TABLE a DROP CONSTRAINT a_pkey; UPDATE a SET id = 2; COMMIT");
+    pair.assert_same(&["a"]);
+}

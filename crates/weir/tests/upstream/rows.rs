@@ -302,3 +302,14 @@ fn an_array_keeps_its_collation_and_the_type_beneath_its_domain() {
     pair.here("DROP SUBSCRIPTION site");
     pair.assert_alike(&["INSERT INTO t DEFAULT VALUES RETURNING *", query]);
 }
+
+#[test]
+fn an_update_of_short_rows_and_then_of_long_ones_is_applied() {
+    let mut pair = Pair::following(
+        weir_harness::Options { memory: "256MiB".into(), ..small() },
+        "CREATE TABLE t (id int PRIMARY KEY, body text, n int);
+         INSERT INTO t SELECT id, CASE WHEN id > 6000 THEN repeat('a', 1000000) END FROM generate_series(1, 6400) id",
+    );
+    pair.there("UPDATE t SET n = 1");
+    pair.await_answer("SELECT count(n) FROM t", "6400");
+}

@@ -177,3 +177,23 @@ fn a_table_is_compared_although_a_value_does_not_fit_its_own_type() {
     pair.here("DROP SUBSCRIPTION site");
     assert_eq!(pair.recopies(), 0);
 }
+
+/// See `journal/bugs/new-unverified-rows-mislead-a-query.md`. The lock keeps the table from being compared.
+#[test]
+#[should_panic(expected = "the wrong row is served")]
+fn a_row_that_0_2_has_got_wrong_is_not_served_before_its_table_is_compared() {
+    let mut pair = followed_by_0_2(
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int) PARTITION BY RANGE (id); CREATE TABLE whole PARTITION OF t DEFAULT",
+    );
+    let swap =
+        "ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME x TO b";
+    pair.there(&format!("{swap}; INSERT INTO t VALUES (3, 1, 2); {swap}"));
+    assert_eq!(pair.here("TABLE t"), "3|2|1");
+    pair.there("BEGIN; LOCK t");
+    pair.upgrade_all();
+    assert_ne!(
+        answer(&mut pair.weir, "TABLE t").as_deref().ok(),
+        Some("3|2|1"),
+        "the wrong row is served"
+    );
+}

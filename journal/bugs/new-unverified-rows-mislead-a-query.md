@@ -1,0 +1,30 @@
+# What 0.2 left wrong misleads queries until it has been verified
+
+**Status:** partly fixed
+
+**Found by** a reading of the manual against the promises.
+
+**How it shows.** From the first new worker until [the verification](../mending-what-0.2-stored.md) ends, a query could go by a false constraint, and can still go by a wrong index, a wrongly followed row or a view's old plan.
+
+## Constraints
+
+**Fix.** The catalog carries a doubt until every table has been verified (`crates/cluster/src/doubt.rs`). Each secondary unique key and each expression index then counts as possibly broken. A lookup reads all the rows of its key, a failed expression is not taken for NULL,
+and to delete one of two duplicates leaves their referrers alone. Estimates stay as they were, so queries keep their indexes. No known bug of 0.2 breaks `NOT NULL`, which is still trusted.
+
+**Cost.** A lookup by such a key reads a list, and may sort it. The doubt ends with the first change of the schema or restart after the verification.
+
+**Test.** `no_statement_relies_on_a_constraint_that_has_yet_to_be_verified` in `crates/weir/tests/upgrades/unverified.rs`.
+
+## Indexes and followed tables
+
+**Open.** An index may lack any row, and only a scan of its table can tell. So until one scan has ended, a right answer takes a scan or a refusal. The same holds for a followed table and its upstream.
+While a node of 0.2 can write, no scan proves anything for long.
+
+| Option | Why not. Neither was built |
+|---|---|
+| Refuse statements until their tables are verified | Every cluster would stop for the whole rolling upgrade and the scans after it, though few have a wrong index |
+| Plan without unverified indexes | Each lookup, foreign key and miss of a view would scan a table, which on a large one is the same outage |
+
+So a fix exists, at the price of the promise that an upgrade needs no pause. To have it now, keep clients away until `weir status` is healthy and no longer warns of unverified tables, and the log says of each followed table that it equals the upstream's or has been copied.
+
+**Expected failures.** `no_query_finds_a_row_that_only_a_wrong_index_has` in that file, and `a_row_that_0_2_has_got_wrong_is_not_served_before_its_table_is_compared` in `crates/weir/tests/upstream/upgrade.rs`.
