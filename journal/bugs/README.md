@@ -448,19 +448,25 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [K31](K31-following-can-harm-the-upstream.md): Following can harm the upstream
 - [abandoned-keys-starve-other-views](new-abandoned-keys-starve-other-views.md): Heavy keys whose readers had left kept those of other views waiting
 - [abandoned-statement-runs-late](new-abandoned-statement-runs-late.md): A paused worker ran a statement whose client had long gone
-- [backup-gives-up-on-a-slow-store](new-backup-gives-up-on-a-slow-store.md): A backup fails if a shard is silent for 3 s
+- [attached-table-replays-its-past](new-attached-table-replays-its-past.md): A new partition's past was applied to its table
+- [backup-fails-for-a-stopped-worker](new-backup-fails-for-a-stopped-worker.md): A backup failed if one of its later workers was down
+- [backup-gives-up-on-a-slow-store](new-backup-gives-up-on-a-slow-store.md): A backup failed if a shard was silent for 3 s
 - [backup-waits-for-a-paused-worker](new-backup-waits-for-a-paused-worker.md): A backup waited for ever for a paused worker
 - [batch-with-ddl-starves](new-batch-with-ddl-starves.md): A batch with DDL starved beside one writer
 - [batches-starve-on-one-row](new-batches-starve-on-one-row.md): Batches on one row waited for ever
 - [bit-default-is-cut-short](new-bit-default-is-cut-short.md): A default of type `bit` or `bpchar` was cut to a length of one
+- [busy-table-is-published-with-its-key](new-busy-table-is-published-with-its-key.md): A busy table was published without `REPLICA IDENTITY FULL`
 - [cancelled-stream-drops-the-slot](new-cancelled-stream-drops-the-slot.md): A stream that was cancelled twice cost its slot, and all tables were copied again
 - [cancelled-subscription-keeps-tables](new-cancelled-subscription-keeps-tables.md): A cancelled `CREATE SUBSCRIPTION` kept some of its tables
 - [closed-round-waits-for-its-own-queue](new-closed-round-waits-for-its-own-queue.md): A drain held all newcomers back for a transaction that it was itself holding back
 - [costly-index-stops-every-table](new-costly-index-stops-every-table.md): A large write beneath a costly computed index holds up every table
+- [crash-in-cutover-drops-every-table](new-crash-in-cutover-drops-every-table.md): A crash during the cutover dropped every followed table
 - [crash-in-cutover-leaves-full-identity](new-crash-in-cutover-leaves-full-identity.md): A crash in the cutover left the upstream's tables with `REPLICA IDENTITY FULL`
 - [cut-log-loses-writes-in-silence](new-cut-log-loses-writes-in-silence.md): A lone voter whose log was cut short dropped acknowledged writes in silence
+- [cutover-changes-a-row-comparison](new-cutover-changes-a-row-comparison.md): The cutover changed the collation of a comparison of rows
 - [cutover-ignores-an-operator-class](new-cutover-ignores-an-operator-class.md): The cutover ignored an operator class
 - [cutover-misses-domains-and-partitions](new-cutover-misses-domains-and-partitions.md): The cutover silently loses a domain's newest rules, and what only a partition has
+- [cutover-only-warns-of-not-null](new-cutover-only-warns-of-not-null.md): The cutover dropped a domain's `NOT NULL` with only a warning
 - [cutover-undoes-the-owners-replica-identity](new-cutover-undoes-the-owners-replica-identity.md): The cutover took away a `REPLICA IDENTITY FULL` that the upstream's owner had set
 - [damaged-manifests-set-every-store-aside](new-damaged-manifests-set-every-store-aside.md): A bit in the manifest of each replica put all their rows out of reach
 - [ddl-waives-rights](new-ddl-waives-rights.md): Any DDL in a transaction waived the rights that it had lacked before
@@ -481,6 +487,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [followed-array-loses-its-type](new-followed-array-loses-its-type.md): A followed array of a domain over `citext` becomes text
 - [followed-reg-column-keeps-an-old-name](new-followed-reg-column-keeps-an-old-name.md): A followed `regtype`, `regproc` or `regnamespace` kept a renamed object's old name
 - [following-needs-logical-messages](new-following-needs-logical-messages.md): A role that could not call `pg_logical_emit_message` followed nothing
+- [full-disk-keeps-the-upstreams-log](new-full-disk-keeps-the-upstreams-log.md): Weir's full disk made the upstream keep its log
 - [function-default-bound-at-each-call](new-function-default-bound-at-each-call.md): The default of a function's parameter changed with labels and with the caller's path
 - [function-default-follows-its-owners-rights](new-function-default-follows-its-owners-rights.md): A function's default went by its owner's present rights
 - [grants-conflict-by-role](new-grants-conflict-by-role.md): Transactions that granted to one role failed each other
@@ -494,15 +501,19 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [lost-commit-hands-over-its-lock](new-lost-commit-hands-over-its-lock.md): A commit that was lost had already handed its lock over, and both holders committed
 - [many-backfills-pass-memory](new-many-backfills-pass-memory.md): Backfills of many tables at once passed `--memory`
 - [migrate-loads-twice](new-migrate-loads-twice.md): `weir migrate` sent a large `COPY` twice, and shifted its serial numbers
-- [migrate-repeats-a-function](new-migrate-repeats-a-function.md): `weir migrate` runs a `SELECT` of a function again, although it changes a sequence
+- [migrate-repeats-a-function](new-migrate-repeats-a-function.md): `weir migrate` ran a `SELECT` of a function again, although it changed a sequence
 - [migrate-sends-a-large-copy-twice](new-migrate-sends-a-large-copy-twice.md): `weir migrate` sent a large `COPY` twice
+- [migration-leaves-the-digest-alone](new-migration-leaves-the-digest-alone.md): A migration at the upstream could go unnoticed
 - [migrations-abort-each-other](new-migrations-abort-each-other.md): Three transactions that altered one table aborted each other in turn
+- [new-column-changes-its-type](new-new-column-changes-its-type.md): A followed column kept the text of a type that it had for a moment
+- [new-partition-lends-its-default](new-new-partition-lends-its-default.md): A new partition lent its default to the rows of the others
 - [odd-default-stops-every-table](new-odd-default-stops-every-table.md): One default that could not be converted to UTF-8 stopped all followed tables
 - [oid-reaches-anothers-sequence](new-oid-reaches-anothers-sequence.md): A function could name another session's temporary sequence
 - [old-catalog-keeps-memberships](new-old-catalog-keeps-memberships.md): An open transaction went on using a membership that had been revoked
 - [old-disks-shun-an-empty-heir](new-old-disks-shun-an-empty-heir.md): Voters on disks from before `weir replace-voter` never recover beside an empty new voter
 - [one-view-fails-another](new-one-view-fails-another.md): A row that failed one view's expression failed another view
 - [orderly-stop-holds-up-writes](new-orderly-stop-holds-up-writes.md): Stopping a worker and then the leader holds up writes for 10 s
+- [other-publication-shifts-columns](new-other-publication-shifts-columns.md): Another table's publication shifted a table's columns
 - [own-role-cannot-commit](new-own-role-cannot-commit.md): A transaction could not commit DDL that it ran as a role of its own making
 - [own-rows-of-a-view-pass-memory](new-own-rows-of-a-view-pass-memory.md): A transaction's read of a view over its own rows took its worker to four times `--memory`
 - [partial-backup-succeeds](new-partial-backup-succeeds.md): A backup that left a table out reported success
@@ -523,11 +534,14 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [rewrite-hides-a-table](new-rewrite-hides-a-table.md): After a rewrite, a plain role was told that the table did not exist
 - [rewrite-loses-a-grant](new-rewrite-loses-a-grant.md): A committed `GRANT` vanished if a rewrite had waited for it
 - [rollup-passes-memory](new-rollup-passes-memory.md): Nested casts under `ROLLUP` passed the memory limit
+- [root-published-for-a-moment](new-root-published-for-a-moment.md): A followed partition lost writes while its root was published for a moment
 - [setval-misses-earlier-calls](new-setval-misses-earlier-calls.md): `setval` and `set_config` missed the calls before them
 - [short-pop-stalls-producers](new-short-pop-stalls-producers.md): A serializable `SKIP LOCKED` that comes up short holds up its queue's producers
 - [small-silences-of-the-tools](new-small-silences-of-the-tools.md): Three things that Weir should have said
 - [staged-copy-leaves-currval](new-staged-copy-leaves-currval.md): A staged `COPY` left `currval` and `lastval` as they were
+- [steady-ddl-stops-following](new-steady-ddl-stops-following.md): Steady changes of the upstream's schema stopped all following
 - [stopped-worker-saves-nothing](new-stopped-worker-saves-nothing.md): A worker that was stopped cleanly could not make up for an old log
+- [streamed-generated-values-differ](new-streamed-generated-values-differ.md): Streamed rows got other generated values than the upstream's
 - [table-lock-lapses-unnoticed](new-table-lock-lapses-unnoticed.md): A transaction committed after its lock on a table had been given away
 - [table-lock-passes-a-rejoining-worker](new-table-lock-passes-a-rejoining-worker.md): `LOCK TABLE` passes the writers of a worker that has yet to rejoin
 - [table-lock-passes-a-restarted-worker](new-table-lock-passes-a-restarted-worker.md): A worker that has just restarted writes to a table that another has locked
@@ -535,8 +549,11 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [truncate-cascades-without-rights](new-truncate-cascades-without-rights.md): `TRUNCATE ... RESTART IDENTITY CASCADE` emptied others' tables
 - [type-changed-twice](new-type-changed-twice.md): Two changes of a column's type both took effect
 - [unconvertible-table-is-never-compared](new-unconvertible-table-is-never-compared.md): After the upgrade, a followed table with a value that its new type refuses was never compared
+- [unfinished-primary-key-loses-rows](new-unfinished-primary-key-loses-rows.md): A partitioned table lost rows under a primary key that was not yet valid
 - [unknown-write-lands-late](new-unknown-write-lands-late.md): A write that had ended in `40003` took effect after its client had checked
+- [unverified-rows-mislead-a-query](new-unverified-rows-mislead-a-query.md): What 0.2 left wrong misleads queries until it has been verified
 - [up-fails-after-the-cutover](new-up-fails-after-the-cutover.md): `weir up --follow` did not start after the cutover
+- [update-of-large-rows-stops-following](new-update-of-large-rows-stops-following.md): An update of short rows and then of long ones stopped all following
 - [upgrade-empties-followed-tables](new-upgrade-empties-followed-tables.md): The upgrade from 0.2 emptied followed tables before it had a new copy
 - [upgrade-loses-serials-at-the-cutover](new-upgrade-loses-serials-at-the-cutover.md): After an upgrade, a cutover without the upstream kept no serial
 - [upgraded-views-keep-wrong-plans](new-upgraded-views-keep-wrong-plans.md): Views of 0.2 kept their wrong plans after the upgrade
@@ -545,6 +562,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [volatile-call-by-a-unique-key](new-volatile-call-by-a-unique-key.md): A volatile function was refused where release 0.2 had answered rightly
 - [watch-stops-the-clock](new-watch-stops-the-clock.md): A watch with `statement_timestamp()` kept the time at which it was made
 - [watch-takes-another-column](new-watch-takes-another-column.md): A watch sent another column's values after its table was rebuilt
+- [whole-row-view-stops-its-table](new-whole-row-view-stops-its-table.md): A view of whole rows stops its followed table at `ADD COLUMN`
 - [wide-entries-pass-memory](new-wide-entries-pass-memory.md): A small `INSERT` beneath an unread view took a replica to six times `--memory`
 - [wide-partner-passes-memory](new-wide-partner-passes-memory.md): One cold read of a join took a worker to six times `--memory`
 - [widened-column-kills-every-worker](new-widened-column-kills-every-worker.md): After a column was widened, one row killed every worker for good
