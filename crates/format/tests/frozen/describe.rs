@@ -61,7 +61,8 @@ fn items(source: &str) -> Vec<String> {
 fn take_attributes(mut text: &str) -> (String, &str) {
     let mut options = String::new();
     while let Some((attribute, rest)) = text.strip_prefix("#[").and_then(|it| it.split_once(']')) {
-        if attribute.starts_with("serde") {
+        // That one only leaves the derived code for written-out serializers to call, and those are recorded.
+        if attribute.starts_with("serde") && attribute != r#"serde(remote = "Self")"# {
             options += &format!(" #[{attribute}]");
         }
         text = rest.trim_start();
