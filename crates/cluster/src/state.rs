@@ -334,13 +334,7 @@ impl ClusterState {
             Command::Adjust { adjustments, .. } => {
                 Arc::make_mut(&mut self.placement).adjust(adjustments);
             }
-            Command::RaiseFormat { to, .. } => {
-                if std::mem::replace(&mut self.format, *to) == Version::FIRST {
-                    let tables = self.catalog.all_tables().filter(|it| it.derivation.is_none());
-                    self.unverified_tables = Arc::new(tables.map(|it| it.id).collect());
-                    self.has_outdated_plans = self.catalog.object_count() > 0;
-                }
-            }
+            Command::RaiseFormat { to, .. } => self.raise_format(*to),
             Command::Rebound => self.has_outdated_plans = false,
             Command::Verified(table) => {
                 _ = Arc::make_mut(&mut self.unverified_tables).remove(table)
@@ -352,14 +346,7 @@ impl ClusterState {
             Command::Seat(_) => Arc::make_mut(&mut self.voters).seat_heir(),
             Command::Declare { base, edits, migration } => {
                 self.edit(edits);
-                if let Some(migration) = migration {
-                    let mut running = RunningMigration::new(migration.clone());
-                    if let Some(first) = migration.succeeds.and_then(|id| self.migrations.get(&id))
-                    {
-                        running.migration.session_locks = first.migration.session_locks;
-                    }
-                    self.migrations.insert(migration.id(*base), Arc::new(running));
-                }
+                migration.iter().for_each(|it| self.begin_migration(it.id(*base), it.clone()));
             }
             Command::Backfill(index, progress) => {
                 let running =
@@ -396,12 +383,7 @@ impl ClusterState {
             Command::Subscription(id, command) => {
                 Arc::make_mut(&mut self.subscriptions).apply(*id, command);
             }
-            Command::Lock(request) => {
-                if self.format >= Version(3) {
-                    self.grants.add(request, &self.locks, &self.catalog);
-                }
-                Arc::make_mut(&mut self.locks).set(request);
-            }
+            Command::Lock(request) => self.lock(request),
             Command::Unlock(owner) => Arc::make_mut(&mut self.locks).remove(*owner),
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,
             Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,
@@ -411,6 +393,29 @@ impl ClusterState {
         if self.format >= Version(3) && changes_members(command) {
             Arc::make_mut(&mut self.memberships).record(&self.placement);
         }
+    }
+
+    fn raise_format(&mut self, to: Version) {
+        if std::mem::replace(&mut self.format, to) == Version::FIRST {
+            let tables = self.catalog.all_tables().filter(|it| it.derivation.is_none());
+            self.unverified_tables = Arc::new(tables.map(|it| it.id).collect());
+            self.has_outdated_plans = self.catalog.object_count() > 0;
+            self.memberships = Arc::new(Memberships::inferred(self));
+        }
+    }
+
+    fn begin_migration(&mut self, id: MigrationId, mut migration: crate::Migration) {
+        if let Some(predecessor) = self.migrations.get(&id) {
+            migration.session_locks = predecessor.migration.session_locks;
+        }
+        self.migrations.insert(id, Arc::new(RunningMigration::new(migration)));
+    }
+
+    fn lock(&mut self, request: &crate::LockRequest) {
+        if self.format >= Version(3) {
+            self.grants.add(request, &self.locks, &self.catalog);
+        }
+        Arc::make_mut(&mut self.locks).set(request);
     }
 
     fn begin_term(&mut self, start: Stamp) {

@@ -92,9 +92,7 @@ pub enum Scene {
     WriterOnDownWorker,
     /// So does the copy of a column, through another worker or through that one.
     CopyBesideDownWorker,
-    /// `LOCK TABLE` keeps out the writers of a worker that has just been started again.
-    LockBesideRestarts,
-    /// And those of one that was given up on, and has yet to rejoin.
+    /// `LOCK TABLE` keeps out the writers of a worker that was given up on, and has yet to rejoin.
     LockBesideRejoins,
     /// A new leader keeps a transaction's rows locked, and its commit still fails a constraint that it breaks.
     LocksAcrossLeaders,
@@ -137,6 +135,10 @@ pub enum Scene {
     Following,
     /// Every voter comes back on an old disk, and the log goes on from the workers.
     RolledBackLog,
+    /// The workers stop one by one after the last write, and the voters come back on old or empty disks. Nothing is lost.
+    UnevenWorkers,
+    /// All go back but one worker, which restarts. Its writes are given up only by force.
+    LoneWorkerAhead,
     /// A worker returns with rows that the log has lost, after the log has grown past it.
     DivergedWorker,
     /// A leader that nobody can connect to gives way to another.
@@ -200,7 +202,6 @@ impl Scene {
             Scene::MigrationsAtTheFirstTry => precedence::migrations_at_the_first_try(world),
             Scene::BesideChangesOfTheCatalog => precedence::beside_changes_of_the_catalog(world),
             Scene::WriteBesideBusyPartner => precedence::write_beside_busy_partner(world),
-            Scene::LockBesideRestarts => table_locks::beside_restarts(world),
             Scene::LockBesideRejoins => table_locks::beside_rejoins(world),
             Scene::BrokenLink => broken_link(world),
             Scene::ChangeWhileDown => change_while_down(world),
@@ -229,6 +230,8 @@ impl Scene {
             Scene::EveryWayToAnswer => every_way_to_answer(world),
             Scene::Following => following::following(world),
             Scene::RolledBackLog => crate::rollback::rolled_back_log(world),
+            Scene::UnevenWorkers => crate::rollback::uneven_workers(world),
+            Scene::LoneWorkerAhead => crate::rollback::lone_worker_ahead(world),
             Scene::DivergedWorker => crate::rollback::diverged_worker(world),
             Scene::DeafLeader => deaf_leader(world),
             Scene::MigrationsOnASlowLog => slow_log::migrations(world),

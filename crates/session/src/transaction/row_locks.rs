@@ -25,7 +25,7 @@ use weir_types::{HashSet, Position, Result, SqlState};
 
 use super::isolation::is_by_key;
 use super::{depends_on_rows, expired};
-use crate::locks::unlocks_before_its_row;
+use crate::locks::unlocks_before_its_rows;
 use crate::view_reads::ViewReads;
 use crate::{Input, Session};
 
@@ -87,7 +87,7 @@ impl Session {
         Box::pin(self.run_and_lock((Some(statement), binding), input, is_fresh)).await
     }
 
-    fn locks_its_writes(&self) -> bool {
+    pub(super) fn locks_its_writes(&self) -> bool {
         self.in_block() || self.is_read_committed() || self.locks.is_batch_locking
     }
 
@@ -174,7 +174,7 @@ impl Session {
                 _ => are_wide(&reads) || !of_run.is_empty(),
             };
             if self.locks.locker.has_unlocked()
-                && unlocks_before_its_row(&binding.statement, &result)
+                && unlocks_before_its_rows(&binding.statement, &result)
             {
                 self.locks.locker.offer_unlocked();
             }
