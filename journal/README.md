@@ -134,6 +134,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [overlapping-schema-changes](overlapping-schema-changes.md): DDL goes on while a migration runs.
 - [migrations-meet-transactions](migrations-meet-transactions.md): pending constraints leave the catalog, and open transactions are carried over. **Mostly superseded** by the next.
 - [the-race-for-the-catalog](the-race-for-the-catalog.md): why a small migration took 40 s on a slow log, and three fixes that work only together.
+- [when-a-weak-lock-lapses](when-a-weak-lock-lapses.md): the order of the log decides, and not whom a drain has asked.
 - [locks-on-relations](locks-on-relations.md): carrying transactions over a migration never converged, so they wait for each other.
 - [filling-a-new-index](filling-a-new-index.md): moving a table's rows to a new index, under writes and crashes. **Partly superseded** by [sorted files](sorted-files.md).
 - [loads-larger-than-memory](loads-larger-than-memory.md): a `COPY` of any size stays atomic, and goes straight to its shards. **Partly superseded** by [sorted files](sorted-files.md).

@@ -1,6 +1,6 @@
 # READ COMMITTED got 40001 after a large insert or an election
 
-**Status:** fixed
+**Status:** fixed, but for keys that go without locks
 
 **Found by** an independent test of the locks. Neither transaction had lost a lock.
 
@@ -10,6 +10,9 @@
 A serializable commit now reads its keys again however many they are. It used to give up at 65,536. A claim carries the position of its grant.
 
 The first fix locked the table from 32,768 keys on, at both levels. A second test found that an ordinary import then stopped all other writers of its table, and could fail them with `40P01`.
+
+**What remains.** That `40001`. The leader's memory is bounded, so it cannot keep a rival from each key, and the table's lock would turn a rare failure into a certain `40P01`.
+To try: leave the keys at their worker, and have the table's other writers ask it. That has not been tried. Expected to fail: `tests/known-bugs/large_insert_loses_a_key.py`.
 
 **Cost.** A large insert in a transaction takes a round trip for each 16,384 keys, and the leader's memory for them. Past the limit, one at `READ COMMITTED` keeps the table's other writers waiting. Claims have a new field in format 3.
 

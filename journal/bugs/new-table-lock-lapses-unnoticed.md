@@ -6,8 +6,7 @@
 
 **Cause.** A drain passed a worker that did not answer, and told nobody. The leader refused the holder only while the strong lock lasted, or if the table's definition had changed. A commit with no rows did not look at its locks on relations at all.
 
-**Fix.** The grant names the workers that it has passed, and the cluster's state counts those *lapses* (`cluster/src/lapses.rs`). A commit says how many its transaction has looked at, and the leader refuses it if there are more.
-The transaction then fails if one was in the way of its own locks, and otherwise commits. No clock is involved. This holds once the cluster is in format 3.
+**Fix.** The leader refuses a commit whose weak locks have [lapsed](../when-a-weak-lock-lapses.md). No clock is involved. This holds once the cluster is in format 3.
 
 We also thought of resting weak locks on the worker's lease at the leader. Then one cut link would stop all DDL, and a worker that is passed would lose its transactions on every table.
 

@@ -1,13 +1,14 @@
-# `LOCK TABLE` passes the writers of a worker that has yet to rejoin
+# `LOCK TABLE` passed the writers of a worker that had yet to rejoin
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by** an independent test of [lapses](new-table-lock-lapses-unnoticed.md). A worker that was given up on runs statements for about 0.1 s before it is a member again.
 
-**Cause.** A drain asks only members, and a commit counts only a member's lapses.
+**Cause.** A drain asks only members, and a commit counted only a member's lapses.
 
-**Fix.** The locks that a worker has granted before it rejoins lapse when it does. That was checked only with the finder's script.
+**Fix.** [Any later grant](../when-a-weak-lock-lapses.md) in the way of a weak lock makes it lapse, so that writer gets `40001`.
+The first fix had all of a worker's locks lapse when it rejoined, which missed a transaction that had committed by then.
 
-**What remains.** A transaction that also commits within that moment is not refused. To try: have a worker that means to rejoin grant no lock until it has.
+**Cost.** That of [the fix for a restarted worker](new-table-lock-passes-a-restarted-worker.md).
 
-**Expected failure.** `tests/known-bugs/table_lock_passes_a_rejoining_worker.py`.
+**Test.** The scene `lock-beside-rejoins`, in `tools/simulator/tests/seeds.rs`. Seed 1 failed without the fix. Also `crates/commit/src/tests/lapses.rs`.
