@@ -19,9 +19,9 @@ fn a_transaction_keeps_its_locks_until_its_backfill_is_published() -> Result<()>
         let first = thread::spawn(move || codes(&mut first, &script));
         let running = "SELECT id FROM weir_migrations WHERE phase = 'backfilling'";
         wait_for("the backfill", || number(&mut admin, running))?;
-        let rival =
-            "BEGIN; SET LOCAL lock_timeout = 1; SELECT pg_advisory_xact_lock(1); LOCK guard NOWAIT";
-        assert_eq!(code(admin.batch_execute(rival)), "55P03", "{lock}");
+        let is_taken = rows(&mut admin, "SELECT pg_try_advisory_xact_lock(1)")? == "f"
+            || code(admin.batch_execute("BEGIN; LOCK guard NOWAIT")) == "55P03";
+        assert!(is_taken, "{lock}");
         assert_eq!(
             codes(&mut admin, "ROLLBACK; ALTER SYSTEM SET weir.max_backfill_rate = 0"),
             "ok ok"
