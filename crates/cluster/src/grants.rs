@@ -45,6 +45,8 @@ pub struct WeakLocks {
     pub only_copies: bool,
     /// The locks, all on relations that existed then.
     pub relations: Relations,
+    /// Those of them that its finished statements rely on. A load may pass the others, if it waits for that load.
+    pub relied_on: Relations,
     /// The [count of grants](ClusterState::grant_count) then.
     pub grants_seen: u64,
 }
@@ -82,12 +84,13 @@ impl LockGrant {
     }
 
     fn has_passed(&self, relation: ObjectId, weak: &WeakLocks) -> bool {
+        let lock = Relations::from_iter([(relation, self.mode)]);
+        let is_spared = |pids: &BTreeSet<i32>| {
+            weak.only_copies || pids.contains(&weak.pid) && !lock.conflicts_with(&weak.relied_on)
+        };
         self.last_except_to(weak.owner) > weak.grants_seen
-            && Relations::from_iter([(relation, self.mode)]).conflicts_with(&weak.relations)
-            && self
-                .load_spares
-                .as_ref()
-                .is_none_or(|it| !weak.only_copies && !it.contains(&weak.pid))
+            && lock.conflicts_with(&weak.relations)
+            && !self.load_spares.as_ref().is_some_and(is_spared)
     }
 }
 

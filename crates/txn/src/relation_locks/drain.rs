@@ -15,7 +15,7 @@ use weir_plan::{LockMode, Relations};
 use weir_types::{Error, Position, Result, SqlState};
 
 use super::rounds::Round;
-use super::table::{AwaitDrained, Awaited};
+use super::table::{AwaitDrained, Awaited, ListHolders, holders};
 use super::{DEADLOCK_TIMEOUT, LEASE, RelationLocks, StrongHoldings, deadlock};
 use crate::follow::{self, harmless};
 
@@ -182,6 +182,10 @@ impl Drain<'_> {
                     }
                     let busy = self.find_stragglers(stragglers, opened).await;
                     round = round.next(busy);
+                    // It must be posted again, or no search for a deadlock would see this wait.
+                    if !self.locks.has_request() {
+                        break;
+                    }
                 }
                 Ok(Some(round))
             }
@@ -204,9 +208,16 @@ impl Drain<'_> {
         } else if self.patience != Patience::Unlimited {
             return Err(self.locks.not_available(&wanted));
         }
-        self.post(&Round::Open { stragglers: Vec::new(), next_length: Duration::ZERO }).await?;
-        let free = follow::until(self.locks.gateway.stream(), is_free);
-        self.locks.wait(Awaited::Strong, free).await.map(drop)
+        loop {
+            self.post(&Round::Open { stragglers: Vec::new(), next_length: Duration::ZERO }).await?;
+            // The cluster takes the request away if this worker is marked down.
+            let has_ended = |step: &Step| is_free(step) || step.state.locks.of(id).is_none();
+            let ended = follow::until(self.locks.gateway.stream(), has_ended);
+            if is_free(&*self.locks.wait(Awaited::Strong, ended).await?) {
+                return Ok(());
+            }
+            sleep(RETRY_AFTER).await;
+        }
     }
 
     /// Has a migration ask anew for the locks that it holds, which lets through those who wait for them.
@@ -220,8 +231,8 @@ impl Drain<'_> {
         can_yield
     }
 
-    /// Has a load pass the sessions that wait for its own rows or advisory locks, and says whether there are any. Their
-    /// statements are run again after its commit.
+    /// Has a load pass the sessions that wait for its own rows or advisory locks, and says whether that ends a deadlock.
+    /// Their running statements are run again after its commit. It cannot pass a lock of an earlier statement.
     async fn spare_own_waiters(&mut self) -> Result<bool> {
         if self.locks.only_copies {
             let mut edges = crate::locks::waits(self.locks.gateway.stream()).await?;
@@ -232,7 +243,13 @@ impl Drain<'_> {
                 blockers.extend(waiters.filter(|&pid| pid != 0 && self.spared.insert(pid)));
             }
         }
-        Ok(!self.spared.is_empty())
+        if self.spared.is_empty() {
+            return Ok(false);
+        }
+        let waiters = holders(&self.locks.gateway, ListHolders::Waiting(self.spared.clone())).await;
+        let mut spared =
+            waiters.iter().filter(|it| self.spared.contains(&it.pid) && !it.only_copies);
+        Ok(!spared.any(|it| it.relied_on.conflicts_with(&self.wanted)))
     }
 
     /// Whether it can leave a deadlock only by failing.
