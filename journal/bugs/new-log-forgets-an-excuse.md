@@ -33,6 +33,7 @@ A, B and C see a power loss and then an outage. The voters, D, E and F see a pla
 
 - *No raised bound serves in a cluster that has ever lost power.* That ends serving through an outage.
 - *Each new epoch waits an hour, unless half of the cluster's first workers have heard of it.* Every history shares that set, so this is safe. But a cluster that has moved or shrunk would refuse DDL for an hour after every restart of its voters, for good.
+  We tried it. The expected failure below passed, and `a_new_epoch_does_not_wait_for_workers_that_were_drained_and_stopped` failed. It was undone, since that stall comes of plain use, and the wrong answer takes two restores and a partition.
 
 **Test.** The scenes `change-after-lost-excuse` and `change-after-lost-removal` in `tools/simulator/src/scene/outages.rs`, and `a_roll_call_lasts_long_only_with_most_of_every_past_set_of_members` in `crates/cluster/tests/controller/roll.rs`.
 Beside that, `no_roll_call_counts_without_the_members_that_left_before_format_3`, `a_roll_call_needs_most_of_the_members_that_release_0_2_had` and the property `nor_than_a_set_from_before_format_3_would`.

@@ -18,7 +18,8 @@ That assumes nothing of the protocol. For any split of the workers, either the s
 Each way out breaks another promise:
 
 - *A migration needs most workers.* The last worker of three could no longer change the schema, though it serves reads and writes. Nor could it run `TRUNCATE`, `setval` or a staged `COPY`.
-  So losing two workers would refuse writes for an hour, to spare stale reads after losing most voters and a worker. The scenes `change-while-cut-off` and `change-through-last-worker` are the second run, and demand that it completes. This was not built.
+  So losing two workers would refuse writes for an hour, to spare stale reads after losing most voters and a worker. The scenes `change-while-cut-off` and `change-through-last-worker` are the second run, and demand that it completes.
+  We tried it, for a fixed set of members. The script below passed, and both scenes failed on both seeds that were run, with their DDL refused. It was undone.
 - *A migration waits out the silent workers' bound.* Any session may set that to an hour or more, and the migration cannot ask.
 - *A refused connection counts as death.* It shows that C is not running now. C may have acknowledged the view a moment before it died, with A and B cut off for just over a second.
 - *The voters' refusals date their death.* If every voter refused within a second of A's last proof, no migration can have passed A over. But a firewall that rejects gives the same refusals while all of them run.

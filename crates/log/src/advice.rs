@@ -30,7 +30,8 @@ const REMEDIES: [(&str, &str); 6] = [
     (
         UNEVEN_WORKERS,
         "Start the voters and the workers on their newest folders. If there are no newer ones, \
-         `weir force-recovery` on the voters gives up the later writes: read docs/failures.md first.",
+         `weir force-recovery` on the voters goes back to a position with every shard, if there \
+         is one, and gives up the later writes: read docs/failures.md first.",
     ),
     (
         LATER_WORKERS,

@@ -165,6 +165,8 @@ pub fn after_lost_removal(world: &mut World) -> Result<String> {
     force_past(world, stayed)?;
     world.until(100, |world| execute(world, 1, "CREATE VIEW another AS SELECT 1 n"))?;
     expect_refusal(world, 0, "TABLE another")?;
+    // An unknown name is refused without the log in any case.
+    expect_refusal(world, 0, &read(1))?;
     Ok("the change waited until the other worker served no more".to_owned())
 }
 
