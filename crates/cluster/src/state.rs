@@ -79,7 +79,7 @@ pub struct ClusterState {
     #[serde(default, with = "weir_format::Since::<3>")]
     pub has_outdated_plans: bool,
     #[serde(default, with = "weir_format::Since::<3>")]
-    pub(crate) lapses: Arc<crate::lapses::Lapses>,
+    pub(crate) grants: crate::grants::LockGrants,
 }
 
 /// Settings of the whole cluster.
@@ -347,7 +347,11 @@ impl ClusterState {
             Command::Declare { base, edits, migration } => {
                 self.edit(edits);
                 if let Some(migration) = migration {
-                    let running = RunningMigration::new(migration.clone());
+                    let mut running = RunningMigration::new(migration.clone());
+                    if let Some(first) = migration.succeeds.and_then(|id| self.migrations.get(&id))
+                    {
+                        running.migration.session_locks = first.migration.session_locks;
+                    }
                     self.migrations.insert(migration.id(*base), Arc::new(running));
                 }
             }
@@ -387,8 +391,10 @@ impl ClusterState {
                 Arc::make_mut(&mut self.subscriptions).apply(*id, command);
             }
             Command::Lock(request) => {
+                if self.format >= Version(3) {
+                    self.grants.add(request, &self.locks, &self.catalog);
+                }
                 Arc::make_mut(&mut self.locks).set(request);
-                Arc::make_mut(&mut self.lapses).add(request, &self.placement);
             }
             Command::Unlock(owner) => Arc::make_mut(&mut self.locks).remove(*owner),
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,

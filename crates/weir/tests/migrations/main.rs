@@ -2,6 +2,7 @@
 
 mod commits;
 mod deadlocks;
+mod guarded;
 mod large_writes;
 mod locks;
 mod materializations;
@@ -12,6 +13,7 @@ mod queued_loads;
 mod read_committed;
 mod refresh;
 mod rewrites;
+mod schema_reads;
 mod stops;
 mod traffic;
 mod transactions;
