@@ -425,6 +425,9 @@ impl Session {
         match &mut self.transaction {
             Some(transaction) if transaction.explicit => {
                 transaction.failed = true;
+                if error.code.as_str().starts_with("42") || crate::prepare::may_be_news(&error) {
+                    self.note_schema_read(None);
+                }
                 self.release_since_savepoint();
             }
             _ => {

@@ -531,7 +531,7 @@ impl Session {
 }
 
 /// Whether a later catalog might let the statement bind.
-fn may_be_news(error: &Error) -> bool {
+pub(crate) fn may_be_news(error: &Error) -> bool {
     matches!(
         error.code,
         SqlState::UNDEFINED_TABLE

@@ -246,9 +246,7 @@ impl Session {
             }
             let binding = self.current_binding(statement).await?;
             self.check_only_reads(&binding)?;
-            if binding.reads_catalog {
-                self.note_schema_read();
-            }
+            self.note_schema_read(Some(&binding));
             let context = Context::new(params, self.now());
             self.note_present_of(&binding);
             return guard.run(self.scratch().query(&binding, &context)).await.map(Rows::streamed);

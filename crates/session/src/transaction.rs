@@ -49,7 +49,7 @@ pub(super) struct Transaction {
     pub isolation: Isolation,
     /// Whether it has run a query that needed no snapshot.
     pub has_queried: bool,
-    first_schema_read: Option<schema_reads::SchemaRead>,
+    schema_reads: schema_reads::SchemaReads,
     /// Whether it is a batch that has lost a conflict, and is being run again.
     is_rerun: bool,
     /// The value of `now()`.
@@ -166,7 +166,7 @@ impl Session {
                 read_only: self.settings.current.default_read_only(),
                 isolation,
                 has_queried: false,
-                first_schema_read: None,
+                schema_reads: Default::default(),
                 is_rerun: false,
                 began: self.worker.now(),
                 settings: self.settings.clone(),

@@ -53,8 +53,8 @@ impl Session {
             .is_some_and(Data::has_written)
         {
             self.confirm_role().await?;
-            self.confirm_schema_read().await?;
         }
+        self.confirm_schema_reads().await?;
         if self.executor().is_some_and(weir_exec::Transaction::has_deferred) {
             Box::pin(self.check_references(Due::AtCommit)).await?;
         }

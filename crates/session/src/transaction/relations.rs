@@ -40,7 +40,7 @@ impl Session {
                     Some(tables) if !Box::pin(self.meet_upstream((&binding, tables))).await? => {}
                     _ => {
                         if binding.reads_catalog {
-                            self.note_schema_read();
+                            self.note_schema_read(None);
                         }
                         return Ok(binding);
                     }

@@ -6,17 +6,37 @@
 use std::sync::Arc;
 
 use weir_cluster::CommitRequest;
-use weir_plan::{Catalog, Object};
+use weir_plan::{Catalog, Consulted, Object};
 use weir_txn::statement::Binding;
 use weir_types::{Position, Result};
 
+use super::expired;
 use crate::Session;
 
-/// Where a transaction was when it looked at the schema.
-#[derive(Clone)]
-pub(super) struct SchemaRead {
+/// Further looks count as one, of the whole schema.
+const MAX_LOOKS: usize = 32;
+
+/// The looks that a transaction has had at the schema, oldest first.
+#[derive(Default)]
+pub(super) struct SchemaReads(Vec<Look>);
+
+struct Look {
     position: Position,
     catalog: Arc<Catalog>,
+    /// What it has read there, if that is known.
+    consulted: Option<Consulted>,
+}
+
+impl SchemaReads {
+    /// The position of the first look that might have found something else in `catalog`.
+    fn first_outdated_by(&self, catalog: &Catalog) -> Option<Position> {
+        let is_outdated = |look: &&Look| {
+            !look.consulted.as_ref().is_some_and(|it| it.is_alike_in(&look.catalog, catalog))
+                && !look_alike(&look.catalog, catalog)
+        };
+        let older = self.0.iter().filter(|look| look.catalog.version() != catalog.version());
+        older.filter(is_outdated).map(|look| look.position).next()
+    }
 }
 
 /// Whether two catalogs differ only in what is temporary, unpublished or made by Weir for itself.
@@ -38,30 +58,43 @@ fn look_alike(one: &Catalog, other: &Catalog) -> bool {
     }
     let [ours, theirs] =
         [one, other].map(|it| it.namespaces().all().filter(|schema| !schema.is_temporary()));
-    one.version() == other.version() || ours.eq(theirs) && objects(one).eq(objects(other))
+    one.roles() == other.roles() && ours.eq(theirs) && objects(one).eq(objects(other))
 }
 
 impl Session {
-    /// Notes that the open transaction, if any, is looking at the schema.
-    pub(crate) fn note_schema_read(&mut self) {
+    /// Notes that the open transaction, if any, is looking at the schema: at what `binding` has consulted, or else at any of it.
+    pub(crate) fn note_schema_read(&mut self, binding: Option<&Binding>) {
         let Some(open) = &mut self.transaction else { return };
-        let head = self.worker.stream().head();
+        let (head, looks) = (self.worker.stream().head(), &mut open.schema_reads.0);
         let step = open.data.as_ref().map_or(&head, |data| data.workspace.step());
-        let (position, catalog) = (step.position, step.state.catalog.clone());
-        open.first_schema_read.get_or_insert(SchemaRead { position, catalog });
+        match looks.get_mut(MAX_LOOKS) {
+            Some(last) => last.consulted = None,
+            None => looks.push(Look {
+                position: step.position,
+                catalog: step.state.catalog.clone(),
+                consulted: binding.map(|it| it.consulted.clone()),
+            }),
+        }
     }
 
     /// Fails with `40001` if a serializable transaction has read an old schema, and rows that have changed since.
-    pub(super) async fn confirm_schema_read(&mut self) -> Result<()> {
-        let first = self.transaction.as_ref().and_then(|open| open.first_schema_read.clone());
-        let Some(first) = first.filter(|_| !self.is_read_committed()) else { return Ok(()) };
-        let workspace = &self.data().workspace;
-        if look_alike(&first.catalog, &workspace.step().state.catalog) {
+    pub(super) async fn confirm_schema_reads(&mut self) -> Result<()> {
+        let open = self.transaction.as_ref().filter(|open| {
+            (open.explicit && !open.read_only || self.has_written()) && !self.is_read_committed()
+        });
+        let Some((open, catalog)) = open.zip(self.snapshot_catalog().cloned()) else {
             return Ok(());
-        }
+        };
+        let Some(snapshot) = open.schema_reads.first_outdated_by(&catalog) else { return Ok(()) };
+        let (guard, now) = (self.guard.clone(), self.now());
+        guard.run(Box::pin(self.data().account_for_view_reads(now))).await.map_err(expired)?;
         // Its locks vouch for their rows only from their grants on.
-        let validation =
-            CommitRequest { snapshot: first.position, holder: None, ..workspace.validation() };
+        let mut validation =
+            CommitRequest { snapshot, holder: None, ..self.data().workspace.validation() };
+        // An unpublished table is its own, and it has filled that itself.
+        validation.reads.retain(|read| {
+            !read.table(&catalog).and_then(|id| catalog.table(id)).is_some_and(|it| it.is_shadow)
+        });
         match Box::pin(self.worker.submit(validation)).await {
             Ok(_) => Ok(()),
             Err(refusal) => Err(self.refused(refusal).await),
@@ -72,10 +105,14 @@ impl Session {
     pub(crate) async fn renew_schema(&mut self, binding: &Binding) -> Result<()> {
         let guard = self.guard.clone();
         let Some(known) = self.snapshot_catalog().map(|catalog| catalog.version()) else {
+            // One that is read-only must not fail, so it stays where it has looked.
+            if binding.reads_catalog && self.is_read_only() {
+                return self.ensure_snapshot_to_read().await;
+            }
             return guard.run(self.worker.reach(self.floor_of_locks())).await.map(drop);
         };
         // After a load it cannot move, but may still set a sequence or free a lock.
-        if self.data().load.is_some() && !binding.reads_catalog {
+        if self.data().load.is_some() {
             return Ok(());
         }
         let latest = match self.is_read_committed() {

@@ -30,7 +30,7 @@ pub struct Binding {
     /// Whether it asks about the schema, as `to_regclass` does.
     pub reads_catalog: bool,
     /// What the binder has read of the catalog.
-    pub(super) consulted: Consulted,
+    pub consulted: Consulted,
     /// What it does.
     pub statement: Statement,
     /// The types of its parameters.

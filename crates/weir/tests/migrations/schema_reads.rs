@@ -1,5 +1,7 @@
 //! A step that is guarded by a look at the schema runs once.
 
+use std::io::Write;
+
 use anyhow::Result;
 
 use crate::transactions::{codes, rows};
@@ -47,5 +49,78 @@ fn at_read_committed_a_query_of_no_table_sees_the_latest_schema() -> Result<()> 
     assert_eq!(rows(&mut admin, "SELECT nextval('s')")?, "501");
     admin.batch_execute("ALTER DOMAIN d ADD CHECK (VALUE > 0)")?;
     assert_eq!(codes(&mut reader, "SELECT (-1)::d"), "23514");
+    Ok(())
+}
+
+#[test]
+fn an_error_a_label_or_a_privilege_is_a_look_too() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    first.batch_execute(
+        "CREATE TYPE unit AS ENUM ('dollars'); CREATE ROLE shop; CREATE ROLE paid",
+    )?;
+    for (look, mark) in [
+        ("TABLE done", "CREATE TABLE done ()"),
+        ("SELECT enum_range(NULL::unit)", "ALTER TYPE unit ADD VALUE 'cents'"),
+        ("SELECT pg_has_role('shop', 'paid', 'MEMBER')", "GRANT paid TO shop"),
+    ] {
+        first.batch_execute(PRICES)?;
+        codes(&mut second, &format!("BEGIN; SAVEPOINT s; {look}; ROLLBACK TO s"));
+        first.batch_execute(&format!("UPDATE t SET price = 700; {mark}"))?;
+        assert_eq!(
+            codes(&mut second, "UPDATE t SET price = price * 100; COMMIT"),
+            "ok 40001",
+            "{look}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn no_reader_commits_with_a_migrations_rows_but_without_its_schema() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut reader) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for look in LOOKS {
+        for (begin, price, outcome) in [("BEGIN", "700", "40001"), ("BEGIN READ ONLY", "7", "ok")] {
+            admin.batch_execute(PRICES)?;
+            reader.batch_execute(&format!("{begin}; {look}"))?;
+            admin.batch_execute(
+                "UPDATE t SET price = 700; ALTER TABLE t ADD unit text; CREATE TABLE done ()",
+            )?;
+            assert_eq!(
+                rows(&mut reader, "SELECT price FROM t WHERE id = 1")?,
+                price,
+                "{begin}; {look}"
+            );
+            assert_eq!(codes(&mut reader, "COMMIT"), outcome, "{begin}; {look}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_look_fails_no_transaction_for_its_own_rows_or_for_what_it_did_not_ask() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut own, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    for (look, rival, step) in [
+        (LOOKS[0], "", "ALTER TABLE t ALTER price TYPE text; UPDATE t SET price = '8'"),
+        (LOOKS[1], "", "CREATE TABLE u AS TABLE t; TABLE u"),
+        ("SELECT current_schema()", "UPDATE t SET price = 8", "UPDATE t SET price = price + 1"),
+    ] {
+        own.batch_execute(PRICES)?;
+        own.batch_execute(&format!("BEGIN; {look}"))?;
+        other.batch_execute(&format!("CREATE TABLE done (); {rival}"))?;
+        own.batch_execute(step)?;
+        assert_eq!(codes(&mut own, "COMMIT"), "ok", "{step}");
+    }
+    own.batch_execute("CREATE TABLE loaded (id serial); SET weir.copy = 'staged'")?;
+    own.batch_execute("BEGIN")?;
+    let mut copy = own.copy_in("COPY loaded FROM STDIN")?;
+    copy.write_all(b"5\n")?;
+    copy.finish()?;
+    assert_eq!(
+        codes(&mut own, "SELECT setval(pg_get_serial_sequence('loaded', 'id'), 5); COMMIT"),
+        "ok ok"
+    );
     Ok(())
 }
