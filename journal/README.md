@@ -108,6 +108,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [unicode-cases](unicode-cases.md): Unicode's cases and classes, without breaking old rows or large patterns.
 - [files-as-people-save-them](files-as-people-save-them.md): encodings and bad lines in `COPY`, and the history that `weir migrate` keeps.
 - [checking-orders](checking-orders.md): deriving orders in one place, and checking them as rows pass.
+- [correct-rounding](correct-rounding.md): `sin` and `exp` are the same on every host.
+- [effects-on-demand](effects-on-demand.md): a plan draws and locks only for the rows that are read, or is refused.
 - [subplans](subplans.md): a subquery that draws or locks is run only when a row reaches it.
 
 ## Sessions

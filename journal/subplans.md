@@ -21,4 +21,4 @@ An independent test then found that the value of an uncorrelated subplan was kep
 
 **The cost.** A subplan is planned for each row, its lookups are not batched, and each of its draws waits for the leader. Subqueries with no effect are joins as before.
 
-**What is left.** A `LATERAL` subquery of several rows is still a join, and gets `0A000` under a `LIMIT` if it has an effect. [Three shapes](bugs/new-limit-leaves-locks-behind.md) still read ahead of a limit.
+**What is left.** A `LATERAL` subquery of several rows is still a join, and gets `0A000` under a `LIMIT` if it has an effect.

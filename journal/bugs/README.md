@@ -441,7 +441,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [15.9](15.9-timeout-or-upgrade-stops-backups.md): A stored timeout, or an upgrade, stopped backups
 - [15.10](15.10-dump-does-not-load.md): A dump did not load, with a function over a view or a check in another zone
 - [K8](K8-force-does-not-say-what-is-lost.md): `weir force-recovery` did not say which writes it gave up
-- [K12](K12-hosts-compute-floats-differently.md): `sin`, `exp` and the like depend on the node
+- [K12](K12-hosts-compute-floats-differently.md): `sin`, `exp` and the like depended on the node
 - [K14](K14-late-commits-pass-memory.md): Commits that had stopped waiting could pass `--memory`
 - [K20](K20-load-fails-its-writers.md): A transaction got `40001` if a staged `COPY` into its table ended
 - [K26](K26-old-node-is-taken-for-another-history.md): A node that was 128 terms old was taken for another history
@@ -488,7 +488,11 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [index-forgets-its-cast](new-index-forgets-its-cast.md): A unique index on a cast that changes no value became one on the bare column
 - [jdbc-cannot-call-a-function](new-jdbc-cannot-call-a-function.md): JDBC's `{? = call f(?)}` got `42883`
 - [largest-limit-overflows](new-largest-limit-overflows.md): The largest `LIMIT` overflowed with an `OFFSET`
-- [limit-leaves-locks-behind](new-limit-leaves-locks-behind.md): Some limits take advisory locks for rows that they drop
+- [limit-leaves-locks-behind](new-limit-leaves-locks-behind.md): Some limits took advisory locks for rows that they dropped
+- [for-update-of-locks-nothing](new-for-update-of-locks-nothing.md): `FOR UPDATE OF` locked nothing beside a lateral join
+- [row-in-a-subplan-mixes-rows](new-row-in-a-subplan-mixes-rows.md): `(a, b) IN` mixed the rows of a subquery that draws or locks
+- [create-as-leaves-currval](new-create-as-leaves-currval.md): `CREATE TABLE AS` left `currval` behind
+- [nested-trees-overflow-the-stack](new-nested-trees-overflow-the-stack.md): A `WITH RECURSIVE` of deep queries stopped its worker
 - [load-passes-a-locked-parent](new-load-passes-a-locked-parent.md): A staged `COPY` added children to a row that was locked `FOR UPDATE`
 - [locks-differ-from-postgresql](new-locks-differ-from-postgresql.md): Three waits differed from PostgreSQL's
 - [lost-commit-hands-over-its-lock](new-lost-commit-hands-over-its-lock.md): A commit that was lost had already handed its lock over, and both holders committed
@@ -522,7 +526,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [returning-no-columns](new-returning-no-columns.md): `RETURNING *` of a table with no columns got `XX000`
 - [revocation-names-no-worker](new-revocation-names-no-worker.md): A worker that pauses during an election loses its locks if another's lease has just ended
 - [rewrite-changes-an-oid](new-rewrite-changes-an-oid.md): A rewrite changed its table's oid
-- [rewrite-changes-the-oid-of-an-index](new-rewrite-changes-the-oid-of-an-index.md): A rewrite changes the oids of its table's indexes
+- [rewrite-changes-the-oid-of-an-index](new-rewrite-changes-the-oid-of-an-index.md): A rewrite changed the oids of its table's indexes
 - [rewrite-hides-a-table](new-rewrite-hides-a-table.md): After a rewrite, a plain role was told that the table did not exist
 - [rewrite-loses-a-grant](new-rewrite-loses-a-grant.md): A committed `GRANT` vanished if a rewrite had waited for it
 - [rollup-passes-memory](new-rollup-passes-memory.md): Nested casts under `ROLLUP` passed the memory limit

@@ -1,11 +1,13 @@
-# Some limits take advisory locks for rows that they drop
+# Some limits took advisory locks for rows that they dropped
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fix for 10.6.
 
-**Cause.** A `UNION ALL` of limited queries is merged by its branches' numbers, which reads the first row of each. A volatile `WITH` query that is named twice is computed to its end before anything reads it. A recursion reads a row ahead.
+**How it showed.** A query that claimed one job also locked others, which nobody then unlocked. Limits and cursors drew from sequences for rows that were never read.
 
-**To try.** Read the branches in turn when their numbers lead the order. Share a `WITH` query through a buffer that is filled on demand. None of this has been attempted.
+**Cause.** Sorts that break ties, merged unions, windows, joins, recursions and shared `WITH` queries all read ahead. An outer condition was also carried into a `WITH` query or an `IN` subquery, which then had too few effects.
 
-**Expected failure.** `tests/known-bugs/limit_leaves_locks_behind.py`.
+**Fix.** The finished plan is [made to keep to demand, or is refused](../effects-on-demand.md). That page has the costs.
+
+**Test.** `crates/weir/tests/sessions/effects.rs`.

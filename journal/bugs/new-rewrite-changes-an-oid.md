@@ -12,4 +12,4 @@
 
 **Test.** The end of `tests/sql/generated.slt`.
 
-**Cost.** It needs format 3. An index's oid still changes.
+**Cost.** It needs format 3.

@@ -1,11 +1,13 @@
-# A rewrite changes the oids of its table's indexes
+# A rewrite changed the oids of its table's indexes
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a search for the siblings of [a table's changing oid](new-rewrite-changes-an-oid.md). A view, a default or a row that holds `'users_pkey'::regclass` keeps the old number.
 
-**Cause.** A rewrite, a `TRUNCATE` and a staged load give each index a new id, and its oid is that id.
+**Cause.** A rewrite, a `TRUNCATE` and a staged load give each index a new id, and its oid was that id.
 
-**To try.** Have an index remember its first id, as a table does. Not attempted.
+**Fix.** An index remembers its first id, as a table does, and so does an index on a materialized view.
 
-**Expected failure.** `tests/known-bugs/rewrite_changes_the_oid_of_an_index.py`.
+**Test.** The end of `tests/sql/generated.slt`.
+
+**Cost.** It needs format 3.

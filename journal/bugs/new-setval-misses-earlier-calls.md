@@ -1,6 +1,6 @@
 # `setval` and `set_config` missed the calls before them
 
-**Status:** fixed, but for five cases (`tests/known-bugs/set_config_misses_more_calls.py`)
+**Status:** fixed
 
 **Found by** an independent test of clients.
 
@@ -8,8 +8,10 @@
 
 **Cause.** All arguments are computed before any call. The fix of 12.15 knew only `current_setting`, and ran the whole query again.
 
-**Fix.** In a select list with no other clause and no table, each call has a query of its own. Any other query gets `0A000` before its first call, if it reads a sequence or a setting that any but its last call changes. The zone, the path and the role count as read. What a fenced subquery of one row reads does not.
+**Fix.** In a select list with no other clause and no table, each call has a query of its own. Any other query gets `0A000` if it reads a sequence or a setting that an earlier call changes, unless a fenced subquery of one row reads that. So does `clock_timestamp` after `pg_sleep`.
+
+The first fix went by the names of settings, and missed `has_table_privilege`, `to_regclass` and `session_authorization`. Now the values that the binder has read are compared after each call. If the role or the path has changed, the query must also bind to the same plan.
 
 **Test.** `settings_outlast_only_what_succeeds_and_calls_see_those_before_them`, in `crates/weir/tests/sessions/transcripts.rs`.
 
-**What is left.** Functions that go by the role or the search path without asking for a setting, such as `has_table_privilege` and `to_regclass`, do not count as reading it. Nor are the later calls of a bare select list checked against its further rows.
+**Cost.** A query is refused if an earlier `set_config` takes its own tables off the path, though PostgreSQL has found those already.

@@ -412,6 +412,7 @@ impl ClusterState {
             let tables = self.catalog.all_tables().filter(|it| it.derivation.is_none());
             self.unverified_tables = Arc::new(tables.map(|it| it.id).collect());
             self.has_outdated_plans = self.catalog.object_count() > 0;
+            Arc::make_mut(&mut self.catalog).raise_format();
             self.memberships = Arc::new(Memberships::inferred(self));
         }
     }

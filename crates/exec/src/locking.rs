@@ -142,7 +142,7 @@ impl Transaction {
         locking: &LockingQuery,
         context: &Context<'_>,
     ) -> Result<Written> {
-        let LockingQuery { query, targets, offset, limit } = locking;
+        let LockingQuery { query, targets, offset, limit, .. } = locking;
         let limit = Limit { offset: offset.clone(), count: limit.clone(), ..Limit::default() };
         let (offset, end) = (limit.offset(context)?, limit.end(context)?);
         let skips =
@@ -244,14 +244,14 @@ impl Transaction {
     pub(crate) async fn plan_locking(
         &self,
         scope: &Scope,
-        LockingQuery { query, .. }: &LockingQuery,
+        &LockingQuery { ref query, sorting, .. }: &LockingQuery,
         count: Option<usize>,
         context: &Context<'_>,
     ) -> Result<Planned> {
         let mut plan = query.plan.clone();
         if let Some(count) = count.and_then(|count| i64::try_from(count).ok()) {
             let (order, limit) = (query.order.clone(), Some(Expr::literal(count)));
-            plan = plan.top_k(Top { order, limit, ..Top::default() });
+            plan = plan.top_k(Top { order, limit, sorting, ..Top::default() });
         }
         scope.plan_cached(self.plans.as_deref(), (&plan, &query.order), context).await
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 
 use itertools::Itertools;
 use weir_expr::{Aggregate, Expr, SortKey};
-use weir_plan::{JoinKind, Numbering, Over, RowOrder, TableFunction};
+use weir_plan::{JoinKind, Numbering, Over, RowOrder, Sorting, TableFunction, WindowCall};
 use weir_types::{CACHE_LINE, IndexId, TableId};
 
 use crate::limits::{MAX_PREFETCHED_PLAN_LINES, MAX_RACED_PLANS, RACE_TURN_FUEL};
@@ -167,6 +167,8 @@ pub(crate) struct Join {
     pub method: Method,
     /// What else must be true of `left ++ right`, as for [`Step::Filter`].
     pub residual: Vec<Expr>,
+    /// Whether it must be done with one left row before it reads the next, since that has effects.
+    pub is_in_turn: bool,
 }
 
 /// How a join finds the partners of its left rows.
@@ -265,6 +267,15 @@ pub(crate) struct Limit {
     pub count: Option<Expr>,
     pub with_ties: bool,
     pub numbering: Option<Numbering>,
+    pub sorting: Sorting,
+}
+
+impl Limit {
+    /// Whether it passes on every row as it is.
+    pub fn keeps_all(&self) -> bool {
+        let skips_none = self.offset.as_ref().is_none_or(|it| *it == Expr::literal(0_i64));
+        skips_none && self.count.is_none() && self.numbering.is_none()
+    }
 }
 
 impl Step {
@@ -293,6 +304,7 @@ impl Step {
             right_width: width,
             method: Method::Probe(Vec::new()),
             residual: Vec::new(),
+            is_in_turn: false,
         }))
     }
 
@@ -358,6 +370,76 @@ impl Step {
             Step::Aggregate(grouping) => vec![&grouping.input],
             Step::Sort(sort) => vec![&sort.input],
             Step::Union { inputs, .. } => inputs.iter().collect(),
+        }
+    }
+
+    /// Its own expressions that may be volatile, and not its inputs'.
+    pub fn exprs(&self) -> Vec<&Expr> {
+        match self {
+            Step::Values(rows) => rows.iter().flatten().collect(),
+            Step::Filter { tests: exprs, .. } | Step::Project { exprs, .. } => {
+                exprs.iter().collect()
+            }
+            Step::Join(join) => {
+                let matched = match &join.method {
+                    Method::Probe(values) | Method::Merge(values, _) => values.iter().collect_vec(),
+                    Method::Hash(keys, _) => {
+                        keys.iter().flat_map(|it| [&it.left, &it.right]).collect()
+                    }
+                };
+                matched.into_iter().chain(&join.residual).collect()
+            }
+            Step::Aggregate(it) => it.aggregates.iter().flat_map(Aggregate::exprs).collect(),
+            Step::FlatMap { function, .. } => function.args.iter().collect(),
+            Step::Window { over, .. } => over.calls.iter().flat_map(WindowCall::exprs).collect(),
+            Step::Scan(_)
+            | Step::Pushdown(_)
+            | Step::System(_)
+            | Step::Sort(_)
+            | Step::Limit { .. }
+            | Step::Union { .. }
+            | Step::Recursive(_)
+            | Step::WorkingTable { .. }
+            | Step::Fallback { .. }
+            | Step::Race(_) => Vec::new(),
+        }
+    }
+
+    /// Whether running it may draw from a sequence or take a lock.
+    pub fn has_effect(&self) -> bool {
+        self.all().flat_map(Step::exprs).any(Expr::has_effect)
+    }
+
+    /// Whether its own expressions draw from a sequence that its inputs draw from too, or read its `currval`.
+    pub fn sees_draws_beneath(&self) -> bool {
+        let sees = |draw: &Expr| {
+            let Expr::NextValue(id) = draw else { return false };
+            let uses = |node: &Expr| match node {
+                Expr::Call(function, args) if function.is_volatile() && node.reads_last_draw() => {
+                    args.first().is_none_or(|oid| *oid == Expr::literal(id.0))
+                }
+                _ => node == draw,
+            };
+            self.exprs().iter().any(|expr| expr.contains(&uses))
+        };
+        self.all().skip(1).flat_map(Step::exprs).any(|expr| expr.contains(&sees))
+    }
+
+    /// Whether it gives at most one row, as far as is plain to see.
+    pub fn is_single(&self) -> bool {
+        match self {
+            Step::Scan(scan) => scan.is_single,
+            Step::Values(rows) => rows.len() <= 1,
+            Step::Limit { limit, .. } => {
+                let keeps_ties = limit.with_ties || limit.numbering == Some(Numbering::DenseRank);
+                limit.count == Some(Expr::literal(1_i64))
+                    && limit.partition.is_empty()
+                    && !keeps_ties
+            }
+            Step::Filter { input, .. } | Step::Project { input, .. } => input.is_single(),
+            Step::Aggregate(grouping) => grouping.group.is_empty() || grouping.input.is_single(),
+            Step::Join(join) => join.left.is_single() && join.right.is_single(),
+            _ => false,
         }
     }
 

@@ -205,11 +205,12 @@ impl Transaction {
         }
     }
 
-    /// A transaction on the same snapshot and catalog that has read and written nothing.
+    /// A transaction of the same session, snapshot and catalog that has read and written nothing.
     pub fn blank(&self) -> Transaction {
         let Shared { snapshot, stored, budget, .. } = &*self.scope.shared;
         let mut blank = Transaction::new(snapshot.clone(), stored.clone(), budget.clone());
         blank.set_catalog(self.scope.catalog.clone());
+        blank.draw_for(&self.scope.last_values);
         blank
     }
 

@@ -89,7 +89,7 @@ impl Slot {
 /// The parameters and result of a function or an aggregate.
 pub(crate) struct Signature {
     /// The declaration without its result.
-    id: &'static str,
+    pub id: &'static str,
     pub name: &'static str,
     params: Vec<Slot>,
     arity: std::ops::RangeInclusive<usize>,

@@ -1,6 +1,6 @@
 //! The catalog: every database, schema, table, index, view, sequence and role, at one version.
 //!
-//! A catalog changes only by [`Catalog::apply`], which is deterministic, so all nodes that apply the
+//! Its objects change only by [`Catalog::apply`], which is deterministic, so all nodes that apply the
 //! same edits hold equal catalogs. Ids come from one counter and are never reused.
 
 mod consulted;
@@ -87,6 +87,8 @@ pub struct Catalog {
     directory: Noted<Directory>,
     roles: Roles,
     namespaces: Namespaces,
+    #[serde(default, with = "weir_format::Since::<3>")]
+    has_format_3: bool,
 }
 
 /// Other ways to find objects, derived from the objects alone.
@@ -147,6 +149,16 @@ impl Catalog {
     /// How many times [`Catalog::apply`] has been called on the way here.
     pub fn version(&self) -> u64 {
         *self.version
+    }
+
+    /// Whether no node of release 0.2 is left, so that definitions and plans may have what that does not know.
+    pub fn has_format_3(&self) -> bool {
+        self.has_format_3
+    }
+
+    /// Takes note that this has become so. Its objects and its version stay as they are.
+    pub fn raise_format(&mut self) {
+        self.has_format_3 = true;
     }
 
     /// Applies `edits` in order, as one new version.

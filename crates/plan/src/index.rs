@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_expr::{Context, Expr, SortKey};
 use weir_types::{IndexId, Result, TableId, Value};
 
-use crate::{Definition, Timing};
+use crate::{Catalog, Definition, Timing};
 
 /// A copy of a table's rows, ordered by some columns and sharded by the first of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,9 +81,18 @@ pub struct IndexClauses {
     /// It still binds new rows, but no plan may rely on it.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub is_broken: bool,
+    /// The id that the index had before a rewrite, a `TRUNCATE` or a load first gave it another.
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub first_oid: Option<u32>,
 }
 
 impl IndexClauses {
+    /// The same for the successor of an index that has the id `old`, which takes over its oid.
+    pub fn succeeding(&self, old: u32, catalog: &Catalog) -> IndexClauses {
+        let first_oid = self.first_oid.or(catalog.has_format_3().then_some(old));
+        IndexClauses { first_oid, ..self.clone() }
+    }
+
     /// The name of the access method.
     pub fn method(&self) -> &str {
         self.other_method.as_deref().unwrap_or(if self.is_hash { "hash" } else { "btree" })
@@ -127,6 +136,20 @@ impl Index {
             clauses: IndexClauses::default(),
             reordered: Vec::new(),
         }
+    }
+
+    /// What SQL knows it by, whichever id it has now.
+    pub fn oid(&self) -> u32 {
+        self.clauses.first_oid.unwrap_or(self.id.0)
+    }
+
+    /// The same index, as far as SQL can tell, under this `id`.
+    pub fn with_id(&self, id: IndexId, catalog: &Catalog) -> Index {
+        let mut new = Index { id, ..self.clone() };
+        if id != self.id && !self.implicit {
+            new.clauses = self.clauses.succeeding(self.id.0, catalog);
+        }
+        new
     }
 
     /// What its rows are stored under. A bulk load changes an index's id, so that nothing derived

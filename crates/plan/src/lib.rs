@@ -70,7 +70,8 @@ pub use object::{Object, ObjectId};
 pub use over::{Frame, FrameDistance, FrameEdge, FrameOffset, Over, WindowCall};
 pub use pairs::{PairSide, Pairs};
 pub use plan::{
-    JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, SourceColumn, Subplan, Top,
+    JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Sorting, SourceColumn,
+    Subplan, Top,
 };
 pub use range::{Heads, KeyRange, Prefix, Range, RowOrder};
 pub use recursion::Recursion;

@@ -51,7 +51,7 @@ impl ObjectId {
         !matches!(self, ObjectId::Enum(_) | ObjectId::Routine(_) | ObjectId::Domain(_))
     }
 
-    /// The id as a number. That is its object's [oid](Object::oid), unless that is a table which has been rewritten.
+    /// The id as a number. That is its object's [oid](Object::oid), unless that is a table or an index which has been rebuilt.
     pub fn oid(self) -> u32 {
         match self {
             ObjectId::Table(TableId(id))
@@ -81,7 +81,11 @@ impl Object {
 
     /// Its number in PostgreSQL's catalogs.
     pub fn oid(&self) -> u32 {
-        if let Object::Table(table) = self { table.oid() } else { self.id().oid() }
+        match self {
+            Object::Table(table) => table.oid(),
+            Object::Index(index) => index.oid(),
+            _ => self.id().oid(),
+        }
     }
 
     /// Its name.

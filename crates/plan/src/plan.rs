@@ -179,6 +179,28 @@ pub struct Top {
     pub with_ties: bool,
     /// A `bigint` column to append, counted from the partition's first row, before any offset.
     pub numbering: Option<Numbering>,
+    /// Why it has that order.
+    #[serde(skip)]
+    pub sorting: Sorting,
+}
+
+impl Top {
+    /// One that keeps all rows, but that no rewrite drops or carries a test beneath.
+    pub fn fence() -> Top {
+        Top { offset: Some(Expr::literal(0_i64)), ..Top::default() }
+    }
+}
+
+/// Why rows are sorted, which says whether those that a limit drops may still draw from sequences and take locks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Sorting {
+    /// Nothing is known. The binder tells only for rows that have such effects, and never in a plan that is stored.
+    #[default]
+    Unknown,
+    /// An `ORDER BY` asks for it, so PostgreSQL may compute all the rows too.
+    Written,
+    /// It stands for the order in which PostgreSQL would come upon them.
+    Implied,
 }
 
 /// A way to number the rows of a partition, from 1.
@@ -360,6 +382,11 @@ impl Plan {
                 over.calls.iter_mut().flat_map(WindowCall::exprs_mut).collect()
             }
         }
+    }
+
+    /// Whether it may draw from a sequence or take a lock, apart from what its views do.
+    pub fn has_effect(&self) -> bool {
+        self.operators().flat_map(Plan::exprs).any(Expr::has_effect)
     }
 
     /// This operator and all below it, parents first.

@@ -211,6 +211,8 @@ pub struct LockingQuery {
     pub offset: Option<Expr>,
     /// Likewise, how many to return. Rows that are skipped count toward neither.
     pub limit: Option<Expr>,
+    /// Why its rows have their order.
+    pub sorting: crate::Sorting,
 }
 
 /// One table of a [`LockingQuery`].

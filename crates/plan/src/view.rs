@@ -69,6 +69,11 @@ impl Reader {
     /// The most reads that one reader learns. Each may cost every write an index.
     pub const MAX_LEARNED: usize = 64;
 
+    /// What SQL knows its index by, whichever id it has now.
+    pub fn oid(&self) -> u32 {
+        self.clauses.first_oid.unwrap_or(self.id.0)
+    }
+
     /// What there is yet to learn from a wasteful read with this `pattern`, if anything.
     pub fn to_learn(&self, pattern: crate::Plan, may_fan_out: bool) -> Option<LearnedRead> {
         let known = || self.learned.iter().filter(|known| known.pattern == pattern);

@@ -142,7 +142,9 @@ impl Connection {
 
     pub(crate) async fn execute(&mut self, name: &str, max_rows: Option<usize>) -> Result<()> {
         let mut portal = self.session.take_portal(name)?;
+        self.session.read_in_parts(max_rows.is_some() && portal.statement.is_query());
         let rest = self.run_portal(name, &mut portal, max_rows).await;
+        self.session.read_in_parts(false);
         self.session.put_back(name, portal, rest)
     }
 

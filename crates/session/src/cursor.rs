@@ -333,7 +333,10 @@ impl Session {
     }
 
     async fn start_query(&mut self, query: &Prepared, params: &[Value]) -> Result<Rows> {
-        self.query(query, params, query.is_locking(), Company::Alone).await
+        let was_in_parts = std::mem::replace(&mut self.is_read_in_parts, true);
+        let rows = self.query(query, params, query.is_locking(), Company::Alone).await;
+        self.is_read_in_parts = was_in_parts;
+        rows
     }
 
     /// Binds a query that is part of `statement`, and has the same parameters.
@@ -372,6 +375,8 @@ impl Session {
             self.ensure_snapshot_to_read().await?;
         }
         let query = self.bind_part(query, statement).await?;
+        // A held cursor is run to its end by the commit.
+        let query = if hold { query } else { self.stoppable(&query).await?.unwrap_or(query) };
         let (mut rows, skipping) = match self.in_block() && !hold {
             true => Box::pin(self.start_cursor(&query, params)).await?,
             false => (self.query(&query, params, false, Company::Alone).await?, None),

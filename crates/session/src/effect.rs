@@ -16,6 +16,7 @@ use weir_txn::outcome::{Outcome, Rows, after_effect};
 use weir_txn::statement::Prepared;
 use weir_types::{Error, Lease, Result, Row, SequenceId, SqlState, Value};
 
+use self::reliance::Shape;
 use super::{Company, Session};
 
 /// About what the dearest call costs.
@@ -82,7 +83,8 @@ impl Session {
         };
         let subjects =
             calls.iter().flat_map(|call| call[others..].iter().step_by(arity).take(together));
-        self.check_calls_are_unseen(effect, &query, &Vec::from_iter(subjects), calls.len())?;
+        let shape = Shape { rows: calls.len(), together, has_later: !later.is_empty() };
+        let mut reliance = self.reliance(effect, &query, &Vec::from_iter(subjects), shape)?;
         // Each call's result takes the place of its arguments.
         for (nth, call) in calls.iter_mut().enumerate() {
             let mut row = call[..others].to_vec();
@@ -96,6 +98,11 @@ impl Session {
                 super::pace(CALL_FUEL).await;
                 let has_written = is_write && (nth > 0 || row.len() > others);
                 row.push(result.map_err(|it| if has_written { after_effect(it) } else { it })?);
+                if let Some(reliance) =
+                    reliance.as_mut().filter(|_| shape.has_arguments_after(nth, at))
+                {
+                    reliance.check(&self.visible_settings(), &query)?;
+                }
             }
             *call = row.into();
         }

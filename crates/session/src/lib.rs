@@ -24,6 +24,7 @@ mod literals;
 mod load;
 mod locks;
 mod orphans;
+mod parts;
 mod prepare;
 mod read;
 mod recall;
@@ -150,6 +151,8 @@ pub struct Session {
     has_lost_block: bool,
     /// Whether its batch is a simple query of several statements.
     is_in_script: bool,
+    /// Whether a query that starts now may be [left before its end](parts).
+    is_read_in_parts: bool,
     /// Room for the last long text that was parsed, until the session rests.
     parsing: Option<Arc<Admission>>,
     /// Its place among the running statements, likewise.
@@ -168,6 +171,7 @@ impl Session {
             grant: worker.shares().statements.grant(),
             has_lost_block: false,
             is_in_script: false,
+            is_read_in_parts: false,
             locks: locks::Locking::new(&worker),
             relation_locks: RelationLocks::new(&worker, 0),
             worker,

@@ -237,7 +237,11 @@ impl Session {
             };
             return Ok(rows);
         }
-        let guard = self.guard.clone();
+        let stoppable = match self.is_read_in_parts {
+            true => Box::pin(self.stoppable(statement)).await?,
+            false => None,
+        };
+        let (statement, guard) = (stoppable.as_deref().unwrap_or(statement), self.guard.clone());
         // A sequence may exist only in the transaction.
         if !statement.binding.lock().reads_data && !self.has_changed_catalog() {
             if let Some(open) = &mut self.transaction {

@@ -3,6 +3,7 @@
 //! The parser gives up at 10,000 levels, which is safe to decode and to drop, but not to bind. Its
 //! trees have hundreds of kinds of node and no complete visitor, other than their serialization.
 
+use std::cell::OnceCell;
 use std::io::{self, ErrorKind, Write};
 
 use pg_query::protobuf::RawStmt;
@@ -26,6 +27,21 @@ pub(crate) fn is_excessive(text: &str, trees: &[RawStmt]) -> bool {
 pub(crate) fn fits(count: usize, tree: &impl Serialize) -> bool {
     let gauge = Gauge(MAX_LEVELS - MAX_LEVELS / count);
     tree.serialize(&mut Serializer::with_formatter(io::sink(), gauge)).is_ok()
+}
+
+/// Fails once the binder has used half of its thread's stack, which leaves the other half for any pass over one tree.
+///
+/// The binder enters one tree from deep within another: for a `WITH` query that is named before its turn, a function's body
+/// or a view. So the depth of each tree is no bound on its own.
+pub(crate) fn check_stack() -> weir_types::Result<()> {
+    thread_local! {
+        /// Where this thread first came here, which was near the start of its stack.
+        static START: OnceCell<usize> = const { OnceCell::new() };
+    }
+    let marker = 0_u8;
+    let here = std::ptr::from_ref(std::hint::black_box(&marker)).addr();
+    let used = START.with(|start| start.get_or_init(|| here).abs_diff(here));
+    if used > STACK_BYTES / 2 { Err(crate::limits::too_complex()) } else { Ok(()) }
 }
 
 /// Counts the objects that are open, and fails if there are too many.

@@ -48,6 +48,17 @@ impl Parsed {
         (only(items) == **select).then_some((items.len(), part))
     }
 
+    /// The same query beneath a limit that it never reaches, which tells the planner that its reader may stop early.
+    pub fn stoppable(&self) -> Option<Parsed> {
+        let inner @ NodeEnum::SelectStmt(_) = self.node.as_deref()? else { return None };
+        let mut outer = query(&format!("SELECT * FROM (SELECT) parts LIMIT {}", i64::MAX)).ok()?;
+        let Some(NodeEnum::RangeSubselect(parts)) = &mut outer.from_clause[0].node else {
+            return None;
+        };
+        parts.subquery = Some(Box::new(pg_query::Node { node: Some(inner.clone()) }));
+        Some(Parsed::new(NodeEnum::SelectStmt(outer.into()), &self.text))
+    }
+
     /// A query of only those of its subqueries that PostgreSQL never merges into it, since they are `MATERIALIZED` or have a
     /// limit or an offset.
     pub fn fenced_sources(&self) -> Option<Parsed> {

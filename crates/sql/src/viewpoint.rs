@@ -51,7 +51,7 @@ impl Named<'_> {
     pub fn oid(self) -> u32 {
         match self {
             Named::Object(object) => object.oid(),
-            Named::Reader(_, reader) => reader.id.0,
+            Named::Reader(_, reader) => reader.oid(),
             Named::System(table) => table.id.0,
         }
     }

@@ -192,6 +192,14 @@ pub struct ErrorFields {
 }
 
 impl Error {
+    /// A statement that would draw from a sequence or take a lock for rows that PostgreSQL never comes to.
+    pub fn effect_read_ahead() -> Self {
+        let what = "nextval or an advisory lock in rows that are computed ahead of a LIMIT, an EXISTS or a cursor";
+        Self::unsupported(what).with_hint(
+            "Choose and order the rows in a subquery, and make the call in the query around it.",
+        )
+    }
+
     /// An error with a code and a message. A refusal always has a hint, if only where to look.
     #[cold]
     pub fn new(code: SqlState, message: impl Into<String>) -> Self {

@@ -109,7 +109,11 @@ impl Editor {
 
     /// Says who writes `table`.
     pub fn mark(&mut self, table: &Table, mark: Option<Followed>) {
-        self.put(Table { followed: mark.map(Arc::new), ..table.clone() });
+        let mut table = Table { followed: mark.map(Arc::new), ..table.clone() };
+        // A new table's generated columns were bound before it was known to be followed.
+        let shown = table.columns.iter_mut().filter(|column| !column.hidden);
+        shown.flat_map(|column| &mut column.generated).for_each(|it| it.expr.use_host_math());
+        self.put(table);
     }
 
     /// Empties `tables`. Nothing else may be staged with that.

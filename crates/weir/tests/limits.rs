@@ -138,6 +138,16 @@ const FLOODS: [&str; 5] = [
 ];
 
 #[test]
+fn deep_queries_that_name_each_other_are_refused() {
+    let (mut cluster, mut client) = start();
+    let terms = " + 1".repeat(980);
+    let queries = list(15, ", ", |n| format!("c{n} AS (SELECT (TABLE c{}){terms})", n + 1));
+    let sql = format!("WITH RECURSIVE {queries}, c15 AS (SELECT 1) TABLE c0");
+    assert_eq!(ask(&mut client, &sql), Err("54001".to_owned()));
+    assert_serving(&mut cluster);
+}
+
+#[test]
 fn floods_of_rows_are_refused() {
     let (mut cluster, mut client) = start();
     client.batch_execute("CREATE TABLE wide (n int PRIMARY KEY, b int)").unwrap();

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use weir_expr::Expr;
 use weir_plan::{Heads, JoinKind};
-use weir_types::{Key, Result, Row, Value};
+use weir_types::{Key, Result, Row};
 
 use super::batch::{Datum, Tuple};
 use super::hash_join::HashJoin;
@@ -212,17 +212,5 @@ fn first_scan(step: &Step) -> Option<&Scan> {
         Step::Sort(sort) => first_scan(&sort.input),
         Step::Aggregate(grouping) => first_scan(&grouping.input),
         _ => None,
-    }
-}
-
-/// Whether `step` gives at most one row, as far as is plain to see.
-pub(super) fn is_single(step: &Step) -> bool {
-    match step {
-        Step::Scan(scan) => scan.is_single,
-        Step::Limit { limit, .. } if limit.count == Some(Expr::Literal(Value::Int(1))) => true,
-        Step::Filter { input, .. } | Step::Project { input, .. } => is_single(input),
-        Step::Aggregate(grouping) => grouping.group.is_empty() || is_single(&grouping.input),
-        Step::Join(join) => is_single(&join.left) && is_single(&join.right),
-        _ => false,
     }
 }

@@ -111,12 +111,11 @@ fn open<'a>(step: &'a Step, params: &Row, run: &mut Run) -> Input<'a> {
         Step::Aggregate(grouping) => Box::new(aggregate::Aggregation::new(grouping, params, run)),
         Step::Sort(sort) => Box::new(sort::Sorter::new(sort, params, run)),
         Step::Limit { input, limit } => {
-            run.limits += usize::from(
-                run.scope.is_some() && limit.count.is_some() && input.all().any(project::draws),
-            );
             Box::new(limit::Limiter::new(open(input, params, run), limit, own()))
         }
         Step::Union { inputs, order } if order.is_empty() => {
+            // Its readers must know that before its inputs are opened.
+            run.is_volatile |= run.scope.is_some() && step.has_effect();
             Box::new(Chain { inputs: inputs.iter(), current: Input::default(), params: own() })
         }
         Step::Union { inputs, order } => {
@@ -133,7 +132,10 @@ fn open<'a>(step: &'a Step, params: &Row, run: &mut Run) -> Input<'a> {
         Step::Window { input, over } => {
             Box::new(window::Window::new(open(input, params, run), over, own()))
         }
-        Step::Recursive(recursive) => Box::new(recursion::Recursion::new(recursive, params, run)),
+        Step::Recursive(recursive) => {
+            run.is_volatile |= run.scope.is_some() && step.has_effect();
+            Box::new(recursion::Recursion::new(recursive, params, run))
+        }
         &Step::WorkingTable { param, width } => {
             Box::new(recursion::WorkingTable::new(params[param].clone(), width))
         }

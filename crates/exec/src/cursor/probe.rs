@@ -7,7 +7,7 @@ use weir_types::Result;
 
 use super::batch::Rows;
 use super::filter::{Progress, Tests};
-use super::join::{Right, give_alone, is_single, left_rows_for};
+use super::join::{Right, give_alone, left_rows_for};
 use super::{Batch, Cursor, Input, Next, Run, row};
 use crate::limits::{BATCH_ROWS, FIRST_LOOKAHEAD, PULLED_ROWS};
 use crate::step::Join;
@@ -36,7 +36,7 @@ impl<'a> Probe<'a> {
             left,
             right,
             residual: Tests::new(&join.residual, run),
-            is_narrowing: !join.kind.keeps_right() || is_single(&join.right),
+            is_narrowing: !join.kind.keeps_right() || join.right.is_single(),
             current: None,
             later: VecDeque::new(),
             is_matched: false,
@@ -155,6 +155,7 @@ impl Cursor for Probe<'_> {
                     }
                 }
                 Next::End => {}
+                Next::Pending if self.join.is_in_turn => break,
                 Next::Pending => {
                     self.look_ahead(run);
                     break;

@@ -8,6 +8,7 @@ use weir_types::{Lease, Result, Row, Value};
 
 use super::batch::{Batch, Field, Rows};
 use super::{BoxCursor, Cursor, Input, Next, Operands, Run, row};
+use crate::effects::draws_of;
 use crate::limits::{BATCH_ROWS, PASSED_ROW_FUEL, PULLED_ROWS, UNCHARGED_BYTES};
 use crate::step::Step;
 
@@ -17,14 +18,10 @@ pub(super) fn open<'a>(
     params: &Row,
     run: &mut Run,
 ) -> BoxCursor<'a> {
-    // The binder repeats a query's own limit beneath its select list.
-    let is_cut = matches!(input, Step::Limit { limit, .. } if limit.count.is_some());
-    let may_be_stopped = run.limits > usize::from(is_cut);
     let (input, params) = (super::open(input, params, run), params.clone());
     let operands = Operands::of(exprs.iter().filter(|expr| !is_plain(expr)), run);
     if operands.is_volatile && exprs.iter().any(Expr::draws) {
-        // Rows that are gathered are computed before this step has drawn for the earlier ones.
-        let batch_rows = if may_be_stopped || step.all().any(sees_draws) { 1 } else { BATCH_ROWS };
+        let batch_rows = if may_gather(step, exprs, run) { BATCH_ROWS } else { 1 };
         let (rows, is_stocked, lease) = Default::default();
         return Box::new(Drawing { input, exprs, params, batch_rows, rows, is_stocked, lease });
     }
@@ -37,18 +34,12 @@ pub(super) fn values<'a>(rows: &'a [Vec<Expr>], params: Row, run: &mut Run) -> B
     Box::new(Values { rows: rows.iter(), params })
 }
 
-pub(super) fn draws(step: &Step) -> bool {
-    matches!(step, Step::Project { exprs, .. } if exprs.iter().any(Expr::draws))
-}
-
-/// Whether `step` has a `currval` or the like, or a subplan that may have one or draw too.
-fn sees_draws(step: &Step) -> bool {
-    let sees = |expr: &Expr| expr.reads_last_draw() || expr.runs_subplan();
-    match step {
-        Step::Values(rows) => rows.iter().flatten().any(sees),
-        Step::Project { exprs, .. } | Step::Filter { tests: exprs, .. } => exprs.iter().any(sees),
-        _ => false,
-    }
+/// Whether `step` has anything to draw beforehand for `exprs`, and nothing could tell if its input were computed first.
+fn may_gather(step: &Step, exprs: &[Expr], run: &Run) -> bool {
+    let sees_draws = |expr: &Expr| expr.reads_last_draw() || expr.runs_subplan();
+    run.scope.is_some_and(|scope| !draws_of(exprs, scope, false).is_empty())
+        && !step.all().flat_map(Step::exprs).any(sees_draws)
+        && !step.sees_draws_beneath()
 }
 
 /// Whether `expr` only chooses among fields and short constants, so that nothing need be unpacked for it.

@@ -54,8 +54,6 @@ pub(crate) struct Run<'a> {
     pub(super) is_calling: Cell<bool>,
     /// Whether any cursor has a volatile expression, whose effects would show if rows were read ahead.
     pub(super) is_volatile: bool,
-    /// How many limits have been opened that are above a draw, and so may stop before it has had all its rows.
-    pub(super) limits: usize,
     requests: Option<Box<Requests>>,
     pub(super) siblings: Vec<Siblings>,
     /// The bytes that cursors have taken from the cache in this slice.
@@ -88,7 +86,6 @@ impl<'a> Run<'a> {
             is_stuck: Cell::new(false),
             is_calling: Cell::new(false),
             is_volatile: false,
-            limits: 0,
             requests: None,
             siblings: Vec::new(),
             taken_in: 0,

@@ -37,7 +37,7 @@ impl Planner<'_> {
         };
         let is_single = group.iter().all(|&column| pins(&below, column) || is_fixed(input, column));
         let of_input = |key: &SortKey| Some(SortKey { column: *group.get(key.column)?, ..*key });
-        let is_lazy = want.rows.is_some() && !is_single;
+        let is_lazy = want.rows.is_some() && !is_single && !self.has_effect(input);
         let order = Vec::from_iter(want.order.iter().map_while(of_input).filter(|_| is_lazy));
         let is_reduced = aggregates.iter().all(|a| a.is_linear() && a.exprs().all(can_send));
 

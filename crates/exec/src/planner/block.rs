@@ -72,8 +72,14 @@ struct Above<'c> {
     growth: usize,
 }
 
+/// Whether `plan` draws or locks to test the rows of one source. That stays above whichever way is chosen to find them.
+pub(super) fn is_filter_with_effect(plan: &Plan) -> bool {
+    let Plan::Filter { input, predicate } = plan else { return false };
+    predicate.has_effect() && !input.operators().any(|it| matches!(it, Plan::Join { .. }))
+}
+
 impl<'p> Block<'p> {
-    /// The block for the rows of `plan` that pass `tests`, unless it is a projection that must stay as it is.
+    /// The block for the rows of `plan` that pass `tests`, unless it is a projection or a filter that must stay as it is.
     pub fn of(
         plan: &'p Plan,
         tests: &[Expr],
@@ -92,6 +98,7 @@ impl<'p> Block<'p> {
                 let (below, scope) = block.flatten(input, above)?;
                 (exprs.iter().map(|expr| expr.substitute(&below)).collect(), scope)
             }
+            _ if is_filter_with_effect(plan) => return Ok(None),
             _ => block.flatten(plan, above)?,
         };
         for test in tests {
@@ -113,6 +120,7 @@ impl<'p> Block<'p> {
     /// Adds the sources and tests of `plan`. Gives its columns, and those sources.
     fn flatten(&mut self, plan: &'p Plan, above: Above) -> Result<(Vec<Expr>, Sources)> {
         match plan {
+            _ if is_filter_with_effect(plan) => {}
             Plan::Filter { input, predicate } if !(above.has_join && predicate.is_volatile()) => {
                 let (columns, scope) = self.flatten(input, above)?;
                 let predicate = self.with_held(predicate.substitute(&columns), None, above.catalog);

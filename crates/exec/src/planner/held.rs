@@ -154,6 +154,7 @@ impl Planner<'_> {
             primary.columns.iter().map(|&column| over(&own, &Expr::Column(column))).collect();
         let early = early.iter().map(|test| over(&own, test)).collect();
         let join = Join {
+            is_in_turn: false,
             kind: JoinKind::Inner,
             left: Step::Scan(Box::new(Scan { columns: own, is_too_narrow: true, ..scan }))
                 .filter(early),

@@ -13,6 +13,7 @@ mod access;
 mod advice;
 mod aggregate;
 mod block;
+mod demand;
 mod estimate;
 mod facts;
 mod held;
@@ -40,7 +41,7 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_expr::{Context, Expr, SortKey};
-use weir_plan::{Catalog, Index, JoinKind, Plan, Table, TableFunctionKind, is_system_table};
+use weir_plan::{Catalog, Index, JoinKind, Plan, Table, TableFunctionKind, Top, is_system_table};
 use weir_types::{Error, HashMap, Result, SqlState, TableId, Value, fuel, panics};
 
 use self::advice::Advisor;
@@ -230,7 +231,10 @@ impl<'a> Planner<'a> {
         let want = Want { order: order.to_vec(), ..Want::default() };
         let planned = self.in_best_form(plan, &want)?;
         let is_keyed = planned.is_keyed();
-        let step = sorted(planned, Limit { order: want.order, ..Limit::default() }).step;
+        let mut step = sorted(planned, Limit { order: want.order, ..Limit::default() }).step;
+        if self.has_volatile {
+            demand::keep_to_demand(&mut step, false)?;
+        }
         let constants = std::mem::take(&mut self.constants);
         Ok((Compiled { step, plain: None, params: self.first_constant, constants }, is_keyed))
     }
@@ -265,6 +269,11 @@ impl<'a> Planner<'a> {
             Plan::Aggregate { input, group, aggregates } => {
                 self.aggregate(input, group, aggregates, tests, want)
             }
+            // A fence keeps the order of its rows, so that nothing need sort them after their effects.
+            Plan::TopK { input, top } if *top == Top::fence() && self.has_effect(input) => {
+                let want = Want { order: want.order.clone(), is_reduced: false, ..*want };
+                Ok(self.plan(input, Vec::new(), &want)?.filter(tests))
+            }
             Plan::TopK { input, top } => self.top(input, top, tests, want),
             Plan::Window { input, over } => self.window(input, over, tests, want),
             Plan::Recursive { seed, step, recursion } => {
@@ -275,7 +284,10 @@ impl<'a> Planner<'a> {
             Plan::Union(_) if let Some(view) = plan.as_barrier() => self.plan(view, tests, want),
             Plan::Union(inputs) => {
                 let branches = inputs.iter().map(|input| self.plan(input, tests.clone(), want));
-                Ok(union(branches.collect::<Result<_>>()?, want))
+                let branches = branches.collect::<Result<_>>()?;
+                // A merge reads the first row of every branch.
+                let rows = want.rows.filter(|_| !self.has_effect(plan));
+                Ok(union(branches, &Want { order: want.order.clone(), rows, ..*want }))
             }
             Plan::Project { input, exprs } => {
                 let (planned, above) =
@@ -314,6 +326,13 @@ impl<'a> Planner<'a> {
                 (planned.cost, planned.is_single) = (planned.cost + planned.rows, false);
                 let function = function.clone();
                 Ok(planned.wrap(|input| Step::FlatMap { input, function }).filter(above))
+            }
+            Plan::Filter { input, predicate } if block::is_filter_with_effect(plan) => {
+                let (effects, others): (Vec<_>, _) =
+                    predicate.clone().into_conjuncts().into_iter().partition(Expr::has_effect);
+                let rows = Plan::clone(input).filter(Expr::and(others));
+                let want = Want { order: want.order.clone(), is_reduced: false, ..*want };
+                Ok(self.plan(&rows, tests, &want)?.filter(effects))
             }
             Plan::View { .. } => unreachable!("views have been expanded"),
             Plan::Table { .. } | Plan::Filter { .. } | Plan::Join { .. } => {
@@ -423,6 +442,10 @@ impl<'a> Planner<'a> {
     fn is_volatile(&self, plan: &Plan) -> bool {
         self.has_volatile && plan.operators().flat_map(Plan::exprs).any(Expr::is_volatile)
     }
+
+    fn has_effect(&self, plan: &Plan) -> bool {
+        self.has_volatile && plan.has_effect()
+    }
 }
 
 /// `planned`, with its partitions together and in order. Only the rows within the limit need be right.
@@ -460,8 +483,15 @@ impl Planned {
         let (rows, cost) = (self.rows * each.rows, (self.cost + self.rows * each.cost).min(MOST));
         let method = Method::Probe((0..count).map(Expr::Column).collect());
         let (kind, left, right, residual) = (JoinKind::Inner, self.step, each.step, Vec::new());
-        let step =
-            Step::Join(Box::new(Join { kind, left, right, right_width: width, method, residual }));
+        let step = Step::Join(Box::new(Join {
+            kind,
+            left,
+            right,
+            right_width: width,
+            method,
+            residual,
+            is_in_turn: false,
+        }));
         let step = step.project(count + width, (count..count + width).map(Expr::Column).collect());
         Planned {
             step,

@@ -30,6 +30,7 @@ impl Planner<'_> {
             count: top.limit.clone(),
             with_ties: top.with_ties,
             numbering: top.numbering,
+            sorting: top.sorting,
         };
         limit.stop_at_bound(&above, input.width());
         // If the tests pick one row of each partition, those before it need only be counted.

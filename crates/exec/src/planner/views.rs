@@ -55,6 +55,7 @@ impl Planner<'_> {
     /// Makes each limit keep the same rows however it is planned. The binder has said which, in an order that
     /// is cut short here where it leaves no more ties. Where that cannot be seen, a column that tells the rows
     /// apart is added, or else all are. A statement's `outermost` limit has no copy to agree with, and is left as it is.
+    /// So is a limit of rows that have effects.
     fn settle_ties(&self, plan: &mut Plan, outermost: bool) {
         // An offset skips a fixed number of rows, even where the limit after it keeps ties.
         if let Plan::TopK { input, top } = plan
@@ -68,6 +69,7 @@ impl Planner<'_> {
         if let Plan::TopK { input, top } = plan
             && !(outermost && top.partition.is_empty() && top.numbering.is_none())
             && !top.with_ties
+            && !self.has_effect(input)
             && matches!(top.numbering, None | Some(Numbering::RowNumber))
         {
             let mut decided = top.partition.clone();

@@ -261,6 +261,7 @@ impl Generator {
         // As in SQL, a rank is limited only with its ties, and a dense one not at all.
         let is_limited = numbering != Some(Numbering::DenseRank) && !self.one_in(8);
         Top {
+            sorting: Default::default(),
             partition: self.columns(width, 2),
             order: self.order(width),
             offset: (numbering.is_none() && self.one_in(4))

@@ -91,28 +91,10 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("ceil(float8) -> float8", |a| ok(a.float(0).ceil())),
     strict("ceiling(float8) -> float8", |a| ok(a.float(0).ceil())),
     strict("sign(float8) -> float8", |a| ok(f64::from(a.float(0) > 0.0) - f64::from(a.float(0) < 0.0))),
-    strict("^(float8, float8) -> float8", power),
-    strict("pow(float8, float8) -> float8", power),
-    strict("power(float8, float8) -> float8", power),
     strict("sqrt(float8) -> float8", sqrt),
-    strict("exp(float8) -> float8", |a| checked_float(a.float(0).exp(), &[a.float(0)], false)),
-    strict("ln(float8) -> float8", |a| logarithm(a, f64::ln)),
-    strict("log(float8) -> float8", |a| logarithm(a, f64::log10)),
-    strict("log10(float8) -> float8", |a| logarithm(a, f64::log10)),
     strict("pi() -> float8", |_| ok(PI)),
     strict("degrees(float8) -> float8", |a| checked_float(a.float(0) / (PI / 180.0), &[a.float(0)], true)),
     strict("radians(float8) -> float8", |a| checked_float(a.float(0) * (PI / 180.0), &[a.float(0)], a.float(0) == 0.0)),
-    strict("sin(float8) -> float8", |a| trigonometric(a, f64::sin)),
-    strict("cos(float8) -> float8", |a| trigonometric(a, f64::cos)),
-    strict("tan(float8) -> float8", |a| trigonometric(a, f64::tan)),
-    strict("asin(float8) -> float8", |a| trigonometric(a, f64::asin)),
-    strict("acos(float8) -> float8", |a| trigonometric(a, f64::acos)),
-    strict("atan(float8) -> float8", |a| trigonometric(a, f64::atan)),
-    strict("cot(float8) -> float8", |a| trigonometric(a, |x| 1.0 / x.tan())),
-    strict("sinh(float8) -> float8", |a| ok(a.float(0).sinh())),
-    strict("cosh(float8) -> float8", |a| ok(a.float(0).cosh())),
-    strict("tanh(float8) -> float8", |a| ok(a.float(0).tanh())),
-    strict("atan2(float8, float8) -> float8", |a| ok(a.float(0).atan2(a.float(1)))),
 
     strict("+(numeric, numeric) -> numeric", |a| ok(a.numeric(0).plus(a.numeric(1)).bounded()?)),
     strict("-(numeric, numeric) -> numeric", |a| ok(a.numeric(0).plus(&a.numeric(1).negated()).bounded()?)),
@@ -202,18 +184,6 @@ fn divide(a: Args) -> Result<Value> {
     }
 }
 
-fn power(a: Args) -> Result<Value> {
-    let (base, exponent) = (a.float(0), a.float(1));
-    let message = if base == 0.0 && exponent < 0.0 {
-        "zero raised to a negative power is undefined"
-    } else if base < 0.0 && exponent.fract().abs() > 0.0 {
-        "a negative number raised to a non-integer power yields a complex result"
-    } else {
-        return checked_float(base.powf(exponent), &[base, exponent], base == 0.0);
-    };
-    Err(Error::new(SqlState::INVALID_ARGUMENT_FOR_POWER_FUNCTION, message))
-}
-
 fn sqrt(a: Args) -> Result<Value> {
     if a.float(0) < 0.0 {
         return Err(Error::new(
@@ -222,26 +192,6 @@ fn sqrt(a: Args) -> Result<Value> {
         ));
     }
     ok(a.float(0).sqrt())
-}
-
-fn logarithm(a: Args, function: fn(f64) -> f64) -> Result<Value> {
-    let of = match a.float(0) {
-        0.0 => "zero",
-        ..0.0 => "a negative number",
-        positive => return ok(function(positive)),
-    };
-    Err(Error::new(
-        SqlState::INVALID_ARGUMENT_FOR_LOGARITHM,
-        format!("cannot take logarithm of {of}"),
-    ))
-}
-
-fn trigonometric(a: Args, function: fn(f64) -> f64) -> Result<Value> {
-    let result = function(a.float(0));
-    if result.is_nan() && !a.float(0).is_nan() {
-        return Err(Error::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range"));
-    }
-    ok(result)
 }
 
 /// See [`Expr::bucket`](crate::Expr::bucket).

@@ -35,6 +35,7 @@ mod record;
 mod regexp;
 mod string;
 mod template;
+mod transcendental;
 mod trigram;
 mod uuid;
 mod whole;
@@ -92,6 +93,7 @@ pub(crate) fn all() -> impl Iterator<Item = &'static Builtin> {
         lacking::TABLE,
         locks::TABLE,
         math::TABLE,
+        transcendental::TABLE,
         pattern::TABLE,
         percentile::TABLE,
         record::TABLE,

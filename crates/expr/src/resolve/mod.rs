@@ -39,6 +39,8 @@ pub struct Resolver {
     pub used_zone: bool,
     /// Whether the call at hand is under `COLLATE "C"`.
     pub is_ascii: bool,
+    /// Whether every node has the correctly rounded `sin`, `exp` and so on.
+    pub rounds_correctly: bool,
     /// The enums that its types may refer to.
     pub enums: Enums,
     /// If present, it gains each value that is converted implicitly, with its new type.
@@ -381,6 +383,8 @@ impl Resolver {
         // The type `name` has collation C.
         let is_ascii = self.is_ascii || types.contains(&Type::Name);
         let function = is_ascii.then(|| function.ascii()).flatten().unwrap_or(function);
+        let function =
+            self.rounds_correctly.then(|| function.rounded()).flatten().unwrap_or(function);
         let (args, ty) = self.arguments(function.signature(), args)?;
         Ok((self.call(function, args), ty))
     }

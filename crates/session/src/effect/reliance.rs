@@ -4,99 +4,176 @@
 use std::cell::RefCell;
 
 use weir_expr::Expr;
-use weir_plan::{Plan, SearchPath};
-use weir_sql::{Effect, Environment, Parsed, SystemTable};
+use weir_plan::{JoinKind, Plan, SearchPath};
+use weir_sql::{Bound, Effect, Environment, Parsed, Statement, SystemTable};
 use weir_txn::statement::{Prepared, plan_of};
+use weir_types::datetime::Zone;
 use weir_types::{Error, HashSet, Result, Value};
 
 use crate::Session;
 use crate::configure::VisibleSettings;
 
-/// Notes the names of the settings that the binder asks for.
-struct Recorder {
-    settings: VisibleSettings,
+/// Which calls of a statement have had their arguments computed by its query.
+#[derive(Clone, Copy)]
+pub(super) struct Shape {
+    pub rows: usize,
+    /// How many calls of each row have.
+    pub together: usize,
+    /// Whether more calls follow those, each with a query of its own.
+    pub has_later: bool,
+}
+
+impl Shape {
+    /// Whether PostgreSQL would compute any part of the query after this `call` of this `row`.
+    pub fn has_arguments_after(self, row: usize, call: usize) -> bool {
+        row + 1 < self.rows || call + 1 < self.together
+    }
+}
+
+/// Notes the names of the settings that the binder asks for. A plan has no other way to learn of any.
+struct Recorder<'a> {
+    settings: &'a VisibleSettings,
+    path: SearchPath,
     names: RefCell<Vec<String>>,
 }
 
-impl Environment for Recorder {
+impl Environment for Recorder<'_> {
     fn setting(&self, name: &str) -> Option<String> {
-        self.names.borrow_mut().push(name.to_owned());
+        self.names.borrow_mut().push(name.to_ascii_lowercase());
         self.settings.setting(name)
     }
 
+    fn settings(&self) -> Vec<(&'static str, String)> {
+        let all = self.settings.settings();
+        self.names.borrow_mut().extend(all.iter().map(|(name, _)| name.to_ascii_lowercase()));
+        all
+    }
+
     fn path(&self) -> SearchPath {
-        self.settings.path()
+        self.path.clone()
+    }
+
+    fn zone(&self) -> Zone {
+        self.settings.zone()
+    }
+}
+
+/// Binds `parsed`, which is `query` or a part of it. Also gives the name of each setting, as often as it was read.
+fn record(
+    (parsed, query): (&Parsed, &Prepared),
+    settings: &VisibleSettings,
+    path: SearchPath,
+) -> Result<(Bound, Vec<String>)> {
+    let recorder = Recorder { settings, path, names: RefCell::default() };
+    let bound = weir_sql::bind(parsed, &query.last_binding().catalog, query.params(), &recorder)?;
+    Ok((bound, recorder.names.into_inner()))
+}
+
+fn plans_of(statement: &Statement) -> impl Iterator<Item = &Plan> {
+    statement.shared().iter().map(|it| &it.plan).chain(plan_of(statement))
+}
+
+fn refusal(what: &str) -> Error {
+    Error::unsupported(what).with_hint("Use a statement for each call.")
+}
+
+/// What the rows of a query have taken from the settings, and no `set_config` before the last may change.
+pub(super) struct Reliance {
+    settings: VisibleSettings,
+    names: Vec<String>,
+    statement: Statement,
+    /// The latest role and search path that are known to give that statement.
+    path: SearchPath,
+}
+
+impl Reliance {
+    fn of(query: &Prepared, settings: VisibleSettings, rows: usize) -> Result<Reliance> {
+        let (parsed, path) = (&query.source.parsed, settings.path());
+        let (bound, mut names) = record((parsed, query), &settings, path.clone())?;
+        // What is computed before the first call cannot see any, in PostgreSQL either.
+        let before = parsed.fenced_sources().filter(|_| rows == 1);
+        let before = before.and_then(|it| record((&it, query), &settings, path.clone()).ok());
+        for name in before.into_iter().flat_map(|(_, names)| names) {
+            if let Some(at) = names.iter().position(|it| *it == name) {
+                names.swap_remove(at);
+            }
+        }
+        names.extend(bound.zone.map(|_| "timezone".to_owned()));
+        Ok(Reliance { settings, names, statement: bound.statement, path })
+    }
+
+    /// Fails if `query` could have other rows under the settings that there are `now`. The error undoes those.
+    pub fn check(&mut self, now: &VisibleSettings, query: &Prepared) -> Result<()> {
+        let binds_alike = || {
+            record((&query.source.parsed, query), &self.settings, now.path())
+                .is_ok_and(|(bound, _)| plans_of(&bound.statement).eq(plans_of(&self.statement)))
+        };
+        if self.names.iter().any(|name| now.setting(name) != self.settings.setting(name))
+            || now.path() != self.path && !binds_alike()
+        {
+            return Err(refusal(
+                "reading a setting that an earlier set_config of this query changes",
+            ));
+        }
+        self.path = now.path();
+        Ok(())
     }
 }
 
 impl Session {
-    /// Fails if `query` reads what any but the last of the calls in its `rows` would change. `subjects` are their first
-    /// arguments.
-    pub(super) fn check_calls_are_unseen(
+    /// Refuses `query` if it may have missed what one of its calls does, or gives what to check after each. `subjects` are
+    /// the first arguments that it has computed.
+    pub(super) fn reliance(
         &self,
         effect: Effect,
         query: &Prepared,
         subjects: &[&Value],
-        rows: usize,
-    ) -> Result<()> {
-        let [earlier @ .., _] = subjects else { return Ok(()) };
-        let what = match effect {
-            _ if earlier.is_empty() => return Ok(()),
-            Effect::SetConfig if self.reads_settings(query, earlier, rows)? => {
-                "reading a setting that an earlier set_config of this query changes"
+        shape: Shape,
+    ) -> Result<Option<Box<Reliance>>> {
+        let binding = query.last_binding();
+        let operators = || plans_of(&binding.statement).flat_map(Plan::operators);
+        let reads_clock = |expr: &Expr| matches!(expr, Expr::Call(function, _) if function.name() == "clock_timestamp");
+        match effect {
+            _ if shape.rows == 0 || !shape.has_arguments_after(0, 0) => Ok(None),
+            Effect::SetConfig => {
+                Ok(Some(Box::new(Reliance::of(query, self.visible_settings(), shape.rows)?)))
             }
-            Effect::SetValue if uses_sequences(query, earlier, subjects) => {
-                "using a sequence that an earlier setval of this query changes"
+            Effect::SetValue if uses_sequences(operators(), subjects, shape) => {
+                Err(refusal("using a sequence that an earlier setval of this query changes"))
             }
-            _ => return Ok(()),
-        };
-        Err(Error::unsupported(what).with_hint("Use a statement for each call."))
-    }
-
-    fn reads_settings(&self, query: &Prepared, names: &[&Value], rows: usize) -> Result<bool> {
-        let read_by = |parsed: &Parsed| -> Result<Vec<String>> {
-            let recorder =
-                Recorder { settings: self.visible_settings(), names: RefCell::default() };
-            let bound =
-                weir_sql::bind(parsed, &query.last_binding().catalog, query.params(), &recorder)?;
-            let zone = bound.zone.filter(|_| std::ptr::eq(parsed, &query.source.parsed));
-            Ok(recorder
-                .names
-                .into_inner()
-                .into_iter()
-                .chain(zone.map(|_| "timezone".to_owned()))
-                .collect())
-        };
-        let all = read_by(&query.source.parsed)?;
-        // What is computed before the first call cannot see any, in PostgreSQL either.
-        let before = query.source.parsed.fenced_sources().filter(|_| rows == 1);
-        let before = before.and_then(|it| read_by(&it).ok()).unwrap_or_default();
-        let count = |read: &[String], name: &str| {
-            read.iter().filter(|it| it.eq_ignore_ascii_case(name)).count()
-        };
-        Ok(names
-            .iter()
-            .filter_map(|name| name.as_str())
-            .any(|name| count(&all, name) > count(&before, name)))
+            Effect::Sleep
+                if operators().flat_map(Plan::exprs).any(|it| it.contains(&reads_clock)) =>
+            {
+                Err(refusal("clock_timestamp after an earlier pg_sleep of this query"))
+            }
+            _ => Ok(None),
+        }
     }
 }
 
-/// Whether `query` draws from one of `oids`, reads its `currval`, or may read the last value of one that is `set` twice.
-fn uses_sequences(query: &Prepared, oids: &[&Value], set: &[&Value]) -> bool {
+/// Whether any of `operators` may draw from a sequence after it has been `set`, or read its `currval` or its last value.
+fn uses_sequences<'a>(
+    mut operators: impl Iterator<Item = &'a Plan>,
+    set: &[&Value],
+    shape: Shape,
+) -> bool {
+    let is_set = |oid: &Value| shape.has_later || set[..set.len() - 1].contains(&oid);
     let uses = |expr: &Expr| match expr {
-        Expr::NextValue(id) => oids.contains(&&Value::Int(id.0.into())),
+        Expr::NextValue(id) => is_set(&Value::Int(id.0.into())),
         Expr::Call(function, args) if function.is_volatile() && expr.reads_last_draw() => {
-            args.first().and_then(Expr::as_literal).is_none_or(|oid| oids.contains(&oid))
+            args.first().and_then(Expr::as_literal).is_none_or(is_set)
         }
         _ => false,
     };
-    let statement = &query.last_binding().statement;
-    let plans = statement.shared().iter().map(|it| &it.plan).chain(plan_of(statement));
-    let sets_one_twice = HashSet::from_iter(set).len() < set.len();
-    plans.flat_map(Plan::operators).any(|operator| match operator {
-        Plan::Table { id, .. } => {
-            sets_one_twice && SystemTable::with_id(*id).is_some_and(|it| it.shows_sequences())
-        }
-        _ => operator.exprs().iter().any(|expr| expr.contains(&uses)),
+    let lists = |it: &Plan| matches!(it, Plan::Table { id, .. } if SystemTable::with_id(*id).is_some_and(|it| it.shows_sequences()));
+    // A query may go through the list of sequences, and set each once.
+    let sets_each_once =
+        shape.together == 1 && !shape.has_later && HashSet::from_iter(set).len() == set.len();
+    let mut lists_read = 0;
+    operators.any(|operator| {
+        lists_read += usize::from(lists(operator));
+        lists_read > usize::from(sets_each_once)
+            || matches!(operator, Plan::Join { kind: JoinKind::Left, right, .. } if right.operators().any(lists))
+            || operator.exprs().iter().any(|expr| expr.contains(&uses))
     })
 }

@@ -51,9 +51,9 @@ impl Binder<'_> {
             if let Some(node) = element.expr.as_deref() {
                 self.resolver.used_zone = true;
                 let text = Text::New(node, &self.resolver.zone, &self.viewpoint.path);
-                wanted.insert(
-                    super::computed::indexed(text, table, self.catalog)?.0.expr.canonical(),
-                );
+                wanted.insert(comparable(
+                    super::computed::indexed(text, table, self.catalog)?.0.expr,
+                ));
                 continue;
             }
             let Some(column) = table.column_named(&element.name) else {
@@ -62,7 +62,7 @@ impl Binder<'_> {
             wanted.insert(Expr::Column(column));
         }
         let element = |&number: &usize| match &table.columns[number] {
-            Column { hidden: true, generated: Some(held), .. } => held.expr.clone().canonical(),
+            Column { hidden: true, generated: Some(held), .. } => comparable(held.expr.clone()),
             _ => Expr::Column(number),
         };
         let mut arbiters = Vec::new();
@@ -146,4 +146,10 @@ fn implies(given: &Expr, wanted: &Expr) -> bool {
         }
         _ => false,
     }
+}
+
+/// The same for every way to write an index's expression, whichever release has bound it.
+fn comparable(mut expr: Expr) -> Expr {
+    expr.use_host_math();
+    expr.canonical()
 }

@@ -3,6 +3,7 @@
 //! To the steps after it, what one returns is parameters: one array for each column. So a
 //! plan needs no operator for it. Their numbers follow the client's own, which are known only at the end.
 
+mod full_reads;
 mod last_draws;
 mod lock_demand;
 
@@ -66,18 +67,18 @@ impl Binder<'_> {
             }
         }
         self.guard_last_draws(&mut main);
-        Ok(self.with_steps(main))
+        self.with_steps(main)
     }
 
     /// The whole statement that `main` is the last part of.
-    pub(super) fn with_steps(&mut self, mut main: Statement) -> Statement {
+    pub(super) fn with_steps(&mut self, mut main: Statement) -> Result<Statement> {
         if self.steps.is_empty() {
             self.attach_subplans(&mut main);
-            return main;
+            return Ok(main);
         }
-        let (mut steps, main) = self.scheduled(main);
+        let (mut steps, main) = self.scheduled(main)?;
         if steps.iter().any(|step| step.writes() || matches!(step, Statement::LockRows(_))) {
-            return Statement::Chain { steps, main, kind: ChainKind::Written };
+            return Ok(Statement::Chain { steps, main, kind: ChainKind::Written });
         }
         let mut main = steps.remove(main);
         if let Statement::Query { shared, .. } | Statement::CopyOut { shared, .. } = &mut main {
@@ -86,16 +87,17 @@ impl Binder<'_> {
                 other => unreachable!("{other:?} is neither a write nor a subquery"),
             }));
         }
-        main
+        Ok(main)
     }
 
     /// All the steps and `main`, in the order in which they run, and the place of `main` among them.
-    pub(super) fn scheduled(&mut self, mut main: Statement) -> (Vec<Statement>, usize) {
+    pub(super) fn scheduled(&mut self, mut main: Statement) -> Result<(Vec<Statement>, usize)> {
+        self.check_shared_effects(&main)?;
         self.attach_subplans(&mut main);
         let reads = std::mem::take(&mut self.steps_read);
         self.steps.push(Step { statement: main, reads, is_fenced: false });
         self.narrow_locks(0, None);
-        schedule(std::mem::take(&mut self.steps), self.resolver.params.len())
+        Ok(schedule(std::mem::take(&mut self.steps), self.resolver.params.len()))
     }
 
     /// Has the steps from `first` on [lock no more](lock_demand) than the later ones read. They may be those of a
@@ -114,6 +116,16 @@ impl Binder<'_> {
                 lock_demand::narrow(locking, params, step.is_fenced || exists.is_some(), &plans);
             }
         }
+    }
+
+    /// Whether `operator` gives the rows of a step that locks them.
+    pub(super) fn reads_locked_rows(&self, operator: &Plan) -> bool {
+        let mut end = MAX_PARAMS;
+        self.steps.iter().any(|step| {
+            end += step.width();
+            matches!(step.statement, Statement::LockRows(_))
+                && full_reads::reads(operator, &(end - step.width()..end))
+        })
     }
 
     /// Runs `bind`, and gives the steps that it names instead of adding them to those that are read.

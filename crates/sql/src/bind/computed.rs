@@ -18,7 +18,7 @@ pub(crate) fn generated(
     (table, column): (&Table, &Column),
     catalog: &Catalog,
 ) -> Result<Generated> {
-    let (expr, definition) = Binder::for_text(text, catalog).define(text, |binder, node| {
+    let (mut expr, definition) = Binder::for_text(text, catalog).define(text, |binder, node| {
         let value = binder.row_value(node, table, "column generation expressions")?;
         binder.assign(value, column)
     })?;
@@ -31,6 +31,10 @@ pub(crate) fn generated(
     }
     if !is_immutable(&expr, &definition) {
         bail!(INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
+    }
+    // Its values must be the upstream's, which has them from a C library.
+    if table.followed.is_some() {
+        expr.use_host_math();
     }
     Ok(Generated { expr, definition })
 }

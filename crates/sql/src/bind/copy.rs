@@ -56,7 +56,7 @@ impl Binder<'_> {
         let rows = self.with_names_for_oids(rows)?;
         let query = self.finish(rows)?;
         let format = format(copy, &query.columns)?;
-        match self.with_steps(Statement::CopyOut { query, shared: Vec::new(), format }) {
+        match self.with_steps(Statement::CopyOut { query, shared: Vec::new(), format })? {
             Statement::Chain { .. } => {
                 Err(Error::unsupported("COPY of a query that writes or locks rows"))
             }

@@ -30,6 +30,7 @@ pub(super) enum Mention {
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Typed> {
+        crate::depth::check_stack()?;
         self.begin_operand();
         let value = self
             .operand(|binder| binder.bare_expr(node).map_err(|error| binder.blame(node, error)))?;

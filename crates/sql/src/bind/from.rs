@@ -60,6 +60,15 @@ impl<'a> Binder<'a> {
 
     /// One item. The scopes from `base` on are those of the items before it.
     pub(super) fn item(&mut self, item: &Node, base: usize) -> Result<Source> {
+        let mut source = self.bare_item(item, base)?;
+        // The rows of a function are never locked.
+        if matches!(item.node, Some(NodeEnum::RangeVar(_) | NodeEnum::RangeSubselect(_))) {
+            self.note_origins(item, &mut source);
+        }
+        Ok(source)
+    }
+
+    fn bare_item(&mut self, item: &Node, base: usize) -> Result<Source> {
         match ast::node(item)? {
             NodeEnum::RangeVar(relation) => {
                 self.named_item(relation).map_err(|error| self.blame(item, error))

@@ -100,6 +100,12 @@ impl Binder<'_> {
             self.find_witnesses(&mut right, left.plan.width());
             right = self.with_marker(right, left.plan.width());
         }
+        for (side, kept_by) in [(&mut left, JoinType::JoinLeft), (&mut right, JoinType::JoinRight)]
+        {
+            if ![JoinType::JoinInner, kept_by].contains(&join.jointype()) {
+                side.scope.origins.iter_mut().for_each(|origin| origin.pad());
+            }
+        }
         let on_left = left.scope.relations.len();
         let mut scope = left.scope.merged(right.scope)?;
         let condition = match &join.quals {
@@ -134,12 +140,14 @@ impl Binder<'_> {
         let fields: Vec<Field> = shared.into_iter().zip(places).zip(are_ascii).map(field).collect();
         scope.fields.splice(0..0, fields.clone());
         if let Some(alias) = &join.join_using_alias {
-            let relations = vec![Relation { fields, ..Relation::default() }.aliased(Some(alias))?];
+            let relations = vec![
+                Relation { fields, is_join: true, ..Relation::default() }.aliased(Some(alias))?,
+            ];
             scope = scope.merged(Scope { relations, ..Scope::default() })?;
         }
         if let Some(alias) = &join.alias {
-            let whole = Relation { fields: scope.fields, ..Relation::default() };
-            scope = Scope::of(whole.aliased(Some(alias))?);
+            let whole = Relation { fields: scope.fields, is_join: true, ..Relation::default() };
+            scope = Scope { origins: scope.origins, ..Scope::of(whole.aliased(Some(alias))?) };
         }
         Ok(Source { plan, scope, order })
     }

@@ -21,11 +21,30 @@ use crate::ast::{bail, cast, refuse};
 use crate::symbol::innermost_level;
 
 /// A table whose rows are behind those of a plan.
-struct Origin {
-    /// Some column of the plan that comes from the same item of the `FROM` clause.
-    anchor: usize,
+#[derive(Clone, Debug)]
+pub(super) struct Origin {
+    /// The name of the item of `FROM` that it is in.
+    item: String,
+    /// Whether that item has a limit, which chooses its rows before any is locked.
+    is_limited: bool,
     /// The table and the columns that have its primary key, or else why it cannot be locked.
     rows: Result<(TableId, Vec<usize>), &'static str>,
+}
+
+impl Origin {
+    fn new(rows: Result<(TableId, Vec<usize>), &'static str>) -> Origin {
+        Origin { item: String::new(), is_limited: false, rows }
+    }
+
+    /// Takes note that `width` columns have been put before those of its item.
+    pub fn shift(&mut self, width: usize) {
+        self.rows.iter_mut().flat_map(|(_, key)| key).for_each(|column| *column += width);
+    }
+
+    /// Takes note that an outer join may put NULLs in place of its row.
+    pub fn pad(&mut self) {
+        self.rows = self.rows.clone().and(Err("the nullable side of an outer join"));
+    }
 }
 
 const MERGED: &str = "a subquery or view with groups, DISTINCT, windows or set operations";
@@ -69,32 +88,38 @@ impl Binder<'_> {
                 } else if self.is_with_query(name, &select.from_clause) {
                     bail!(FEATURE_NOT_SUPPORTED, "{words} cannot be applied to a WITH query");
                 }
+                if source.scope.relation(name).is_some_and(|it| it.is_join) {
+                    bail!(FEATURE_NOT_SUPPORTED, "{words} cannot be applied to a join");
+                }
                 names.push(name);
             }
             clauses.push((strength, policy, names));
         }
-        let origins = if clauses.is_empty() { Vec::new() } else { self.origins(&source.plan) };
         let mut targets = Vec::new();
-        for Origin { anchor, rows } in origins {
-            let relations = source.scope.relations.iter().filter_map(|relation| {
-                let columns = relation.fields.iter().map(|field| field.column);
-                Some((columns.chain(relation.key.iter().copied()).min()?, &relation.name))
-            });
-            let name = relations.filter(|(first, _)| *first <= anchor).max().map(|(_, name)| name);
-            if name.is_some_and(|name| self.is_with_query(name, &select.from_clause)) {
-                continue;
-            }
-            let applying = clauses.iter().filter(|(.., names)| {
-                names.is_empty() || name.is_some_and(|name| names.contains(&name))
-            });
+        for Origin { item, is_limited, rows } in &source.scope.origins {
+            let applying =
+                clauses.iter().filter(|(.., names)| names.is_empty() || names.contains(&item));
             let strongest =
                 applying.map(|it| (it.0, it.1)).reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)));
             let Some((strength, wait)) = strongest else { continue };
             let refusal = |what| Error::unsupported(format!("{} of {what}", strength.clause()));
-            let (table, key) = rows.map_err(refusal)?;
+            let (table, key) = rows.clone().map_err(refusal)?;
+            refuse(
+                *is_limited && wait == WaitPolicy::Skip,
+                "SKIP LOCKED outside the subquery or view that has the LIMIT",
+            )?;
             targets.push(LockTarget { table, key, strength, wait });
         }
         Ok(targets)
+    }
+
+    /// Notes the tables behind one `item` of `FROM`, which is no join, while its `source` is still apart from the others.
+    pub(super) fn note_origins(&self, item: &Node, source: &mut Source) {
+        let name = source.scope.relations.first().map_or("", |it| &it.name);
+        if self.notes_origins && !self.is_with_query(name, [item]) {
+            let named = |origin| Origin { item: name.to_owned(), ..origin };
+            source.scope.origins = self.origins(&source.plan).into_iter().map(named).collect();
+        }
     }
 
     /// Whether the item of `from` that is called `name` is a reference to a `WITH` query.
@@ -118,24 +143,23 @@ impl Binder<'_> {
 
     /// The tables behind the rows of `plan`. A subquery keeps their keys, since its rows' order rests on those.
     fn origins(&self, plan: &Plan) -> Vec<Origin> {
-        let anchor = plan.width().saturating_sub(1);
         let merged = || {
             let is_relation = |it: &Plan| matches!(it, Plan::Table { .. } | Plan::View { .. });
             let has_rows = plan.operators().any(is_relation);
-            Vec::from_iter(has_rows.then_some(Origin { anchor, rows: Err(MERGED) }))
+            Vec::from_iter(has_rows.then_some(Origin::new(Err(MERGED))))
         };
         let through = |input: &Plan, place: &dyn Fn(usize) -> Option<usize>| {
             let moved = |(table, key): (TableId, Vec<usize>)| {
                 Ok((table, key.into_iter().map(place).collect::<Option<_>>().ok_or(MERGED)?))
             };
             let origins = self.origins(input).into_iter();
-            origins.map(|origin| Origin { anchor, rows: origin.rows.and_then(moved) }).collect()
+            origins.map(|origin| Origin { rows: origin.rows.and_then(moved), ..origin }).collect()
         };
         match plan {
             Plan::Table { id, .. } => {
                 let table = self.catalog.table(*id).filter(|_| !is_system_table(*id));
                 let key = table.map(|table| self.catalog.primary_key(table).columns.clone());
-                Vec::from_iter(key.map(|key| Origin { anchor, rows: Ok((*id, key)) }))
+                Vec::from_iter(key.map(|key| Origin::new(Ok((*id, key)))))
             }
             // A materialized view is derived state, which is never locked.
             Plan::View { id, width } => {
@@ -146,24 +170,28 @@ impl Binder<'_> {
             Plan::Constant { .. } | Plan::WorkingTable { .. } | Plan::WithSubplans { .. } => {
                 Vec::new()
             }
+            Plan::FlatMap { .. } if self.reads_locked_rows(plan) => {
+                vec![Origin::new(Err("a subquery that locks rows itself"))]
+            }
             Plan::Filter { input, .. } | Plan::FlatMap { input, .. } => self.origins(input),
             Plan::Project { input, exprs } => {
                 through(input, &|column| exprs.iter().position(|it| it.as_column() == Some(column)))
             }
             Plan::Join { kind, left, right, .. } => {
-                let shift = left.width();
-                let shifted = |Origin { anchor, rows }| Origin {
-                    anchor: anchor + shift,
-                    rows: rows.and_then(|(table, key)| match kind {
-                        JoinKind::Left => Err("the nullable side of an outer join"),
-                        _ => Ok((table, key.into_iter().map(|column| column + shift).collect())),
-                    }),
+                let shifted = |mut origin: Origin| {
+                    match kind {
+                        JoinKind::Left => origin.pad(),
+                        _ => origin.shift(left.width()),
+                    }
+                    origin
                 };
                 let right = if kind.keeps_right() { self.origins(right) } else { Vec::new() };
                 self.origins(left).into_iter().chain(right.into_iter().map(shifted)).collect()
             }
             Plan::TopK { input, top } if top.partition.is_empty() && top.numbering.is_none() => {
-                self.origins(input)
+                let mut origins = self.origins(input);
+                origins.iter_mut().for_each(|it| it.is_limited |= top.limit.is_some());
+                origins
             }
             Plan::Union(inputs) if inputs.len() == 1 => self.origins(&inputs[0]),
             Plan::TopK { .. }
@@ -218,9 +246,12 @@ impl Binder<'_> {
         rows.plan = rows.plan.project(exprs);
         let has_limit = offset.is_some() || limit.is_some();
         let order = if has_limit { rows.order.decisive() } else { rows.order.expected() };
+        let sorting = self.sorting_of(&rows.plan, &rows.order);
         let query = self.sorted_query(rows, order)?;
-        let (step, read) =
-            (LockingQuery { query, targets, offset, limit }, std::mem::take(&mut self.steps_read));
+        let (step, read) = (
+            LockingQuery { query, targets, offset, limit, sorting },
+            std::mem::take(&mut self.steps_read),
+        );
         let Rows { plan, order, .. } =
             self.add_step(Statement::LockRows(step), read).expect("it has columns");
         self.steps.last_mut().expect("it was just added").is_fenced = select.limit_offset.is_some();

@@ -51,7 +51,7 @@ impl Binder<'_> {
         refuse(merge.returning_clause.is_some(), "RETURNING in MERGE")?;
         self.is_outermost = true;
         let main = self.with(&merge.with_clause, |binder| binder.merge_steps(merge))?;
-        let (steps, main) = self.scheduled(main);
+        let (steps, main) = self.scheduled(main)?;
         let acts = |clause: &&MergeWhenClause| clause.command_type() != CmdType::CmdNothing;
         let writes = clauses_of(merge)?.into_iter().filter(acts).count();
         Ok(Statement::Chain { steps, main, kind: ChainKind::Merge { writes } })

@@ -297,6 +297,8 @@ struct Binder<'a> {
     /// Whether the rows that a left join may lack get a column that tells if they are there.
     marks_rows: bool,
     locking: bool,
+    /// Whether the `FROM` that is being bound is of a query that locks rows.
+    notes_origins: bool,
     /// Whether a query is bound to share a transaction with other statements.
     breaks_ties: bool,
     /// Whether its last limit may keep other rows than it would if it were.
@@ -316,7 +318,11 @@ impl<'a> Binder<'a> {
             session: environment,
             may_lack_session: false,
             marks_rows: false,
-            resolver: Resolver { enums: enums::of(catalog), ..Resolver::default() },
+            resolver: Resolver {
+                enums: enums::of(catalog),
+                rounds_correctly: catalog.has_format_3(),
+                ..Resolver::default()
+            },
             budget: Budget::default(),
             scopes: Vec::new(),
             ctes: Vec::new(),
@@ -353,6 +359,7 @@ impl<'a> Binder<'a> {
             local_defaults: Vec::new(),
             needed_first: RefCell::default(),
             locking: false,
+            notes_origins: false,
             breaks_ties: false,
             has_left_ties: false,
             reads_settings: false,

@@ -12,7 +12,7 @@
 
 use weir_expr::{Aggregate, Expr, SortKey};
 pub(super) use weir_plan::KeyOrigin as Origin;
-use weir_plan::{Numbering, Plan, Top, is_unique};
+use weir_plan::{Numbering, Plan, Sorting, Top, is_unique};
 use weir_types::{HashSet, Result, Type};
 
 use super::Binder;
@@ -300,13 +300,24 @@ impl Binder<'_> {
         Ok(if streams { Vec::new() } else { expected })
     }
 
+    /// Why the rows of `plan` would be sorted by `order`, if that matters.
+    pub(super) fn sorting_of(&self, plan: &Plan, order: &Order) -> Sorting {
+        let matters = self.has_effect(plan) || self.reads_shared_effect(plan);
+        match order.keys.first() {
+            _ if self.subplans.is_none() || !matters => Sorting::Unknown,
+            None | Some((_, Origin::Position | Origin::Arbitrary)) => Sorting::Implied,
+            Some(_) => Sorting::Written,
+        }
+    }
+
     /// `plan`, made to yield its rows in `order` when it is run once.
     pub(super) fn in_order(&self, plan: Plan, order: &Order) -> Result<Plan> {
         // Ties are broken as a limit above will break them, so that it keeps the first rows.
         let is_sorted = !self.keys_to_sort(&plan, order)?.is_empty();
+        let sorting = self.sorting_of(&plan, order);
         let order = if is_sorted { order.decisive() } else { Vec::new() };
         // The executor sorts for a top-k. The offset keeps the optimizer from dropping this one.
-        let top = Top { order, offset: Some(Expr::literal(0_i64)), ..Top::default() };
+        let top = Top { order, sorting, ..Top::fence() };
         Ok(if top.order.is_empty() { plan } else { plan.top_k(top) })
     }
 }

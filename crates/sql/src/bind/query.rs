@@ -90,6 +90,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn query_with(&mut self, select: &SelectStmt, ties: Ties) -> Result<Rows> {
+        crate::depth::check_stack()?;
         let bind = |binder: &mut Self| binder.reading(|binder| binder.query_body(select, ties));
         let calls = self.volatile_calls;
         let ((rows, read), _) = self.apart(|it| it.for_outer_rows(bind, |(rows, _)| &rows.plan))?;
@@ -372,7 +373,11 @@ impl Binder<'_> {
                 && !has_at_most_one_row(&rows.plan, self.catalog),
             "LIMIT above a LATERAL subquery of several rows that calls nextval or takes a lock",
         )?;
+        let recurs_with_effect =
+            |it: &Plan| matches!(it, Plan::Recursive { .. }) && self.has_effect(it);
         let order = match ties {
+            // To break the ties within one depth would take a row of the next.
+            _ if rows.plan.operators().any(recurs_with_effect) => rows.order.expected(),
             // A probe such as `SELECT 1` can stop at the first row of any index.
             Ties::Last if rows.are_all_alike() => rows.order.expected(),
             Ties::Last if self.may_leave_ties(&rows.plan) => {
@@ -382,12 +387,14 @@ impl Binder<'_> {
             }
             Ties::Last | Ties::Broken => rows.order.decisive(),
         };
-        let (mut plan, mut top) = (rows.plan, Top { order, offset, limit, ..Top::default() });
+        let sorting = self.sorting_of(&rows.plan, &rows.order);
+        let (mut plan, mut top) =
+            (rows.plan, Top { order, offset, limit, sorting, ..Top::default() });
         if select.limit_option() == LimitOption::WithTies {
             // An offset skips a fixed number of rows, even where the limit after it keeps ties.
             let (limit, order) = (top.limit.take(), rows.order.latest_clause());
             plan = if top.offset.is_some() { plan.top_k(top) } else { plan };
-            top = Top { order, limit, with_ties: true, ..Top::default() };
+            top = Top { order, limit, with_ties: true, sorting, ..Top::default() };
         }
         Ok(Rows { plan: cut_before_effects(plan, top), ..rows })
     }

@@ -58,6 +58,8 @@ pub(super) struct Relation {
     pub key: Vec<usize>,
     /// Whether it is a function's result, so that its name alone stands for its only value.
     pub scalar: bool,
+    /// Whether it is the alias of a join, or of its `USING`.
+    pub is_join: bool,
     /// Whether an outer join may put NULLs in place of its row.
     pub may_be_absent: bool,
     /// The place of a field that is NULL only then, if one is known.
@@ -135,6 +137,8 @@ pub(super) struct Scope {
     pub may_be_grouped: bool,
     /// Whether that query has grouping sets.
     pub has_grouping_sets: bool,
+    /// The tables behind the row, if its query locks any.
+    pub origins: Vec<super::locking::Origin>,
 }
 
 impl Scope {
@@ -150,6 +154,7 @@ impl Scope {
 
     /// Renumbers every column.
     pub fn shifted(mut self, by: usize) -> Scope {
+        self.origins.iter_mut().for_each(|origin| origin.shift(by));
         self.fields.iter_mut().for_each(|field| field.column += by);
         for relation in &mut self.relations {
             relation.fields.iter_mut().for_each(|field| field.column += by);
@@ -161,6 +166,7 @@ impl Scope {
 
     /// The names of both, whose columns are already numbered as one row.
     pub fn merged(mut self, other: Scope) -> Result<Scope> {
+        self.origins.extend(other.origins);
         for relation in other.relations {
             let clashes = |it: &Relation| {
                 it.schema == relation.schema || it.schema.is_empty() || relation.schema.is_empty()

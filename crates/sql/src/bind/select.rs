@@ -108,7 +108,10 @@ impl Binder<'_> {
     }
 
     fn select_once(&mut self, select: &SelectStmt) -> Result<(Rows, Vec<LockTarget>)> {
-        let source = self.product_of(None, &select.from_clause)?;
+        let noted = std::mem::replace(&mut self.notes_origins, !select.locking_clause.is_empty());
+        let source = self.product_of(None, &select.from_clause);
+        self.notes_origins = noted;
+        let source = source?;
         let mut locked = self.lock_targets(select, &source)?;
         let windows = named_windows(&select.window_clause, &self.budget)?;
         let outer = std::mem::replace(&mut self.windows, windows);

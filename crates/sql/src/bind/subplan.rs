@@ -6,8 +6,8 @@
 //!
 //! The catalog holds no subplan. A plain view that has an effect is bound again for each statement that reads it.
 
-use weir_expr::{Aggregate, AggregateFunction, Expr, FIRST_SUBPLAN_ARGUMENT, Resolver};
-use weir_plan::{JoinKind, ObjectId, Plan, Subplan, TableFunction, TableFunctionKind};
+use weir_expr::{Aggregate, AggregateFunction, Expr, FIRST_SUBPLAN_ARGUMENT, Resolver, SortKey};
+use weir_plan::{JoinKind, ObjectId, Plan, Subplan, TableFunction, TableFunctionKind, Top};
 use weir_types::Result;
 
 use super::Binder;
@@ -16,7 +16,7 @@ use super::subquery::{Question, Subquery};
 use super::volatile::is_plain_join;
 use crate::Statement;
 use crate::algebra::{columns, distinct, extend, filter};
-use crate::symbol::{Level, Symbol};
+use crate::symbol::{Level, Symbol, innermost_level};
 
 impl Binder<'_> {
     /// Whether running `plan` draws from a sequence or takes a lock.
@@ -30,7 +30,13 @@ impl Binder<'_> {
         is_in(plan) || plan.operators().any(is_in_view)
     }
 
-    /// Whether any subquery of `expr` does.
+    /// `plan`, with its effects out of the reach of outer conditions, as for a query that PostgreSQL plans by itself.
+    pub(super) fn with_effects_fenced(&self, plan: Plan) -> Plan {
+        let needs_fence = self.has_effect(&plan) && innermost_level(&plan).is_none();
+        if needs_fence && self.subplans.is_some() { plan.top_k(Top::fence()) } else { plan }
+    }
+
+    /// Whether any subquery of `expr` has an effect.
     pub(super) fn has_subquery_with_effect(&self, expr: &Expr) -> bool {
         let has_effect = |part: usize| matches!(&self.deferred[part].kind, Kind::Subquery(it) if self.has_effect(&it.plan));
         self.deferred_in(expr, |_| true).into_iter().any(has_effect)
@@ -48,6 +54,7 @@ impl Binder<'_> {
         };
         self.subplans.is_some()
             && (self.has_effect(&subquery.plan) && (is_guarded || subquery.is_run_for_each_row())
+                || is_guarded && self.reads_shared_effect(&subquery.plan)
                 || sees_draws())
     }
 
@@ -72,7 +79,11 @@ impl Binder<'_> {
             Question::Any(test) => {
                 if !level.is_in_plan(&plan) {
                     // Its rows are computed once, and only the test is tried for each outer row.
-                    let all = |column| Aggregate::new(AggregateFunction::ArrayAgg, vec![column]);
+                    let all = |column| Aggregate {
+                        // The arrays must line up.
+                        order: (0..width).map(SortKey::ascending).collect(),
+                        ..Aggregate::new(AggregateFunction::ArrayAgg, vec![column])
+                    };
                     let arrays = plan
                         .aggregate(Vec::new(), columns(0..width).into_iter().map(all).collect());
                     let arrays = arrays.project(vec![Expr::Array(columns(0..width))]);
@@ -85,7 +96,9 @@ impl Binder<'_> {
                     };
                     plan = Plan::FlatMap { input: Box::new(Plan::unit()), function };
                 }
-                let call = self.call_subplan(plan.project(vec![test]), level, args)?;
+                // The limit tells the planner that not all rows need be read.
+                let some = Top { limit: Some(Expr::literal(i64::MAX)), ..Top::default() };
+                let call = self.call_subplan(plan.project(vec![test]).top_k(some), level, args)?;
                 self.subplans
                     .iter_mut()
                     .flatten()

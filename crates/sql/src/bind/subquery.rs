@@ -62,7 +62,8 @@ impl Binder<'_> {
                     plan => plan.select([]),
                 };
                 self.narrow_locks(steps, Some(&plan));
-                let stops_early = self.has_effect(&plan) && !self.level().is_in_plan(&plan);
+                let stops_early = (self.has_effect(&plan) || self.reads_shared_effect(&plan))
+                    && !self.level().is_in_plan(&plan);
                 let plan = if stops_early { distinct(plan) } else { plan };
                 let question = Question::Exists { may_be_join: calls == self.volatile_calls };
                 Ok((self.defer_subquery(plan, question, Vec::new())?, Type::Bool))
@@ -147,7 +148,7 @@ impl Binder<'_> {
         self.note_quantified(link, &operands, &values);
         let test = self.compare_rows(symbol, operands, values)?;
         let question = Question::Any(if negate { !test } else { test });
-        self.defer_subquery(truncate(rows.plan, width), question, args)
+        self.defer_subquery(self.with_effects_fenced(truncate(rows.plan, width)), question, args)
     }
 
     /// Adds the columns that `plan` takes from the current row to `args`, and sets it aside.

@@ -69,8 +69,7 @@ impl Binder<'_> {
                 && self.budget.is_volatile(plan)
             {
                 // No test is carried beneath a top-k, so the rows that the view hides stay hidden.
-                let all = Top { offset: Some(Expr::literal(0_i64)), ..Top::default() };
-                *plan = self.budget.copy(&self.plain_views[&id].0.plan)?.top_k(all);
+                *plan = self.budget.copy(&self.plain_views[&id].0.plan)?.top_k(Top::fence());
             }
             for expr in plan.exprs_mut().into_iter().filter(|expr| expr.is_volatile()) {
                 expr.visit_mut(&mut |node| {

@@ -120,6 +120,7 @@ impl Binder<'_> {
         if cte.ctematerialized() == CteMaterialize::Always {
             rows = rows.map(|rows| Rows { plan: shield(rows.plan), ..rows });
         }
+        let rows = rows.map(|rows| Rows { plan: self.with_effects_fenced(rows.plan), ..rows });
         Ok(Bound { rows, used: false, reads, fixed_from })
     }
 

@@ -33,8 +33,6 @@ pub(super) struct Editor {
     pub rewrite: Option<super::rewrite::Rewrite>,
     /// The tables that it has given new ids, each with its old id and its new.
     pub successors: Vec<(TableId, TableId)>,
-    /// Whether the cluster's format lets those have a [`Table::first_id`].
-    pub records_first_ids: bool,
     ids: Ids,
 }
 
@@ -51,7 +49,6 @@ impl Editor {
             notices,
             rewrite,
             successors,
-            records_first_ids: false,
             ids: catalog.ids(),
         }
     }

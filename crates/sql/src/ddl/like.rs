@@ -142,6 +142,7 @@ impl Editor {
             fuel::check_stop()?;
             let (table, is_primary) = (self.table(id), old.id == model.primary);
             let mut new = Index { table: id, heir_of: None, ..Index::clone(&old) };
+            new.clauses.first_oid = None;
             new.clauses.is_broken = false;
             for column in new.columns.iter_mut().chain(new.clauses.columns_mut()) {
                 *column = likeness.places[column];

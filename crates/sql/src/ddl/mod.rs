@@ -98,8 +98,6 @@ pub struct Ddl {
     is_superusers: bool,
     /// Whether a subscription runs it, and so may change the tables that it writes.
     is_subscriptions: bool,
-    /// Whether a table that it rewrites is to remember its first id.
-    records_first_ids: bool,
     /// What that session's `check_function_bodies` said, if it makes a function.
     checks_bodies: bool,
     /// If it is in a `DO` block, the errors that this passes over.
@@ -197,7 +195,6 @@ impl Ddl {
             path: viewpoint.path.clone(),
             is_superusers: viewpoint.is_superuser(),
             is_subscriptions: false,
-            records_first_ids: false,
             query: None,
             checks_bodies: false,
             tolerated: None,
@@ -212,11 +209,6 @@ impl Ddl {
     /// The same statement, as a subscription runs it.
     pub fn by_subscription(self) -> Ddl {
         Ddl { is_subscriptions: true, ..self }
-    }
-
-    /// The same statement, in a cluster whose format has [`first_id`](weir_plan::Table::first_id).
-    pub fn recording_first_ids(self, records_first_ids: bool) -> Ddl {
-        Ddl { records_first_ids, ..self }
     }
 
     pub(crate) fn checking_bodies(self, checks_bodies: bool) -> Ddl {
@@ -332,7 +324,6 @@ impl Ddl {
     fn try_apply(&self, catalog: &Catalog, now: i64, advise: Advise) -> Result<Applied> {
         let mut editor = Editor::new(catalog, now, advise);
         (editor.zone, editor.check_zones) = (self.zone.clone(), zones::of_checks(&self.text)?);
-        editor.records_first_ids = self.records_first_ids;
         // Nothing may come to depend on another database.
         editor.path = SearchPath { crosses_databases: false, ..self.path.clone() };
         editor.viewpoint().database()?;

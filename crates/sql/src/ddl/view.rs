@@ -217,7 +217,11 @@ impl Editor {
         for column in clauses.columns_mut() {
             *column = key_of(new, &[&old.query.columns[*column].name])?[0];
         }
-        Ok(Reader { clauses, ..self.reader(new, reader.name.clone(), key, Some(old)) })
+        let successor = self.reader(new, reader.name.clone(), key, Some(old));
+        if reader.name.is_some() && successor.id != reader.id {
+            clauses = clauses.succeeding(reader.id.0, &self.catalog);
+        }
+        Ok(Reader { clauses, ..successor })
     }
 
     pub(super) fn index_view(

@@ -330,7 +330,7 @@ impl Editor {
             self.put(Index {
                 name: index.name.clone(),
                 partial,
-                clauses: index.clauses.clone(),
+                clauses: index.with_id(base.id, &self.catalog).clauses,
                 ..base
             });
         }

@@ -82,7 +82,7 @@ fn at_least(plan: Plan, needed: &Columns, ties: Ties) -> Pruned {
             let input_width = input.width();
             top.numbering = top.numbering.filter(|_| needed.contains(&input_width));
             // Which rows are kept makes no difference to how many.
-            if needed.is_empty() && !top.with_ties && !has_effect(&input) {
+            if needed.is_empty() && !top.with_ties && !input.has_effect() {
                 top.order.clear();
             }
             let mut read: Columns = match ties {
@@ -164,7 +164,7 @@ fn aggregate(
     let needed = needed | &effective.map(|(column, _)| column).collect();
     let wanted = needed.range(group.len()..).copied();
     let kept: Vec<usize> = (0..group.len()).chain(wanted.clone()).collect();
-    if kept.is_empty() && !has_effect(&input) {
+    if kept.is_empty() && !input.has_effect() {
         return Pruned { plan: Plan::unit(), kept };
     }
     let aggregates = pick(aggregates, &wanted.map(|column| column - group.len()).collect());
@@ -188,10 +188,6 @@ fn aggregate(
 fn with_effects(mut needed: Columns, exprs: &[Expr]) -> Columns {
     needed.extend((0..exprs.len()).filter(|&column| exprs[column].has_effect()));
     needed
-}
-
-fn has_effect(plan: &Plan) -> bool {
-    plan.operators().flat_map(Plan::exprs).any(Expr::has_effect)
 }
 
 fn pick<T>(items: Vec<T>, wanted: &Columns) -> Vec<T> {

@@ -113,10 +113,10 @@ fn of_constraints(constraints: &[super::objects::Constraint]) -> Rows {
         rows.extend(it.columns().into_iter().map(on));
         rows.extend(match it.rule {
             Rule::Primary(index) | Rule::Unique(index) => {
-                Some(row![relation, index.id.0, constraint, it.oid, 0, INTERNAL])
+                Some(row![relation, index.oid(), constraint, it.oid, 0, INTERNAL])
             }
             Rule::Foreign { index, .. } => {
-                Some(row![constraint, it.oid, relation, index.id.0, 0, NORMAL])
+                Some(row![constraint, it.oid, relation, index.oid(), 0, NORMAL])
             }
             Rule::Check(_) => None,
         });

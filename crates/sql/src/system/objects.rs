@@ -218,7 +218,7 @@ pub(crate) fn relations<'a>(at: &Viewpoint<'a>) -> Vec<Relation<'a>> {
                         primary: false,
                         partial: None,
                     };
-                    add(reader.id.0, name, Kind::Index(key), reader.clauses.comment.as_deref());
+                    add(reader.oid(), name, Kind::Index(key), reader.clauses.comment.as_deref());
                 }
             }
             Object::Index(_) => {}

@@ -276,13 +276,13 @@ fn constraint_rows(at: &Viewpoint) -> Rows {
         let (mut index_oid, mut parent_oid, mut letters) = (0, 0, [" "; 3]);
         let (mut referenced, mut condition) = (None, None);
         match constraint.rule {
-            Rule::Primary(index) | Rule::Unique(index) => index_oid = index.id.0,
+            Rule::Primary(index) | Rule::Unique(index) => index_oid = index.oid(),
             Rule::Check(check) => {
                 condition =
                     definitions::condition((&check.expr, &check.definition), table, at, false).ok();
             }
             Rule::Foreign { key, parent, index } => {
-                (index_oid, parent_oid) = (index.id.0, parent.oid());
+                (index_oid, parent_oid) = (index.oid(), parent.oid());
                 let letter = |action| definitions::action(action).0;
                 letters = [letter(key.on_update), letter(key.on_delete), "s"];
                 referenced = Some(numbers(parent, &key.as_written(&index.columns)));

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use weir_cluster::{ClusterState, MigrationId, WaitingStatement};
 use weir_exec::advise;
-use weir_format::Version;
 use weir_log::Step;
 use weir_plan::{
     Catalog, Constraint, Edit, Fill, Ids, Index, Object, ObjectId, Reader, Relations, RoleId,
@@ -193,7 +192,6 @@ impl Draft {
 
     /// Adds a statement that runs at the time `now`, unless it fails.
     pub fn stage(&mut self, ddl: &Ddl, now: i64) -> Result<Vec<Notice>> {
-        let ddl = ddl.clone().recording_first_ids(self.origin.state.format >= Version(3));
         let Applied { catalog, notices, fill } = ddl.apply(&self.catalog, now, advise)?;
         self.fill = fill.map(Arc::new);
         if ddl.is_restore() {

@@ -241,7 +241,7 @@ impl Numeric {
         }
         let (digits, exponent) = self.scientific();
         let fraction: f64 = format!("0.{digits:.17}").parse().expect("digits read as a float");
-        (fraction * 10.0).ln() + f64::from(exponent) * LN_10
+        pxfm::f_log(fraction * 10.0) + f64::from(exponent) * LN_10
     }
 
     /// About which power of ten the natural logarithm is; an error if there is no logarithm.
@@ -260,7 +260,7 @@ impl Numeric {
             _ if beyond_one.abs().sql_cmp(&Self::new(1, 1)).is_le() => {
                 Ok(beyond_one.scientific().1)
             }
-            _ => Ok(self.ln_estimate().abs().log10() as i32),
+            _ => Ok(pxfm::f_log10(self.ln_estimate().abs()) as i32),
         }
     }
 }

@@ -642,6 +642,14 @@ fn settings_outlast_only_what_succeeds_and_calls_see_those_before_them() {
         "SELECT set_config('search_path', 'pg_catalog', true), set_config('app.a', current_schema(), true) FROM t",
         "SELECT setval('s', nextval('s') + 10) FROM t",
         "SELECT setval('s', pg_sequence_last_value('s') + 10) FROM t",
+        "SELECT set_config('session_authorization', 'r', true), set_config('a.b', current_user, true) FROM (VALUES (1)) v",
+        "SELECT set_config('role', 'r', true), set_config('a.b', has_table_privilege('t', 'SELECT')::text, true) FROM (VALUES (1)) v",
+        "SELECT set_config('search_path', 'pg_catalog', true), set_config('a.b', to_regclass('t')::text, true) FROM (VALUES (1)) v",
+        "SELECT set_config('application_name', 'x', true), set_config('a.b', (SELECT max(setting) FROM pg_settings), true) FROM t",
+        "SELECT generate_series(1, 2), set_config('a.b', current_setting('app.a'), true), set_config('app.a', 'new', true)",
+        "SELECT generate_series(1, 2), setval('s', nextval('u')), setval('u', 50)",
+        "SELECT setval('s', 7), setval('u', (SELECT last_value FROM s)) FROM (VALUES (1)) v",
+        "SELECT clock_timestamp(), pg_sleep(0.01) FROM t",
     ] {
         assert_eq!(pair.weir.ask(sees_an_earlier_call), "ERROR 0A000; ready I");
     }

@@ -64,7 +64,8 @@ fn listing_of<'a>(join: &'a Join, params: &Row, run: &Run) -> Option<(Right<'a>,
     let is_first_enough = limit == Some(1) || !join.kind.keeps_right() && join.residual.is_empty();
     // A transaction would have to record that it has read all the rows of the key.
     let is_plain = tests.is_empty() && scan.bounds.is_none() && run.range_recorder().is_none();
-    (scan.is_single || is_first_enough && is_plain).then_some((right, listing))
+    (!join.is_in_turn && (scan.is_single || is_first_enough && is_plain))
+        .then_some((right, listing))
 }
 
 type Sides<'a> = SmallVec<[Side<'a>; 2]>;

@@ -165,7 +165,15 @@ impl Joined {
         let residual = residual.iter().map(|test| self.localized(test)).collect();
         self.layout.truncate(if kind.keeps_right() { self.layout.len() } else { left_width });
         let is_single = left.is_single && (right.is_single || !kind.keeps_right());
-        let join = Join { kind, left: left.step, right: right.step, right_width, method, residual };
+        let join = Join {
+            kind,
+            left: left.step,
+            right: right.step,
+            right_width,
+            method,
+            residual,
+            is_in_turn: false,
+        };
         let (step, cost) = (Step::Join(Box::new(join)), left.cost + cost);
         let planned = Planned { step, rows, cost, startup, ordered, is_single };
         self.planned = Some(planned.filter(then.iter().map(|test| self.localized(test)).collect()));

@@ -60,6 +60,7 @@ pub(super) fn narrow(
             Plan::Filter { predicate, .. }
                 if takes_tests && add_tests(locking, predicate, &sources) => {}
             Plan::Union(inputs) if inputs.len() == 1 && !takes_tests => {}
+            Plan::TopK { top, .. } if *top == Top::fence() && !takes_tests => {}
             Plan::TopK { top, .. } => return add_limit(locking, top, &sources),
             _ => return,
         }

@@ -127,7 +127,7 @@ impl Image {
                 Table { primary: new.primary, ..Table::clone(old) } == **new
             }
             (Object::Index(old), Some(Object::Index(new))) => {
-                Index { id: new.id, heir_of: new.heir_of, ..Index::clone(old) } == **new
+                Index { heir_of: new.heir_of, ..old.with_id(new.id, catalog) } == **new
             }
             (Object::Routine(_), _) => catalog.object(object.id()) == Some(object),
             (old, new) => Some(old) == new,
@@ -317,7 +317,7 @@ impl Editor {
                 Some(loaded) => (loaded.id, loaded.heir_of),
                 None => (IndexId(self.fresh_id()), None),
             };
-            let whole = Index { id, heir_of, ..Index::clone(index) };
+            let whole = Index { heir_of, ..index.with_id(id, &self.catalog) };
             edits.extend((Some(&whole) != loaded.as_deref()).then(|| whole.into()));
         }
         self.catalog.apply(&edits);

@@ -1,0 +1,38 @@
+//! A query whose rows are read in parts, by a cursor or a driver, draws from sequences and takes locks only for the rows
+//! that are read. To the planner that is the same as a limit.
+
+use std::sync::Arc;
+
+use weir_sql::Statement;
+use weir_txn::statement::Prepared;
+use weir_types::Result;
+
+use crate::Session;
+
+impl Session {
+    /// Says whether the queries that start from now on may be left before their ends.
+    #[inline]
+    pub fn read_in_parts(&mut self, is_read_in_parts: bool) {
+        self.is_read_in_parts = is_read_in_parts;
+    }
+
+    /// The form of `query` for such a reader, if it needs one.
+    pub(crate) async fn stoppable(&mut self, query: &Prepared) -> Result<Option<Arc<Prepared>>> {
+        let has_effect = match &query.last_binding().statement {
+            Statement::Query { query, shared, .. } => {
+                shared.iter().chain([query]).any(|it| it.plan.has_effect())
+                    && !matches!(&query.plan, weir_plan::Plan::Constant { rows, .. } if rows.len() == 1)
+            }
+            _ => false,
+        };
+        let Some(parsed) = has_effect.then(|| query.source.parsed.stoppable()).flatten() else {
+            return Ok(None);
+        };
+        let stoppable = self.bind_part(&parsed, query).await?;
+        if stoppable.columns() == query.columns() {
+            Ok(Some(stoppable))
+        } else {
+            Err(Prepared::outdated())
+        }
+    }
+}
