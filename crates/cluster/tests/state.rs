@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use weir_cluster::{Adjustment, Backfill, ClusterState, Command, Migration, MigrationId};
-use weir_plan::{Edit, Object, Sequence};
+use weir_plan::{Edit, Object, ObjectId, Sequence};
 use weir_types::{Error, IndexId, SequenceId, Type};
 
 /// Applies `command`, and checks that it could not be applied again.
@@ -86,4 +86,30 @@ fn no_value_of_a_sequence_is_reserved_twice() {
     once(&mut state, Command::Reserve { sequence, from: 0, to: 32 });
     once(&mut state, Command::Reserve { sequence, from: 32, to: 64 });
     assert_eq!(state.drawn(sequence), 64);
+}
+
+/// A transaction whose locks have lapsed may still draw from one.
+#[test]
+fn a_dropped_sequence_goes_on_until_it_is_forgotten_and_never_starts_over() {
+    fn edit(state: &mut ClusterState, edit: Edit) {
+        let base = state.catalog.version();
+        once(state, Command::Declare { base, edits: vec![edit], migration: None });
+    }
+    let made = |id| Edit::Put(Object::Sequence(Arc::new(Sequence::new(id, format!("s{}", id.0)))));
+    let dropped = |id| Edit::Remove(ObjectId::Sequence(id));
+    let come_and_go = |state: &mut ClusterState, first| {
+        let ids = (first..first + 260).map(SequenceId);
+        ids.flat_map(|id| [made(id), dropped(id)]).for_each(|it| edit(state, it));
+    };
+    let (mut state, sequence) = (placed(), SequenceId(1));
+    edit(&mut state, made(sequence));
+    once(&mut state, Command::Reserve { sequence, from: 0, to: 32 });
+    // These are more than the cluster remembers, and all have higher ids.
+    come_and_go(&mut state, 1000);
+    edit(&mut state, dropped(sequence));
+    once(&mut state, Command::Reserve { sequence, from: 32, to: 64 });
+    come_and_go(&mut state, 2000);
+    for from in [0, 64] {
+        assert!(state.check(&Command::Reserve { sequence, from, to: 96 }).is_err(), "from {from}");
+    }
 }

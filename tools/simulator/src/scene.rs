@@ -93,6 +93,8 @@ pub enum Scene {
     CopyBesideDownWorker,
     /// A new leader keeps a transaction's rows locked, and its commit still fails a constraint that it breaks.
     LocksAcrossLeaders,
+    /// A worker whose clocks have stood still does not get back a lock that another has had since.
+    ClaimAfterSuspension,
     /// A transaction with no rival commits, though all the replicas of some shards have lost its snapshot.
     SnapshotLost,
     /// A raised bound serves without the voters, though a worker has been down since before they were lost.
@@ -220,6 +222,7 @@ impl Scene {
             Scene::LogStandsStill => time::log_stands_still(world),
             Scene::ClockJumps => time::clock_jumps(world),
             Scene::SuspendedWorker => time::suspended_worker(world),
+            Scene::ClaimAfterSuspension => time::claim_after_suspension(world),
             Scene::BusyRanking => time::busy_ranking(world),
             Scene::WriteBesideMoves => time::write_beside_moves(world),
             Scene::RaisedBound => raised_bound(world),

@@ -127,6 +127,19 @@ fn a_transaction_keeps_its_locks_under_a_new_leader() {
 }
 
 #[test]
+fn a_worker_whose_clocks_have_stood_still_gets_no_revoked_lock_back() {
+    simulate(&["0..2", "--scene", "claim-after-suspension"]);
+}
+
+/// Otherwise a planted bug could seem caught by what a real one does.
+#[test]
+fn the_faults_that_show_the_planted_bugs_of_locks_show_nothing_without_them() {
+    for faults in ["delay-commits", "outlast-a-lease"] {
+        simulate(&["0..3", "--faults", faults, "--only-contests"]);
+    }
+}
+
+#[test]
 fn a_writer_with_no_rival_outlives_its_snapshot() {
     simulate(&["0..2", "--scene", "snapshot-lost"]);
 }

@@ -275,6 +275,21 @@ impl goldenscript::Runner for Script {
     }
 }
 
+/// A cluster that is being upgraded notes no holders in its log, so a new leader waits for every member.
+#[test]
+fn failures_before_format_3() {
+    let mut script = Script { log: Log::new(1 << 20), clients: BTreeMap::new() };
+    assert!(script.log.state.format < weir_format::Version(3));
+    for (id, name) in (0..).map(weir_cluster::WorkerId).zip('a'..='d') {
+        let adjustments =
+            vec![Adjustment::Join(name.to_string().into(), String::new()), Adjustment::Up(id)];
+        let base = script.log.state.placement.version;
+        script.log.command(Command::Adjust { base, adjustments });
+        script.clients.insert(name, Client::default());
+    }
+    goldenscript::run(&mut script, "tests/locks/failures-before-format-3").unwrap();
+}
+
 #[test]
 fn transcripts() {
     for name in ["1-queues", "2-deadlocks", "3-autocommit", "4-failures", "5-handovers"] {

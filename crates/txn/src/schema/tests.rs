@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use weir_cluster::{ClusterState, Command, Entry, MigrationId};
+use weir_cluster::{ClusterState, Command, Entry, MigrationId, WaitingStatement};
 use weir_log::Step;
-use weir_types::Position;
+use weir_plan::SearchPath;
+use weir_types::{Position, SqlState};
 
 use crate::follow::concurrent_change;
-use crate::schema::draft::Draft;
+use crate::schema::draft::{Draft, Request};
 use crate::schema::footprint::{Footprint, sweep};
 use crate::schema::phases::Phases;
 use crate::testing::statements;
@@ -155,5 +156,24 @@ fn a_drop_cancels_only_the_migrations_whose_result_it_would_remove() {
         ("DROP TABLE u", vec![]),
     ] {
         assert_eq!(log.draft("").cancelled_by(&statements(sql)[0]), cancelled, "{sql}");
+    }
+}
+
+#[test]
+fn a_statement_whose_temporary_schema_has_gone_is_not_bound_to_the_table_that_was_hidden() {
+    let catalog = Log::new().0.catalog;
+    let waiting = |temporary: Option<&str>| WaitingStatement {
+        text: "DROP TABLE u".to_owned(),
+        zone: Default::default(),
+        path: SearchPath { temporary: temporary.map(Arc::from), ..SearchPath::default() },
+    };
+    let orphan = waiting(Some("pg_temp_1_1"));
+    // Another worker takes it from the log, or its own tries it again.
+    let adopted = Request::of(&orphan, &catalog).map(drop);
+    let bound = Request::of(&waiting(None), &catalog).unwrap();
+    bound.authorize(&catalog).unwrap();
+    let retried = Request { statement: Some(orphan), ..bound }.authorize(&catalog);
+    for outcome in [adopted, retried] {
+        assert_eq!(outcome.map_err(|it| it.code), Err(SqlState::INVALID_SCHEMA_NAME));
     }
 }

@@ -1,6 +1,7 @@
 //! Schema changes on a cluster of real processes, under writes, races and crashes.
 
 mod commits;
+mod copies;
 mod deadlocks;
 mod large_writes;
 mod locks;

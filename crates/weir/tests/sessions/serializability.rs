@@ -281,6 +281,48 @@ fn play_round(clients: &mut [Client], rng: &mut StdRng) -> Vec<Transaction> {
     transactions
 }
 
+/// The rows that a statement may lock, by table and id: those that it names, or else all the hot ones.
+fn lockable_rows(statement: &str) -> Vec<(&str, i32)> {
+    let words = Vec::from_iter(statement.split([' ', '(', ')', ',']));
+    let table = match words[0] {
+        "SELECT" => return Vec::new(),
+        "UPDATE" => words[1],
+        _ => words[2],
+    };
+    let is_named = |id: i32| words.contains(&&*id.to_string());
+    let names_any = (HOT..HOT + 6).any(is_named);
+    (HOT..HOT + 6).filter(|&id| is_named(id) || !names_any).map(|id| (table, id)).collect()
+}
+
+/// Whether `victim` could have been in a cycle of transactions that each had a row which the one before wanted.
+fn may_have_deadlocked(victim: &Transaction, all: &[Transaction]) -> bool {
+    type Row<'a> = (&'a str, i32);
+    /// Each row that it could have had, with each that it could then have wanted.
+    fn steps(transaction: &Transaction) -> Vec<(Row<'_>, Row<'_>)> {
+        let (mut held, mut steps) = (Vec::new(), Vec::new());
+        let reached = transaction.sent.min(transaction.replies.len() + 1);
+        for wanted in transaction.statements[..reached].iter().map(|it| lockable_rows(it)) {
+            held.extend(&wanted);
+            steps.extend(held.iter().flat_map(|&had| wanted.iter().map(move |&next| (had, next))));
+        }
+        steps.retain(|(had, next)| had != next);
+        steps
+    }
+    fn leads_to(wanted: Row, goal: Row, rivals: &[&Transaction]) -> bool {
+        wanted == goal
+            || (0..rivals.len()).any(|index| {
+                let mut others = rivals.to_vec();
+                let steps = steps(others.remove(index));
+                steps.into_iter().any(|(had, next)| had == wanted && leads_to(next, goal, &others))
+            })
+    }
+    let overlaps = |other: &&Transaction| {
+        !std::ptr::eq(*other, victim) && other.began < victim.ended && victim.began < other.ended
+    };
+    let rivals = Vec::from_iter(all.iter().filter(overlaps));
+    steps(victim).into_iter().any(|(had, wanted)| leads_to(wanted, had, &rivals))
+}
+
 /// Looks for an order of `rest` that ends in `last`, and leaves `oracle` as that order does.
 fn explains(oracle: &mut Client, rest: &[&Transaction], last: &Transaction) -> bool {
     if rest.is_empty() {
@@ -339,8 +381,10 @@ fn random_transactions_are_serializable_in_the_order_of_their_commits() {
             // A batch whose client has waited for replies is a transaction like any other.
             let refusal =
                 if transaction.form == Form::Script { "ERROR 57P03" } else { "ERROR 40001" };
-            let is_excused =
-                |error| [refusal, "ERROR 40P01"].contains(&error) && transaction.writes();
+            let is_excused = |error| match error {
+                "ERROR 40P01" => may_have_deadlocked(transaction, &transactions),
+                _ => error == refusal && transaction.writes(),
+            };
             assert!(transaction.error.as_deref().is_none_or(is_excused), "{}", story());
             let kind = (transaction.form, transaction.writes(), transaction.error.is_none());
             *tally.entry(kind).or_default() += 1;

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::{execute, expect_refusal, links_of};
+use crate::faults::LEASE;
 use crate::network::Name;
 use crate::node::Disk;
 use crate::sql;
@@ -209,6 +210,42 @@ pub fn suspended_worker(world: &mut World) -> Result<String> {
         links.iter().for_each(|&link| world.network.mend(link));
     }
     Ok("it refused on waking".to_owned())
+}
+
+/// Its own timer has not ended its lease, so only the leader can refuse it.
+pub fn claim_after_suspension(world: &mut World) -> Result<String> {
+    let sleeper = Name::Worker(3);
+    let locks = ["SELECT pg_advisory_xact_lock(1)", "SELECT FROM busy WHERE id = 1 FOR UPDATE"];
+    for (lock, has_election) in locks.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        crate::convergence::await_health(world)?;
+        let network = world.network.clone();
+        let holder = world.perform("the lock is held", async move {
+            let holder = sql::connect(&network, sleeper).await?;
+            holder.batch_execute(&format!("BEGIN ISOLATION LEVEL READ COMMITTED; {lock}")).await?;
+            anyhow::Ok(holder)
+        })??;
+        let began = world.now();
+        world.node(sleeper).paused = true;
+        world.run_for(LEASE + 2000);
+        // It writes nothing, so no check of conflicts can stand in for the refusal.
+        execute(world, 0, &format!("BEGIN; {lock}; COMMIT"))?;
+        if has_election {
+            let leader = world.voters().into_iter().find(|voter| world.nodes[voter].leads());
+            let leader = leader.context("nobody leads")?;
+            world.node(leader).kill();
+            world.start(leader);
+        }
+        let slept = world.now() - began;
+        world.node(sleeper).wake_from_suspension(slept);
+        world.node(sleeper).quirks.skew_ms.fetch_sub(slept as i64, Relaxed);
+        world.run_for(4000);
+        let ended = world.perform("the holder ends", async move {
+            holder.batch_execute("INSERT INTO quiet VALUES (1, 0); COMMIT").await
+        })?;
+        let code = ended.as_ref().err().and_then(|it| it.code()).map(|it| it.code());
+        ensure!(code == Some("40001"), "{lock}, with election: {has_election}, gave {ended:?}");
+    }
+    Ok("no holder committed".to_owned())
 }
 
 /// Each move searches a table with a row that is written without pause, and so conflicts.
