@@ -148,6 +148,8 @@ fn writer_of(batch: &Batch) -> impl Fn(&Generation) -> Result<(), EngineError> {
             Write::Delete(key) => writes.delete(key),
             Write::DeletePrefix(prefix) => {
                 writes.delete_range(prefix, &end_of(prefix));
+                // A file can be cut only at a key, and one with many ranges may span more than a full disk can compact.
+                writes.delete(prefix);
                 prefixes.push(prefix);
             }
         }
@@ -304,6 +306,10 @@ impl Engine for RocksEngine {
 
     fn flush(&self) -> Result<(), EngineError> {
         self.generations.persevere(Generation::flush)
+    }
+
+    fn probe_disk(&self) -> Result<(), EngineError> {
+        Ok(ScratchFile::create(&self.generation())?.fill_durably(self.max_batch_bytes as u64)?)
     }
 
     fn reclaim(&self) {

@@ -3,6 +3,7 @@
 mod commits;
 mod copies;
 mod deadlocks;
+mod guarded;
 mod large_writes;
 mod locks;
 mod materializations;
@@ -13,6 +14,7 @@ mod queued_loads;
 mod read_committed;
 mod refresh;
 mod rewrites;
+mod schema_reads;
 mod stops;
 mod traffic;
 mod transactions;
