@@ -196,6 +196,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [what-the-fuzzer-found](what-the-fuzzer-found.md): random views against PostgreSQL, and the bugs that they showed.
 - [testing-histories](testing-histories.md): random transactions and migrations against PostgreSQL, and which planted bugs that finds.
 - [which-checks-to-merge](which-checks-to-merge.md): what each checker and fault injector does that no other can.
+- [second-reading-of-tests](second-reading-of-tests.md): which changed tests had become weaker, and what restores them.
 - [generating-arguments](generating-arguments.md): every function against PostgreSQL on generated arguments, and the parsers that it replaced.
 - [garbling-the-inputs](garbling-the-inputs.md): fuzzing the protocols, SQL and the disks, and what that cannot find.
 - [suspicions-in-sql](suspicions-in-sql.md): what was suspected of SQL, views and transactions, and how each came out.
