@@ -13,6 +13,8 @@ To validate the schema itself would be simpler. But drivers look up types within
 
 An independent test of a first fix showed that a list of the functions that count as a look missed errors, labels and privileges. That fix also failed a migration for the table that it had filled itself, and refused a `setval` after a staged load. A transaction cannot move after such a load, so its queries of no table go on by the schema of its last snapshot.
 
+The same test found two older faults. The leader redid an `UPDATE` on a newer row by its old answer from `to_regclass`; one that has asked about the schema is now run again instead. And `READ COMMITTED READ ONLY` did not bind again for a name that was newer than its last snapshot.
+
 **Cost.** That transaction makes one more request, and gets `40001` if a row that it read has changed since its look. In a `READ COMMITTED` block, a query of no table takes a proof of freshness.
 
 **Test.** `crates/weir/tests/migrations/schema_reads.rs`.

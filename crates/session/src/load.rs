@@ -87,7 +87,7 @@ impl Session {
         self.confirm_allowed(&anew.0).await?;
         if anew.plan().fields != begun.plan().fields {
             let message = "the table's columns changed while the rows were being sent";
-            return Err(Error::new(SqlState::BAD_COPY_FILE_FORMAT, message));
+            return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, message));
         }
         Ok(anew.0)
     }

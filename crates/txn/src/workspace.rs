@@ -52,6 +52,8 @@ pub struct Workspace {
     locked: Locked,
     /// Where a write to its reads was found, which keeps it at its snapshot.
     pub(crate) overwritten: OnceLock<Position>,
+    /// Whether a statement has asked about the schema. The leader must not redo an update by that old answer.
+    has_read_catalog: AtomicBool,
 }
 
 /// What a transaction at `READ COMMITTED` relies on in place of its reads.
@@ -77,8 +79,16 @@ impl Workspace {
             lease: budget.lease(),
         };
         let transaction = Transaction::new(snapshot.clone(), catalog, budget);
-        let (relations, overwritten) = Default::default();
-        Workspace { transaction, snapshot, relations, locker: None, locked, overwritten }
+        let (relations, overwritten, has_read_catalog) = Default::default();
+        Workspace {
+            transaction,
+            snapshot,
+            relations,
+            locker: None,
+            locked,
+            overwritten,
+            has_read_catalog,
+        }
     }
 
     /// Moves on to `catalog`, and to a later `step`, up to which nothing that was read has changed but
@@ -181,6 +191,7 @@ impl Workspace {
     /// Notes that it runs `binding`, unless that uses a followed table which is unreadable at its snapshot.
     fn admit(&self, binding: &Binding) -> Result<()> {
         self.uses(&binding.relations);
+        self.has_read_catalog.fetch_or(binding.reads_catalog, Ordering::Relaxed);
         binding.followed.as_ref().map_or(Ok(()), |tables| tables.check_snapshot(self.step()))
     }
 
@@ -326,7 +337,8 @@ impl Workspace {
 
     /// Asks the log to commit the writes.
     pub fn commit_request(&self) -> CommitRequest {
-        let redos = self.transaction.redos();
+        let may_redo = !self.has_read_catalog.load(Ordering::Relaxed);
+        let redos = if may_redo { self.transaction.redos() } else { Vec::new() };
         let (reads, changes) = self.transaction.finish();
         let relations = self.relations();
         let (earlier_reads, indexes) = (

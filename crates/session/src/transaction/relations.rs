@@ -168,7 +168,10 @@ impl Session {
 
     /// Whether the session is in a transaction that follows the schema, and that has changed since its snapshot.
     pub(crate) fn is_behind(&self) -> bool {
-        let open = self.transaction.as_ref().filter(|open| !open.failed && !open.read_only);
+        let open = self
+            .transaction
+            .as_ref()
+            .filter(|open| !open.failed && (!open.read_only || self.is_read_committed()));
         let known = open.and_then(|_| self.snapshot_catalog());
         known.is_some_and(|it| it.version() < self.worker.stream().head().state.catalog.version())
     }

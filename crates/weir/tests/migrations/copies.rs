@@ -113,15 +113,9 @@ fn replace_a_column_under_paused_copies() -> Result<Vec<String>> {
 
 #[test]
 fn rows_that_a_paused_worker_was_receiving_are_refused_or_go_to_the_new_column() -> Result<()> {
-    replace_a_column_under_paused_copies().map(drop)
-}
-
-/// A known issue: see `journal/bugs/new-passed-copy-is-called-malformed.md`.
-#[test]
-#[should_panic(expected = "22P04")]
-fn such_a_refusal_tells_the_client_to_try_again() {
-    let refusals = replace_a_column_under_paused_copies().unwrap();
+    let refusals = replace_a_column_under_paused_copies()?;
     assert!(refusals.iter().all(|it| it == "40001" || it == "57P03"), "{refusals:?}");
+    Ok(())
 }
 
 #[test]

@@ -124,3 +124,31 @@ fn a_look_fails_no_transaction_for_its_own_rows_or_for_what_it_did_not_ask() -> 
     );
     Ok(())
 }
+
+#[test]
+fn a_read_only_transaction_finds_new_names_at_read_committed() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut reader) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(PRICES)?;
+    reader.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY; TABLE t")?;
+    admin.batch_execute("CREATE TABLE done ()")?;
+    assert_eq!(codes(&mut reader, "TABLE done"), "ok");
+    Ok(())
+}
+
+#[test]
+fn the_leader_redoes_no_update_by_an_old_look() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut first, second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    first.batch_execute(PRICES)?;
+    let step = "UPDATE t SET price = price * 100 WHERE id = 1 AND to_regclass('done') IS NULL";
+    let batch = std::thread::spawn(move || {
+        { second }.batch_execute(&format!("{step}; SELECT pg_sleep(3)"))
+    });
+    let sleepers = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE '%pg_sleep(3)' AND state = 'active'";
+    while !batch.is_finished() && rows(&mut first, sleepers)? == "0" {}
+    first.batch_execute("UPDATE t SET price = 1 WHERE id = 1; CREATE TABLE done ()")?;
+    batch.join().unwrap()?;
+    assert_eq!(rows(&mut first, "SELECT price FROM t WHERE id = 1")?, "1");
+    Ok(())
+}
