@@ -7,7 +7,8 @@
 **Cause.** Only commits of rows named their session's locks. Autocommit DDL, `TRUNCATE`, `setval` and `ALTER SYSTEM` did not, and the cluster finished a migration in nobody's name.
 
 **Fix.** Those statements name the locks too. A migration that is left to the cluster records them (`Migration::session_locks`), and the leader refuses its publication once they are lost. That part holds from format 3 on.
+A second test found that `setval` still passed a lost `LOCK TABLE`. It now names the locks on relations as well (`RelationLocks::go_on_with`).
 
 **Cost.** Such a migration is undone if its worker fails, which it finds out only when its work is done. If only its client leaves, the locks stay until it has ended, as in PostgreSQL.
 
-**Test.** The last test of `crates/weir/tests/migrations/guarded.rs`, and `a_session_that_has_lost_its_advisory_lock_sets_no_sequence` in `crates/weir/tests/sessions/locks/failures.rs`.
+**Test.** The last test of `crates/weir/tests/migrations/guarded.rs`, and the last two of `crates/weir/tests/sessions/locks/failures.rs`.

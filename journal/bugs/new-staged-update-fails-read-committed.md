@@ -7,7 +7,8 @@
 **Cause.** A staged write counted as having read whole tables, at either level, and locked only its own.
 
 **Fix.** In a transaction at that level, the rows that it starts from do not count as read. It locks the tables in which its constraints look, and starts again when it comes to a new one (`session/src/transaction/large_write.rs`). Its reads are forgotten if it is undone.
+A second test found a false deadlock, since it kept its own table while it waited for the next. It now gives that up, and asks for all at once.
 
-**Cost.** The writers of those tables wait until the transaction ends.
+**Cost.** The writers of those tables wait until the transaction ends, even if its role may not write them.
 
 **Test.** `at_read_committed_one_does_not_fail_for_the_writes_of_others` in `crates/weir/tests/migrations/large_writes.rs`.

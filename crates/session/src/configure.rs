@@ -231,6 +231,7 @@ impl Session {
         let mut commit_request = CommitRequest::new(stream.next_id(), stream.head().position);
         commit_request.commands.push(command);
         commit_request.holder = self.locks.contention.lasting_locks();
+        self.relation_locks.go_on_with(&mut commit_request)?;
         if let Some(run) = self.settings.current.get(RESTORE_RUN).filter(|run| !run.is_empty()) {
             let step = self.guard.run(self.worker.latest()).await?;
             let fence = run.parse().ok().map(fence_of);

@@ -124,12 +124,14 @@ impl Session {
         self.data().workspace.transaction.undo_writes();
         self.data().replay.give_up();
         let (mut read, locks_all) = (BTreeSet::new(), self.is_read_committed());
+        let unlocked = self.relation_locks.savepoint();
         // Each turn but the last adds a table.
         loop {
             match Box::pin(self.stage_write((statement, input), (&mut read, locks_all))).await? {
                 Staging::Done(outcome) => return Ok(outcome),
                 Staging::Impossible => return Err(error),
-                Staging::Unlocked => {}
+                // It asks for all of them at once, since a writer of one may go on to another.
+                Staging::Unlocked => self.relation_locks.roll_back(&unlocked),
             }
         }
     }

@@ -111,6 +111,11 @@ pub(super) fn ahead_in_line<'a>(
     earlier.filter(|request| wanted.conflicts_with(&request.wanted))
 }
 
+/// The turn of a request that is sent in the commit request `id`. It leaves room for corrections before the next.
+pub(super) fn turn_of(id: CommitRequestId) -> u64 {
+    id.sequence << 16
+}
+
 /// Whether `locks` keep out readers or writers.
 fn is_exclusive(locks: &Relations) -> bool {
     locks.iter().any(|(_, mode)| mode > LockMode::ShareUpdateExclusive)
@@ -268,7 +273,7 @@ impl Drain<'_> {
         let (stream, commit_request_id) = (gateway.stream(), gateway.stream().next_id());
         let request = round.shape(LockRequest {
             owner: *id,
-            turn: commit_request_id.sequence << 16,
+            turn: turn_of(commit_request_id),
             worker: gateway.endpoint().address().clone(),
             held: self.locks.strong().clone(),
             wanted: self.wanted.clone(),

@@ -292,9 +292,31 @@ impl RelationLocks {
         if self.has_lapsed {
             return Err(lost());
         }
+        self.name_weak_locks(commit_request);
+        Ok(())
+    }
+
+    /// Has `commit_request`, which takes effect before the transaction ends, be refused unless that still has the locks
+    /// which its client relies on.
+    pub fn go_on_with(&mut self, commit_request: &mut CommitRequest) -> Result<()> {
+        let state = self.gateway.stream().head().state.clone();
+        self.check_held()?;
+        if self.has_lapsed {
+            return Err(lost());
+        }
+        self.name_weak_locks(commit_request);
+        // The log takes no request that holds anything once the last one has gone.
+        let request = state.locks.of(self.id).filter(|_| self.strong.is_firm);
+        commit_request.commands.extend(request.map(|last| {
+            let (turn, held) = (drain::turn_of(commit_request.id), self.strong().clone());
+            Command::Lock(table::at_rest(last, turn, held))
+        }));
+        Ok(())
+    }
+
+    fn name_weak_locks(&self, commit_request: &mut CommitRequest) {
         let can_say = self.gateway.stream().head().state.format >= Version(3);
         commit_request.weak_locks = self.as_last_seen().filter(|_| can_say);
-        Ok(())
     }
 
     /// The command by which a commit ends its strong locks, and shows that it still had them.

@@ -109,6 +109,11 @@ pub(super) fn may_share(
     })
 }
 
+/// The request that follows `last` at `turn`, if its owner has `held` and waits for nothing.
+pub(super) fn at_rest(last: &LockRequest, turn: u64, held: Relations) -> LockRequest {
+    LockRequest { turn, held, wanted: Relations::default(), is_draining: false, ..last.clone() }
+}
+
 impl Holder {
     pub(super) fn new((id, pid): (CommitRequestId, i32), began: Position) -> Holder {
         let (weak, strong, awaited, only_copies, relied_on) = Default::default();
@@ -215,15 +220,7 @@ impl LockTable {
         let is_current = held == request.held && request.wanted.is_empty();
         (!is_current && holder.awaited != Some(Awaited::Strong)).then(|| {
             // The owner leaves room between its turns, so its next request still wins.
-            let (turn, wanted) = (request.turn + 1, Relations::default());
-            Command::Lock(LockRequest {
-                turn,
-                held,
-                wanted,
-                is_draining: false,
-                load_spares: None,
-                ..request.clone()
-            })
+            Command::Lock(at_rest(request, request.turn + 1, held))
         })
     }
 

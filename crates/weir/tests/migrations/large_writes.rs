@@ -137,7 +137,18 @@ fn at_read_committed_one_does_not_fail_for_the_writes_of_others() -> Result<()> 
     let update = "UPDATE t SET a = a + (SELECT count(*) FROM other)";
     client.batch_execute("INSERT INTO other DEFAULT VALUES")?;
     client.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED; SAVEPOINT s")?;
-    client.batch_execute(&format!("{update}; ROLLBACK TO s"))?;
+    other.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO parent VALUES (-1)")?;
+    let mut watcher = connect(&cluster, 2)?;
+    thread::scope(|scope| {
+        let undone = scope.spawn(|| client.batch_execute(&format!("{update}; ROLLBACK TO s")));
+        // The first run takes as long as it takes.
+        let waiting = "SELECT FROM pg_locks WHERE NOT granted AND relation = 'parent'::regclass";
+        while !undone.is_finished() && watcher.query(waiting, &[])?.is_empty() {
+            thread::sleep(std::time::Duration::from_millis(50));
+        }
+        other.batch_execute("UPDATE t SET a = -1 WHERE id = 0; COMMIT")?;
+        undone.join().unwrap()
+    })?;
     other.batch_execute("UPDATE t SET b = -1 WHERE id = 1; INSERT INTO parent VALUES (26)")?;
 
     let before = staged(&cluster)?;

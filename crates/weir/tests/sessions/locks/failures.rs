@@ -148,3 +148,24 @@ fn a_session_that_has_lost_its_advisory_lock_sets_no_sequence() {
     holders.iter_mut().for_each(|it| assert_ne!(outcome(&it.receive(1)), "(1)"));
     assert_eq!(outcome(&rival.ask("SELECT nextval('s')")), "(11)");
 }
+
+#[test]
+fn a_transaction_that_has_lost_its_lock_on_a_table_sets_no_sequence() {
+    let cluster = crate::cluster();
+    cluster.await_newest_format().unwrap();
+    let mut rival = Client::connect(cluster.workers[1].sql());
+    rival.must("CREATE SEQUENCE s; CREATE TABLE t ()");
+    let mut holders = ["SHARE", "ROW SHARE"].map(|mode| {
+        let mut holder = Client::connect(cluster.workers[0].sql());
+        holder.must(&format!("BEGIN; LOCK t IN {mode} MODE; SELECT setval('s', 5)"));
+        holder.send(&[query("SELECT pg_sleep(8), setval('s', 1)")]);
+        holder
+    });
+    // This only gives them their chance to begin.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    cluster.workers[0].pause().unwrap();
+    rival.must("BEGIN; LOCK t; SELECT setval('s', 10); COMMIT");
+    cluster.workers[0].resume().unwrap();
+    holders.iter_mut().for_each(|it| _ = it.receive(1));
+    assert_eq!(outcome(&rival.ask("SELECT nextval('s')")), "(11)");
+}
