@@ -158,11 +158,13 @@ fn a_transaction_that_has_lost_its_lock_on_a_table_sets_no_sequence() {
     let mut holders = ["SHARE", "ROW SHARE"].map(|mode| {
         let mut holder = Client::connect(cluster.workers[0].sql());
         holder.must(&format!("BEGIN; LOCK t IN {mode} MODE; SELECT setval('s', 5)"));
-        holder.send(&[query("SELECT pg_sleep(8), setval('s', 1)")]);
         holder
     });
+    let slow = "SELECT setval('s', \
+        (SELECT min(length(md5(i::text))) FROM generate_series(1, 2000000) i))";
+    holders.iter_mut().for_each(|it| it.send(&[query(slow)]));
     // This only gives them their chance to begin.
-    std::thread::sleep(std::time::Duration::from_millis(500));
+    std::thread::sleep(std::time::Duration::from_millis(200));
     cluster.workers[0].pause().unwrap();
     rival.must("BEGIN; LOCK t; SELECT setval('s', 10); COMMIT");
     cluster.workers[0].resume().unwrap();
