@@ -530,6 +530,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [rewrite-hides-a-table](new-rewrite-hides-a-table.md): After a rewrite, a plain role was told that the table did not exist
 - [rewrite-loses-a-grant](new-rewrite-loses-a-grant.md): A committed `GRANT` vanished if a rewrite had waited for it
 - [rollup-passes-memory](new-rollup-passes-memory.md): Nested casts under `ROLLUP` passed the memory limit
+- [silent-differences](new-silent-differences.md) (**open**): Some documented differences give another result with no error
 - [setval-misses-earlier-calls](new-setval-misses-earlier-calls.md): `setval` and `set_config` missed the calls before them
 - [short-pop-stalls-producers](new-short-pop-stalls-producers.md): A serializable `SKIP LOCKED` that comes up short holds up its queue's producers
 - [small-silences-of-the-tools](new-small-silences-of-the-tools.md): Three things that Weir should have said

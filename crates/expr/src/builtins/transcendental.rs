@@ -115,7 +115,7 @@ fn a_rounded_function_differs_from_its_twin_only_in_the_last_bits() {
     assert_eq!(2 * twins.len(), TABLE.len());
     for twins in twins {
         for pair in numbers.iter().flat_map(|x| numbers.iter().map(|y| [x.clone(), y.clone()])) {
-            let args = &pair[..twins[0].signature().params.len()];
+            let args = &pair[..twins[0].signature().id.split(',').count()];
             match twins.map(|it| it.call(args, &crate::Context::default())) {
                 [Ok(Value::Float(a)), Ok(Value::Float(b))] => {
                     let is_near =
