@@ -11,6 +11,9 @@ A forced voter took the furthest all the same, and the others went stale with no
 **Fix.** A store records how many of its last entries were *quiet*: they changed no row, index or count of shards. A recovering voter has each worker that lacks only quiet entries *leap* to the furthest position (`log/src/voter/levelling.rs`).
 That cluster now recovers with no force. And no force starts the log at a position that lacks a shard. The command says so instead, and every folder stays as it is.
 
+At first workers leapt to the furthest head whatever it would then hold. An independent test showed that they could drop the last copy of a shard that had moved to a lost disk, and that no earlier position was ever levelled.
+They now leap to the furthest head for which they have every shard, and only if they keep every shard there.
+
 The other options, argued:
 
 - *Level the workers at every start.* That would put a rare path into every restart. A leap happens only when a worker is ahead of the log.
@@ -20,8 +23,9 @@ The other options, argued:
 **What remains.** If the workers stopped at different *writes*, and the voters have lost those, there may be no position with every shard. Nothing is then served until newer folders are found, or a backup is restored.
 A write that touched shards of both an early and a late worker is then only half on the disks, and the late worker cannot undo its half. So no prefix of the log can be rebuilt from what is stored.
 To serve each shard as it is would show halves of transactions. The fix that is left is for each worker to keep, on disk, all entries since the oldest flush of any other. Every worker would then write the whole log, as a voter does. That was not built.
+While a migration runs, every command counts as a write, so workers that stop one by one during a backfill meet this too.
 
-**Test.** The scene `uneven-workers`, and `force_gives_up_a_head_only_for_a_position_at_which_every_shard_is_held` in `crates/log/src/voter/heads.rs`.
+**Test.** The scene `uneven-workers`, `an_old_worker_does_not_leap_to_where_its_shards_have_moved_to_lost_disks` in `crates/weir/tests/disks.rs`, and `force_gives_up_a_head_only_for_a_position_at_which_every_shard_is_held` in `crates/log/src/voter/heads.rs`.
 
 **Cost.** A few bytes in each report and in the store's record of its position, and one new request. All are of format 3, and no entry before that counts as quiet.
 A forced log used to serve the shards that the furthest worker had, and now serves none unless it can serve all.

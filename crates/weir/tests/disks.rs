@@ -737,6 +737,38 @@ fn writes_that_snapshots_have_lost_are_warned_of_and_can_be_recovered() {
     cluster.workers.iter().for_each(|worker| assert_notes(worker, 20));
 }
 
+#[test]
+fn an_old_worker_does_not_leap_to_where_its_shards_have_moved_to_lost_disks() {
+    let mut cluster = with_lone_voter();
+    assert!(cluster.workers[0].stop().unwrap().success());
+    let old = cluster.workers[0].dir().with_extension("old");
+    let copy = Command::new("cp").arg("-a").args([cluster.workers[0].dir(), &old]).status();
+    assert!(copy.unwrap().success());
+    cluster.workers[0].start().unwrap();
+    (0..6).for_each(|_| _ = cluster.add_worker().unwrap());
+    wait_for("the shards to move", || {
+        let status = cluster.status()?;
+        let workers = &status["cluster"]["workers"];
+        ensure!((0..7).all(|n| matches!(workers[n]["serving"].as_u64(), Some(1..16))), "{status}");
+        Ok(())
+    })
+    .unwrap();
+    cluster.voters.iter_mut().chain(&mut cluster.workers[..6]).for_each(|it| it.kill().unwrap());
+    let lost = cluster.voters.iter().chain(&cluster.workers[1..6]);
+    lost.for_each(|node| fs::remove_dir_all(node.dir()).unwrap());
+    restore_folder(&cluster.workers[0], &old);
+    cluster.workers[..6].iter_mut().chain(&mut cluster.voters).for_each(|it| it.start().unwrap());
+    let voter = cluster.voters[0].listen().to_string();
+    wait_for("a forced recovery", || {
+        cluster.command("force-recovery").arg(&voter).output()?;
+        let status = cluster.status()?;
+        ensure!(!status["leader"].is_null(), "{status}");
+        Ok(())
+    })
+    .unwrap();
+    assert_notes(&cluster.workers[0], 10);
+}
+
 /// The workers crash before they have applied a load, and the first few have each lost other rows of it.
 fn crash_with_damaged_load(damaged: usize) {
     let mut cluster = Cluster::start(Options::new(WEIR)).unwrap();

@@ -143,12 +143,13 @@ impl Heads {
         Some(furthest_whole(&ahead, shards)?.address.clone())
     }
 
-    /// The leaps to the furthest head beyond `last`, once the running workers have all had time to speak.
+    /// The leaps to the furthest head beyond `last` that could have every shard, once the running workers have all had time to speak.
     pub(super) fn leaps(&mut self, last: Stamp, now: Instant) -> Option<Leaps> {
         self.forget_silent(now);
         self.heard_since.filter(|&since| now - since >= LISTENING)?;
         let heads = self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
-        Leaps::to(self.ahead_of(last).first()?, heads)
+        let mut ahead = self.ahead_of(last).into_iter();
+        ahead.find_map(|it| Leaps::to(it, heads.clone())).filter(|it| it.behind().next().is_some())
     }
 
     /// The last position that it knows to be committed, and cannot go on from.
@@ -198,7 +199,8 @@ impl Heads {
         let ahead = self.ahead_of(last);
         let is_level = ahead.iter().all(|head| head.head == ahead[0].head && is_saved(head));
         // One that is about to leap may bring the shards that the furthest lacks.
-        let may_leap = ahead.first().is_some_and(|it| Leaps::to(it, heads()).is_some());
+        let leaps = ahead.first().and_then(|it| Leaps::to(it, heads()));
+        let may_leap = leaps.is_some_and(|it| it.behind().next().is_some());
         let is_settled = (is_level && !may_leap && has_listened) || listened >= LEVELLING;
         if !ahead.is_empty() && !is_settled {
             return Err("its log is behind the workers, which are saving what they have".into());

@@ -6,49 +6,73 @@
 //!
 //! One that lacks a write cannot. The voter then waits, until an operator gives up the later position for one that has every shard.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::Instant;
 use weir_cluster::Stamp;
 use weir_net::Address;
-use weir_types::Position;
+use weir_types::{Position, ShardId};
 
 use super::Shared;
 use crate::protocol::{CompareHead, Leap};
 
 const LEAP_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The workers that can leap to the furthest head.
+/// A head, and the workers that are there or can leap there.
 pub(super) struct Leaps {
     source: Address,
     to: Stamp,
     quiet_since: Position,
-    workers: Vec<Address>,
+    shards: usize,
+    workers: Vec<CompareHead>,
 }
 
 impl Leaps {
-    /// Finds them among `heads`, if there are any.
+    /// Finds them among `heads`, if they have every shard between them.
     pub(super) fn to<'a>(
-        furthest: &CompareHead,
+        target: &CompareHead,
         heads: impl Iterator<Item = &'a CompareHead>,
     ) -> Option<Self> {
-        let CompareHead { address, head: to, progress, .. } = furthest;
+        let CompareHead { address, head: to, progress, shards, .. } = target;
         let quiet_since = Position(progress.applied.0.saturating_sub(progress.quiet_entries));
-        let able = heads.filter(|it| it.head < *to && it.progress.applied >= quiet_since);
-        let workers = Vec::from_iter(able.map(|it| it.address.clone()));
-        let leaps = Self { source: address.clone(), to: *to, quiet_since, workers };
-        (progress.applied == to.position && !leaps.workers.is_empty()).then_some(leaps)
+        let able = heads.filter(|it| it.head <= *to && it.progress.applied >= quiet_since);
+        let workers = able.cloned().collect();
+        let leaps =
+            Self { source: address.clone(), to: *to, quiet_since, shards: *shards, workers };
+        (progress.applied == to.position && leaps.leave_every_shard(|_, _| true)).then_some(leaps)
+    }
+
+    /// The workers that are not there yet.
+    pub(super) fn behind(&self) -> impl Iterator<Item = &Address> {
+        self.workers.iter().filter(|it| it.head < self.to).map(|it| &it.address)
+    }
+
+    /// A worker that leaps drops the shards that have moved away from it, and `keeps` the rest.
+    fn leave_every_shard(&self, keeps: impl Fn(&Address, ShardId) -> bool) -> bool {
+        let mut held = BTreeSet::new();
+        for CompareHead { address, progress, .. } in &self.workers {
+            held.extend(progress.saved.iter().copied().filter(|&shard| keeps(address, shard)));
+        }
+        held.len() >= self.shards
     }
 }
 
 impl Shared {
-    /// Has every worker that can leap to the furthest one, if that is ahead of a log which ends at `last`.
+    /// Has every worker that can leap to the furthest head that would then have every shard, if that is ahead of a log which ends at `last`.
     pub(super) async fn level_workers(&self, last: Stamp) {
         let Some(leaps) = self.heads.lock().leaps(last, Instant::now()) else { return };
         let Ok(head) = self.copy_head(&leaps.source, leaps.to).await else { return };
-        let Leaps { to, quiet_since, workers, .. } = leaps;
+        let placement = &head.state.placement;
+        let keeps = |worker: &Address, shard| {
+            placement.replicas(shard).iter().any(|it| placement.address(it.worker) == worker)
+        };
+        if !leaps.leave_every_shard(keeps) {
+            return;
+        }
+        let Leaps { to, quiet_since, .. } = leaps;
         let leap = Leap { position: to.position, time: head.time, state: head.state, quiet_since };
-        join_all(workers.iter().map(|it| self.endpoint.call(it, leap.clone(), LEAP_TIMEOUT))).await;
+        join_all(leaps.behind().map(|it| self.endpoint.call(it, leap.clone(), LEAP_TIMEOUT))).await;
     }
 }
