@@ -456,10 +456,11 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [batches-starve-on-one-row](new-batches-starve-on-one-row.md): Batches on one row waited for ever
 - [bit-default-is-cut-short](new-bit-default-is-cut-short.md): A default of type `bit` or `bpchar` was cut to a length of one
 - [busy-table-is-published-with-its-key](new-busy-table-is-published-with-its-key.md): A busy table was published without `REPLICA IDENTITY FULL`
+- [cancelled-migration-costs-the-cutover-its-keys](new-cancelled-migration-costs-the-cutover-its-keys.md): A cutover whose migrations were cancelled went on without its keys
 - [cancelled-stream-drops-the-slot](new-cancelled-stream-drops-the-slot.md): A stream that was cancelled twice cost its slot, and all tables were copied again
 - [cancelled-subscription-keeps-tables](new-cancelled-subscription-keeps-tables.md): A cancelled `CREATE SUBSCRIPTION` kept some of its tables
 - [closed-round-waits-for-its-own-queue](new-closed-round-waits-for-its-own-queue.md): A drain held all newcomers back for a transaction that it was itself holding back
-- [costly-index-stops-every-table](new-costly-index-stops-every-table.md): A large write beneath a costly computed index holds up every table
+- [costly-index-stops-every-table](new-costly-index-stops-every-table.md): A large write beneath a costly computed index held up every table
 - [crash-in-cutover-drops-every-table](new-crash-in-cutover-drops-every-table.md): A crash during the cutover dropped every followed table
 - [crash-in-cutover-leaves-full-identity](new-crash-in-cutover-leaves-full-identity.md): A crash in the cutover left the upstream's tables with `REPLICA IDENTITY FULL`
 - [cut-log-loses-writes-in-silence](new-cut-log-loses-writes-in-silence.md): A lone voter whose log was cut short dropped acknowledged writes in silence

@@ -13,6 +13,7 @@
 //! large `COPY` *renew* a table's indexes, so that its cells, and those of the materializations above it,
 //! start afresh.
 
+mod abandoned;
 mod advice;
 mod backfill;
 mod broken;
@@ -100,6 +101,7 @@ impl Migrations {
         let migrations = Migrations(Arc::new(parts));
         migrations.serve_checks();
         tokio::spawn(migrations.clone().drive());
+        migrations.spawn(migrations.clone().rebuild_abandoned());
         migrations
     }
 

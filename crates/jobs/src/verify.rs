@@ -102,7 +102,7 @@ impl Migrations {
     }
 
     /// Replaces the indexes of `table` that have the `wrong` storage by new ones.
-    async fn rebuild(&self, table: TableId, wrong: &BTreeSet<IndexId>) -> Result<()> {
+    pub(crate) async fn rebuild(&self, table: TableId, wrong: &BTreeSet<IndexId>) -> Result<()> {
         let stage = |draft: &mut Draft, _: &Step| {
             let indexes = draft.base().indexes_fed_by(table);
             let ids = indexes.filter(|it| wrong.contains(&it.storage())).map(|it| it.id).collect();

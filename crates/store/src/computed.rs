@@ -155,6 +155,11 @@ impl Computation {
 }
 
 impl Failure {
+    /// One that every read meets. No row has it, since no primary key is empty.
+    pub fn of_any_row() -> Failure {
+        Failure { known: Key::EMPTY, cause: Cause::TooCostly, primary: Key::EMPTY }
+    }
+
     pub fn shards(&self, count: u16) -> std::ops::Range<u16> {
         let shard = match (self.known.is_empty(), self.cause) {
             (true, Cause::TooCostly) => return 0..count,
@@ -172,6 +177,11 @@ impl Failure {
 }
 
 impl Layout {
+    /// Whether it may have failures, so that its reads look for those.
+    pub fn can_fail(&self) -> bool {
+        self.computation.as_ref().is_some_and(|it| it.can_fail)
+    }
+
     /// The error for a read of the rows with `key` in `shard`, if one that it may want could not be computed.
     pub fn failure(
         &self,
@@ -179,7 +189,7 @@ impl Layout {
         bucket: Bucket,
         key: &Key,
     ) -> Result<Option<Error>, EngineError> {
-        if !self.computation.as_ref().is_some_and(|it| it.can_fail) {
+        if !self.can_fail() {
             return Ok(None);
         }
         let any_under = |rest: &[&[u8]]| {

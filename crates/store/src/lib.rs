@@ -17,6 +17,7 @@
 //! No copy is destroyed before its replacement exists: a damaged store goes on serving while its *successor*
 //! is filled beside it.
 
+mod abandoned;
 mod admission;
 mod asking;
 mod backfill;

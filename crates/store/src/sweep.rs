@@ -90,7 +90,7 @@ impl Version {
         let (lookup, mut pages) = (&questions[0].0, Vec::new());
         let layout = self.schema.index(lookup.index).expect("it has just been read");
         // Each of its keys may have a record of a failure, which is elsewhere.
-        if layout.computation.as_ref().is_some_and(|it| it.can_fail) {
+        if layout.can_fail() {
             return Ok(pages);
         }
         let mut lists = self.lists(questions, layout);

@@ -17,7 +17,7 @@ use crate::publication::{self, Extent};
 use crate::term::{Haste, Term};
 use crate::upgrade::FORMAT_AFTER_0_2;
 use crate::wire::Connection;
-use crate::{POSTPONED, altered, is_passing, mirror, watchdog};
+use crate::{POSTPONED, altered, is_interruption, is_passing, mirror, watchdog};
 
 /// Changes with whatever `dependents.sql` reads, and [`DIGEST`] does not.
 const MORE_DIGEST: &str = "SELECT concat(count(*), ' ', sum(hashtextextended(xmin::text, 0))) FROM (
@@ -143,7 +143,7 @@ pub async fn build(term: &Term, shape: &Shape, indexes: &[UpstreamIndex]) -> Res
             return Err(altered());
         } else if editor.index(shape, &index.name).is_none()
             && let Err(error) = migrate(term, &index.plain_definition(&index.name, shape)).await
-            && is_passing(&error)
+            && (is_passing(&error) || index.is_unique && is_interruption(&error))
         {
             return Err(error);
         }

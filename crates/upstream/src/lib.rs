@@ -97,6 +97,13 @@ fn is_passing(error: &Error) -> bool {
     )
 }
 
+/// Whether a step may have failed for no fault of its own: it was cancelled, or lacked memory, room or a lock.
+fn is_interruption(error: &Error) -> bool {
+    is_passing(error)
+        || error.code == POSTPONED
+        || matches!(&error.code.as_str()[..2], "40" | "53" | "57" | "58")
+}
+
 /// The code of an error which says that something is in the way of one table, and will not be for long.
 const POSTPONED: SqlState = SqlState::LOCK_NOT_AVAILABLE;
 

@@ -328,3 +328,45 @@ fn the_lookups_for_a_write_are_made_once_however_many_workers_follow_it() -> Res
     }
     Ok(())
 }
+
+/// The wider rows are too many bytes for one batch of the store.
+#[test]
+fn a_large_write_leaves_a_costly_index_to_a_backfill() -> Result<()> {
+    let options = Options {
+        voters: 1,
+        workers: 1,
+        memory: "256MiB".into(),
+        ..Options::new(env!("CARGO_BIN_EXE_weir"))
+    };
+    let cluster = Cluster::start(options)?;
+    let mut site = Site { client: cluster.workers[0].connect()?, cluster };
+    site.run("CREATE TABLE notes (id int PRIMARY KEY, word text, filler text)")?;
+    site.run("CREATE MATERIALIZED VIEW hashed WITH (key = 'k') AS SELECT md5(repeat(word, 50000)) AS k, id FROM notes")?;
+    let insert = "INSERT INTO notes SELECT id, 'a' || id FROM generate_series(1, 3000) id";
+    let update = "UPDATE notes SET word = 'b' || id, filler = repeat('x', 3000)";
+    for (write, expected) in [(insert, [3, 0]), (update, [0, 3])] {
+        let check = |site: &mut Site| -> Result<()> {
+            for (letter, expected) in ['a', 'b'].into_iter().zip(expected) {
+                let read = |id| {
+                    format!("SELECT id FROM hashed WHERE k = md5(repeat('{letter}{id}', 50000));")
+                };
+                let found = text_rows(&mut site.client, &[1, 1500, 3000].map(read).concat())?;
+                ensure!(found.len() == expected, "{found:?} after {write}");
+            }
+            Ok(())
+        };
+        site.run(write)?;
+        check(&mut site)?;
+        let rows = if write == insert { 3000.0 } else { 6000.0 };
+        weir_harness::wait_for("the backfill", || {
+            ensure!(site.cluster.metrics()?.get(BACKFILLED)? >= rows);
+            ensure!(text_rows(&mut site.client, "TABLE weir_migrations")?.is_empty());
+            Ok(())
+        })?;
+        check(&mut site)?;
+        let scanned = site.cluster.metrics()?.get(ROWS_READ)?;
+        site.run(&format!("SELECT id FROM hashed WHERE k = '{rows}'"))?;
+        ensure!(site.cluster.metrics()?.get(ROWS_READ)? < scanned + 100.0, "the index is not used");
+    }
+    Ok(())
+}

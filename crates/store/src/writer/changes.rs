@@ -9,6 +9,7 @@ use weir_planted::Bug;
 use weir_types::IndexId;
 
 use super::{Condition, Writer};
+use crate::abandoned::{self, Allowance};
 use crate::computed::Limit;
 use crate::engine::{Batch, EngineError, Parcel, Write};
 use crate::keys;
@@ -81,8 +82,8 @@ impl Writer {
         // A parcel takes its keys in order, and they start with the index and the shard.
         indexes.sort_by_key(|(layout, _)| layout.index);
         for (layout, rows) in indexes {
-            let mut here = Vec::new();
-            for number in self.rows_here(&rows, layout) {
+            let (mut here, allowance) = (Vec::new(), Allowance::start(layout, changes));
+            for number in self.rows_here(&rows, layout).take_while(|_| !allowance.is_spent()) {
                 let (row, sign) = rows.row(number);
                 let removed = (sign < 0).then(|| layout.limits_to_remove(row.as_bytes(), entry));
                 for &limit in removed.unwrap_or(&[Limit::Usual]) {
@@ -91,6 +92,15 @@ impl Writer {
                         here.extend(shards.map(|shard| (shard, limit, number)));
                     }
                 }
+            }
+            if allowance.is_spent() {
+                for (own, inherited) in self.abandon(layout.index) {
+                    parcel.put(&own, &[])?;
+                    if let Some(key) = inherited {
+                        of_parents.put(&key, &[]).and_then(|()| of_parents.seal())?;
+                    }
+                }
+                continue;
             }
             here.sort_unstable();
             for of_shard in here.chunk_by(|a, b| a.0 == b.0) {
@@ -133,6 +143,7 @@ impl Writer {
         for rows in changes.by_table(&state.catalog, |_| true) {
             for layout in schema.indexes_of(rows.table.id) {
                 here.extend(self.rows_here(&rows, layout));
+                let allowance = Allowance::start(layout, changes);
                 for change in rows.changes(here.drain(..)) {
                     let sides = [&change.before, &change.after];
                     let sides = sides.map(|row| row.as_ref().map(|row| row.as_bytes()));
@@ -146,11 +157,30 @@ impl Writer {
                     );
                     if batch.bytes() > full {
                         return false;
+                    } else if allowance.is_spent() {
+                        for (own, inherited) in self.abandon(layout.index) {
+                            inherited
+                                .iter()
+                                .chain([&own])
+                                .for_each(|key| batch.push(Write::Put(key, &[])));
+                        }
+                        break;
                     }
                 }
             }
         }
         true
+    }
+
+    /// The keys that must now be put to [abandon](abandoned) an index, in order: each shard's own, and that in any parent of it.
+    fn abandon(&mut self, index: IndexId) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+        let shards = Vec::from_iter(self.holdings.all().keys().copied());
+        let marks = |shard| {
+            let own = abandoned::mark(index, self.bucket(shard));
+            self.note_written(index, shard, &own);
+            (own, self.inheritance.parent(index, shard).map(|it| abandoned::mark(index, it)))
+        };
+        shards.into_iter().map(marks).collect()
     }
 
     /// Puts or deletes an entry, in those of its shards that are here.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use weir_expr::quote_ident;
 use weir_plan::{Index, Timing};
-use weir_types::{Error, Result};
+use weir_types::{Error, Result, SqlState};
 
 use super::Described;
 use super::losses::{Kind, Loss};
@@ -12,7 +12,7 @@ use crate::catalog::{Dependents, Meaning, Shape, UpstreamConstraint, UpstreamInd
 use crate::editor::Editor;
 use crate::indexes::has_index;
 use crate::term::{Haste, Term};
-use crate::{is_passing, query, unfit};
+use crate::{is_interruption, is_passing, query, unfit};
 
 /// The most unique indexes of single partitions that a table is given. Here each of them holds all of its rows.
 const MAX_PARTITION_KEYS: usize = 16;
@@ -114,7 +114,11 @@ pub async fn impose(term: &Term, rules: &[(&Shape, Rule)]) -> Result<Vec<Loss>> 
     while let Some(part) = parts.pop() {
         match (term.alter(Haste::MayWait, |editor| Ok(stage(editor, part))).await, part) {
             (Ok(more), _) => losses.extend(more),
-            (Err(error), _) if is_passing(&error) || part.is_empty() => return Err(error),
+            (Err(error), []) => return Err(error),
+            // Fewer rules may need less memory, and one that is `NOT VALID` needs none.
+            (Err(error), _) if is_interruption(&error) && error.code != SqlState::OUT_OF_MEMORY => {
+                return Err(error);
+            }
             (Err(error), [(shape, rule)]) => {
                 losses.push(impose_on_new_rows(term, shape, rule, &error).await?)
             }
@@ -131,7 +135,13 @@ async fn impose_on_new_rows(
     rule: &Rule,
     error: &Error,
 ) -> Result<Loss> {
-    let Rule::Constraint(mut constraint) = rule.clone() else { return Ok(rule.loss(shape, error)) };
+    let Rule::Constraint(mut constraint) = rule.clone() else {
+        return if is_interruption(error) {
+            Err(error.clone())
+        } else {
+            Ok(rule.loss(shape, error))
+        };
+    };
     constraint.definition += " NOT VALID";
     let weaker = Rule::Constraint(constraint);
     match term.alter(Haste::MayWait, |editor| weaker.stage(editor, shape)).await {
@@ -140,7 +150,7 @@ async fn impose_on_new_rows(
             shape.name(),
             error.message
         ))),
-        Err(failure) if is_passing(&failure) => Err(failure),
+        Err(failure) if is_interruption(&failure) => Err(failure),
         Err(_) => Ok(rule.loss(shape, error)),
     }
 }

@@ -16,7 +16,7 @@ use crate::catalog::{SequenceUse, Shape, UpstreamSequence, literal};
 use crate::editor::Editor;
 use crate::term::Term;
 use crate::wire::{Connection, number};
-use crate::{is_passing, query};
+use crate::{is_interruption, query};
 
 /// Where each of the upstream's sequences stands, if that could be read.
 pub type Positions = BTreeMap<UpstreamSequence, Option<SequenceState>>;
@@ -55,7 +55,7 @@ pub async fn read(connection: &mut Connection, tables: &[Described]) -> Result<P
                     });
                     break;
                 }
-                Err(error) if is_passing(error) => return Err(error.clone()),
+                Err(error) if is_interruption(error) => return Err(error.clone()),
                 _ => {}
             }
         }
@@ -129,7 +129,7 @@ async fn extremes(
         Ok(rows) => {
             Ok(Some(rows.iter().flat_map(|row| row.iter()).filter_map(|it| it.as_int()).collect()))
         }
-        Err(error) if is_passing(&error) => Err(error),
+        Err(error) if is_interruption(&error) => Err(error),
         Err(_) => Ok(None),
     }
 }

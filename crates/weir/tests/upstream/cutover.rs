@@ -245,3 +245,21 @@ fn a_cutover_is_refused_for_a_comparison_of_rows_under_a_collation_that_weir_lac
     let said = pair.refused("DROP SUBSCRIPTION site", "55000");
     assert!(said.contains("by_icu") && !said.contains("by_bytes"), "{said}");
 }
+
+/// Only the cutover builds the key of a single partition, and the rate keeps that running until it is cancelled.
+#[test]
+fn a_cutover_whose_migration_is_cancelled_runs_it_again() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE p (id int, n int) PARTITION BY RANGE (id); CREATE TABLE whole PARTITION OF p (UNIQUE (n)) DEFAULT;
+         INSERT INTO p SELECT n, n FROM generate_series(1, 50000) n",
+    );
+    pair.here("ALTER SYSTEM SET weir.max_backfill_rate = 100");
+    let mut client = pair.cluster.workers[0].connect().unwrap();
+    let dropping = std::thread::spawn(move || client.batch_execute("DROP SUBSCRIPTION site"));
+    pair.await_answer("SELECT count(*) FROM weir_migrations", "1");
+    let id = pair.here("SELECT id FROM weir_migrations");
+    pair.here(&format!("CALL weir_cancel_migration({id})"));
+    pair.here("ALTER SYSTEM SET weir.max_backfill_rate = 0");
+    dropping.join().unwrap().unwrap();
+    pair.refused("INSERT INTO p VALUES (0, 1)", "23505");
+}
