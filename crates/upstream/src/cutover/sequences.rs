@@ -16,7 +16,7 @@ use crate::catalog::{SequenceUse, Shape, UpstreamSequence, literal};
 use crate::editor::Editor;
 use crate::term::Term;
 use crate::wire::{Connection, number};
-use crate::{is_interruption, query};
+use crate::{is_interruption, is_passing, query};
 
 /// Where each of the upstream's sequences stands, if that could be read.
 pub type Positions = BTreeMap<UpstreamSequence, Option<SequenceState>>;
@@ -55,7 +55,7 @@ pub async fn read(connection: &mut Connection, tables: &[Described]) -> Result<P
                     });
                     break;
                 }
-                Err(error) if is_interruption(error) => return Err(error.clone()),
+                Err(error) if is_passing(error) => return Err(error.clone()),
                 _ => {}
             }
         }
