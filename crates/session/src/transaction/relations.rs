@@ -162,6 +162,7 @@ impl Session {
         self.guard.run(self.worker.latest()).await?;
         self.admit(statement, None).await?;
         self.relation_locks.is_explicit = true;
+        self.relation_locks.end_statement();
         Ok(Outcome::done("LOCK TABLE"))
     }
 

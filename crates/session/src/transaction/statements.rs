@@ -66,10 +66,14 @@ impl Session {
             false => self.ensure_snapshot().await?,
         }
         let binding = self.admit(statement, Some(input)).await?;
-        match self.has_changed_catalog() {
+        let outcome = match self.has_changed_catalog() {
             true => Box::pin(self.write_in_migration(statement, binding, input)).await,
             false => self.write_for_replay((statement, binding), input, is_fresh).await,
+        };
+        if self.locks_its_writes() {
+            self.relation_locks.end_statement();
         }
+        outcome
     }
 
     pub(crate) async fn set_constraints(

@@ -54,7 +54,9 @@ pub struct RelationLocks {
     /// Whether the worker's table has an entry for `id`.
     is_listed: bool,
     weak: Relations,
-    /// The last state in which it has looked at those, and whether they had lapsed by then.
+    /// See [`end_statement`](Self::end_statement).
+    relied_on: Relations,
+    /// The last state in which it has looked at its weak locks, and whether they had lapsed by then.
     seen: Option<Arc<ClusterState>>,
     has_lapsed: bool,
     /// Whether its client has said `LOCK`.
@@ -97,6 +99,7 @@ impl RelationLocks {
             is_listed: false,
             weak,
             strong,
+            relied_on: Relations::default(),
             seen: None,
             has_lapsed: false,
             is_explicit: false,
@@ -180,6 +183,21 @@ impl RelationLocks {
         Ok(())
     }
 
+    /// Notes that a statement has ended, and relies on all its weak locks from now on. Until then a load that the statement
+    /// waits for may pass those, since it will be run again.
+    pub fn end_statement(&mut self) {
+        if self.relied_on == self.weak {
+            return;
+        }
+        self.table().set_relied_on(self.id, &self.weak);
+        let state = self.gateway.stream().head().state.clone();
+        self.note_lapses(&state);
+        // Its wait may have ended before that load has.
+        let mut loads = state.locks.others(self.id).filter(|it| it.load_spares.is_some());
+        self.has_lapsed |= !self.only_copies && loads.any(|it| self.weak.conflicts_with(&it.held));
+        self.relied_on.clone_from(&self.weak);
+    }
+
     /// Waits for the end of a running migration. Safe to cancel.
     pub async fn outlast(&self, id: MigrationId) -> Result<()> {
         self.wait(Awaited::Migration(id), follow::outlast(self.gateway.stream(), id)).await
@@ -250,6 +268,7 @@ impl RelationLocks {
             pid: self.pid,
             only_copies: self.only_copies,
             relations: weak.existing_in(&state.catalog),
+            relied_on: self.relied_on.clone(),
             grants_seen: state.grant_count(),
         }
     }
@@ -325,6 +344,8 @@ impl RelationLocks {
 
     fn keep_weak(&mut self, kept: Relations) {
         if kept != self.weak {
+            self.relied_on = self.relied_on.intersection(&kept);
+            self.table().set_relied_on(self.id, &self.relied_on);
             self.table().set_weak(self.id, &kept);
             self.weak = kept;
         }
@@ -335,7 +356,8 @@ impl RelationLocks {
         (self.seen, self.has_lapsed, self.is_explicit) = (None, false, false);
         if std::mem::take(&mut self.is_listed) {
             self.table().remove(self.id);
-            (self.weak, self.strong, self.publishes, self.only_copies) = Default::default();
+            (self.weak, self.relied_on, self.strong, self.publishes, self.only_copies) =
+                Default::default();
             self.previous = Some(std::mem::replace(&mut self.id, self.gateway.stream().next_id()));
         }
     }
