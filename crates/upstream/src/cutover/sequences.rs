@@ -16,7 +16,7 @@ use crate::catalog::{SequenceUse, Shape, UpstreamSequence, literal};
 use crate::editor::Editor;
 use crate::term::Term;
 use crate::wire::{Connection, number};
-use crate::{is_passing, query};
+use crate::{is_interruption, is_passing, query};
 
 /// Where each of the upstream's sequences stands, if that could be read.
 pub type Positions = BTreeMap<UpstreamSequence, Option<SequenceState>>;
@@ -129,7 +129,7 @@ async fn extremes(
         Ok(rows) => {
             Ok(Some(rows.iter().flat_map(|row| row.iter()).filter_map(|it| it.as_int()).collect()))
         }
-        Err(error) if is_passing(&error) => Err(error),
+        Err(error) if is_interruption(&error) => Err(error),
         Err(_) => Ok(None),
     }
 }
