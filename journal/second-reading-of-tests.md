@@ -22,7 +22,7 @@ A test that is changed after it has failed can hide the failure. So someone who 
 | Change | Verdict |
 |---|---|
 | The plant `SkipCheckOfRelations` also overlooks lapses, and `delay-commits` is a pause | As strict. The old fault could no longer reach the check, and only this test used it. The same violation is demanded. The leader's check alone has a unit test. Nothing ran that fault *without* the plant, and a test now does |
-| The plant `ReclaimAfterRevocation` also stops the worker's timer | Weaker: no whole cluster tried the leader's refusal alone. The scene `claim-after-suspension` now stops a worker's clocks, with no plant |
+| The plant `ReclaimAfterRevocation` also stops the worker's timer | Weaker: no whole cluster tried the leader's refusal alone. The scene `claim-after-suspension` now stops a worker's clocks, with no plant. It fails if only that refusal is taken out |
 | The transcript `4-failures` runs in format 3 | Weaker: a cluster that is being upgraded had none. `failures-before-format-3` has the old cases, with a lease in place of the second that was bug 11.9 |
 | The faults spare one of the first workers, or else demand a refusal in an outage | **Weaker.** The old test was right, and the promise shrank, as [the cost of K10](bugs/new-log-forgets-an-excuse.md). That has an expected failure. A refusal hides no wrong answer |
 | `volatile.slt` and `transcripts.rs` | Stricter: PostgreSQL's answers in place of refusals, and more cases |
@@ -32,3 +32,8 @@ A test that is changed after it has failed can hide the failure. So someone who 
 | The upstream's random migrations | As strict. Defaults now outlive changes of type. Those that name an enum are dropped before the cutover, where before all were. The bounds' constraint has no twin upstream, and an insert tries it |
 | The log's stand-in worker says that it has rebound | As strict: it does what a real one does, and no assertion changed |
 | Eighteen expected failures were deleted | Each has a test of its case. The scripts were run again: seventeen pass, and `log_forgets_a_removal` ends at the refusal that is its fix |
+| Nine more were deleted | Eight pass when run again. **`event_trigger_misses_a_new_table` still fails,** since its successor is [not the same case](bugs/K31-following-can-harm-the-upstream.md#old-snapshots). It is back |
+| The voters' choice among uneven heads | The old test was wrong: it demanded that writes be given up unforced. A new one demands the same position under force |
+| A lone stale store restarts once, and not three times | The old test was wrong: it asserted K27. The new one is as exact, and has the same audit |
+| The record of formats passes over `serde(remote = "Self")` | As strict: the fields and both written-out serializers are recorded |
+| The scene `change-after-lost-removal` | Stricter. It had passed without its fix |

@@ -45,6 +45,9 @@ and restores the key within a round.
 
 **Cost.** Weir publishes and copies that table again.
 
+**Open.** The script that first showed this, `tests/known-bugs/event_trigger_misses_a_new_table.py`, still fails. Unlike the fix's test, its connection has run DDL before the trigger was made.
+Such a connection seems to keep its list of event triggers until it next takes a lock, so the trigger misses one statement: it passes on a new connection, or with a `SELECT` of the table first. No fix has been tried.
+
 ## Two subscriptions
 
 **Cause.** The first to end left its tables to the other, and took its record of their identities with it.

@@ -36,6 +36,7 @@ const ITEM_BYTES: usize = 32;
 
 /// Everything that the log says, except rows. The default is the state before the first entry.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ClusterState {
     /// Tells this cluster from any other. `None` until `weir init`.
     pub id: Option<u64>,
@@ -346,14 +347,7 @@ impl ClusterState {
             Command::Seat(_) => Arc::make_mut(&mut self.voters).seat_heir(),
             Command::Declare { base, edits, migration } => {
                 self.edit(edits);
-                if let Some(migration) = migration {
-                    let mut running = RunningMigration::new(migration.clone());
-                    if let Some(first) = migration.succeeds.and_then(|id| self.migrations.get(&id))
-                    {
-                        running.migration.session_locks = first.migration.session_locks;
-                    }
-                    self.migrations.insert(migration.id(*base), Arc::new(running));
-                }
+                migration.iter().for_each(|it| self.begin_migration(it.id(*base), it.clone()));
             }
             Command::Backfill(index, progress) => {
                 let running =
@@ -390,12 +384,7 @@ impl ClusterState {
             Command::Subscription(id, command) => {
                 Arc::make_mut(&mut self.subscriptions).apply(*id, command);
             }
-            Command::Lock(request) => {
-                if self.format >= Version(3) {
-                    self.grants.add(request, &self.locks, &self.catalog);
-                }
-                Arc::make_mut(&mut self.locks).set(request);
-            }
+            Command::Lock(request) => self.lock(request),
             Command::Unlock(owner) => Arc::make_mut(&mut self.locks).remove(*owner),
             Command::Set(Setting::MaxStaleness(value)) => self.settings.max_staleness = *value,
             Command::Set(Setting::GiveUpAfter(value)) => self.settings.give_up_after = *value,
@@ -414,6 +403,20 @@ impl ClusterState {
             self.has_outdated_plans = self.catalog.object_count() > 0;
             self.memberships = Arc::new(Memberships::inferred(self));
         }
+    }
+
+    fn begin_migration(&mut self, id: MigrationId, mut migration: crate::Migration) {
+        if let Some(predecessor) = self.migrations.get(&id) {
+            migration.session_locks = predecessor.migration.session_locks;
+        }
+        self.migrations.insert(id, Arc::new(RunningMigration::new(migration)));
+    }
+
+    fn lock(&mut self, request: &crate::LockRequest) {
+        if self.format >= Version(3) {
+            self.grants.add(request, &self.locks, &self.catalog);
+        }
+        Arc::make_mut(&mut self.locks).set(request);
     }
 
     fn begin_term(&mut self, start: Stamp) {
@@ -480,6 +483,7 @@ impl ClusterState {
         });
         let removed = Vec::from_iter(removed);
         Arc::make_mut(&mut self.catalog).apply(edits);
+        self.settle_doubt();
         for id in removed.into_iter().filter(|&id| self.catalog.sequence(id).is_none()) {
             let dropped = Arc::make_mut(&mut self.dropped_sequences);
             dropped.push_front(id);

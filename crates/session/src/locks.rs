@@ -64,24 +64,31 @@ impl Locking {
     }
 }
 
-/// Whether `statement` calls `pg_advisory_unlock` or the like.
-fn unlocks(statement: &Statement) -> bool {
-    let is_unlock = |it: &Expr| matches!(it, Expr::Call(function, _) if function.name().starts_with("pg_advisory_unlock"));
-    let mut exprs = plan_of(statement).into_iter().flat_map(Plan::operators).flat_map(Plan::exprs);
-    exprs.any(|expr| expr.contains(&is_unlock))
+/// Whether `expr` calls `pg_advisory_unlock` or the like.
+fn has_unlock(expr: &Expr) -> bool {
+    expr.contains(&|it| matches!(it, Expr::Call(function, _) if function.name().starts_with("pg_advisory_unlock")))
 }
 
-/// Whether a write has made all its unlocks before it comes to lock a row, as it would have in PostgreSQL.
-/// With several rows or with `RETURNING`, an unlock may be meant to follow a write.
-pub(super) fn unlocks_before_its_row(statement: &Statement, result: &Result<Outcome>) -> bool {
-    matches!(statement, Statement::Insert(_) | Statement::Update(_) | Statement::Delete(_))
-        && matches!(result, Ok(Outcome::Done(tag)) if tag.count == Some(1))
-        && unlocks(statement)
+/// Whether the rows that `statement` starts from do that.
+fn unlocks(statement: &Statement) -> bool {
+    plan_of(statement).into_iter().flat_map(Plan::operators).flat_map(Plan::exprs).any(has_unlock)
 }
 
 /// Whether an expression of `statement` may draw from a sequence, or take or free an advisory lock.
 pub(super) fn has_effect(statement: &Statement) -> bool {
     plan_of(statement).is_none_or(|it| it.operators().flat_map(Plan::exprs).any(Expr::has_effect))
+}
+
+/// Whether each unlock of a write could come before it locks any row in PostgreSQL. Any row of an `UPDATE` or a `DELETE`
+/// may be its first. But an unlock in `RETURNING`, or in a later row of an `INSERT`, may be meant to follow a write.
+pub(super) fn unlocks_before_its_rows(statement: &Statement, result: &Result<Outcome>) -> bool {
+    let (returning, may_be_first) = match (statement, result) {
+        (Statement::Update(it), Ok(_)) => (&it.returning, true),
+        (Statement::Delete(it), Ok(_)) => (&it.returning, true),
+        (Statement::Insert(it), Ok(Outcome::Done(tag))) => (&it.returning, tag.count == Some(1)),
+        _ => return false,
+    };
+    may_be_first && unlocks(statement) && !returning.iter().flat_map(|it| &it.exprs).any(has_unlock)
 }
 
 /// Whether `statement` only reads and writes the rows of tables. It does not sleep, migrate or list locks.

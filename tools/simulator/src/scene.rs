@@ -92,9 +92,7 @@ pub enum Scene {
     WriterOnDownWorker,
     /// So does the copy of a column, through another worker or through that one.
     CopyBesideDownWorker,
-    /// `LOCK TABLE` keeps out the writers of a worker that has just been started again.
-    LockBesideRestarts,
-    /// And those of one that was given up on, and has yet to rejoin.
+    /// `LOCK TABLE` keeps out the writers of a worker that was given up on, and has yet to rejoin.
     LockBesideRejoins,
     /// A new leader keeps a transaction's rows locked, and its commit still fails a constraint that it breaks.
     LocksAcrossLeaders,
@@ -206,7 +204,6 @@ impl Scene {
             Scene::MigrationsAtTheFirstTry => precedence::migrations_at_the_first_try(world),
             Scene::BesideChangesOfTheCatalog => precedence::beside_changes_of_the_catalog(world),
             Scene::WriteBesideBusyPartner => precedence::write_beside_busy_partner(world),
-            Scene::LockBesideRestarts => table_locks::beside_restarts(world),
             Scene::LockBesideRejoins => table_locks::beside_rejoins(world),
             Scene::BrokenLink => broken_link(world),
             Scene::ChangeWhileDown => change_while_down(world),

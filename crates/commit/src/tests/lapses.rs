@@ -26,6 +26,7 @@ impl Log {
             pid: OWN_PID,
             only_copies: false,
             relations: Relations::from_iter([(ObjectId::Table(VOTES), mode)]),
+            relied_on: Relations::default(),
             grants_seen: self.state.grant_count(),
         }
     }
@@ -102,6 +103,9 @@ fn only_a_load_passes_copies_and_the_sessions_that_wait_for_it() {
             log.lock_and_unlock(RIVAL, (VOTES, Exclusive), spared.map(BTreeSet::from));
         }
         assert_eq!(log.admits(&weak), is_admitted, "{only_copies} and {grants:?}");
+        let has_gone_on =
+            WeakLocks { only_copies: false, relied_on: weak.relations.clone(), ..weak };
+        assert!(!log.admits(&has_gone_on), "{grants:?}");
     }
 }
 
