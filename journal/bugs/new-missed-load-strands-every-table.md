@@ -8,8 +8,10 @@
 
 **Fix.** Such a shard now records which indexes it is short of (`Holding::Short`), from format 3 on. It is whole again once their tables have been dropped or truncated, and a backfill makes any other index that it had owed.
 
+An independent test of that fix found that a damaged store with no room still emptied itself without asking whether a peer had such a shard. It now asks, as for a whole one.
+
 While the loaded table exists, the shard still serves nothing. Those rows were acknowledged and are on no disk that runs, so it is for the operator to bring one back or give them up. A shard that splits while it is short is emptied, like any that is being copied, and then needs a peer.
 
 **Cost.** A new variant in the store's record of its shards.
 
-**Test.** `the_last_replica_serves_again_once_the_loads_that_it_missed_are_given_up`, in `crates/weir/tests/loads.rs`.
+**Test.** `the_last_replica_serves_again_once_the_loads_that_it_missed_are_given_up`, in `crates/weir/tests/loads.rs`, and `a_damaged_store_that_has_missed_a_load_keeps_the_last_copy_of_its_other_tables`, in `disks.rs` beside it.

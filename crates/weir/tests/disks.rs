@@ -358,6 +358,39 @@ fn one_small_disk_stops_no_write_and_is_freed_by_a_drop_that_it_could_not_reach(
     assert_freed(&mut cluster);
 }
 
+fn damage_large_files(disk: &SmallDisk) {
+    for file in files(&disk.0.join("store")) {
+        let mut bytes = fs::read(&file).unwrap();
+        if bytes.len() > 500_000 {
+            bytes[200_000..200_064].iter_mut().for_each(|byte| *byte ^= 0x55);
+            fs::write(file, bytes).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_damaged_store_that_has_missed_a_load_keeps_the_last_copy_of_its_other_tables() {
+    let Some((mut cluster, disks)) = cramped(3, 1) else { return };
+    cluster.await_newest_format().unwrap();
+    let mut client = cluster.workers[0].connect().unwrap();
+    for _ in 0..9 {
+        wait_for("room", || Ok(add_noise(&mut client, 4)?)).unwrap();
+    }
+    cluster.workers[2].stop().unwrap();
+    assert_eq!(load(&cluster.workers[0], 1000, String::new).unwrap(), 1000);
+    for worker in &mut cluster.workers[..2] {
+        worker.kill().unwrap();
+    }
+    damage_large_files(&disks[0]);
+    let last = &mut cluster.workers[2];
+    last.start().unwrap();
+    wait_for_log(last, "missed some of a load");
+    wait_for_log(last, "this store is to be replaced");
+    // It looks five times a second whether it may go.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(!last.log().contains("emptying the store"));
+}
+
 #[test]
 fn a_full_store_and_a_damaged_one_do_not_wait_for_each_other() {
     let Some((mut cluster, disks)) = cramped(3, 2) else { return };
@@ -370,13 +403,7 @@ fn a_full_store_and_a_damaged_one_do_not_wait_for_each_other() {
 
     // The other small disk has no room for a second store.
     cluster.workers[1].kill().unwrap();
-    for file in files(&disks[0].0.join("store")) {
-        let mut bytes = fs::read(&file).unwrap();
-        if bytes.len() > 500_000 {
-            bytes[200_000..200_064].iter_mut().for_each(|byte| *byte ^= 0x55);
-            fs::write(file, bytes).unwrap();
-        }
-    }
+    damage_large_files(&disks[0]);
     cluster.workers[1].start().unwrap();
     wait_for_log(&cluster.workers[1], "this store is to be replaced");
     client.batch_execute("ALTER SYSTEM SET weir.give_up_after = '5s'").unwrap();

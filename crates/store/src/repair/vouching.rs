@@ -31,7 +31,8 @@ pub async fn at_stake(replica: &Replica) -> Option<(Position, Holders)> {
     let writer = replica.writer.lock().await;
     // What a provisional store has yet to copy is in the stale one, which would go too.
     let held = writer.holdings().all().iter();
-    let held = held.filter(|(_, holding)| **holding == Holding::Whole || writer.is_provisional());
+    let held = held
+        .filter(|(_, holding)| !matches!(holding, Holding::Copying(_)) || writer.is_provisional());
     let holders = held.map(|(&shard, _)| (writer.bucket(shard), peers(replica, shard)));
     Some((writer.unsound_since()?, holders.collect()))
 }
