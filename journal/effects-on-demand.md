@@ -15,6 +15,8 @@ A product of 12 sources, 20 layers and 10 readers showed how many there were. In
 Between an effect and a reader that may stop, a step must read no row ahead, or be one that PostgreSQL too can run to its end: an aggregate, or a sort that `ORDER BY` asks for. A sort that only breaks ties moves beneath the effect. Anything else gets `0A000`.
 A cursor, or a portal that is read in parts, is planned beneath a limit that it never reaches. A `WITH` query that is named twice still runs first, so some reader must be sure to read all of it (`sql/src/bind/chain/full_reads.rs`).
 
+Now 320 of the 2,400 are refused, and 47 match none of the four plans. Of those, 21 group or deduplicate all rows where PostgreSQL walked an index, two read all of an `IN` subquery, and 24 are [still open](bugs/new-limit-leaves-locks-behind.md).
+
 **A wrong guess.** The first version refused `id IN (1, 2, 3) AND pg_try_advisory_lock(id) LIMIT 1`, since the planner put the test inside its join to the list. It also refused most limits within writes, whose ties were broken by every column, the drawn one too.
 
 **The cost.** Those refusals. A sort that has moved holds all its rows, and not only the first. Under a cursor, a fetch size or an outer limit, each draw waits for the leader, and a join looks up one row at a time.

@@ -5,6 +5,7 @@
 
 mod consulted;
 mod derived;
+mod doubt;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -89,6 +90,8 @@ pub struct Catalog {
     namespaces: Namespaces,
     #[serde(default, with = "weir_format::Since::<3>")]
     has_format_3: bool,
+    #[serde(skip)]
+    doubt: doubt::Doubt,
 }
 
 /// Other ways to find objects, derived from the objects alone.

@@ -43,6 +43,9 @@ pub struct Holder {
     /// See [`RelationLocks::only_copy`](super::RelationLocks::only_copy).
     #[serde(default, with = "weir_format::Since::<3>")]
     pub only_copies: bool,
+    /// See [`RelationLocks::end_statement`](super::RelationLocks::end_statement).
+    #[serde(default, with = "weir_format::Since::<3>")]
+    pub relied_on: Relations,
 }
 
 /// What a transaction can wait for.
@@ -108,8 +111,8 @@ pub(super) fn may_share(
 
 impl Holder {
     pub(super) fn new((id, pid): (CommitRequestId, i32), began: Position) -> Holder {
-        let (weak, strong, awaited, only_copies) = Default::default();
-        Holder { id, pid, began, weak, strong, awaited, only_copies }
+        let (weak, strong, awaited, only_copies, relied_on) = Default::default();
+        Holder { id, pid, began, weak, strong, awaited, only_copies, relied_on }
     }
 }
 
@@ -162,6 +165,10 @@ impl LockTable {
     pub(super) fn set_only_copies(&self, id: CommitRequestId, only_copies: bool) {
         self.edit(id, |holder| holder.only_copies = only_copies);
         self.stirred.notify_waiters();
+    }
+
+    pub(super) fn set_relied_on(&self, id: CommitRequestId, weak: &Relations) {
+        self.edit(id, |holder| holder.relied_on.clone_from(weak));
     }
 
     pub(super) fn set_weak(&self, id: CommitRequestId, weak: &Relations) {
@@ -271,7 +278,7 @@ pub(super) struct AwaitDrained {
     /// Whether it is for a load, which does not wait for those who only copy.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub spares_copies: bool,
-    /// The sessions that it does not wait for either, since they wait for its own.
+    /// The sessions whose running statements it does not wait for either, since they wait for its own.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub spared: BTreeSet<i32>,
 }
@@ -282,7 +289,7 @@ impl AwaitDrained {
             && holder.began < self.began_before
             && holder.weak.conflicts_with(&self.wanted)
             && !(self.spares_copies && holder.only_copies)
-            && !self.spared.contains(&holder.pid)
+            && (!self.spared.contains(&holder.pid) || holder.relied_on.conflicts_with(&self.wanted))
     }
 }
 

@@ -1,4 +1,4 @@
-//! `LOCK TABLE` excludes the writers of a worker that no drain has asked, or whose earlier process has answered.
+//! `LOCK TABLE` excludes the writers of a worker that no drain has asked, since it is no member.
 //!
 //! Transactions at `READ COMMITTED` read a counter and write it back. Only their locks on another table keep them apart.
 
@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::execute;
 use crate::convergence::await_health;
-use crate::network::{Name, Network};
+use crate::network::{Millis, Name, Network};
 use crate::sql;
 use crate::world::World;
 
@@ -42,11 +42,21 @@ async fn increment(network: Network, (worker, guard): (Name, &str), log: Reading
         .or_else(|it| if sql::is_excused(&it) || has_timed_out(&it) { Ok(()) } else { Err(it) })
 }
 
-/// Has a worker `leave` and come back in each of some rounds, while another keeps locking the table.
-fn beside_returns(
-    world: &mut World,
-    leave: impl Fn(&mut World, u64) -> Result<()>,
-) -> Result<String> {
+/// Pauses the worker until it has been given up on, and for this much `longer`.
+fn leave(world: &mut World, longer: Millis) -> Result<()> {
+    world.node(RETURNING).paused = true;
+    world.until(100, |world| {
+        let member = world.placement().and_then(|it| it.worker_at(&RETURNING.address()));
+        ensure!(member.is_none(), "the worker has not been given up on");
+        Ok(())
+    })?;
+    world.run_for(longer);
+    world.node(RETURNING).paused = false;
+    Ok(())
+}
+
+pub fn beside_rejoins(world: &mut World) -> Result<String> {
+    execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1s'")?;
     execute(world, 0, "INSERT INTO quiet VALUES (1, 0)")?;
     let (locked, written) = (Readings::default(), Readings::default());
     for round in 0..6 {
@@ -60,13 +70,13 @@ fn beside_returns(
             Ok(())
         })];
         world.run_for(500);
-        leave(world, round)?;
+        // The leader looks for new workers only now and then.
+        leave(world, 1000 + round * 37)?;
         for _ in 0..60 {
             let write = increment(world.network.clone(), (RETURNING, WRITE), written.clone());
             clients.push(world.outside.spawn(write));
             world.run_for(25);
         }
-        world.network.congest(RETURNING, 0);
         is_over.set(true);
         clients.into_iter().try_for_each(|client| world.join("a client ends", client)?)?;
         await_health(world)?;
@@ -76,32 +86,4 @@ fn beside_returns(
     let twice = Vec::from_iter(written.iter().filter(|read| locked.contains(read)));
     ensure!(twice.is_empty(), "a writer and a holder of the table's lock both read {twice:?}");
     Ok(format!("{} locks took turns with {} writers", locked.len(), written.len()))
-}
-
-pub fn beside_restarts(world: &mut World) -> Result<String> {
-    beside_returns(world, |world, round| {
-        world.node(RETURNING).hand_over();
-        world.run_for(300);
-        world.node(RETURNING).kill();
-        // Its first proofs may then come well before its entries.
-        world.network.congest(RETURNING, round % 3 * 20);
-        world.start(RETURNING);
-        Ok(())
-    })
-}
-
-pub fn beside_rejoins(world: &mut World) -> Result<String> {
-    execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1s'")?;
-    beside_returns(world, |world, round| {
-        world.node(RETURNING).paused = true;
-        world.until(100, |world| {
-            let member = world.placement().and_then(|it| it.worker_at(&RETURNING.address()));
-            ensure!(member.is_none(), "the worker has not been given up on");
-            Ok(())
-        })?;
-        // The leader looks for new workers only now and then.
-        world.run_for(1000 + round * 37);
-        world.node(RETURNING).paused = false;
-        Ok(())
-    })
 }

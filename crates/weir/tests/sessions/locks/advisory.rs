@@ -175,6 +175,25 @@ fn a_batch_that_has_unlocked_and_not_waited_since_can_be_run_again() {
 }
 
 #[test]
+fn an_update_or_a_delete_has_unlocked_by_the_time_that_it_waits_for_any_row() {
+    let script = |(write, outcome)| {
+        format!(
+            "a: SELECT pg_advisory_lock(id) FROM t
+             b: BEGIN; SELECT FROM t WHERE id = 2 FOR UPDATE
+             a: {write}  => waits
+             b: SELECT pg_advisory_xact_lock(2); COMMIT  => COMMIT
+             a: => {outcome}"
+        )
+    };
+    let writes = [
+        ("UPDATE t SET n = pg_advisory_unlock(id)::int", "UPDATE 3"),
+        ("BEGIN; DELETE FROM t WHERE pg_advisory_unlock(id)", "DELETE 3"),
+        ("UPDATE t SET n = 1 WHERE id = 2 AND pg_advisory_unlock(2) RETURNING n", "(1)"),
+    ];
+    at_both_levels(&writes.map(script).join("\n\n"));
+}
+
+#[test]
 fn a_write_of_one_row_has_unlocked_by_the_time_that_it_waits_for_that() {
     let script = |write| {
         format!(
