@@ -96,15 +96,7 @@ impl Binder<'_> {
             shared.push(self.share(name, sides)?);
         }
         if join.jointype() != JoinType::JoinInner {
-            self.find_witnesses(&mut left, 0);
-            self.find_witnesses(&mut right, left.plan.width());
-            right = self.with_marker(right, left.plan.width());
-        }
-        for (side, kept_by) in [(&mut left, JoinType::JoinLeft), (&mut right, JoinType::JoinRight)]
-        {
-            if ![JoinType::JoinInner, kept_by].contains(&join.jointype()) {
-                side.scope.origins.iter_mut().for_each(|origin| origin.pad());
-            }
+            right = self.ready_for_padding(join.jointype(), &mut left, right);
         }
         let on_left = left.scope.relations.len();
         let mut scope = left.scope.merged(right.scope)?;
@@ -150,6 +142,19 @@ impl Binder<'_> {
             scope = Scope { origins: scope.origins, ..Scope::of(whole.aliased(Some(alias))?) };
         }
         Ok(Source { plan, scope, order })
+    }
+
+    /// Has both sides of an outer join note what they need for rows that may be absent. Gives back the `right`.
+    fn ready_for_padding(&self, kind: JoinType, left: &mut Source, mut right: Source) -> Source {
+        for (side, kept_by) in [(&mut *left, JoinType::JoinLeft), (&mut right, JoinType::JoinRight)]
+        {
+            if kind != kept_by {
+                side.scope.origins.iter_mut().for_each(|origin| origin.pad());
+            }
+        }
+        self.find_witnesses(left, 0);
+        self.find_witnesses(&mut right, left.plan.width());
+        self.with_marker(right, left.plan.width())
     }
 
     /// The join of a `MERGE`, whose `source` cannot see its `target`, and the names of that source alone.
