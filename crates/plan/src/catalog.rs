@@ -88,10 +88,10 @@ pub struct Catalog {
     directory: Noted<Directory>,
     roles: Roles,
     namespaces: Namespaces,
-    #[serde(skip)]
-    doubt: doubt::Doubt,
     #[serde(default, with = "weir_format::Since::<3>")]
     has_format_3: bool,
+    #[serde(skip)]
+    doubt: doubt::Doubt,
 }
 
 /// Other ways to find objects, derived from the objects alone.
