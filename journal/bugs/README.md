@@ -253,7 +253,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [parsed-statement-strands-a-rival](new-parsed-statement-strands-a-rival.md): A block got `40001` if a rival migration came between a statement's Parse and its run
 - [parser-guess-misses](new-parser-guess-misses.md): Two texts still took far more memory to parse than was counted
 - [parser-takes-gigabytes](new-parser-takes-gigabytes.md): A short `UPDATE` took gigabytes while it was parsed
-- [passed-copy-is-called-malformed](new-passed-copy-is-called-malformed.md) (**open**): A valid `COPY` is called malformed after a migration has passed its worker
+- [passed-copy-is-called-malformed](new-passed-copy-is-called-malformed.md): A valid `COPY` was called malformed after a migration had passed its worker
 - [pause-of-a-rebuild-only-grew](new-pause-of-a-rebuild-only-grew.md): A table that was suspended every quarter of an hour came to be out of use for ten minutes of each
 - [paused-compactions-stop-backfills](new-paused-compactions-stop-backfills.md): One worker's paused compactions stopped every backfill and staged load
 - [portal-keeps-an-uncounted-statement](new-portal-keeps-an-uncounted-statement.md): Idle transactions kept their unnamed statements outside `--memory`
