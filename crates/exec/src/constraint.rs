@@ -31,7 +31,9 @@ impl Transaction {
                 let index = self.scope.catalog.index(key.references).expect("it has a referent");
                 let parent = self.scope.table(index.table)?;
                 let orphans = orphans(rows.filter(complete(&key.columns)), key, parent, index);
-                self.any(orphans, now).await?.map(|row| violation::orphan(table, key, parent, &row))
+                self.any(orphans, now)
+                    .await?
+                    .map(|row| violation::orphan(table, key, (parent, index), &row))
             }
             Constraint::Unique(index) => {
                 let filter =

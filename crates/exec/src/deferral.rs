@@ -259,7 +259,7 @@ impl Transaction {
         };
         Err(match &suspects[&row.key(&key.columns)] {
             Some(old) => violation::still_referenced((parent, index), (child, key), old),
-            None => violation::orphan(child, key, parent, &row),
+            None => violation::orphan(child, key, (parent, index), &row),
         })
     }
 }

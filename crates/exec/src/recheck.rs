@@ -129,7 +129,7 @@ impl Transaction {
             false
         };
         self.search(index, &wanted, strike).await?;
-        Ok(missing.values().next().map(|row| violation::orphan(child, key, parent, row)))
+        Ok(missing.values().next().map(|row| violation::orphan(child, key, (parent, index), row)))
     }
 
     /// The error for a key that the writes took from the parent, and that a row of `child` refers to.

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use weir_plan::{Check, ForeignKey, Index, Table};
-use weir_types::{Error, Row, SqlState};
+use weir_types::{Error, Row, SqlState, Type, Value};
 
 /// A value in a message is cut short after this many bytes.
 const MAX_VALUE_BYTES: usize = 64;
@@ -61,7 +61,23 @@ pub(crate) fn existing_duplicate(table: &Table, index: &Index, row: &Row) -> Err
 }
 
 /// `row` of `child` refers to a row that `parent` does not have.
-pub fn orphan(child: &Table, reference: &ForeignKey, parent: &Table, row: &Row) -> Error {
+pub fn orphan(
+    child: &Table,
+    reference: &ForeignKey,
+    (parent, index): (&Table, &Index),
+    row: &Row,
+) -> Error {
+    // Keys are compared by their bytes, and `character` is held without its padding. So the row may be there after all.
+    let is_padded = |(&ours, &theirs): (&usize, &usize)| {
+        matches!(parent.columns[theirs].ty, Type::Bpchar(_))
+            && matches!(&row[ours], Value::Text(text) if text.ends_with(' '))
+    };
+    if reference.columns.iter().zip(&index.columns).any(is_padded) {
+        return Error::unsupported("a trailing space in a reference to a column of type character")
+            .with_hint("Trim the value, or give both columns one type.")
+            .with_table(&child.name)
+            .with_constraint(&reference.name);
+    }
     let (name, key) = (&reference.name, key(child, &reference.as_written(&reference.columns), row));
     let message = format!(
         "insert or update on table \"{}\" violates foreign key constraint \"{name}\"",

@@ -356,8 +356,9 @@ impl Load {
             }
             Rule::Reference(nth) => {
                 let key = &table.foreign_keys[nth];
-                let parent = catalog.index(key.references).and_then(|i| catalog.table(i.table));
-                orphan(table, key, parent.expect("a foreign key has a referent"), &row)
+                let index = catalog.index(key.references).expect("a foreign key has a referent");
+                let parent = catalog.table(index.table).expect("an index has a table");
+                orphan(table, key, (parent, index), &row)
             }
         })
     }

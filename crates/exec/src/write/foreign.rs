@@ -403,7 +403,7 @@ impl Writer<'_> {
                     self.transaction.suspect((table.id, key), wanted, None)?;
                 } else if self.is_latest(table, row) {
                     let parent = self.transaction.scope.table(index.table)?;
-                    return Err(violation::orphan(table, key, parent, row));
+                    return Err(violation::orphan(table, key, (parent, index), row));
                 }
             }
             pace(at).await;
