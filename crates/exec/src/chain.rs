@@ -6,8 +6,8 @@
 use std::ops::{Deref, DerefMut};
 
 use weir_expr::Context;
-use weir_plan::Query;
-use weir_types::Result;
+use weir_plan::{LockingQuery, Query};
+use weir_types::{Result, Row};
 
 use crate::overlay::RowId;
 use crate::scope::Scope;
@@ -36,6 +36,17 @@ impl Transaction {
     /// Whether an earlier write of the chain has written a row, if only to leave it as it was.
     pub(crate) fn is_spent(&self, id: &RowId) -> bool {
         self.before_chain.as_ref().is_some_and(|(_, start)| self.has_written_since(start, id))
+    }
+
+    /// Whether that is so of a row which a `row` of `locking` would lock. As in PostgreSQL, it is then left out.
+    pub(crate) fn locks_spent_row(&self, locking: &LockingQuery, row: &Row) -> bool {
+        self.has_spent_rows()
+            && locking.targets.iter().any(|it| self.is_spent(&(it.table, row.key(&it.key))))
+    }
+
+    /// Whether that is so of any row.
+    pub(crate) fn has_spent_rows(&self) -> bool {
+        self.before_chain.as_ref().is_some_and(|(_, start)| self.undo.len() > start.writes)
     }
 }
 

@@ -12,13 +12,15 @@ use std::sync::Arc;
 
 use weir_expr::{Context, Expr};
 use weir_plan::{
-    Index, KeyLock, KeyLockKind, LockStrength, LockTarget, LockingQuery, Read, Top, WaitPolicy,
+    Index, KeyLock, KeyLockKind, LockStrength, LockTarget, LockingQuery, Plan, Read, Top,
+    WaitPolicy,
 };
 use weir_types::{IndexId, Key, Result, Row};
 
 use crate::lock_calls::Locks;
 use crate::reads::Reads;
 use crate::scope::Scope;
+use crate::skip_locked::CANDIDATE_GROWTH;
 use crate::skipping_cursor::goes_row_by_row;
 use crate::slices::pace;
 use crate::step::Limit;
@@ -148,7 +150,9 @@ impl Transaction {
         let skips =
             |it: &&LockTarget| it.wait == WaitPolicy::Skip && self.scope.is_stored(it.table);
         let skipping = Vec::from_iter(targets.iter().filter(skips));
-        let rows = if skipping.is_empty() {
+        let rows = if skipping.is_empty() && self.has_spent_rows() {
+            Box::pin(self.first_unspent(locking, end, context)).await?
+        } else if skipping.is_empty() {
             let planned = self.plan_locking(&self.source(), locking, end, context).await?;
             planned.evaluate().collect(&mut self.lease).await?
         } else if self.fetch.is_some() && goes_row_by_row(locking) {
@@ -173,6 +177,38 @@ impl Transaction {
         let rows =
             Vec::from_iter(rows.iter().skip(offset).map(|row| row[..query.columns.len()].into()));
         Ok(Written { count: rows.len() as u64, rows })
+    }
+
+    /// The first `count` rows of `locking`, not counting those that its statement [has written](Self::locks_spent_row).
+    async fn first_unspent(
+        &mut self,
+        locking: &LockingQuery,
+        count: Option<usize>,
+        context: &Context<'_>,
+    ) -> Result<Vec<Row>> {
+        // What draws or locks must not be run twice.
+        let has_effect = locking.query.plan.operators().flat_map(Plan::exprs).any(Expr::has_effect);
+        let (mut window, count) = (count.filter(|_| !has_effect), count.unwrap_or(usize::MAX));
+        loop {
+            let planned = self.plan_locking(&self.source(), locking, window, context).await?;
+            let (mut evaluation, mut kept, mut seen) = (planned.evaluate(), Vec::new(), 0);
+            while kept.len() < count && !evaluation.has_ended() {
+                let (missing, mut rows) = (count - kept.len(), Vec::new());
+                let take = evaluation.advance(|row, _| {
+                    rows.push(row.unpack());
+                    rows.len() < missing
+                });
+                take.await?;
+                seen += rows.len();
+                rows.retain(|row| !self.locks_spent_row(locking, row));
+                self.lease.hold(&rows)?;
+                kept.append(&mut rows);
+            }
+            if kept.len() >= count || window.is_none_or(|window| seen < window) {
+                return Ok(kept);
+            }
+            window = window.map(|window| window.saturating_mul(CANDIDATE_GROWTH));
+        }
     }
 
     /// Notes a lock that the running statement needs.

@@ -13,7 +13,7 @@ use crate::scope::Scope;
 
 /// How many more candidates than it needs `SKIP LOCKED` first offers, and how that grows if all are taken.
 pub(crate) const SPARE_CANDIDATES: usize = 48;
-const CANDIDATE_GROWTH: usize = 4;
+pub(crate) const CANDIDATE_GROWTH: usize = 4;
 /// The most that it offers in one request.
 pub(crate) const MAX_CANDIDATES: usize = 4096;
 
@@ -93,6 +93,7 @@ impl Transaction {
                 self.lease.hold(&rows)?;
                 // They are known by their keys, since `ORDER BY random()` gives each window another order.
                 rows.retain(|row| !offered.contains(seen.push_mut(keys_of(row, &locking.targets))));
+                rows.retain(|row| !self.locks_spent_row(locking, row));
                 let taken = self.lock_free(&rows, skipping, missing).await?;
                 picked.extend(taken.into_iter().map(|at| rows[at].clone()));
             }

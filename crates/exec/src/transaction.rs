@@ -312,7 +312,8 @@ impl Transaction {
         tables.filter(|&table| self.scope.shared.stored.table(table).is_some()).collect()
     }
 
-    fn tables_read(&self) -> impl Iterator<Item = TableId> {
+    /// The tables that it has read, perhaps with repeats.
+    pub fn tables_read(&self) -> impl Iterator<Item = TableId> {
         let read = self.reads().into_iter().filter_map(|read| match read {
             Read::Table(table) | Read::Schema(table) => Some(table),
             Read::Key(index, _) | Read::Presence(index, _) | Read::Range(index, ..) => {

@@ -15,7 +15,7 @@ use weir_txn::relation_locks::RelationLocks;
 use weir_txn::schema::draft::{Draft, Request};
 use weir_txn::schema::footprint::Footprint;
 use weir_txn::schema::phases::{Phases, written};
-use weir_types::{HashMap, Notice, Result, SqlState, TableId};
+use weir_types::{HashMap, HashSet, Notice, Result, SqlState, TableId};
 
 use crate::Migrations;
 use crate::commit::Race;
@@ -38,6 +38,8 @@ struct Claim {
     checked: Result<()>,
     /// Whether its transaction's check is the only one, and not the migration's.
     is_settled: bool,
+    /// Whether its tables may have changed between that check and the present snapshot.
+    is_stale: bool,
 }
 
 impl Provisional {
@@ -51,41 +53,68 @@ impl Provisional {
         self.0.iter().flat_map(|claim| claim.tables.iter().copied())
     }
 
-    /// Whether its migration will check them all, so that their checks can be [repeated](Self::repeat).
-    pub fn are_all_kept(&self, draft: &Draft) -> bool {
-        let kept = if self.is_empty() { Vec::new() } else { draft.unsettled_constraints() };
+    /// The tables that must be unchanged for a refresh, since their checks will not be [repeated](Self::repeat).
+    ///
+    /// At `READ COMMITTED` a constraint that has been dropped or rolled back need not go on holding.
+    pub fn tables_to_validate(
+        &self,
+        draft: Option<&Draft>,
+        is_read_committed: bool,
+    ) -> Vec<TableId> {
+        if is_read_committed || self.is_empty() {
+            return draft.map_or_else(Vec::new, |draft| draft.scanned.clone());
+        }
+        let kept = draft.map_or_else(Vec::new, Draft::unsettled_constraints);
         let kept = Constraint::requirements(&kept);
-        self.0.iter().all(|claim| kept.contains(&claim.constraint.requirement()))
+        let are_all_kept = self.0.iter().all(|it| kept.contains(&it.constraint.requirement()));
+        self.tables().filter(|_| !are_all_kept).collect()
     }
 
-    /// Checks them again, once `transaction` has moved on to a snapshot where their tables may have other rows.
+    /// Notes that the transaction has a later snapshot, in which the `validated` tables are as they were.
+    pub fn note_refresh(&mut self, validated: &[TableId]) {
+        let validated = HashSet::from_iter(validated);
+        for claim in &mut self.0 {
+            claim.is_stale |= !claim.tables.iter().all(|table| validated.contains(table));
+        }
+    }
+
+    /// Checks again those that `draft` has, and whose tables may have other rows by now.
     pub async fn repeat(
         &mut self,
         draft: &Draft,
         transaction: &Transaction,
         now: i64,
     ) -> Result<()> {
+        if !self.0.iter().any(|claim| claim.is_stale) {
+            return Ok(());
+        }
         let kept = draft.unsettled_constraints();
         let kept = HashMap::from_iter(kept.iter().map(|it| (it.requirement(), it)));
-        for claim in &mut self.0 {
+        for claim in self.0.iter_mut().filter(|claim| claim.is_stale) {
             if let Some(&constraint) = kept.get(&claim.constraint.requirement()) {
                 pace(CHECK_FUEL).await;
                 claim.checked = transaction.blank().verify(constraint, now).await;
                 if claim.checked.as_ref().is_err_and(|it| it.code != SqlState::OUT_OF_MEMORY) {
                     return Err(concurrent_change());
                 }
+                claim.is_stale = false;
             }
         }
         Ok(())
     }
 
     /// Called at the commit. No migration will check a constraint that has since been dropped or rolled
-    /// back. So its statement must have checked it on the snapshot, and its tables count as read.
-    pub fn account(&self, draft: Option<&Draft>, transaction: &Transaction) -> Result<()> {
+    /// back. So its statement must have checked it on the snapshot, and at `SERIALIZABLE` its tables count as read.
+    pub fn account(
+        &self,
+        draft: Option<&Draft>,
+        transaction: &Transaction,
+        is_read_committed: bool,
+    ) -> Result<()> {
         let kept = draft.map_or_else(Vec::new, Draft::unsettled_constraints);
         let added = draft.map_or_else(Vec::new, |it| Constraint::added(it.base(), it.catalog()));
         let (kept, added) = (Constraint::requirements(&kept), Constraint::requirements(&added));
-        for Claim { constraint, tables, checked, is_settled } in &self.0 {
+        for Claim { constraint, tables, checked, is_settled, .. } in &self.0 {
             let kept = if *is_settled { &added } else { &kept };
             if !kept.contains(&constraint.requirement()) {
                 checked.clone().map_err(|error| {
@@ -93,7 +122,9 @@ impl Provisional {
                         "A constraint that the transaction added and removed could not be checked.",
                     )
                 })?;
-                tables.iter().for_each(|&table| transaction.assume_read(table));
+                if !is_read_committed {
+                    tables.iter().for_each(|&table| transaction.assume_read(table));
+                }
             }
         }
         Ok(())
@@ -223,7 +254,13 @@ async fn impose(
                 // dropped. If somebody else drops that too, the two changes of the table conflict.
                 if draft.base().table(constraint.table()).is_some() && is_new {
                     let tables = constraint.tables(draft.catalog()).collect();
-                    provisional.0.push(Claim { constraint, tables, checked, is_settled: false });
+                    provisional.0.push(Claim {
+                        constraint,
+                        tables,
+                        checked,
+                        is_settled: false,
+                        is_stale: false,
+                    });
                 }
                 return Ok(());
             }
@@ -235,7 +272,13 @@ async fn impose(
         let tables = Vec::from_iter(reader.tables());
         draft.scanned.extend(&tables);
         let constraint = constraint.clone();
-        provisional.0.push(Claim { constraint, tables, checked: Ok(()), is_settled: true });
+        provisional.0.push(Claim {
+            constraint,
+            tables,
+            checked: Ok(()),
+            is_settled: true,
+            is_stale: false,
+        });
     } else {
         transaction.verify(&constraint, now).await?;
     }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use weir_log::Step;
 use weir_plan::Catalog;
+use weir_txn::followed::FollowedTables;
 use weir_txn::statement::{Binding, Prepared};
 use weir_txn::workspace::{Purpose, Workspace};
 use weir_types::{Position, Result, Value};
@@ -39,6 +40,9 @@ pub(super) struct ReadBatch {
     pub is_latest: bool,
     clock: Clock,
     pub view_reads: ViewReads,
+    /// The followed tables of those reads, which are readable at `step`. Elsewhere in the range, an answer may be true
+    /// only because its table has fallen behind the upstream.
+    followed: FollowedTables,
     rereads: usize,
     /// Once the range has been narrowed to one position, what was computed there.
     workspace: Option<Workspace>,
@@ -163,13 +167,19 @@ impl Session {
         (since, upto): (Position, Position),
     ) -> bool {
         let last = upto.min(self.ceiling());
-        if !self.batch.as_ref().is_some_and(|batch| (since..=last).contains(&batch.step.position)) {
+        let is_readable = |step: &Step| {
+            let earlier = self.batch.as_ref().map(|batch| &batch.followed);
+            let mut all = earlier.into_iter().chain(binding.followed.as_deref());
+            all.all(|tables| tables.unreadable_at(step).is_none())
+        };
+        let will_do = |step: &Step| (since..=last).contains(&step.position) && is_readable(step);
+        if !self.batch.as_ref().is_some_and(|batch| will_do(&batch.step)) {
             let seen = self.horizon.as_ref().expect("it has accepted the answer").step();
             let step = match seen.position <= last {
                 true => Some(seen.clone()),
                 false => self.worker.stream().at(last),
             };
-            let Some(step) = step else { return false };
+            let Some(step) = step.filter(|step| is_readable(step)) else { return false };
             let now = self.worker.now().max(self.time_seen);
             self.open_batch(&step, since, now).step = step.clone();
         }
@@ -178,6 +188,7 @@ impl Session {
         assert!(batch.since <= batch.upto, "a batch's answers share a position");
         batch.clock = batch.clock.after_view(binding).expect("the batch admitted it");
         batch.view_reads.push(binding, params);
+        binding.followed.iter().for_each(|tables| batch.followed.add(tables));
         true
     }
 
@@ -197,6 +208,7 @@ impl Session {
                 is_latest: self.horizon.as_ref().is_some_and(|horizon| horizon.is_latest),
                 clock: Clock::Unread,
                 view_reads: ViewReads::default(),
+                followed: FollowedTables::default(),
                 rereads: 0,
                 workspace: None,
             })
@@ -229,7 +241,10 @@ impl Session {
         // The later the snapshot, the fewer writes a commit can conflict with.
         let stream = self.worker.stream();
         let latest = stream.at(batch.upto.min(stream.head().position));
-        let latest = latest.filter(|step| Arc::ptr_eq(&step.state.catalog, batch.catalog()));
+        let latest = latest.filter(|step| {
+            Arc::ptr_eq(&step.state.catalog, batch.catalog())
+                && batch.followed.unreadable_at(step).is_none()
+        });
         let step = latest.unwrap_or_else(|| batch.step.clone());
         assert!((batch.since..=batch.upto).contains(&step.position), "its answers are true there");
         let workspace = self.workspace(step.clone(), Purpose::Reading);

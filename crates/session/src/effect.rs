@@ -185,6 +185,8 @@ impl Session {
         };
         self.authorize(&Needs::only(vec![(ObjectId::Sequence(id), Privilege::Update)]), &catalog)?;
         let state = sequence.state_at(value, is_called)?;
+        let used = [(ObjectId::Sequence(id), weir_plan::LockMode::AccessShare)];
+        self.lock_sequences(&used.into_iter().collect()).await?;
         if !self.executor().is_some_and(|transaction| transaction.restart_private(sequence, state))
         {
             let restart = self.command(Command::Restart { sequence: id, state }).await?;

@@ -237,6 +237,10 @@ impl Session {
             };
             return Ok(rows);
         }
+        if may_draw(&statement.binding.lock()) && !self.is_read_only() {
+            let binding = statement.last_binding();
+            Box::pin(self.lock_sequences(&binding.relations)).await?;
+        }
         let guard = self.guard.clone();
         // A sequence may exist only in the transaction.
         if !statement.binding.lock().reads_data && !self.has_changed_catalog() {
@@ -506,6 +510,11 @@ impl Session {
 /// query's at the step that the caller holds.
 fn answer_of(outcome: Result<Answer, ReadError>) -> Result<Option<Answer>> {
     outcome.map(Some).or_else(|error| error.refusal().map_or(Ok(None), Err))
+}
+
+/// Whether it names a sequence, if only through a view.
+fn may_draw(binding: &Binding) -> bool {
+    binding.relations.ids().any(|id| matches!(id, weir_plan::ObjectId::Sequence(_)))
 }
 
 fn draws_from_a_sequence(binding: &Binding) -> bool {

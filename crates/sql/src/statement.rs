@@ -284,7 +284,26 @@ impl Statement {
         all
     }
 
+    /// The sequences that it draws from, if it is a write. Its text need not name those of defaults.
+    fn sequences(&self) -> Vec<ObjectId> {
+        let (source, mut exprs) = match self {
+            Statement::Insert(Insert { source, on_conflict: Some(clause), .. })
+                if let ConflictAction::Update { row, .. } = &clause.action =>
+            {
+                (Some(source), Vec::from_iter(row))
+            }
+            Statement::Insert(Insert { source, .. }) | Statement::Update(Update { source, .. }) => {
+                (Some(source), Vec::new())
+            }
+            Statement::CopyIn(CopyIn { row, .. }) => (None, Vec::from_iter(row)),
+            _ => return Vec::new(),
+        };
+        exprs.extend(source.into_iter().flat_map(Plan::operators).flat_map(Plan::exprs));
+        exprs.into_iter().flat_map(crate::ddl::drawn_by).collect()
+    }
+
     fn add_targets(&self, all: &mut Relations, catalog: &Catalog) {
+        self.sequences().into_iter().for_each(|sequence| all.add_read(sequence, catalog));
         match self {
             Statement::Insert(Insert { table, on_conflict: Some(clause), .. })
                 if matches!(clause.action, ConflictAction::Update { .. }) =>

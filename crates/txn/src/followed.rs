@@ -36,6 +36,16 @@ impl FollowedTables {
         (!marks.is_empty()).then(|| Arc::new(FollowedTables(marks)))
     }
 
+    /// Adds those of another statement.
+    pub fn add(&mut self, other: &FollowedTables) {
+        for mark in &other.0 {
+            if !self.0.iter().any(|known| Arc::ptr_eq(known, mark)) {
+                let place = self.0.partition_point(|it| it.subscription <= mark.subscription);
+                self.0.insert(place, mark.clone());
+            }
+        }
+    }
+
     /// Each of their subscriptions once.
     pub fn subscriptions(&self) -> impl Iterator<Item = SubscriptionId> {
         self.0.chunk_by(|a, b| a.subscription == b.subscription).map(|run| run[0].subscription)
@@ -77,6 +87,15 @@ impl FollowedTables {
             if error.code == SqlState::CANNOT_CONNECT_NOW {
                 error.code = SqlState::SERIALIZATION_FAILURE;
             }
+            error
+        })
+    }
+
+    /// Fails with `40001` unless a transaction that has read them may be refreshed to `step`. The upstream's changes to an
+    /// unreadable table are not applied, so no validation of its rows would notice them.
+    pub fn check_refresh(&self, step: &Step) -> Result<()> {
+        self.check(step).map_err(|mut error| {
+            error.code = SqlState::SERIALIZATION_FAILURE;
             error
         })
     }

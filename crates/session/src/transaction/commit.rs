@@ -66,7 +66,11 @@ impl Session {
         }
         let data = self.transaction.as_mut().and_then(|open| open.data.take());
         if let Some(Data { provisional, draft, workspace, .. }) = &data {
-            provisional.account(draft.as_ref(), &workspace.transaction)?;
+            provisional.account(
+                draft.as_ref(),
+                &workspace.transaction,
+                self.is_read_committed(),
+            )?;
         }
         let notifications = self.transaction.as_ref().map(|open| open.actions.notifications());
         let (notifications, mut position) = (notifications.unwrap_or_default(), None);

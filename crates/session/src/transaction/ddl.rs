@@ -2,7 +2,7 @@
 //!
 //! At first it locks out only other DDL, so reads, writes and backfills go on, and its exclusive locks are taken at
 //! the commit. But once the transaction has touched the rows of a table that it changes, any other write would
-//! defeat it. So it then takes them at once, as it does for a table that one of its writes scans.
+//! defeat it. So it then takes them at once, as it does when it restarts a sequence, and for a table that one of its writes scans.
 //! At `READ COMMITTED` nothing validates what it has read there, so it cannot commit if those locks have lapsed.
 
 use std::sync::Arc;
@@ -32,7 +32,8 @@ fn early_locks(draft: &Draft, used: &Relations, isolation: Isolation) -> Relatio
     let used = Relations::from_iter(used.iter().filter(|&(_, mode)| !is_validated(mode)));
     let is_touched = |id: &ObjectId| matches!(id, ObjectId::Table(_)) && used.names(*id);
     let touched = Vec::from_iter(wanted.ids().filter(is_touched));
-    if touched.is_empty() {
+    // What others drew from a restarted sequence before the commit would be drawn again after it.
+    if touched.is_empty() && !draft.restarts_a_sequence() {
         return Relations::default();
     }
     // A weaker lock would let readers in, who could then deadlock with its next statement.
@@ -171,7 +172,7 @@ impl Session {
         if drains && !self.relation_locks.strong().covers(wanted) {
             self.locks.contention.release();
         }
-        self.relation_locks.rely_on_locks(self.is_read_committed());
+        self.relation_locks.rely_on_locks(self.is_read_committed() || draft.restarts_a_sequence());
         let locks = &mut self.relation_locks;
         let outcome = self.worker.migrations().make_way((draft, wanted), locks, &self.guard).await;
         outcome.map_err(|error| self.migration_lost(wanted, error))

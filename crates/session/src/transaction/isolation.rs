@@ -43,9 +43,8 @@ impl Session {
 
     /// The workspace, ready for a statement to be run on it. One that `is_write` may be run again.
     pub(super) fn begin_statement(&mut self, is_write: bool) -> &mut Workspace {
-        let snapshot = self.data().workspace.step().position;
-        let (mut locks, records_queries) =
-            (self.statement_locks(snapshot), !self.is_read_committed());
+        let began = self.data().workspace.step().position.max(self.data().skips_from);
+        let (mut locks, records_queries) = (self.statement_locks(began), !self.is_read_committed());
         locks.is_write = is_write;
         let workspace = &mut self.data().workspace;
         workspace.transaction.lock_by(locks);

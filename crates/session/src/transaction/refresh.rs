@@ -5,10 +5,12 @@ use std::sync::Arc;
 use weir_log::Step;
 use weir_plan::{Catalog, Redo};
 use weir_txn::follow::concurrent_change;
+use weir_txn::followed::FollowedTables;
 use weir_txn::refresh::Validation;
 use weir_txn::schema::draft::Draft;
 use weir_types::{Result, SqlState};
 
+use super::snapshot::Data;
 use super::{Transaction, expired};
 use crate::Session;
 
@@ -36,11 +38,17 @@ impl Session {
     }
 
     async fn move_to(&mut self, step: Arc<Step>) -> Result<()> {
-        if step.position <= self.data().workspace.step().position {
-            return Ok(());
+        let (now, is_read_committed) = (self.now(), self.is_read_committed());
+        let data = self.data();
+        if step.position <= data.workspace.step().position {
+            return data.repeat_checks(now).await;
         }
-        let now = self.now();
-        self.data().account_for_view_reads(now).await?;
+        data.account_for_view_reads(now).await?;
+        if !is_read_committed
+            && let Some(read) = FollowedTables::of(&data.workspace.relations(), data.catalog())
+        {
+            read.check_refresh(&step)?;
+        }
         let open = self.transaction.as_mut().expect("a transaction is open");
         let draft = open.data.as_ref().and_then(|data| data.draft.as_ref());
         let drafts = match draft.is_some_and(Draft::has_skipped) {
@@ -50,9 +58,7 @@ impl Session {
 
         let data = open.data.as_ref().expect("it has a snapshot");
         // The early check of a constraint recorded no reads. It is repeated if it can be, and otherwise validated.
-        let repeats_checks =
-            data.draft.as_ref().is_some_and(|it| data.provisional.are_all_kept(it));
-        let mut whole = Vec::from_iter(data.provisional.tables().filter(|_| !repeats_checks));
+        let mut whole = data.provisional.tables_to_validate(data.draft.as_ref(), is_read_committed);
         whole.retain(|&table| data.workspace.step().state.catalog.table(table).is_some());
         // A rollback could bring back a version of the row that was made from the older one.
         let (is_plain, has_savepoints) = (data.draft.is_none(), !open.savepoints.is_empty());
@@ -65,11 +71,18 @@ impl Session {
         let data = self.data();
         data.is_torn = true;
         data.workspace.move_to(step.clone(), catalog_of(&data.draft, &step), redos).await?;
-        if let Some(draft) = data.draft.as_ref().filter(|_| repeats_checks) {
-            data.provisional.repeat(draft, &data.workspace.transaction, now).await?;
-        }
+        data.provisional.note_refresh(&whole);
+        data.repeat_checks(now).await?;
         data.is_torn = false;
         Ok(())
+    }
+}
+
+impl Data {
+    /// Checks the constraints of its draft that were last checked at an earlier snapshot. A rollback can bring one back.
+    async fn repeat_checks(&mut self, now: i64) -> Result<()> {
+        let Some(draft) = &self.draft else { return Ok(()) };
+        self.provisional.repeat(draft, &self.workspace.transaction, now).await
     }
 }
 

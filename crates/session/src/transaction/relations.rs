@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use weir_plan::Relations;
+use weir_plan::{ObjectId, Relations};
 use weir_sql::Statement;
 use weir_txn::activity::LockWait;
 use weir_txn::outcome::Outcome;
@@ -150,6 +150,19 @@ impl Session {
             self.start_running("").await?;
         }
         Ok(())
+    }
+
+    /// Waits for any transaction that has restarted a sequence among `used`. An open transaction keeps their locks.
+    pub(crate) async fn lock_sequences(&mut self, used: &Relations) -> Result<()> {
+        let wanted = used.iter().filter(|(id, _)| matches!(id, ObjectId::Sequence(_))).collect();
+        let outcome = match self.relation_locks.try_share(&wanted) {
+            true => Ok(()),
+            false => self.wait_to_share(&wanted).await,
+        };
+        if self.transaction.is_none() {
+            self.relation_locks.release();
+        }
+        outcome
     }
 
     /// `LOCK`. It takes no snapshot, so a transaction that begins with it sees all that the last holder wrote.

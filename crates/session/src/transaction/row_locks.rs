@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use weir_exec::{SavedValues, Savepoint, WantedLocks};
+use weir_log::Step;
 use weir_log::locks::{Lock, Resource};
 use weir_plan::{KeyLock, KeyLockKind, Read, WaitPolicy};
 use weir_sql::Statement;
@@ -77,14 +78,21 @@ impl Session {
             return self.confirm(result).await;
         }
         Box::pin(self.lock_earlier_writes()).await?;
-        // It would pass over the rows that have changed since its snapshot, though they are free.
-        if skips_locked(&binding)
-            && !is_fresh
-            && self.try_refresh(guard.run(self.worker.latest()).await?).await?
-        {
-            binding = self.admit(statement, Some(input)).await?;
+        if skips_locked(&binding) && !is_fresh {
+            let latest = self.begin_skipping().await?;
+            if self.try_refresh(latest).await? {
+                binding = self.admit(statement, Some(input)).await?;
+            }
         }
         Box::pin(self.run_and_lock((Some(statement), binding), input, is_fresh)).await
+    }
+
+    /// Keeps `SKIP LOCKED` from passing over a free row for a change between its snapshot and now. It takes such a row,
+    /// and so is run again or fails. Gives the latest step.
+    pub(super) async fn begin_skipping(&mut self) -> Result<Arc<Step>> {
+        let latest = self.guard.run(self.worker.latest()).await?;
+        self.data().skips_from = latest.position;
+        Ok(latest)
     }
 
     fn locks_its_writes(&self) -> bool {
@@ -197,7 +205,10 @@ impl Session {
             };
             drop((result, wanted));
             self.data().workspace.transaction.undo(trial);
-            let changed = changed?;
+            let mut changed = changed?;
+            if skips_locked(&binding) {
+                changed = changed.max(self.data().skips_from);
+            }
             self.rewind(&before);
             self.worker.metrics().statements_repeated.inc();
             // A worker of a queue would hold up its producers.

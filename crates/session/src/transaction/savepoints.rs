@@ -1,11 +1,13 @@
 //! Savepoints. A rollback to one undoes writes, DDL, settings, notifications and locks. What a serializable transaction
 //! has learned of rows and constraints must stay true, so it keeps its weak locks.
 
+use std::collections::BTreeSet;
+
 use weir_plan::LockMode;
 use weir_txn::locks::LockMark;
 use weir_txn::relation_locks::Holdings;
 use weir_txn::schema::draft::Draft;
-use weir_types::{Error, Result, SqlState};
+use weir_types::{Error, Result, SqlState, TableId};
 
 use super::Transaction;
 use crate::Session;
@@ -21,6 +23,8 @@ pub(super) struct Savepoint {
     read_only: bool,
     pub rows: Option<weir_exec::Savepoint>,
     pub draft: Option<Draft>,
+    /// At `READ COMMITTED`, the tables that its DDL had read by then. It keeps no other reads.
+    tables_read: Option<BTreeSet<TableId>>,
     loaded: bool,
     locks: Holdings,
     row_locks: LockMark,
@@ -32,6 +36,9 @@ impl Session {
     pub(crate) fn savepoint(&mut self, name: &str) -> Result<()> {
         let (settings, locks) = (self.settings.clone(), self.relation_locks.savepoint());
         let row_locks = self.locks.locker.mark();
+        let tables_read = self
+            .is_read_committed()
+            .then(|| self.executor().into_iter().flat_map(|it| it.tables_read()).collect());
         // The first few are free, so that they cannot fail while others have all the memory.
         let is_free = self.block("SAVEPOINT")?.depth() < 8;
         let _lease = (!is_free).then(|| self.budget().charge(SAVEPOINT_BYTES)).transpose()?;
@@ -44,6 +51,7 @@ impl Session {
             name: name.to_owned(),
             _lease,
             row_locks,
+            tables_read,
             actions: open.actions.mark(),
             settings,
             read_only: open.read_only,
@@ -65,7 +73,7 @@ impl Session {
         Ok(())
     }
 
-    /// What was read after the savepoint stays read: the client has seen it.
+    /// At `SERIALIZABLE`, what was read after the savepoint stays read: the client has seen it.
     pub(crate) fn roll_back_to(&mut self, name: &str) -> Result<()> {
         let open = self.block("ROLLBACK TO SAVEPOINT")?;
         let index = open.find_savepoint(name)?;
@@ -79,6 +87,11 @@ impl Session {
             data.workspace.forget_locks_since(savepoint.row_locks);
             data.load.take_if(|_| !savepoint.loaded);
             data.workspace.transaction.roll_back(savepoint.rows.as_ref().unwrap_or(&data.origin));
+            if let Some(earlier) = &savepoint.tables_read {
+                let transaction = &data.workspace.transaction;
+                transaction
+                    .forget_reads(&(&BTreeSet::from_iter(transaction.tables_read()) - earlier));
+            }
         }
         open.actions.roll_back_to(savepoint.actions);
         (open.failed, open.read_only) = (false, savepoint.read_only);

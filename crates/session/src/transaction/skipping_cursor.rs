@@ -75,6 +75,9 @@ impl Session {
             return Err(Error::new(SqlState::OBJECT_IN_USE, message));
         }
         drop(targets);
+        if !self.is_read_committed() {
+            self.begin_skipping().await?;
+        }
         self.data().workspace.transaction.begin_fetch(Some(cursor), count);
         let input = Input::Params(params.into());
         let outcome = self.run_and_lock((None, binding), &input, true).await;

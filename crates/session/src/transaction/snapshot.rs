@@ -13,6 +13,7 @@ use weir_plan::{Catalog, Read, Relations};
 use weir_txn::contention::MAX_IDLE;
 use weir_txn::follow::concurrent_change;
 use weir_txn::schema::draft::Draft;
+use weir_txn::statement::Binding;
 use weir_txn::workspace::{Observed, Purpose, Workspace};
 use weir_types::{Error, Position, Result, TableId};
 
@@ -45,6 +46,8 @@ pub(super) struct Data {
     pub has_unlocked_writes: bool,
     /// How far it has tried to move for the sake of a lock that it has taken.
     pub floor_tried: Position,
+    /// Where the log was when its last `SKIP LOCKED` statement or `FETCH` began, if the snapshot could be older than that.
+    pub skips_from: Position,
     /// A large `COPY`, after which the transaction can only end.
     pub load: Option<Box<Load>>,
     /// The tables that such a `COPY` was checked against, as they were later than the snapshot.
@@ -73,6 +76,7 @@ impl Data {
             writes: 0,
             has_unlocked_writes: false,
             floor_tried: Position::default(),
+            skips_from: Position::default(),
             load: None,
             seen_later: Vec::new(),
             may_be_stale: false,
@@ -243,16 +247,21 @@ impl Session {
         self.ensure_snapshot().await
     }
 
-    /// Moves a snapshot at which nothing has been read on to `position`, if the catalog allows.
-    pub(super) async fn move_snapshot(&mut self, position: Position) -> Result<bool> {
+    /// Moves a snapshot at which nothing has been read on to `position`, if `binding` can be run there.
+    pub(super) async fn move_snapshot(
+        &mut self,
+        position: Position,
+        binding: &Binding,
+    ) -> Result<bool> {
         let Some(step) = self.worker.step_at(position).await? else { return Ok(false) };
-        let same_catalog = Arc::ptr_eq(&step.state.catalog, self.data().catalog());
-        if same_catalog {
+        let can_run = Arc::ptr_eq(&step.state.catalog, self.data().catalog())
+            && binding.followed.as_ref().is_none_or(|it| it.unreadable_at(&step).is_none());
+        if can_run {
             let may_be_stale = self.data().may_be_stale;
             self.pin(step);
             self.data().may_be_stale = may_be_stale;
         }
-        Ok(same_catalog)
+        Ok(can_run)
     }
 
     /// Notes that the client is about to learn how `load` fits the latest rows.

@@ -43,7 +43,8 @@ impl Session {
             && !read.goes_by_log()
             && !read.is_cheap()
             && let Some((answer, room)) = self.read_view(read, params, snapshot).await?
-            && (answer.since <= snapshot || (is_first && self.move_snapshot(answer.since).await?))
+            && (answer.since <= snapshot
+                || (is_first && self.move_snapshot(answer.since, &binding).await?))
         {
             match self.is_read_committed() {
                 true => self.data().workspace.uses(&binding.relations),

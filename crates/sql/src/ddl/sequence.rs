@@ -198,7 +198,7 @@ fn invalid(message: impl Into<String>) -> Error {
 }
 
 /// The sequences that `expr` draws from.
-pub(super) fn drawn_by(expr: &Expr) -> Vec<ObjectId> {
+pub(crate) fn drawn_by(expr: &Expr) -> Vec<ObjectId> {
     let mut drawn = Vec::new();
     expr.visit(&mut |node| {
         if let Expr::NextValue(id) = node {

@@ -44,7 +44,8 @@ pub struct StatementLocks {
     pub guard: Guard,
     /// Each database has advisory locks of its own.
     pub database: NamespaceId,
-    /// Where it reads.
+    /// Where it reads, or where the log was when it began, if that is later. `SKIP LOCKED` may pass over a row that has
+    /// changed since, as its writer held it during the statement.
     pub snapshot: Position,
     /// Whether what it unlocks must stay held for now.
     pub defers_unlocks: bool,

@@ -18,6 +18,7 @@ use weir_types::{Error, Notice, ReaderId, Result, SqlState, TableId, panics};
 
 use crate::follow::concurrent_change;
 use crate::schema::footprint::Footprint;
+use crate::schema::heirs::Heirs;
 use crate::schema::phases::{difference, with_places_of, written};
 
 /// A DDL statement, and who asks for it.
@@ -306,19 +307,26 @@ impl Draft {
             return Ok(());
         }
         let latest = published(&step.state);
-        let changes = difference(&self.base, &latest);
+        let (mut changes, heirs) =
+            (difference(&self.base, &latest), Heirs::between(&self.base, &latest));
+        changes.retain(|edit| !heirs.explain(edit));
         if changes.iter().all(|edit| is_learned(edit, &self.base)) {
             return Ok(());
         }
+        let theirs = Footprint::of(&changes, &self.base);
         let is_still_skipped = |(ddl, earlier): &(Ddl, Vec<Edit>)| {
-            let mut before = Catalog::clone(&latest);
-            before.apply_from(&self.base, earlier);
+            let (mut before, mut earlier) = (Catalog::clone(&latest), earlier.clone());
+            heirs.redirect(&mut earlier, &step.state.catalog);
+            if !Footprint::of(&earlier, &self.base).follows(&theirs) {
+                return false;
+            }
+            before.apply_from(&self.base, &earlier);
             ddl.apply(&before, 0, advise)
                 .is_ok_and(|after| is_skipped(ddl, &before, &after.catalog))
         };
-        let theirs = Footprint::of(&changes, &self.base);
-        let holds =
-            self.footprint.follows(&theirs) && self.skipped.iter().all(|it| is_still_skipped(it));
+        // Whether the edits that remain can do with the heirs is found when they are merged.
+        let ours = self.footprint.clone().without_need_of(heirs.replaced());
+        let holds = ours.follows(&theirs) && self.skipped.iter().all(|it| is_still_skipped(it));
         if holds { Ok(()) } else { Err(concurrent_change()) }
     }
 
@@ -350,6 +358,14 @@ impl Draft {
         objects.any(|id| matches!(id, ObjectId::Sequence(_)) && self.base.object(id).is_none())
     }
 
+    /// Whether it restarts a sequence that others can draw from.
+    pub fn restarts_a_sequence(&self) -> bool {
+        self.catalog.objects().any(|object| {
+            matches!(object, Object::Sequence(new)
+                if self.base.sequence(new.id).is_some_and(|old| old.restart != new.restart))
+        })
+    }
+
     /// Notes that the old rows have been found to meet `constraint`.
     pub fn settle(&mut self, constraint: Constraint) {
         self.settled.push(constraint);
@@ -368,7 +384,10 @@ impl Draft {
             ..Draft::new(step)
         };
         let mut ours = written(&self.base, &self.catalog);
-        let theirs = difference(&self.base, &merged.base);
+        let mut theirs = difference(&self.base, &merged.base);
+        let heirs = Heirs::between(&self.base, &merged.base);
+        heirs.redirect(&mut ours, &step.state.catalog);
+        theirs.retain(|edit| !heirs.explain(edit));
         if !Footprint::can_follow(&ours, &theirs, &self.base) {
             if !theirs.iter().all(|edit| is_learned(edit, &self.base)) {
                 return Err(concurrent_change());

@@ -9,7 +9,7 @@ use weir_plan::{
     Relations, Role, RoleId, Table, View,
 };
 use weir_sql::ddl::unused;
-use weir_types::{HashMap, TableId};
+use weir_types::{HashMap, IndexId, TableId};
 
 use crate::schema::draft::Draft;
 use crate::schema::phases::Phases;
@@ -159,6 +159,12 @@ impl Footprint {
             && self.replaces.is_disjoint(&other.grants_on)
             && self.whole_rows.is_disjoint(&other.renames)
             && self.renames.is_disjoint(&other.whole_rows)
+    }
+
+    /// The same, if it could do without `indexes`.
+    pub(super) fn without_need_of(mut self, indexes: impl Iterator<Item = IndexId>) -> Footprint {
+        indexes.for_each(|index| _ = self.needs.remove(&ObjectId::Index(index)));
+        self
     }
 
     /// Whether it needs a table that has more columns in `base` than in an `older` catalog. A definition knows them all.

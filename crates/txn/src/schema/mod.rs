@@ -2,6 +2,7 @@
 
 pub mod draft;
 pub mod footprint;
+mod heirs;
 pub mod phases;
 #[cfg(test)]
 mod tests;

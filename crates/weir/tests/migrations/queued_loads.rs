@@ -151,3 +151,36 @@ fn a_load_waits_for_the_writers_of_its_table_and_not_for_another_copy() -> Resul
     }
     Ok(())
 }
+
+#[test]
+fn a_load_of_a_parent_fails_no_change_of_its_child() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut loader) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    loader.batch_execute("SET weir.copy = 'staged'")?;
+    let changes = [
+        ("ALTER TABLE c ADD x int", "c"),
+        ("ALTER TABLE c RENAME TO d; ALTER TABLE d ADD CHECK (p > 0)", "d"),
+        ("ALTER TABLE c ADD x int; ALTER TABLE c ADD IF NOT EXISTS x int", "c"),
+        ("CREATE TABLE d (id int PRIMARY KEY, p int REFERENCES p)", "d"),
+    ];
+    for level in ["READ COMMITTED", "SERIALIZABLE"] {
+        for (change, child) in changes {
+            admin.batch_execute(
+                "DROP TABLE IF EXISTS c, d, p; CREATE TABLE p (id int PRIMARY KEY);
+                 CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p)",
+            )?;
+            admin.batch_execute(&format!("BEGIN ISOLATION LEVEL {level}; {change}"))?;
+            for (id, next) in [(1, "SELECT FROM pg_class"), (2, "COMMIT")] {
+                let mut writer = loader.copy_in("COPY p FROM STDIN")?;
+                writeln!(writer, "{id}")?;
+                writer.finish()?;
+                assert_eq!(codes(&mut admin, next), "ok", "{level}: {change}");
+            }
+            let writes = format!(
+                "INSERT INTO {child} VALUES (1, 2); INSERT INTO {child} VALUES (2, 3); DELETE FROM p"
+            );
+            assert_eq!(codes(&mut loader, &writes), "ok 23503 23503", "{level}: {change}");
+        }
+    }
+    Ok(())
+}

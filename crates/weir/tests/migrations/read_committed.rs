@@ -85,3 +85,41 @@ fn a_reference_to_a_key_that_only_it_knows_keeps_writers_out() -> Result<()> {
     assert_eq!(codes(&mut writer, &format!("RESET lock_timeout; {rename}")), "ok 23503");
     Ok(())
 }
+
+#[test]
+fn a_constraint_that_is_gone_need_not_go_on_holding() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut other) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let check = "ALTER TABLE stories ADD CONSTRAINT own CHECK (author = 1)";
+    let key = "ALTER TABLE events ADD UNIQUE (id); ALTER TABLE stories ADD FOREIGN KEY (author) REFERENCES events (id)";
+    let drop = "ALTER TABLE stories DROP CONSTRAINT own";
+    for (before, after, expected) in [
+        (format!("SAVEPOINT s; {check}; ROLLBACK TO s"), "TABLE users; COMMIT", "ok ok"),
+        (format!("{NEW_USER}; SAVEPOINT s; {check}; ROLLBACK TO s"), "COMMIT", "ok"),
+        (format!("{check}; {drop}"), "TABLE users; COMMIT", "ok ok"),
+        (format!("SAVEPOINT s; {key}; ROLLBACK TO s"), "TABLE users; COMMIT", "ok ok"),
+        (
+            format!("INSERT INTO stories VALUES (1, 1); SAVEPOINT s; {check}; ROLLBACK TO s"),
+            "COMMIT",
+            "ok",
+        ),
+        // These are not gone.
+        (
+            format!("{check}; SAVEPOINT s; {drop}"),
+            "TABLE users; ROLLBACK TO s; TABLE users; COMMIT",
+            "ok ok 40001 ok",
+        ),
+        (
+            format!("{check}; SAVEPOINT s; {drop}"),
+            "TABLE users; ROLLBACK TO s; COMMIT",
+            "ok ok 23514",
+        ),
+        (format!("{key}; SAVEPOINT s; {check}; ROLLBACK TO s"), "TABLE users; COMMIT", "40001 ok"),
+    ] {
+        admin.batch_execute(SCHEMA)?;
+        admin.batch_execute(&format!("{BEGIN}; {before}"))?;
+        other.batch_execute("INSERT INTO stories VALUES (2, 2)")?;
+        assert_eq!(codes(&mut admin, after), expected, "{before}");
+    }
+    Ok(())
+}

@@ -5,6 +5,9 @@
 
 #[path = "../releases/build.rs"]
 mod build;
+#[allow(dead_code, reason = "the tests of sessions use the rest")]
+#[path = "../sessions/client.rs"]
+mod client;
 mod cutover;
 mod failures;
 mod generated;

@@ -3,6 +3,7 @@
 use postgres::fallible_iterator::FallibleIterator;
 use weir_harness::{PATIENCE, wait_for};
 
+use crate::client::{Client, run};
 use crate::{Pair, answer, small};
 
 const COUNTER: &str = "CREATE TYPE mood AS ENUM ('sad'); CREATE TABLE counter (id int PRIMARY KEY, n int, mood mood); INSERT INTO counter VALUES (1, 0)";
@@ -111,5 +112,59 @@ fn the_first_answer_of_a_watch_has_all_that_the_upstream_had_committed() {
         let told = pair.weir.notifications().timeout_iter(PATIENCE).next().unwrap().unwrap();
         let told: serde_json::Value = serde_json::from_str(told.payload()).unwrap();
         assert_eq!(told["add"][0]["id"], id, "{told}");
+    }
+}
+
+/// Each commit of the upstream keeps `a` and `b` equal.
+fn twins() -> Pair {
+    Pair::managing(
+        "CREATE TABLE a (id int PRIMARY KEY, n int); INSERT INTO a VALUES (1, 0);
+         CREATE TABLE b (LIKE a INCLUDING ALL); INSERT INTO b TABLE a; CREATE TABLE c (id int PRIMARY KEY)",
+    )
+}
+
+/// Changes both while `b` keeps its old rows, since its copy is queued behind one that waits for the connection which this gives.
+fn leave_b_behind(pair: &mut Pair) -> postgres::Client {
+    let mut slow = pair.postgres.connect().unwrap();
+    answer(&mut slow, "BEGIN; SELECT pg_current_xact_id()").unwrap();
+    pair.there("VACUUM FULL c");
+    pair.await_there("SELECT count(*) FROM pg_locks WHERE NOT granted", "1");
+    pair.there("ALTER TABLE b ALTER id TYPE bigint");
+    pair.there("UPDATE a SET n = 1; UPDATE b SET n = 1");
+    pair.await_answer("SELECT n FROM a", "1");
+    slow
+}
+
+#[test]
+fn a_transaction_is_not_refreshed_past_the_changes_of_an_unreadable_table() {
+    let mut pair = twins();
+    pair.here("CREATE TABLE own (id int PRIMARY KEY, n int); INSERT INTO own VALUES (1, 0)");
+    let mut reader = pair.cluster.workers[0].connect().unwrap();
+    assert_eq!(answer(&mut reader, "BEGIN; SELECT n FROM b").unwrap(), "0");
+    let _slow = leave_b_behind(&mut pair);
+    pair.here("UPDATE own SET n = 1");
+    let seen = answer(&mut reader, "SELECT FROM own FOR UPDATE; SELECT n FROM a");
+    assert_eq!(seen.unwrap_err().code().code(), "40001");
+}
+
+#[test]
+fn a_batch_is_not_refreshed_past_the_changes_of_an_unreadable_table() {
+    let mut pair = twins();
+    pair.here(
+        "CREATE MATERIALIZED VIEW of_a WITH (key = 'id') AS TABLE a;
+         CREATE MATERIALIZED VIEW of_b WITH (key = 'id') AS TABLE b",
+    );
+    let readers = ["SELECT n FROM of_a WHERE id = 1", "SELECT n FROM a"].map(|second| {
+        let mut reader = Client::connect(pair.cluster.workers[0].sql());
+        reader.must("SET weir.consistency = session");
+        let first = reader.step(run("SELECT n FROM of_b WHERE id = 1"));
+        assert!(first.contains("(0)"), "{first}");
+        (reader, first, second)
+    });
+    let _slow = leave_b_behind(&mut pair);
+    pair.await_answer("SELECT n FROM of_a WHERE id = 1", "1");
+    for (mut reader, first, second) in readers {
+        let seen = reader.step(run(second));
+        assert!(seen == first || seen.contains("40001"), "{second}: {seen}");
     }
 }

@@ -19,6 +19,7 @@ mod isolation;
 mod needed;
 mod order;
 mod rows;
+mod sequences;
 mod validation;
 
 use std::net::SocketAddr;

@@ -131,3 +131,41 @@ fn a_cursor_that_skips_locks_its_rows_as_they_are_fetched() {
         ),
     );
 }
+
+#[test]
+fn skip_locked_passes_over_no_free_row_for_a_change_since_the_snapshot() {
+    const FIRST: &str = "SELECT id, n FROM t ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+    at_both_levels(
+        "a: BEGIN; DECLARE c CURSOR FOR SELECT id, n FROM t ORDER BY id FOR UPDATE SKIP LOCKED
+         b: DELETE FROM t WHERE id = 1
+         b: UPDATE t SET n = 1 WHERE id = 2
+         a: FETCH c  => (2, 1)
+         b: UPDATE t SET n = 2 WHERE id = 3
+         a: FETCH ALL c  => (3, 2)
+         a: COMMIT  => COMMIT",
+    );
+    on_weir(
+        &[SERIALIZABLE],
+        &format!(
+            "a: BEGIN; TABLE child
+             b: INSERT INTO child VALUES (1); UPDATE t SET n = 1 WHERE id = 1
+             a: {FIRST}  => 40001"
+        ),
+    );
+}
+
+#[test]
+fn a_locking_query_leaves_out_the_rows_that_its_statement_has_written() {
+    let writes = ["UPDATE t SET n = 1 WHERE id < 3", "DELETE FROM t WHERE id < 3"];
+    let queries = [
+        "SELECT id FROM t WHERE id IN (TABLE w) FOR KEY SHARE  => SELECT 0",
+        "SELECT id FROM t WHERE (SELECT count(*) FROM w) > 0 FOR UPDATE  => (3)",
+        "SELECT id FROM t WHERE (SELECT count(*) FROM w) > 0 ORDER BY id LIMIT 1 FOR UPDATE  => (3)",
+        "SELECT id FROM t WHERE (SELECT count(*) FROM w) > 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED  => (3)",
+        // A write that nothing reads comes last.
+        "SELECT id FROM t ORDER BY id FOR UPDATE  => (1) (2) (3)",
+    ];
+    let scripts = writes
+        .map(|write| queries.map(|query| format!("a: WITH w AS ({write} RETURNING id) {query}")));
+    at_both_levels(&scripts.as_flattened().join("\n\n"));
+}
