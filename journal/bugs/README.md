@@ -517,6 +517,10 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [replica-identity-is-not-given-back](new-replica-identity-is-not-given-back.md): The upstream refused updates for good once an identity index had been renamed
 - [restart-waits-for-a-dead-worker](new-restart-waits-for-a-dead-worker.md): A restart of most voters waits for a worker that is down
 - [K25](K25-forced-log-refuses-migrations.md): A log that is forced past most workers refuses migrations for up to an hour
+- [for-update-gives-rows-that-its-with-wrote](new-for-update-gives-rows-that-its-with-wrote.md): `FOR UPDATE` gave rows that its own statement had changed or deleted
+- [load-of-a-parent-fails-its-childs-ddl](new-load-of-a-parent-fails-its-childs-ddl.md): A load of a parent failed a transaction that had altered its child
+- [padded-reference-is-called-an-orphan](new-padded-reference-is-called-an-orphan.md): A reference with trailing spaces was said to break its foreign key
+- [restart-repeats-concurrent-draws](new-restart-repeats-concurrent-draws.md): Values drawn during an uncommitted `RESTART` were drawn again
 - [running-worker-is-given-up](new-running-worker-is-given-up.md): Voters gave up the writes of a worker that they had heard, with no force
 - [uneven-workers-strand-shards](new-uneven-workers-strand-shards.md): A log that had gone back could not go on from workers that had stopped at different positions
 - [returning-no-columns](new-returning-no-columns.md): `RETURNING *` of a table with no columns got `XX000`
@@ -528,6 +532,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [rollup-passes-memory](new-rollup-passes-memory.md): Nested casts under `ROLLUP` passed the memory limit
 - [setval-misses-earlier-calls](new-setval-misses-earlier-calls.md): `setval` and `set_config` missed the calls before them
 - [short-pop-stalls-producers](new-short-pop-stalls-producers.md): A serializable `SKIP LOCKED` that comes up short holds up its queue's producers
+- [skip-locked-skips-a-free-row](new-skip-locked-skips-a-free-row.md): `SKIP LOCKED` passed over a row that nobody had locked
 - [small-silences-of-the-tools](new-small-silences-of-the-tools.md): Three things that Weir should have said
 - [staged-copy-leaves-currval](new-staged-copy-leaves-currval.md): A staged `COPY` left `currval` and `lastval` as they were
 - [stopped-worker-saves-nothing](new-stopped-worker-saves-nothing.md): A worker that was stopped cleanly could not make up for an old log
@@ -535,9 +540,11 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [table-lock-passes-a-rejoining-worker](new-table-lock-passes-a-rejoining-worker.md): `LOCK TABLE` passes the writers of a worker that has yet to rejoin
 - [table-lock-passes-a-restarted-worker](new-table-lock-passes-a-restarted-worker.md): A worker that has just restarted writes to a table that another has locked
 - [temporary-index-keeps-an-old-body](new-temporary-index-keeps-an-old-body.md): A temporary table's unique index went on by a function's old body
+- [transaction-sees-two-prefixes](new-transaction-sees-two-prefixes.md): A transaction saw two prefixes of the upstream's commits
 - [truncate-cascades-without-rights](new-truncate-cascades-without-rights.md): `TRUNCATE ... RESTART IDENTITY CASCADE` emptied others' tables
 - [type-changed-twice](new-type-changed-twice.md): Two changes of a column's type both took effect
 - [unconvertible-table-is-never-compared](new-unconvertible-table-is-never-compared.md): After the upgrade, a followed table with a value that its new type refuses was never compared
+- [undone-constraint-fails-read-committed](new-undone-constraint-fails-read-committed.md): A constraint that was rolled back failed a transaction at `READ COMMITTED`
 - [unknown-write-lands-late](new-unknown-write-lands-late.md): A write that had ended in `40003` took effect after its client had checked
 - [up-fails-after-the-cutover](new-up-fails-after-the-cutover.md): `weir up --follow` did not start after the cutover
 - [upgrade-empties-followed-tables](new-upgrade-empties-followed-tables.md): The upgrade from 0.2 emptied followed tables before it had a new copy

@@ -238,7 +238,9 @@ impl Session {
             return Ok(rows);
         }
         if may_draw(&statement.binding.lock()) && !self.is_read_only() {
-            let binding = statement.last_binding();
+            // An error is left to the binding that is run, which may find a newer schema.
+            let binding = self.current_binding(statement).await;
+            let binding = binding.unwrap_or_else(|_| statement.last_binding());
             Box::pin(self.lock_sequences(&binding.relations)).await?;
         }
         let guard = self.guard.clone();

@@ -95,6 +95,11 @@ impl Session {
         Ok(latest)
     }
 
+    /// How far `binding` must be refreshed at least, if it is run again. It would otherwise take the next changed row.
+    fn floor_of_skipping(&mut self, binding: &Binding) -> Position {
+        if skips_locked(binding) { self.data().skips_from } else { Position::default() }
+    }
+
     fn locks_its_writes(&self) -> bool {
         self.in_block() || self.is_read_committed() || self.locks.is_batch_locking
     }
@@ -205,10 +210,7 @@ impl Session {
             };
             drop((result, wanted));
             self.data().workspace.transaction.undo(trial);
-            let mut changed = changed?;
-            if skips_locked(&binding) {
-                changed = changed.max(self.data().skips_from);
-            }
+            let changed = changed?.max(self.floor_of_skipping(&binding));
             self.rewind(&before);
             self.worker.metrics().statements_repeated.inc();
             // A worker of a queue would hold up its producers.

@@ -47,3 +47,17 @@ fn a_restart_waits_for_the_transactions_that_have_drawn() {
     };
     at_both_levels(&[DRAW, INSERT].map(script).join("\n\n"));
 }
+
+#[test]
+fn a_prepared_draw_waits_for_the_sequence_that_has_its_name_by_now() {
+    at_both_levels(&format!(
+        "{SERIAL}
+         b: PREPARE draw AS {DRAW}
+         a: ALTER TABLE child ALTER id DROP IDENTITY
+         {SERIAL}
+         a: BEGIN; {RESTART}; {DRAW}  => (1)
+         b: EXECUTE draw  => waits
+         a: COMMIT  => COMMIT
+         b: => (2)"
+    ));
+}
