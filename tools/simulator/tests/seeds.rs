@@ -197,8 +197,7 @@ fn a_seed_replays_exactly_in_a_fresh_process() {
 }
 
 #[test]
-fn a_table_lock_keeps_out_the_writers_of_a_worker_that_restarts_or_rejoins() {
-    for scene in ["lock-beside-restarts", "lock-beside-rejoins"] {
-        simulate(&["0..6", "--scene", scene]);
-    }
+fn a_table_lock_keeps_out_the_writers_of_a_worker_that_rejoins() {
+    // About one seed in six lines the events up.
+    simulate(&["0..6", "--scene", "lock-beside-rejoins"]);
 }

@@ -146,3 +146,54 @@ fn a_load_does_not_wait_for_a_write_that_waits_for_its_transaction() -> Result<(
     assert_eq!(outcomes([start(loader, "COMMIT".into()), writer])?, ["ok", "ok ok ok"]);
     Ok(())
 }
+
+#[test]
+fn a_load_fails_rather_than_pass_an_earlier_lock_of_one_that_waits_for_it() -> Result<()> {
+    let cluster = cluster()?;
+    cluster.await_newest_format()?;
+    let mut watcher = connect(&cluster, 2)?;
+    watcher.batch_execute(
+        "CREATE TABLE authors (id int PRIMARY KEY); INSERT INTO authors VALUES (1), (2);
+         CREATE TABLE stories (id int PRIMARY KEY, author int REFERENCES authors)",
+    )?;
+    for earlier in ["SELECT FROM authors FOR UPDATE", "INSERT INTO stories VALUES (1, 1)"] {
+        let (mut loader, mut writer) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+        loader.batch_execute("BEGIN; SELECT pg_advisory_xact_lock(1)")?;
+        writer.batch_execute(&format!("BEGIN ISOLATION LEVEL READ COMMITTED; {earlier}"))?;
+        let writer = start(writer, "SELECT pg_advisory_xact_lock(1); COMMIT".into());
+        let waiting = "SELECT 1::bigint FROM pg_locks WHERE NOT granted LIMIT 1";
+        wait_for("the writer to wait", || number(&mut watcher, waiting))?;
+        stage(&mut loader, 2)?;
+        let ended = outcomes([start(loader, "COMMIT".into()), writer])?;
+        assert_eq!(ended, ["40P01", "ok ok"], "{earlier}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_deadlock_is_found_after_the_waiters_worker_has_been_marked_down() -> Result<()> {
+    let cluster = cluster()?;
+    let mut watcher = connect(&cluster, 0)?;
+    watcher.batch_execute("CREATE TABLE t (id int PRIMARY KEY)")?;
+    // The migration waits for a weak lock, or is queued behind a strong one.
+    for first in ["TABLE t", "LOCK t IN SHARE MODE"] {
+        let (mut migrator, mut other) = (connect(&cluster, 1)?, connect(&cluster, 2)?);
+        other.batch_execute(&format!("BEGIN; {first}"))?;
+        migrator.batch_execute("BEGIN; SELECT pg_advisory_xact_lock(1)")?;
+        let migration = blocked(&cluster, migrator, "ALTER TABLE t ADD n int; COMMIT")?;
+        wait_for("its wait to last", || number(&mut watcher, "SELECT id FROM weir_migrations"))?;
+        cluster.workers[1].pause()?;
+        wait_for("its notice and its request to go", || {
+            ensure!(number(&mut watcher, "SELECT count(*) FROM weir_migrations")? == 0);
+            Ok(())
+        })?;
+        cluster.workers[1].resume()?;
+        cluster.wait_healthy()?;
+        let other = start(other, "SELECT pg_advisory_xact_lock(1); COMMIT".into());
+        // On a busy machine the pause may outlast its lease.
+        let [migration, other] = outcomes([migration, other])?;
+        assert!(migration.contains("40P01") || migration.contains("40001"), "{migration}");
+        assert_eq!(other, "ok ok", "{first}");
+    }
+    Ok(())
+}

@@ -94,3 +94,57 @@ fn a_transaction_whose_lock_on_a_table_was_given_away_cannot_commit() {
     cluster.workers[0].resume().unwrap();
     assert_eq!(holders.map(|mut it| outcome(&it.receive(1))), cases.map(|(.., expected)| expected));
 }
+
+#[test]
+fn a_worker_that_has_just_started_grants_no_lock_by_the_state_on_its_disk() -> anyhow::Result<()> {
+    let mut cluster =
+        Cluster::start(Options { voters: 1, ..Options::new(env!("CARGO_BIN_EXE_weir")) })?;
+    cluster.await_newest_format()?;
+    let mut holder = cluster.workers[1].connect()?;
+    cluster.workers[0].connect()?.batch_execute("CREATE TABLE t AS SELECT 1 n")?;
+    cluster.workers[0].stop()?;
+    let (dir, copy) =
+        (cluster.workers[0].dir().to_owned(), cluster.workers[0].dir().with_extension("old"));
+    ensure!(std::process::Command::new("cp").arg("-a").args([&dir, &copy]).status()?.success());
+    cluster.workers[0].start()?;
+    cluster.wait_healthy()?;
+
+    // This process answers the drain, and the next starts from before that.
+    holder.batch_execute("BEGIN; LOCK t IN SHARE MODE")?;
+    cluster.workers[0].kill()?;
+    std::fs::remove_dir_all(&dir)?;
+    std::fs::rename(copy, dir)?;
+    cluster.voters[0].pause()?;
+    cluster.workers[0].start()?;
+    let mut writer = wait_for("the worker to listen", || cluster.workers[0].connect())?;
+    writer.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED")?;
+    let writing = std::thread::spawn(move || writer.batch_execute("UPDATE t SET n = 2"));
+    // This only gives the update its chance.
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    cluster.voters[0].resume()?;
+    let mut watcher = cluster.workers[2].connect()?;
+    wait_for("it to wait or end", || {
+        let waiting = "SELECT FROM pg_locks WHERE NOT granted LIMIT 1";
+        ensure!(writing.is_finished() || watcher.query_opt(waiting, &[])?.is_some());
+        Ok(())
+    })?;
+    assert!(!writing.is_finished() || writing.join().unwrap().is_err());
+    Ok(())
+}
+
+#[test]
+fn a_session_that_has_lost_its_advisory_lock_sets_no_sequence() {
+    let cluster = crate::cluster();
+    let mut rival = Client::connect(cluster.workers[1].sql());
+    rival.must("CREATE SEQUENCE s");
+    // Each has a chance to run before its worker notices.
+    let mut holders = Vec::from_iter((0..16).map(|_| Client::connect(cluster.workers[0].sql())));
+    holders.iter_mut().for_each(|it| it.must("SELECT pg_advisory_lock_shared(1)"));
+    cluster.workers[0].pause().unwrap();
+    holders.iter_mut().for_each(|it| it.send(&[query("SELECT setval('s', 1)")]));
+    rival.must("SELECT pg_advisory_lock(1)");
+    rival.must("SELECT setval('s', 10)");
+    cluster.workers[0].resume().unwrap();
+    holders.iter_mut().for_each(|it| assert_ne!(outcome(&it.receive(1)), "(1)"));
+    assert_eq!(outcome(&rival.ask("SELECT nextval('s')")), "(11)");
+}
