@@ -237,6 +237,12 @@ impl Session {
             };
             return Ok(rows);
         }
+        if may_draw(&statement.binding.lock()) && !self.is_read_only() {
+            // An error is left to the binding that is run, which may find a newer schema.
+            let binding = self.current_binding(statement).await;
+            let binding = binding.unwrap_or_else(|_| statement.last_binding());
+            Box::pin(self.lock_sequences(&binding.relations)).await?;
+        }
         let stoppable = match self.is_read_in_parts {
             true => Box::pin(self.stoppable(statement)).await?,
             false => None,
@@ -508,6 +514,11 @@ impl Session {
 /// query's at the step that the caller holds.
 fn answer_of(outcome: Result<Answer, ReadError>) -> Result<Option<Answer>> {
     outcome.map(Some).or_else(|error| error.refusal().map_or(Ok(None), Err))
+}
+
+/// Whether it names a sequence, if only through a view.
+fn may_draw(binding: &Binding) -> bool {
+    binding.relations.ids().any(|id| matches!(id, weir_plan::ObjectId::Sequence(_)))
 }
 
 fn draws_from_a_sequence(binding: &Binding) -> bool {
