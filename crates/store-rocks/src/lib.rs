@@ -148,8 +148,6 @@ fn writer_of(batch: &Batch) -> impl Fn(&Generation) -> Result<(), EngineError> {
             Write::Delete(key) => writes.delete(key),
             Write::DeletePrefix(prefix) => {
                 writes.delete_range(prefix, &end_of(prefix));
-                // A file can be cut only at a key, and one with many ranges may span more than a full disk can compact.
-                writes.delete(prefix);
                 prefixes.push(prefix);
             }
         }

@@ -14,6 +14,8 @@ use super::{Generation, LEVELS, RocksEngine};
 
 pub const LAST_LEVEL: i32 = LEVELS as i32 - 1;
 
+/// A wide file with no more is cut into single keys.
+const FEW_KEYS: u64 = 16;
 /// RocksDB's own compactions may take the files or the room several times in a row.
 const ATTEMPTS: usize = 8;
 /// Long enough for a failure to have paused RocksDB's own compactions.
@@ -51,9 +53,11 @@ impl RocksEngine {
         let is_wide = below.len() > 2 && below.iter().sum::<u64>() > self.sizes.step_bytes;
         // RocksDB would take a neighbour that shares a key along, and cut that again too.
         let is_alone = others.iter().all(|it| it.level != file.level);
-        let cut_bytes = cut_bytes.min(file.size as u64) / 4;
-        // A piece has at least two keys, which may lie far apart. If there is no room for that one, the others still go.
-        if !is_wide || !is_alone || cut_bytes == 0 {
+        let is_single = cut_bytes == 0;
+        // Any size but zero leaves at least two keys in each piece, which may lie far apart.
+        let cut_bytes =
+            if file.num_entries > FEW_KEYS { cut_bytes.min(file.size as u64) / 4 } else { 0 };
+        if !is_wide || !is_alone || is_single {
             self.compact_file(generation, file, level, self.sizes.step_bytes / 4);
         } else if self.compact_file(generation, file, file.level, cut_bytes).is_some() {
             let pieces = files(generation).filter(|it| it.level == file.level && overlaps(it));
@@ -98,7 +102,7 @@ impl RocksEngine {
                 0 => self.generations.lend_room(file.size as u64 + self.sizes.step_bytes),
                 _ => self.make_room_to_compact(),
             }
-            set_blocks(file_bytes);
+            set_blocks(file_bytes.max(1));
             let outcome = generation.db.compact_files(&options, [&file.name], level);
             set_blocks(BLOCK_BYTES);
             if outcome.is_ok() {
