@@ -341,6 +341,12 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [upstream-on-an-old-disk](new-upstream-on-an-old-disk.md): An upstream that comes back on an old disk is not always noticed
 - [read-of-the-time-refilled-for-ever](new-read-of-the-time-refilled-for-ever.md): A slow read of a window was filled again for as long as the schema kept changing
 - [hidden-table-is-reached](new-hidden-table-is-reached.md): A session reached the table that its temporary table had hidden
+- [K27](K27-stale-store-restarts-again-and-again.md): A worker with a stale store restarted again and again
+- [guarded-step-runs-twice](new-guarded-step-runs-twice.md): A step that was guarded by a look at the schema ran twice
+- [migrate-skips-a-hidden-change](new-migrate-skips-a-hidden-change.md) (**open**): `weir migrate` can skip a query that changes something
+- [missed-load-strands-every-table](new-missed-load-strands-every-table.md): A missed load stranded every table of the last replica
+- [one-wide-file-keeps-a-disk-full](new-one-wide-file-keeps-a-disk-full.md): One wide file kept a disk full
+- [replay-runs-in-another-session](new-replay-runs-in-another-session.md): A migration repeated its first writes under later settings
 
 ## Found in 0.2
 
