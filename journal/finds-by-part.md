@@ -2,16 +2,19 @@
 
 The question is whether new bugs become fewer. Each test was made by a model that had not written the code, for 30 to 60 minutes, on real processes. The counts are model-labelled, and one find may stand for several small cases.
 
-| Part | Before the first fixes landed | Before the second |
-|---|--:|--:|
-| A record of requests under faults | | 8 |
-| Partial state, plans and caches | | 0 |
-| Overload and memory | | 7 |
-| Clients, privileges and bad input | | 19 |
-| The fixes of locks and recovery | | 12 |
-| The fixes of SQL, privileges and memory | | 15 |
-| The operator's tools, and the fixes of following | | 11 |
-| All | 53 | 72 |
+| Part | Before the first fixes | Before the second | Before the third |
+|---|--:|--:|--:|
+| A record of requests under faults | | 8 | 5 |
+| Partial state, plans and caches | | 0 | |
+| Locks, the commit path and plans | | | 10 |
+| Following and the cutover | | | 22 |
+| Disks, old folders and backups | | | 8 |
+| Overload and memory | | 7 | |
+| Clients, privileges and bad input | | 19 | |
+| The fixes of locks and recovery | | 12 | 14 |
+| The fixes of SQL, privileges and memory | | 15 | 3 |
+| The operator's tools, and the fixes of following | | 11 | 5 |
+| All | 53 | 72 | 67 |
 
 The first 53 were not counted by part.
 
@@ -21,4 +24,4 @@ They have not fallen. Views gave no wrong answer, and no load under random fault
 - A weak lock that is passed [lapses in the log](bugs/new-table-lock-lapses-unnoticed.md), where it had been only a hint.
 - A subquery with effects is a [subplan](subplans.md), where it had been a join.
 
-About half of the 38 finds in the last three rows came from the fixes themselves. Their own fixes have had no independent test.
+In the second column, about half of the 38 finds in the last three rows came from the fixes themselves. In the third, loads under random faults again found nothing: every find came from reading the code.

@@ -347,6 +347,14 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [missed-load-strands-every-table](new-missed-load-strands-every-table.md): A missed load stranded every table of the last replica
 - [one-wide-file-keeps-a-disk-full](new-one-wide-file-keeps-a-disk-full.md): One wide file kept a disk full
 - [replay-runs-in-another-session](new-replay-runs-in-another-session.md): A migration repeated its first writes under later settings
+- [generated-value-depends-on-the-writers-setting](new-generated-value-depends-on-the-writers-setting.md) (**open**): Generated value depends on the writers setting
+- [for-update-leaves-advisory-locks](new-for-update-leaves-advisory-locks.md) (**open**): For update leaves advisory locks
+- [locked-table-undoes-the-event-trigger](new-locked-table-undoes-the-event-trigger.md) (**open**): Locked table undoes the event trigger
+- [table-that-is-always-read-is-never-followed](new-table-that-is-always-read-is-never-followed.md) (**open**): Table that is always read is never followed
+- [each-write-copies-a-generated-table](new-each-write-copies-a-generated-table.md) (**open**): Each write copies a generated table
+- [same-expression-stops-a-partitioned-table](new-same-expression-stops-a-partitioned-table.md) (**open**): Same expression stops a partitioned table
+- [effects-refuse-what-worked](new-effects-refuse-what-worked.md) (**open**): Effects refuse what worked
+- [same-function-cannot-be-replaced](new-same-function-cannot-be-replaced.md) (**open**): Same function cannot be replaced
 
 ## Found in 0.2
 
