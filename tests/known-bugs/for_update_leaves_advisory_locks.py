@@ -1,7 +1,7 @@
 """FOR UPDATE takes advisory locks for rows that are never read. PostgreSQL holds one. CONTROL=1 has no FOR UPDATE."""
 import os
 
-from lab import attempt, main, run
+from lab import main, run
 
 CONTROL = bool(os.environ.get("CONTROL"))
 
