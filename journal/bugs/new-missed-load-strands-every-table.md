@@ -10,8 +10,11 @@
 
 An independent test of that fix found that a damaged store with no room still emptied itself without asking whether a peer had such a shard. It now asks, as for a whole one.
 
-While the loaded table exists, the shard still serves nothing. Those rows were acknowledged and are on no disk that runs, so it is for the operator to bring one back or give them up. A shard that splits while it is short is emptied, like any that is being copied, and then needs a peer.
+While the loaded table exists, the shard still serves nothing. Those rows were acknowledged and are on no disk that runs, so it is for the operator to bring one back or give them up.
+
+Reading found that a split still destroyed such a copy. A shard that split while it was short was emptied, and one that missed a load before it had been divided gave up its parents in every index.
+It now keeps each index that it is not short of, and divides those once it is whole. A short store that goes stale is kept until peers have its shards, like any other. If none has, its worker must be restarted by hand.
 
 **Cost.** A new variant in the store's record of its shards.
 
-**Test.** `the_last_replica_serves_again_once_the_loads_that_it_missed_are_given_up`, in `crates/weir/tests/loads.rs`, and `a_damaged_store_that_has_missed_a_load_keeps_the_last_copy_of_its_other_tables`, in `disks.rs` beside it.
+**Test.** `the_last_replica_serves_again_once_the_loads_that_it_missed_are_given_up`, in `crates/weir/tests/loads.rs`, and `a_damaged_store_that_has_missed_a_load_keeps_the_last_copy_of_its_other_tables`, in `disks.rs` beside it. `a_shard_that_misses_a_load_keeps_its_other_tables_whenever_it_splits`, in `crates/store/src/writer/tests.rs`.

@@ -1,15 +1,20 @@
 //! Computed indexes that a replica has given up, because one entry would have kept its writer computing for too long.
 //!
 //! A replica cannot refuse an entry, and all tables wait for it. So it stops partway, and puts a *mark* in each of its shards of
-//! the index. A mark is a [failure](crate::computed) that every read meets and no change takes away. Like any other, it is copied
-//! and split with the shard's rows. Statements then compute from the table, until a migration has replaced the index.
+//! the index. A mark is a [failure](crate::computed) that every read meets and no change takes away. It is split with the shard's
+//! rows. Statements then compute from the table, until a migration has replaced the index.
+//!
+//! Replicas need not agree on that, and a copy takes its pages from any of them. So none is read from a shard with a mark: it could
+//! follow a first page from a replica that has none.
 
 use weir_plan::Changes;
 use weir_types::IndexId;
 use weir_types::fuel::Meter;
 
+use crate::engine::Snapshot;
 use crate::history::Version;
-use crate::layout::Layout;
+use crate::layout::{Layout, Schema};
+use crate::sorter::Part;
 use crate::{Backfills, Bucket, computed};
 
 /// What one index may spend on an entry: about a quarter of a second, and a few times what it takes to store the rows.
@@ -41,6 +46,14 @@ impl Allowance {
 /// The key of the mark.
 pub fn mark(index: IndexId, bucket: Bucket) -> Vec<u8> {
     computed::Failure::of_any_row().key(index, bucket)
+}
+
+impl Schema {
+    /// Whether a `part` of `disk` has a mark, or cannot be read where that would be.
+    pub fn may_be_abandoned(&self, disk: &dyn Snapshot, (index, bucket): Part) -> bool {
+        self.stored(index).is_some_and(Layout::can_fail)
+            && !matches!(disk.get(&mark(index, bucket)), Ok(None))
+    }
 }
 
 impl Version {

@@ -27,6 +27,15 @@ impl Holding {
         }
     }
 
+    /// Whether it has every row of `index`, unless a backfill owes some.
+    pub fn covers(&self, index: IndexId) -> bool {
+        match self {
+            Self::Whole => true,
+            Self::Copying(_) => false,
+            Self::Short(_, indexes) => !indexes.contains(&index),
+        }
+    }
+
     /// What it is once its copy has come to `cursor`.
     pub fn copied_to(&self, cursor: Option<Bytes>) -> Self {
         match (cursor, self) {
@@ -107,8 +116,7 @@ impl Holdings {
         let old = std::mem::take(self);
         let heirs = |shard: ShardId| shard.heirs(count, later_count);
         for (shard, holding) in old.shards {
-            let start =
-                if holding == Holding::Whole { holding } else { Holding::Copying(Bytes::new()) };
+            let start = holding.copied_to(holding.cursor().map(|_| Bytes::new()));
             heirs(shard).for_each(|heir| self.set(heir, start.clone(), position));
         }
         [self.saved, self.saving] =

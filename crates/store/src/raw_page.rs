@@ -53,7 +53,9 @@ impl Version {
             if from > prefix && !from.starts_with(prefix) {
                 continue;
             }
-            if self.debts.lacks(index, shard) {
+            if self.debts.lacks(index, shard)
+                || self.schema.may_be_abandoned(&*self.rows, (index, self.bucket(shard)))
+            {
                 lacking.push(index);
                 continue;
             }

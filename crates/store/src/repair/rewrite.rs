@@ -91,8 +91,11 @@ pub async fn rewrite_part(
         let began = Instant::now();
         let begun = replica.writer.lock().await.begin_rewritten_page((index, bucket));
         let Some((at, disk)) = begun else { break };
-        let start = from.clone();
-        let read = move || RawPage::of(&*disk, (index, bucket), &start).ok();
+        let (start, schema) = (from.clone(), replica.history.latest().1.schema.clone());
+        let read = move || {
+            let page = RawPage::of(&*disk, (index, bucket), &start).ok();
+            page.filter(|_| !schema.may_be_abandoned(&*disk, (index, bucket)))
+        };
         let mut page = replica.host.blocking(read).await;
         let mut peers = peers(replica, shard).into_iter();
         while let (None, Some(peer)) = (&page, peers.next()) {

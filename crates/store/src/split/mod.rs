@@ -14,7 +14,8 @@
 //! - *Crashes.* The [`Inheritance`] is written in the batch of the split, and again in the batch that completes a bucket. The
 //!   parent is deleted in the batch that takes away its last heir. A disk from before the split applies that again.
 //! - *What was incomplete* at the split, a shard that was being copied or an index that lacked rows, is inherited by nobody.
-//!   Its heirs are as incomplete, and begin again.
+//!   Its heirs are as incomplete, and begin again. A shard that has only missed a load keeps its other indexes, and their parents, since
+//!   it may be the last copy of those. They are divided once it is whole.
 
 mod inheritance;
 mod view;

@@ -145,7 +145,7 @@ impl Writer {
         Some(parcel)
     }
 
-    /// What is left of a shard that has missed a `load`, once it has given up its backfills and inheritances.
+    /// What is left of a shard that has missed a `load`, once it has given up its backfills.
     fn left_without(&self, load: &Manifest, shard: ShardId) -> Holding {
         let mut short = match self.holdings.all().get(&shard) {
             Some(Holding::Whole) if self.state.format >= Version(3) => BTreeSet::new(),
@@ -153,10 +153,7 @@ impl Writer {
             _ => return Holding::Copying(Bytes::new()),
         };
         short.extend(load.indexes());
-        short.extend(self.schema.ids().iter().filter(|&&index| {
-            self.intake.debts().lacks(index, shard)
-                || self.inheritance.parent(index, shard).is_some()
-        }));
+        short.extend(self.schema.ids().iter().filter(|&&it| self.intake.debts().lacks(it, shard)));
         Holding::Short(Bytes::new(), short)
     }
 

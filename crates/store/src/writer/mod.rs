@@ -9,6 +9,8 @@ mod changes;
 mod loads;
 mod rewrite;
 mod split;
+#[cfg(test)]
+mod tests;
 mod written;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -270,10 +272,10 @@ impl Writer {
         if self.holdings.has(shard) {
             self.inspections.void_all();
             self.written_keys.begin_era(self.position);
-            self.disinherit(shard, batch);
             self.intake.drop_shard(shard, self.position);
             self.holdings.remove(shard);
             self.holdings.set(shard, left, self.position);
+            self.disinherit(shard, batch);
         }
     }
 

@@ -7,7 +7,6 @@ use weir_types::{IndexId, ShardId};
 
 use super::{Condition, Writer};
 use crate::engine::{Batch, Write};
-use crate::holdings::Holding;
 use crate::inflow::Cursors;
 use crate::split::Inheritance;
 use crate::staging::Manifest;
@@ -25,8 +24,7 @@ impl Writer {
             for (&shard, holding) in self.holdings.all() {
                 let (own, earlier) =
                     (Bucket::of(shard, count), self.inheritance.parent(index, shard));
-                let is_complete =
-                    *holding == Holding::Whole && !self.intake.debts().lacks(index, shard);
+                let is_complete = holding.covers(index) && !self.intake.debts().lacks(index, shard);
                 for heir in shard.heirs(counts.0, counts.1).filter(|_| is_complete) {
                     inheritance.insert(index, heir, earlier.unwrap_or(own));
                 }
@@ -45,9 +43,11 @@ impl Writer {
         self.written_keys.begin_era(self.position);
     }
 
-    /// Ends the inheritances of a shard that has gone, or is no longer whole.
+    /// Ends the inheritances of a shard that has gone, or is no longer whole, but for the indexes that it still covers.
     pub(super) fn disinherit(&mut self, shard: ShardId, batch: &mut Batch) {
-        for index in self.inheritance.clone().indexes() {
+        let left = self.holdings.all().get(&shard);
+        let is_lost = |&index: &IndexId| !left.is_some_and(|it| it.covers(index));
+        for index in self.inheritance.clone().indexes().filter(is_lost) {
             Arc::make_mut(&mut self.inheritance).release(index, |heir| heir == shard, batch);
         }
     }

@@ -1,0 +1,131 @@
+//! One writer, given entries by hand, for orders of events that a cluster seldom meets.
+
+use weir_cluster::{Absorption, Adjustment, Migration, MigrationId, Replica, WorkerId};
+use weir_expr::Expr;
+use weir_plan::{Column, Derivation, Edit, Index, ObjectId, Part, StoredJoin, Table};
+use weir_types::{Change, PackedRow, TableId, Type, Value};
+
+use super::*;
+use crate::engine::MemoryEngine;
+use crate::{abandoned, chunks};
+
+const ROWS: usize = 100;
+/// The ids of tables. Each has a primary key with the next.
+const KEPT: u32 = 10;
+const LOADED: u32 = 20;
+const DERIVED: u32 = 30;
+
+fn table(id: u32, derivation: Option<Derivation>) -> [Edit; 2] {
+    let table = Table {
+        id: TableId(id),
+        name: format!("t{id}"),
+        belongs: Default::default(),
+        columns: vec![Column::new("id", Type::Int8)],
+        primary: IndexId(id + 1),
+        checks: vec![],
+        foreign_keys: vec![],
+        comment: None,
+        derivation: derivation.map(Arc::new),
+        options: vec![],
+        is_shadow: false,
+        followed: None,
+        on_commit: Default::default(),
+        first_id: None,
+    };
+    let primary = Index { unique: true, ..Index::new(table.primary, table.id, vec![0]) };
+    [table.into(), primary.into()]
+}
+
+impl Writer {
+    /// The only replica of the only shard, with the tables `KEPT` and `LOADED`.
+    fn with_tables() -> Self {
+        let (engine, address) = (Arc::new(MemoryEngine::default()), Address::from("w:1"));
+        let mut writer = Writer::new(engine, Arc::default(), address.clone(), None);
+        let replica = Replica { worker: WorkerId(0), serving: true, leaving: false, since: 0 };
+        writer.obey(vec![Command::Init { id: 1, voters: vec![], workers: 1 }]);
+        writer.obey(vec![Command::RaiseFormat { base: 0, to: weir_format::Version(3) }]);
+        writer.adjust(Adjustment::Join(address, String::new()));
+        writer.adjust(Adjustment::Place(vec![vec![replica]]));
+        writer.edit([KEPT, LOADED].map(|id| table(id, None)).concat());
+        writer
+    }
+
+    fn take(&mut self, entry: Entry) {
+        let mut state = ClusterState::clone(&self.state);
+        state.apply(&entry);
+        self.apply(self.position.next(), &entry, &Arc::new(state));
+    }
+
+    fn obey(&mut self, commands: Vec<Command>) {
+        self.take(Entry { commands, ..Entry::default() });
+    }
+
+    fn adjust(&mut self, adjustment: Adjustment) {
+        self.obey(vec![Command::Adjust { base: 0, adjustments: vec![adjustment] }]);
+    }
+
+    fn edit(&mut self, edits: Vec<Edit>) {
+        self.obey(vec![Command::Declare { base: 0, edits, migration: None }]);
+    }
+
+    fn insert(&mut self, ids: std::ops::Range<usize>) {
+        let row = |id| Some(PackedRow::pack(&[Value::Int(id as i64)]));
+        let changes = ids.map(|id| Change { table: TableId(KEPT), before: None, after: row(id) });
+        self.take(Entry { changes: changes.collect(), ..Entry::default() });
+    }
+
+    fn miss_a_load(&mut self) {
+        let migration = Some(Migration { loads: Some(TableId(LOADED)), ..Migration::default() });
+        self.obey(vec![Command::Declare { base: 0, edits: vec![], migration }]);
+        let (id, chunks) = (MigrationId::declared_on(0), vec![1; self.shard_count().into()]);
+        let absorption = Absorption { id, chunks, placement: 0, doubted: vec![] };
+        let renewal = Command::Declare { base: 0, edits: vec![], migration: None };
+        self.obey(vec![renewal, Command::Absorb(absorption)]);
+        assert_eq!(self.progress().serving, []);
+    }
+
+    /// How many rows a peer is given of `shard`, and which indexes it is told are lacking.
+    fn copied(&self, shard: ShardId, from: &[u8]) -> (usize, Vec<IndexId>) {
+        let page = self.history.latest().1.raw_page(shard, from, usize::MAX).ok().unwrap();
+        (page.chunks.iter().map(|it| chunks::entries(it.2).count()).sum(), page.lacking)
+    }
+}
+
+#[test]
+fn a_shard_that_misses_a_load_keeps_its_other_tables_whenever_it_splits() {
+    let split: fn(&mut Writer) = |writer| writer.adjust(Adjustment::Split);
+    let miss = Writer::miss_a_load;
+    for events in [&[miss, split][..], &[split, miss], &[split, miss, split, miss]] {
+        let mut writer = Writer::with_tables();
+        writer.insert(0..ROWS);
+        for (nth, event) in (1..).zip(events) {
+            event(&mut writer);
+            writer.insert(nth * ROWS..(nth + 1) * ROWS);
+        }
+        let loaded = [ObjectId::Index(IndexId(LOADED + 1)), ObjectId::Table(TableId(LOADED))];
+        writer.edit(loaded.map(Edit::Remove).into());
+        let rows = writer.progress().serving.into_iter().map(|shard| writer.copied(shard, &[]).0);
+        assert_eq!(rows.sum::<usize>(), (events.len() + 1) * ROWS);
+    }
+}
+
+#[test]
+fn no_page_of_an_abandoned_index_is_copied() {
+    let (mut writer, shard, index) = (Writer::with_tables(), ShardId(0), IndexId(DERIVED + 2));
+    let filter = Some(Expr::Not(Box::new(Expr::IsNull(Box::new(Expr::Column(0))))));
+    let columns = vec![Expr::Column(0)];
+    let part = Part { table: TableId(KEPT), key: vec![], null_safe: false, filter, columns };
+    let join = Derivation::Join(StoredJoin { parts: vec![part], computed: vec![] });
+    let computed = Index::new(index, TableId(DERIVED), vec![0]);
+    writer.edit(table(DERIVED, Some(join)).into_iter().chain([computed.into()]).collect());
+    writer.insert(0..ROWS);
+    let mark = abandoned::mark(index, writer.bucket(shard));
+    let past_mark = [&mark[..], &[0]].concat();
+    assert_eq!(writer.copied(shard, &past_mark), (ROWS, vec![]));
+
+    let mut batch = Batch::default();
+    batch.push(Write::Put(&mark, &[]));
+    writer.commit(batch);
+    writer.publish();
+    assert_eq!(writer.copied(shard, &past_mark), (0, vec![index]));
+}
