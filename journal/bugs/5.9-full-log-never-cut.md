@@ -12,7 +12,8 @@ refuses entries before it is full, so it can still be sent a base.
 At first, idle entries used up the reserve in some hours. Now their interval doubles with each 64th of it that is spent, so they never take half (`log/src/voter/idling.rs`). An entry that lets the log be cut further is not put off.
 
 **What remains.** A disk that another program fills to the last byte still needs the operator. Room held in a file would not be a sure fix: a program that is still writing takes it as soon as it is given up.
-The voter would have to write its base over the blocks of a segment that it owns already. That was not built.
+The voter would have to write its base over the blocks of a segment that it owns already. That was not built, and would not help on a file system that copies on write.
+There no fix exists while the other program goes on writing: every write needs a free block, that program may take each one first, and a voter that can make nothing durable may acknowledge nothing.
 
 **Test.** `crates/log/tests/simulation/leaders.rs`, `a_log_that_has_filled_its_disks_is_cut_once_the_workers_are_back` and `a_log_that_stays_full_for_long_does_not_use_up_its_reserve`.
 Expected to fail: `a_log_whose_disk_another_program_has_filled_is_cut`.

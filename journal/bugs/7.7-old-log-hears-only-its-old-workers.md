@@ -19,24 +19,40 @@ No voter goes on if a member's mark shows a join that the log lacks. [The option
 so the last 15 s of their rows could be in no folder at all. Now a worker flushes first, and reports its `parted-at-*` folders for as long as it has any (`weir/src/set_aside.rs`). `weir status` and `weir_health` warn of each such worker,
 across restarts, and [the manual](../../docs/failures.md#recovering-writes-that-the-log-has-lost) says how to go back to those stores. The warning needs format 3.
 
-**What remains, and why it cannot be fixed.** Weir promises two things: a cluster comes back from a power loss by itself, and workers may join at any address. No program does both and avoids this loss, at any cost in speed or format, or with any finite wait.
-Take two runs of a voter V and a worker W.
+**What remains.** A snapshot of a volume has the mark too. So if the voters and all the workers that they knew return on snapshots, and the later workers are silent, the log goes on.
+The same holds if only the workers that heard of the joins go back, and the rest were away when those happened. Folders that release 0.2 last ran in have no mark, so their copies count as snapshots.
 
-1. Both lose power at time T, and start again at U. By the first promise they acknowledge a write at some time X, with no input from anyone else. Let that be an insert of key 1.
-2. Their machines are snapshotted at T. By the second promise two workers join, and another insert of key 1 is acknowledged. Those two are cut off until after X. At U, V and W start on the snapshots.
+**Why no program avoids it.** The argument assumes nothing of the protocol, the formats or the time that a step may take. Let S be all the nodes that a cluster has at time T, and take two runs.
 
-From U to X, V and W read the same bytes and clocks in both runs, and get the same messages. So they take the same steps, and acknowledge key 1 twice in run 2. No later repair can keep both rows.
+1. S loses power at T, and starts again at a later time U.
+2. The machines of S are snapshotted at T, and run on. Other workers join, if the program lets them. An insert of key 1 is acknowledged. At U, S starts on the snapshots, and any other node is silent.
 
-Each way out drops one of the premises:
+From U on, a node of S can learn only from its disk, its command line, its clock, its peers in S, and the world outside S. The first four are the same in both runs. The last is silent in both, until a later worker is heard or a person acts.
+So up to then S takes the same steps in both. If it ever answers a read in run 1, it says in run 2 that key 1 is absent. If it ever acknowledges an insert of key 1, two are acknowledged, and no repair keeps both.
 
-| | What it gives up |
+A program must therefore do one of three things:
+
+| It | Which breaks |
 |---|---|
-| Wait for an operator after every restart of all nodes | No cluster survives a power loss unattended. Nor can Weir tell the operator whether it is safe to go on. One who knows of the restore can avoid the loss today, by starting the later workers first |
-| Fix all addresses at `weir init`, and wait for every one | No worker can be added |
-| Keep a counter on a machine that is never restored | That machine is a voter or a worker which has not gone back, and with one of those Weir waits already |
+| serves in run 1 | nothing in run 1. Run 2 loses the insert, after *every* replica of the log has lost it. Weir does this |
+| acknowledges no insert in run 2, however late U is | writing itself, since until U that is a run with no fault. To delay each write by D helps only if every outage longer than D is treated as below |
+| never serves in run 1 until a person says so | the demands that a restart costs only time, and that the cluster heals by itself. Waiting for any finite time is the first row again |
 
-The same holds if only the workers that heard of the joins go back, and the rest were away when those happened. They see what they would if nobody had joined.
-Folders that release 0.2 last ran in have no mark, so their copies count as snapshots.
+The third row is the only fix, and it does not keep the row either. The person is shown the same in both runs, and the only way to serve again is to agree. One who knows of the restore can avoid the loss today, by starting the later workers first.
+One who does not loses the row in the same way, and has paid with an outage at every power loss. Nor does the promise of durability ask for it: that covers the failure of a minority of a write's replicas, and run 2 rolls back all of them.
+
+No evidence tells the runs apart:
+
+| Evidence | Why not |
+|---|---|
+| A mark of a clean stop | Stop S at T in both runs. Both disks then have it |
+| The list of voters, or a list of workers among the flags | It is in the snapshot of the machine. If it is kept elsewhere and edited at each join, that is the person again |
+| Workers that announce themselves, or a search of the network | The later workers are silent, as are the machines that do not exist in run 1 |
+| The length of the outage | It is U − T in both |
+| A boot id, a device number, the time of a file | Each is new in both runs, or old in both |
+| A counter on a machine that is never restored | That machine is in S, and run 2 restores it too. If it is a voter or a worker that has not gone back, Weir waits already |
+
+To forbid joins, or to fix all addresses at `weir init`, is no fourth way. Run 2 then loses the same insert, and no disk has it any more. The later workers are not the cause of the loss: they are why it can be seen, and undone.
 
 **Test.** `copies_from_before_workers_joined_wait_for_those` and `writes_that_snapshots_have_lost_are_warned_of_and_can_be_recovered` in `crates/weir/tests/disks.rs`, `a_log_that_has_gone_back_hears_workers_that_it_does_not_know` in `crates/log/tests/simulation/rollback.rs`, and
 `no_head_is_given_up_while_a_member_that_could_complete_it_is_away` in `crates/log/src/voter/heads.rs`.

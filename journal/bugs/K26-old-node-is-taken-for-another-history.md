@@ -9,6 +9,7 @@
 **Fix.** It keeps 4,096 more epochs. Only a restart of most voters begins one.
 
 Two histories that really have parted still wait for the operator. Each has acknowledged writes that the other lacks, so any choice by Weir would drop some in silence.
+Nor can they be merged: each may have acknowledged an insert of the same key, or a write that rests on a read which the other has made false. So a program that goes on loses an acknowledged write, and only waiting does not.
 
 **Test.** The end of `a_worker_replays_more_terms_than_a_state_remembers` in `crates/log/tests/simulation/rollback.rs`.
 Expected to fail: `voters_that_meet_two_histories_go_on_by_themselves`, beside that.

@@ -1,6 +1,6 @@
 # Workers missed a migration under a raised bound, after the log had forgotten whom it excused
 
-**Status:** fixed for a log that goes back. Open for voters that are moved between two histories
+**Status:** fixed for a log that goes back. Open for voters that are moved between two histories, as a case of [7.7](7.7-old-log-hears-only-its-old-workers.md)
 
 **How it showed.** It was found by reading, and then simulated. Of three workers, one was cut off and [excused](new-outage-with-one-worker-away.md). The voters came back on older disks, and reached only that one.
 A view was replaced through it, and the other two went on serving the old view.
@@ -31,9 +31,19 @@ Those three serve their own history under a raised bound, while D, E and F repla
 
 A, B and C see a power loss and then an outage. The voters, D, E and F see a plain restart. So one of those ordinary cases must give way:
 
-- *No raised bound serves in a cluster that has ever lost power.* That ends serving through an outage.
+- *No raised bound serves in a cluster that has ever lost power.* That ends serving through an outage, for good, and the audit's `voters-away` demands it after a power loss.
 - *Each new epoch waits an hour, unless half of the cluster's first workers have heard of it.* Every history shares that set, so this is safe. But a cluster that has moved or shrunk would refuse DDL for an hour after every restart of its voters, for good.
   We tried it. The expected failure below passed, and `a_new_epoch_does_not_wait_for_workers_that_were_drained_and_stopped` failed. It was undone, since that stall comes of plain use, and the wrong answer takes two restores and a partition.
+
+Neither would keep the promise, because the roll call is not where it breaks. The first restore is run 2 of [7.7](7.7-old-log-hears-only-its-old-workers.md): A, B, C and the voters go on without the later workers. The same wrong read then comes in two other orders:
+
+1. D, E and F replace the view just *before* that restore. A, B and C miss it, with their voters running and at any bound.
+2. The move replaces the voters too. Both histories then run side by side, each with its own leader. D, E and F replace the view at any time, and no epoch begins and no roll is called.
+
+In both, A, B and C see only a power loss. So by that proof any program gives this answer, unless no cluster serves after a power loss until a person says so. A rule about roll calls can close one order of three.
+
+**Workers that all have new addresses** serve through no outage. That too is a choice between two ordinary cases. Let the first workers have been A, B and C. If they and the voters return on snapshots from before the move, they see a power loss, and complete a migration as soon as all three have spoken.
+D, E and F see only that the voters are gone. Any time for which they serve is time that every cluster would have to refuse DDL after each restart of its voters, with all its workers present.
 
 **Test.** The scenes `change-after-lost-excuse` and `change-after-lost-removal` in `tools/simulator/src/scene/outages.rs`, and `a_roll_call_lasts_long_only_with_most_of_every_past_set_of_members` in `crates/cluster/tests/controller/roll.rs`.
 Beside that, `no_roll_call_counts_without_the_members_that_left_before_format_3`, `a_roll_call_needs_most_of_the_members_that_release_0_2_had` and the property `nor_than_a_set_from_before_format_3_would`.
