@@ -32,6 +32,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [referrals](referrals.md): when all workers turn to the leader, it passes most of them on to each other.
 - [formats-and-upgrades](formats-and-upgrades.md): backups are read by name, old folders go through the old binary, and each value is written in the oldest format that holds it.
 - [suspicions-in-the-cluster](suspicions-in-the-cluster.md): what else an audit suspected of the log, the store and the commands, and what was found.
+- [a-tail-of-the-log-on-each-worker](a-tail-of-the-log-on-each-worker.md): workers that stopped at different writes can restart a lost log.
 - [telling-a-copy](telling-a-copy.md): a file that holds its own time of creation shows that a folder is a copy.
 
 ## The store

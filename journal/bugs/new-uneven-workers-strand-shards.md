@@ -1,6 +1,6 @@
 # A log that had gone back could not go on from workers that had stopped at different positions
 
-**Status:** partly fixed. `tests/known-bugs/workers_stop_at_different_writes.py` shows what remains
+**Status:** partly fixed. `tests/known-bugs/workers_stop_far_apart.py` shows what remains
 
 **Found by** an independent test of recovery. Four workers were stopped one by one, with no write in between, and the voters returned on old folders. They waited for ever. `weir force-recovery` said that it kept every write,
 and then 8 of 32 shards had no replica for good. With empty folders, the voters could not be forced at all.
@@ -20,12 +20,20 @@ The other options, argued:
 - *Make up empty entries for the gap.* A gateway would take a commit request that is missing from them for one that failed, and would pass them on to others.
 - *Go on from the furthest worker, and let the rest leap later.* The log would start where some shards are durable nowhere.
 
-**What remains.** If the workers stopped at different *writes*, and the voters have lost those, there may be no position with every shard. Nothing is then served until newer folders are found, or a backup is restored.
-A write that touched shards of both an early and a late worker is then only half on the disks, and the late worker cannot undo its half. So no prefix of the log can be rebuilt from what is stored.
-To serve each shard as it is would show halves of transactions. The fix that is left is for each worker to keep, on disk, all entries since the oldest flush of any other. Every worker would then write the whole log, as a voter does. That was not built.
-While a migration runs, every command counts as a write, so workers that stop one by one during a backfill meet this too.
+**During a migration** no command counted as quiet, not even one that marked a worker down. So workers that stopped one by one beside a backfill could not leap. That caution was needless.
+A migration or a load begins and ends with a new catalog, which is never quiet, and a store's own records say which rows of it the store lacks.
+
+**At different writes** no position had every shard, and the cluster needed a backup. A write that touched shards of an early and a late worker is only half on the disks, and the late worker cannot undo its half. To serve each shard as it is would show halves of transactions.
+Now each worker [keeps its latest entries in a file](../a-tail-of-the-log-on-each-worker.md), from which the early workers fetch what they lack.
+
+**What remains.** A tail has at most 8 MiB and five minutes of entries, and none from before a change of a shard's replicas. Workers that stop further apart than the tails reach, across a write, still need newer folders of the voters or a backup.
+A worker that crashes between a flush and the writing of its tail is ahead of that. The others then come to an earlier position, and `weir force-recovery` gives up the rest.
+
+No bound is enough for every case. While all replicas of a shard are down its writes are still acknowledged, and only the voters keep them. To outlast the voters' disks, each worker would have to keep all that they keep, which makes it a voter.
+The other way is to let no store flush past the slowest worker's flush. One worker that is down would then stop all others as soon as their memory was full.
 
 **Test.** The scene `uneven-workers`, `an_old_worker_does_not_leap_to_where_its_shards_have_moved_to_lost_disks` in `crates/weir/tests/disks.rs`, and `force_gives_up_a_head_only_for_a_position_at_which_every_shard_is_held` in `crates/log/src/voter/heads.rs`.
+`crates/weir/tests/disks/levelling.rs` has real workers that stop or crash at different writes, stop during a backfill, and leap to a position that force falls back on.
 
-**Cost.** A few bytes in each report and in the store's record of its position, and one new request. All are of format 3, and no entry before that counts as quiet.
+**Cost.** In a cluster of over three workers, each writes and syncs up to 8 MiB more about every 10 s. A few bytes in each report and in the store's record of its position, and one new request. All are of format 3, and no entry before that counts as quiet.
 A forced log used to serve the shards that the furthest worker had, and now serves none unless it can serve all.

@@ -10,10 +10,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use rustix::fs::Mode;
 use rustix::process::{Resource, getrlimit, setrlimit, umask};
 use tokio::net::TcpListener;
-use weir_log::{FileDisk, FolderMark, Voter};
+use weir_log::{FileDisk, FolderMark, Tail, Voter};
 use weir_net::{Address, Endpoint, Host};
 use weir_store_rocks::RocksEngine;
 use weir_worker::{Config, Worker};
@@ -153,8 +154,12 @@ impl Node {
         let loopback = self.voters.security.relies_on_loopback().then(|| self.http.clone());
         tokio::spawn(pages.serve(http, loopback));
 
+        let mut tail = None;
         let run = async {
             let started = self.start(host, endpoint, folder, memory).await?;
+            if let Role::Worker(worker) = &started {
+                tail = Some(Tail::start(worker.stream(), &folder.join("")));
+            }
             match role.get_or_init(|| started) {
                 Role::Worker(worker) => tokio::select! {
                     head = worker.stream().until_superseded() => {
@@ -181,8 +186,9 @@ impl Node {
         {
             tracing::warn!("no other node took over");
         }
-        if let Some(Role::Worker(worker)) = role.get()
-            && tokio::time::timeout(SAVE_WAIT, worker.shards().save()).await.is_err()
+        if let (Some(Role::Worker(worker)), Some(tail)) = (role.get(), tail)
+            && let saving = worker.shards().save().then(|()| tail.save())
+            && tokio::time::timeout(SAVE_WAIT, saving).await.is_err()
         {
             tracing::warn!("the store was not flushed in time; the next start will replay the log");
         }

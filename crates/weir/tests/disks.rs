@@ -1,5 +1,8 @@
 //! Real processes on disks that fill up, rot, or belong to somebody else.
 
+#[path = "disks/levelling.rs"]
+mod levelling;
+
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};

@@ -13,6 +13,7 @@ mod quorum;
 mod roll_call;
 mod route;
 mod submit;
+mod tail;
 mod uplink;
 mod window;
 
@@ -24,6 +25,7 @@ pub use lock_lease::{LockLease, OnLoss};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use route::Route;
+pub use tail::Tail;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::{
@@ -90,6 +92,8 @@ struct Shared {
     host: Host,
     endpoint: Endpoint,
     window: Arc<Window>,
+    /// The [tail] of its last life, until it has heard from the log.
+    old_tail: Mutex<tail::Entries>,
     has_follower: AtomicBool,
     /// Set before the head says that this worker is down, and cleared after it says otherwise.
     is_marked_down: AtomicBool,
@@ -164,6 +168,7 @@ impl Stream {
         let meter = Meter::new(host.busy_time());
         let shared = Arc::new(Shared {
             window: Arc::new(Window::new(position, time, Arc::new(state), config.window_bytes)),
+            old_tail: Mutex::default(),
             has_follower: AtomicBool::new(false),
             is_marked_down: AtomicBool::new(false),
             moving_head: Mutex::default(),
@@ -486,7 +491,13 @@ impl Shared {
 
     async fn entries_after(&self, after: Stamp, deadline: Instant) -> (Fetched, Stamp) {
         let _ = timeout_at(deadline, self.window.wait_for(after.position.next())).await;
-        if self.has_diverged() { (Fetched::Forgotten, after) } else { self.window.relay(after) }
+        if self.has_diverged() {
+            return (Fetched::Forgotten, after);
+        }
+        match self.window.relay(after) {
+            (Fetched::Forgotten, _) => self.relay_old_tail(after),
+            relayed => relayed,
+        }
     }
 
     fn serve_children(self: &Arc<Self>, room_bytes: u64) {

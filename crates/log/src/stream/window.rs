@@ -197,6 +197,17 @@ impl Window {
         (Fetched::Entries { after, entries, head: steps.head().position }, last)
     }
 
+    /// The latest entries, back to one that fails a `test` of its step and its encoded size.
+    pub fn latest_while(
+        &self,
+        mut test: impl FnMut(&Step, usize) -> bool,
+    ) -> Vec<(Stamp, Encoded)> {
+        let slots = &self.steps.borrow().slots;
+        let count =
+            slots.range(1..).rev().take_while(|it| test(&it.step, it.encoded.size())).count();
+        slots.range(slots.len() - count..).map(|it| (it.step.stamp(), it.encoded.clone())).collect()
+    }
+
     /// Drops old steps until the window is within its bound, waiting for the follower if need be.
     pub async fn make_room(&self) {
         let mut followed = self.followed.subscribe();

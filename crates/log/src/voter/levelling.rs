@@ -1,7 +1,7 @@
 //! Brings restarted workers to one position, for a log that has [gone back](super::rollback) to go on from.
 //!
-//! Workers stop and flush at different positions, and keep no entries on disk. With over three of them, no one position
-//! may then have every shard. But a store knows how many of its last entries were [quiet](weir_cluster::Progress::quiet_entries).
+//! Workers stop and flush at different positions, and their [tails](crate::Tail) may not reach back to each other. With over three of them,
+//! no one position may then have every shard. But a store knows how many of its last entries were [quiet](weir_cluster::Progress::quiet_entries).
 //! A worker that lacks only such entries has the rows of the later position already, and *leaps* there.
 //!
 //! One that lacks a write cannot. The voter then waits, until an operator gives up the later position for one that has every shard.
