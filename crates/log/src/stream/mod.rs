@@ -93,7 +93,7 @@ struct Shared {
     endpoint: Endpoint,
     window: Arc<Window>,
     /// The [tail] of its last life, until it has heard from the log.
-    old_tail: Mutex<tail::Entries>,
+    old_tail: Mutex<tail::StampedEntries>,
     has_follower: AtomicBool,
     /// Set before the head says that this worker is down, and cleared after it says otherwise.
     is_marked_down: AtomicBool,

@@ -27,7 +27,7 @@ const MAX_AGE_MICROS: i64 = 300_000_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Entries with their stamps, oldest first.
-pub(super) type Entries = Vec<(Stamp, Encoded)>;
+pub(super) type StampedEntries = Vec<(Stamp, Encoded)>;
 
 /// Keeps the tail of a stream in a file. Clones share it.
 #[derive(Clone)]
@@ -72,7 +72,7 @@ impl Tail {
 }
 
 impl Shared {
-    fn tail(&self) -> Entries {
+    fn tail(&self) -> StampedEntries {
         let head = self.window.head();
         // Any worker that has every shard can restart the log alone.
         if head.state.placement.workers.len() <= head.state.placement.replication() {
@@ -99,7 +99,7 @@ fn moves_shards(entry: &Entry) -> bool {
     })
 }
 
-fn relay(tail: &Entries, head: &Step, after: Stamp) -> (Fetched, Stamp) {
+fn relay(tail: &StampedEntries, head: &Step, after: Stamp) -> (Fetched, Stamp) {
     let is_ours = |stamp: Stamp| stamp.position <= head.position && head.state.lineage.has(stamp);
     let (mut entries, mut last, mut bytes) = (Vec::new(), after, 0);
     for (stamp, entry) in tail.iter().skip_while(|(it, _)| it.position <= after.position) {
@@ -116,7 +116,7 @@ fn relay(tail: &Entries, head: &Step, after: Stamp) -> (Fetched, Stamp) {
 }
 
 /// The entries before the first that cannot be read.
-fn read(path: &Path) -> Entries {
+fn read(path: &Path) -> StampedEntries {
     let bytes = fs::read(path).unwrap_or_default();
     let mut rest = &bytes[..];
     let next = || {
@@ -127,7 +127,7 @@ fn read(path: &Path) -> Entries {
     std::iter::from_fn(next).collect()
 }
 
-fn write(path: &Path, entries: &Entries) -> io::Result<()> {
+fn write(path: &Path, entries: &StampedEntries) -> io::Result<()> {
     if entries.is_empty() {
         return if path.exists() { fs::remove_file(path) } else { Ok(()) };
     }
@@ -155,12 +155,12 @@ mod tests {
         Stamp { term: Term { number, seat: 0 }, position: Position(position) }
     }
 
-    fn entries(stamps: impl IntoIterator<Item = Stamp>) -> Entries {
+    fn entries(stamps: impl IntoIterator<Item = Stamp>) -> StampedEntries {
         stamps.into_iter().map(|it| (it, Encoded::of(&it.position))).collect()
     }
 
     /// The positions that a worker at position 8 of term 0 gives.
-    fn given(tail: &Entries, after: Stamp) -> Vec<u64> {
+    fn given(tail: &StampedEntries, after: Stamp) -> Vec<u64> {
         let head = Step { position: Position(8), entry: Entry::default(), state: Arc::default() };
         let Fetched::Entries { entries, .. } = relay(tail, &head, after).0 else { return vec![] };
         entries.iter().map(|it| it.decode::<Position>().unwrap().0).collect()
