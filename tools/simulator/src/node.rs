@@ -188,6 +188,10 @@ impl Node {
         }
     }
 
+    pub fn is_recovering_voter(&self) -> bool {
+        matches!(self.role(), Some((_, Role::Voter(voter))) if voter.is_recovering())
+    }
+
     fn role(&self) -> Option<(&Process, &Role)> {
         let life = self.life.as_ref()?;
         Some((&life.process, life.role.get()?))

@@ -1,7 +1,6 @@
 //! Scenes in which the log loses entries that were committed.
 
 use anyhow::{Context, Result, ensure};
-use weir_log::VoterRole;
 
 use crate::convergence::{await_equal_replicas, await_health};
 use crate::network::{Millis, Name};
@@ -57,13 +56,16 @@ fn waiting_for(world: &World, worker: Name) -> Vec<Name> {
 pub fn replace_the_awaited(world: &mut World) {
     for worker in world.removed_workers() {
         let voters = world.status_since(0).map(|status| status.voters).unwrap_or_default();
-        let recovering = voters.iter().filter(|it| it.role == VoterRole::Recovering).count();
+        // One that is being replaced is out of the operator's reach, so the status does not show that it is recovering.
+        let recovering = world.nodes.iter().filter(|(name, node)| {
+            node.is_recovering_voter() && voters.iter().any(|it| it.address == name.address())
+        });
         let placement = &world.newest_placement;
         let may_be_furthest = placement.worker_at(&worker.address()).is_some_and(|id| {
             let member = &placement.workers[&id];
             placement.shards_of(id).next().is_some() || (member.up && !member.draining)
         });
-        if recovering * 2 > voters.len()
+        if recovering.count() * 2 > voters.len()
             && may_be_furthest
             && !waiting_for(world, worker).is_empty()
         {

@@ -220,6 +220,11 @@ impl Voter {
         Ok(Self(shared))
     }
 
+    /// Whether it neither votes nor counts yet.
+    pub fn is_recovering(&self) -> bool {
+        self.0.member().is_none()
+    }
+
     /// Whether this voter has caught up, and either leads a majority or follows a live leader.
     pub fn is_ready(&self) -> bool {
         let heard =

@@ -105,7 +105,7 @@ async fn copy(
     let peers = peers(replica, shard);
     // How many peers in a row have given nothing. Each may be damaged in another place. An index that
     // one lacks is done without, and filled later, only when none of them has given it.
-    let mut failures = 0;
+    let (mut failures, mut taken) = (0, None);
     for peer in peers.iter().cycle() {
         while failures < 2 * peers.len() {
             if !replica.has_spare_room().await {
@@ -115,6 +115,12 @@ async fn copy(
             let Some((bucket, since, at, from)) = next_page(replica, inflow, shard).await else {
                 return;
             };
+            // Damage can take a copy back again and again, and the store is not rewritten until this has ended.
+            if taken.as_ref().is_some_and(|taken| from <= taken)
+                && replica.writer.lock().await.condition() == Condition::Damaged
+            {
+                return;
+            }
             let max_bytes = (room.num_permits() == 1).then_some(SLOT_BYTES);
             let request = CopyPage {
                 at,
@@ -139,11 +145,11 @@ async fn copy(
             let (rows, bytes, RawPage { chunks, lacking, resume }) =
                 (page.rows(), page.bytes(), page);
             let end = Cursor { resume, lacking, scanned: 0 };
-            let page = Page { at, baseline: since, shard, from, chunks, end };
+            let page = Page { at, baseline: since, shard, from: from.clone(), chunks, end };
             if !inflow.lock().await.add(page, Duration::ZERO).await {
                 break;
             }
-            failures = 0;
+            (failures, taken) = (0, Some(from));
             replica.rows_copied.inc_by(rows);
             if replica.stream.head().state.placement.live_replicas(shard).count() > 1 {
                 yield_to_clients(backfills, began, bytes).await;
