@@ -575,10 +575,13 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [table-lock-passes-a-rejoining-worker](new-table-lock-passes-a-rejoining-worker.md): `LOCK TABLE` passed the writers of a worker that had yet to rejoin
 - [table-lock-passes-a-restarted-worker](new-table-lock-passes-a-restarted-worker.md): A worker that had just restarted wrote to a table that another had locked
 - [commit-frees-locks-before-its-ddl](new-commit-frees-locks-before-its-ddl.md): `COMMIT` freed a transaction's locks before its DDL took effect
+- [costly-index-fails-its-reads](new-costly-index-fails-its-reads.md): Reads got the internal error `XXW01` from an index that was too costly to compute
+- [crowd-reading-the-catalog-passes-memory](new-crowd-reading-the-catalog-passes-memory.md): Sessions that read the catalog at once took a worker to six times `--memory`
 - [ddl-outlives-its-advisory-lock](new-ddl-outlives-its-advisory-lock.md): DDL and `setval` took effect after their session's advisory lock had gone to another
 - [staged-update-fails-read-committed](new-staged-update-fails-read-committed.md): A staged `UPDATE` at `READ COMMITTED` got `40001` for an unrelated write
 - [load-passes-its-waiters-earlier-locks](new-load-passes-its-waiters-earlier-locks.md): A staged `COPY` passed every lock of a session that was waiting for it
 - [pause-hides-a-deadlock](new-pause-hides-a-deadlock.md): After a pause of its worker, a migration's deadlock was never found
+- [storm-on-a-max-never-warms](new-storm-on-a-max-never-warms.md): A crowd on a cold view with a `max` was never served, and the workers stayed busy after it had left
 - [temporary-index-keeps-an-old-body](new-temporary-index-keeps-an-old-body.md): A temporary table's unique index went on by a function's old body
 - [transaction-sees-two-prefixes](new-transaction-sees-two-prefixes.md): A transaction saw two prefixes of the upstream's commits
 - [truncate-cascades-without-rights](new-truncate-cascades-without-rights.md): `TRUNCATE ... RESTART IDENTITY CASCADE` emptied others' tables
@@ -593,6 +596,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [upgrade-empties-followed-tables](new-upgrade-empties-followed-tables.md): The upgrade from 0.2 emptied followed tables before it had a new copy
 - [upgrade-loses-serials-at-the-cutover](new-upgrade-loses-serials-at-the-cutover.md): After an upgrade, a cutover without the upstream kept no serial
 - [upgraded-views-keep-wrong-plans](new-upgraded-views-keep-wrong-plans.md): Views of 0.2 kept their wrong plans after the upgrade
+- [view-drops-rows-that-weir-refuses](new-view-drops-rows-that-weir-refuses.md): A view with a computed key left out a row for which Weir refuses that expression
 - [view-misses-a-new-collation](new-view-misses-a-new-collation.md): A view that was built beside a change of collation kept the old one
 - [view-names-an-enum-by-number](new-view-names-an-enum-by-number.md): In a view, `pg_typeof` of an enum was a number
 - [volatile-call-by-a-unique-key](new-volatile-call-by-a-unique-key.md): A volatile function was refused where release 0.2 had answered rightly

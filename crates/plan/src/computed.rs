@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use weir_expr::{Context, evaluate};
+use weir_expr::{Context, Expr, evaluate};
 use weir_types::{Result, Row, TableId, Value};
 
 use crate::{Catalog, Derivation, Index, StoredJoin, Table, filter_project};
@@ -25,6 +25,13 @@ impl Table {
 }
 
 impl StoredJoin {
+    /// Whether a replica may give up computing a projection's index. Even a comparison can be too costly.
+    pub fn can_be_too_costly(&self) -> bool {
+        let root = &self.parts[0];
+        let mut exprs = root.filter.iter().chain(&root.columns).chain(&self.computed);
+        !exprs.all(|expr| matches!(expr, Expr::Column(_) | Expr::Literal(_)))
+    }
+
     /// The row that a projection has for a `row` of its table, if it has one.
     pub fn project(&self, row: &[Value]) -> Result<Option<Row>> {
         let root = &self.parts[0];

@@ -4,9 +4,9 @@
 //! whose key has the sort key's columns as far as they could be computed. A read that may have wanted the row is given an
 //! error, and its statement then computes from the table. Reads of other keys go on.
 //!
-//! - An expression that *raises* an error has no value, so a read that gives a value for its column does not want the row.
-//! - One that is *too costly* to hold up the stream for has an unknown value, so any such read may. If it is the index's
-//!   first column, every shard records the failure.
+//! - An expression that *raises* an error about its values has none, so a read that gives a value for its column does not want the row.
+//! - One that is *too costly* to hold up the stream for, or that Weir refuses, has an unknown value, so any such read may.
+//!   If it is the index's first column, every shard records the failure.
 //!
 //! All this depends on the row alone, so the entry that a change takes away is the one that an earlier change added. But
 //! another release may count fuel otherwise. So of a row that is anywhere near the limit, either entry is taken away.
@@ -80,15 +80,13 @@ impl Computation {
         read.sort_unstable();
         read.dedup();
         let placed = |expr: &Expr| expr.map_columns(|c| read.partition_point(|&it| it < c));
-        let is_plain = |expr: &Expr| matches!(expr, Expr::Column(_) | Expr::Literal(_));
         Computation {
             filter: root.filter.as_ref().map(placed),
             kept: root.columns.iter().map(placed).collect(),
             computed: join.computed.clone(),
             missing: source.columns.iter().map(|column| column.missing.clone()).collect(),
             primary: primary.columns.clone(),
-            // Even a comparison can be too costly.
-            can_fail: !of_source().chain(&join.computed).all(is_plain),
+            can_fail: join.can_be_too_costly(),
             read,
         }
     }
@@ -105,6 +103,8 @@ impl Computation {
         // Only the columns that are read count, since a row may be packed again with more than it was stored with.
         let bytes: u64 = values.iter().map(Value::fuel).sum();
         let usual = fuel::PAGE.min(FUEL + FUEL_PER_BYTE * bytes);
+        // That release recorded every error as raised, and such a record too must go with its row.
+        let is_as_in_0_2 = limit == Limit::FarMore;
         let limit = match limit {
             Limit::FarLess => usual / 4,
             Limit::Usual => usual,
@@ -113,8 +113,11 @@ impl Computation {
         let evaluate = |expr: &Expr, row: &[Value]| match expr {
             Expr::Column(column) => Ok(row[*column].clone()),
             _ => match fuel::within(limit, || expr.eval(row, &Context::default())) {
-                Some(outcome) => outcome.map_err(|_| Cause::Raised),
-                None => Err(Cause::TooCostly),
+                Some(Ok(value)) => Ok(value),
+                Some(Err(error)) if error.code.is_of_a_value() || is_as_in_0_2 => {
+                    Err(Cause::Raised)
+                }
+                Some(Err(_)) | None => Err(Cause::TooCostly),
             },
         };
         let mut failed = Vec::new();

@@ -145,6 +145,11 @@ codes! {
 }
 
 impl SqlState {
+    /// Whether it is about a value or its domain, and not about Weir's means of computing one.
+    pub fn is_of_a_value(self) -> bool {
+        matches!(&self.0[..2], b"22" | b"23")
+    }
+
     /// The code as it is sent.
     pub fn as_str(&self) -> &str {
         std::str::from_utf8(&self.0).expect("codes are ASCII")

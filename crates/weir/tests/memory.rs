@@ -169,6 +169,26 @@ fn backfills_of_many_tables_at_once_stay_within_memory() {
 }
 
 #[test]
+fn a_crowd_that_reads_the_catalog_stays_within_memory() {
+    let mut site = Site::start();
+    let columns = Vec::from_iter((0..40).map(|n| format!("column_{n} text"))).join(", ");
+    site.run(&String::from_iter((0..100).map(|n| format!("CREATE TABLE t{n} ({columns});"))));
+    site.in_parallel(100, |index, client| {
+        let sql = format!(
+            "SELECT count(*) FROM information_schema.columns WHERE table_name = 't{index}'"
+        );
+        let counted = loop {
+            match client.query_one(&sql, &[]) {
+                Err(error) if error.code() == Some(&SqlState::CANNOT_CONNECT_NOW) => {}
+                row => break row.unwrap().get::<_, i64>(0),
+            }
+        };
+        assert_eq!(counted, 40);
+    });
+    site.assert_within_memory("reading the catalog");
+}
+
+#[test]
 fn open_cursors_over_a_join_stay_within_memory() {
     const KEYS: usize = 15;
     const CLIENTS: usize = 400;

@@ -574,6 +574,38 @@ fn a_row_that_fails_one_view_does_not_fail_another_that_shares_its_index() {
 }
 
 #[test]
+fn a_row_whose_key_weir_refuses_to_compute_is_not_left_out() {
+    let (_cluster, mut client) = start(options());
+    run_each(
+        &mut client,
+        "CREATE TABLE events (id int PRIMARY KEY, at text);
+         CREATE MATERIALIZED VIEW days WITH (key = 'day') AS SELECT at::timestamptz::date AS day, count(*) FROM events GROUP BY 1;
+         INSERT INTO events VALUES (1, '2024-03-01 12:00 +03'), (2, '2024-03-01 12:00 MSK')",
+    );
+    let read = "SELECT count FROM days WHERE day = '2024-03-01'";
+    let refusal = client.query(read, &[]).unwrap_err();
+    assert_eq!(refusal.code(), Some(&postgres::error::SqlState::FEATURE_NOT_SUPPORTED));
+    client.batch_execute("DELETE FROM events WHERE id = 2").unwrap();
+    assert_eq!(count(&mut client, read), 1);
+}
+
+#[test]
+fn a_row_that_is_too_costly_to_index_is_read_from_its_table() {
+    let (_cluster, mut client) = start(options());
+    let forums = Vec::from_iter((1..=300_000).rev().map(|it| it.to_string())).join(",");
+    run_each(
+        &mut client,
+        &format!(
+            "CREATE TABLE posts (id bigint PRIMARY KEY, parent bigint, forum int);
+             INSERT INTO posts VALUES (7, NULL, 1);
+             CREATE MATERIALIZED VIEW threads WITH (key = 'thread') AS
+                 SELECT coalesce(parent, id) AS thread, id FROM posts WHERE forum = ANY ('{{{forums}}}')"
+        ),
+    );
+    assert_eq!(count(&mut client, "SELECT id AS count FROM threads WHERE thread = 7"), 7);
+}
+
+#[test]
 fn an_expression_that_was_typed_for_a_narrower_column_stops_no_store_and_no_operator() {
     let (_cluster, mut client) = start(options());
     run_each(

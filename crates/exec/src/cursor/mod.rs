@@ -37,6 +37,7 @@ mod run;
 mod scan;
 mod siblings;
 mod sort;
+mod system;
 mod window;
 
 use weir_plan::TableFunction;
@@ -100,7 +101,7 @@ fn open<'a>(step: &'a Step, params: &Row, run: &mut Run) -> Input<'a> {
     Input::new(match step {
         Step::Scan(scan) => Box::new(scan::ScanCursor::new(scan, own())),
         Step::Pushdown(pushdown) => Box::new(pushdown::PushdownCursor::new(pushdown, None, own())),
-        Step::System(table) => Box::new(System { table: table.clone(), ticket: None, rows: None }),
+        Step::System(table) => Box::new(system::System::new(table.clone())),
         Step::Values(rows) => project::values(rows, own(), run),
         Step::Filter { input, tests } => filter::open(open(input, params, run), tests, own(), run),
         Step::Project { input, exprs } => project::open((step, input, exprs), params, run),
@@ -158,32 +159,6 @@ fn prefetch_all<T>(items: &[T]) {
     let range = items.as_ptr_range();
     let lines = (range.start.addr() & !(CACHE_LINE - 1)..range.end.addr()).step_by(CACHE_LINE);
     lines.for_each(weir_types::prefetch);
-}
-
-struct System {
-    table: weir_plan::SystemRead,
-    ticket: Option<Ticket<Vec<Row>>>,
-    rows: Option<std::vec::IntoIter<Row>>,
-}
-
-impl Cursor for System {
-    fn next(&mut self, run: &mut Run, out: &mut Batch, _: usize) -> Result<Next> {
-        if self.rows.is_none() {
-            let ticket =
-                self.ticket.get_or_insert_with(|| run.request_system_rows(self.table.clone()));
-            self.rows = ticket.get().cloned().map(Vec::into_iter);
-        }
-        match &mut self.rows {
-            Some(rows) if !run.must_yield() => {
-                Ok(rows.next().map_or(Next::End, |row| give(&row, out)))
-            }
-            _ => Ok(Next::Pending),
-        }
-    }
-
-    fn held_bytes(&self) -> usize {
-        0
-    }
 }
 
 /// The rows of one input after another.

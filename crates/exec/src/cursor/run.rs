@@ -342,7 +342,9 @@ impl<'a> Run<'a> {
         }
         let scope = || self.scope.expect("a program reads no system table and no sequence");
         for (table, ticket) in system_tables {
-            let _ = ticket.set(self.snapshot.system_rows(&table, &scope().catalog).await?);
+            let rows = self.snapshot.system_rows(&table, &scope().catalog).await?;
+            bytes += super::system::bytes_of(&rows);
+            let _ = ticket.set(rows);
         }
         for (sequence, count) in draws {
             scope().stock_up(sequence, count).await?;

@@ -124,9 +124,9 @@ fn advice_for(
     planner.provide_for_upqueries(&steps, &tables, &mut uses);
     indexes.extend(uses.indexes());
     // A read whose materialization proves unfit must still be able to look the key up. That is rare, so no index is
-    // widened for it.
+    // widened for it, and none is made for an expression that can only be too costly.
     let mut read = steps.iter().flat_map(Step::all).filter_map(Step::access);
-    if !reader.key.is_empty() && read.any(|it| planner.catalog.can_be_unfit(it.table)) {
+    if !reader.key.is_empty() && read.any(|it| planner.catalog.can_raise(it.table)) {
         planner.advisor.as_mut().expect("set above").advises_orders = false;
         planner.uses_materialized = false;
         indexes.extend(used(&planner.compile(read_of(view, reader, &[]), &[])?.step));

@@ -9,9 +9,6 @@ use weir_types::{Result, Row, Value, fuel};
 
 use super::writer::Writer;
 
-/// The classes of the errors that are about a value or its domain, and not about the resources to compute it.
-const ERRORS_OF_VALUES: [&str; 2] = ["22", "23"];
-
 impl Writer<'_> {
     /// Completes the row of `table` that begins at column `start` of each of `rows`.
     pub(super) async fn generate(
@@ -42,10 +39,7 @@ impl Writer<'_> {
                 let row = &values[start..];
                 values[start + column] = match expr.eval(row, &scope.context()) {
                     // A partial index may have an expression that fails for the rows which it leaves out.
-                    Err(error)
-                        if ERRORS_OF_VALUES.contains(&&error.code.as_str()[..2])
-                            && !is_needed(column, row) =>
-                    {
+                    Err(error) if error.code.is_of_a_value() && !is_needed(column, row) => {
                         Value::Null
                     }
                     value => value?,

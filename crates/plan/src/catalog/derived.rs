@@ -6,7 +6,7 @@ use std::sync::Arc;
 use weir_expr::AggregateFunction;
 use weir_types::{TableId, Type};
 
-use crate::{Catalog, Derivation, Window};
+use crate::{Catalog, Derivation, Index, StoredJoin, Table, Window};
 
 impl Catalog {
     /// Whether a table is a materialization whose rows are computed by upquery, and are not in the store.
@@ -16,14 +16,30 @@ impl Catalog {
 
     /// Whether computing the rows of a materialization could fail where a plan without it would not.
     pub fn can_be_unfit(&self, table: TableId) -> bool {
-        let can_fail = |id| {
-            let derivation = self.table(id)?.derivation.as_ref()?;
-            Some(derivation.can_fail() || self.sums_widened_column(derivation))
+        let can_be_too_costly = |table: &Table| {
+            let is_computed = |index: &Arc<Index>| self.projected(index).is_some();
+            table.projection().is_some_and(StoredJoin::can_be_too_costly)
+                && self.indexes_of(table.id).iter().any(is_computed)
         };
+        self.rests_on(table, |it| self.raises(it) || can_be_too_costly(it))
+    }
+
+    /// Whether that could be for an error of an expression, and not only for its cost.
+    pub fn can_raise(&self, table: TableId) -> bool {
+        self.rests_on(table, |it| self.raises(it))
+    }
+
+    fn raises(&self, table: &Table) -> bool {
+        table.derivation.as_ref().is_some_and(|it| it.can_fail() || self.sums_widened_column(it))
+    }
+
+    /// Whether computing the rows of a materialization may take those of one that `fails`.
+    fn rests_on(&self, table: TableId, fails: impl Fn(&Table) -> bool) -> bool {
+        let can_fail = |id| self.table(id).is_some_and(|it| fails(it));
         // An upquery looks an expression up in any computed index that has it, and that fails with any of its other columns.
         let has_unfit_index = |&id: &TableId| {
             let mut computed = self.indexes_fed_by(id).filter(|index| index.table != id);
-            computed.any(|index| can_fail(index.table) == Some(true))
+            computed.any(|index| can_fail(index.table))
         };
         let has_expression = |&id: &TableId| {
             self.table(id)
@@ -34,7 +50,7 @@ impl Catalog {
             return false;
         }
         let beneath = self.beneath(table);
-        beneath.iter().any(|&id| can_fail(id) == Some(true))
+        beneath.iter().any(|&id| can_fail(id))
             || beneath.iter().any(has_expression) && beneath.iter().any(has_unfit_index)
     }
 

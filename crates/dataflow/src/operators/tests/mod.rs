@@ -42,6 +42,8 @@ struct World {
     reached: usize,
     shapes: Vec<Arc<Shape>>,
     cells: Vec<(Arc<Shape>, Range, RefCell<Head>)>,
+    /// The keys that are being computed, and whose changes are wanted meanwhile.
+    holes: Vec<(Probe, Digest)>,
     /// How often an expression or a lookup fails.
     failures: f64,
     tally: Tally,
@@ -60,7 +62,15 @@ struct Tally {
 
 impl Kept for World {
     fn may_have(&self, probe: Probe, digest: Digest, _: Position) -> bool {
-        self.cells.iter().any(|(of, range, _)| of.probe == probe && range.key.digest() == digest)
+        self.holes.contains(&(probe, digest))
+            || self
+                .cells
+                .iter()
+                .any(|(of, range, _)| of.probe == probe && range.key.digest() == digest)
+    }
+
+    fn holds(&self, shape: &Shape, key: &Key, _: Position) -> bool {
+        self.cells.iter().any(|(of, range, _)| of.probe == shape.probe && range.key == *key)
     }
 
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key> {
@@ -103,6 +113,7 @@ impl World {
             reached,
             shapes,
             cells,
+            holes: Vec::new(),
             failures,
             tally,
         };
@@ -501,6 +512,20 @@ fn a_change_to_a_hole_costs_only_the_lookup_of_its_key() {
         world.follow(u64::MAX);
         assert_eq!((world.tally.questions, world.tally.changed), (questions, 0), "index {index}");
     }
+}
+
+#[test]
+fn a_group_that_is_being_computed_is_not_computed_again_for_its_maximum() {
+    let mut world = site(&[100 * TALLIES.0], 3);
+    let vote = [0, 7, 5, 0].map(Value::Int);
+    world.write(vec![(VOTES, vote.to_vec().into(), true)], 0);
+    world.reached = 2;
+    world.holes.push((world.shapes[0].probe, Key::of([Value::Int(7)]).digest()));
+    world.write(vec![(VOTES, vote.to_vec().into(), false)], 0);
+    // With an odd number of positions, nothing is at hand.
+    world.write(Vec::new(), 0);
+    world.follow(u64::MAX);
+    assert_eq!(world.tally.questions, 0);
 }
 
 #[test]
