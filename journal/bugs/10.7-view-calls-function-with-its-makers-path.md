@@ -8,7 +8,7 @@
 
 **Cause.** A definition kept what the names in each inlined body first meant, and statements used its stored plan.
 
-**Fix.** A plain view or a default that has such a body, or is above one, is bound again for each statement's path (`sql/src/bind/local.rs`). A materialized view resolves the names once, by its maker's path. If a name now means something else, the reader needs its own rights on all that the bodies read. Otherwise it could choose any table by its path, and read that by the view owner's rights. A path that leads back to the view gets `54001`.
+**Fix.** A plain view or a default that has such a body, or is above one, is bound again for each statement's path (`sql/src/bind/local.rs`). A materialized view resolves the names once, by its maker's path. The reader needs [its own rights](new-quoted-body-borrows-the-owners-rights.md) on all that the bodies read. Otherwise it could choose any table by its path, and read that by the view owner's rights. A path that leads back to the view gets `54001`.
 
 **Test.** The end of `tests/sql/routines.slt`, and `what_a_reader_puts_on_the_path_of_a_view_is_read_by_its_own_rights` in `crates/weir/tests/security.rs`.
 

@@ -581,6 +581,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [staged-update-fails-read-committed](new-staged-update-fails-read-committed.md): A staged `UPDATE` at `READ COMMITTED` got `40001` for an unrelated write
 - [load-passes-its-waiters-earlier-locks](new-load-passes-its-waiters-earlier-locks.md): A staged `COPY` passed every lock of a session that was waiting for it
 - [pause-hides-a-deadlock](new-pause-hides-a-deadlock.md): After a pause of its worker, a migration's deadlock was never found
+- [quoted-body-borrows-the-owners-rights](new-quoted-body-borrows-the-owners-rights.md): A role read hidden tables through a function beneath a plain view
 - [storm-on-a-max-never-warms](new-storm-on-a-max-never-warms.md): A crowd on a cold view with a `max` was never served, and the workers stayed busy after it had left
 - [temporary-index-keeps-an-old-body](new-temporary-index-keeps-an-old-body.md): A temporary table's unique index went on by a function's old body
 - [transaction-sees-two-prefixes](new-transaction-sees-two-prefixes.md): A transaction saw two prefixes of the upstream's commits

@@ -9,11 +9,33 @@ use crate::{Catalog, Definition, Inlined, Names, Object, ObjectId, Returns, View
 impl Catalog {
     /// `view` and all the views beneath it, each once.
     pub fn views_from<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a View> {
+        self.views_through(view, |_| true)
+    }
+
+    /// The relations that the quoted bodies in the stored plan of a plain `view` read.
+    pub fn read_by_quoted_bodies(&self, view: &View) -> BTreeSet<ObjectId> {
+        let mut read = BTreeSet::new();
+        for view in self.views_through(view, |it| !it.materialized) {
+            let quoted = view.definition.inlined.iter().filter(|body| body.is_quoted(self));
+            let named = quoted.flat_map(|body| &body.vocabulary).map(|it| it.of);
+            read.extend(named.filter(|it| it.is_relation() && view.uses.contains(it)));
+        }
+        read
+    }
+
+    /// `view`, and those beneath it that are reached through views which are all `wanted`.
+    fn views_through<'a>(
+        &'a self,
+        view: &'a View,
+        wanted: fn(&View) -> bool,
+    ) -> impl Iterator<Item = &'a View> {
         let (mut unvisited, mut seen) = (vec![view], BTreeSet::from([view.id]));
         std::iter::from_fn(move || {
             let view = unvisited.pop()?;
             unvisited.extend(view.uses.iter().filter_map(|used| match *used {
-                ObjectId::View(id) if seen.insert(id) => self.view(id).map(|it| &**it),
+                ObjectId::View(id) if seen.insert(id) => {
+                    self.view(id).map(|it| &**it).filter(|it| wanted(it))
+                }
                 _ => None,
             }));
             Some(view)
@@ -24,6 +46,13 @@ impl Catalog {
     pub fn goes_by_path(&self, view: &View) -> bool {
         !view.materialized
             && self.views_from(view).any(|it| !it.materialized && it.definition.goes_by_path(self))
+    }
+}
+
+impl Inlined {
+    /// Whether its routine's body is a string, whose names are looked up anew, and not part of its definition.
+    pub fn is_quoted(&self, catalog: &Catalog) -> bool {
+        catalog.routine(self.routine).is_some_and(|it| it.definition().is_none())
     }
 }
 

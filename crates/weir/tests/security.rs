@@ -489,6 +489,43 @@ async fn what_a_reader_puts_on_the_path_of_a_view_is_read_by_its_own_rights() {
     assert_eq!(error.code().unwrap().code(), "42501");
 }
 
+#[tokio::test]
+async fn a_quoted_body_beneath_a_plain_view_has_its_readers_rights() {
+    let cluster = Cluster::start(small()).unwrap();
+    let root = connect(cluster.workers[0].sql(), "weir", "").await.unwrap();
+    let function = "RETURNS SETOF text LANGUAGE sql STABLE";
+    let site = format!(
+        "CREATE ROLE web LOGIN;
+         CREATE TABLE notes AS SELECT 'secret' AS body;
+         CREATE FUNCTION by_path() {function} AS 'SELECT body FROM notes';
+         CREATE FUNCTION qualified() {function} AS 'SELECT body FROM public.notes';
+         CREATE FUNCTION own_path() {function} SET search_path = public AS 'SELECT body FROM notes'"
+    );
+    root.batch_execute(&site).await.unwrap();
+    let web = connect(cluster.workers[0].sql(), "web", "").await.unwrap();
+    for name in ["by_path", "qualified", "own_path"] {
+        let views = format!(
+            "CREATE VIEW {name} AS SELECT * FROM {name}();
+             CREATE VIEW above_{name} AS TABLE {name};
+             CREATE MATERIALIZED VIEW kept_{name} AS TABLE {name};
+             CREATE VIEW above_kept_{name} AS TABLE kept_{name};
+             GRANT SELECT ON {name}, above_{name}, above_kept_{name} TO web"
+        );
+        root.batch_execute(&views).await.unwrap();
+        let plain = [format!("TABLE {name}"), format!("TABLE above_{name}")];
+        for read in &plain {
+            let error = web.query(read, &[]).await.expect_err(read);
+            assert_eq!(error.code().unwrap().code(), "42501");
+        }
+        web.query_one(&format!("TABLE above_kept_{name}"), &[]).await.unwrap();
+        root.batch_execute("GRANT SELECT ON notes TO web").await.unwrap();
+        for read in &plain {
+            web.query_one(read, &[]).await.unwrap();
+        }
+        root.batch_execute("REVOKE SELECT ON notes FROM web").await.unwrap();
+    }
+}
+
 /// Comparing long numbers is costly, and arrays are compared only as far as they agree.
 #[tokio::test]
 async fn the_cost_of_a_parameter_reveals_no_row_that_a_view_hides() {

@@ -45,7 +45,7 @@ impl<'a> Binder<'a> {
             Err(error) if error.code.as_str().starts_with("42") => Expr::Fail(error),
             bound => bound?.0,
         };
-        self.answer_for_bodies(binder, definition);
+        self.answer_for_bodies(binder);
         self.local_defaults.push((column.clone(), local.clone()));
         Ok(local)
     }
@@ -84,6 +84,9 @@ impl<'a> Binder<'a> {
     fn load(&mut self, view: &'a View, goes_by_path: bool) -> Result<Option<&'a View>> {
         let may_need_subplans = self.subplans.is_some() && self.has_effect(&view.query.plan);
         if !self.is_foreign(&view.definition) && !goes_by_path && !may_need_subplans {
+            if self.is_caller() {
+                self.uses_of_bodies.extend(self.catalog.read_by_quoted_bodies(view));
+            }
             let order = Order::of_view(&view.query.order, &view.key_origins);
             self.plain_views.insert(view.id, (Cow::Borrowed(&view.query), order));
             return Ok(None);
@@ -110,7 +113,7 @@ impl<'a> Binder<'a> {
         }
         let (local, _) = bound?;
         self.has_eager_effect |= binder.has_eager_effect;
-        self.answer_for_bodies(binder, &view.definition);
+        self.answer_for_bodies(binder);
         let order = Order::of_view(&local.query.order, &local.key_origins);
         self.plain_views.insert(view.id, (Cow::Owned(local.query), order));
         Ok(None)
@@ -147,16 +150,10 @@ impl<'a> Binder<'a> {
         binder
     }
 
-    /// If `binder` has found other things for the names in the bodies of `definition` than its maker did, the caller
-    /// has chosen those. So it reads them by its own rights, and not by the owner's.
-    fn answer_for_bodies(&mut self, mut binder: Binder, definition: &Definition) {
-        let is_as_made = |body: &Inlined| {
-            let made = definition.inlined.iter().find(|it| it.routine == body.routine);
-            made.is_some_and(|made| {
-                body.vocabulary.iter().all(|now| made.vocabulary.iter().any(|it| it.of == now.of))
-            })
-        };
-        if !binder.inlined.values().all(is_as_made) {
+    /// What the names in a quoted body mean can be changed by its caller's path, and by any role that owns or makes an object.
+    /// So the caller reads what `binder` has found for them by its own rights, and not by those of the definition's owner.
+    fn answer_for_bodies(&mut self, mut binder: Binder) {
+        if self.is_caller() && binder.inlined.values().any(|body| body.is_quoted(self.catalog)) {
             self.uses_of_bodies.append(&mut binder.uses_of_bodies);
             binder.inlined.values().for_each(|body| self.note_reads_of(body));
         }
