@@ -343,16 +343,19 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [hidden-table-is-reached](new-hidden-table-is-reached.md): A session reached the table that its temporary table had hidden
 - [K27](K27-stale-store-restarts-again-and-again.md): A worker with a stale store restarted again and again
 - [guarded-step-runs-twice](new-guarded-step-runs-twice.md): A step that was guarded by a look at the schema ran twice
-- [migrate-skips-a-hidden-change](new-migrate-skips-a-hidden-change.md) (**open**): `weir migrate` can skip a query that changes something
+- [migrate-skips-a-hidden-change](new-migrate-skips-a-hidden-change.md): `weir migrate` can skip a query that changes something
 - [missed-load-strands-every-table](new-missed-load-strands-every-table.md): A missed load stranded every table of the last replica
 - [one-wide-file-keeps-a-disk-full](new-one-wide-file-keeps-a-disk-full.md): One wide file kept a disk full
 - [replay-runs-in-another-session](new-replay-runs-in-another-session.md): A migration repeated its first writes under later settings
-- [generated-value-depends-on-the-writers-setting](new-generated-value-depends-on-the-writers-setting.md) (**open**): Generated value depends on the writers setting
+- [generated-value-depends-on-the-writers-setting](new-generated-value-depends-on-the-writers-setting.md): Generated value depends on the writers setting
 - [for-update-leaves-advisory-locks](new-for-update-leaves-advisory-locks.md) (**open**): For update leaves advisory locks
-- [locked-table-undoes-the-event-trigger](new-locked-table-undoes-the-event-trigger.md) (**open**): Locked table undoes the event trigger
+- [locked-table-undoes-the-event-trigger](new-locked-table-undoes-the-event-trigger.md): Locked table undoes the event trigger
 - [table-that-is-always-read-is-never-followed](new-table-that-is-always-read-is-never-followed.md) (**open**): Table that is always read is never followed
-- [each-write-copies-a-generated-table](new-each-write-copies-a-generated-table.md) (**open**): Each write copies a generated table
-- [same-expression-stops-a-partitioned-table](new-same-expression-stops-a-partitioned-table.md) (**open**): Same expression stops a partitioned table
+- [each-write-copies-a-generated-table](new-each-write-copies-a-generated-table.md): Each write copies a generated table
+- [backup-lacks-upstream-commits](new-backup-lacks-upstream-commits.md): A backup lacked commits of the upstream, and did not say so
+- [restore-gives-up-at-its-start](new-restore-gives-up-at-its-start.md): A restore gave up at a `57P03` in its first queries
+- [restore-obeys-the-sources-rate](new-restore-obeys-the-sources-rate.md): A restore was held to its source's `max_backfill_rate`
+- [same-expression-stops-a-partitioned-table](new-same-expression-stops-a-partitioned-table.md): Same expression stops a partitioned table
 - [effects-refuse-what-worked](new-effects-refuse-what-worked.md) (**open**): Effects refuse what worked
 - [same-function-cannot-be-replaced](new-same-function-cannot-be-replaced.md) (**open**): Same function cannot be replaced
 

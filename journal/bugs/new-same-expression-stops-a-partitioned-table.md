@@ -1,13 +1,13 @@
 # Same expression stops a partitioned table
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fixes of following.
 
 **How it showed.** A followed table stops if a partition spells a cast in a generated column otherwise than its root.
 
-**Cause,** from reading the code. The new check in `upstream/src/catalog/shapes.sql` compares trees, which record whether a cast was spelled out.
+**Cause.** The new check in `upstream/src/catalog/shapes.sql` compares trees, which record whether a cast was spelled out.
 
-**Fix.** None has been tried.
+**Fix.** The comparison leaves out every field that only says how a node was spelled. The printed expressions cannot be compared instead, since to print one takes a lock on its table.
 
-**Test.** `tests/known-bugs/same_expression_stops_a_partitioned_table.py`, which is expected to fail.
+**Test.** `a_partition_may_spell_out_the_casts_that_its_root_leaves_implicit` in `crates/weir/tests/upstream/generated.rs`.

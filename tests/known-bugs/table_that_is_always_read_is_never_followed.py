@@ -1,4 +1,4 @@
-"""Two sessions read a table in overlapping transactions of half a second. With no superuser, Weir never follows that table,
+"""Two sessions read a table in overlapping transactions of ten seconds. With no superuser, Weir never follows that table,
 although it has a primary key. CONTROL=1 has them read another relation.
 """
 import os
@@ -17,9 +17,9 @@ def attack(cluster):
         def report():
             own = postgres.connect("app")
             while not stop.is_set():
-                run(own, "BEGIN", f"SELECT count(*) FROM {'pg_am' if os.environ.get('CONTROL') else 't'}", "SELECT pg_sleep(0.5)", "COMMIT")
+                run(own, "BEGIN", f"SELECT count(*) FROM {'pg_am' if os.environ.get('CONTROL') else 't'}", "SELECT pg_sleep(10)", "COMMIT")
 
-        readers = [meanwhile(report), time.sleep(0.25) or meanwhile(report)]
+        readers = [meanwhile(report), time.sleep(5) or meanwhile(report)]
         url = postgres.url.replace("weir@", "app@")
         run(weir, "SET statement_timeout = '40s'")
         if error := attempt(weir, f"CREATE SUBSCRIPTION s CONNECTION '{url}' PUBLICATION p WITH (manage_publication)"):

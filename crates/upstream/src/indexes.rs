@@ -13,7 +13,7 @@ use weir_types::{Error, Result};
 use crate::catalog::{DIGEST, Dependents, Shape, UpstreamIndex, qualified};
 use crate::editor::{self, Editor};
 use crate::limits::{INDEX_INTERVAL, MAX_MEND_PAUSE};
-use crate::publication::{self, Extent};
+use crate::publication::{self, BusyTables, Extent};
 use crate::term::{Haste, Term};
 use crate::upgrade::FORMAT_AFTER_0_2;
 use crate::wire::Connection;
@@ -32,6 +32,7 @@ pub async fn follow(term: Term) -> Result<Infallible> {
     let (mut connection, mut seen) = (term.connect_impatiently().await?, None);
     // Each try at a table that is in use holds up its other users for a moment, so tries get rarer.
     let (mut mend_at, mut pause) = (None, INDEX_INTERVAL);
+    let mut busy = BusyTables::default();
     loop {
         sleep(INDEX_INTERVAL).await;
         let state = term.gateway.stream().head().state.clone();
@@ -57,6 +58,9 @@ pub async fn follow(term: Term) -> Result<Infallible> {
             let extent = if has_0_2 { Extent::Urgent } else { Extent::All(&roots) };
             let left_out = publication::mend(&mut connection, &term.definition, extent).await?;
             let is_done = left_out.iter().all(|(_, error)| error.code != POSTPONED);
+            if !is_done {
+                busy.publish(&mut connection, &term.definition).await?;
+            }
             mend_at = (!is_done).then(|| Instant::now() + pause);
             pause = if is_done { INDEX_INTERVAL } else { (2 * pause).min(MAX_MEND_PAUSE) };
         }

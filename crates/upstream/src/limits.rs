@@ -32,6 +32,8 @@ pub const MAX_WAITERS: usize = 4096;
 pub const INDEX_INTERVAL: Duration = Duration::from_millis(500);
 /// The longest pause before a managed publication is tried again with a table that was in use.
 pub const MAX_MEND_PAUSE: Duration = Duration::from_secs(8);
+/// The pause after Weir has queued for such a table in vain, and so has stalled its users. It doubles up to the second.
+pub const QUEUE_PAUSE: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(900));
 /// How often a copy tells the log how far it has come.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// The pause before stopped tables are tried again. It doubles up to the second.
@@ -52,7 +54,7 @@ pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 pub const MAX_OBSTRUCTION: Duration = Duration::from_secs(1);
 /// How long a copy that begins no query may keep its snapshot from such a session.
 pub const MAX_STALL: Duration = Duration::from_secs(30);
-/// How long a copy waits for a table that the upstream has locked, before it leaves that table for later.
+/// How long Weir waits for a table that the upstream has locked, before it leaves that table for later.
 pub const LOCK_WAIT: Duration = Duration::from_secs(2);
 
 /// How long the upstream may take to let a connection in.

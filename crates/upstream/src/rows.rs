@@ -7,6 +7,9 @@ use weir_plan::{Catalog, Index, Table};
 use weir_txn::Gateway;
 use weir_types::{Error, PackedRow, Result, SqlState, Type, Value, fuel, utf8};
 
+use crate::catalog::LEAVE_OUT;
+use crate::unfit;
+
 /// Reads the values of one table, and adds those that the upstream does not send.
 pub struct RowMaker {
     pub table: Arc<Table>,
@@ -57,9 +60,22 @@ impl RowMaker {
     }
 
     /// Completes and packs a row whose published columns are set. It takes the row id of the `old` row, if any.
-    pub fn finish(&mut self, row: &mut [Value], old: Option<&PackedRow>) -> Result<PackedRow> {
+    /// The generated columns among those that are `given` have the upstream's values, which Weir's must equal.
+    pub fn finish(
+        &mut self,
+        row: &mut [Value],
+        given: &[usize],
+        old: Option<&PackedRow>,
+    ) -> Result<PackedRow> {
         for &column in &self.generated {
-            row[column] = self.generate(column, row).map_err(|it| self.blame(column, it))?;
+            let value = self.generate(column, row).map_err(|it| self.blame(column, it))?;
+            if given.contains(&column) && value != row[column] {
+                let name = &self.table.columns[column].name;
+                let message =
+                    format!("Weir computes other values than the upstream for column \"{name}\"");
+                return Err(unfit(message).with_hint(LEAVE_OUT));
+            }
+            row[column] = value;
         }
         if let Some(column) = self.row_id {
             self.next_id += 1;

@@ -229,7 +229,7 @@ impl Upstreams {
 }
 
 /// Whether the table `name` has never been published, since it has been in use at the upstream.
-fn is_unpublished(step: &Step, id: SubscriptionId, name: &str) -> bool {
+pub(crate) fn is_unpublished(step: &Step, id: SubscriptionId, name: &str) -> bool {
     let mark = step.state.catalog.followed_by(id).find(|(_, mark)| *mark.name == *name);
     mark.is_some_and(|(_, mark)| Shape::of(mark).is_ok_and(|it| it.is_unpublished))
 }

@@ -9,7 +9,10 @@ use weir_net::Host;
 use weir_plan::SubscriptionId;
 use weir_types::{Error, Row, Value};
 
+use crate::statements::is_unpublished;
 use crate::wire::Server;
+
+const UNPUBLISHED: &str = "it is yet to be published, which takes a moment in which no long transaction is using it at the upstream.";
 
 /// What is worth an alert, over all subscriptions.
 pub(crate) struct Metrics {
@@ -92,7 +95,9 @@ pub fn tables(step: &Step) -> Vec<Row> {
         rows.extend(names(step, id, it).into_iter().map(|name| {
             let (state, error) = match it.unreadable.get(name) {
                 None => ("following", None),
-                Some(Unreadable::Copying) => ("copying", None),
+                Some(Unreadable::Copying) => {
+                    ("copying", is_unpublished(step, id, name).then(|| UNPUBLISHED.to_owned()))
+                }
                 Some(Unreadable::CatchingUp { .. }) => ("catching up", None),
                 Some(Unreadable::Stopped(error)) => ("stopped", Some(words(error))),
             };

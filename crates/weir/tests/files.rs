@@ -359,6 +359,35 @@ fn migrate_runs_once_a_query_whose_function_or_view_draws_from_a_sequence() {
 }
 
 #[test]
+fn migrate_passes_over_no_query_that_draws_from_a_sequence_and_has_not_run() {
+    let (cluster, mut client) = with_an_amount();
+    let schema = "CREATE SCHEMA own; CREATE SEQUENCE s; CREATE TABLE gone (id int);
+        CREATE FUNCTION a() RETURNS int8 RETURN nextval('s'); CREATE FUNCTION own.b() RETURNS int8 RETURN nextval('s')";
+    client.batch_execute(schema).unwrap();
+    let run = |name: &str, text: &str| migrate(&cluster, name, text.as_bytes(), &[]);
+    let second = "SELECT own.b(); SELECT a()";
+    run("1/up.sql", "SELECT a()").unwrap();
+    assert_refused(run("2/up.sql", second), "an edited copy");
+    migrate(&cluster, "2/up.sql", second.as_bytes(), &["--new"]).unwrap();
+    run("2/up.sql", second).unwrap();
+    assert_eq!(rows(&mut client, "SELECT nextval('s')"), "4");
+
+    let file = |[first, inside, last]: [&str; 3]| {
+        format!(
+            "SET search_path = own, public; {first} TABLE gone; BEGIN; SELECT a(); {inside} {CENTS} COMMIT;
+             {last} DROP TABLE gone"
+        )
+    };
+    run("x.sql", &file(["", "", ""])).unwrap();
+    for edit in [["SELECT b();", "", ""], ["", "SELECT a();", ""], ["", "", "SELECT b();"]] {
+        assert_refused(run("x.sql", &file(edit)), "edited");
+    }
+    assert_refused(run("x.sql", &file(["", "", "SELECT b() FROM gone;"])), "more than read");
+    run("x.sql", &file(["SELECT pg_advisory_lock(1);", "TABLE t;", "SELECT 1;"])).unwrap();
+    assert_eq!(rows(&mut client, "SELECT nextval('s'), n FROM t"), "6|500");
+}
+
+#[test]
 fn migrate_counts_the_history_that_release_0_2_wrote() {
     let (cluster, mut client) = with_an_amount();
     let history = "CREATE TABLE weir_migrate_history (file text, statement bigint, checksum text NOT NULL,

@@ -19,6 +19,7 @@ use weir_types::{Result, Row, Value};
 
 /// The position, the schema's image, the tables' names as SQL, statements for all the rest, the cluster's id, the
 /// relations that are left out for a followed table that has stopped, and a followed table that is not readable yet.
+/// Then the position's time, and the time up to which it has the commits of all upstreams.
 pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {
     let (draft, state) = (Draft::new(step), &step.state);
     let (whole, mut stopped, mut awaited) = (draft.catalog(), Vec::new(), None);
@@ -45,6 +46,8 @@ pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {
     let cluster = state.id.unwrap_or_default().to_string();
     // What depends on a temporary relation will go with that, and is no loss.
     let left_out = left_out(&weir_sql::ddl::backed_up(whole, &[], weir_exec::advise)?, catalog);
+    let following = state.subscriptions.iter().filter(|(_, it)| !it.is_ending);
+    let upstream_time = following.map(|(_, it)| it.as_of.unwrap_or(0)).min();
     Ok([
         position.into(),
         image.into(),
@@ -53,6 +56,8 @@ pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {
         cluster.into(),
         left_out.into(),
         awaited.into(),
+        step.entry.time.into(),
+        upstream_time.into(),
     ]
     .into())
 }

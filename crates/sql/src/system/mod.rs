@@ -137,7 +137,7 @@ static WEIR: &[Declaration] = &[
     Declaration(
         12520,
         "weir_backup",
-        "position:int8 image:text tables:text[] statements:text[] cluster:text left_out:text[] awaited:text",
+        "position:int8 image:text tables:text[] statements:text[] cluster:text left_out:text[] awaited:text time:int8 upstream_time:int8",
         Source::Worker,
     ),
 ];

@@ -30,6 +30,7 @@ use weir_types::{Change, Error, Lease, Position, Result, SqlState};
 use self::batch::Batch;
 use self::feed::Event;
 pub use self::feed::{EmptyCommits, Feed, UNDECODABLE};
+pub use self::generated::check_confirmable;
 use self::horizon::Horizon;
 use self::probe::{Probe, Prober};
 pub use self::tables::{Scope, Tables};

@@ -43,6 +43,8 @@ pub struct Overlay {
     finder: Arc<Index>,
     order: RowOrder,
     compares_whole_rows: bool,
+    /// The generated columns whose values the stream has.
+    given: Vec<usize>,
     layouts: Vec<Layout>,
     groups: HashMap<Key, Group>,
     /// About what it holds.
@@ -100,7 +102,9 @@ impl Overlay {
                 .filter(|index| index.table == table.id)
                 .ok_or_else(|| diverged("the index that finds its rows has been dropped"))?,
         };
+        let given = shape.columns.iter().filter(|it| it.is_generated && it.is_sent());
         Ok(Overlay {
+            given: given.filter_map(|it| table.column_named(&it.name)).collect(),
             mirrored: mirrored.clone(),
             maker: RowMaker::new(table, catalog, gateway),
             primary: primary.clone(),
@@ -122,7 +126,7 @@ impl Overlay {
         // The identity of a root says nothing of its partitions'.
         let (is_root, mut identifies_rows) =
             (shape.is_partitioned && relation.oid == shape.oid, shape.identity() != Identity::None);
-        for column in shape.columns.iter().filter(|it| !it.is_generated) {
+        for column in shape.columns.iter().filter(|it| !it.is_generated || it.is_sent()) {
             let number = table.column_named(&column.name).ok_or_else(untraced)?;
             let Some(place) =
                 traced.iter().position(|it| it.is_some_and(|it| it.number == column.number))
@@ -139,6 +143,7 @@ impl Overlay {
             }
             identifies_rows &= is_root
                 || *is_key
+                || column.is_generated
                 || !self.compares_whole_rows && !self.finder.columns.contains(&number);
             columns[place] = Some((number, column.doubt.clone()));
         }
@@ -250,7 +255,7 @@ impl Overlay {
                 .ok_or_else(|| diverged("the upstream has left a long value out of a new row"))?;
             row[column] = self.order.value(old.as_bytes(), column);
         }
-        let packed = self.maker.finish(row, old.as_ref())?;
+        let packed = self.maker.finish(row, &self.given, old.as_ref())?;
         self.bytes += packed.as_bytes().len() + CHANGE_BYTES;
         let key = Key::of(self.finder.columns.iter().map(|&column| &row[column]));
         let group = self.groups.entry(key).or_default();

@@ -108,6 +108,7 @@ SELECT json_build_object(
                     'version', concat(g.oid, '.', g.xmin),
                     'is_sent', a.attgenerated = 's' AND (m.list IS NOT NULL OR m.sends_generated),
                     'inputs', ARRAY(SELECT DISTINCT v[1]::int FROM regexp_matches(g.adbin::text, ':varattno (\d+)', 'g') v ORDER BY 1),
+                    'depends_on_writer', a.attgenerated = 's' AND EXISTS (:depends_on_writer),
                     'needs_locale', EXISTS (:needs_locale))
                 FROM pg_attrdef g, CAST(g.adbin AS text) nodes WHERE a.attgenerated <> '' AND g.adrelid = c.oid AND g.adnum = a.attnum),
             'missing', ARRAY(
@@ -170,8 +171,8 @@ SELECT json_build_object(
         WHEN c.relkind = 'p' AND EXISTS (
             SELECT FROM part p JOIN pg_attrdef g ON g.adrelid = p.oid JOIN pg_attribute a ON (a.attrelid, a.attnum) = (p.oid, g.adnum)
             WHERE p.root = c.oid AND a.attgenerated <> '' GROUP BY a.attname
-            -- A partition may number its columns otherwise.
-            HAVING count(DISTINCT concat(regexp_replace(g.adbin::text, ':(location|list_start|list_end|varattno|varattnosyn) -?\d+', '', 'g'), ARRAY(
+            -- A partition may number its columns otherwise, or spell out a cast.
+            HAVING count(DISTINCT concat(regexp_replace(g.adbin::text, ':(location|list_start|list_end|varattno|varattnosyn|\w*format) -?\d+', '', 'g'), ARRAY(
                 SELECT attname FROM regexp_matches(g.adbin::text, ':varattno (\d+)', 'g') WITH ORDINALITY v (input, nth)
                 JOIN pg_attribute ON (attrelid, attnum) = (p.oid, input[1]::int2) ORDER BY nth))) > 1
                 OR count(*) < (SELECT count(*) FROM part WHERE root = c.oid))

@@ -25,7 +25,8 @@ use weir_txn::size::check_changed_rows;
 use weir_txn::workspace::Observed;
 use weir_types::{Change, Error, Lease, Result};
 
-use crate::catalog::{Dependents, LEAVE_OUT, Shape, check_names, literals, qualified, quoted};
+use crate::apply::check_confirmable;
+use crate::catalog::{Dependents, Shape, check_names, literals, qualified, quoted};
 use crate::editor::Editor;
 use crate::limits::{
     BATCHES_HELD, CHANGE_BYTES, LOCK_WAIT, MIN_STAGED_BYTES, PROGRESS_INTERVAL, RANGE_PAGES,
@@ -36,7 +37,7 @@ use crate::rows::{RowMaker, failed_index};
 use crate::snapshot::{Reader, Snapshot};
 use crate::term::{self, Haste, Term};
 use crate::wire::{Connection, DATA_ROW, Message, READY, malformed, number};
-use crate::{POSTPONED, altered, is_passing, mirror, unfit};
+use crate::{POSTPONED, altered, is_passing, mirror};
 
 /// One table is read while another's rows are being sorted at the shards.
 const TABLES_AT_ONCE: usize = 3;
@@ -214,6 +215,8 @@ impl Copier {
         let (term, mut reader) = (&self.term, self.snapshot.reader().await?);
         let dependents = Dependents::fetch(&mut reader.connection, shape).await;
         let dependents = dependents.map_err(|error| reader.explain(error))?;
+        let checked = check_confirmable(&mut reader.connection, shape, &dependents).await;
+        checked.map_err(|error| reader.explain(error))?;
         let source = self.divide(shape, &mut reader.connection).await;
         let source = source.map_err(|error| reader.explain(error))?;
         self.snapshot.put_back(reader).await;
@@ -437,22 +440,11 @@ impl Job {
 
     fn decode(&self, mut maker: RowMaker, messages: &[Message]) -> Result<Vec<Change>> {
         let (mut row, mut changes) = (maker.blank(), Vec::with_capacity(messages.len()));
-        let is_generated = |column: &usize| self.table.columns[*column].generated.is_some();
-        let generated = Vec::from_iter(self.columns.iter().copied().filter(is_generated));
         for message in messages {
             for (&column, text) in self.columns.iter().zip(message.fields()?) {
                 row[column] = maker.read(column, text?)?;
             }
-            let expected = Vec::from_iter(generated.iter().map(|&column| row[column].clone()));
-            let after = Some(maker.finish(&mut row, None)?);
-            if let Some((&column, _)) =
-                generated.iter().zip(expected).find(|(it, value)| row[**it] != *value)
-            {
-                let name = &self.table.columns[column].name;
-                let message =
-                    format!("Weir computes other values than the upstream for column \"{name}\"");
-                return Err(unfit(message).with_hint(LEAVE_OUT));
-            }
+            let after = Some(maker.finish(&mut row, &self.columns, None)?);
             changes.push(Change { table: self.table.id, before: None, after });
         }
         check_changed_rows(&changes, &self.step.state.catalog, &self.step.state.placement)

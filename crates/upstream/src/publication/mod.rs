@@ -6,14 +6,17 @@
 //! unless there is a [trigger] to do that when its key goes.
 //! The publication's comment has the identities that Weir has replaced, which the tables get back in the end.
 
+mod busy;
 mod trigger;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::Deserialize;
 use weir_cluster::SubscriptionDefinition;
 use weir_types::{Error, Result, SqlState};
 
+pub use self::busy::BusyTables;
 use crate::catalog::{about_publications, documents, documents_of_all_tables, literal, quoted};
 use crate::wire::{Connection, malformed};
 use crate::{POSTPONED, is_passing};
@@ -130,7 +133,17 @@ impl Member {
     }
 
     async fn run(&self, connection: &mut Connection, sql: &str) -> Result<()> {
-        let sql = format!("SET LOCAL lock_timeout = '100ms'; {sql}; {}", self.guard());
+        self.run_within(connection, sql, Duration::from_millis(100)).await
+    }
+
+    async fn run_within(
+        &self,
+        connection: &mut Connection,
+        sql: &str,
+        lock_wait: Duration,
+    ) -> Result<()> {
+        let sql =
+            format!("SET LOCAL lock_timeout = {}; {sql}; {}", lock_wait.as_millis(), self.guard());
         connection.query(&sql).await.map(drop)
     }
 

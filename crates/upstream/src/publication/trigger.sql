@@ -64,19 +64,28 @@ BEGIN
         END LOOP;
         EXIT WHEN restorations IS NULL;
     END LOOP;
-    -- An older snapshot may lack a table, its identity or its listing. These functions see the present, and Weir publishes the table again.
+    -- An older snapshot may lack a table, its identity or its listing. These calls see the present, and Weir publishes the table again.
+    -- Each may wait for a lock, and its timeout must not undo the rest.
     IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
-        tables := tables || ARRAY(SELECT relid::oid FROM unnest(tables) id, pg_partition_tree(id));
+        BEGIN
+            tables := tables || ARRAY(SELECT relid::oid FROM unnest(tables) id, pg_partition_tree(id));
+        EXCEPTION WHEN OTHERS THEN
+            RAISE LOG 'Weir cannot list partitions: %', SQLERRM;
+        END;
         FOR unsafe IN
-            WITH published AS MATERIALIZED (
-                SELECT p AS pubname, relid FROM unnest(ARRAY[:publications]) p, pg_get_publication_tables(p) WHERE relid = ANY (tables))
-            SELECT pubname, relid::regclass AS name FROM published
-            WHERE pg_get_replica_identity_index(relid) IS NULL AND NOT EXISTS (
-                SELECT FROM pg_class r, LATERAL (:identity) i WHERE r.oid = published.relid AND r.relreplident = 'f' AND NOT refuses_whole_rows)
+            SELECT DISTINCT pubname, id::regclass AS name FROM unnest(ARRAY[:publications]) pubname, unnest(tables) id
+            WHERE pg_relation_is_publishable(id) AND NOT EXISTS (
+                SELECT FROM pg_class r, LATERAL (:identity) i
+                WHERE r.oid = id AND (r.relkind = 'p' OR r.relreplident = 'f' AND NOT refuses_whole_rows))
         LOOP
             BEGIN
-                EXECUTE format('ALTER PUBLICATION %I DROP TABLE ONLY %s', unsafe.pubname, unsafe.name);
-            EXCEPTION WHEN OTHERS THEN
+                -- Whether it is listed shows only by trying: `pg_get_publication_tables` would lock all that are.
+                IF pg_get_replica_identity_index(unsafe.name) IS NULL THEN
+                    EXECUTE format('ALTER PUBLICATION %I DROP TABLE ONLY %s', unsafe.pubname, unsafe.name);
+                END IF;
+            EXCEPTION WHEN undefined_object THEN
+                NULL;
+            WHEN OTHERS THEN
                 RAISE LOG 'Weir cannot stop publishing %: %', unsafe.name, SQLERRM;
             END;
         END LOOP;

@@ -32,13 +32,15 @@ use crate::client::explain;
 use crate::output::out;
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY";
-const SNAPSHOT: &str = "SELECT position, image, tables, statements, cluster, left_out, awaited FROM pg_catalog.weir_backup";
+const SNAPSHOT: &str = "SELECT position, image, tables, statements, cluster, left_out, awaited, time, upstream_time FROM pg_catalog.weir_backup";
 const SUBSCRIPTIONS: &str = "SELECT name FROM pg_catalog.weir_subscriptions";
 /// How often a backup is begun.
 const MAX_ATTEMPTS: u32 = 10;
 /// How long it waits for a followed table that is being copied or is catching up, and how often it looks.
 const FOLLOWED_WAIT: Duration = Duration::from_mins(10);
 const FOLLOWED_POLL: Duration = Duration::from_millis(200);
+/// How long it waits for the commits of an upstream, if none of them comes.
+const UPSTREAM_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -50,7 +52,7 @@ pub struct Backup {
     /// The most to read in a second, such as 20MiB.
     #[arg(long, value_name = "BYTES")]
     max_rate: Option<ByteSize>,
-    /// Succeed even if a followed table has stopped, and is left out with what depends on it.
+    /// Succeed even if a followed table has stopped, and is left out with what depends on it, or is behind its upstream.
     #[arg(long)]
     allow_partial: bool,
 }
@@ -76,7 +78,7 @@ impl Backup {
             unless_stopped(self.complete(begun, &archive)).await.with_context(failed)?;
         ensure!(
             !is_partial || self.allow_partial,
-            "{dir} can be restored, but lacks a followed table that has stopped. Say --allow-partial to accept that"
+            "{dir} can be restored, but lacks a followed table that has stopped, or commits of an upstream. Say --allow-partial to accept that"
         );
         Ok(())
     }
@@ -95,7 +97,12 @@ impl Backup {
         let clients = Vec::from_iter(
             self.workers.connect_to_those_that_answer().await?.into_iter().map(Arc::new),
         );
-        let row = snapshot(&clients[0]).await?;
+        let (row, is_behind) = snapshot(&clients[0]).await?;
+        if is_behind {
+            out!(
+                "WARNING: followed tables may lack commits of their upstream: see weir_subscriptions"
+            )?;
+        }
         let left_out: Vec<&str> = row.try_get("left_out")?;
         for name in &left_out {
             out!(
@@ -122,7 +129,7 @@ impl Backup {
         Ok(Begun {
             clients,
             cluster: row.try_get("cluster")?,
-            is_partial: !left_out.is_empty(),
+            is_partial: is_behind || !left_out.is_empty(),
             manifest,
             catalog,
         })
@@ -156,18 +163,35 @@ impl Backup {
 }
 
 /// Begins a transaction at a position where the followed tables can be read, and gives its row of `weir_backup`.
-async fn snapshot(client: &Client) -> Result<Row> {
-    let (began, mut announced) = (Instant::now(), None);
+/// Says too whether they may lack something that their upstreams had committed before the call.
+async fn snapshot(client: &Client) -> Result<(Row, bool)> {
+    let (began, mut announced, mut first_time) = (Instant::now(), None, None);
+    let mut progress = (None, began);
     loop {
         client.batch_execute(BEGIN).await.map_err(explain)?;
         let row = client.query_one(SNAPSHOT, &[]).await.map_err(explain)?;
-        let Some(table) = row.try_get::<_, Option<String>>("awaited")? else { return Ok(row) };
-        ensure!(
-            began.elapsed() < FOLLOWED_WAIT,
-            "table {table} has not caught up with its upstream"
-        );
-        if announced.replace(table.clone()).as_ref() != Some(&table) {
-            out!("Waiting for table {table} to catch up with its upstream")?;
+        let (time, upstream_time): (i64, Option<i64>) =
+            (row.try_get("time")?, row.try_get("upstream_time")?);
+        // The cluster's clock may have been set back.
+        let wanted = *first_time.insert(first_time.unwrap_or(time).min(time));
+        let is_behind = upstream_time.is_some_and(|it| it <= wanted || it > time);
+        let awaited: Option<String> = row.try_get("awaited")?;
+        if progress.0 != upstream_time || awaited.is_some() {
+            progress = (upstream_time, Instant::now());
+        }
+        if let Some(table) = awaited {
+            ensure!(
+                began.elapsed() < FOLLOWED_WAIT,
+                "table {table} has not caught up with its upstream"
+            );
+            if announced.replace(table.clone()).as_ref() != Some(&table) {
+                out!("Waiting for table {table} to catch up with its upstream")?;
+            }
+        } else if !is_behind
+            || progress.1.elapsed() >= UPSTREAM_WAIT
+            || began.elapsed() >= FOLLOWED_WAIT
+        {
+            return Ok((row, is_behind));
         }
         client.batch_execute("ROLLBACK").await.map_err(explain)?;
         tokio::time::sleep(FOLLOWED_POLL).await;

@@ -34,3 +34,14 @@ impl Patience {
         Ok(())
     }
 }
+
+/// Runs `step` until the cluster takes it, or fails it for another reason.
+pub async fn patiently<T>(step: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let mut patience = Patience::default();
+    loop {
+        match step().await {
+            Ok(outcome) => return Ok(outcome),
+            Err(error) => patience.wait_out(error).await?,
+        }
+    }
+}

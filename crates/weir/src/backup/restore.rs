@@ -20,9 +20,10 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 use weir_net::Host;
 use weir_sql::ddl::{RESTORE_MARKER, fence_of};
+use weir_worker::MAX_BACKFILL_RATE;
 
 use super::archive::{Archive, Manifest, Part};
-use super::patience::Patience;
+use super::patience::{Patience, patiently};
 use super::{Workers, bar, check, summary, unless_stopped};
 use crate::client::{code_of, explain};
 use crate::migrate::show_progress;
@@ -67,8 +68,9 @@ impl Restore {
         if self.check {
             return Ok(());
         }
-        let clients = self.workers.connect().await?;
-        let watcher = self.workers.first()?.connect().await?;
+        let clients = patiently(async || self.workers.connect().await).await?;
+        let watcher =
+            patiently(async || self.workers.first()?.connect_to_all_databases().await).await?;
         wait_until_idle(&watcher).await?;
         let run = take_over(&clients[0], &manifest).await.context("nothing was restored")?;
         let work = async {
@@ -83,6 +85,11 @@ impl Restore {
             finish(&clients[0], &watcher, &manifest, run).await
         };
         unless_stopped(work).await.context(UNFINISHED)?;
+        for statement in manifest.statements.iter().filter(|it| limits_backfills(it)) {
+            let missing =
+                || format!("the backup is restored, but for one setting. Run: {statement}");
+            execute(&watcher, statement).await.with_context(missing)?;
+        }
         out!("Restored {}", summary(&manifest))?;
         show_warnings(&clients[0]).await;
         Ok(())
@@ -104,12 +111,12 @@ async fn wait_until_idle(watcher: &Client) -> Result<()> {
         let running = watcher.query("SELECT id FROM pg_catalog.weir_migrations", &[]).await;
         anyhow::Ok(!running.map_err(explain)?.is_empty())
     };
-    if !is_busy().await? {
+    if !patiently(&is_busy).await? {
         return Ok(());
     }
     out!("Waiting for what is in weir_migrations to end")?;
     let deadline = Instant::now() + BUSY_PATIENCE;
-    while is_busy().await? {
+    while patiently(&is_busy).await? {
         ensure!(Instant::now() < deadline, "the cluster is busy: see weir_migrations");
         sleep(BUSY_POLL).await;
     }
@@ -132,8 +139,8 @@ pub(super) fn copy_of(part: &Part) -> String {
 /// Begins a run, which ends any earlier one, and gives its number.
 async fn take_over(client: &Client, manifest: &Manifest) -> Result<i64> {
     execute(client, "SET weir.consistency = 'strict'").await?;
-    let previous = client.query_opt(CURRENT_RUN, &[&RESTORE_MARKER]).await.map_err(explain)?;
-    let previous = previous.map_or(Ok(0), |row| row.try_get(0))?;
+    let current = async || client.query_opt(CURRENT_RUN, &[&RESTORE_MARKER]).await.map_err(explain);
+    let previous = patiently(current).await?.map_or(Ok(0), |row| row.try_get(0))?;
     // A count would not tell this run from one in another cluster.
     let run = (Host::real().random() >> 1).max(1) as i64;
     execute(client, &begin_call(manifest, run, previous)).await?;
@@ -220,9 +227,14 @@ async fn send_once(
     Ok(client.batch_execute("COMMIT").await?)
 }
 
+/// That limit spares a cluster's clients. It would only hold up the restore's own indexes and checks, so it comes last.
+fn limits_backfills(statement: &str) -> bool {
+    statement.starts_with(&format!("ALTER SYSTEM SET {MAX_BACKFILL_RATE} "))
+}
+
 async fn finish(client: &Client, watcher: &Client, manifest: &Manifest, run: i64) -> Result<()> {
     // No transaction holds these back. Each depends on the fence through `weir.restore_run`.
-    for statement in &manifest.statements {
+    for statement in manifest.statements.iter().filter(|it| !limits_backfills(it)) {
         execute(client, statement).await.context(statement.clone())?;
     }
     out!("Adding foreign keys, views and roles")?;

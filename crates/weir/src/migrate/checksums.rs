@@ -1,6 +1,6 @@
 //! How the statements of a file are recognized when it is run again. Spacing and comments never count.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use sha2::{Digest, Sha256};
@@ -9,7 +9,7 @@ use weir_sql::script::{Entry, Kind, Subject};
 use super::transaction;
 
 /// Bounds a row of the history, since one transaction may have any number of statements.
-const MAX_FINGERPRINTED: usize = 500;
+pub const MAX_FINGERPRINTED: usize = 500;
 
 pub struct Checksums<'a> {
     statements: &'a [Entry<'a>],
@@ -70,6 +70,17 @@ impl<'a> Checksums<'a> {
             }
         }
         all
+    }
+
+    /// The index of each query in this `part` that [`effect`](Self::effect) may leave out, with a fingerprint.
+    pub fn queries(&self, part: Range<usize>) -> impl Iterator<Item = (usize, i64)> {
+        let mut counts = BTreeMap::<_, usize>::new();
+        let is_left_out = |it: &Entry| it.is_query && matches!(it.kind, Kind::Read | Kind::Limit);
+        part.filter(move |&at| is_left_out(&self.statements[at])).map(move |at| {
+            let form = normal_form(&self.statements[at]);
+            let nth = counts.entry(form.clone()).and_modify(|it| *it += 1).or_default();
+            (at, number_of(&["query", &nth.to_string(), &form]))
+        })
     }
 }
 

@@ -16,9 +16,9 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Error};
 use weir_sql::script::{Entry, Kind};
 
-use super::POLL;
-use super::checksums::{Checksums, number_of};
-use crate::client::explain;
+use super::checksums::{Checksums, MAX_FINGERPRINTED, number_of};
+use super::{POLL, trial};
+use crate::client::{Gateway, explain};
 use crate::output::out;
 
 const TABLE: &str = "public.weir_migrate_history";
@@ -42,6 +42,9 @@ pub struct History<'a> {
     is_new: bool,
     /// Names the file and the line of a statement.
     place: &'a dyn Fn(&Entry) -> String,
+    gateway: &'a Gateway<'a>,
+    /// How many statements had been run when the last row was written.
+    recorded: usize,
     /// Whether an earlier run went on to changes that the file now lacks.
     has_later_rows: bool,
     /// Added to a statement's number in its row, so that rows stay in order when a read before them is deleted.
@@ -76,6 +79,11 @@ impl Record {
     }
 }
 
+/// The statements that lie between one of `ends` and the next.
+fn parts_of(ends: &[usize]) -> impl Iterator<Item = Range<usize>> {
+    [0].iter().chain(ends).zip(ends).map(|(&start, &end)| start..end)
+}
+
 fn condition(key: &str, statement: i64) -> String {
     format!("file = {} AND statement = {statement}", escape_literal(key))
 }
@@ -93,6 +101,7 @@ impl<'a> History<'a> {
         statements: &'a [Entry<'a>],
         is_new: bool,
         place: &'a dyn Fn(&Entry) -> String,
+        gateway: &'a Gateway<'a>,
     ) -> Result<History<'a>> {
         let name_of =
             |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
@@ -105,6 +114,8 @@ impl<'a> History<'a> {
             checksums,
             is_new,
             place,
+            gateway,
+            recorded: 0,
             has_later_rows: false,
             shift: 0,
         })
@@ -132,8 +143,10 @@ impl<'a> History<'a> {
         let (is_new, place) = (self.is_new, self.place);
         let unusable = || format!("cannot use {TABLE}. With --no-history it is not needed");
         let files = self.files(client).await.map_err(explain).with_context(unusable)?;
-        let matches =
-            Vec::from_iter(files.iter().map(|(key, rows)| (key, rows, self.ends_of(rows))));
+        let mut matches = Vec::new();
+        for (key, rows) in &files {
+            matches.push((key, rows, self.without_added_changes(rows, self.ends_of(rows)).await?));
+        }
         let done_by = |ends: &[usize]| ends.last().copied().unwrap_or(0);
         let next_change =
             |done: usize| self.statements[done..].iter().find(|it| it.kind == Kind::Change);
@@ -158,7 +171,7 @@ impl<'a> History<'a> {
             }
             (self.key, self.shift) =
                 ((*key).clone(), rows[ends.len() - 1].statement - done_by(ends) as i64);
-            self.has_later_rows = ends.len() < rows.len();
+            (self.recorded, self.has_later_rows) = (done_by(ends), ends.len() < rows.len());
             self.complete(client, rows, ends).await.map_err(explain).with_context(unusable)?;
             return Ok(done_by(ends));
         }
@@ -213,12 +226,31 @@ impl<'a> History<'a> {
         rows.iter().map_while(find).collect()
     }
 
+    /// Those of the `ends` of `rows` that come before any hidden change which their run did not have.
+    async fn without_added_changes(
+        &self,
+        rows: &[Row],
+        mut ends: Vec<usize>,
+    ) -> Result<Vec<usize>> {
+        let mut added = Vec::new();
+        for (row, part) in rows.iter().zip(parts_of(&ends)) {
+            if row.checksum != self.checksums.exact[part.end] {
+                let queries = self.checksums.queries(part);
+                added.extend(
+                    queries.filter(|(_, it)| !row.fingerprints.contains(it)).map(|(at, _)| at),
+                );
+            }
+        }
+        let change = trial::first_change(self.gateway, self.statements, &added, self.place).await?;
+        ends.retain(|&end| change.is_none_or(|at| end <= at));
+        Ok(ends)
+    }
+
     /// Gives the rows of release 0.2 what they lack, now that their file is known.
     async fn complete(&self, client: &Client, rows: &[Row], ends: &[usize]) -> Result<(), Error> {
-        let parts = [0].iter().chain(ends).zip(ends).map(|(&start, &end)| start..end);
-        for (row, part) in rows.iter().zip(parts).filter(|(row, _)| row.effect.is_none()) {
+        for (row, part) in rows.iter().zip(parts_of(ends)).filter(|(row, _)| row.effect.is_none()) {
             let (values, condition) =
-                (self.later_values(part), condition(&self.key, row.statement));
+                (self.later_values(part.start, part), condition(&self.key, row.statement));
             client
                 .batch_execute(&format!(
                     "UPDATE {TABLE} SET (effect, fingerprints) = ({values}) WHERE {condition}"
@@ -266,20 +298,23 @@ impl<'a> History<'a> {
         Ok(files)
     }
 
-    fn later_values(&self, part: Range<usize>) -> String {
+    /// The queries from the index `since` on have run too, and have no row.
+    fn later_values(&self, since: usize, part: Range<usize>) -> String {
         let effect = &self.checksums.effect[part.end];
-        let fingerprints =
-            Vec::from_iter(self.checksums.fingerprints(part, true).iter().map(i64::to_string));
+        let queries = self.checksums.queries(since..part.end).take(MAX_FINGERPRINTED);
+        let all = self.checksums.fingerprints(part, true).into_iter().chain(queries.map(|it| it.1));
+        let fingerprints = Vec::from_iter(all.map(|it| it.to_string()));
         format!("'{effect}', '{{{}}}'", fingerprints.join(","))
     }
 
     /// The row of the transaction that has this `part` of the statements.
-    pub fn record(&self, part: Range<usize>) -> Record {
+    pub fn record(&mut self, part: Range<usize>) -> Record {
+        let since = std::mem::replace(&mut self.recorded, part.end);
         let (statement, checksum) = (part.end as i64 + self.shift, &self.checksums.exact[part.end]);
         let values = format!(
             "{}, {statement}, '{checksum}', {}",
             escape_literal(&self.key),
-            self.later_values(part)
+            self.later_values(since, part)
         );
         Record { values, condition: condition(&self.key, statement) }
     }

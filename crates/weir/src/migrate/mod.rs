@@ -8,6 +8,7 @@ mod history;
 mod runner;
 mod session;
 mod transaction;
+mod trial;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -64,7 +65,7 @@ impl Migrate {
         let gateway = Gateway::new(&self.url, self.certs.as_deref())?;
         let (client, watcher) = (gateway.connect().await?, gateway.connect().await?);
         let place_of = |statement: &Entry| place(start_of(statement));
-        let history = History::of(&self.file, &statements, self.new, &place_of)?;
+        let history = History::of(&self.file, &statements, self.new, &place_of, &gateway)?;
         let mut runner =
             Runner::new((&client, &watcher), &statements, (!self.no_history).then_some(history));
         let done = if has_change(&statements) { runner.done_before().await? } else { 0 };

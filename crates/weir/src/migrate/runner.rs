@@ -91,7 +91,7 @@ impl<'a> Runner<'a> {
             self.history.iter().try_for_each(History::check_is_at_end)?;
             self.is_change = true;
         }
-        match self.history.as_ref().filter(|_| self.is_change && at + 1 == part.end) {
+        match self.history.as_mut().filter(|_| self.is_change && at + 1 == part.end) {
             Some(history) => {
                 let record = history.record(part.clone());
                 Ok(transaction::commit(client, self.other, &self.statements[part], &record).await?)

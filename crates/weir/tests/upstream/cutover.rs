@@ -33,7 +33,10 @@ fn the_tables_get_their_constraints_defaults_and_sequences() {
         "UPDATE orders SET total = -1",
         "UPDATE orders SET state = 'lost'",
         "DELETE FROM users WHERE id < 5",
-        "SELECT conname, contype, convalidated FROM pg_constraint WHERE connamespace = 'public'::regnamespace",
+        // Only from version 18 on is `NOT NULL` in both catalogs.
+        "SELECT conname, contype, convalidated FROM pg_constraint WHERE connamespace = 'public'::regnamespace AND contype <> 'n'",
+        "SELECT relname, attname, attnotnull FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
+         WHERE relname IN ('users', 'orders') AND attnum > 0 AND NOT attisdropped",
     ] {
         let [ours, theirs] = [&mut pair.weir, &mut pair.upstream]
             .map(|it| answer(it, sql).map_err(|error| error.code().clone()));

@@ -244,6 +244,27 @@ fn a_backup_under_writes_is_a_prefix() {
 }
 
 #[test]
+fn a_backup_has_the_upstreams_commits_or_says_that_it_may_not() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE ROLE app LOGIN SUPERUSER; CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION site FOR TABLE t",
+    );
+    pair.here(&pair.subscription().replace("weir@", "app@"));
+    pair.there("ALTER ROLE app NOLOGIN");
+    pair.while_away(|pair| drop(pair.there("INSERT INTO t VALUES (1)")));
+    let (dir, url) = (
+        tempfile::tempdir().unwrap(),
+        format!("--url=postgresql://weir@{}/weir", pair.cluster.workers[0].sql()),
+    );
+    let mut backup = std::process::Command::new(crate::WEIR);
+    let output = backup.args(["backup", &url]).arg(dir.path()).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--allow-partial"), "{output:?}");
+    pair.there("ALTER ROLE app LOGIN");
+    let (restored, _) = pair.backed_up_and_restored();
+    assert_eq!(answer(&mut restored.workers[0].connect().unwrap(), "TABLE t").unwrap(), "1");
+}
+
+#[test]
 fn an_upstream_that_comes_back_on_an_old_disk_is_copied_again() {
     let mut pair = Pair::following(small(), "CREATE TABLE t (id int PRIMARY KEY)");
     pair.there("INSERT INTO t VALUES (1)");

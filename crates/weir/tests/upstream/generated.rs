@@ -59,3 +59,93 @@ fn only_a_tables_own_publications_say_whether_its_generated_columns_are_sent() {
     pair.there("ALTER TABLE t ADD n int; INSERT INTO t (id, v, n) VALUES (1, 10, 20)");
     pair.assert_same(&["t"]);
 }
+
+#[test]
+fn a_partition_may_spell_out_the_casts_that_its_root_leaves_implicit() {
+    let columns = |s: &str, id: &str| {
+        format!(
+            "id int PRIMARY KEY, s varchar(20), g text GENERATED ALWAYS AS (lower({s})) STORED,
+             h numeric GENERATED ALWAYS AS ({id} * 1.5) STORED"
+        )
+    };
+    let mut pair = Pair::following(
+        small(),
+        &format!(
+            "CREATE TABLE p ({}) PARTITION BY LIST (id); CREATE TABLE part ({}); ALTER TABLE p ATTACH PARTITION part DEFAULT",
+            columns("s", "id"),
+            columns("s::text", "id::numeric")
+        ),
+    );
+    pair.there("INSERT INTO p VALUES (1, 'A')");
+    pair.assert_same(&["p"]);
+}
+
+#[test]
+fn values_are_confirmed_though_the_role_cannot_name_their_types() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE ROLE app LOGIN REPLICATION; CREATE SCHEMA closed; CREATE EXTENSION citext SCHEMA closed;
+         CREATE TYPE closed.size AS ENUM ('small', 'medium', 'large');
+         CREATE TABLE t (email closed.citext, size closed.size, g text GENERATED ALWAYS AS (lower(email::text)) STORED,
+             is_big bool GENERATED ALWAYS AS (size >= 'medium') STORED,
+             smaller closed.size GENERATED ALWAYS AS (CASE WHEN size IN ('medium', 'large') THEN 'small'::closed.size END) STORED);
+         CREATE TABLE named (email closed.citext, g bool GENERATED ALWAYS AS (email OPERATOR(closed.=) 'a') STORED);
+         GRANT SELECT ON t, named TO app; CREATE PUBLICATION site FOR TABLE t",
+    );
+    pair.here(&pair.subscription().replace("weir@", "app@"));
+    pair.there("INSERT INTO t VALUES ('A', 'small'), ('b', 'large'), (NULL, NULL)");
+    pair.assert_same(&["t"]);
+    assert_eq!(pair.recopies(), 0);
+    pair.there("ALTER PUBLICATION site ADD TABLE named");
+    pair.await_answer(
+        "SELECT state, error ~ 'permission denied for schema closed' FROM weir_subscription_tables WHERE name = 'public.named'",
+        "stopped|t",
+    );
+    pair.there("GRANT USAGE ON SCHEMA closed TO app; INSERT INTO named VALUES ('A')");
+    pair.await_answer("TABLE named", "A|t");
+}
+
+#[test]
+fn no_value_is_computed_that_depends_on_the_settings_of_its_writer() {
+    let table = |(nth, expression)| {
+        format!(
+            "CREATE TABLE t{nth} (f float8, r ratio, b bytea, s text, g text GENERATED ALWAYS AS ({expression}) STORED);"
+        )
+    };
+    let expressions = [
+        "(s::float8 * f)::int::text || encode(b, 'hex')",
+        "f::text",
+        "md5(b::varchar)",
+        "coalesce(r, '1')::text",
+        "(s::float8)::text",
+        "(CASE WHEN s > '' THEN -f END)::text",
+    ];
+    let tables = String::from_iter(expressions.into_iter().enumerate().map(table));
+    let mut pair = Pair::following(small(), &format!("CREATE DOMAIN ratio AS real; {tables}"));
+    pair.there("SET extra_float_digits = -3; SET bytea_output = escape");
+    for nth in 0..expressions.len() {
+        pair.there(&format!(
+            "INSERT INTO t{nth} VALUES (1 / 3.0, 1 / 3.0, 'ab', '0.30000000000000004')"
+        ));
+    }
+    pair.assert_alike(&["SELECT g FROM t0"]);
+    for nth in 1..expressions.len() {
+        pair.refused(&format!("TABLE t{nth}"), "55000");
+    }
+}
+
+/// Only PostgreSQL 18 and later send them.
+#[test]
+fn generated_values_that_the_stream_has_are_compared_with_weirs() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE t (b bytea, g text GENERATED ALWAYS AS (b::text) STORED, n int); ALTER TABLE t ALTER g SET STORAGE EXTERNAL",
+    );
+    if pair.is_at_least(18) {
+        pair.there("INSERT INTO t VALUES (repeat('ab', 5000)::bytea), (NULL)");
+        pair.there("UPDATE t SET n = 1; DELETE FROM t WHERE b IS NULL");
+        pair.assert_same(&["t"]);
+        assert_eq!(pair.recopies(), 0);
+    }
+    pair.there("SET bytea_output = escape; INSERT INTO t VALUES ('ab')");
+    pair.refused("TABLE t", "55000");
+}

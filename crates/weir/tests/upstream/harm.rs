@@ -1,5 +1,7 @@
 //! Weir never makes the upstream's own statements fail, or wait without bound.
 
+use std::sync::mpsc::{self, TryRecvError};
+
 use anyhow::{Context, ensure};
 use weir_harness::{Options, PATIENCE, wait_for};
 
@@ -215,5 +217,39 @@ fn a_table_that_is_too_busy_to_be_given_its_identity_is_not_published_meanwhile(
         pair.subscription().replace("weir@", "app@")
     ));
     pair.there("ALTER TABLE a DROP CONSTRAINT a_pkey; UPDATE a SET id = 2; COMMIT");
+    pair.assert_same(&["a"]);
+}
+
+#[test]
+fn a_table_that_is_never_free_is_followed_if_its_transactions_are_short() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE ROLE app LOGIN REPLICATION; ALTER DATABASE weir OWNER TO app; SET ROLE app;
+         CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (1)",
+    );
+    // Each reader ends only once the other has the table, or has long been waiting for it.
+    let mut readers = [(); 2].map(|()| pair.postgres.connect().unwrap());
+    readers[0].batch_execute("BEGIN; TABLE a").unwrap();
+    std::thread::scope(|scope| {
+        let (_reading, stop) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            while stop.try_recv() == Err(TryRecvError::Empty) {
+                let read = "BEGIN; SET LOCAL lock_timeout = '300ms'; TABLE a";
+                if readers[1].batch_execute(read).is_err() {
+                    readers[1].batch_execute("ROLLBACK").unwrap();
+                    readers[0].batch_execute("COMMIT; BEGIN; TABLE a").unwrap();
+                } else {
+                    readers[0].batch_execute("COMMIT; SELECT pg_sleep(0.01)").unwrap();
+                    readers.swap(0, 1);
+                }
+            }
+        });
+        pair.here(&format!(
+            "{} WITH (manage_publication)",
+            pair.subscription().replace("weir@", "app@")
+        ));
+        pair.await_answer("TABLE a", "1");
+    });
+    pair.there("ALTER TABLE a DROP CONSTRAINT a_pkey; UPDATE a SET id = 2");
     pair.assert_same(&["a"]);
 }

@@ -204,3 +204,19 @@ fn the_last_of_two_subscriptions_gives_back_the_identities_that_the_first_replac
     let identities = "SELECT relname, relreplident FROM pg_class WHERE relname IN ('a', 'b')";
     assert_eq!(pair.there(identities), "a|n\nb|d");
 }
+
+/// From version 16 on, to list a publication's tables takes a lock on each.
+#[test]
+fn no_update_fails_after_a_key_is_dropped_while_another_table_is_locked() {
+    let mut pair = Pair::managing(
+        "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1); CREATE TABLE other (id int PRIMARY KEY)",
+    );
+    let mut holder = pair.postgres.connect().unwrap();
+    holder.batch_execute("BEGIN; LOCK other").unwrap();
+    pair.there(
+        "BEGIN ISOLATION LEVEL SERIALIZABLE; ALTER TABLE t DROP CONSTRAINT t_pkey; UPDATE t SET n = id;
+         ALTER TABLE t ADD PRIMARY KEY (n); COMMIT",
+    );
+    drop(holder);
+    pair.assert_same(&["t"]);
+}

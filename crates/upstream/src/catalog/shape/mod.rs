@@ -136,6 +136,9 @@ pub struct Generation {
     is_sent: bool,
     pub inputs: Vec<i16>,
     needs_locale: bool,
+    /// Whether its stored value depends on the settings of the session that wrote the row.
+    #[serde(default)]
+    depends_on_writer: bool,
 }
 
 /// The stream spells a label as it was when the row was written. Labels that Weir saw for the first time together may
@@ -228,6 +231,7 @@ impl Shape {
             &[
                 (":system", system),
                 (":is_managed", &is_managed),
+                (":depends_on_writer", include_str!("../depends_on_writer.sql")),
                 (":object_names", include_str!("../object_names.sql")),
             ],
         );
@@ -317,6 +321,10 @@ impl Shape {
         let inputs = generation.inputs.iter().filter_map(|&number| self.column(number));
         match inputs.chain([column]).find(|it| it.becomes_text()) {
             Some(it) => Some(format!("is generated with type {}, which Weir lacks", it.type_name)),
+            None if generation.depends_on_writer && !generation.is_sent => Some(
+                "is generated from the text of a float or a bytea, which depends on its writer's settings, and is not published"
+                    .to_owned(),
+            ),
             None => generation
                 .needs_locale
                 .then(|| "is generated under a collation that Weir lacks".to_owned()),
