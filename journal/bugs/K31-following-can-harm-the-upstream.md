@@ -46,7 +46,14 @@ and restores the key within a round.
 **Cost.** Weir publishes and copies that table again.
 
 **Open.** The script that first showed this, `tests/known-bugs/event_trigger_misses_a_new_table.py`, still fails. Unlike the fix's test, its connection has run DDL before the trigger was made.
-Such a connection seems to keep its list of event triggers until it next takes a lock, so the trigger misses one statement: it passes on a new connection, or with a `SELECT` of the table first. No fix has been tried.
+Such a connection seems to keep its list of event triggers until it next takes a lock, so the trigger misses one statement: it passes on a new connection, or with a `SELECT` of the table first. PostgreSQL decides at the start of a statement whether it has event triggers, before it takes the lock that would bring that list up to date.
+
+So no trigger can guard a key against a transaction that is older than the trigger. These would, and neither has been built:
+
+| Option | Price |
+|---|---|
+| Publish nothing until every older transaction has ended | No table is followed for as long as a dump, a report or a forgotten transaction lasts |
+| Set `FULL` on every table while there is such a transaction | It adds to the upstream's log until the cutover, fails a `GRANT` now and then, and waits for that same dump |
 
 ## Two subscriptions
 

@@ -362,12 +362,14 @@ impl<'a> Binder<'a> {
             Some(Field { name, ..Field::of_table(column, &table.columns[column]) })
         });
         let present = table.visible_columns().map(|(_, column)| &column.name);
-        let is_outdated = !known.columns.iter().flatten().eq(present);
+        let masked = self.masked_column.clone().filter(|it| it.0 == table.id).map(|it| it.1);
+        let is_outdated = masked.is_none() && !known.columns.iter().flatten().eq(present);
         Relation {
             name: known.relation.clone(),
             schema: known.schema.clone(),
             fields: fields.collect(),
             is_outdated,
+            masked,
             ..Relation::default()
         }
     }

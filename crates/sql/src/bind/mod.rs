@@ -53,6 +53,7 @@ mod system;
 mod types;
 mod update;
 mod volatile;
+mod whole_rows;
 mod window;
 mod with;
 
@@ -87,6 +88,7 @@ use self::scope::Scope;
 pub use self::session::unknown_setting;
 use self::share::Sharing;
 pub(crate) use self::types::{is_bare, time_precision, type_name};
+pub(crate) use self::whole_rows::following_new_column;
 use self::with::Cte;
 use crate::ast::bail;
 use crate::ddl::Ddl;
@@ -287,6 +289,8 @@ struct Binder<'a> {
     sites: Option<restate::Sites>,
     /// Whether to do without primary keys, in order to find out if a `GROUP BY` relies on one.
     ignores_keys: bool,
+    /// A new column to leave out of [the whole rows](whole_rows) of its table.
+    masked_column: Option<(weir_types::TableId, String)>,
     /// The queries of the plain views that it reads, in its own zone.
     plain_views: BTreeMap<ViewId, (Cow<'a, Query>, Order)>,
     /// The defaults that had to be bound again for its zone.
@@ -355,6 +359,7 @@ impl<'a> Binder<'a> {
             frames: Vec::new(),
             sites: None,
             ignores_keys: false,
+            masked_column: None,
             plain_views: BTreeMap::new(),
             local_defaults: Vec::new(),
             needed_first: RefCell::default(),

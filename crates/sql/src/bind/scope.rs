@@ -68,6 +68,8 @@ pub(super) struct Relation {
     pub marker: Option<usize>,
     /// Whether it has gained or renamed columns since the definition that is being bound was written.
     pub is_outdated: bool,
+    /// A column that its whole row is to lack.
+    pub masked: Option<String>,
     /// What a table or a view calls its columns, if an alias has renamed them. Its whole row keeps these names.
     pub declared: Vec<String>,
 }
@@ -308,6 +310,7 @@ impl Binder<'_> {
         self.budget.charge(relation.fields.len() * ROW_FIELD_NODES)?;
         let mut fields = self.star(name)?;
         fields.iter_mut().zip(&relation.declared).for_each(|(field, own)| field.0.clone_from(own));
+        fields.retain(|field| Some(&field.0) != relation.masked.as_ref());
         let (record, ty) = Resolver::record(fields)?;
         Ok((if exists == Expr::TRUE { record } else { Expr::when(exists, record, Expr::NULL) }, ty))
     }

@@ -10,7 +10,7 @@ use weir_plan::{Catalog, Column, Edit, Object, ObjectId, Table, View};
 use weir_types::{Error, HashSet, MAX_MISSING_BYTES, Result, SqlState, TableId, Value, fuel};
 
 use super::constraint::Declared;
-use super::dependents::{index_names, names_column, views_on_column};
+use super::dependents::{index_names, names_column, views_above, views_on_column};
 use super::drop::{Dependent, kind_named};
 use super::editor::{Editor, column_of, kind_of, wrong_kind};
 use super::table::check_width;
@@ -179,8 +179,34 @@ impl Editor {
             check_missing_values(&self.table(table.id))?;
         }
         check_width(&self.table(table.id))?;
+        if table.followed.is_some() {
+            self.widen_whole_rows(&self.table(table.id), number)?;
+        }
         self.check_whole_rows(table)?;
         Ok(constraints)
+    }
+
+    /// Gives the new column `number` to the views that take whole rows of `table`. Nobody can replace those along with the
+    /// migration of an upstream.
+    fn widen_whole_rows(&mut self, table: &Table, number: usize) -> Result<()> {
+        let (mut stale, mut ids) = (Vec::new(), HashSet::default());
+        for view in views_above(&self.catalog, ObjectId::Table(table.id))? {
+            let is_outdated = view.definition.may_take_whole_rows()
+                && bind::view(Text::Kept(&view.definition), view.materialized, &self.catalog)
+                    .is_err();
+            let widened = is_outdated
+                .then(|| bind::following_new_column(&view, (table, number), &self.catalog));
+            let view = match widened.flatten() {
+                Some(definition) => Arc::new(View { definition, ..View::clone(&view) }),
+                None if view.uses.iter().any(|it| ids.contains(it)) => view,
+                None => continue,
+            };
+            // Those above may bind its text.
+            self.put(View::clone(&view));
+            ids.insert(ObjectId::View(view.id));
+            stale.push(view);
+        }
+        self.change_beneath(&stale, true, |_| Ok(()))
     }
 
     /// Fails if a view or a constraint makes documents of whole rows of `table`, whose columns have just changed.

@@ -214,3 +214,40 @@ fn changes_are_applied_although_the_schema_never_rests() {
     );
     pair.assert_same(&["t"]);
 }
+
+#[test]
+fn the_whole_rows_of_a_view_get_a_new_column_unless_it_would_mean_something_else_there() {
+    let mut pair = Pair::following(
+        small(),
+        "CREATE TABLE t (id int PRIMARY KEY, k int); INSERT INTO t VALUES (1, 7); CREATE TABLE u (id int PRIMARY KEY, n int);
+         INSERT INTO u VALUES (1, 5), (2, 6); CREATE TABLE v (id int PRIMARY KEY)",
+    );
+    let views = "CREATE VIEW plain AS SELECT id, k, row_to_json(t)::text AS text FROM t;
+        CREATE MATERIALIZED VIEW documents AS SELECT k, jsonb_agg(x ORDER BY id) FROM t x GROUP BY k;
+        CREATE MATERIALIZED VIEW above AS SELECT u.id, text, to_jsonb(t) FROM u LEFT JOIN plain USING (id) LEFT JOIN t USING (id);
+        CREATE VIEW unchanged AS SELECT * FROM t";
+    pair.here(views);
+    pair.there(&views.replace("MATERIALIZED", ""));
+    let names = ["plain", "documents", "above", "unchanged"];
+    pair.assert_same(&names);
+    for change in [
+        "ALTER TABLE t ADD m int DEFAULT 3",
+        "ALTER TABLE t ADD s text; INSERT INTO t VALUES (2, 7, 4, 'x')",
+    ] {
+        pair.there(change);
+        pair.assert_same(&["t"]);
+        pair.assert_alike(&[
+            "SELECT * FROM documents WHERE k = 7",
+            "BEGIN; TABLE plain; TABLE above; TABLE unchanged; COMMIT",
+        ]);
+    }
+    let (restored, _) = pair.backed_up_and_restored();
+    let sql = "TABLE documents; TABLE above";
+    assert_eq!(
+        crate::answer(&mut restored.workers[0].connect().unwrap(), sql).unwrap(),
+        pair.there(sql)
+    );
+    pair.here("CREATE VIEW outer_n AS SELECT (SELECT to_jsonb(v) FROM v WHERE id = n) FROM u");
+    pair.there("ALTER TABLE v ADD n int");
+    pair.await_state("v", "stopped");
+}
