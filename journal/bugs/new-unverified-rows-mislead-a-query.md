@@ -15,9 +15,19 @@ and to delete one of two duplicates leaves their referrers alone. Estimates stay
 
 **Test.** `no_statement_relies_on_a_constraint_that_has_yet_to_be_verified` in `crates/weir/tests/upgrades/unverified.rs`.
 
-## Indexes and followed tables
+## Followed tables
 
-**Open.** An index may lack any row, and only a scan of its table can tell. So until one scan has ended, a right answer takes a scan or a refusal. The same holds for a followed table and its upstream.
+**Fix.** An applier proves no read fresh while one of its tables is yet to be compared (`crates/upstream/src/apply/mod.rs`). A table that the role may no longer read stops, so that the others go on.
+
+**Cost.** Reads of a subscription's tables wait, or get `57P03`, for as long as a copy of them all would take. That happens twice: when an upgraded worker first applies them, and after the raise. A table that the upstream has locked prolongs it.
+
+**Open.** A read whose staleness bound reaches back before the upgrade still gets 0.2's rows, as does any read while a worker of 0.2 is the applier. To list the tables as unreadable would end the first, but the cutover drops such tables, and with a dead upstream they are the only copy.
+
+**Test.** `a_row_that_0_2_has_got_wrong_is_not_served_before_its_table_is_compared` in `crates/weir/tests/upstream/upgrade.rs`.
+
+## Indexes
+
+**Open.** An index may lack any row, and only a scan of its table can tell. So until one scan has ended, a right answer takes a scan or a refusal.
 While a node of 0.2 can write, no scan proves anything for long.
 
 | Option | Why not. Neither was built |
@@ -25,6 +35,6 @@ While a node of 0.2 can write, no scan proves anything for long.
 | Refuse statements until their tables are verified | Every cluster would stop for the whole rolling upgrade and the scans after it, though few have a wrong index |
 | Plan without unverified indexes | Each lookup, foreign key and miss of a view would scan a table, which on a large one is the same outage |
 
-So a fix exists, at the price of the promise that an upgrade needs no pause. To have it now, keep clients away until `weir status` is healthy and no longer warns of unverified tables, and the log says of each followed table that it equals the upstream's or has been copied.
+So a fix exists, at the price of the promise that an upgrade needs no pause. To have it now, keep clients away until `weir status` is healthy and no longer warns of unverified tables.
 
-**Expected failures.** `no_query_finds_a_row_that_only_a_wrong_index_has` in that file, and `a_row_that_0_2_has_got_wrong_is_not_served_before_its_table_is_compared` in `crates/weir/tests/upstream/upgrade.rs`.
+**Expected failures.** `no_query_finds_a_row_that_only_a_wrong_index_has` in `crates/weir/tests/upgrades/unverified.rs`, and `nor_is_it_served_to_a_read_that_accepts_rows_from_before_the_upgrade` in `crates/weir/tests/upstream/upgrade.rs`.

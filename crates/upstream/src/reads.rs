@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::{Settings, Subscription, Unreadable};
+use weir_cluster::{ClusterState, Settings, Subscription, Unreadable};
 use weir_log::Step;
 use weir_net::Request;
 use weir_plan::SubscriptionId;
@@ -19,6 +19,7 @@ use weir_types::{Error, Position, Result, SqlState};
 use crate::Upstreams;
 use crate::driver::applier_at;
 use crate::limits::{READ_WAITS, RETRY_PAUSE};
+use crate::upgrade::comparable;
 
 /// Asks a subscription's applier for a barrier. There is none if the applier is not running there.
 #[derive(Serialize, Deserialize)]
@@ -137,7 +138,7 @@ impl Upstreams {
             let is_stopped = matches!(unreadable, Some((_, Unreadable::Stopped(_))))
                 && (is_proved.load(Relaxed) || began.elapsed() >= after_failure);
             if is_stopped || progress.1.elapsed() >= patience || began.elapsed() >= in_all {
-                return tables.check(&head).err().unwrap_or_else(|| behind(subscription));
+                return tables.check(&head).err().unwrap_or_else(|| behind(&head.state, id));
             }
         }
     }
@@ -212,7 +213,8 @@ impl Upstreams {
     }
 }
 
-fn behind(subscription: Option<&Subscription>) -> Error {
+fn behind(state: &ClusterState, id: SubscriptionId) -> Error {
+    let subscription = state.subscriptions.get(id);
     let name = subscription.map_or("", |it| &it.definition.name);
     let mut error = Error::new(
         SqlState::CANNOT_CONNECT_NOW,
@@ -221,6 +223,12 @@ fn behind(subscription: Option<&Subscription>) -> Error {
     .with_hint("See weir_subscriptions. A greater weir.max_staleness allows older rows.");
     error.detail = subscription
         .filter(|it| it.is_failing)
-        .and_then(|it| Some(it.last_error.as_ref()?.message.clone()));
+        .and_then(|it| Some(it.last_error.as_ref()?.message.clone()))
+        .or_else(|| {
+            let table = comparable(state, id).first()?.name();
+            Some(format!(
+                "Table {table} is yet to be compared with the upstream's, after an upgrade."
+            ))
+        });
     error
 }

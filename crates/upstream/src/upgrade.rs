@@ -1,10 +1,12 @@
-//! Takes over the tables that release 0.2 has followed, while they go on being read and written.
+//! Takes over the tables that release 0.2 has followed, while their changes go on being applied.
 //!
 //! That release could get rows and types wrong. So its columns are given their own types in place, and each table is
 //! compared with the upstream's at a moment when the two must be equal. Only one that is found to differ is copied again.
 //! A table is compared as soon as this release applies it, and once more when 0.2 can no longer run in the cluster.
+//! Until all are, the applier proves no read fresh.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
@@ -14,7 +16,7 @@ use weir_cluster::ClusterState;
 use weir_plan::{SubscriptionId, Table};
 use weir_txn::interrupt::Guard;
 use weir_txn::schema::draft::Request;
-use weir_types::{Error, HashMap, Result};
+use weir_types::{Error, HashMap, Result, SqlState};
 
 use crate::apply::{Applier, Tables};
 use crate::catalog::{ColumnShape, Dependents, Shape, quoted};
@@ -60,6 +62,24 @@ pub fn comparable(state: &ClusterState, id: SubscriptionId) -> Vec<Shape> {
     shapes
         .retain(|shape| subscription.is_some_and(|it| !it.unreadable.contains_key(&shape.name())));
     shapes
+}
+
+/// The names of the tables that are yet to be compared, as of some catalog and format.
+#[derive(Default)]
+pub struct Unproved {
+    versions: Option<(u64, u32)>,
+    names: Vec<Arc<str>>,
+}
+
+impl Unproved {
+    /// Whether the applier of these `tables` would show any such.
+    pub fn has_any(&mut self, state: &ClusterState, id: SubscriptionId, tables: &Tables) -> bool {
+        let versions = Some((state.catalog.version(), state.format.0));
+        if std::mem::replace(&mut self.versions, versions) != versions {
+            self.names = unproved(state, id).iter().map(Shape::name).collect();
+        }
+        self.names.iter().any(|it| tables.is_followed(it))
+    }
 }
 
 /// The shapes of the subscription's tables that still have a type of release 0.2.
@@ -208,7 +228,13 @@ impl Prover {
         theirs.inherit(shape, 0, true);
         if theirs.encode() != shape.encode() && !theirs.has_stream_of(shape) {
             return Err(altered());
-        } else if !copier.finds_equal(shape, local).await? {
+        }
+        let is_equal = match copier.finds_equal(shape, local).await {
+            // A copy stops it with that reason, so that the others need not wait for it.
+            Err(error) if error.code == SqlState::INSUFFICIENT_PRIVILEGE => false,
+            outcome => outcome?,
+        };
+        if !is_equal {
             return self.ask(Need::Copy(shape.clone().into())).await;
         }
         let mark = |editor: &mut Editor| {

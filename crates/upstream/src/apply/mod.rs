@@ -41,7 +41,7 @@ use crate::limits::{
     RETRY_PAUSE, ROUND_INTERVAL, ROUNDS_PER_PROBE, batch_bytes,
 };
 use crate::term::Term;
-use crate::upgrade::FORMAT_AFTER_0_2;
+use crate::upgrade::{FORMAT_AFTER_0_2, Unproved};
 
 /// The code of an error which says that a table's rows may differ from the upstream's. A copy mends that.
 const DIVERGED: SqlState = SqlState::INTERNAL_ERROR;
@@ -68,6 +68,7 @@ pub struct Applier {
     goals: VecDeque<Goal>,
     horizon: Option<Horizon>,
     unpublished: Vec<Unpublished>,
+    unproved: Unproved,
     recorded: Recorded,
     lookahead: usize,
     _lease: Lease,
@@ -114,6 +115,7 @@ impl Applier {
             goals: VecDeque::new(),
             horizon: None,
             unpublished: Vec::new(),
+            unproved: Unproved::default(),
             recorded: Recorded { position, unreadable: None, at: Instant::now(), changed },
             lookahead: LOOKAHEAD_ROWS.0,
             _lease: grant.charge_in_turn(BATCHES_HELD * batch_bytes(&term.gateway)).await?,
@@ -219,8 +221,10 @@ impl Applier {
             )
             .await?;
 
-        let reached =
-            self.goals.iter().take_while(|goal| goal.end <= progress.position.lsn).count();
+        // Rows that release 0.2 may have left wrong are not fresh, however far the stream has come.
+        let is_proved = !self.unproved.has_any(&step.state, self.term.id, &self.tables);
+        let is_reached = |goal: &&Goal| is_proved && goal.end <= progress.position.lsn;
+        let reached = self.goals.iter().take_while(is_reached).count();
         let by_goal = reached.checked_sub(1).map(|last| self.goals[last].time);
         // The cluster's clock may have been set back.
         let as_of = self.as_of.filter(|&time| time <= probe.time).max(by_goal);

@@ -107,7 +107,7 @@ impl Upstreams {
         let term = Term::join(self, id, &before);
         let editor = term.editor().await?;
         if let Some(shape) = upgrade::comparable(&editor.draft().origin().state, id).first()
-            && was_drained
+            && (was_drained || !before.is_failing)
             && !waivers.has(Kind::Upstream)
         {
             let table = shape.name();
@@ -187,7 +187,10 @@ impl Upstreams {
             if self.await_readable((&none, id), Position(0), Freshness::Latest).await.is_ok() {
                 return Ok(true);
             }
-            if stream.head().state.subscriptions.get(id).is_some_and(|it| !it.is_failing) {
+            let state = stream.head().state.clone();
+            if state.subscriptions.get(id).is_some_and(|it| !it.is_failing)
+                && upgrade::comparable(&state, id).is_empty()
+            {
                 worked = Instant::now();
             }
             if worked.elapsed() >= READ_WAITS[2] || !self.is_reachable(id).await {

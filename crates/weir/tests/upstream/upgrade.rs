@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::mpsc::{self, TryRecvError};
 
+use postgres::error::SqlState;
 use weir_harness::{Options, wait_for};
 
 use crate::{Pair, WEIR, answer, small};
@@ -102,7 +103,9 @@ fn no_row_is_lost_if_the_upstream_dies_before_it_could_be_read_again() {
     let mut pair = followed_by_0_2("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
     pair.there("BEGIN; LOCK t");
     pair.upgrade_all();
+    pair.here("SET weir.max_staleness = '1h'");
     assert_eq!(pair.here("TABLE t"), "1");
+    pair.here("RESET weir.max_staleness");
     pair.postgres.crash();
     pair.here("SET weir.cutover_without = 'upstream'");
     pair.here("DROP SUBSCRIPTION site");
@@ -178,10 +181,8 @@ fn a_table_is_compared_although_a_value_does_not_fit_its_own_type() {
     assert_eq!(pair.recopies(), 0);
 }
 
-/// See `journal/bugs/new-unverified-rows-mislead-a-query.md`. The lock keeps the table from being compared.
-#[test]
-#[should_panic(expected = "the wrong row is served")]
-fn a_row_that_0_2_has_got_wrong_is_not_served_before_its_table_is_compared() {
+/// The upstream's lock keeps the table from being compared.
+fn upgraded_with_a_wrong_row() -> Pair {
     let mut pair = followed_by_0_2(
         "CREATE TABLE t (id int PRIMARY KEY, a int, b int) PARTITION BY RANGE (id); CREATE TABLE whole PARTITION OF t DEFAULT",
     );
@@ -191,9 +192,37 @@ fn a_row_that_0_2_has_got_wrong_is_not_served_before_its_table_is_compared() {
     assert_eq!(pair.here("TABLE t"), "3|2|1");
     pair.there("BEGIN; LOCK t");
     pair.upgrade_all();
-    assert_ne!(
-        answer(&mut pair.weir, "TABLE t").as_deref().ok(),
-        Some("3|2|1"),
-        "the wrong row is served"
+    pair
+}
+
+#[test]
+fn a_row_that_0_2_has_got_wrong_is_not_served_before_its_table_is_compared() {
+    let mut pair = upgraded_with_a_wrong_row();
+    let refusal = pair.weir.simple_query("TABLE t").expect_err("the wrong row is served");
+    assert_eq!(refusal.code(), Some(&SqlState::CANNOT_CONNECT_NOW));
+    pair.there("COMMIT");
+    pair.assert_same(&["t"]);
+}
+
+/// See `journal/bugs/new-unverified-rows-mislead-a-query.md`.
+#[test]
+#[should_panic(expected = "the wrong row is served")]
+fn nor_is_it_served_to_a_read_that_accepts_rows_from_before_the_upgrade() {
+    let mut pair = upgraded_with_a_wrong_row();
+    pair.here("SET weir.max_staleness = '1h'");
+    assert_ne!(pair.here("TABLE t"), "3|2|1", "the wrong row is served");
+}
+
+#[test]
+fn a_table_that_cannot_be_compared_for_want_of_a_right_holds_up_no_other() {
+    let mut pair = Pair::apart(
+        Options { binary: RELEASE_0_2.clone(), ..small() },
+        "CREATE ROLE app LOGIN REPLICATION; CREATE TABLE a AS SELECT 1 id; CREATE TABLE b AS SELECT 2 id;
+         GRANT SELECT ON a, b TO app; CREATE PUBLICATION site FOR TABLE a, b",
     );
+    pair.here(&pair.subscription().replace("weir@", "app@"));
+    pair.there("REVOKE SELECT ON a FROM app");
+    pair.upgrade_all();
+    pair.assert_same(&["b"]);
+    pair.await_state("a", "stopped");
 }
