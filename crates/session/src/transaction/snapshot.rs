@@ -229,6 +229,12 @@ impl Session {
     pub(crate) async fn ensure_snapshot_to_read(&mut self) -> Result<()> {
         self.promote_batch();
         if self.pinned_catalog().is_none() {
+            let mut fresh_for = Vec::new();
+            if self.in_block()
+                && self.worker.stream().head().state.subscriptions.iter().next().is_some()
+            {
+                fresh_for = Box::pin(self.await_live_upstreams()).await?;
+            }
             let (worker, floor) = (self.worker.clone(), self.floor_for(Position::default()));
             let without_log = self.fresh_without_log();
             let find = async {
@@ -242,6 +248,9 @@ impl Session {
             let (step, may_be_stale) = self.guard.run(find).await?;
             self.pin(step);
             self.data().may_be_stale = may_be_stale;
+            if !may_be_stale {
+                self.open_implicit().fresh_for = fresh_for;
+            }
             return Ok(());
         }
         self.ensure_snapshot().await

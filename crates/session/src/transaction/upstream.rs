@@ -1,15 +1,52 @@
-//! A transaction's reads of [followed tables](crate::upstream). Its snapshot may have been taken before it was known
-//! to read any, so it is refreshed if need be.
+//! A transaction's reads of [followed tables](crate::upstream). Its snapshot is taken before it is known to read any.
+//! So a transaction that begins by reading waits a moment for its upstreams, and otherwise it is refreshed if need be.
 
 use std::sync::Arc;
 
-use weir_txn::followed::FollowedTables;
+use tokio::time::timeout;
+use weir_cluster::Settings;
+use weir_plan::SubscriptionId;
+use weir_txn::followed::{FollowedTables, is_fresh};
 use weir_txn::statement::Binding;
-use weir_types::Result;
+use weir_types::{Position, Result, SqlState};
+use weir_upstream::Freshness;
 
 use crate::Session;
+use crate::settings::Consistency;
 
 impl Session {
+    /// Waits until the log has all that the upstreams of its database have committed, and gives those of which that is known.
+    /// One that is slow or away is passed over, since the transaction may not need it.
+    pub(super) async fn await_live_upstreams(&mut self) -> Result<Vec<SubscriptionId>> {
+        let (settings, usual) = (&self.settings.current, Settings::default().max_staleness);
+        let is_strict = match settings.consistency {
+            Consistency::Strict => true,
+            Consistency::Auto => settings.max_staleness <= Some(usual),
+            _ => false,
+        };
+        if !is_strict || self.is_read_committed() {
+            return Ok(Vec::new());
+        }
+        let (head, since) =
+            (self.worker.stream().head(), self.worker.now() - usual.as_micros() as i64);
+        let own = head
+            .state
+            .subscriptions
+            .iter()
+            .filter(|(_, it)| it.definition.database == settings.path.database);
+        let live = Vec::from_iter(own.map(|(id, _)| id).filter(|&id| is_fresh(&head, id, since)));
+        drop(head);
+        let (none, mut fresh) = (FollowedTables::default(), Vec::new());
+        for id in live {
+            let barrier =
+                self.worker.upstreams().await_readable((&none, id), Position(0), Freshness::Latest);
+            let is_met =
+                self.guard.run(async { Ok(matches!(timeout(usual, barrier).await, Ok(Ok(_)))) });
+            fresh.extend(is_met.await?.then_some(id));
+        }
+        Ok(fresh)
+    }
+
     /// Gives the transaction a snapshot at which it may read `tables`, and says whether `binding` is still good.
     pub(super) async fn meet_upstream(
         &mut self,
@@ -31,7 +68,13 @@ impl Session {
             if floor > snapshot.position
                 && !self.try_refresh(guard.run(self.worker.reach(floor)).await?).await?
             {
-                self.check_upstream_at(read, &snapshot, self.now())?;
+                self.check_upstream_at(read, &snapshot, self.now()).map_err(|mut error| {
+                    // It has lost to no rival.
+                    if self.in_block() && !self.has_changed_anything() {
+                        error.code = SqlState::CANNOT_CONNECT_NOW;
+                    }
+                    error
+                })?;
             }
         }
         let fresh_for = &mut self.open_implicit().fresh_for;

@@ -168,3 +168,25 @@ fn a_batch_is_not_refreshed_past_the_changes_of_an_unreadable_table() {
         assert!(seen == first || seen.contains("40001"), "{second}: {seen}");
     }
 }
+
+#[test]
+fn a_transaction_that_only_reads_gets_no_40001_for_reading_a_table_of_weirs_first() {
+    let mut pair = twins();
+    pair.here("CREATE TABLE own (n int); INSERT INTO own VALUES (0)");
+    let mut reader = pair.cluster.workers[0].connect().unwrap();
+    for begin in ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY"] {
+        weir_harness::wait_for("a transaction that the upstream keeps up with", || {
+            let before = pair.there("UPDATE a SET n = n + 1 RETURNING n");
+            answer(&mut reader, &format!("{begin}; TABLE own")).unwrap();
+            pair.here("UPDATE own SET n = n + 1");
+            pair.there("UPDATE a SET n = n + 1");
+            let seen = reader.query_one("SELECT n::text FROM a", &[]);
+            reader.batch_execute("ROLLBACK").unwrap();
+            let code = seen.as_ref().err().and_then(|it| it.code()).map(|it| it.code());
+            assert!(matches!(code, None | Some("57P03")), "{seen:?}");
+            assert_eq!(seen?.get::<_, &str>(0), before);
+            Ok(())
+        })
+        .unwrap();
+    }
+}
