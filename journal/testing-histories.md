@@ -200,3 +200,7 @@ About 1,400 histories at both levels, from seeds 4400000 and 4410000, gave five 
 | 4400023, 4410167 | A refused `TRUNCATE`, and `DO NOTHING`, where PostgreSQL waits first. The judge allows those only outside a batch. The first may be what 3200934 was |
 | 4400062 | A `CREATE TABLE` that was later rolled back, beside another of that name. The judge finds no one place for both it and its transaction's commit |
 | 4410447 | `FOR KEY SHARE SKIP LOCKED` skipped rows that an open transaction had updated and then deleted. PostgreSQL waits there, in spite of the clause |
+
+History 7700183 seemed to keep a row after its `DELETE` had committed. It was the judge's mistake, and PostgreSQL gives the same replies. An `UPDATE` at `READ COMMITTED` read eight rows, waited for a transaction that added a ninth, and counted eight.
+The judge gave each statement one place, and found that count only after a `DELETE` which had in truth waited until the end. The next audit then did not fit.
+Before it reports a failure, the judge now searches again, and may leave a statement waiting in PostgreSQL itself (`a_statement_reads_its_rows_before_it_waits` in `crates/weir/tests/fuzz.rs`).

@@ -119,6 +119,23 @@ fn accepts(errors: &[&str], script: &str) {
     assert_eq!(tally.errors, errors.iter().map(|&code| (code.to_owned(), 1)).collect(), "{script}");
 }
 
+/// The update misses the new row, as in PostgreSQL. Its count would also fit after the delete, but the audit would not.
+#[test]
+fn a_statement_reads_its_rows_before_it_waits() {
+    let script = "a: CREATE TABLE t0 (id int, i1 int, PRIMARY KEY (i1, id))\n\
+                  a: INSERT INTO t0 VALUES (1, 1), (2, 1)\n\
+                  c: BEGIN ISOLATION LEVEL READ COMMITTED\n\
+                  c: SELECT * FROM t0 WHERE id = 2 FOR KEY SHARE\n\
+                  c: INSERT INTO t0 VALUES (3, 1)\n\
+                  a: BEGIN ISOLATION LEVEL READ COMMITTED\n\
+                  a: UPDATE t0 SET i1 = 0\n\
+                  b: DELETE FROM t0 WHERE id = 1\n\
+                  c: COMMIT\n\
+                  a: SELECT 1\n\
+                  audit on 1";
+    assert!(replay(script).failures.is_empty());
+}
+
 #[test]
 fn the_manner_of_a_statement_shows_only_if_its_columns_have_changed() {
     let script = "a: CREATE TABLE t0 (id int, i1 int, PRIMARY KEY (i1, id))\n\

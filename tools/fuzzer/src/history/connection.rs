@@ -106,7 +106,20 @@ impl Connection {
 
     /// Runs any text as a simple query, and gives its last reply.
     pub fn simple(&mut self, sql: &str) -> Result<Reply> {
-        let mut done = self.query(sql).with_context(|| sql.to_owned())?;
+        self.send(sql)?;
+        self.last_reply(sql)
+    }
+
+    /// The first half of [`simple`](Self::simple), which does not wait.
+    pub fn send(&mut self, sql: &str) -> Result<()> {
+        frontend::query(sql, &mut self.output)?;
+        self.socket.write_all(&self.output.split()).with_context(|| sql.to_owned())
+    }
+
+    /// The second half.
+    pub fn last_reply(&mut self, sql: &str) -> Result<Reply> {
+        let done = self.exchange(Progress { sql, ..Progress::default() });
+        let mut done = done.with_context(|| sql.to_owned())?;
         Ok(done.failure.or(done.results.pop().map(|(_, reply)| reply)).unwrap_or(Reply::DONE))
     }
 

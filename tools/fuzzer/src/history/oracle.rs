@@ -1,5 +1,7 @@
 //! PostgreSQL, running recorded transactions one at a time, and the comparison of its replies with Weir's.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use itertools::Itertools;
 
@@ -19,6 +21,8 @@ const AS_IF_COMMIT: &str = "SET CONSTRAINTS ALL IMMEDIATE";
 const FAIL: &str = "SELECT 1 / 0";
 /// What the oracle gives for a statement that needs a lock which another session has.
 pub const WOULD_WAIT: &str = "55P03";
+/// Goes before a statement that is to wait in earnest.
+const BE_PATIENT: &str = "SET LOCAL lock_timeout = 0";
 /// Every history makes and drops tables, which would otherwise bloat the catalog.
 const VACUUM_EVERY_RESETS: usize = 20;
 
@@ -27,8 +31,16 @@ pub struct Oracle {
     client: Connection,
     /// For the statements of each session's transactions at `READ COMMITTED`.
     sessions: Vec<Connection>,
+    /// The sessions whose statements have been [left waiting](Self::leave_waiting).
+    waiting: BTreeMap<usize, Waiting>,
     resets: usize,
     _server: Postgres,
+}
+
+struct Waiting {
+    pid: String,
+    /// It has one once it has got its locks.
+    reply: Option<Reply>,
 }
 
 /// The first statement of a transaction to which PostgreSQL replied otherwise.
@@ -48,11 +60,18 @@ impl Oracle {
         client.must(include_str!("oracle.sql"))?;
         let sessions =
             SESSIONS.iter().map(|_| Connection::open(server.sql(), "weir")).try_collect()?;
-        Ok(Oracle { client, sessions, resets: 0, _server: server })
+        Ok(Oracle { client, sessions, waiting: BTreeMap::new(), resets: 0, _server: server })
     }
 
     pub fn reset(&mut self) -> Result<()> {
-        self.sessions.iter_mut().try_for_each(|session| session.must("ROLLBACK").map(drop))?;
+        let mut open = Vec::from_iter(0..self.sessions.len());
+        while !open.is_empty() {
+            self.settle()?;
+            self.waiting.retain(|_, it| it.reply.is_none());
+            for session in open.extract_if(.., |it| !self.waiting.contains_key(it)) {
+                self.sessions[session].must("ROLLBACK")?;
+            }
+        }
         self.resets += 1;
         if self.resets.is_multiple_of(VACUUM_EVERY_RESETS) {
             self.client.must("VACUUM")?;
@@ -86,10 +105,61 @@ impl Oracle {
         translated(&mut self.client, sql)
     }
 
+    /// Starts the statement `at` of a transaction at `READ COMMITTED` if it has to wait for a lock here, and says whether
+    /// it has. It reads its rows now, and goes on when the holder ends. A later [`step`](Self::step) takes its reply.
+    pub fn leave_waiting(&mut self, transaction: &Transaction, at: usize) -> Result<bool> {
+        let session = &mut self.sessions[transaction.session];
+        let sql = translate(&transaction.statements[at].sql);
+        if session.simple("SAVEPOINT trial")?.code().is_some() {
+            return Ok(false);
+        }
+        let would_wait = session.simple(&sql)?.code() == Some(WOULD_WAIT);
+        session.must("ROLLBACK TO trial; RELEASE trial")?;
+        if would_wait {
+            let pid = show(&session.must("SELECT pg_backend_pid()")?.rows()[0]);
+            session.send(&format!("{BE_PATIENT}; {sql}"))?;
+            self.waiting.insert(transaction.session, Waiting { pid, reply: None });
+        }
+        Ok(would_wait)
+    }
+
+    /// Returns once each statement that was left waiting has its reply, or waits still.
+    pub fn settle(&mut self) -> Result<()> {
+        let mut is_settled = false;
+        while !std::mem::replace(&mut is_settled, true) {
+            for (&session, Waiting { pid, reply }) in &mut self.waiting {
+                if reply.is_some() {
+                    continue;
+                }
+                let mut is = |condition: &str| {
+                    let query =
+                        format!("SELECT 1 FROM pg_stat_activity WHERE pid = {pid} AND {condition}");
+                    self.client.must(&query).map(|it| !it.rows().is_empty())
+                };
+                if is(&format!("state <> 'active' AND query LIKE '{BE_PATIENT}%'"))? {
+                    // If it has failed, it has freed locks.
+                    (*reply, is_settled) = (Some(self.sessions[session].last_reply("")?), false);
+                } else {
+                    is_settled &= is("pg_blocking_pids(pid) <> '{}'")?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Runs the statement `at` of a transaction at `READ COMMITTED`, and undoes it if its reply differs.
     pub fn step(&mut self, transaction: &Transaction, at: usize) -> Result<Option<Mismatch>> {
         let (session, ours) =
             (&mut self.sessions[transaction.session], &transaction.statements[at]);
+        if let Some(Waiting { reply, .. }) = self.waiting.get(&transaction.session) {
+            let waits = || Reply::Failed { code: WOULD_WAIT.into(), message: "it waits".into() };
+            let theirs = reply.clone().unwrap_or_else(waits);
+            if !agree(ours, &theirs) {
+                return Ok(Some(Mismatch { at, theirs }));
+            }
+            self.waiting.remove(&transaction.session);
+            return session.must("RESET lock_timeout").map(|_| None);
+        }
         let has_failed = ours.reply.code().is_some();
         let trial = match ours.kind() {
             _ if is_refused(ours) || ours.reply.code() == Some("25P02") => None,

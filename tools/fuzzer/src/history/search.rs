@@ -8,6 +8,7 @@
 //!
 //! An item is mostly a whole transaction. At `READ COMMITTED` each statement is one, and runs on a connection
 //! that stands for its session. So PostgreSQL keeps the locks too: a statement does not fit where it would wait.
+//! Before a history is called a failure it is searched again, and a statement may then [start](Role::Wait) at such a place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -22,7 +23,7 @@ use super::oracle::{
 };
 use super::record::{Transaction, are_linked, is_refused, overlap};
 use super::reply::Reply;
-use super::script::{Kind, is_load};
+use super::script::{BATCH, Kind, is_load, locks_rows};
 use super::session::Exchange;
 use super::tally::{Failure, Tally, is_ignored};
 
@@ -51,6 +52,8 @@ enum Role {
     Statement(usize),
     /// The same, for a plain query.
     Query(usize),
+    /// That statement reads its rows and then waits for a lock. It may do without this.
+    Wait(usize),
 }
 
 struct Search<'a> {
@@ -81,28 +84,50 @@ pub fn explain(
         *tally.undecided.entry("Weir did not know the outcome of a write".into()).or_default() += 1;
         return Ok(());
     }
-    oracle.reset()?;
-    let items = items(transactions);
-    let placed = vec![false; items.len()];
-    let (applied, mismatches) = (Vec::new(), BTreeMap::new());
-    let mut search = Search {
-        oracle,
-        transactions,
-        ignored,
-        items,
-        applied,
-        restarts: 0,
-        mismatches,
-        waiters: BTreeSet::new(),
-        furthest: 0,
-    };
-    if search.extend(&[], placed)? {
+    let mut search = Search::new(oracle, transactions, ignored, items(transactions));
+    if search.run()? {
         let ends = search.applied.iter().map(|&item| search.items[item].window.end);
         tally.reordered += ends.tuple_windows().filter(|(first, second)| first > second).count();
-    } else {
-        search.report(tally);
+        return Ok(());
+    }
+    let earlier = tally.failures.len();
+    search.report(tally);
+    let (mut items, waits) = (search.items, waits(transactions));
+    if tally.failures.len() > earlier && !waits.is_empty() {
+        items.extend(waits);
+        items.sort_by_key(|item| item.window.end);
+        if Search::new(oracle, transactions, ignored, items).run()? {
+            tally.failures.truncate(earlier);
+        }
     }
     Ok(())
+}
+
+/// An item for each statement at `READ COMMITTED` that may have waited for a transaction, and then succeeded.
+fn waits(all: &[Transaction]) -> Vec<Item> {
+    let mut items = Vec::new();
+    for (index, transaction) in all.iter().enumerate() {
+        for (at, it) in transaction.statements.iter().enumerate() {
+            let takes_locks = it.kind() == Kind::Write || locks_rows(&it.sql);
+            let is_one_message = !it.sql.contains(BATCH) && !it.sql.starts_with("COPY");
+            if (transaction.is_block() && transaction.is_read_committed)
+                && (takes_locks && is_one_message && it.reply.code().is_none())
+                && all.iter().any(|other| ends_during(other, transaction, it))
+            {
+                let (role, window) = (Role::Wait(at), it.sent..it.answered);
+                items.push(Item { transaction: index, role, window });
+            }
+        }
+    }
+    items
+}
+
+/// Whether `other` is a block that may have ended while a `statement` of `own` ran.
+fn ends_during(other: &Transaction, own: &Transaction, statement: &Exchange) -> bool {
+    other.session != own.session
+        && other.is_block()
+        && other.last().sent < statement.answered
+        && statement.sent < other.last().answered
 }
 
 fn items(transactions: &[Transaction]) -> Vec<Item> {
@@ -182,12 +207,38 @@ fn kind_of(ours: &Exchange, theirs: &Reply) -> String {
     }
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
+    fn new(
+        oracle: &'a mut Oracle,
+        transactions: &'a [Transaction<'a>],
+        ignored: &'a [String],
+        items: Vec<Item>,
+    ) -> Self {
+        let (applied, restarts, mismatches, waiters, furthest) = Default::default();
+        Search {
+            oracle,
+            transactions,
+            ignored,
+            items,
+            applied,
+            restarts,
+            mismatches,
+            waiters,
+            furthest,
+        }
+    }
+
+    /// Whether all the items have a place.
+    fn run(&mut self) -> Result<bool> {
+        self.oracle.reset()?;
+        self.extend(&[], vec![false; self.items.len()])
+    }
+
     /// Whether the items that are not yet `placed` can follow the writers in `order`.
     fn extend(&mut self, order: &[usize], mut placed: Vec<bool>) -> Result<bool> {
         let mut tried = placed.clone();
         let is_writer = |search: &Self, item: &usize| {
-            matches!(search.items[*item].role, Role::Writer | Role::Statement(_))
+            matches!(search.items[*item].role, Role::Writer | Role::Statement(_) | Role::Wait(_))
         };
         while let Some(item) =
             self.candidates(&placed).into_iter().find(|i| !tried[*i] && !is_writer(self, i))
@@ -202,6 +253,10 @@ impl Search<'_> {
         for item in writers {
             let mut placed = placed.clone();
             placed[item] = true;
+            if let Item { transaction, role: Role::Statement(at), .. } = self.items[item] {
+                let is_its = |it: &Item| (it.transaction, it.role) == (transaction, Role::Wait(at));
+                self.items.iter().positions(is_its).for_each(|wait| placed[wait] = true);
+            }
             if self.place_writer(item, order, &placed)? {
                 return Ok(true);
             }
@@ -266,7 +321,10 @@ impl Search<'_> {
     /// Runs an item where PostgreSQL is now. One that does not fit leaves no trace there.
     fn fits(&mut self, item: usize) -> Result<bool> {
         let Item { transaction, role, .. } = self.items[item];
-        let mismatch = if let Role::Statement(at) | Role::Query(at) = role {
+        self.oracle.settle()?;
+        let mismatch = if let Role::Wait(at) = role {
+            return self.oracle.leave_waiting(&self.transactions[transaction], at);
+        } else if let Role::Statement(at) | Role::Query(at) = role {
             self.oracle.step(&self.transactions[transaction], at)?
         } else {
             self.oracle.begin()?;
@@ -363,12 +421,7 @@ impl Search<'_> {
             return;
         }
         // One that has waited read its rows before the holder ended, and got its locks after. No one place has both.
-        let ends_meanwhile = |other: &Transaction| {
-            other.session != transaction.session
-                && other.is_block()
-                && other.last().sent < ours.answered
-                && ours.sent < other.last().answered
-        };
+        let ends_meanwhile = |other| ends_during(other, transaction, ours);
         let has_rows = ours.kind() != Kind::Commit;
         if has_rows
             && self.waiters.contains(&self.furthest)
