@@ -144,9 +144,9 @@ impl Scope {
         let Some(call) = calls.state.lock().wanted.take() else { return Ok(()) };
         let (value, drawn, _memory) = match &call {
             Call::Draw(id) => return self.stock_up(*id, self.in_stock(*id) + 1).await,
-            Call::Lock((function, arguments)) => {
+            Call::Lock(call) => {
                 let locks = self.locks.as_ref().ok_or_else(crate::needs_locks)?;
-                (locks.call(*function, arguments).await?, None, None)
+                (locks.call(call).await?, None, None)
             }
             Call::Subplan(number, arguments) => {
                 let row = calls.state.lock().interrupted.take().ok_or_else(unanswered)?;

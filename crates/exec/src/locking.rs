@@ -17,7 +17,7 @@ use weir_plan::{
 };
 use weir_types::{IndexId, Key, Result, Row};
 
-use crate::lock_calls::Locks;
+use crate::lock_calls::{Locks, RecordedLocks};
 use crate::reads::Reads;
 use crate::scope::Scope;
 use crate::skip_locked::CANDIDATE_GROWTH;
@@ -58,7 +58,7 @@ pub(crate) struct NotedLocks {
 impl Transaction {
     /// Gives the next statement the means to take locks.
     pub fn lock_by(&mut self, locks: Box<dyn Locks>) {
-        self.scope.locks = Some(locks.into());
+        self.scope.locks = Some(RecordedLocks::new(locks).into());
     }
 
     /// Says whether the rows that its queries and writes start from count as read, from now on. What constraints

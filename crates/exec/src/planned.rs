@@ -398,6 +398,8 @@ pub struct Planned {
     pub(crate) has_ended: AtomicBool,
     /// How many of its columns are visible.
     width: usize,
+    /// How many calls of locks its statement had made before its first run.
+    earlier_calls: std::sync::OnceLock<usize>,
 }
 
 impl Compiled {
@@ -526,6 +528,7 @@ impl Scope {
             scope,
             has_ended: AtomicBool::new(false),
             width,
+            earlier_calls: Default::default(),
         })
     }
 }
@@ -546,6 +549,10 @@ impl Planned {
 
     /// Its rows, from the first.
     pub fn run(self: Arc<Self>) -> RowStream {
+        if self.earlier_calls.get().is_some() {
+            self.scope.subplans.iter().for_each(|subplans| subplans.forget_values());
+        }
+        self.scope.locks.iter().for_each(|locks| locks.begin_run(&self.earlier_calls));
         // The cursors borrow from the plan, so a future owns it and hands batches over.
         let (mut sender, mut receiver) = mpsc::channel(0);
         let produce = async move {

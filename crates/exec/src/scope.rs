@@ -12,7 +12,7 @@ use weir_types::{Error, IndexId, Key, PackedRow, Result, Row, SqlState, TableId,
 use crate::calls::Calls;
 use crate::effects::{LastValues, Stock};
 use crate::limits::{MAX_PAGES, ROW_FUEL};
-use crate::lock_calls::Locks;
+use crate::lock_calls::RecordedLocks;
 use crate::overlay::{Overlay, fit};
 use crate::reads::Reads;
 use crate::step::Access;
@@ -41,7 +41,7 @@ pub(crate) struct Scope {
     pub catalog: Arc<Catalog>,
     pub overlay: Arc<Overlay>,
     pub last_values: LastValues,
-    pub locks: Option<Arc<dyn Locks>>,
+    pub locks: Option<Arc<RecordedLocks>>,
     pub subplans: Option<Arc<Subplans>>,
     /// Absent where a row cannot wait.
     pub calls: Option<Arc<Calls>>,

@@ -113,7 +113,7 @@ impl Transaction {
         skipping: &[&LockTarget],
         count: usize,
     ) -> Result<Vec<usize>> {
-        let table = self.scope.locks.as_ref().ok_or_else(needs_locks)?;
+        let table = &self.scope.locks.as_ref().ok_or_else(needs_locks)?.locks;
         let locks = rows.iter().flat_map(|row| skipping.iter().map(|it| self.lock_of(it, row)));
         let locks = locks.collect::<Result<Vec<_>>>()?;
         if locks.is_empty() {

@@ -34,6 +34,11 @@ impl Subplans {
         Some(Arc::new(Subplans { all, params, now, source, kept: Mutex::default() }))
     }
 
+    /// Has the next run of the plan call them again, as its first did.
+    pub fn forget_values(&self) {
+        self.kept.lock().clear();
+    }
+
     pub fn operators(&self) -> impl Iterator<Item = &Plan> {
         self.all.iter().flat_map(|it| it.plan.operators())
     }
