@@ -84,6 +84,7 @@ struct Parts {
     system: Box<dyn SystemTables>,
     lock_table: LockTable,
     sequences: Sequences,
+    listing: tokio::sync::Mutex<()>,
     sessions: Sessions,
     shares: Shares,
     scripts: ScriptCache,
@@ -147,6 +148,7 @@ impl Gateway {
             lock_table: LockTable::default(),
             system,
             sequences: Sequences::default(),
+            listing: Default::default(),
             sessions: Sessions::default(),
             queries: crate::queries::Queries::new(&host),
             scripts: ScriptCache::new(shares.script_bytes),
@@ -244,6 +246,11 @@ impl Gateway {
     /// Its transactions' locks on relations.
     pub fn lock_table(&self) -> &LockTable {
         &self.0.lock_table
+    }
+
+    /// What a statement holds while it asks the leader for all the locks.
+    pub(crate) fn listing(&self) -> &tokio::sync::Mutex<()> {
+        &self.0.listing
     }
 
     pub(crate) fn sequences(&self) -> &Sequences {

@@ -17,7 +17,7 @@ enum Target {
 }
 
 pub(crate) async fn rows(worker: &Gateway) -> Result<Vec<Row>> {
-    let locks = weir_txn::locks::list(worker.stream()).await?;
+    let locks = weir_txn::locks::list(worker).await?;
     let catalog = &worker.stream().head().state.catalog;
     let mut rows = Vec::from_iter(locks.into_iter().map(|it| row_of_lock(it, catalog)));
     // An advisory lock may be held both for the session and for its transaction.

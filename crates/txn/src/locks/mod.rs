@@ -395,8 +395,10 @@ fn deadlock(pids: &[i32]) -> Error {
 }
 
 /// All the cluster's row locks and advisory locks, held and awaited.
-pub async fn list(stream: &Stream) -> Result<Vec<LockStatus>> {
-    match Locker::new(stream).ask(Request::List, None, &Guard::default()).await? {
+pub async fn list(gateway: &Gateway) -> Result<Vec<LockStatus>> {
+    // The leader makes a whole list for each request, and counts none against its memory.
+    let _turn = gateway.listing().lock().await;
+    match Locker::new(gateway.stream()).ask(Request::List, None, &Guard::default()).await? {
         Outcome::Listed(locks) => Ok(locks),
         other => unreachable!("{other:?} is no list of locks"),
     }

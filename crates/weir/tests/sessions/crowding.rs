@@ -55,6 +55,56 @@ fn hoard(cluster: &Cluster) -> Client {
 }
 
 #[test]
+fn a_query_that_waits_for_its_memory_calls_each_advisory_lock_once() {
+    let (cluster, mut client) = small_worker();
+    let mut watcher = Client::connect(cluster.workers[0].sql());
+    let work =
+        "SELECT count(DISTINCT repeat('x', 1000) || n) FROM generate_series(1, 3000) n WHERE";
+    let calls = [
+        "(SELECT pg_advisory_unlock(1)) AND (SELECT pg_try_advisory_lock(2))",
+        "CASE WHEN n > 0 THEN (SELECT pg_advisory_unlock(1) AND pg_try_advisory_lock(2)) END",
+    ];
+    for calls in calls {
+        client.must("SELECT pg_advisory_unlock_all(), pg_advisory_lock(1), pg_advisory_lock(1)");
+        let mut hoarder = hoard(&cluster);
+        client.send(&[query(&format!("{work} {calls}"))]);
+        wait_for("its first run", || {
+            let locks = watcher.ask("SELECT FROM pg_locks WHERE objid = 2");
+            anyhow::ensure!(locks.contains("SELECT 1"), "{locks}");
+            Ok(())
+        })
+        .unwrap();
+        // This only gives it the chance to be refused.
+        thread::sleep(std::time::Duration::from_millis(500));
+        hoarder.must("ROLLBACK");
+        assert_eq!(client.receive(1), "(3000); SELECT 1; ready I");
+        let held = client.ask("SELECT pg_advisory_unlock(n) FROM unnest('{1,1,2,2}'::int[]) n");
+        assert!(held.contains("(t); (f); (t); (f)"), "{calls}: {held}");
+    }
+}
+
+#[test]
+fn a_crowd_that_lists_the_locks_does_not_outgrow_the_leader() {
+    let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+    let options = Options { voters: 1, workers: 1, memory: "256MiB".into(), ..options };
+    let cluster = Cluster::start(options).unwrap();
+    let connect = |_| Client::connect(cluster.workers[0].sql());
+    let mut holders = Vec::from_iter((0..20).map(connect));
+    for (nth, holder) in holders.iter_mut().enumerate() {
+        holder.send(&[query(&format!(
+            "SELECT count(pg_advisory_lock({nth}, n)) FROM generate_series(1, 900) n"
+        ))]);
+    }
+    holders.iter_mut().for_each(|it| assert!(it.receive(1).contains("(900)")));
+    let mut readers = Vec::from_iter((0..100).map(connect));
+    readers.iter_mut().for_each(|it| it.send(&[query("SELECT count(*) FROM pg_locks")]));
+    let replies = Vec::from_iter(readers.iter_mut().map(|it| it.receive(1)));
+    assert!(replies.iter().any(|it| it.contains("(18000)")), "{replies:?}");
+    let peak = cluster.voters[0].peak_resident_bytes().unwrap();
+    assert!(peak < 256 << 20, "{} MiB", peak >> 20);
+}
+
+#[test]
 fn a_staged_copy_waits_for_its_memory() {
     let (cluster, mut client) = small_worker();
     let mut hoarder = hoard(&cluster);
