@@ -45,6 +45,11 @@ pub(crate) fn goes_row_by_row(LockingQuery { query, offset, limit, .. }: &Lockin
     offset.is_none() && limit.is_none() && query.plan.operators().all(is_plain)
 }
 
+fn concurrent_update() -> Error {
+    let message = "could not serialize access due to concurrent update";
+    Error::new(SqlState::SERIALIZATION_FAILURE, message)
+}
+
 impl Transaction {
     /// Has the locking query of the next statement give up to `count` more rows of a cursor, or else declare one if it can.
     pub fn begin_fetch(&mut self, from: Option<SkippingCursor>, count: usize) {
@@ -87,6 +92,14 @@ impl Transaction {
                 window.iter().enumerate().filter_map(current).unzip();
             let taken = self.lock_free(&rows, &[target], missing).await?;
             passed += taken.get(missing - 1).map_or(window.len(), |&last| places[last] + 1);
+            let has_moved = |&at: &usize| {
+                let (listed, row) = (&window[places[at]], &rows[at]);
+                locking.query.order.iter().any(|key| listed[key.column] != row[key.column])
+            };
+            // No one snapshot would give it at this place in the order.
+            if self.records_queries && taken.iter().any(has_moved) {
+                return Err(concurrent_update());
+            }
             picked.extend(taken.into_iter().map(|at| rows[at].clone()));
         }
         self.record_picked(&locking.query.plan, target, &picked, context).await?;
@@ -129,8 +142,7 @@ impl Transaction {
             !listed.contains(&row.key(&target.key)) && !self.has_changed(row, target, list)
         };
         if self.list(&scope, locking, context).await?.rows.iter().any(is_new) {
-            let message = "could not serialize access due to concurrent update";
-            return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+            return Err(concurrent_update());
         }
         self.record_apart(&scope, Some(target.table));
         Ok(())

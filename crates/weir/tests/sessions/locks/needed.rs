@@ -155,6 +155,17 @@ fn skip_locked_passes_over_no_free_row_for_a_change_since_the_snapshot() {
 }
 
 #[test]
+fn a_serializable_cursor_gives_no_row_out_of_its_order() {
+    let script = "a: UPDATE t SET n = id
+         a: BEGIN; DECLARE c CURSOR FOR SELECT id, n FROM t ORDER BY -n FOR UPDATE SKIP LOCKED
+         b: UPDATE t SET n = 9 WHERE id = 2
+         a: FETCH c  => (3, 3)
+         a: FETCH c";
+    like_postgresql(&[READ_COMMITTED], &format!("{script}  => (2, 9)"));
+    on_weir(&[SERIALIZABLE], &format!("{script}  => 40001"));
+}
+
+#[test]
 fn a_locking_query_leaves_out_the_rows_that_its_statement_has_written() {
     let writes = ["UPDATE t SET n = 1 WHERE id < 3", "DELETE FROM t WHERE id < 3"];
     let queries = [
