@@ -195,11 +195,24 @@ impl Relations {
             let keys = catalog.foreign_keys().filter(|(_, key)| parent_of(key, catalog) == parent);
             for (child, key) in keys {
                 self.insert(ObjectId::Table(child.id), RowShare);
+                if [key.on_delete, key.on_update].contains(&ReferentialAction::SetDefault) {
+                    let defaults = key.columns.iter().flat_map(|&it| &child.columns[it].default);
+                    defaults.for_each(|default| self.add_draws(default));
+                }
                 if (acts(key.on_delete) || acts(key.on_update)) && reached.insert(child.id) {
                     unvisited.push(child.id);
                 }
             }
         }
+    }
+
+    /// Adds the sequences that `expr` draws from.
+    fn add_draws(&mut self, expr: &Expr) {
+        expr.visit(&mut |node| {
+            if let Expr::NextValue(id) = node {
+                self.insert(ObjectId::Sequence(*id), AccessShare);
+            }
+        });
     }
 
     /// The relations of `old` that `new` defines otherwise, each in the mode that excludes the

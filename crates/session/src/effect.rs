@@ -191,9 +191,13 @@ impl Session {
             ));
         };
         self.authorize(&Needs::only(vec![(ObjectId::Sequence(id), Privilege::Update)]), &catalog)?;
-        let state = sequence.state_at(value, is_called)?;
         let used = [(ObjectId::Sequence(id), weir_plan::LockMode::AccessShare)];
         self.lock_sequences(&used.into_iter().collect()).await?;
+        // Its bounds may have changed since the snapshot, or during that wait.
+        let is_own = self.snapshot_catalog().is_some_and(|it| it.sequence(id) != Some(sequence));
+        let head = self.worker.stream().head().state.catalog.clone();
+        let latest = head.sequence(id).filter(|_| !is_own).unwrap_or(sequence);
+        let state = latest.state_at(value, is_called)?;
         if !self.executor().is_some_and(|transaction| transaction.restart_private(sequence, state))
         {
             let restart = self.command(Command::Restart { sequence: id, state }).await?;

@@ -26,10 +26,15 @@ impl weir_txn::SystemTables for Tables {
         let table = SystemTable::with_id(read.table).expect("the binder found the table");
         // A sequence is outside all transactions, so its value is not that of the snapshot.
         let latest = if table.shows_sequences() { worker.latest().await? } else { step.clone() };
+        let states = match table.shows_sequences() {
+            true => worker.sequence_states(&latest.state).await,
+            false => Default::default(),
+        };
         let value = |id| {
             let (before, now) = (&step.state.catalog, &latest.state.catalog);
             let is_shown = !SystemTable::has_lost_sequence(read, id, before, now);
-            latest.state.sequence_state(id).map(|it| (it.last_value, it.is_called && is_shown))
+            let state = states.get(&id).copied().or_else(|| latest.state.sequence_state(id));
+            state.map(|it| (it.last_value, it.is_called && is_shown))
         };
         if let Some(rows) = weir_types::blocking::if_long(|| {
             weir_types::panics::contain(|| table.rows(read, catalog, &value))

@@ -61,3 +61,48 @@ fn a_prepared_draw_waits_for_the_sequence_that_has_its_name_by_now() {
          b: => (2)"
     ));
 }
+
+#[test]
+fn setval_goes_by_the_bounds_that_it_has_waited_for() {
+    let script = |begin| {
+        format!(
+            "{SERIAL}
+             a: BEGIN; {RESTART} MAXVALUE 10
+             b: {begin} SELECT setval('child_id_seq', 11)  => waits
+             a: COMMIT  => COMMIT
+             b: => 22003
+             a: {DRAW}  => (1)
+             a: BEGIN; ALTER SEQUENCE child_id_seq MAXVALUE 20; SELECT setval('child_id_seq', 11); COMMIT
+             a: {DRAW}  => (12)"
+        )
+    };
+    at_both_levels(&["", "BEGIN; TABLE t;"].map(script).join("\n\n"));
+}
+
+#[test]
+fn a_foreign_keys_default_waits_for_an_uncommitted_restart() {
+    at_both_levels(&format!(
+        "a: DROP TABLE child; CREATE TABLE child (id serial REFERENCES t ON DELETE SET DEFAULT)
+         a: INSERT INTO child VALUES (3)
+         a: BEGIN; {RESTART}; {DRAW}  => (1)
+         b: DELETE FROM t WHERE id = 3  => waits
+         a: COMMIT  => COMMIT
+         b: => DELETE 1
+         b: TABLE child  => (2)"
+    ));
+}
+
+#[test]
+fn a_sequence_shows_the_last_value_that_was_drawn() {
+    let shown = "SELECT last_value, pg_sequence_last_value('child_id_seq') FROM child_id_seq";
+    let draws = |from: i32| {
+        let draw = |n| format!("\na: {DRAW}  => ({n})\nb: {shown}  => ({n}, {n})");
+        (from..from + 9).map(draw).collect::<String>()
+    };
+    let set = "a: SELECT setval('child_id_seq', 100)";
+    at_both_levels(&format!(
+        "{SERIAL}{}\n{set}\nb: {shown}  => (100, 100){}",
+        draws(1),
+        draws(101)
+    ));
+}
