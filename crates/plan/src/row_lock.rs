@@ -220,6 +220,8 @@ pub struct LockingQuery {
 pub struct LockTarget {
     /// The table.
     pub table: TableId,
+    /// The view that the query names in its place, if any.
+    pub view: Option<weir_types::ViewId>,
     /// The columns of the query that have its primary key.
     pub key: Vec<usize>,
     /// How strongly its rows are locked.

@@ -322,7 +322,11 @@ impl Session {
         if binding.needs.is_administrative() {
             self.await_news().await?;
             // The query of such a statement is bound anew, and checked then.
-            if !matches!(binding.statement, Statement::Perform { .. }) {
+            let has_query = match &binding.statement {
+                Statement::Ddl(ddl) => ddl.has_query(),
+                other => matches!(other, Statement::Perform { .. }),
+            };
+            if !has_query {
                 self.check_still_allowed(&binding)?;
             }
         }

@@ -18,6 +18,8 @@ use crate::{Effect, Statement, SystemTable};
 #[derive(Clone, Debug, Default)]
 pub struct Needs {
     privileges: Vec<(ObjectId, Privilege)>,
+    /// Each table whose rows it locks through a view, with that view. On the way down, each owner needs `UPDATE` on the next.
+    locked_through: Vec<(ObjectId, ObjectId)>,
     /// The schemas that it has found names in.
     schemas: BTreeSet<NamespaceId>,
     /// The relations that it locks. Any one of several privileges will do for each.
@@ -80,7 +82,12 @@ impl Needs {
             Update(update) => on(update.table, &[Privilege::Update, Privilege::Select]),
             Delete(delete) => on(delete.table, &[Privilege::Delete, Privilege::Select]),
             LockRows(query) => {
-                query.targets.iter().for_each(|target| on(target.table, &[Privilege::Update]));
+                for target in &query.targets {
+                    let (table, view) =
+                        (ObjectId::Table(target.table), target.view.map(ObjectId::View));
+                    self.privileges.push((view.unwrap_or(table), Privilege::Update));
+                    self.locked_through.extend(view.map(|view| (table, view)));
+                }
             }
             CopyIn(copy) if copy.format.compact => self.superuser = true,
             CopyIn(copy) => on(copy.table, &[Privilege::Insert]),
@@ -90,7 +97,7 @@ impl Needs {
             }
             Chain { steps, .. } => steps.iter().for_each(|step| self.add(step)),
             Explain(subject, ..) => self.add(subject),
-            Ddl(ddl) if ddl.takes_superuser() => {
+            Ddl(ddl) if ddl.takes_superuser() && !ddl.sets_current_users_password() => {
                 (self.superuser, self.exempt) = (true, ddl.password_of().map(From::from));
             }
             Ddl(_) | Perform { effect: Effect::SetValue, .. } => self.is_for_owners = true,
@@ -183,14 +190,26 @@ impl Needs {
         let mut roles = catalog.roles().iter().chain(bound.roles().iter());
         roles.find(|role| !role.superuser && role.id != RoleId::PUBLIC)?;
         let views = views_beneath(self.privileges.iter().map(|(object, _)| *object), bound);
-        views.into_iter().find_map(|view| {
+        let is_met = |view: &View, need| {
             let owner = match catalog.view(view.id) {
                 Some(latest) => Some(acting_owner(latest, catalog)),
                 None => catalog.roles().get(acting_owner(view, bound).id).map(|it| &**it),
             };
-            let is_met = |need| owner.is_some_and(|it| still_allows(it, need, bound, catalog));
-            Some(view.uses.iter().map(to_use).find(|&need| !is_met(need))?.0)
-        })
+            owner.is_some_and(|it| still_allows(it, need, bound, catalog))
+        };
+        let may_lock = |(table, top): (ObjectId, ObjectId)| {
+            let (mut unvisited, mut reached) = (vec![top], BTreeSet::new());
+            while let Some(id) = unvisited.pop() {
+                if let (true, Some(Object::View(view))) = (reached.insert(id), bound.object(id)) {
+                    let uses = view.uses.iter().copied();
+                    unvisited.extend(uses.filter(|&it| is_met(view, (it, Privilege::Update))));
+                }
+            }
+            reached.contains(&table)
+        };
+        let unread = |view: &View| view.uses.iter().map(to_use).find(|&need| !is_met(view, need));
+        let unlocked = || Some(self.locked_through.iter().find(|&&it| !may_lock(it))?.0);
+        views.into_iter().find_map(unread).map(|(object, _)| object).or_else(unlocked)
     }
 }
 
@@ -206,8 +225,15 @@ fn still_allows(
     bound: &Catalog,
     catalog: &Catalog,
 ) -> bool {
-    catalog.allows(role, object, privilege)
-        || catalog.allows(role, catalog.counterpart(object, bound), privilege)
+    meets(role, (object, privilege), catalog)
+        || meets(role, (catalog.counterpart(object, bound), privilege), catalog)
+}
+
+/// Whether `role` has what a statement needs. One that may set a sequence may draw from it too.
+fn meets(role: &Role, need: (ObjectId, Privilege), catalog: &Catalog) -> bool {
+    catalog.allows(role, need.0, need.1)
+        || matches!(need, (ObjectId::Sequence(_), Privilege::Usage))
+            && catalog.allows(role, need.0, Privilege::Update)
 }
 
 pub(crate) fn allows(
@@ -257,7 +283,7 @@ fn to_use(&object: &ObjectId) -> (ObjectId, Privilege) {
 /// Something that `view` names, and that its owner may not use.
 pub(crate) fn closed_to_owner(view: &View, catalog: &Catalog) -> Option<ObjectId> {
     let owner = acting_owner(view, catalog);
-    Some(view.uses.iter().map(to_use).find(|&(it, needed)| !catalog.allows(owner, it, needed))?.0)
+    Some(view.uses.iter().map(to_use).find(|&need| !meets(owner, need, catalog))?.0)
 }
 
 pub(crate) fn describe(id: ObjectId, catalog: &Catalog) -> String {

@@ -27,13 +27,15 @@ pub(super) struct Origin {
     item: String,
     /// Whether that item has a limit, which chooses its rows before any is locked.
     is_limited: bool,
+    /// The outermost view that it is beneath.
+    view: Option<weir_types::ViewId>,
     /// The table and the columns that have its primary key, or else why it cannot be locked.
     rows: Result<(TableId, Vec<usize>), &'static str>,
 }
 
 impl Origin {
     fn new(rows: Result<(TableId, Vec<usize>), &'static str>) -> Origin {
-        Origin { item: String::new(), is_limited: false, rows }
+        Origin { item: String::new(), is_limited: false, view: None, rows }
     }
 
     /// Takes note that `width` columns have been put before those of its item.
@@ -96,7 +98,7 @@ impl Binder<'_> {
             clauses.push((strength, policy, names));
         }
         let mut targets = Vec::new();
-        for Origin { item, is_limited, rows } in &source.scope.origins {
+        for Origin { item, is_limited, view, rows } in &source.scope.origins {
             let applying =
                 clauses.iter().filter(|(.., names)| names.is_empty() || names.contains(&item));
             let strongest =
@@ -108,7 +110,7 @@ impl Binder<'_> {
                 *is_limited && wait == WaitPolicy::Skip,
                 "SKIP LOCKED outside the subquery or view that has the LIMIT",
             )?;
-            targets.push(LockTarget { table, key, strength, wait });
+            targets.push(LockTarget { table, view: *view, key, strength, wait });
         }
         Ok(targets)
     }
@@ -163,9 +165,11 @@ impl Binder<'_> {
             }
             // A materialized view is derived state, which is never locked.
             Plan::View { id, width } => {
-                self.plain_views.get(id).map_or_else(Vec::new, |(query, _)| {
+                let mut origins = self.plain_views.get(id).map_or_else(Vec::new, |(query, _)| {
                     through(&query.plan, &|column| (column < *width).then_some(column))
-                })
+                });
+                origins.iter_mut().for_each(|it| it.view = Some(*id));
+                origins
             }
             Plan::Constant { .. } | Plan::WorkingTable { .. } | Plan::WithSubplans { .. } => {
                 Vec::new()

@@ -391,3 +391,51 @@ fn a_rewrite_keeps_a_grant_that_it_has_waited_for() {
     assert!(rewriter.exchange(&[], 1).starts_with("ALTER TABLE"));
     play(&cluster, "bob> TABLE t => (1)");
 }
+
+#[test]
+fn a_lock_through_a_view_takes_the_right_to_update_that_and_its_owners_rights_beneath() {
+    play(&crate::cluster(), "weir> CREATE ROLE web LOGIN; CREATE ROLE maker; CREATE TABLE t (id int); INSERT INTO t VALUES (1)
+        weir> CREATE VIEW low AS TABLE t; CREATE VIEW high AS TABLE low; ALTER VIEW high OWNER TO maker
+        weir> GRANT SELECT ON low TO maker; GRANT SELECT, UPDATE ON high TO web; GRANT SELECT ON t TO web
+        web> TABLE high FOR UPDATE => 42501
+        weir> GRANT UPDATE ON low TO maker
+        web> TABLE high FOR UPDATE => (1)
+        web> SELECT FROM high, t FOR SHARE OF high
+        web> SELECT FROM high, t FOR SHARE OF t => 42501
+        web> SELECT FROM high, t FOR SHARE => 42501
+        web> BEGIN; TABLE t
+        weir> REVOKE UPDATE ON low FROM maker
+        web> TABLE high FOR UPDATE => 42501
+        weir> GRANT UPDATE ON low TO maker; REVOKE UPDATE ON high FROM web; GRANT UPDATE ON t TO web
+        web2> TABLE high FOR UPDATE => 42501");
+}
+
+#[test]
+fn a_role_may_draw_from_a_sequence_that_it_may_set_and_may_call_itself_current_user() {
+    play(&crate::cluster(), "weir> CREATE ROLE web LOGIN; CREATE SEQUENCE q; GRANT UPDATE ON q TO web
+        web> SELECT nextval('q') => (1)
+        web> CREATE TEMP VIEW v AS SELECT nextval('q'); CREATE TEMP TABLE t (n bigint DEFAULT nextval('q'))
+        web> SELECT has_sequence_privilege('q', 'USAGE') => (f)
+        web> ALTER ROLE CURRENT_USER PASSWORD NULL
+        web> ALTER ROLE CURRENT_USER SUPERUSER => 42501
+        web> ALTER ROLE CURRENT_USER PASSWORD NULL SUPERUSER => 42501
+        web> ALTER ROLE weir PASSWORD NULL => 42501
+        web> ALTER ROLE PUBLIC PASSWORD NULL => 42501");
+}
+
+#[test]
+fn a_prepared_create_table_as_needs_rights_on_what_it_reads_now() {
+    let cluster = crate::cluster();
+    let make = "CREATE TABLE t AS SELECT 1 id; GRANT SELECT ON t TO web";
+    play(&cluster, &format!("weir> CREATE ROLE web LOGIN; {make}"));
+    let mut web = Client::connect_as(cluster.workers[0].sql(), "web");
+    let copy = "CREATE TEMP TABLE x ON COMMIT DROP AS TABLE t";
+    assert!(!web.exchange(&[parse("p", copy), sync()], 1).contains("ERROR"));
+    for (change, expected) in
+        [(&*format!("DROP TABLE t; {make}"), "SELECT 1"), ("REVOKE ALL ON t FROM web", "42501")]
+    {
+        play(&cluster, &format!("weir> {change}"));
+        let reply = web.exchange(&[call("p", &[]), sync()], 1);
+        assert!(reply.contains(expected), "{change}: {reply}");
+    }
+}
