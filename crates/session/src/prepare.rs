@@ -156,6 +156,7 @@ impl Session {
         self.check_not_failed(source)?;
         let mut may_lack_news = self.pinned_catalog().is_none();
         let binding = loop {
+            self.note_start_of_binding();
             match self.bind_source(source, &self.catalog()).await {
                 // Its client may be told its columns, which must then stay as they are.
                 Ok(binding) if self.is_secured_when_bound(&binding) => {
@@ -423,6 +424,7 @@ impl Session {
 
     /// The statement's binding for the catalog that the session sees now.
     pub(super) async fn current_binding(&mut self, statement: &Prepared) -> Result<Arc<Binding>> {
+        self.note_start_of_binding();
         let binding = self.rebind(statement, &self.catalog()).await?;
         // A transaction keeps its catalog, but not what has been revoked since.
         if self.pinned_catalog().is_some() && binding.needs.names_a_relation() {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use weir_cluster::CommitRequest;
+use weir_log::Step;
 use weir_plan::{Catalog, Consulted, Object};
 use weir_txn::statement::Binding;
 use weir_types::{Position, Result};
@@ -18,7 +19,11 @@ const MAX_LOOKS: usize = 32;
 
 /// The looks that a transaction has had at the schema, oldest first.
 #[derive(Default)]
-pub(super) struct SchemaReads(Vec<Look>);
+pub(super) struct SchemaReads {
+    looks: Vec<Look>,
+    /// Until it has a snapshot, where the log was when it last began to bind a statement. That can take long.
+    bound_from: Option<Arc<Step>>,
+}
 
 struct Look {
     position: Position,
@@ -34,7 +39,7 @@ impl SchemaReads {
             !look.consulted.as_ref().is_some_and(|it| it.is_alike_in(&look.catalog, catalog))
                 && !look_alike(&look.catalog, catalog)
         };
-        let older = self.0.iter().filter(|look| look.catalog.version() != catalog.version());
+        let older = self.looks.iter().filter(|look| look.catalog.version() != catalog.version());
         older.filter(is_outdated).map(|look| look.position).next()
     }
 }
@@ -62,10 +67,18 @@ fn look_alike(one: &Catalog, other: &Catalog) -> bool {
 }
 
 impl Session {
+    /// To be called before the catalog is chosen for a binding.
+    pub(crate) fn note_start_of_binding(&mut self) {
+        if let Some(open) = self.transaction.as_mut().filter(|open| open.data.is_none()) {
+            open.schema_reads.bound_from = Some(self.worker.stream().head().outline());
+        }
+    }
+
     /// Notes that the open transaction, if any, is looking at the schema: at what `binding` has consulted, or else at any of it.
     pub(crate) fn note_schema_read(&mut self, binding: Option<&Binding>) {
         let Some(open) = &mut self.transaction else { return };
-        let (head, looks) = (self.worker.stream().head(), &mut open.schema_reads.0);
+        let SchemaReads { looks, bound_from } = &mut open.schema_reads;
+        let head = bound_from.clone().unwrap_or_else(|| self.worker.stream().head());
         let step = open.data.as_ref().map_or(&head, |data| data.workspace.step());
         match looks.get_mut(MAX_LOOKS) {
             Some(last) => last.consulted = None,

@@ -152,3 +152,30 @@ fn the_leader_redoes_no_update_by_an_old_look() -> Result<()> {
     assert_eq!(rows(&mut first, "SELECT price FROM t WHERE id = 1")?, "1");
     Ok(())
 }
+
+#[test]
+fn a_look_counts_from_before_its_statement_is_bound() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    let slow = format!("ARRAY[{}]", vec!["1 + 1"; 5000].join(", "));
+    let look = format!("SELECT {slow}, 'done'::regclass");
+    let began = std::time::Instant::now();
+    assert_eq!(codes(&mut second, &look), "42P01");
+    let duration = began.elapsed();
+    // The time only gives the other's commit its chance to fall within the binding.
+    for tenths in 0..10 {
+        first.batch_execute(PRICES)?;
+        second.batch_execute("BEGIN; SAVEPOINT s")?;
+        let is_done = std::thread::scope(|scope| {
+            let looking = scope.spawn(|| codes(&mut second, &look));
+            std::thread::sleep(duration * tenths / 10);
+            first.batch_execute("UPDATE t SET price = 700; CREATE TABLE done ()")?;
+            anyhow::Ok(looking.join().unwrap() == "ok")
+        })?;
+        second.batch_execute("ROLLBACK TO s")?;
+        let step = if is_done { "COMMIT" } else { "UPDATE t SET price = price * 100; COMMIT" };
+        codes(&mut second, step);
+        assert_eq!(rows(&mut first, "SELECT price FROM t")?, "700 700", "{tenths}");
+    }
+    Ok(())
+}
