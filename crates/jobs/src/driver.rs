@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use weir_cluster::{ClusterState, Command, CommitRequestId, MigrationId};
+use weir_log::Refusal;
 use weir_net::Address;
 use weir_txn::follow::{concurrent_change, cut_off};
 use weir_txn::relation_locks::{LEASE, LockTable};
@@ -18,8 +19,6 @@ use weir_types::{IndexId, Result, TableId};
 use crate::Migrations;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// A load may have taken long, and a worker that is down may only have fallen behind.
-const LOAD_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
@@ -31,8 +30,8 @@ enum Job {
     Conclude(MigrationId),
     /// Aborts a migration whose transaction is gone.
     Abandon(MigrationId),
-    /// Aborts a load whose worker stays down.
-    GiveUp(MigrationId),
+    /// Aborts a load or a transaction's migration, if its worker stays down. That may only have fallen behind.
+    GiveUp { id: MigrationId, is_load: bool },
     /// Takes from a request for locks, at this turn, what its transaction has given up.
     Correct(CommitRequestId, u64),
     /// Ends the locks of a transaction whose worker is down.
@@ -85,9 +84,10 @@ impl Migrations {
                 Job::Run(id) => self.run_waiting(id).await,
                 Job::Conclude(id) => self.conclude(id).await,
                 Job::Abandon(id) => self.submit(Command::Abort(id, concurrent_change())).await,
-                Job::GiveUp(id) => {
-                    sleep(LOAD_PATIENCE).await;
-                    self.submit(Command::Abort(id, cut_off())).await
+                Job::GiveUp { id, is_load } => {
+                    sleep(LEASE).await;
+                    let reason = if is_load { cut_off() } else { Refusal::lost_locks().into() };
+                    self.submit(Command::Abort(id, reason)).await
                 }
                 Job::Correct(owner, _) => self.correct_locks(owner).await,
                 Job::Expire(owner) => self.expire_locks(owner).await,
@@ -149,7 +149,10 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
             Some(holder) => {
                 let is_up =
                     placement.worker_at(holder).is_some_and(|worker| placement.is_up(worker));
-                let job = running.migration.loads.map_or(Job::Abandon(id), |_| Job::GiveUp(id));
+                let is_load = running.migration.loads.is_some();
+                // The notice of a wait is simply given again.
+                let is_notice = running.migration.waits.is_some() && !is_load;
+                let job = if is_notice { Job::Abandon(id) } else { Job::GiveUp { id, is_load } };
                 (leads && !is_up).then_some(job)
             }
         });

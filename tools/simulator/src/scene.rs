@@ -4,6 +4,7 @@ mod commits;
 mod following;
 mod outages;
 mod precedence;
+mod silent_holder;
 mod slow_log;
 mod table_locks;
 mod time;
@@ -86,6 +87,8 @@ pub enum Scene {
     ChangeWhileReturning,
     /// Nor does a worker that is cut off serve it under a raised staleness bound.
     ChangeWhileCutOff,
+    /// Nor does it answer a query of no table by that schema.
+    SchemaReadWhileCutOff,
     /// Nor do workers that are cut off from one that has just joined, and makes the change.
     ChangeThroughNewWorker,
     /// A change waits for a writer whose worker is marked down, and answers all the same.
@@ -98,6 +101,10 @@ pub enum Scene {
     LocksAcrossLeaders,
     /// A worker whose clocks have stood still does not get back a lock that another has had since.
     ClaimAfterSuspension,
+    /// Nor does its `TRUNCATE` or `ALTER SYSTEM` take effect under such a lock.
+    ChangeUnderLostLock,
+    /// A transaction's migration commits, though its worker was marked down for less than a lease.
+    MigrationOutlivesAPause,
     /// A transaction with no rival commits, though all the replicas of some shards have lost its snapshot.
     SnapshotLost,
     /// A raised bound serves without the voters, though a worker has been down since before they were lost.
@@ -227,6 +234,9 @@ impl Scene {
             Scene::ClockJumps => time::clock_jumps(world),
             Scene::SuspendedWorker => time::suspended_worker(world),
             Scene::ClaimAfterSuspension => time::claim_after_suspension(world),
+            Scene::ChangeUnderLostLock => silent_holder::change_under_a_lost_lock(world),
+            Scene::MigrationOutlivesAPause => silent_holder::migration_outlives_a_pause(world),
+            Scene::SchemaReadWhileCutOff => silent_holder::schema_read_while_cut_off(world),
             Scene::BusyRanking => time::busy_ranking(world),
             Scene::WriteBesideMoves => time::write_beside_moves(world),
             Scene::RaisedBound => raised_bound(world),

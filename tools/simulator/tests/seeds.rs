@@ -131,6 +131,21 @@ fn a_worker_whose_clocks_have_stood_still_gets_no_revoked_lock_back() {
     simulate(&["0..2", "--scene", "claim-after-suspension"]);
 }
 
+#[test]
+fn a_session_that_has_lost_its_advisory_lock_truncates_nothing_and_alters_no_setting() {
+    simulate(&["0..2", "--scene", "change-under-lost-lock"]);
+}
+
+#[test]
+fn a_transactions_migration_outlives_a_short_pause_of_its_worker() {
+    simulate(&["0..2", "--scene", "migration-outlives-a-pause"]);
+}
+
+#[test]
+fn a_worker_that_is_cut_off_answers_no_query_by_its_old_schema() {
+    simulate(&["0..2", "--scene", "schema-read-while-cut-off"]);
+}
+
 /// Otherwise a planted bug could seem caught by what a real one does.
 #[test]
 fn the_faults_that_show_the_planted_bugs_of_locks_show_nothing_without_them() {
