@@ -386,6 +386,19 @@ impl Draft {
         let heirs = Heirs::between(&self.base, &merged.base);
         heirs.redirect(&mut ours, &step.state.catalog);
         theirs.retain(|edit| !heirs.explain(edit));
+        // A view has relied on no row of its tables, and what Weir makes for it is built only at the commit.
+        let is_of_view = |edit: &Edit| match edit {
+            Edit::Put(Object::View(_)) => true,
+            Edit::Put(Object::Index(index)) if !index.replaces.is_empty() => false,
+            Edit::Put(new) => {
+                self.base.object(new.id()).is_none() && is_auxiliary(new, &self.catalog)
+            }
+            _ => false,
+        };
+        let others = Vec::from_iter(ours.iter().filter(|it| !is_of_view(it)).cloned());
+        if others.len() < ours.len() && Footprint::can_follow(&others, &theirs, &self.base) {
+            theirs.retain(|edit| !heirs.renew(edit));
+        }
         if !Footprint::can_follow(&ours, &theirs, &self.base) {
             if !theirs.iter().all(|edit| is_learned(edit, &self.base)) {
                 return Err(concurrent_change());

@@ -8,7 +8,7 @@ use weir_harness::wait_for;
 
 use crate::locks::until_blocked;
 use crate::transactions::{codes, rows};
-use crate::{cluster, code, connect, load, stalled};
+use crate::{cluster, code, connect, load, number, stalled};
 
 #[test]
 fn a_load_queues_behind_a_running_migration_unless_that_must_wait_for_it() -> Result<()> {
@@ -181,6 +181,44 @@ fn a_load_of_a_parent_fails_no_change_of_its_child() -> Result<()> {
             );
             assert_eq!(codes(&mut loader, &writes), "ok 23503 23503", "{level}: {change}");
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_load_fails_no_new_view_of_its_table() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut loader) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    loader.batch_execute("SET weir.copy = 'staged'")?;
+    let counts = "SELECT a, count(*) n FROM t GROUP BY a";
+    let views = [
+        format!("VIEW v AS {counts}"),
+        format!("MATERIALIZED VIEW v WITH (key = 'a') AS {counts}"),
+        format!("MATERIALIZED VIEW v AS {counts} ORDER BY n DESC, a LIMIT 5"),
+        "MATERIALIZED VIEW v WITH (key = 'a') AS SELECT a, n FROM older".to_owned(),
+    ];
+    for (view, level) in views.iter().flat_map(|it| [(it, "READ COMMITTED"), (it, "SERIALIZABLE")])
+    {
+        admin.batch_execute(
+            "DROP TABLE IF EXISTS t CASCADE; CREATE TABLE t (id int PRIMARY KEY, a int)",
+        )?;
+        admin.batch_execute("INSERT INTO t VALUES (0, 7)")?;
+        if view.contains("older") {
+            admin.batch_execute(&format!(
+                "CREATE MATERIALIZED VIEW older WITH (key = 'a') AS {counts}"
+            ))?;
+        }
+        admin.batch_execute(&format!("BEGIN ISOLATION LEVEL {level}; CREATE {view}"))?;
+        let count = "SELECT n FROM v WHERE a = 7";
+        for (id, next) in [(1, "SELECT FROM pg_class"), (2, "COMMIT")] {
+            let mut writer = loader.copy_in("COPY t FROM STDIN")?;
+            writeln!(writer, "{id}\t7")?;
+            writer.finish()?;
+            assert_eq!(codes(&mut admin, next), "ok", "{level}: {view}");
+        }
+        assert_eq!(number(&mut loader, count)?, 3, "{level}: {view}");
+        admin.batch_execute("INSERT INTO t VALUES (3, 7)")?;
+        assert_eq!(number(&mut loader, count)?, 4, "{level}: {view}");
     }
     Ok(())
 }
