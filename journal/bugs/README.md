@@ -143,6 +143,9 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 
 ## Found while these were being fixed
 
+- [look-is-dated-after-its-binding](new-look-is-dated-after-its-binding.md): A guarded step ran twice if its rival committed while its look was being bound
+- [cursor-gives-rows-out-of-order](new-cursor-gives-rows-out-of-order.md): A serializable `SKIP LOCKED` cursor gave rows out of their order
+- [two-draws-pass-a-restart](new-two-draws-pass-a-restart.md): `setval` and a foreign key's default missed a `RESTART` that was under way
 - [a-select-kept-other-rows-than-its-subquery](new-a-select-kept-other-rows-than-its-subquery.md): A `SELECT` with a `LIMIT` gave other rows than the same query in a `DELETE`
 - [added-arrays-block-backups](new-added-arrays-block-backups.md): Arrays as the defaults of added columns made every backup of a small cluster fail
 - [added-column-blocks-backups](new-added-column-blocks-backups.md): An added column took a row past what can be sent, and every backup failed
@@ -552,6 +555,14 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [load-of-a-parent-fails-its-childs-ddl](new-load-of-a-parent-fails-its-childs-ddl.md): A load of a parent failed a transaction that had altered its child
 - [padded-reference-is-called-an-orphan](new-padded-reference-is-called-an-orphan.md): A reference with trailing spaces was said to break its foreign key
 - [restart-repeats-concurrent-draws](new-restart-repeats-concurrent-draws.md): Values drawn during an uncommitted `RESTART` were drawn again
+- [cut-off-worker-answers-by-an-old-schema](new-cut-off-worker-answers-by-an-old-schema.md): A worker that was cut off answered a query of no table by its old schema
+- [lock-lists-pass-the-leaders-memory](new-lock-lists-pass-the-leaders-memory.md): Readers of `pg_locks` took the leader to three times its `--memory`
+- [rerun-repeats-advisory-locks](new-rerun-repeats-advisory-locks.md): A query that waited for memory took or freed its advisory locks twice
+- [short-pause-fails-a-migration](new-short-pause-fails-a-migration.md): A short pause of its worker gave a migration `40001`
+- [last-value-runs-ahead](new-last-value-runs-ahead.md): A sequence showed a `last_value` that nobody had drawn
+- [rights-that-postgresql-does-not-ask](new-rights-that-postgresql-does-not-ask.md): Four statements asked for rights that PostgreSQL does not
+- [late-locks-meet-a-deadlock](new-late-locks-meet-a-deadlock.md) (**open**): A migration or a load gets `40P01` where PostgreSQL has no deadlock
+- [one-role-crowds-a-worker](new-one-role-crowds-a-worker.md) (**open**): One role can take the memory that all statements share
 - [running-worker-is-given-up](new-running-worker-is-given-up.md): Voters gave up the writes of a worker that they had heard, with no force
 - [uneven-workers-strand-shards](new-uneven-workers-strand-shards.md): A log that had gone back could not go on from workers that had stopped at different positions
 - [returning-no-columns](new-returning-no-columns.md): `RETURNING *` of a table with no columns got `XX000`
