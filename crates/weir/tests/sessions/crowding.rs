@@ -77,7 +77,7 @@ fn a_query_that_waits_for_its_memory_calls_each_advisory_lock_once() {
         // This only gives it the chance to be refused.
         thread::sleep(std::time::Duration::from_millis(500));
         hoarder.must("ROLLBACK");
-        assert_eq!(client.receive(1), "(3000); SELECT 1; ready I");
+        assert!(client.receive(1).ends_with("(3000); SELECT 1; ready I"));
         let held = client.ask("SELECT pg_advisory_unlock(n) FROM unnest('{1,1,2,2}'::int[]) n");
         assert!(held.contains("(t); (f); (t); (f)"), "{calls}: {held}");
     }

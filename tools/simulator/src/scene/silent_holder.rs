@@ -118,6 +118,7 @@ pub fn schema_read_while_cut_off(world: &mut World) -> Result<String> {
         sessions.push((query, session_after(world, query.to_owned())?));
         sessions.push((query, session_after(world, format!("BEGIN READ ONLY; {query}"))?));
     }
+    let probe = session_after(world, "SELECT 1".to_owned())?;
     links_of(world, SILENT).into_iter().for_each(|link| world.network.cut(link));
     execute(world, 0, "REVOKE ALL ON quiet FROM web; CREATE TABLE newer ()")?;
     for (query, client) in sessions {
@@ -126,5 +127,6 @@ pub fn schema_read_while_cut_off(world: &mut World) -> Result<String> {
         let code = outcome.as_ref().err().and_then(|it| it.code()).map(|it| it.code());
         ensure!(code == Some("57P03"), "{query} gave {outcome:?}");
     }
-    execute(world, 3, "SELECT 1").map(|()| "it answered only what no schema can change".to_owned())
+    world.perform("a probe", async move { probe.batch_execute("SELECT 1, now()").await })??;
+    Ok("it answered only what no schema can change".to_owned())
 }
