@@ -26,7 +26,6 @@ pub(crate) fn columns(format: ExplainFormat) -> Vec<OutputColumn> {
 
 impl Session {
     pub(crate) async fn explain(&mut self, statement: &Prepared, params: &[Value]) -> Result<Rows> {
-        self.await_news_for_read().await?;
         let binding = self.current_binding(statement).await?;
         let Statement::Explain(subject, analyzed, format) = &binding.statement else {
             unreachable!()

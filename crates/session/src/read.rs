@@ -237,9 +237,6 @@ impl Session {
             };
             return Ok(rows);
         }
-        if goes_by_schema_alone(&statement.binding.lock()) {
-            self.await_news_for_read().await?;
-        }
         if may_draw(&statement.binding.lock()) && !self.is_read_only() {
             // An error is left to the binding that is run, which may find a newer schema.
             let binding = self.current_binding(statement).await;
@@ -520,12 +517,6 @@ fn answer_of(outcome: Result<Answer, ReadError>) -> Result<Option<Answer>> {
 }
 
 /// Whether it names a sequence, if only through a view.
-/// Whether `binding` reads no table, and so gets no proof of freshness, though a migration or a `REVOKE` could change its answer.
-fn goes_by_schema_alone(binding: &Binding) -> bool {
-    !binding.reads_data
-        && (binding.reads_catalog || binding.consulted.has_found_any(&binding.catalog))
-}
-
 fn may_draw(binding: &Binding) -> bool {
     binding.relations.ids().any(|id| matches!(id, weir_plan::ObjectId::Sequence(_)))
 }

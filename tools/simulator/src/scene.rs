@@ -87,8 +87,6 @@ pub enum Scene {
     ChangeWhileReturning,
     /// Nor does a worker that is cut off serve it under a raised staleness bound.
     ChangeWhileCutOff,
-    /// Nor does it answer a query of no table by that schema.
-    SchemaReadWhileCutOff,
     /// Nor do workers that are cut off from one that has just joined, and makes the change.
     ChangeThroughNewWorker,
     /// A change waits for a writer whose worker is marked down, and answers all the same.
@@ -236,7 +234,6 @@ impl Scene {
             Scene::ClaimAfterSuspension => time::claim_after_suspension(world),
             Scene::ChangeUnderLostLock => silent_holder::change_under_a_lost_lock(world),
             Scene::MigrationOutlivesAPause => silent_holder::migration_outlives_a_pause(world),
-            Scene::SchemaReadWhileCutOff => silent_holder::schema_read_while_cut_off(world),
             Scene::BusyRanking => time::busy_ranking(world),
             Scene::WriteBesideMoves => time::write_beside_moves(world),
             Scene::RaisedBound => raised_bound(world),

@@ -141,11 +141,6 @@ fn a_transactions_migration_outlives_a_short_pause_of_its_worker() {
     simulate(&["0..2", "--scene", "migration-outlives-a-pause"]);
 }
 
-#[test]
-fn a_worker_that_is_cut_off_answers_no_query_by_its_old_schema() {
-    simulate(&["0..2", "--scene", "schema-read-while-cut-off"]);
-}
-
 /// Otherwise a planted bug could seem caught by what a real one does.
 #[test]
 fn the_faults_that_show_the_planted_bugs_of_locks_show_nothing_without_them() {

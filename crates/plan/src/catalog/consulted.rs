@@ -88,16 +88,6 @@ impl Consulted {
         (result, Consulted(NOTES.take().into_iter().collect()))
     }
 
-    /// Whether the work may have found any object in `catalog`.
-    pub fn has_found_any(&self, catalog: &Catalog) -> bool {
-        self.0.iter().any(|subject| match *subject {
-            Subject::Object(id) => catalog.object(id).is_some(),
-            Subject::Name(ref name) => catalog.directory.names.contains_key(name),
-            Subject::AllLike(first) => catalog.all_like(first).next().is_some(),
-            Subject::IndexesOf(_) | Subject::Everything => true,
-        })
-    }
-
     /// Whether the work, which has read `old`, would have found just the same in `new`.
     pub fn is_alike_in(&self, old: &Catalog, new: &Catalog) -> bool {
         let is_alike = |subject: &Subject| match *subject {

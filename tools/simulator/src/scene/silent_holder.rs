@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result, ensure};
 use tokio_postgres::Client;
 
-use super::{execute, links_of};
+use super::execute;
 use crate::convergence::await_health;
 use crate::faults::LEASE;
 use crate::network::Name;
@@ -97,36 +97,4 @@ pub fn change_under_a_lost_lock(world: &mut World) -> Result<String> {
         execute(world, 0, &format!("SELECT 1 / ({still_holds})::int")).context(change)?;
     }
     Ok("no change took effect".to_owned())
-}
-
-pub fn schema_read_while_cut_off(world: &mut World) -> Result<String> {
-    execute(
-        world,
-        0,
-        "CREATE ROLE web; GRANT SELECT ON quiet TO web; CREATE TYPE mood AS ENUM ('sad');
-         CREATE DOMAIN amount AS int",
-    )?;
-    let queries = [
-        "SELECT has_table_privilege('web', 'quiet', 'select')",
-        "SELECT to_regclass('newer')",
-        "SELECT enum_range(NULL::mood)",
-        "SELECT 1::amount",
-        "EXPLAIN TABLE quiet",
-    ];
-    let mut sessions = Vec::new();
-    for query in queries {
-        sessions.push((query, session_after(world, query.to_owned())?));
-        sessions.push((query, session_after(world, format!("BEGIN READ ONLY; {query}"))?));
-    }
-    let probe = session_after(world, "SELECT 1".to_owned())?;
-    links_of(world, SILENT).into_iter().for_each(|link| world.network.cut(link));
-    execute(world, 0, "REVOKE ALL ON quiet FROM web; CREATE TABLE newer ()")?;
-    for (query, client) in sessions {
-        let asked = async move { client.batch_execute(query).await };
-        let outcome = world.perform(query, asked)?;
-        let code = outcome.as_ref().err().and_then(|it| it.code()).map(|it| it.code());
-        ensure!(code == Some("57P03"), "{query} gave {outcome:?}");
-    }
-    world.perform("a probe", async move { probe.batch_execute("SELECT 1, now()").await })??;
-    Ok("it answered only what no schema can change".to_owned())
 }
