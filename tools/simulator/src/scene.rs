@@ -4,6 +4,7 @@ mod commits;
 mod following;
 mod outages;
 mod precedence;
+mod silent_holder;
 mod slow_log;
 mod table_locks;
 mod time;
@@ -98,6 +99,10 @@ pub enum Scene {
     LocksAcrossLeaders,
     /// A worker whose clocks have stood still does not get back a lock that another has had since.
     ClaimAfterSuspension,
+    /// Nor does its `TRUNCATE` or `ALTER SYSTEM` take effect under such a lock.
+    ChangeUnderLostLock,
+    /// A transaction's migration commits, though its worker was marked down for less than a lease.
+    MigrationOutlivesAPause,
     /// A transaction with no rival commits, though all the replicas of some shards have lost its snapshot.
     SnapshotLost,
     /// A raised bound serves without the voters, though a worker has been down since before they were lost.
@@ -227,6 +232,8 @@ impl Scene {
             Scene::ClockJumps => time::clock_jumps(world),
             Scene::SuspendedWorker => time::suspended_worker(world),
             Scene::ClaimAfterSuspension => time::claim_after_suspension(world),
+            Scene::ChangeUnderLostLock => silent_holder::change_under_a_lost_lock(world),
+            Scene::MigrationOutlivesAPause => silent_holder::migration_outlives_a_pause(world),
             Scene::BusyRanking => time::busy_ranking(world),
             Scene::WriteBesideMoves => time::write_beside_moves(world),
             Scene::RaisedBound => raised_bound(world),
