@@ -53,6 +53,9 @@ impl Transaction {
 impl Chain<'_> {
     /// All the rows of a query, which must be known before the writes can be kept.
     pub async fn collect(&mut self, query: &Query, context: &Context<'_>) -> Result<Written> {
+        if is_shut(query, context) {
+            return Ok(Written::default());
+        }
         let planned = self.plan_cached(query, self.plans.as_deref(), context).await?;
         let rows = planned.evaluate().collect(&mut self.transaction.lease).await?;
         let rows = Vec::from_iter(rows.iter().map(|row| row[..query.columns.len()].into()));
@@ -92,4 +95,11 @@ impl DerefMut for Chain<'_> {
     fn deref_mut(&mut self) -> &mut Transaction {
         self.transaction
     }
+}
+
+/// Whether `query` ends with a filter that takes nothing from its rows, and is false. Such a *gate* spares all the draws and
+/// locks beneath it.
+pub(crate) fn is_shut(query: &Query, context: &Context<'_>) -> bool {
+    matches!(&query.plan, weir_plan::Plan::Filter { predicate, .. } if predicate.is_constant()
+        && predicate.eval(&[], context).is_ok_and(|it| !it.is_true()))
 }

@@ -145,6 +145,9 @@ impl Transaction {
         context: &Context<'_>,
     ) -> Result<Written> {
         let LockingQuery { query, targets, offset, limit, .. } = locking;
+        if crate::chain::is_shut(query, context) {
+            return Ok(Written::default());
+        }
         let limit = Limit { offset: offset.clone(), count: limit.clone(), ..Limit::default() };
         let (offset, end) = (limit.offset(context)?, limit.end(context)?);
         let skips =

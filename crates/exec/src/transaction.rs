@@ -183,8 +183,13 @@ impl Transaction {
         let (scope, mut params) = (self.source(), context.params.to_vec());
         let mut lease = scope.shared.budget.lease();
         for first in shared {
-            let planned = self.plan(first, None, &Context::new(&params, context.now)).await?;
-            let rows = planned.evaluate().collect(&mut lease).await?;
+            let context = Context::new(&params, context.now);
+            let rows = match crate::chain::is_shut(first, &context) {
+                true => Vec::new(),
+                false => {
+                    self.plan(first, None, &context).await?.evaluate().collect(&mut lease).await?
+                }
+            };
             params.extend(arrays_of(&rows, first.columns.len()));
         }
         let context = Context::new(&params, context.now);

@@ -156,7 +156,11 @@ impl Connection {
         max_rows: Option<usize>,
     ) -> Result<Option<Rows>> {
         let tentative = self.tentative.take();
-        let outcome = match self.session.resume_portal(name, portal).await? {
+        let resumed = self.session.resume_portal(name, portal).await?;
+        if let (None, Some(count)) = (&resumed, max_rows) {
+            self.session.check_read_in_parts(&portal.statement, count)?;
+        }
+        let outcome = match resumed {
             Some(rows) => {
                 tentative.iter().for_each(|tentative| self.settle(tentative, portal));
                 Outcome::Rows(rows)

@@ -18,6 +18,7 @@ use weir_types::{Error, Lease, Result, Row, SequenceId, SqlState, Value};
 
 use self::reliance::Shape;
 use super::{Company, Session};
+use crate::configure::VisibleSettings;
 
 /// About what the dearest call costs.
 const CALL_FUEL: u64 = 4096;
@@ -85,6 +86,7 @@ impl Session {
             calls.iter().flat_map(|call| call[others..].iter().step_by(arity).take(together));
         let shape = Shape { rows: calls.len(), together, has_later: !later.is_empty() };
         let mut reliance = self.reliance(effect, &query, &Vec::from_iter(subjects), shape)?;
+        let before = self.visible_settings();
         // Each call's result takes the place of its arguments.
         for (nth, call) in calls.iter_mut().enumerate() {
             let mut row = call[..others].to_vec();
@@ -92,7 +94,8 @@ impl Session {
                 let result = match at.checked_sub(together) {
                     None => self.call(effect, &call[others + at * arity..][..arity]).await,
                     Some(at) => {
-                        Box::pin(self.call_with(effect, (&later[at], statement), params)).await
+                        Box::pin(self.call_with(effect, (&later[at], statement), &before, params))
+                            .await
                     }
                 };
                 super::pace(CALL_FUEL).await;
@@ -130,10 +133,11 @@ impl Session {
     async fn call_with(
         &mut self,
         effect: Effect,
-        (arguments, statement): (&Parsed, &Prepared),
+        part: (&Parsed, &Prepared),
+        before: &VisibleSettings,
         params: &[Value],
     ) -> Result<Value> {
-        let query = self.bind_part(arguments, statement).await?;
+        let query = self.bind_later_call(part, before).await?;
         let (rows, _lease) = self.all_rows(&query, params, false).await?;
         match &rows[..] {
             [only] => self.call(effect, only).await,

@@ -16,6 +16,12 @@ impl Session {
         self.is_read_in_parts = is_read_in_parts;
     }
 
+    /// Refuses `query` if it would draw or lock for more rows than the `count` that are first asked for.
+    pub fn check_read_in_parts(&self, query: &Prepared, count: usize) -> Result<()> {
+        let binding = query.last_binding();
+        binding.statement.check_read_in_parts(count, &binding.catalog)
+    }
+
     /// The form of `query` for such a reader, if it needs one.
     pub(crate) async fn stoppable(&mut self, query: &Prepared) -> Result<Option<Arc<Prepared>>> {
         let has_effect = match &query.last_binding().statement {

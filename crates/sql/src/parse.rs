@@ -80,6 +80,18 @@ impl Parsed {
         Some(Parsed::new(NodeEnum::SelectStmt(sources.into()), &self.text))
     }
 
+    /// A query of only `pg_settings`, if that is an item of its `FROM`. PostgreSQL reads all of it before it gives any row.
+    pub fn listed_settings(&self) -> Option<Parsed> {
+        let Some(NodeEnum::SelectStmt(select)) = self.node.as_deref() else { return None };
+        let is_it = |item: &&pg_query::Node| matches!(&item.node, Some(NodeEnum::RangeVar(it)) if it.relname == "pg_settings");
+        let mut settings = query("SELECT").ok()?;
+        settings.from_clause.push(select.from_clause.iter().find(is_it)?.clone());
+        select
+            .with_clause
+            .is_none()
+            .then(|| Parsed::new(NodeEnum::SelectStmt(settings.into()), &self.text))
+    }
+
     /// Whether it is one of the statements that a failed transaction still accepts.
     pub fn ends_failed_transaction(&self) -> bool {
         use TransactionStmtKind::{TransStmtCommit, TransStmtRollback, TransStmtRollbackTo};

@@ -63,6 +63,19 @@ impl Expr {
             }
         });
     }
+
+    /// The same expression, with the host's functions if `stored` has those. Rows have been computed or tested by them.
+    pub fn with_math_of(mut self, stored: &Expr) -> Expr {
+        if stored.calls_host_math() {
+            self.use_host_math();
+        }
+        self
+    }
+
+    /// Whether it calls the host's C library.
+    pub fn calls_host_math(&self) -> bool {
+        self.contains(&|it| matches!(it, Expr::Call(function, _) if function.rounded().is_some()))
+    }
 }
 
 fn exponential(a: Args, function: fn(f64) -> f64) -> Result<Value> {

@@ -2,11 +2,12 @@
 //! computed all its arguments first is refused, if any of them could have.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 
 use weir_expr::Expr;
 use weir_plan::{JoinKind, Plan, SearchPath};
 use weir_sql::{Bound, Effect, Environment, Parsed, Statement, SystemTable};
-use weir_txn::statement::{Prepared, plan_of};
+use weir_txn::statement::{Prepared, Source, plan_of};
 use weir_types::datetime::Zone;
 use weir_types::{Error, HashSet, Result, Value};
 
@@ -56,6 +57,10 @@ impl Environment for Recorder<'_> {
     fn zone(&self) -> Zone {
         self.settings.zone()
     }
+
+    fn literal_zone(&self) -> Option<Zone> {
+        self.settings.literal_zone()
+    }
 }
 
 /// Binds `parsed`, which is `query` or a part of it. Also gives the name of each setting, as often as it was read.
@@ -91,9 +96,10 @@ impl Reliance {
         let (parsed, path) = (&query.source.parsed, settings.path());
         let (bound, mut names) = record((parsed, query), &settings, path.clone())?;
         // What is computed before the first call cannot see any, in PostgreSQL either.
-        let before = parsed.fenced_sources().filter(|_| rows == 1);
-        let before = before.and_then(|it| record((&it, query), &settings, path.clone()).ok());
-        for name in before.into_iter().flat_map(|(_, names)| names) {
+        let before = [parsed.fenced_sources().filter(|_| rows == 1), parsed.listed_settings()];
+        let before = before.into_iter().flatten();
+        let before = before.filter_map(|it| record((&it, query), &settings, path.clone()).ok());
+        for name in before.flat_map(|(_, names)| names) {
             if let Some(at) = names.iter().position(|it| *it == name) {
                 names.swap_remove(at);
             }
@@ -104,12 +110,14 @@ impl Reliance {
 
     /// Fails if `query` could have other rows under the settings that there are `now`. The error undoes those.
     pub fn check(&mut self, now: &VisibleSettings, query: &Prepared) -> Result<()> {
-        let binds_alike = || {
-            record((&query.source.parsed, query), &self.settings, now.path())
+        let binds_alike = |settings| {
+            record((&query.source.parsed, query), settings, now.path())
                 .is_ok_and(|(bound, _)| plans_of(&bound.statement).eq(plans_of(&self.statement)))
         };
-        if self.names.iter().any(|name| now.setting(name) != self.settings.setting(name))
-            || now.path() != self.path && !binds_alike()
+        // The values of `pg_settings` are asked for even if only its names are used.
+        let has_changed = |name: &String| now.setting(name) != self.settings.setting(name);
+        if self.names.iter().any(has_changed) && !binds_alike(now)
+            || now.path() != self.path && !binds_alike(&self.settings)
         {
             return Err(refusal(
                 "reading a setting that an earlier set_config of this query changes",
@@ -121,6 +129,36 @@ impl Reliance {
 }
 
 impl Session {
+    /// Binds the `arguments` of a later call of `statement`, which began with the settings that there were `before`.
+    /// PostgreSQL has read all its literals and looked up all its names by then.
+    pub(super) async fn bind_later_call(
+        &mut self,
+        (arguments, statement): (&Parsed, &Prepared),
+        before: &VisibleSettings,
+    ) -> Result<Arc<Prepared>> {
+        let mut now = self.visible_settings();
+        let zone = statement.source.literal_zone.clone().unwrap_or_else(|| before.zone());
+        now.literal_zone = Some(zone.clone());
+        // `current_user` gives the new role.
+        let old = SearchPath { role: now.path().role, ..before.path() };
+        if old != now.path() {
+            let bound = |path| record((arguments, statement), &now, path);
+            let ((old, names), new) = (bound(old)?, bound(now.path()));
+            let asks_for_path = names.iter().any(|it| it == "search_path");
+            let is_alike = |new: &Bound| plans_of(&new.statement).eq(plans_of(&old.statement));
+            // `current_schema` is meant to differ.
+            if !new.is_ok_and(|(new, _)| {
+                is_alike(&new) || asks_for_path && new.relations == old.relations
+            }) {
+                return Err(refusal(
+                    "a name that an earlier set_config of this query gives another meaning",
+                ));
+            }
+        }
+        self.bind(&Source::in_zone(arguments.clone(), statement.params().to_vec(), Some(zone)))
+            .await
+    }
+
     /// Refuses `query` if it may have missed what one of its calls does, or gives what to check after each. `subjects` are
     /// the first arguments that it has computed.
     pub(super) fn reliance(

@@ -4,6 +4,7 @@
 //! plan needs no operator for it. Their numbers follow the client's own, which are known only at the end.
 
 mod full_reads;
+mod gates;
 mod last_draws;
 mod lock_demand;
 
@@ -29,9 +30,24 @@ pub(super) struct Step {
     reads: Vec<usize>,
     /// Whether its reader's conditions must stay out of it, as for a `WITH` query or after `OFFSET 0`.
     pub is_fenced: bool,
+    narrowing: Narrowing,
+}
+
+/// What a step that locks rows has [taken over](lock_demand) from its reader.
+#[derive(Clone, Copy, PartialEq)]
+enum Narrowing {
+    None,
+    /// The first limit above it.
+    Limit,
+    /// That, within an `EXISTS`.
+    Exists,
 }
 
 impl Step {
+    fn new(statement: Statement, reads: Vec<usize>) -> Step {
+        Step { statement, reads, is_fenced: false, narrowing: Narrowing::None }
+    }
+
     fn width(&self) -> usize {
         self.statement.columns().map_or(0, <[_]>::len)
     }
@@ -92,12 +108,13 @@ impl Binder<'_> {
 
     /// All the steps and `main`, in the order in which they run, and the place of `main` among them.
     pub(super) fn scheduled(&mut self, mut main: Statement) -> Result<(Vec<Statement>, usize)> {
-        self.check_shared_effects(&main)?;
         self.attach_subplans(&mut main);
         let reads = std::mem::take(&mut self.steps_read);
-        self.steps.push(Step { statement: main, reads, is_fenced: false });
+        self.steps.push(Step::new(main, reads));
+        let main = self.steps.len() - 1;
         self.narrow_locks(0, None);
-        Ok(schedule(std::mem::take(&mut self.steps), self.resolver.params.len()))
+        self.keep_steps_to_demand()?;
+        Ok(schedule(std::mem::take(&mut self.steps), main, self.resolver.params.len()))
     }
 
     /// Has the steps from `first` on [lock no more](lock_demand) than the later ones read. They may be those of a
@@ -113,7 +130,12 @@ impl Binder<'_> {
                 let probe = exists.map(|plan| plan.clone().top_k(one()));
                 let plans = later.iter_mut().flat_map(|it| it.statement.plans_mut()).map(|it| &*it);
                 let plans = Vec::from_iter(plans.chain(&probe));
-                lock_demand::narrow(locking, params, step.is_fenced || exists.is_some(), &plans);
+                let is_fenced = step.is_fenced || exists.is_some();
+                if lock_demand::narrow(locking, params, is_fenced, &plans)
+                    && step.narrowing == Narrowing::None
+                {
+                    step.narrowing = exists.map_or(Narrowing::Limit, |_| Narrowing::Exists);
+                }
             }
         }
     }
@@ -225,15 +247,15 @@ impl Binder<'_> {
                 .collated(columns.iter().map(|column| column.is_ascii))
         });
         self.steps_read.push(self.steps.len());
-        self.steps.push(Step { statement, reads, is_fenced: false });
+        self.steps.push(Step::new(statement, reads));
         rows
     }
 }
 
-/// Puts `steps`, of which the main statement is the last, in the order in which PostgreSQL runs
+/// Puts `steps`, of which one is the `main` statement, in the order in which PostgreSQL runs
 /// them: those that it reads, then itself, then the other writes from last to first. The parameters for
 /// what they return are numbered to match, from `first_param`. Also gives the main statement's place.
-fn schedule(steps: Vec<Step>, first_param: usize) -> (Vec<Statement>, usize) {
+fn schedule(steps: Vec<Step>, main: usize, first_param: usize) -> (Vec<Statement>, usize) {
     fn visit(step: usize, steps: &[Step], rank: &mut [Option<usize>], next: &mut usize) {
         if rank[step].is_none() {
             steps[step].reads.iter().for_each(|&earlier| visit(earlier, steps, rank, next));
@@ -241,7 +263,7 @@ fn schedule(steps: Vec<Step>, first_param: usize) -> (Vec<Statement>, usize) {
             *next += 1;
         }
     }
-    let (mut rank, mut next, main) = (vec![None; steps.len()], 0, steps.len() - 1);
+    let (mut rank, mut next) = (vec![None; steps.len()], 0);
     for step in (0..=main).rev().filter(|&step| step == main || steps[step].statement.writes()) {
         visit(step, &steps, &mut rank, &mut next);
     }

@@ -139,6 +139,22 @@ impl Environment for AnySession {
     }
 }
 
+/// Whether `statement` writes rows that a check of release 0.2 will test by the host's C library. It must then compute them
+/// likewise, or `CHECK (y = log10(x))` would refuse some.
+fn is_checked_by_host_math(statement: &Statement, catalog: &Catalog) -> bool {
+    match statement {
+        Statement::Insert(weir_plan::Insert { table, .. })
+        | Statement::Update(weir_plan::Update { table, .. }) => {
+            let checks = catalog.table(*table).into_iter().flat_map(|it| &it.checks);
+            catalog.has_format_3() && checks.into_iter().any(|it| it.expr.calls_host_math())
+        }
+        Statement::Chain { steps, .. } => {
+            steps.iter().any(|it| is_checked_by_host_math(it, catalog))
+        }
+        _ => false,
+    }
+}
+
 /// Binds a statement. `params` are the types that the client declared for the first parameters;
 /// `Type::Unknown` leaves one to be inferred.
 pub fn bind(
@@ -149,6 +165,7 @@ pub fn bind(
 ) -> Result<Bound> {
     let enums = enums::of(catalog);
     let params: Vec<Type> = params.iter().map(|ty| enums.off_wire(ty)).collect::<Result<_>>()?;
+    let uses_host_math = std::cell::Cell::new(false);
     let attempt_with = |sharing, breaks_ties, may_share_domains| {
         let mut binder = Binder {
             sharing,
@@ -159,6 +176,7 @@ pub fn bind(
         (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
         binder.subplans = Some(Vec::new());
         binder.resolver.literal_zone = environment.literal_zone();
+        binder.resolver.rounds_correctly &= !uses_host_math.get();
         let statement = match parsed.node.as_deref() {
             // Folding its constants cannot pause, so all of them share the fuel of one row.
             Some(node) => weir_types::fuel::for_row(|| binder.statement(node, parsed)),
@@ -180,7 +198,11 @@ pub fn bind(
         }
         first => first,
     };
-    let (binder, statement) = best_attempt(false);
+    let (mut binder, mut statement) = best_attempt(false);
+    if statement.as_ref().is_ok_and(|it| is_checked_by_host_math(it, catalog)) {
+        uses_host_math.set(true);
+        (binder, statement) = best_attempt(false);
+    }
     let mut statement = statement.or_else(|error| {
         Needs::only(binder.needed_first.take()).check(environment.path().role, catalog)?;
         Err(parsed.origin.locate(error))

@@ -162,6 +162,12 @@ impl Order {
         self.up_to_last(|origin| origin == Origin::Clause)
     }
 
+    /// The keys that an earlier `ORDER BY` asked for.
+    pub fn of_subqueries(&self) -> Vec<SortKey> {
+        let is_earlier = |it: &&(SortKey, Origin)| it.1 == Origin::EarlierClause;
+        self.keys.iter().filter(is_earlier).map(|(key, _)| *key).collect()
+    }
+
     fn up_to_last(&self, test: impl Fn(Origin) -> bool) -> Vec<SortKey> {
         let count =
             self.keys.iter().rposition(|(_, origin)| test(*origin)).map_or(0, |last| last + 1);

@@ -336,8 +336,8 @@ impl Binder<'_> {
         Ok((plan, order))
     }
 
-    /// After an `ORDER BY`, a set-returning function is called for the rows that `DISTINCT ON` has kept, unless
-    /// it is one of their keys. If that is so here, keeps those rows and says so.
+    /// After an `ORDER BY`, a set-returning function, or one with an effect, is called for the rows that `DISTINCT ON` has
+    /// kept, unless it is one of their keys. If that is so here, keeps those rows and says so.
     fn drop_duplicates_first(
         &mut self,
         stage: &mut Stage,
@@ -347,8 +347,11 @@ impl Binder<'_> {
     ) -> Result<bool> {
         let keys = Vec::from_iter(on.iter().copied().chain(sorted.iter().map(|key| key.column)));
         let yields_rows = |expr: &Expr| self.has(expr, Kind::is_set_function);
+        let is_put_off = |(at, expr): (usize, &Expr)| {
+            !keys.contains(&at) && (yields_rows(expr) || expr.has_effect())
+        };
         if sorted.is_empty()
-            || !exprs.iter().any(yields_rows)
+            || !exprs.iter().enumerate().any(is_put_off)
             || keys.iter().any(|&key| yields_rows(&exprs[key]))
         {
             return Ok(false);

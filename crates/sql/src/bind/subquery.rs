@@ -5,7 +5,7 @@
 //! `IN` keeps its three-valued answer.
 
 use pg_query::Node;
-use pg_query::protobuf::{SubLink, SubLinkType};
+use pg_query::protobuf::{SelectStmt, SetOperation, SubLink, SubLinkType};
 use weir_expr::{Aggregate, AggregateFunction, CastContext, Comparison, Expr, Typed};
 use weir_plan::{JoinKind, Plan, Top};
 use weir_types::{Error, Result, Type, Value};
@@ -13,6 +13,7 @@ use weir_types::{Error, Result, Type, Value};
 use super::Binder;
 use super::collation::Collation;
 use super::deferred::{Kind, Stage};
+use super::order::{Order, Origin};
 use super::query::{Output, Rows};
 use crate::algebra::{columns, distinct, filter, truncate};
 use crate::ast::{self, bail, cast};
@@ -56,11 +57,8 @@ impl Binder<'_> {
             }
             SubLinkType::ExistsSublink => {
                 let (calls, steps) = (self.volatile_calls, self.steps.len());
-                // The select list is not computed, so it draws from no sequence either.
-                let plan = match without_limit(self.sublink_rows(select)?.plan) {
-                    Plan::Project { input, .. } => input.select([]),
-                    plan => plan.select([]),
-                };
+                let rows = self.sublink_rows(select)?;
+                let plan = self.rows_to_test(rows, cast!(select, SelectStmt))?.select([]);
                 self.narrow_locks(steps, Some(&plan));
                 let stops_early = (self.has_effect(&plan) || self.reads_shared_effect(&plan))
                     && !self.level().is_in_plan(&plan);
@@ -78,6 +76,36 @@ impl Binder<'_> {
         };
         self.last_domain = None;
         value
+    }
+
+    /// What an `EXISTS` computes of the `rows` of `select`. Its select list is left out, and so draws from no sequence.
+    fn rows_to_test(&self, Rows { plan, order, .. }: Rows, select: &SelectStmt) -> Result<Plan> {
+        let plan = without_limit(plan);
+        // PostgreSQL drops the `ORDER BY` of a plain query. Any other sort has the effects of all its rows.
+        let is_plain = select.op() == SetOperation::SetopNone
+            && select.limit_offset.is_none()
+            && select.having_clause.is_none();
+        let keys = match is_plain && !select.sort_clause.is_empty() {
+            true => order.of_subqueries(),
+            false => order.written(),
+        };
+        let (plan, mut exprs) = match plan {
+            Plan::Project { input, exprs } => (*input, exprs),
+            plan => {
+                let all = columns(0..plan.width());
+                (plan, all)
+            }
+        };
+        let has_effect = self.has_effect(&plan) || self.reads_shared_effect(&plan);
+        if self.subplans.is_none() || !has_effect || keys.is_empty() {
+            return Ok(plan);
+        }
+        for (at, expr) in exprs.iter_mut().enumerate() {
+            if keys.iter().all(|key| key.column != at) {
+                *expr = Expr::NULL;
+            }
+        }
+        self.in_order(plan.project(exprs), &Order::new(keys, Origin::Clause))
     }
 
     /// Each value of the one row of a subquery that stands for a row.
@@ -259,8 +287,18 @@ impl Binder<'_> {
             Question::Row => self.only_row(&mut site, plan).map(Expr::Array),
             Question::Exists { .. } => self.exists(&mut site, plan),
             Question::Any(test) => {
-                let unknown = self.unknown_unless_found(&mut site, &plan, &test)?;
-                let found = self.exists(&mut site, plan.filter(test))?;
+                // The search for a match is what reads all of a shared query, so no other join may come before it.
+                let (found, unknown) =
+                    if self.reads_shared_effect(&plan) && !self.budget.is_volatile(&plan) {
+                        let matches = self.budget.repeat(&plan)?.filter(test.clone());
+                        (
+                            self.exists(&mut site, matches)?,
+                            self.unknown_unless_found(&mut site, &plan, &test)?,
+                        )
+                    } else {
+                        let unknown = self.unknown_unless_found(&mut site, &plan, &test)?;
+                        (self.exists(&mut site, plan.filter(test))?, unknown)
+                    };
                 Ok(Expr::when(found, Expr::TRUE, Expr::when(unknown, Expr::NULL, Expr::FALSE)))
             }
         }

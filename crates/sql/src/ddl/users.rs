@@ -81,15 +81,16 @@ impl Editor {
             }
             if let Some(kept) = column.generated.as_ref().filter(|it| it.definition.mentions(id))
                 && let text = Text::Kept(&kept.definition)
-                && bind::computed::generated(text, (old, column), &self.catalog)?.expr != kept.expr
+                && let new = bind::computed::generated(text, (old, column), &self.catalog)?
+                && new.expr.with_math_of(&kept.expr) != kept.expr
             {
                 let user = format!("a generated column or an index of table {}", old.name);
                 bail!(DEPENDENT_OBJECTS_STILL_EXIST, "{user} depends on {what} as it is");
             }
         }
         for check in table.checks.iter_mut().filter(|check| check.definition.mentions(id)) {
-            (check.expr, check.definition) =
-                bind::check(Text::Kept(&check.definition), old, &self.catalog)?;
+            let (new, definition) = bind::check(Text::Kept(&check.definition), old, &self.catalog)?;
+            (check.expr, check.definition) = (new.with_math_of(&check.expr), definition);
             check_draws_nothing(&check.expr)?;
         }
         self.put(table);
@@ -136,7 +137,7 @@ impl Editor {
         let Some(old) = &index.partial else { return Ok(()) };
         let (new, _) =
             bind::predicate(Text::Kept(&old.definition), &self.table(index.table), &self.catalog)?;
-        if new != old.predicate {
+        if new.with_math_of(&old.predicate) != old.predicate {
             bail!(DEPENDENT_OBJECTS_STILL_EXIST, "index {} depends on {what} as it is", index.name);
         }
         Ok(())

@@ -296,8 +296,9 @@ impl Editor {
             check.domain.is_none()
                 && names_column((&check.expr, &check.definition), (&old, number), &self.catalog)
         }) {
-            (check.expr, check.definition) =
+            let (expr, definition) =
                 bind::check(Text::Kept(&check.definition), &old, &self.catalog)?;
+            (check.expr, check.definition) = (expr.with_math_of(&check.expr), definition);
         }
         self.put(new);
         Ok(())

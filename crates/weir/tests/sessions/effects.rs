@@ -62,8 +62,8 @@ fn observe(
     Ok((values, after.get(0), after.get(1)))
 }
 
-#[test]
-fn rows_that_are_not_read_draw_nothing_and_lock_nothing() {
+/// Runs each of `cases` on Weir and on PostgreSQL. Each has the most rows to ask for, and whether it may be refused.
+fn compare(cases: impl IntoIterator<Item = (String, i32, bool)>) {
     let servers = (crate::cluster(), Postgres::start().unwrap());
     let mut clients = [servers.0.workers[0].connect().unwrap(), servers.1.connect().unwrap()];
     let schema = "CREATE SEQUENCE s; CREATE TABLE taken (id int, v bigint);
@@ -71,23 +71,137 @@ fn rows_that_are_not_read_draw_nothing_and_lock_nothing() {
         INSERT INTO jobs SELECT n, n % 2, n FROM generate_series(1, 8) n";
     clients.iter_mut().for_each(|client| client.batch_execute(schema).unwrap());
     let mut differences = Vec::new();
-    for (reader, max_rows) in READERS {
-        for (layer, may_be_refused) in LAYERS {
-            for source in SOURCES {
-                let sql = reader.replace('@', layer).replace('@', source);
-                let wanted = observe(&mut clients[1], &sql, max_rows).unwrap();
-                match observe(&mut clients[0], &sql, max_rows) {
-                    Ok(found) if found == wanted => {}
-                    Err(error)
-                        if may_be_refused
-                            && error.code().is_some_and(|it| it.code() == "0A000") => {}
-                    found => {
-                        let found = found.map_err(|it| it.code().cloned());
-                        differences.push(format!("{sql} ({max_rows}): {found:?} for {wanted:?}"));
-                    }
-                }
+    for (sql, max_rows, may_be_refused) in cases {
+        let wanted = observe(&mut clients[1], &sql, max_rows).unwrap();
+        match observe(&mut clients[0], &sql, max_rows) {
+            Ok(found) if found == wanted => {}
+            Err(error) if may_be_refused && error.code().is_some_and(|it| it.code() == "0A000") => {
+            }
+            found => {
+                let found = found.map_err(|it| it.code().cloned());
+                differences.push(format!("{sql} ({max_rows}): {found:?} for {wanted:?}"));
             }
         }
     }
     assert!(differences.is_empty(), "{} differ:\n{}", differences.len(), differences.join("\n"));
+}
+
+#[test]
+fn rows_that_are_not_read_draw_nothing_and_lock_nothing() {
+    let mut cases = Vec::new();
+    for (reader, max_rows) in READERS {
+        for (layer, may_be_refused) in LAYERS {
+            for source in SOURCES {
+                let sql = reader.replace('@', layer).replace('@', source);
+                cases.push((sql, max_rows, may_be_refused));
+            }
+        }
+    }
+    compare(cases);
+}
+
+#[test]
+fn a_shared_query_has_its_effects_only_if_some_row_comes_to_it() {
+    let sources = [
+        "SELECT id, 0 * nextval('s') v FROM jobs",
+        "SELECT id, 0::bigint v FROM jobs WHERE pg_try_advisory_lock(id)",
+    ];
+    // The rows that may come to `m` stand for the `@`.
+    let readers = [
+        ("SELECT (SELECT v FROM m WHERE m.id = j.rank) v FROM @", false),
+        ("SELECT (SELECT count(*) FROM m WHERE m.id < j.rank) v FROM @", false),
+        (
+            "SELECT a.v + b.v v FROM @ LEFT JOIN m a ON a.id = j.id LEFT JOIN m b ON b.id = j.rank",
+            false,
+        ),
+        ("SELECT (SELECT min(v) FROM m) + (SELECT max(v) FROM m) v FROM @", false),
+        ("SELECT (SELECT count(*) FROM (TABLE m UNION ALL TABLE m) twice) v FROM @", false),
+        ("SELECT (j.rank IN (SELECT v FROM m))::int::bigint v FROM @", false),
+        ("SELECT ((j.id, j.rank) IN (TABLE m))::int::bigint v FROM @", false),
+        (
+            "UPDATE jobs SET rank = rank + (SELECT v FROM m WHERE m.id = jobs.rank) WHERE id IN (SELECT id FROM @) RETURNING rank::bigint v",
+            false,
+        ),
+        (
+            "SELECT (SELECT min(v) FROM m) v FROM @ UNION ALL SELECT (SELECT max(v) FROM m) FROM jobs WHERE rank = 100",
+            false,
+        ),
+        ("SELECT (SELECT v FROM m WHERE m.id = j.queue + 1 LIMIT 1) v FROM @", true),
+        (
+            "SELECT CASE WHEN j.id > 100 THEN (SELECT v FROM m WHERE m.id = j.rank) END v FROM @",
+            true,
+        ),
+    ];
+    let mut cases = Vec::new();
+    for rows in ["(SELECT * FROM jobs WHERE rank < 5) j", "(SELECT * FROM jobs WHERE rank < 0) j"] {
+        for (reader, may_be_refused) in readers {
+            let sql = |source| format!("WITH m AS ({source}) {}", reader.replace('@', rows));
+            cases.extend(sources.map(|source| (sql(source), 0, may_be_refused)));
+        }
+    }
+    compare(cases);
+}
+
+#[test]
+fn a_query_that_locks_rows_takes_advisory_locks_only_for_those_that_are_read() {
+    let rows = "SELECT id, pg_try_advisory_lock(id)::int::bigint v FROM jobs ORDER BY id";
+    let cases = [
+        ("@ FOR UPDATE", 0, false),
+        ("@ FOR UPDATE", 2, true),
+        ("@ LIMIT 2 FOR UPDATE SKIP LOCKED", 2, false),
+        ("SELECT * FROM (@ FOR UPDATE) x LIMIT 2", 0, false),
+        ("SELECT * FROM (@ FOR UPDATE) x WHERE v = 1 LIMIT 1", 0, true),
+        ("SELECT * FROM (SELECT * FROM (@ FOR UPDATE) x LIMIT 5) y LIMIT 1", 0, true),
+        ("SELECT EXISTS (@ FOR UPDATE)::int::bigint v", 0, false),
+        ("SELECT (SELECT max(v) FROM (@ LIMIT 1 FOR UPDATE) x) v FROM taken", 0, false),
+        ("DECLARE c CURSOR FOR @ FOR UPDATE SKIP LOCKED; FETCH 1 c", 0, true),
+        ("DECLARE c CURSOR FOR @ LIMIT 1 FOR UPDATE; FETCH 1 c", 0, false),
+        (
+            "UPDATE jobs SET rank = 0 WHERE id IN (SELECT id FROM (@ LIMIT 2 FOR UPDATE SKIP LOCKED) x) RETURNING 0::bigint v",
+            1,
+            false,
+        ),
+    ];
+    compare(
+        cases.map(|(sql, max_rows, may_be_refused)| {
+            (sql.replace('@', rows), max_rows, may_be_refused)
+        }),
+    );
+}
+
+#[test]
+fn a_sort_has_the_effects_beneath_it_and_spares_those_above() {
+    let cases = [
+        "SELECT EXISTS (SELECT FROM (SELECT FROM jobs WHERE pg_try_advisory_lock(id) ORDER BY -rank) z)::int::bigint v",
+        "SELECT EXISTS (SELECT FROM (SELECT nextval('s') n FROM jobs ORDER BY n) z)::int::bigint v",
+        "SELECT EXISTS (SELECT FROM jobs WHERE pg_try_advisory_lock(id) ORDER BY -rank OFFSET 0)::int::bigint v",
+        "SELECT EXISTS (SELECT FROM jobs WHERE pg_try_advisory_lock(id) ORDER BY -rank)::int::bigint v",
+        "SELECT DISTINCT ON (queue) nextval('s') v FROM jobs ORDER BY queue, rank",
+        "SELECT DISTINCT ON (queue) pg_try_advisory_lock(id)::int::bigint v FROM jobs ORDER BY queue, rank LIMIT 1",
+    ];
+    compare(cases.map(|sql| (sql.to_owned(), 0, false)));
+}
+
+#[test]
+fn set_config_changes_no_literal_or_name_of_its_own_statement() {
+    let cases = [
+        (
+            "SELECT set_config(name, '9000', true), 1::bigint v FROM pg_settings WHERE name IN ('lock_timeout', 'idle_in_transaction_session_timeout')",
+            false,
+        ),
+        (
+            "SELECT set_config('timezone', 'Asia/Tokyo', true), set_config('a.b', extract(epoch FROM timestamptz '2020-01-01')::bigint::text, true); SELECT current_setting('a.b')::bigint v",
+            false,
+        ),
+        (
+            "SELECT set_config('search_path', 'pg_catalog', true), set_config('a.b', length(current_schema)::text, true); SELECT current_setting('a.b')::bigint v",
+            false,
+        ),
+        ("CREATE SCHEMA other CREATE SEQUENCE s START 50; SELECT 0::bigint v", false),
+        (
+            "SELECT set_config('search_path', 'other', true), set_config('a.b', nextval('s')::text, true); SELECT current_setting('a.b')::bigint v",
+            true,
+        ),
+    ];
+    compare(cases.map(|(sql, may_be_refused)| (sql.to_owned(), 0, may_be_refused)));
 }

@@ -146,13 +146,11 @@ fn a_cluster_of_release_0_2_is_upgraded_one_node_at_a_time() -> Result<()> {
     under_load(&released, NODES, |operator| operator.upgrade_from(&released))
 }
 
-#[test]
-fn an_upgraded_cluster_is_healthy_only_once_its_views_have_their_new_plans() -> Result<()> {
+/// A cluster that has run `script` as release 0.2, and is healthy again as this one.
+fn upgraded(script: &str) -> Result<Cluster> {
     let released = Options { voters: 1, workers: 1, ..Options::new(build(RELEASE_0_2)?) };
     let mut cluster = Cluster::start(released)?;
-    cluster.workers[0].connect()?.batch_execute(
-        "CREATE VIEW v AS SELECT x::bigint AS wide, x FROM (VALUES (1)) one (x) GROUP BY ROLLUP (x::bigint, x)",
-    )?;
+    cluster.workers[0].connect()?.batch_execute(script)?;
     let mut status = Command::new(WEIR);
     status.args(cluster.command("status").get_args());
     for node in cluster.voters.iter_mut().chain(&mut cluster.workers) {
@@ -160,8 +158,37 @@ fn an_upgraded_cluster_is_healthy_only_once_its_views_have_their_new_plans() -> 
         node.start_as(Path::new(WEIR))?;
         wait_for("health", || status.output()?.status.success().then_some(()).context("none"))?;
     }
+    Ok(cluster)
+}
+
+#[test]
+fn an_upgraded_cluster_is_healthy_only_once_its_views_have_their_new_plans() -> Result<()> {
+    let cluster = upgraded(
+        "CREATE VIEW v AS SELECT x::bigint AS wide, x FROM (VALUES (1)) one (x) GROUP BY ROLLUP (x::bigint, x)",
+    )?;
     let subtotals = cluster.workers[0].connect()?.query("SELECT FROM v WHERE x IS NULL", &[])?;
     assert_eq!(subtotals.len(), 2);
+    Ok(())
+}
+
+#[test]
+fn what_release_0_2_has_computed_by_the_c_library_goes_on_working() -> Result<()> {
+    let function = "CREATE OR REPLACE FUNCTION digits(x float8) RETURNS float8 LANGUAGE sql IMMUTABLE AS 'SELECT log10(x)'";
+    let cluster = upgraded(&format!(
+        "{function};
+        CREATE TABLE posts (votes int PRIMARY KEY, rank float8 CHECK (rank = log10(votes)) CHECK (rank = digits(votes)));
+        CREATE INDEX ON posts (digits(rank + 1)); CREATE INDEX ON posts (rank) WHERE digits(votes) > 1;
+        INSERT INTO posts SELECT n, log10(n) FROM generate_series(1, 500) n"
+    ))?;
+    let mut client = cluster.workers[0].connect()?;
+    for statement in [
+        "INSERT INTO posts SELECT n, log10(n) FROM generate_series(501, 1000) n",
+        "UPDATE posts SET rank = digits(votes)",
+        function,
+        "ALTER TABLE posts ALTER votes TYPE bigint",
+    ] {
+        client.batch_execute(statement).context(statement)?;
+    }
     Ok(())
 }
 

@@ -21,22 +21,23 @@ enum Source {
 }
 
 /// Narrows `locking`, whose columns are these `params`, to what `plans` read of it. No condition gets into one that `is_fenced`.
+/// Says whether it now stops where the first limit above it does.
 pub(super) fn narrow(
     locking: &mut LockingQuery,
     params: Range<usize>,
     is_fenced: bool,
     plans: &[&Plan],
-) {
+) -> bool {
     let is_own = |expr: &Expr| matches!(expr, Expr::Param(number) if params.contains(number));
     let reads = |plan: &&Plan| plan.exprs().iter().any(|expr| expr.contains(&is_own));
     let operators = || plans.iter().flat_map(|plan| plan.operators());
     let [reader @ Plan::FlatMap { input, function }] =
         Vec::from_iter(operators().filter(reads))[..]
     else {
-        return;
+        return false;
     };
     if **input != Plan::unit() {
-        return;
+        return false;
     }
     let source = |arg: &Expr| match arg {
         Expr::Param(number) if is_own(arg) => Source::Column(number - params.start),
@@ -62,9 +63,10 @@ pub(super) fn narrow(
             Plan::Union(inputs) if inputs.len() == 1 && !takes_tests => {}
             Plan::TopK { top, .. } if *top == Top::fence() && !takes_tests => {}
             Plan::TopK { top, .. } => return add_limit(locking, top, &sources),
-            _ => return,
+            _ => return false,
         }
     }
+    false
 }
 
 /// Whether `expr` has the same value within the step.
@@ -94,8 +96,8 @@ fn add_tests(locking: &mut LockingQuery, predicate: &Expr, sources: &[Source]) -
     has_all
 }
 
-/// Has `locking` stop where `top` does, if that takes its first rows.
-fn add_limit(locking: &mut LockingQuery, top: &Top, sources: &[Source]) {
+/// Has `locking` stop where `top` does, if that takes its first rows, and says whether it does.
+fn add_limit(locking: &mut LockingQuery, top: &Top, sources: &[Source]) -> bool {
     let is_position = |key: &SortKey| {
         sources[key.column] == Source::Position && *key == SortKey::ascending(key.column)
     };
@@ -115,5 +117,7 @@ fn add_limit(locking: &mut LockingQuery, top: &Top, sources: &[Source]) {
         });
         locking.limit =
             Some(locking.limit.take().into_iter().fold(end, |a, b| a.extreme(Ordering::Less, b)));
+        return true;
     }
+    false
 }
