@@ -14,5 +14,6 @@ On 1.5 million arguments for each of 14 functions, `pxfm` agreed with CORE-MATH 
 **What 0.2 has stored.** To swap the functions in place would leave indexes whose keys no node computes any more, and a cluster in mid-upgrade would disagree with itself.
 So the rounded functions have signatures of their own, and the binder uses them once the catalog has format 3. Views and defaults are then [bound again](mending-what-0.2-stored.md).
 Checks, generated columns and indexes on expressions keep the host's functions, by which their rows were computed. A new query does not match such an index, and scans.
+A write to a table with such a check [uses the host's too](bugs/new-old-check-refuses-new-rows.md).
 
 A followed table's generated columns keep the host's too. They must equal the upstream's, and a C library is the likelier to do so.

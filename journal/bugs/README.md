@@ -348,13 +348,20 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [one-wide-file-keeps-a-disk-full](new-one-wide-file-keeps-a-disk-full.md): One wide file kept a disk full
 - [replay-runs-in-another-session](new-replay-runs-in-another-session.md): A migration repeated its first writes under later settings
 - [generated-value-depends-on-the-writers-setting](new-generated-value-depends-on-the-writers-setting.md) (**open**): Generated value depends on the writers setting
-- [for-update-leaves-advisory-locks](new-for-update-leaves-advisory-locks.md) (**open**): For update leaves advisory locks
+- [for-update-leaves-advisory-locks](new-for-update-leaves-advisory-locks.md): `FOR UPDATE` took advisory locks for rows that were never read
 - [locked-table-undoes-the-event-trigger](new-locked-table-undoes-the-event-trigger.md) (**open**): Locked table undoes the event trigger
 - [table-that-is-always-read-is-never-followed](new-table-that-is-always-read-is-never-followed.md) (**open**): Table that is always read is never followed
 - [each-write-copies-a-generated-table](new-each-write-copies-a-generated-table.md) (**open**): Each write copies a generated table
 - [same-expression-stops-a-partitioned-table](new-same-expression-stops-a-partitioned-table.md) (**open**): Same expression stops a partitioned table
-- [effects-refuse-what-worked](new-effects-refuse-what-worked.md) (**open**): Effects refuse what worked
-- [same-function-cannot-be-replaced](new-same-function-cannot-be-replaced.md) (**open**): Same function cannot be replaced
+- [effects-refuse-what-worked](new-effects-refuse-what-worked.md): The checks of effects refused statements that had worked
+- [old-check-refuses-new-rows](new-old-check-refuses-new-rows.md): After an upgrade, `CHECK (y = log10(x))` refused rows
+- [set-config-changes-its-own-literals](new-set-config-changes-its-own-literals.md): `set_config` changed the literals and names of its own statement
+- [restarted-worker-forgets-the-format](new-restarted-worker-forgets-the-format.md): A restarted worker forgot that its cluster had format 3
+- [long-default-stops-a-copy](new-long-default-stops-a-copy.md): A `COPY` of short lines got `54000` if a default was long
+- [binary-regtype-stops-backups](new-binary-regtype-stops-backups.md): One binary `regtype` stopped every backup
+- [cut-worker-answers-by-an-old-schema](new-cut-worker-answers-by-an-old-schema.md): A worker that was cut off answered questions by its old schema
+- [small-differences-of-roles-and-settings](new-small-differences-of-roles-and-settings.md): Small differences in settings, catalogs and privileges
+- [same-function-cannot-be-replaced](new-same-function-cannot-be-replaced.md): After an upgrade, a function could not be replaced by its own text
 
 ## Found in 0.2
 
@@ -512,6 +519,9 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [jdbc-cannot-call-a-function](new-jdbc-cannot-call-a-function.md): JDBC's `{? = call f(?)}` got `42883`
 - [largest-limit-overflows](new-largest-limit-overflows.md): The largest `LIMIT` overflowed with an `OFFSET`
 - [limit-leaves-locks-behind](new-limit-leaves-locks-behind.md): Some limits took advisory locks for rows that they dropped
+- [prepared-lock-changes-its-kind](new-prepared-lock-changes-its-kind.md): A prepared `FOR UPDATE` killed its worker once its relation was of another kind
+- [prepared-create-as-keeps-old-rights](new-prepared-create-as-keeps-old-rights.md): A prepared `CREATE TABLE AS` was checked against relations that had gone
+- [prepared-literal-changes-its-zone](new-prepared-literal-changes-its-zone.md): A prepared call read its literals in a later time zone
 - [for-update-of-locks-nothing](new-for-update-of-locks-nothing.md): `FOR UPDATE OF` locked nothing beside a lateral join
 - [row-in-a-subplan-mixes-rows](new-row-in-a-subplan-mixes-rows.md): `(a, b) IN` mixed the rows of a subquery that draws or locks
 - [create-as-leaves-currval](new-create-as-leaves-currval.md): `CREATE TABLE AS` left `currval` behind
@@ -562,7 +572,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [rewrite-loses-a-grant](new-rewrite-loses-a-grant.md): A committed `GRANT` vanished if a rewrite had waited for it
 - [rollup-passes-memory](new-rollup-passes-memory.md): Nested casts under `ROLLUP` passed the memory limit
 - [root-published-for-a-moment](new-root-published-for-a-moment.md): A followed partition lost writes while its root was published for a moment
-- [silent-differences](new-silent-differences.md) (**open**): Some documented differences give another result with no error
+- [silent-differences](new-silent-differences.md): Some documented differences gave another result with no error
 - [setval-misses-earlier-calls](new-setval-misses-earlier-calls.md): `setval` and `set_config` missed the calls before them
 - [short-pop-stalls-producers](new-short-pop-stalls-producers.md): A serializable `SKIP LOCKED` that comes up short holds up its queue's producers
 - [skip-locked-skips-a-free-row](new-skip-locked-skips-a-free-row.md): `SKIP LOCKED` passed over a row that nobody had locked

@@ -1,6 +1,6 @@
 # Some limits took advisory locks for rows that they dropped
 
-**Status:** fixed for limits and cursors; open for a subquery that no row reaches
+**Status:** fixed
 
 **Found by** an independent test of the fix for 10.6.
 
@@ -12,5 +12,6 @@
 
 **Test.** `crates/weir/tests/sessions/effects.rs`.
 
-**What is left.** Once a statement shares one volatile query, it shares every uncorrelated volatile subquery, and runs each beforehand. The check of their readers lets one pass that no row may reach.
-`tests/known-bugs/unreached_subquery_takes_locks.py` shows that. An `EXISTS` also ignores an `ORDER BY` within it, and so stops at the first row, where PostgreSQL may sort them all.
+**Three more.** A shared query ran even if no row reached the subquery that read it, and now has a [gate](../effects-on-demand.md#gates).
+An `EXISTS` ignored every `ORDER BY` within it, where PostgreSQL drops only that of a plain query, and sorts all the rows of a subquery.
+`DISTINCT ON` with an `ORDER BY` drew for the rows that it dropped, and now computes such items afterwards.

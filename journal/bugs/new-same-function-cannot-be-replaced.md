@@ -1,13 +1,13 @@
-# Same function cannot be replaced
+# After an upgrade, a function could not be replaced by its own text
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent test of the fixes of SQL.
 
-**How it showed.** After an upgrade from 0.2, replacing a function by its own text gets `2BP01` if it uses `^` or `log10` and an index calls it.
+**How it showed.** `CREATE OR REPLACE FUNCTION` got `2BP01` if the body used `^` or `log10` and an index of 0.2 called it.
 
-**Cause,** from reading the code. `sql/src/ddl/users.rs` compares the host's function with the new, correctly rounded one.
+**Cause.** The index was bound again with the [correctly rounded](../correct-rounding.md) functions, and so seemed to change.
 
-**Fix.** None has been tried.
+**Fix.** What is bound again keeps the C library's functions if it had them. That also holds for checks, when a function is replaced or a column gets another type.
 
-**Test.** None yet. Under 0.2, make `square(x float8)` as `SELECT x ^ 2` and an index on it. Upgrade, and run its `CREATE OR REPLACE` again.
+**Test.** `what_release_0_2_has_computed_by_the_c_library_goes_on_working` in `crates/weir/tests/upgrades/rolling.rs`.

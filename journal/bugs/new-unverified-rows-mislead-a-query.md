@@ -4,7 +4,7 @@
 
 **Found by** a reading of the manual against the promises.
 
-**How it shows.** From the first new worker until [the verification](../mending-what-0.2-stored.md) ends, a query could go by a false constraint, and can still go by a wrong index, a wrongly followed row or a view's old plan.
+**How it shows.** From the first new worker until [the verification](../mending-what-0.2-stored.md) ends, a query could go by a false constraint, or a view's old plan. It can still go by a wrong index or a wrongly followed row.
 
 ## Constraints
 
@@ -14,6 +14,15 @@ and to delete one of two duplicates leaves their referrers alone. Estimates stay
 **Cost.** A lookup by such a key reads a list, and may sort it. The doubt ends with the first change of the schema or restart after the verification.
 
 **Test.** `no_statement_relies_on_a_constraint_that_has_yet_to_be_verified` in `crates/weir/tests/upgrades/unverified.rs`.
+
+## Plans
+
+**Fix.** While the doubt lasts, a statement binds each plain view and default again from its text. A materialized view whose plan would now differ, or that rests on such a view, is read as a plain one.
+If it would then follow its reader's time zone or path, the read gets `57P03`.
+
+**Cost.** Statements take longer to bind, and such a view is computed for each read. None of the 15 materialized views of the benchmark's site that were tried has another plan.
+
+**Test.** `no_statement_goes_by_a_plan_that_has_yet_to_be_replaced` in the same file.
 
 ## Indexes and followed tables
 

@@ -183,7 +183,7 @@ impl Session {
         Ok(())
     }
 
-    async fn await_news_of_role(&mut self) -> Result<()> {
+    pub(crate) async fn await_news_of_role(&mut self) -> Result<()> {
         // Nothing can be taken from that one.
         let Identity { login, user, role } = self.identity();
         if [login, user, role] == [RoleId::ROOT; 3] {

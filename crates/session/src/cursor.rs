@@ -345,7 +345,8 @@ impl Session {
         query: &Parsed,
         statement: &Prepared,
     ) -> Result<Arc<Prepared>> {
-        self.bind(&Source::new(query.clone(), statement.params().to_vec())).await
+        let zone = statement.zone_other_than(self.zone()).cloned();
+        self.bind(&Source::in_zone(query.clone(), statement.params().to_vec(), zone)).await
     }
 
     /// The next row of `rows`, waiting for it if need be.

@@ -318,11 +318,18 @@ impl Session {
             Box::pin(self.start_portals()).await?;
             self.start_clock();
         }
+        // A worker that is cut off may have missed a `REVOKE`.
+        match &binding.statement {
+            Statement::Explain(..) => self.await_news_of_role().await?,
+            Statement::Set { name, .. } if name == "role" => self.await_news_of_role().await?,
+            _ => {}
+        }
         self.check_role(&binding.statement)?;
         if binding.needs.is_administrative() {
             self.await_news().await?;
             // The query of such a statement is bound anew, and checked then.
-            if !matches!(binding.statement, Statement::Perform { .. }) {
+            let has_query = matches!(&binding.statement, Statement::Ddl(ddl) if ddl.has_query());
+            if !has_query && !matches!(binding.statement, Statement::Perform { .. }) {
                 self.check_still_allowed(&binding)?;
             }
         }

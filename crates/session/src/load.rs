@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
+use weir_expr::{Context, Expr};
 use weir_jobs::Load;
 use weir_log::{CommitRequestSize, check_decoded_row_size};
 use weir_plan::{CopyIn, LockMode};
@@ -13,7 +14,7 @@ use weir_txn::activity::LockWait;
 use weir_txn::outcome::{Outcome, Tag};
 use weir_txn::relation_locks::RelationLocks;
 use weir_txn::statement::{Binding, Prepared};
-use weir_types::{Error, Result, SqlState};
+use weir_types::{Error, Result, Row, SqlState, Value, fuel};
 
 use super::{Copying, Input, Session};
 
@@ -36,6 +37,23 @@ pub struct Gathered {
     pub memory_bytes: usize,
     /// The data that they were decoded from.
     pub wire_bytes: usize,
+}
+
+/// About what the defaults and the generated columns of `copy` add to a line that has these `fields`.
+fn computed_bytes(copy: &CopyIn, fields: &[Value]) -> usize {
+    // What fails here fails again when the rows are made.
+    let value = |expr: &Expr, row: &[Value]| match expr.is_volatile() {
+        true => Value::Null,
+        false => expr.eval(row, &Context::default()).unwrap_or_default(),
+    };
+    let sample = || {
+        let row = Vec::from_iter(copy.row.iter().map(|expr| value(expr, fields)));
+        let defaults = copy.row.iter().zip(&row).filter(|(expr, _)| expr.is_constant());
+        let generated =
+            copy.bound.generated_columns().map(|(_, expr)| value(expr, &row).heap_size());
+        defaults.map(|(_, value)| value.heap_size()).chain(generated).sum()
+    };
+    fuel::within(fuel::SLICE, sample).unwrap_or(0)
 }
 
 impl Session {
@@ -92,20 +110,21 @@ impl Session {
         Ok(anew.0)
     }
 
-    /// Whether a `COPY` should go on as a [`Load`], rather than through the log.
-    pub fn should_load(&self, copy: &CopyIn, gathered: Gathered) -> bool {
+    /// Whether a `COPY` should go on as a [`Load`], rather than through the log. Its `last` line so far stands for them all.
+    pub fn should_load(&self, copy: &CopyIn, gathered: Gathered, last: Option<&Row>) -> bool {
         let head = self.worker.stream().head();
         let catalog = &head.state.catalog;
         let indexes = catalog.indexes_of(copy.table);
         let lookups = indexes.iter().filter(|index| index.is_exclusive()).count()
             + catalog.table(copy.table).map_or(0, |table| table.foreign_keys.len());
-        let row_bytes = (indexes.len() + 2) * ENTRY_BYTES + lookups * LOOKUP_BYTES;
+        let computed = last.map_or(0, |fields| computed_bytes(copy, fields));
+        let row_bytes = (indexes.len() + 2) * ENTRY_BYTES + lookups * LOOKUP_BYTES + computed;
         // The lines are still held when the rows have been made of them.
         let needed = 2 * gathered.memory_bytes + gathered.rows * row_bytes;
         // Packed rows are about as long as the client's data, and must fit in one entry with their keys.
         // A short line may stand for a row with many defaults.
         let columns = catalog.table(copy.table).map_or(0, |table| table.columns.len());
-        let defaults = columns.saturating_sub(copy.fields.len()) * DEFAULT_BYTES;
+        let defaults = columns.saturating_sub(copy.fields.len()) * DEFAULT_BYTES + computed;
         let (bytes, rows) = (2 * gathered.wire_bytes + gathered.rows * defaults, gathered.rows);
         let size = CommitRequestSize { bytes, rows, reads: rows * lookups };
         // Only a load can restore a row that is longer than a write may make it now.

@@ -250,6 +250,13 @@ impl Session {
         let (statement, guard) = (stoppable.as_deref().unwrap_or(statement), self.guard.clone());
         // A sequence may exist only in the transaction.
         if !statement.binding.lock().reads_data && !self.has_changed_catalog() {
+            // No read of rows will show that this worker has missed no migration.
+            let old = statement.last_binding();
+            if old.needs.names_schema() && self.pinned_catalog().is_none() {
+                self.await_news_for_read().await?;
+            } else if may_draw(&old) {
+                self.await_news_of_role().await?;
+            }
             if let Some(open) = &mut self.transaction {
                 open.has_queried = true;
                 Box::pin(self.renew_schema(&statement.last_binding())).await?;

@@ -25,10 +25,12 @@ pub struct Needs {
     superuser: bool,
     /// Whether it changes the schema or a sequence, and is checked against their owners as it runs.
     is_for_owners: bool,
-    /// The role that is exempt from `superuser`, since only its own password is changed.
+    /// The role that is exempt from `superuser`, since only its own password is changed. No name means the current one.
     exempt: Option<String>,
     /// Whether even a role that has been dropped may run it, as it must be able to roll back.
     is_free: bool,
+    /// Whether it asks about the schema, or names a type or a function that a user has made.
+    pub(crate) names_schema: bool,
 }
 
 impl Needs {
@@ -120,6 +122,11 @@ impl Needs {
             || self.privileges.iter().any(|(object, _)| !matches!(object, ObjectId::Sequence(_)))
     }
 
+    /// Whether a migration could change its answer, even if it names no relation.
+    pub fn names_schema(&self) -> bool {
+        self.names_schema
+    }
+
     /// Whether the statement administers the cluster, rather than uses it.
     pub fn is_administrative(&self) -> bool {
         self.superuser || self.is_for_owners
@@ -139,7 +146,8 @@ impl Needs {
             }
             bail!(INSUFFICIENT_PRIVILEGE, "this session's role has been dropped")
         };
-        if self.superuser && !role.superuser && self.exempt.as_ref() != Some(&role.name) {
+        let is_exempt = self.exempt.as_ref().is_some_and(|it| it.is_empty() || *it == role.name);
+        if self.superuser && !role.superuser && !is_exempt {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may do this");
         }
         let mut schemas = self.schemas.iter().filter_map(|&id| catalog.namespaces().get(id));
@@ -206,7 +214,9 @@ fn still_allows(
     bound: &Catalog,
     catalog: &Catalog,
 ) -> bool {
+    let draws = matches!((object, privilege), (ObjectId::Sequence(_), Privilege::Usage));
     catalog.allows(role, object, privilege)
+        || draws && catalog.allows(role, object, Privilege::Update)
         || catalog.allows(role, catalog.counterpart(object, bound), privilege)
 }
 

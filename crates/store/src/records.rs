@@ -99,7 +99,7 @@ impl Records {
             return Err(EngineError::Failed(message));
         }
         let mut state: ClusterState = Record::OtherState.read(snapshot)?;
-        state.catalog = Record::Catalog.read(snapshot)?;
+        state.adopt(Record::Catalog.read(snapshot)?);
         state.placement = Record::Placement.read(snapshot)?;
         Ok(Some(Self {
             reached: Record::Position.read(snapshot)?,

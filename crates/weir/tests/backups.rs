@@ -948,6 +948,25 @@ fn a_regtype_that_has_no_name_here_is_restored() -> Result<()> {
 }
 
 #[test]
+fn no_regtype_stops_the_backups_of_a_database_that_has_types_of_its_own() -> Result<()> {
+    let (dir, expected) = backup_of(&[
+        "CREATE TYPE mood AS ENUM ('glad')",
+        "CREATE TABLE kinds AS SELECT pg_typeof(ROW(1)) AS one, 'mood'::regtype AS own",
+    ])?;
+    let target = cluster(1)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    let client = &mut target.workers[0].connect()?;
+    // In binary, the oid of PostgreSQL's `point`.
+    let mut writer = client.copy_in("COPY kinds (one) FROM STDIN (FORMAT binary)")?;
+    std::io::Write::write_all(
+        &mut writer,
+        b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x01\0\0\0\x04\0\0\x02\x58\xff\xff",
+    )?;
+    assert_eq!(writer.finish().unwrap_err().code().map(|it| it.code()), Some("0A000"));
+    assert_holds(client, &expected)
+}
+
+#[test]
 fn a_check_reads_the_rows_and_the_schema_and_not_only_their_checksums() -> Result<()> {
     use sha2::{Digest, Sha256};
     let (dir, _) = backup_of(&["CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)"])?;

@@ -347,3 +347,20 @@ fn the_last_replica_serves_again_once_the_loads_that_it_missed_are_given_up() ->
     assert_eq!(number(&mut client, "SELECT count(*) FROM u")?, 0);
     Ok(())
 }
+
+#[test]
+fn short_lines_are_staged_if_their_defaults_or_generated_columns_are_long() -> Result<()> {
+    let cluster = cluster()?;
+    let mut client = cluster.workers[0].connect()?;
+    for column in
+        ["DEFAULT repeat('x', 1000)", "GENERATED ALWAYS AS (repeat(id::text, 200)) STORED"]
+    {
+        client.batch_execute(&format!(
+            "DROP TABLE IF EXISTS wide; CREATE TABLE wide (id int PRIMARY KEY, body text {column})"
+        ))?;
+        let mut writer = client.copy_in("COPY wide (id) FROM STDIN")?;
+        (0..80_000).try_for_each(|id| writeln!(writer, "{id}"))?;
+        assert_eq!(writer.finish()?, 80_000);
+    }
+    Ok(())
+}

@@ -193,3 +193,27 @@ fn a_worker_that_is_cut_off_from_the_log_grants_no_lock_against_a_drain_that_it_
     assert!(!inserting.is_finished() || inserting.join().unwrap().is_err());
     Ok(())
 }
+
+#[test]
+fn a_worker_that_is_cut_off_answers_no_question_by_its_old_schema() -> anyhow::Result<()> {
+    let test = "a_worker_that_is_cut_off_answers_no_question_by_its_old_schema";
+    let Some(cluster) = cluster_in_namespaces(test, 3) else { return Ok(()) };
+    let (mut admin, away) = (cluster.workers[0].connect()?, &cluster.workers[2]);
+    admin.batch_execute("CREATE TYPE mood AS ENUM ('sad')")?;
+    let mut client = away.connect()?;
+    let questions =
+        ["SELECT to_regclass('new') IS NOT NULL", "SELECT cardinality(enum_range(NULL::mood)) = 2"];
+    let questions = questions.map(|it| client.prepare(it).unwrap());
+    client.batch_execute("SET weir.consistency = 'strict'; SET statement_timeout = '1s'")?;
+    away.lose_packets_from(
+        &[addresses(&cluster.voters), addresses(&cluster.workers[..2])].concat(),
+        100,
+    )?;
+    admin.batch_execute("CREATE TABLE new ()")?;
+    admin.batch_execute("ALTER TYPE mood ADD VALUE 'glad'")?;
+    for question in &questions {
+        // It may as well be refused.
+        assert!(client.query_one(question, &[]).map_or(true, |row| row.get(0)));
+    }
+    Ok(())
+}

@@ -63,6 +63,7 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("timezone(text, timestamptz) -> timestamp", |a| at_time_zone(a, Zone::to_local)),
     strict("timezone(text, timestamp) -> timestamptz", |a| at_time_zone(a, Zone::to_utc)),
     strict("time rounded(T, int4) -> T", round_time),
+    strict("iso intervals(T) -> T", |a| Ok(a.values[0].with_iso_intervals())),
     strict("isfinite(date) -> bool", |a| ok(is_finite_date(a.date(0)))),
     strict("isfinite(timestamp) -> bool", |a| ok(is_finite(a.timestamp(0)))),
     strict("isfinite(timestamptz) -> bool", |a| ok(is_finite(a.timestamp(0)))),

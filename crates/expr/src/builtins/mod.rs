@@ -42,6 +42,7 @@ mod whole;
 mod word_edges;
 mod zoned;
 
+pub(crate) use self::pattern::guard_pattern;
 use weir_types::{Error, Inet, Interval, Json, Numeric, Result, SequenceId, SqlState, Value};
 
 use crate::Context;

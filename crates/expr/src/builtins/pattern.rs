@@ -14,6 +14,7 @@ use super::matcher::{Found, Matcher, Wanted};
 use super::regexp::translate;
 use super::{Args, count, ok};
 use crate::function::{Builtin, lenient, strict};
+use crate::{Expr, Function};
 
 #[rustfmt::skip]
 pub(super) static TABLE: &[Builtin] = &[
@@ -43,7 +44,38 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("regexp_split_to_array(text, text, text?) -> text[]", regexp_split),
     strict("rows of regexp_matches(text, text, text?) -> text[]", regexp_matches),
     strict("rows of regexp_split_to_table(text, text, text?) -> text[]", regexp_split),
+    strict("plain pattern(T, text) -> T", plain_pattern),
 ];
+
+/// If `function` takes text by a regular expression, has that among its `args` tested first. This is no part of the function
+/// itself, since what release 0.2 has stored must go on working.
+pub(crate) fn guard_pattern(function: Function, args: &mut [Expr], fold: fn(Expr) -> Expr) {
+    let id = function.signature().id;
+    let id = id.trim_start_matches("ascii ").trim_start_matches("rows of ");
+    if id.starts_with("regexp_") && !id.starts_with("regexp_like") || id == "substring(text, text)"
+    {
+        let flags = args.get(if id.starts_with("regexp_replace") { 3 } else { 2 });
+        let flags = flags.and_then(|it| it.as_literal()?.as_str()).unwrap_or_default();
+        let flags = Expr::literal(flags.replace(|it| !matches!(it, 'q' | 'x'), ""));
+        let pattern = std::mem::replace(&mut args[1], Expr::NULL);
+        args[1] = fold(Expr::Call(Function::known("plain pattern(T, text)"), vec![pattern, flags]));
+    }
+}
+
+fn plain_pattern(a: Args) -> Result<Value> {
+    let pattern = a.text(0);
+    if pattern.contains('?') && pattern.contains(')') {
+        fuel::spend(64 * pattern.len() as u64)?;
+        // The function itself reports any other fault.
+        if translate(pattern, a.text(1), Alphabet::of("", a.ctype))
+            .is_ok_and(|it| it.repeats_lazily)
+        {
+            let what = "taking text by a non-greedy regular expression that repeats a group";
+            return Err(Error::unsupported(what));
+        }
+    }
+    Ok(a.first())
+}
 
 fn ilike(a: Args, text: &str, pattern: &str) -> Result<bool> {
     like(&a.ctype.lowercase(text), &a.ctype.lowercase(pattern))

@@ -26,6 +26,8 @@ pub(super) struct Translation {
     /// Whether it is greedy, and has alternatives or a repeated group. The library takes the first choice
     /// that matches, where PostgreSQL takes the one that matches most.
     pub may_match_more: bool,
+    /// Whether it is not greedy, and has a repeated group. PostgreSQL may then take other text than the library.
+    pub repeats_lazily: bool,
     /// How many of its groups capture. The library does not count those at the end that are repeated `{0}` times.
     pub captures: usize,
     pub branches: Vec<Branch>,
@@ -144,11 +146,13 @@ pub(super) fn translate(pattern: &str, options: &str, alphabet: Alphabet) -> Res
     };
     let mixes_preferences = translator.prefers_long && translator.prefers_short;
     let may_match_more = translator.has_choices && !translator.prefers_short;
+    let repeats_lazily = translator.has_choices && translator.prefers_short && !mixes_preferences;
     let Translator { out: pattern, captures, .. } = translator;
     Ok(Translation {
         pattern,
         mixes_preferences,
         may_match_more,
+        repeats_lazily,
         captures,
         branches,
         ctype: alphabet.ctype,

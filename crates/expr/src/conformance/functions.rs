@@ -15,7 +15,9 @@ use crate::{CastContext, Context, Expr, Function, Resolver};
 
 /// The functions that only the binder calls, with what it knows of the catalog. The scripts in
 /// `crates/sql/tests/sql/answers` compare the statements that use them.
-const INTERNAL: [&str; 26] = [
+const INTERNAL: [&str; 28] = [
+    "iso intervals",
+    "plain pattern",
     "privileges in",
     "with element",
     "with member",

@@ -41,6 +41,12 @@ pub struct Resolver {
     pub is_ascii: bool,
     /// Whether every node has the correctly rounded `sin`, `exp` and so on.
     pub rounds_correctly: bool,
+    /// Whether every node has the other functions that came with format 3.
+    pub has_format_3: bool,
+    /// Whether the session has `IntervalStyle = iso_8601`.
+    pub has_iso_intervals: bool,
+    /// Whether another `IntervalStyle` could have given another expression.
+    pub used_interval_style: bool,
     /// The enums that its types may refer to.
     pub enums: Enums,
     /// If present, it gains each value that is converted implicitly, with its new type.
@@ -295,12 +301,7 @@ impl Resolver {
                 args = all.into_iter().map(|expr| (expr, ty.clone())).collect();
             }
             ("nullif", [value, other]) => return self.null_if(value.clone(), other.clone()),
-            ("pg_typeof", [(value, ty)]) => {
-                // The operand stays, since it may fail, or be an aggregate or yield rows.
-                let oid = Expr::literal(i64::from(ty.oid()));
-                let is_null = folded(value.clone().is_null());
-                return Ok((folded(Expr::when(is_null, oid.clone(), oid)), Type::RegType));
-            }
+            ("pg_typeof", [(value, ty)]) => return Ok(Resolver::type_of(value, ty.oid())),
             ("enum_first" | "enum_last" | "enum_range", _) => {
                 return self.enum_function(name, args);
             }
@@ -341,6 +342,13 @@ impl Resolver {
         let (_, function) =
             overload::choose(candidates, &types).map_err(|miss| miss.of_function(name, &types))?;
         self.apply(function, args)
+    }
+
+    /// `pg_typeof` of a `value` whose type has this `oid`.
+    pub fn type_of(value: &Expr, oid: u32) -> Typed {
+        // The operand stays, since it may fail, or be an aggregate or yield rows.
+        let (is_null, oid) = (folded(value.clone().is_null()), Expr::literal(i64::from(oid)));
+        (folded(Expr::when(is_null, oid.clone(), oid)), Type::RegType)
     }
 
     /// Whether a call of `name` is a cast, or is resolved among overloads, which a user's function may then outdo.
@@ -385,7 +393,10 @@ impl Resolver {
         let function = is_ascii.then(|| function.ascii()).flatten().unwrap_or(function);
         let function =
             self.rounds_correctly.then(|| function.rounded()).flatten().unwrap_or(function);
-        let (args, ty) = self.arguments(function.signature(), args)?;
+        let (mut args, ty) = self.arguments(function.signature(), args)?;
+        if self.has_format_3 {
+            crate::builtins::guard_pattern(function, &mut args, folded);
+        }
         Ok((self.call(function, args), ty))
     }
 

@@ -21,9 +21,23 @@ impl Resolver {
         if from.has_zone() == to.has_zone() { None } else { self.zone_unless_utc().cloned() }
     }
 
-    pub(super) fn convert(&mut self, (expr, from): Typed, to: Type, method: Method) -> Expr {
+    pub(super) fn convert(
+        &mut self,
+        (mut expr, mut from): Typed,
+        to: Type,
+        method: Method,
+    ) -> Expr {
         if from == to {
             return expr;
+        }
+        if prints_interval(&from, &to) {
+            self.used_interval_style = true;
+            if self.has_iso_intervals {
+                expr = folded(Expr::Call(Function::known("iso intervals(T)"), vec![expr]));
+                from = from
+                    .map_scalars(&mut |it| if it.has_interval() { Type::Text } else { it.clone() });
+                return self.convert((expr, from), to, method);
+            }
         }
         let zone = self.zone_between(&from, &to);
         let (from, to) = (self.enums.labelled(&from), self.enums.labelled(&to));
@@ -63,5 +77,19 @@ impl Resolver {
             Expr::Call(Function::known("+(date, int4)"), vec![self.today(), Expr::literal(days)]),
             Type::Date,
         ))
+    }
+}
+
+fn prints_interval(from: &Type, to: &Type) -> bool {
+    let to = to.element().unwrap_or(to);
+    from.has_interval() && (to.is_string() || matches!(to, Type::Json | Type::Jsonb))
+}
+
+impl Expr {
+    /// Whether it makes text or JSON of an interval, as a session's `IntervalStyle` should decide.
+    pub fn prints_interval(&self) -> bool {
+        self.contains(
+            &|it| matches!(it, Expr::Cast(cast, _) if prints_interval(&cast.from, &cast.to)),
+        )
     }
 }

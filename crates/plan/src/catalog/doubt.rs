@@ -21,6 +21,11 @@ impl Catalog {
         self.doubt = Doubt { is_unverified };
     }
 
+    /// Whether that is so, or its views may still have the plans that it made.
+    pub fn is_unverified(&self) -> bool {
+        self.doubt.is_unverified
+    }
+
     /// Whether some rows may share a key of `index`, or have no value for its expression. They are stored by their primary key.
     pub fn may_be_broken(&self, index: &Index) -> bool {
         let is_secondary = || {

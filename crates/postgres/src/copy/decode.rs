@@ -204,6 +204,11 @@ impl<'a> Decoder<'a> {
         }
     }
 
+    /// The latest of those rows.
+    pub(super) fn last(&self) -> Option<&Row> {
+        self.rows.last()
+    }
+
     /// The rows so far. The lease stays as large, for those that will take their place.
     pub(super) fn take(&mut self) -> Batch {
         self.room.lease.release(&self.rows);

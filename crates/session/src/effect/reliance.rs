@@ -137,7 +137,8 @@ impl Session {
         before: &VisibleSettings,
     ) -> Result<Arc<Prepared>> {
         let mut now = self.visible_settings();
-        let zone = statement.source.literal_zone.clone().unwrap_or_else(|| before.zone());
+        let zone =
+            statement.zone_other_than(&before.zone()).cloned().unwrap_or_else(|| before.zone());
         now.literal_zone = Some(zone.clone());
         // `current_user` gives the new role.
         let old = SearchPath { role: now.path().role, ..before.path() };

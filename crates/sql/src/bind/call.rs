@@ -252,6 +252,7 @@ impl Binder<'_> {
             let by = cast!(node, SortBy);
             keys.push(sort_key(by, args.len())?);
             let (value, _) = self.column_value(ast::required(&by.node)?)?;
+            super::select::require_order(&value.1)?;
             args.push(self.sortable(value)?);
         }
         Ok(keys)
@@ -420,7 +421,11 @@ impl Binder<'_> {
             {
                 let value = self.setting(&setting.to_lowercase())?;
                 if value.is_none() && lenient != [Some(&Value::Bool(true))] {
-                    return Err(unknown_setting(setting));
+                    return match unknown_setting(setting) {
+                        // It may yet be set before the statement is run, and bound again.
+                        error if setting.contains('.') => Ok(Some((Expr::Fail(error), Type::Text))),
+                        error => Err(error),
+                    };
                 }
                 (Expr::literal(value), Type::Text)
             }
@@ -466,7 +471,9 @@ impl Binder<'_> {
     }
 
     fn setting(&mut self, name: &str) -> Result<Option<String>> {
-        Ok(self.session()?.setting(name))
+        let value = self.session()?.setting(name);
+        let own_path = self.path_of_routine().filter(|_| name == "search_path");
+        Ok(own_path.map(str::to_owned).or(value))
     }
 
     /// The session, for a statement that is then bound anew for each execution.

@@ -103,9 +103,16 @@ impl Binder<'_> {
             path.setting = format!("{}{more}", path.setting).into();
         }
         let own = std::mem::replace(&mut self.viewpoint, Viewpoint::new(self.catalog, path));
-        let oid = self.explicit_cast((name, Type::Text), &Type::RegType);
+        let name = (name, Type::Text);
+        let oid = self.explicit_cast(name.clone(), &Type::RegType);
         self.viewpoint = own;
-        oid
+        if !is_backed_up {
+            return oid;
+        }
+        // It may be the number of a type that only PostgreSQL has a name for.
+        let digits = (Expr::literal("^[0-9]+$"), Type::Text);
+        let (is_number, _) = self.resolver.operator("~", vec![name.clone(), digits])?;
+        Ok(Expr::when(is_number, self.explicit_cast(name, &Type::Oid)?, oid?))
     }
 
     /// The sequences that `row` draws from.

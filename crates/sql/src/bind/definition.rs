@@ -180,7 +180,7 @@ impl<'a> Binder<'a> {
                     zone: zone.clone(),
                     takes_whole_rows: self.takes_whole_rows.get(),
                     uses_session: self.reads_settings,
-                    uses_zone: self.resolver.used_zone,
+                    uses_zone: self.follows_formats(),
                 };
                 Ok((bound, definition))
             }
@@ -188,7 +188,7 @@ impl<'a> Binder<'a> {
                 let select = NodeEnum::SelectStmt(Box::new(crate::parse::query(&kept.sql)?));
                 let bound = bind(self, &Node { node: Some(select) })?;
                 let definition = Definition {
-                    uses_zone: self.resolver.used_zone,
+                    uses_zone: self.follows_formats(),
                     inlined: self.inlined.values().cloned().collect(),
                     uses_session: self.reads_settings,
                     takes_whole_rows: kept.takes_whole_rows
@@ -198,6 +198,13 @@ impl<'a> Binder<'a> {
                 Ok((bound, definition))
             }
         }
+    }
+
+    /// Whether the text that has just been bound depends on the time zone, or is to follow its reader's `IntervalStyle`.
+    fn follows_formats(&self) -> bool {
+        let resolver = &self.resolver;
+        resolver.used_zone
+            || self.may_lack_session && resolver.has_format_3 && resolver.used_interval_style
     }
 
     /// What the text that has just been bound names, as those things are called now.
@@ -267,7 +274,7 @@ impl<'a> Binder<'a> {
     /// The rows of `view`. A plain one, too, is a leaf until the plan around it has been optimized.
     pub(super) fn view_item(&mut self, view: &'a View, alias: Option<&Alias>) -> Result<Source> {
         self.check_populated(view)?;
-        let (width, mut order) = if view.materialized {
+        let (width, mut order) = if view.materialized && !self.must_compute(view)? {
             // A view's rows end with what it only sorts by. If that changes, the views above are bound again.
             let Query { plan, order, .. } = &view.query;
             (plan.width(), Order::new(order.iter().copied(), Origin::ViewClause))

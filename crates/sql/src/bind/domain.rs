@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use pg_query::protobuf::AExprKind;
+use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Typed};
 use weir_plan::{Catalog, Column, Definition, Domain, ObjectId};
 use weir_types::{DomainId, Result, Type, ViewId};
@@ -9,6 +11,7 @@ use weir_types::{DomainId, Result, Type, ViewId};
 use super::definition::expression;
 use super::scope::{Relation, Scope};
 use super::{Binder, Text};
+use crate::ast::refuse;
 
 /// The domain that a value is of. Its type is only the base of that.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +47,37 @@ impl<'a> Binder<'a> {
             ObjectId::Domain(id) => self.catalog.domain(id),
             _ => None,
         })
+    }
+
+    /// Takes note that `node` has been bound, and its operands' domains have been listed from `first` on.
+    pub(super) fn note_possible_domains(&mut self, node: &Node, first: usize) {
+        use NodeEnum::{AArrayExpr, AExpr, CaseExpr, CoalesceExpr, CollateClause, MinMaxExpr};
+        match &node.node {
+            Some(
+                AArrayExpr(_) | CaseExpr(_) | CoalesceExpr(_) | CollateClause(_) | MinMaxExpr(_),
+            ) => {}
+            Some(AExpr(it)) if it.kind() == AExprKind::AexprNullif => {}
+            _ => self.possible_domains.truncate(first),
+        }
+        self.possible_domains.extend(self.last_domain);
+        self.first_possible_domain = first;
+    }
+
+    /// For `pg_typeof`, the oid of the domain of the last expression, whose base type is `ty`.
+    pub(super) fn oid_of_last_domain(&self, ty: &Type) -> Result<Option<u32>> {
+        let Some(id) = self.domain_of(self.last_domain) else {
+            let scalar = |ty: &Type| ty.element().unwrap_or(ty).base();
+            let mut possible = self.possible_domains.iter().skip(self.first_possible_domain);
+            let may_be_it = possible.any(|&it| {
+                let domain = self.domain_of(Some(it)).and_then(|id| self.catalog.domain(id));
+                domain.is_some_and(|it| scalar(&it.base.ty) == scalar(ty))
+            });
+            return refuse(may_be_it, "pg_typeof of a choice among values of a domain")
+                .map(|()| None);
+        };
+        // A definition could not print its name.
+        refuse(self.environment.is_none(), "pg_typeof of a domain in a definition")?;
+        Ok(Some(id.0))
     }
 
     /// The domain that `declared` comes to.

@@ -32,6 +32,7 @@ impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Typed> {
         crate::depth::check_stack()?;
         self.begin_operand();
+        let first_domain = self.possible_domains.len();
         let value = self
             .operand(|binder| binder.bare_expr(node).map_err(|error| binder.blame(node, error)))?;
         // Each of these has said what its domain is.
@@ -41,6 +42,7 @@ impl Binder<'_> {
         ) {
             self.last_domain = None;
         }
+        self.note_possible_domains(node, first_domain);
         self.end_operand(node, &value);
         Ok(value)
     }
@@ -175,8 +177,11 @@ impl Binder<'_> {
     /// A call of a built-in function. The resolver writes a few of those out with an operand repeated, which is paid for.
     pub(super) fn resolved_call(&mut self, name: &str, args: Vec<Typed>) -> Result<Typed> {
         let given: usize = args.iter().map(|(arg, _)| limits::size(arg)).sum();
-        if let ("pg_typeof", [(_, ty)]) = (name, &args[..]) {
+        if let ("pg_typeof", [(value, ty)]) = (name, &args[..]) {
             self.resolver.enums.used.extend(ty.enums());
+            if let Some(oid) = self.oid_of_last_domain(ty)? {
+                return Ok(weir_expr::Resolver::type_of(value, oid));
+            }
         }
         let call = self.resolver.function(name, args)?;
         self.budget.charge(limits::size(&call.0).saturating_sub(given + 1)).map(|()| call)

@@ -166,6 +166,32 @@ impl Binder<'_> {
         Ok(Some((answer, yields)))
     }
 
+    /// The sequence that a `column` of the table with this `name` owns. A script that misspells either must not go on to
+    /// `setval(NULL, ...)`, so that is an error.
+    fn serial_sequence(&self, name: Expr, column: Expr) -> Expr {
+        let viewpoint = &self.viewpoint;
+        let owned = sequences(viewpoint).filter_map(|sequence| {
+            let (table, column) = sequence.owner?;
+            let table = self.catalog.table(table)?;
+            let key = vec![table.oid().into(), Value::text(&table.columns.get(column)?.name)];
+            Some((key, viewpoint.full_name(sequence.belongs.schema, &sequence.name)))
+        });
+        let mut table = self.oid_named(name.clone(), &Type::RegClass);
+        table.fold();
+        let oid = table.as_literal().and_then(Value::as_int);
+        let (known, code, what) =
+            match relations(viewpoint).iter().find(|it| Some(it.oid.into()) == oid) {
+                Some(relation) => {
+                    let names = relation.columns().map(|(_, it)| (Value::text(&it.name), true));
+                    (search(column.clone(), names), SqlState::UNDEFINED_COLUMN, "column")
+                }
+                None => (table.clone(), SqlState::UNDEFINED_TABLE, "relation"),
+            };
+        let is_missing = Expr::and([known.is_null(), !name.is_null(), !column.clone().is_null()]);
+        let error = Expr::Fail(Error::new(code, format!("{what} does not exist")));
+        Expr::when(is_missing, error, search(Expr::Array(vec![table, column]), owned))
+    }
+
     fn answer(&self, name: &str, args: Vec<Expr>, pretty: bool) -> Expr {
         let viewpoint = &self.viewpoint;
         let all = relations(viewpoint);
@@ -220,17 +246,7 @@ impl Binder<'_> {
                 }
                 search_texts(part_of(first, second.unwrap_or(Expr::literal(0))), answers)
             }
-            "pg_get_serial_sequence" => {
-                let owned = sequences(viewpoint).filter_map(|sequence| {
-                    let (table, column) = sequence.owner?;
-                    let table = self.catalog.table(table)?;
-                    let key =
-                        vec![table.oid().into(), Value::text(&table.columns.get(column)?.name)];
-                    Some((key, viewpoint.full_name(sequence.belongs.schema, &sequence.name)))
-                });
-                let table = self.oid_named(first, &Type::RegClass);
-                search(Expr::Array(vec![table, args[1].clone()]), owned)
-            }
+            "pg_get_serial_sequence" => self.serial_sequence(first, args[1].clone()),
             "pg_get_userbyid" => {
                 search(first, access::role_ids(viewpoint).map(|id| (id.0, viewpoint.role_name(id))))
             }

@@ -12,6 +12,7 @@ use weir_types::{Error, Result, SqlState};
 
 use super::order::Order;
 use super::{Binder, Text};
+use crate::ast::bail;
 
 /// Whose names the quoted bodies in a definition go by, when it is used.
 #[derive(Clone)]
@@ -28,8 +29,9 @@ impl<'a> Binder<'a> {
         let Some(default) = column.default.as_ref().filter(|_| !column.dropped) else {
             return Ok(Expr::NULL);
         };
+        let is_restyled = self.is_restyled([default], column.default_definition.as_ref());
         let is_local = |it: &&Definition| {
-            self.is_foreign(it) || self.is_caller() && it.goes_by_path(self.catalog)
+            self.is_foreign(it) || is_restyled || self.is_caller() && it.goes_by_path(self.catalog)
         };
         let Some(definition) = column.default_definition.as_ref().filter(is_local) else {
             return Ok(default.clone());
@@ -83,7 +85,12 @@ impl<'a> Binder<'a> {
     /// Loads one `view`, or else gives another that must be loaded first.
     fn load(&mut self, view: &'a View, goes_by_path: bool) -> Result<Option<&'a View>> {
         let may_need_subplans = self.subplans.is_some() && self.has_effect(&view.query.plan);
-        if !self.is_foreign(&view.definition) && !goes_by_path && !may_need_subplans {
+        let is_restyled = self.is_restyled(
+            view.query.plan.operators().flat_map(weir_plan::Plan::exprs),
+            Some(&view.definition),
+        );
+        if !self.is_foreign(&view.definition) && !is_restyled && !goes_by_path && !may_need_subplans
+        {
             let order = Order::of_view(&view.query.order, &view.key_origins);
             self.plain_views.insert(view.id, (Cow::Borrowed(&view.query), order));
             return Ok(None);
@@ -116,12 +123,58 @@ impl<'a> Binder<'a> {
         Ok(None)
     }
 
-    /// Whether what was bound for `definition` depends on a zone or a session other than this binder's.
+    /// Whether this is a statement's binder, and the catalog may have plans that release 0.2 has made.
+    fn doubts_plans(&self) -> bool {
+        self.session.is_some() && self.catalog.is_unverified()
+    }
+
+    /// Whether the materialized `view` must be read as a plain one, since it rests on a plan that is
+    /// [outdated](crate::ddl::outdated).
+    pub(super) fn must_compute(&self, view: &View) -> Result<bool> {
+        let is_outdated = |it: &View| {
+            let now = super::view(Text::Kept(&it.definition), it.materialized, self.catalog);
+            !now.is_ok_and(|(now, _)| now.query.plan == it.query.plan)
+        };
+        if !self.doubts_plans() || !self.catalog.views_from(view).any(is_outdated) {
+            return Ok(false);
+        }
+        // A plain one would follow its reader in these.
+        let is_fixed = |View { definition: it, .. }: &View| {
+            it.uses_zone && view.definition.zone != self.resolver.zone
+                || it.goes_by_path(self.catalog)
+        };
+        if self.catalog.views_from(view).any(is_fixed) {
+            bail!(
+                CANNOT_CONNECT_NOW,
+                "view {} has yet to be planned again since the upgrade",
+                view.name
+            );
+        }
+        Ok(true)
+    }
+
+    /// Whether what was bound for `definition` depends on a zone or a session other than this binder's, or may be outdated.
     fn is_foreign(&mut self, definition: &Definition) -> bool {
         self.resolver.used_zone |= definition.uses_zone;
         self.reads_settings |= definition.uses_session;
         definition.uses_zone && definition.zone != self.resolver.zone
+            || self.doubts_plans()
             || definition.uses_session && self.session.is_some()
+    }
+
+    /// Whether the `stored` expressions of `definition` may print an interval otherwise than this binder's session would.
+    fn is_restyled<'e>(
+        &mut self,
+        stored: impl IntoIterator<Item = &'e Expr>,
+        definition: Option<&Definition>,
+    ) -> bool {
+        let prints = stored.into_iter().any(Expr::prints_interval);
+        self.resolver.used_interval_style |= prints;
+        // A constant has been printed already, which only a new binding can tell.
+        let may_have_folded =
+            |it: &Definition| it.uses_zone && it.sql.to_ascii_lowercase().contains("interval");
+        prints && self.resolver.has_iso_intervals
+            || self.session.is_some() && definition.is_some_and(may_have_folded)
     }
 
     /// Whether what it binds will be run as it is. A plain view leaves the names in bodies to its readers.
@@ -136,6 +189,7 @@ impl<'a> Binder<'a> {
     {
         let mut binder = Binder::for_text(Text::Kept(definition), self.catalog);
         binder.resolver.zone = self.resolver.zone.clone();
+        binder.resolver.has_iso_intervals = self.resolver.has_iso_intervals;
         (binder.session, binder.has_eager_effect) = (self.session, self.has_eager_effect);
         let found = self.environment.is_none().then_some(self.inlined_before);
         let mut path = self.viewpoint.path.clone();
@@ -161,6 +215,7 @@ impl<'a> Binder<'a> {
             binder.inlined.values().for_each(|body| self.note_reads_of(body));
         }
         self.resolver.used_zone |= binder.resolver.used_zone;
+        self.resolver.used_interval_style |= binder.resolver.used_interval_style;
         self.reads_settings |= binder.reads_settings;
         *self.reads_catalog.get_mut() |= binder.reads_catalog.get();
         if self.is_caller() {

@@ -165,6 +165,8 @@ pub fn bind(
 ) -> Result<Bound> {
     let enums = enums::of(catalog);
     let params: Vec<Type> = params.iter().map(|ty| enums.off_wire(ty)).collect::<Result<_>>()?;
+    let has_iso_intervals = catalog.has_format_3()
+        && environment.setting("intervalstyle").is_some_and(|it| it == "iso_8601");
     let uses_host_math = std::cell::Cell::new(false);
     let attempt_with = |sharing, breaks_ties, may_share_domains| {
         let mut binder = Binder {
@@ -176,6 +178,7 @@ pub fn bind(
         (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
         binder.subplans = Some(Vec::new());
         binder.resolver.literal_zone = environment.literal_zone();
+        binder.resolver.has_iso_intervals = has_iso_intervals;
         binder.resolver.rounds_correctly &= !uses_host_math.get();
         let statement = match parsed.node.as_deref() {
             // Folding its constants cannot pause, so all of them share the fuel of one row.
@@ -223,10 +226,15 @@ pub fn bind(
     sources::trace(&mut statement, catalog);
     let uses = binder.all_uses();
     let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
-    let needs = Needs::of(&statement, &uses).and(binder.viewpoint.needs.take());
+    let mut needs = Needs::of(&statement, &uses).and(binder.viewpoint.needs.take());
+    needs.names_schema = binder.reads_catalog.get()
+        || !binder.mentions.is_empty()
+        || !binder.inlined.is_empty()
+        || !binder.resolver.enums.used.is_empty();
     let relations = statement.relations(&uses, catalog);
     crate::subscription::check_use(&relations, catalog)?;
-    let (reads_settings, reads_catalog) = (binder.reads_settings, binder.reads_catalog.get());
+    let reads_settings = binder.reads_settings || binder.resolver.used_interval_style;
+    let reads_catalog = binder.reads_catalog.get();
     Ok(Bound {
         statement,
         without_ties,
@@ -274,6 +282,9 @@ struct Binder<'a> {
     collation: std::cell::Cell<collation::Collation>,
     /// The domain of the expression that was bound last, if it has one.
     last_domain: Option<domain::Declared>,
+    /// The domains of the operands that `CASE` and the like may pass on, and where those of the last expression begin.
+    possible_domains: Vec<domain::Declared>,
+    first_possible_domain: usize,
     /// If its implicit casts are being written out, those that it has met.
     implicit_casts: Option<explicit::ImplicitCasts>,
     /// The relations that it takes rows or values from.
@@ -343,6 +354,7 @@ impl<'a> Binder<'a> {
             resolver: Resolver {
                 enums: enums::of(catalog),
                 rounds_correctly: catalog.has_format_3(),
+                has_format_3: catalog.has_format_3(),
                 ..Resolver::default()
             },
             budget: Budget::default(),
@@ -359,6 +371,8 @@ impl<'a> Binder<'a> {
             headings: Headings::default(),
             collation: Default::default(),
             last_domain: None,
+            possible_domains: Vec::new(),
+            first_possible_domain: 0,
             implicit_casts: None,
             uses: BTreeSet::new(),
             mentions: BTreeSet::new(),

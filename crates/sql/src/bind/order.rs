@@ -162,10 +162,12 @@ impl Order {
         self.up_to_last(|origin| origin == Origin::Clause)
     }
 
-    /// The keys that an earlier `ORDER BY` asked for.
-    pub fn of_subqueries(&self) -> Vec<SortKey> {
-        let is_earlier = |it: &&(SortKey, Origin)| it.1 == Origin::EarlierClause;
-        self.keys.iter().filter(is_earlier).map(|(key, _)| *key).collect()
+    /// The first keys, as far as some `ORDER BY` asked for them. Those of the latest are left out if it `is_dropped`.
+    pub fn leading_clauses(&self, is_dropped: bool) -> Vec<SortKey> {
+        let keys = self.keys.iter().skip_while(|it| is_dropped && it.1 == Origin::Clause);
+        let is_written =
+            |it: &&(SortKey, Origin)| matches!(it.1, Origin::Clause | Origin::EarlierClause);
+        keys.take_while(is_written).map(|(key, _)| *key).collect()
     }
 
     fn up_to_last(&self, test: impl Fn(Origin) -> bool) -> Vec<SortKey> {

@@ -381,6 +381,7 @@ impl Binder<'_> {
             let column = self
                 .sort_target(ast::required(&by.node)?, "ORDER BY", targets)
                 .map_err(|error| self.mark_at(Some(node), error))?;
+            require_order(&targets.values[column].1)?;
             let key = sort_key(by, column)?;
             if order.iter().all(|earlier| earlier.column != column) {
                 order.push(key);
@@ -486,6 +487,11 @@ fn require_equality(ty: &Type) -> Result<()> {
         bail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {ty}");
     }
     Ok(())
+}
+
+/// Refuses a type whose values Weir keeps in another order than PostgreSQL's.
+pub(super) fn require_order(ty: &Type) -> Result<()> {
+    crate::ast::refuse(ty.any_scalar(&|ty| *ty == Type::Hstore), "ORDER BY an hstore")
 }
 
 /// Refuses a type whose equal values cannot be found by their keys.

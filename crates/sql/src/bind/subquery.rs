@@ -85,10 +85,7 @@ impl Binder<'_> {
         let is_plain = select.op() == SetOperation::SetopNone
             && select.limit_offset.is_none()
             && select.having_clause.is_none();
-        let keys = match is_plain && !select.sort_clause.is_empty() {
-            true => order.of_subqueries(),
-            false => order.written(),
-        };
+        let keys = order.leading_clauses(is_plain && !select.sort_clause.is_empty());
         let (plan, mut exprs) = match plan {
             Plan::Project { input, exprs } => (*input, exprs),
             plan => {
@@ -206,12 +203,18 @@ impl Binder<'_> {
         &mut self,
         types: impl IntoIterator<Item = (usize, Type)>,
     ) -> Result<Vec<Spelling>> {
+        // Any style tells intervals apart.
+        let used_interval_style = self.resolver.used_interval_style;
+        let has_iso_intervals = std::mem::take(&mut self.resolver.has_iso_intervals);
         let spell = |(index, ty)| {
             let text =
                 self.resolver.cast((Expr::Column(0), ty), &Type::Text, CastContext::Explicit)?;
             Ok(Spelling { index, text })
         };
-        types.into_iter().filter(|(_, ty)| ty.has_spellings()).map(spell).collect()
+        let spellings = types.into_iter().filter(|(_, ty)| ty.has_spellings()).map(spell).collect();
+        self.resolver.used_interval_style = used_interval_style;
+        self.resolver.has_iso_intervals = has_iso_intervals;
+        spellings
     }
 
     /// Keeps the rows of `stage` for which `predicate` is true.

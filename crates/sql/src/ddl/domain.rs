@@ -82,6 +82,18 @@ impl Editor {
                 }
                 domain
             }
+            NodeEnum::CommentStmt(statement)
+                if statement.objtype() == ObjectType::ObjectDomconstraint =>
+            {
+                let [of, name] = &cast!(ast::required(&statement.object)?, List).items[..] else {
+                    return Err(ast::malformed());
+                };
+                let mut domain = self.domain_named(&cast!(of, TypeName).names)?;
+                let place = place_of(&domain, &cast!(name, String).sval)?;
+                domain.checks[place].comment =
+                    Some(statement.comment.clone()).filter(|text| !text.is_empty());
+                domain
+            }
             NodeEnum::CommentStmt(statement) => {
                 let mut domain =
                     self.domain_named(&cast!(ast::required(&statement.object)?, TypeName).names)?;

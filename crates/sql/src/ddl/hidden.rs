@@ -110,7 +110,7 @@ impl Editor {
                 |it: &&Generated| number == changed || it.expr.columns().contains(&changed);
             let Some(old) = column.generated.as_ref().filter(is_affected) else { continue };
             let text = Text::Kept(&old.definition);
-            let (new, ty) = if column.hidden {
+            let (mut new, ty) = if column.hidden {
                 computed::indexed(text, &table, &self.catalog)?
             } else if number == changed {
                 (computed::generated(text, (&table, column), &self.catalog)?, column.ty.clone())
@@ -119,8 +119,13 @@ impl Editor {
                 return Err(Error::new(SqlState::FEATURE_NOT_SUPPORTED, message));
             };
             check_key_types(column.hidden.then_some(&ty).into_iter())?;
-            if new.expr != old.expr {
+            if !column.hidden {
+                new.expr = new.expr.with_math_of(&old.expr);
+            }
+            if new.expr != old.expr && column.hidden {
                 self.rewrite(id);
+            } else if new.expr != old.expr {
+                self.require_same_values((id, number), &new.expr);
             }
             self.place_column((id, number), Column { ty, generated: Some(new), ..column.clone() });
         }

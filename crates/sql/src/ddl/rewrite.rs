@@ -44,6 +44,23 @@ impl Editor {
         self.rewrite(table).values.insert(number, value);
     }
 
+    /// PostgreSQL casts the old values of a generated column whose type changes, where Weir has them `computed` again. So
+    /// the rewrite fails at a row for which those differ.
+    pub(super) fn require_same_values(
+        &mut self,
+        (table, number): (TableId, usize),
+        computed: &Expr,
+    ) {
+        let values = &mut self.rewrite(table).values;
+        let cast = values.remove(&number).unwrap_or(Expr::Column(number));
+        let error = weir_types::Error::unsupported(
+            "a new type for a generated column that would give it other values",
+        )
+        .with_hint("Drop the column, and add it again.");
+        let is_same = cast.clone().not_distinct(computed.clone());
+        values.insert(number, Expr::when(is_same, cast, Expr::Fail(error)));
+    }
+
     /// Replaces the table that is to be rewritten, if it was there `before` the statement.
     pub(super) fn finish_rewrite(&mut self, before: &Catalog) -> Result<Option<Fill>> {
         let Some(Rewrite { table: old, mut values }) = self.rewrite.take() else { return Ok(None) };
@@ -55,6 +72,8 @@ impl Editor {
         for (number, column) in table.columns.iter_mut().enumerate() {
             let missing = std::mem::replace(&mut column.missing, Value::Null);
             row.push(match values.remove(&number) {
+                // A generated column's is computed only to see whether it fails.
+                Some(value) if number < width && !column.is_vacant() && !column.hidden => value,
                 _ if column.is_vacant() || column.generated.is_some() => Expr::NULL,
                 Some(value) => value,
                 None if number < width => Expr::Column(number),

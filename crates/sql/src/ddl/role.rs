@@ -22,12 +22,15 @@ const MAX_SETTINGS: usize = 64;
 /// How much a plain role may store for itself. That takes no grant, and counts toward the limit on the whole schema.
 const MAX_OWN_SETTINGS_BYTES: usize = 64 << 10;
 
-/// The role whose password `alter` sets, if it does nothing else.
+/// The role whose password `alter` sets, if it does nothing else. The name is empty for `CURRENT_USER`.
 pub(super) fn password_of(alter: &AlterRoleStmt) -> Option<&str> {
     let [Node { node: Some(pg_query::NodeEnum::DefElem(option)) }] = &alter.options[..] else {
         return None;
     };
-    (option.defname == "password").then_some(&alter.role.as_ref()?.rolename)
+    use pg_query::protobuf::RoleSpecType::{RolespecCurrentRole, RolespecCurrentUser};
+    let role = alter.role.as_ref().filter(|_| option.defname == "password")?;
+    let is_current = matches!(role.roletype(), RolespecCurrentRole | RolespecCurrentUser);
+    (is_current || !role.rolename.is_empty()).then_some(&role.rolename)
 }
 
 impl Editor {

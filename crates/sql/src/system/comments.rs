@@ -38,6 +38,9 @@ pub(crate) fn all(at: &Viewpoint) -> Vec<Comment> {
         };
         add(it.oid, "pg_constraint", 0, comment.as_deref());
     }
+    for (oid, _, check) in super::domains::checks(at) {
+        add(oid, "pg_constraint", 0, check.comment.as_deref());
+    }
     at.enums().for_each(|it| add(it.id.0, "pg_type", 0, it.comment.as_deref()));
     at.domains().for_each(|it| add(it.id.0, "pg_type", 0, it.base.comment.as_deref()));
     at.routines().for_each(|it| add(it.id.0, "pg_proc", 0, it.comment.as_deref()));

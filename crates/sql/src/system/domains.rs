@@ -3,18 +3,21 @@
 use weir_plan::{Check, Domain};
 use weir_types::Value;
 
-use super::objects::FIRST_PART_OID;
+use super::objects::{FIRST_PART_OID, PartOids};
 use super::postgres::{category, collation_of, storage};
 use super::{Rows, definitions, row};
 use crate::viewpoint::Viewpoint;
 
 /// Above those of all the constraints of tables.
-const FIRST_CHECK_OID: u32 = FIRST_PART_OID + (1 << 28);
+const FIRST_CHECK_OID: u32 = FIRST_PART_OID + PartOids::COUNT;
 
 /// Each check of a domain, with its oid.
 pub(crate) fn checks<'a>(at: &Viewpoint<'a>) -> impl Iterator<Item = (u32, &'a Domain, &'a Check)> {
     let all = at.domains().flat_map(|domain| domain.checks.iter().map(move |it| (&**domain, it)));
-    (FIRST_CHECK_OID..).zip(all).map(|(oid, (domain, check))| (oid, domain, check))
+    let mut oids = PartOids::default();
+    all.map(move |(domain, check)| {
+        (oids.of(FIRST_CHECK_OID, domain.id.0, &check.name), domain, check)
+    })
 }
 
 /// Those of `pg_constraint`.

@@ -13,8 +13,24 @@ use weir_types::Type;
 use super::{INFORMATION_SCHEMA, SYSTEM_SCHEMAS, TABLES};
 use crate::viewpoint::Viewpoint;
 
-/// Constraints and defaults have no ids, so they are numbered from here in each version of a catalog.
+/// Constraints and defaults have no ids, so their oids are made up, from here on.
 pub(super) const FIRST_PART_OID: u32 = 1 << 30;
+
+/// Gives each part an oid that follows from its owner and its name, so that no other DDL hands it to another part.
+#[derive(Default)]
+pub(super) struct PartOids(weir_types::HashSet<u32>);
+
+impl PartOids {
+    /// How many oids there are for each kind of part.
+    pub const COUNT: u32 = 1 << 28;
+
+    /// The oid, counted from `first`, of the part `name` of the object whose oid is `owner`.
+    pub fn of(&mut self, first: u32, owner: u32, name: &str) -> u32 {
+        let hash = crc32fast::hash(&[&owner.to_le_bytes(), name.as_bytes()].concat());
+        let mut oids = (hash % Self::COUNT..).map(|it| first + it % Self::COUNT);
+        oids.find(|&oid| self.0.insert(oid)).expect("a catalog has fewer parts than that")
+    }
+}
 
 /// A row of `pg_class`.
 pub(crate) struct Relation<'a> {
@@ -290,7 +306,7 @@ impl Constraint<'_> {
 }
 
 pub(crate) fn constraints<'a>(at: &Viewpoint<'a>) -> Vec<Constraint<'a>> {
-    let (catalog, mut constraints) = (at.catalog, Vec::new());
+    let (catalog, mut constraints, mut oids) = (at.catalog, Vec::new(), PartOids::default());
     for table in tables(at) {
         let keys = catalog.indexes_of(table.id).iter().filter(|i| i.ready && i.constraint);
         let keys = keys.map(|index| match index.id == table.primary {
@@ -303,7 +319,7 @@ pub(crate) fn constraints<'a>(at: &Viewpoint<'a>) -> Vec<Constraint<'a>> {
             Some((&key.name, Rule::Foreign { key, parent: catalog.table(index.table)?, index }))
         });
         for (name, rule) in keys.chain(checks).chain(foreign) {
-            let oid = FIRST_PART_OID + constraints.len() as u32;
+            let oid = oids.of(FIRST_PART_OID, table.oid(), name);
             constraints.push(Constraint { oid, name, table, rule });
         }
     }

@@ -5,7 +5,7 @@
 use weir_plan::{Column, Identity, ObjectId, Privilege, RoleId, Table};
 use weir_types::{Type, Value};
 
-use super::objects::{self, Kind, Rule, constraints, relations};
+use super::objects::{self, Kind, Rule};
 use super::{Declaration, Rows, Source, access, definitions, routines, row};
 use crate::viewpoint::Viewpoint;
 
@@ -72,6 +72,24 @@ pub(super) static TABLES: &[Declaration] = &[
         Source::Catalog(super::domains::standard)),
 ];
 
+/// The standard shows a role only what it has some privilege on.
+fn is_shown(at: &Viewpoint, id: ObjectId) -> bool {
+    let mut privileges = Privilege::ON_RELATIONS.iter().chain([&Privilege::Usage]);
+    privileges.any(|&it| crate::needs::allows(at.path.role, id, it, at.catalog))
+}
+
+fn relations<'a>(at: &Viewpoint<'a>) -> Vec<objects::Relation<'a>> {
+    let mut all = objects::relations(at);
+    all.retain(|it| it.id().is_none_or(|id| is_shown(at, id)));
+    all
+}
+
+fn constraints<'a>(at: &Viewpoint<'a>) -> Vec<objects::Constraint<'a>> {
+    let mut all = objects::constraints(at);
+    all.retain(|it| is_shown(at, ObjectId::Table(it.table.id)));
+    all
+}
+
 fn yes_no(yes: bool) -> &'static str {
     if yes { "YES" } else { "NO" }
 }
@@ -122,7 +140,8 @@ fn tables(at: &Viewpoint) -> Rows {
 }
 
 fn views(at: &Viewpoint) -> Rows {
-    let plain = objects::views(at).filter(|view| !view.materialized);
+    let plain = objects::views(at)
+        .filter(|view| !view.materialized && is_shown(at, ObjectId::View(view.id)));
     plain
         .map(|view| {
             row![at.name_of(view.belongs.schema), &*view.name, definitions::view(view, at).ok()]
@@ -271,7 +290,9 @@ fn references(at: &Viewpoint) -> Rows {
 }
 
 fn checks(at: &Viewpoint) -> Rows {
-    let checks = objects::tables(at).flat_map(|table| table.own_checks().map(move |c| (table, c)));
+    let checks = objects::tables(at)
+        .filter(|it| is_shown(at, ObjectId::Table(it.id)))
+        .flat_map(|table| table.own_checks().map(move |c| (table, c)));
     let rows = checks.map(|(table, check)| {
         let text = definitions::condition((&check.expr, &check.definition), table, at, false).ok();
         [beside(at, table, &check.name), row![text]].concat()
@@ -280,20 +301,24 @@ fn checks(at: &Viewpoint) -> Rows {
 }
 
 fn sequences(at: &Viewpoint) -> Rows {
-    let rows = objects::sequences(at).map(|sequence| {
-        let numbers = [sequence.start, sequence.min, sequence.max, sequence.increment];
-        let mut row =
-            row![at.name_of(sequence.belongs.schema), &*sequence.name, sequence.ty.to_string()];
-        row.extend(numbers.map(|number| number.to_string().into()));
-        row.push(yes_no(sequence.cycle).into());
-        row
-    });
+    let rows = objects::sequences(at).filter(|it| is_shown(at, ObjectId::Sequence(it.id))).map(
+        |sequence| {
+            let numbers = [sequence.start, sequence.min, sequence.max, sequence.increment];
+            let mut row =
+                row![at.name_of(sequence.belongs.schema), &*sequence.name, sequence.ty.to_string()];
+            row.extend(numbers.map(|number| number.to_string().into()));
+            row.push(yes_no(sequence.cycle).into());
+            row
+        },
+    );
     rows.collect()
 }
 
 fn used_tables(at: &Viewpoint) -> Rows {
     let mut rows = Vec::new();
-    for view in objects::views(at).filter(|view| !view.materialized) {
+    for view in objects::views(at)
+        .filter(|view| !view.materialized && is_shown(at, ObjectId::View(view.id)))
+    {
         let used =
             view.uses.iter().filter(|id| matches!(id, ObjectId::Table(_) | ObjectId::View(_)));
         rows.extend(used.filter_map(|&id| at.catalog.object(id)).map(|it| {

@@ -161,7 +161,10 @@ pub(super) fn reads_data(statement: &Statement, needs: &Needs) -> bool {
 
 pub(super) fn constant_row(statement: &Statement, needs: &Needs) -> Option<PackedRows> {
     let is_plain = matches!(statement, Statement::Query { locking: false, .. });
-    let exprs = match &query_of(statement).filter(|_| is_plain && !needs.names_a_relation())?.plan {
+    let exprs = match &query_of(statement)
+        .filter(|_| is_plain && !needs.names_a_relation() && !needs.names_schema())?
+        .plan
+    {
         Plan::Constant { rows, .. } if rows.len() == 1 => &rows[0],
         Plan::Project { input, exprs } if **input == Plan::unit() => exprs,
         _ => return None,

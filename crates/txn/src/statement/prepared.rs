@@ -1,5 +1,6 @@
 //! One session's statement. Its binding may be replaced, but never by one that its client could tell apart.
 
+use std::mem::discriminant;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -162,10 +163,13 @@ impl Prepared {
             .with_hint("Prepare the statement again.")
     }
 
-    /// Takes a newer binding, provided that clients could not tell.
+    /// Takes a newer binding, provided that clients could not tell, and that it is run in the same way. That has been chosen
+    /// by the old one, and a query that locks the rows of a table goes the way of a write.
     pub fn rebind(&self, binding: Arc<Binding>) -> Result<Arc<Binding>> {
         let mut current = self.binding.lock();
-        if binding.statement.columns() != current.statement.columns() {
+        let (new, old) = (&binding.statement, &current.statement);
+        let is_run_alike = discriminant(new) == discriminant(old) || new.writes() && old.writes();
+        if new.columns() != old.columns() || !is_run_alike {
             return Err(Prepared::outdated());
         }
         *current = binding.clone();

@@ -28,7 +28,7 @@ impl Value {
             Type::Int4 => Self::Int(i32::from_be_bytes(exactly(bytes)?).into()),
             Type::Int8 => Self::Int(i64::from_be_bytes(exactly(bytes)?)),
             Type::Oid | Type::RegClass | Type::RegNamespace | Type::RegType => {
-                Self::Int(u32::from_be_bytes(exactly(bytes)?).into())
+                Self::int(Some(u32::from_be_bytes(exactly(bytes)?).into()), ty)?
             }
             Type::Float4 => Self::Float(f32::from_be_bytes(exactly(bytes)?).into()),
             Type::Float8 => Self::Float(f64::from_be_bytes(exactly(bytes)?)),

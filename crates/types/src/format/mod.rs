@@ -9,6 +9,7 @@ mod bits;
 mod compact;
 mod digits;
 mod hstore;
+mod iso_interval;
 mod range;
 mod text;
 

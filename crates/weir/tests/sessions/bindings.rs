@@ -513,3 +513,50 @@ fn a_block_that_has_seen_the_schema_is_shown_its_index_of_a_table_that_has_since
     let shown = client.ask("SELECT indexdef FROM pg_indexes WHERE indexname = 'few'");
     assert!(shown.contains("WHERE (id = 1)"), "{shown}");
 }
+
+#[test]
+fn a_prepared_lock_survives_its_relation_becoming_another_kind() {
+    let (mut cluster, _admin, _client) = start();
+    let mut client = cluster.workers[0].connect().unwrap();
+    let [plain, materialized] = ["VIEW x", "MATERIALIZED VIEW x"];
+    client.batch_execute("CREATE MATERIALIZED VIEW x AS SELECT id FROM t").unwrap();
+    for (old, new) in [(materialized, plain), (plain, materialized)] {
+        let prepared = client.prepare("SELECT id FROM x FOR SHARE").unwrap();
+        client.batch_execute(&format!("DROP {old}; CREATE {new} AS SELECT id FROM t")).unwrap();
+        match client.query(&prepared, &[]) {
+            Ok(rows) => assert_eq!(rows.len(), 2),
+            Err(error) => assert_eq!(error.code().map(|it| it.code()), Some("0A000"), "{error}"),
+        }
+        assert_eq!(client.query("SELECT id FROM x FOR SHARE", &[]).unwrap().len(), 2);
+    }
+    cluster.check_alive().unwrap();
+}
+
+#[test]
+fn a_worker_that_restarts_before_any_change_of_the_schema_binds_as_its_peers_do() {
+    let mut cluster = crate::cluster();
+    assert!(cluster.workers[0].stop().unwrap().success());
+    cluster.workers[0].start().unwrap();
+    cluster.wait_healthy().unwrap();
+    let sql =
+        "SELECT log10(n / 100.0::float8), sinh(n / 100.0::float8) FROM generate_series(1, 500) n";
+    let [restarted, peer] = [0, 1].map(|nth| {
+        wait_for("rows", || weir_harness::text_rows(&mut cluster.workers[nth].connect()?, sql))
+            .unwrap()
+    });
+    assert!(restarted == peer, "the two workers round differently");
+}
+
+#[test]
+fn a_prepared_create_table_as_has_the_rights_of_the_day() {
+    let (cluster, mut admin, _client) = start();
+    admin.must("CREATE ROLE web; GRANT SELECT ON t TO web");
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute("SET ROLE web").unwrap();
+    let copy = client.prepare("CREATE TEMP TABLE x ON COMMIT DROP AS SELECT id FROM t").unwrap();
+    admin.must("DROP TABLE t; CREATE TABLE t AS SELECT 1 id; GRANT SELECT ON t TO web");
+    assert_eq!(client.execute(&copy, &[]).unwrap(), 1);
+    admin.must("REVOKE SELECT ON t FROM web");
+    let error = client.execute(&copy, &[]).unwrap_err();
+    assert_eq!(error.code().map(|it| it.code()), Some("42501"));
+}

@@ -123,7 +123,7 @@ fn a_shared_query_has_its_effects_only_if_some_row_comes_to_it() {
             false,
         ),
         (
-            "SELECT (SELECT min(v) FROM m) v FROM @ UNION ALL SELECT (SELECT max(v) FROM m) FROM jobs WHERE rank = 100",
+            "SELECT count(v) v FROM (SELECT (SELECT min(v) FROM m) v FROM @ UNION ALL SELECT (SELECT max(v) FROM m) FROM taken) u",
             false,
         ),
         ("SELECT (SELECT v FROM m WHERE m.id = j.queue + 1 LIMIT 1) v FROM @", true),
@@ -186,7 +186,7 @@ fn a_sort_has_the_effects_beneath_it_and_spares_those_above() {
 fn set_config_changes_no_literal_or_name_of_its_own_statement() {
     let cases = [
         (
-            "SELECT set_config(name, '9000', true), 1::bigint v FROM pg_settings WHERE name IN ('lock_timeout', 'idle_in_transaction_session_timeout')",
+            "SELECT 1::bigint v, set_config(name, '9000', true) FROM pg_settings WHERE name IN ('lock_timeout', 'idle_in_transaction_session_timeout')",
             false,
         ),
         (
@@ -197,7 +197,7 @@ fn set_config_changes_no_literal_or_name_of_its_own_statement() {
             "SELECT set_config('search_path', 'pg_catalog', true), set_config('a.b', length(current_schema)::text, true); SELECT current_setting('a.b')::bigint v",
             false,
         ),
-        ("CREATE SCHEMA other CREATE SEQUENCE s START 50; SELECT 0::bigint v", false),
+        ("CREATE SCHEMA other;CREATE SEQUENCE other.s START 50; SELECT 0::bigint v", false),
         (
             "SELECT set_config('search_path', 'other', true), set_config('a.b', nextval('s')::text, true); SELECT current_setting('a.b')::bigint v",
             true,

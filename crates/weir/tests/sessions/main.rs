@@ -6,6 +6,7 @@ mod bindings;
 mod client;
 mod commits;
 mod crowding;
+mod differences;
 mod effects;
 mod guarantees;
 mod harm;

@@ -225,6 +225,16 @@ enum Demand {
     All,
 }
 
+impl Demand {
+    fn at_most_first(self) -> Demand {
+        if self == Demand::All { Demand::First } else { self }
+    }
+
+    fn all_if_any(self) -> Demand {
+        if self == Demand::None { self } else { Demand::All }
+    }
+}
+
 /// Finds the reads of one step.
 struct Search<'a> {
     params: &'a Range<usize>,
@@ -241,8 +251,7 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn visit(&mut self, plan: &Plan, conditions: &[Condition], demand: Demand) {
-        let at_most_first = if demand == Demand::All { Demand::First } else { demand };
-        let all_if_any = if demand == Demand::None { demand } else { Demand::All };
+        let (at_most_first, all_if_any) = (demand.at_most_first(), demand.all_if_any());
         match plan {
             Plan::FlatMap { input, function } => {
                 let mentions = function.args.iter().filter(|it| is_among(it, self.params)).count();
@@ -293,38 +302,44 @@ impl Search<'_> {
                     self.visit(input, conditions, if is_reached { demand } else { Demand::None });
                 }
             }
-            Plan::Join { kind, left, right, on, .. } => {
-                self.visit(left, conditions, demand);
-                if !reads_anywhere(right, self.params) {
-                    return;
-                }
-                let needs_one = matches!(kind, JoinKind::Semi | JoinKind::Anti) && on.is_empty();
-                let mut demand = if needs_one { at_most_first } else { demand };
-                let mut conditions = conditions.to_vec();
-                // PostgreSQL may start any other join from its right side.
-                let is_second =
-                    matches!(kind, JoinKind::Left | JoinKind::Anti) || joins_a_value(plan);
-                match deciding_part(left).filter(|_| is_second) {
-                    Some(part) if (self.can_be_tested)(part) => {
-                        conditions.push(Condition::Rows(part.clone()));
-                    }
-                    Some(_) => demand = Demand::None,
-                    None => {}
-                }
-                let known = self.implied.len();
-                let mut part = deciding_part(left);
-                while let Some(it) = part {
-                    self.implied.push(Condition::Rows(it.clone()));
-                    part =
-                        if let Plan::Join { left, .. } = it { deciding_part(left) } else { None };
-                }
-                self.visit(right, &conditions, demand);
-                self.implied.truncate(known);
-            }
+            Plan::Join { .. } => self.visit_join(plan, conditions, demand),
             Plan::Table { .. }
             | Plan::View { .. }
             | Plan::Constant { .. }
             | Plan::WorkingTable { .. } => {}
         }
+    }
+
+    fn visit_join(&mut self, plan: &Plan, conditions: &[Condition], demand: Demand) {
+        let Plan::Join { kind, left, right, on, .. } = plan else { unreachable!("it is a join") };
+        self.visit(left, conditions, demand);
+        if !reads_anywhere(right, self.params) {
+            return;
+        }
+        let needs_one = matches!(kind, JoinKind::Semi | JoinKind::Anti) && on.is_empty();
+        let mut demand = match kind {
+            _ if needs_one => demand.at_most_first(),
+            // PostgreSQL may hash the padded side, but only by a key.
+            JoinKind::Left if !on.is_empty() => demand.all_if_any(),
+            _ => demand,
+        };
+        let mut conditions = conditions.to_vec();
+        // PostgreSQL may start any other join from its right side.
+        let is_second = matches!(kind, JoinKind::Left | JoinKind::Anti) || joins_a_value(plan);
+        match deciding_part(left).filter(|_| is_second) {
+            Some(part) if (self.can_be_tested)(part) => {
+                conditions.push(Condition::Rows(part.clone()));
+            }
+            Some(_) => demand = Demand::None,
+            None => {}
+        }
+        let known = self.implied.len();
+        let mut part = deciding_part(left);
+        while let Some(it) = part {
+            self.implied.push(Condition::Rows(it.clone()));
+            part = if let Plan::Join { left, .. } = it { deciding_part(left) } else { None };
+        }
+        self.visit(right, &conditions, demand);
+        self.implied.truncate(known);
     }
 }

@@ -224,6 +224,13 @@ impl<'a> Binder<'a> {
         (earlier, earlier.map_or(own, |it| &it.path).clone())
     }
 
+    /// The `search_path` that a routine has set for the body that is being bound.
+    pub(in crate::bind) fn path_of_routine(&self) -> Option<&'a str> {
+        let mut callers =
+            self.frames.iter().rev().filter_map(|it| self.catalog.routine(it.routine));
+        callers.find_map(|it| it.own_path.as_deref())
+    }
+
     /// Where a quoted body looks for names. A definition needs them when it is made, and a dump makes its views under an
     /// empty path. So there it goes on to the schemas that the routine's later callers would most likely have.
     fn path_within(&self, routine: &Routine, callers: &SearchPath) -> SearchPath {

@@ -1,0 +1,177 @@
+//! Where Weir keeps or computes something otherwise than PostgreSQL, a statement still has PostgreSQL's result, or is refused.
+
+use weir_harness::{Postgres, text_rows};
+
+/// Runs `schema` and then each of `cases` on Weir and on PostgreSQL. Each says whether Weir may refuse it. One that
+/// is an error in PostgreSQL ends with `-- Fails.`
+fn compare(schema: &str, cases: &[(&str, bool)]) {
+    let servers = (crate::cluster(), Postgres::start().unwrap());
+    let mut clients = [servers.0.workers[0].connect().unwrap(), servers.1.connect().unwrap()];
+    clients.iter_mut().for_each(|client| client.batch_execute(schema).unwrap());
+    let mut differences = Vec::new();
+    for &(sql, may_be_refused) in cases {
+        let [found, wanted] = clients.each_mut().map(|client| {
+            text_rows(client, sql).map_err(|error| {
+                let code = error.downcast_ref().and_then(postgres::Error::code);
+                code.map(|it| it.code().to_owned())
+            })
+        });
+        assert_eq!(wanted.is_err(), sql.ends_with("-- Fails."), "{sql}: {wanted:?}");
+        if found != wanted && !(may_be_refused && found == Err(Some("0A000".to_owned()))) {
+            differences.push(format!("{sql}: {found:?} for {wanted:?}"));
+        }
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+#[test]
+fn an_interval_has_the_sessions_style_inside_text_json_and_rows() {
+    let schema = "CREATE TABLE waits (id int PRIMARY KEY, span interval, note text DEFAULT interval '1 hour'::text);
+        INSERT INTO waits VALUES (1, '1 day 2.5 seconds'), (2, NULL);
+        CREATE VIEW shown AS SELECT id, span::text, interval '1 year'::text AS most FROM waits;
+        PREPARE kept AS SELECT span::text FROM waits WHERE id = 1";
+    let reads = [
+        "SELECT interval '1 day'::text, ARRAY[interval '1 day 1 hour']::text, ARRAY[interval '1 day']::text[]",
+        "SELECT span || '!', concat(span, 1), format('%s', span), quote_literal(span) FROM waits ORDER BY id",
+        "SELECT to_json(w), to_jsonb(span), json_build_object(id, span), w::text, w FROM waits w ORDER BY id",
+        "SELECT json_agg(span ORDER BY id), array_to_string(array_agg(span ORDER BY id), ' ') FROM waits",
+        "SELECT span::interval(3), ARRAY[span::interval day to second] FROM waits ORDER BY id",
+        "SELECT * FROM shown ORDER BY id",
+        "EXECUTE kept",
+        "INSERT INTO waits SELECT max(id) + 1 FROM waits RETURNING note",
+        "UPDATE waits SET note = span WHERE id = 1 RETURNING note",
+    ];
+    let styles =
+        ["SET IntervalStyle = postgres", "SET IntervalStyle = iso_8601", "RESET IntervalStyle"];
+    let cases = styles.into_iter().flat_map(|style| [style].into_iter().chain(reads));
+    compare(schema, &Vec::from_iter(cases.map(|sql| (sql, false))));
+}
+
+#[test]
+fn no_pattern_takes_other_text() {
+    compare(
+        r"CREATE TABLE patterns AS SELECT '(\w+?)+?a' AS lazy, '<(.*?)>' AS plain",
+        &[
+            (r"SELECT regexp_match('aba', '(\w+?)+?a')", true),
+            ("SELECT substring('aba', lazy) FROM patterns", true),
+            ("SELECT regexp_matches('aba', lazy, 'g') FROM patterns", true),
+            (r"SELECT regexp_replace('aba', lazy, '<\1>') FROM patterns", true),
+            ("SELECT regexp_match('abcb', 'a??(?:abc)??b')", true),
+            (
+                "SELECT 'aba' ~ lazy, regexp_like('aba', lazy), regexp_match('<a><b>', plain) FROM patterns",
+                false,
+            ),
+            (
+                "SELECT regexp_replace('(a)+?', '(a)+?', 'b', 'q'), regexp_match('abab', '(ab)+')",
+                false,
+            ),
+        ],
+    );
+}
+
+#[test]
+fn pg_typeof_names_a_domain() {
+    compare(
+        "CREATE DOMAIN amount AS int; CREATE TABLE bills (total amount); INSERT INTO bills VALUES (1);
+        CREATE VIEW due AS TABLE bills",
+        &[
+            ("SELECT pg_typeof(1::amount)::text, pg_typeof(1::amount), pg_typeof(1::amount::int)", false),
+            ("SELECT pg_typeof(total), pg_typeof(total + 1), pg_typeof((SELECT total)) FROM bills", false),
+            ("SELECT pg_typeof(total) FROM due", false),
+            ("SELECT pg_typeof(coalesce(total, total)) FROM bills", true),
+            ("SELECT pg_typeof(CASE WHEN total > 0 THEN 1 END) FROM bills", false),
+        ],
+    );
+}
+
+#[test]
+fn hstores_are_in_no_other_order() {
+    compare(
+        "CREATE EXTENSION hstore; CREATE TABLE tags (id int, pairs hstore);
+        INSERT INTO tags VALUES (1, 'a=>1, b=>2'), (2, 'zzzzzzzz=>1'), (3, 'b=>NULL'), (4, 'aa=>1')",
+        &[
+            ("SELECT id FROM tags ORDER BY pairs", true),
+            ("SELECT array_agg(id ORDER BY pairs) FROM tags", true),
+            ("SELECT id, rank() OVER (ORDER BY pairs) FROM tags ORDER BY id", true),
+            ("SELECT DISTINCT id, pairs FROM tags ORDER BY id", false),
+        ],
+    );
+}
+
+#[test]
+fn a_generated_column_keeps_its_values_when_its_type_changes() {
+    compare(
+        "CREATE TABLE parts (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED, third int GENERATED ALWAYS AS (id / 3.0) STORED);
+        INSERT INTO parts VALUES (1), (3)",
+        &[
+            ("ALTER TABLE parts ALTER twice TYPE bigint", false),
+            ("ALTER TABLE parts ALTER twice TYPE text; SELECT twice FROM parts ORDER BY id", false),
+            ("ALTER TABLE parts ALTER third TYPE numeric(4, 2)", true),
+            ("SELECT third::float8 FROM parts ORDER BY id", false),
+        ],
+    );
+}
+
+#[test]
+fn a_constraint_keeps_its_oid_through_other_changes() {
+    compare(
+        "CREATE DOMAIN low AS int CHECK (VALUE < 9); CREATE DOMAIN high AS int CONSTRAINT kept CHECK (VALUE > 9);
+        CREATE TABLE first (id int PRIMARY KEY); CREATE TABLE second (id int CONSTRAINT kept CHECK (id > 0))",
+        &[
+            ("CREATE TABLE seen AS SELECT oid::bigint AS number FROM pg_constraint WHERE conname = 'kept'", false),
+            ("ALTER TABLE first ADD CHECK (id < 9), ADD UNIQUE (id); DROP DOMAIN low", false),
+            ("SELECT conname FROM pg_constraint JOIN seen ON number = oid::bigint", false),
+        ],
+    );
+}
+
+#[test]
+fn questions_about_settings_and_the_schema_have_postgresqls_answers() {
+    compare(
+        "CREATE TABLE t (id serial PRIMARY KEY, n int); CREATE DOMAIN d AS int CONSTRAINT k CHECK (VALUE > 0);
+        CREATE FUNCTION own_path() RETURNS text LANGUAGE sql SET search_path = pg_catalog AS $$ SELECT current_setting('search_path') $$",
+        &[
+            ("SELECT pg_get_serial_sequence('t', 'id'), pg_get_serial_sequence('t', 'n'), pg_get_serial_sequence(NULL, 'n'), pg_get_serial_sequence('t', NULL)", false),
+            ("SELECT setval(pg_get_serial_sequence('tt', 'id'), 7) -- Fails.", false),
+            ("SELECT setval(pg_get_serial_sequence('t', 'idd'), 7) -- Fails.", false),
+            ("SELECT CASE WHEN to_regclass('tt') IS NOT NULL THEN pg_get_serial_sequence('tt', 'id') END", false),
+            ("SELECT own_path(), current_setting('search_path')", false),
+            ("COMMENT ON CONSTRAINT k ON DOMAIN d IS 'positive'", false),
+            ("SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = 'k'", false),
+            ("PREPARE tenant AS SELECT current_setting('app.tenant')", false),
+            ("EXECUTE tenant -- Fails.", false),
+            ("SET app.tenant = 'ann'; EXECUTE tenant", false),
+        ],
+    );
+}
+
+#[test]
+fn a_prepared_call_keeps_the_instants_of_its_literals() {
+    compare(
+        "CREATE TABLE t (id int PRIMARY KEY, at timestamptz); SET timezone = 'UTC';
+        INSERT INTO t VALUES (1, '2024-01-01 00:00+0'), (2, '2024-01-01 00:00+9')",
+        &[
+            (
+                "PREPARE p AS SELECT id, pg_notify('c', 'found') FROM t WHERE at = '2024-01-01'",
+                false,
+            ),
+            ("SET timezone = 'Asia/Tokyo'", false),
+            ("EXECUTE p", false),
+        ],
+    );
+}
+
+#[test]
+fn a_plain_role_may_do_what_it_may_in_postgresql() {
+    compare(
+        "CREATE ROLE web; CREATE SEQUENCE s; GRANT UPDATE ON s TO web;
+        CREATE TABLE open (id int PRIMARY KEY); CREATE TABLE closed (id int PRIMARY KEY); GRANT ALL ON open TO web; SET ROLE web",
+        &[
+            ("SELECT table_name FROM information_schema.columns WHERE table_schema = 'public'", false),
+            ("SELECT table_name FROM information_schema.key_column_usage WHERE table_schema = 'public'", false),
+            ("SELECT nextval('s'), has_sequence_privilege('s', 'usage')", false),
+            ("ALTER ROLE CURRENT_USER PASSWORD NULL", false),
+            ("ALTER ROLE CURRENT_USER SUPERUSER -- Fails.", false),
+        ],
+    );
+}

@@ -1,0 +1,15 @@
+# After an upgrade, `CHECK (y = log10(x))` refused rows
+
+**Status:** fixed
+
+**Found by** a reading of the fix that rounds `log10` correctly.
+
+**How it showed.** `INSERT ... SELECT n, log10(n)` got `23514` for some `n`, in a table that 0.2 had made. Its backup did restore, since that keeps the check's bound form.
+
+**Cause.** The statement used the correctly rounded function, and the check the C library's.
+
+**Fix.** A statement that inserts into or updates such a table uses the C library too.
+
+**Cost.** Those statements can differ between unlike hosts, as the check itself can, until the check is made anew. The column must be computed again in between, which the changelog says.
+
+**Test.** `what_release_0_2_has_computed_by_the_c_library_goes_on_working` in `crates/weir/tests/upgrades/rolling.rs`.
