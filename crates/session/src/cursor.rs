@@ -345,7 +345,8 @@ impl Session {
         query: &Parsed,
         statement: &Prepared,
     ) -> Result<Arc<Prepared>> {
-        self.bind(&Source::new(query.clone(), statement.params().to_vec())).await
+        let zone = statement.zone_other_than(self.zone()).cloned();
+        self.bind(&Source::in_zone(query.clone(), statement.params().to_vec(), zone)).await
     }
 
     /// The next row of `rows`, waiting for it if need be.
@@ -376,6 +377,9 @@ impl Session {
         }
         let query = self.bind_part(query, statement).await?;
         // A held cursor is run to its end by the commit.
+        if !hold {
+            self.check_read_in_parts(&query, 1)?;
+        }
         let query = if hold { query } else { self.stoppable(&query).await?.unwrap_or(query) };
         let (mut rows, skipping) = match self.in_block() && !hold {
             true => Box::pin(self.start_cursor(&query, params)).await?,

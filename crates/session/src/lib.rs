@@ -318,6 +318,12 @@ impl Session {
             Box::pin(self.start_portals()).await?;
             self.start_clock();
         }
+        // A worker that is cut off may have missed a `REVOKE`.
+        match &binding.statement {
+            Statement::Explain(..) => self.await_news_of_role().await?,
+            Statement::Set { name, .. } if name == "role" => self.await_news_of_role().await?,
+            _ => {}
+        }
         self.check_role(&binding.statement)?;
         if binding.needs.is_administrative() {
             self.await_news().await?;
