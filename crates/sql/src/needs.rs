@@ -99,7 +99,7 @@ impl Needs {
             }
             Chain { steps, .. } => steps.iter().for_each(|step| self.add(step)),
             Explain(subject, ..) => self.add(subject),
-            Ddl(ddl) if ddl.takes_superuser() && !ddl.sets_current_users_password() => {
+            Ddl(ddl) if ddl.takes_superuser() => {
                 (self.superuser, self.exempt) = (true, ddl.password_of().map(From::from));
             }
             Ddl(_) | Perform { effect: Effect::SetValue, .. } => self.is_for_owners = true,

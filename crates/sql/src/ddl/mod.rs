@@ -291,15 +291,6 @@ impl Ddl {
         role::password_of(alter)
     }
 
-    /// Whether that role is written as `CURRENT_USER`, and so is whichever runs it.
-    pub(crate) fn sets_current_users_password(&self) -> bool {
-        use pg_query::protobuf::RoleSpecType::{RolespecCurrentRole, RolespecCurrentUser};
-        let NodeEnum::AlterRoleStmt(alter) = &*self.node else { return false };
-        let kind = alter.role.as_ref().map(|it| it.roletype());
-        self.password_of().is_some()
-            && matches!(kind, Some(RolespecCurrentUser | RolespecCurrentRole))
-    }
-
     /// If it is a `DROP`, the same with `IF EXISTS`.
     pub fn drop_if_exists(&self) -> Option<Ddl> {
         let NodeEnum::DropStmt(drop) = &*self.node else { return None };
