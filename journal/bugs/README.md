@@ -456,7 +456,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [14.4](14.4-damaged-load-stops-every-store.md): A load that was damaged on every replica stopped every store
 - [14.5](14.5-fetched-lists-pass-memory.md): A fetch that was refused memory went on without it
 - [14.6](14.6-nested-domain-casts-pass-memory.md): Nested casts to a domain took a worker past its memory
-- [14.7](14.7-late-workers-scatter-the-convoys.md): A short pause scattered a backfill's shared scans
+- [14.7](14.7-late-workers-scatter-the-convoys.md) (**open**): A short pause scattered a backfill's shared scans
 - [14.8](14.8-crowd-of-reads-gets-53200.md): Most of a crowd of small reads got `53200`
 - [14.9](14.9-new-workers-fail-open-reads.md): Adding workers failed open cursors, snapshots and backups
 - [14.10](14.10-deleted-rows-keep-their-room.md): Deleted rows kept their room, and a restart forgot that of a TRUNCATE
@@ -602,6 +602,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [table-lock-passes-a-restarted-worker](new-table-lock-passes-a-restarted-worker.md): A worker that had just restarted wrote to a table that another had locked
 - [commit-frees-locks-before-its-ddl](new-commit-frees-locks-before-its-ddl.md): `COMMIT` freed a transaction's locks before its DDL took effect
 - [costly-index-fails-its-reads](new-costly-index-fails-its-reads.md): Reads got the internal error `XXW01` from an index that was too costly to compute
+- [costly-storm-is-not-shed](new-costly-storm-is-not-shed.md) (**open**): A storm of costly misses is not shed, and all of it times out
 - [crowd-reading-the-catalog-passes-memory](new-crowd-reading-the-catalog-passes-memory.md): Sessions that read the catalog at once took a worker to six times `--memory`
 - [ddl-outlives-its-advisory-lock](new-ddl-outlives-its-advisory-lock.md): DDL and `setval` took effect after their session's advisory lock had gone to another
 - [staged-update-fails-read-committed](new-staged-update-fails-read-committed.md): A staged `UPDATE` at `READ COMMITTED` got `40001` for an unrelated write

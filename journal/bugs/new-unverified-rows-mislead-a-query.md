@@ -15,7 +15,6 @@ and to delete one of two duplicates leaves their referrers alone. Estimates stay
 
 **Test.** `no_statement_relies_on_a_constraint_that_has_yet_to_be_verified` in `crates/weir/tests/upgrades/unverified.rs`.
 
-## Followed tables
 ## Plans
 
 **Fix.** While the doubt lasts, a statement binds each plain view and default again from its text. A materialized view whose plan would now differ, or that rests on such a view, is read as a plain one.
@@ -25,6 +24,7 @@ If it would then follow its reader's time zone or path, the read gets `57P03`.
 
 **Test.** `no_statement_goes_by_a_plan_that_has_yet_to_be_replaced` in the same file.
 
+## Followed tables
 
 **Fix.** An applier proves no read fresh while one of its tables is yet to be compared (`crates/upstream/src/apply/mod.rs`). A table that the role may no longer read stops, so that the others go on.
 
