@@ -18,6 +18,8 @@ use crate::{Effect, Statement, SystemTable};
 #[derive(Clone, Debug, Default)]
 pub struct Needs {
     privileges: Vec<(ObjectId, Privilege)>,
+    /// Each table whose rows it locks through a view, with that view. On the way down, each owner needs `UPDATE` on the next.
+    locked_through: Vec<(ObjectId, ObjectId)>,
     /// The schemas that it has found names in.
     schemas: BTreeSet<NamespaceId>,
     /// The relations that it locks. Any one of several privileges will do for each.
@@ -25,10 +27,12 @@ pub struct Needs {
     superuser: bool,
     /// Whether it changes the schema or a sequence, and is checked against their owners as it runs.
     is_for_owners: bool,
-    /// The role that is exempt from `superuser`, since only its own password is changed.
+    /// The role that is exempt from `superuser`, since only its own password is changed. No name means the current one.
     exempt: Option<String>,
     /// Whether even a role that has been dropped may run it, as it must be able to roll back.
     is_free: bool,
+    /// Whether it asks about the schema, or names a type or a function that a user has made.
+    pub(crate) names_schema: bool,
 }
 
 impl Needs {
@@ -80,7 +84,12 @@ impl Needs {
             Update(update) => on(update.table, &[Privilege::Update, Privilege::Select]),
             Delete(delete) => on(delete.table, &[Privilege::Delete, Privilege::Select]),
             LockRows(query) => {
-                query.targets.iter().for_each(|target| on(target.table, &[Privilege::Update]));
+                for target in &query.targets {
+                    let (table, view) =
+                        (ObjectId::Table(target.table), target.view.map(ObjectId::View));
+                    self.privileges.push((view.unwrap_or(table), Privilege::Update));
+                    self.locked_through.extend(view.map(|view| (table, view)));
+                }
             }
             CopyIn(copy) if copy.format.compact => self.superuser = true,
             CopyIn(copy) => on(copy.table, &[Privilege::Insert]),
@@ -120,6 +129,11 @@ impl Needs {
             || self.privileges.iter().any(|(object, _)| !matches!(object, ObjectId::Sequence(_)))
     }
 
+    /// Whether a migration could change its answer, even if it names no relation.
+    pub fn names_schema(&self) -> bool {
+        self.names_schema
+    }
+
     /// Whether the statement administers the cluster, rather than uses it.
     pub fn is_administrative(&self) -> bool {
         self.superuser || self.is_for_owners
@@ -139,7 +153,8 @@ impl Needs {
             }
             bail!(INSUFFICIENT_PRIVILEGE, "this session's role has been dropped")
         };
-        if self.superuser && !role.superuser && self.exempt.as_ref() != Some(&role.name) {
+        let is_exempt = self.exempt.as_ref().is_some_and(|it| it.is_empty() || *it == role.name);
+        if self.superuser && !role.superuser && !is_exempt {
             bail!(INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may do this");
         }
         let mut schemas = self.schemas.iter().filter_map(|&id| catalog.namespaces().get(id));
@@ -183,14 +198,26 @@ impl Needs {
         let mut roles = catalog.roles().iter().chain(bound.roles().iter());
         roles.find(|role| !role.superuser && role.id != RoleId::PUBLIC)?;
         let views = views_beneath(self.privileges.iter().map(|(object, _)| *object), bound);
-        views.into_iter().find_map(|view| {
+        let is_met = |view: &View, need| {
             let owner = match catalog.view(view.id) {
                 Some(latest) => Some(acting_owner(latest, catalog)),
                 None => catalog.roles().get(acting_owner(view, bound).id).map(|it| &**it),
             };
-            let is_met = |need| owner.is_some_and(|it| still_allows(it, need, bound, catalog));
-            Some(view.uses.iter().map(to_use).find(|&need| !is_met(need))?.0)
-        })
+            owner.is_some_and(|it| still_allows(it, need, bound, catalog))
+        };
+        let may_lock = |(table, top): (ObjectId, ObjectId)| {
+            let (mut unvisited, mut reached) = (vec![top], BTreeSet::new());
+            while let Some(id) = unvisited.pop() {
+                if let (true, Some(Object::View(view))) = (reached.insert(id), bound.object(id)) {
+                    let uses = view.uses.iter().copied();
+                    unvisited.extend(uses.filter(|&it| is_met(view, (it, Privilege::Update))));
+                }
+            }
+            reached.contains(&table)
+        };
+        let unread = |view: &View| view.uses.iter().map(to_use).find(|&need| !is_met(view, need));
+        let unlocked = || Some(self.locked_through.iter().find(|&&it| !may_lock(it))?.0);
+        views.into_iter().find_map(unread).map(|(object, _)| object).or_else(unlocked)
     }
 }
 
@@ -206,8 +233,15 @@ fn still_allows(
     bound: &Catalog,
     catalog: &Catalog,
 ) -> bool {
-    catalog.allows(role, object, privilege)
-        || catalog.allows(role, catalog.counterpart(object, bound), privilege)
+    meets(role, (object, privilege), catalog)
+        || meets(role, (catalog.counterpart(object, bound), privilege), catalog)
+}
+
+/// Whether `role` has what a statement needs. One that may set a sequence may draw from it too.
+fn meets(role: &Role, need: (ObjectId, Privilege), catalog: &Catalog) -> bool {
+    catalog.allows(role, need.0, need.1)
+        || matches!(need, (ObjectId::Sequence(_), Privilege::Usage))
+            && catalog.allows(role, need.0, Privilege::Update)
 }
 
 pub(crate) fn allows(
@@ -257,7 +291,7 @@ fn to_use(&object: &ObjectId) -> (ObjectId, Privilege) {
 /// Something that `view` names, and that its owner may not use.
 pub(crate) fn closed_to_owner(view: &View, catalog: &Catalog) -> Option<ObjectId> {
     let owner = acting_owner(view, catalog);
-    Some(view.uses.iter().map(to_use).find(|&(it, needed)| !catalog.allows(owner, it, needed))?.0)
+    Some(view.uses.iter().map(to_use).find(|&need| !meets(owner, need, catalog))?.0)
 }
 
 pub(crate) fn describe(id: ObjectId, catalog: &Catalog) -> String {

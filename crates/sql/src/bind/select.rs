@@ -336,8 +336,8 @@ impl Binder<'_> {
         Ok((plan, order))
     }
 
-    /// After an `ORDER BY`, a set-returning function is called for the rows that `DISTINCT ON` has kept, unless
-    /// it is one of their keys. If that is so here, keeps those rows and says so.
+    /// After an `ORDER BY`, a set-returning function, or one with an effect, is called for the rows that `DISTINCT ON` has
+    /// kept, unless it is one of their keys. If that is so here, keeps those rows and says so.
     fn drop_duplicates_first(
         &mut self,
         stage: &mut Stage,
@@ -347,8 +347,11 @@ impl Binder<'_> {
     ) -> Result<bool> {
         let keys = Vec::from_iter(on.iter().copied().chain(sorted.iter().map(|key| key.column)));
         let yields_rows = |expr: &Expr| self.has(expr, Kind::is_set_function);
+        let is_put_off = |(at, expr): (usize, &Expr)| {
+            !keys.contains(&at) && (yields_rows(expr) || expr.has_effect())
+        };
         if sorted.is_empty()
-            || !exprs.iter().any(yields_rows)
+            || !exprs.iter().enumerate().any(is_put_off)
             || keys.iter().any(|&key| yields_rows(&exprs[key]))
         {
             return Ok(false);
@@ -378,6 +381,7 @@ impl Binder<'_> {
             let column = self
                 .sort_target(ast::required(&by.node)?, "ORDER BY", targets)
                 .map_err(|error| self.mark_at(Some(node), error))?;
+            require_order(&targets.values[column].1)?;
             let key = sort_key(by, column)?;
             if order.iter().all(|earlier| earlier.column != column) {
                 order.push(key);
@@ -483,6 +487,11 @@ fn require_equality(ty: &Type) -> Result<()> {
         bail!(UNDEFINED_FUNCTION, "could not identify an equality operator for type {ty}");
     }
     Ok(())
+}
+
+/// Refuses a type whose values Weir keeps in another order than PostgreSQL's.
+pub(super) fn require_order(ty: &Type) -> Result<()> {
+    crate::ast::refuse(ty.any_scalar(&|ty| *ty == Type::Hstore), "ORDER BY an hstore")
 }
 
 /// Refuses a type whose equal values cannot be found by their keys.
