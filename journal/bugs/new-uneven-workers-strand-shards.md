@@ -26,14 +26,17 @@ A migration or a load begins and ends with a new catalog, which is never quiet, 
 **At different writes** no position had every shard, and the cluster needed a backup. A write that touched shards of an early and a late worker is only half on the disks, and the late worker cannot undo its half. To serve each shard as it is would show halves of transactions.
 Now each worker [keeps its latest entries in a file](../a-tail-of-the-log-on-each-worker.md), from which the early workers fetch what they lack.
 
-**What remains.** A tail has at most 8 MiB and five minutes of entries, and none from before a change of a shard's replicas. Workers that stop further apart than the tails reach, across a write, still need newer folders of the voters or a backup.
+An independent test of recovery broke the first version, in which workers shared their tails as soon as they started. Old copies that had every shard applied a staged `COPY` without its rows, or only some of them could be brought forward, and then nothing was left to fall back on.
+Now a voter has tails shared only if no position has every shard, where the cluster would otherwise be lost. It also found that a restart emptied a worker's tail, which now keeps the older entries.
+
+**What remains.** A tail has at most 8 MiB and five minutes of entries, and none from before a change of a shard's replicas or a staged write. Workers that stop further apart than the tails reach, across a write, still need newer folders of the voters or a backup.
 A worker that crashes between a flush and the writing of its tail is ahead of that. The others then come to an earlier position, and `weir force-recovery` gives up the rest.
 
 No bound is enough for every case. While all replicas of a shard are down its writes are still acknowledged, and only the voters keep them. To outlast the voters' disks, each worker would have to keep all that they keep, which makes it a voter.
 The other way is to let no store flush past the slowest worker's flush. One worker that is down would then stop all others as soon as their memory was full.
 
 **Test.** The scene `uneven-workers`, `an_old_worker_does_not_leap_to_where_its_shards_have_moved_to_lost_disks` in `crates/weir/tests/disks.rs`, and `force_gives_up_a_head_only_for_a_position_at_which_every_shard_is_held` in `crates/log/src/voter/heads.rs`.
-`crates/weir/tests/disks/levelling.rs` has real workers that stop or crash at different writes, stop during a backfill, and leap to a position that force falls back on.
+`crates/weir/tests/disks/levelling.rs` has real workers that stop or crash at different writes, stop during a backfill, and keep a position that force falls back on. `tails_are_shared_only_if_no_position_has_every_shard` is in `heads.rs`.
 
-**Cost.** In a cluster of over three workers, each writes and syncs up to 8 MiB more about every 10 s. A few bytes in each report and in the store's record of its position, and one new request. All are of format 3, and no entry before that counts as quiet.
+**Cost.** In a cluster of over three workers, each writes and syncs up to 8 MiB more about every 10 s. A few bytes in each report and in the store's record of its position, and two new requests. All are of format 3, and no entry before that counts as quiet.
 A forced log used to serve the shards that the furthest worker had, and now serves none unless it can serve all.

@@ -206,6 +206,15 @@ impl Request for Leap {
     type Reply = ();
 }
 
+/// Has a worker give its peers the entries of its [tail](crate::Tail).
+#[derive(Serialize, Deserialize)]
+pub struct ShareTail;
+
+impl Request for ShareTail {
+    const METHOD: &'static str = "log.share_tail";
+    type Reply = ();
+}
+
 /// Asks a worker for its head, with the log's time and the cluster's state there.
 #[derive(Serialize, Deserialize)]
 pub struct CopyHead;

@@ -92,8 +92,9 @@ struct Shared {
     host: Host,
     endpoint: Endpoint,
     window: Arc<Window>,
-    /// The [tail] of its last life, until it has heard from the log.
+    /// The [tail] of its last life, and whether a voter has told it to share that.
     old_tail: Mutex<tail::StampedEntries>,
+    shares_tail: AtomicBool,
     has_follower: AtomicBool,
     /// Set before the head says that this worker is down, and cleared after it says otherwise.
     is_marked_down: AtomicBool,
@@ -169,6 +170,7 @@ impl Stream {
         let shared = Arc::new(Shared {
             window: Arc::new(Window::new(position, time, Arc::new(state), config.window_bytes)),
             old_tail: Mutex::default(),
+            shares_tail: AtomicBool::new(false),
             has_follower: AtomicBool::new(false),
             is_marked_down: AtomicBool::new(false),
             moving_head: Mutex::default(),

@@ -1,15 +1,18 @@
 //! A worker's *tail*: its latest entries, which it writes to a file after each flush of its store.
 //!
 //! Workers stop and flush at different positions. If the voters then lose the entries in between, no position may have every
-//! shard. So a worker that starts gives its peers what is in its tail, as if that were still in its window, until it has heard
-//! from the log. They fetch it as they do in any outage, and all come to the furthest position.
+//! shard. The workers then give each other what is in their tails, as if that were still in their windows. They fetch it as
+//! they do in any outage, and all come to the furthest position.
+//!
+//! No store can go back, and a tail may reach only some of the workers. That could split the only group which has every shard. So
+//! tails are shared only once a voter has found that there is no such group.
 //!
 //! Nothing else rests on the file. An entry of it counts only if its checksum holds and its stamp is in the worker's history.
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
 use tokio::sync::Mutex;
@@ -18,7 +21,7 @@ use weir_cluster::{Adjustment, Command, Entry, Stamp};
 
 use super::{Shared, Step, Stream};
 use crate::encoded::Encoded;
-use crate::protocol::{BATCH_BYTES, Fetched};
+use crate::protocol::{BATCH_BYTES, Fetched, ShareTail};
 
 const FILE: &str = "tail";
 /// A tail is written whole each time, so these bound what it costs.
@@ -38,10 +41,15 @@ pub struct Tail {
 }
 
 impl Tail {
-    /// Offers peers the tail that is in `directory`, and keeps that up to date for the life of the node.
+    /// Reads the tail that is in `directory`, and keeps that up to date for the life of the node.
     pub fn start(Stream(stream): &Stream, directory: &Path) -> Self {
         let path = directory.join(FILE);
         *stream.old_tail.lock() = read(&path);
+        let shared = stream.clone();
+        stream.endpoint.serve(move |ShareTail| {
+            shared.shares_tail.store(true, Ordering::Relaxed);
+            std::future::ready(())
+        });
         let tail = Self { stream: stream.clone(), path: Arc::new(path.into()) };
         tokio::spawn(tail.clone().follow_flushes());
         tail
@@ -62,7 +70,6 @@ impl Tail {
     pub async fn save(&self) {
         let (stream, path) = (&self.stream, self.path.clone().lock_owned().await);
         if stream.first_proof.lock().is_some() {
-            stream.old_tail.lock().clear();
             let entries = stream.tail();
             if let Err(error) = stream.host.blocking(move || write(&path, &entries)).await {
                 tracing::warn!(%error, "cannot save the latest entries");
@@ -74,28 +81,46 @@ impl Tail {
 impl Shared {
     fn tail(&self) -> StampedEntries {
         let head = self.window.head();
+        let placement = &head.state.placement;
         // Any worker that has every shard can restart the log alone.
-        if head.state.placement.workers.len() <= head.state.placement.replication() {
-            return Vec::new();
-        }
-        let mut room = self.news.lock().own.room.for_rows.min(MAX_BYTES as u64) as i64;
-        self.window.latest_while(|Step { entry, .. }, bytes| {
+        let most = if placement.workers.len() > placement.replication() { MAX_BYTES } else { 0 };
+        let mut room = self.news.lock().own.room.for_rows.min(most as u64) as i64;
+        let mut fits = |bytes: usize| {
             room -= bytes as i64;
-            room > 0 && head.entry.time - entry.time <= MAX_AGE_MICROS && !moves_shards(entry)
-        })
+            room > 0
+        };
+        let new = self.window.latest_while(|Step { entry, .. }, bytes| {
+            fits(bytes) && head.entry.time - entry.time <= MAX_AGE_MICROS && !takes_shards(entry)
+        });
+        // The entries of its last life stay for as long as they lead up to those.
+        let mut next = new.first().map_or(head.position.next(), |(stamp, _)| stamp.position);
+        let old = &mut *self.old_tail.lock();
+        old.retain(|(stamp, _)| stamp.position < next && head.state.lineage.has(*stamp));
+        let kept = old.iter().rev().take_while(|(stamp, entry)| {
+            std::mem::replace(&mut next, stamp.position) == stamp.position.next()
+                && fits(entry.size())
+        });
+        old.drain(..old.len() - kept.count());
+        old.iter().cloned().chain(new).collect()
     }
 
     /// Like [`Window::relay`](super::Window::relay), from the tail that the worker started with.
     pub(super) fn relay_old_tail(&self, after: Stamp) -> (Fetched, Stamp) {
-        relay(&self.old_tail.lock(), &self.window.head(), after)
+        match self.shares_tail.load(Ordering::Relaxed) {
+            true => relay(&self.old_tail.lock(), &self.window.head(), after),
+            false => (Fetched::Forgotten, after),
+        }
     }
 }
 
-/// A worker that applied such an entry could drop the last copy of a shard, if that had moved to disks which are lost.
-fn moves_shards(entry: &Entry) -> bool {
-    entry.commands.iter().any(|command| {
-        matches!(command, Command::Adjust { adjustments, .. }
-            if adjustments.iter().any(|it| matches!(it, Adjustment::Assign(..))))
+/// Whether a worker that applied it could give up the last copy of a shard: one that has moved to disks which are lost,
+/// or one that lacks the staged rows of a load.
+fn takes_shards(entry: &Entry) -> bool {
+    entry.commands.iter().any(|command| match command {
+        Command::Adjust { adjustments, .. } => {
+            adjustments.iter().any(|it| matches!(it, Adjustment::Assign(..)))
+        }
+        command => matches!(command, Command::Absorb(_)),
     })
 }
 

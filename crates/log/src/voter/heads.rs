@@ -7,7 +7,6 @@ use std::time::Duration;
 use tokio::time::Instant;
 use weir_cluster::{ClusterState, Placement, Stamp};
 use weir_net::Address;
-use weir_types::ShardId;
 
 use super::levelling::Leaps;
 use super::types::{Checkpoint, LogId};
@@ -152,6 +151,33 @@ impl Heads {
         ahead.find_map(|it| Leaps::to(it, heads.clone())).filter(|it| it.behind().next().is_some())
     }
 
+    /// All the workers, if no position has every shard: neither a head beyond `last`, nor the end of a log that holds what `has` says.
+    /// Each must have saved what it has, and every member must have spoken unless it `is_forced`.
+    pub(super) fn stranded(
+        &self,
+        last: Stamp,
+        has: impl Fn(Stamp) -> bool,
+        is_forced: bool,
+        now: Instant,
+    ) -> Option<Vec<Address>> {
+        self.heard_since.filter(|&since| now - since >= LISTENING)?;
+        let heads = || self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
+        let (ahead, shards) = (self.ahead_of(last), heads().map(|head| head.shards).max()?);
+        let is_stranded = !ahead.is_empty()
+            && heads().all(|it| is_saved(it) && (is_forced || it.members <= self.latest.len()))
+            && furthest_whole(&ahead, shards).is_none()
+            && !self.are_served_from(self.cut, has, shards);
+        is_stranded.then(|| heads().map(|head| head.address.clone()).collect())
+    }
+
+    /// Whether all of so many `shards` are served by workers that are at `position` or later, in a log that holds what `has` says.
+    fn are_served_from(&self, position: u64, has: impl Fn(Stamp) -> bool, shards: usize) -> bool {
+        let heads = self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
+        let within = heads.filter(|it| has(it.head) && it.head.position.0 >= position);
+        let held = within.flat_map(|it| it.progress.heirs(&it.progress.serving, shards as u16));
+        BTreeSet::from_iter(held).len() >= shards
+    }
+
     /// The last position that it knows to be committed, and cannot go on from.
     pub(super) fn known_loss(&self) -> Option<u64> {
         self.lost_watermark.max(self.shortfall.as_ref().map(|it| it.position))
@@ -191,7 +217,6 @@ impl Heads {
         if shards == 0 && !self.was_blank && self.has_just_started(now) {
             return Err("its log has no shards yet, but the workers may know better".into());
         }
-        let covers = |held: BTreeSet<ShardId>| held.len() >= shards;
         let is_whole_roll = heads().all(|head| head.members <= self.latest.len());
         // With no shards anywhere the cluster is new: it has waited above, or in `allow_founding`.
         let has_listened = listened >= LISTENING || (shards == 0 && is_whole_roll);
@@ -205,14 +230,7 @@ impl Heads {
         if !ahead.is_empty() && !is_settled {
             return Err("its log is behind the workers, which are saving what they have".into());
         }
-        let is_served_from = |position| {
-            let within = heads().filter(|it| has(it.head) && it.head.position.0 >= position);
-            covers(
-                within
-                    .flat_map(|it| it.progress.heirs(&it.progress.serving, shards as u16))
-                    .collect(),
-            )
-        };
+        let is_served_from = |position| self.are_served_from(position, &has, shards);
         let is_served = is_served_from(0);
         let best = furthest_whole(&ahead, shards);
         if let Some(lost) = ahead.first().filter(|it| best.is_none_or(|best| best.head < it.head)) {
@@ -328,7 +346,7 @@ impl Heads {
 #[cfg(test)]
 mod tests {
     use weir_cluster::{Progress, Term};
-    use weir_types::Position;
+    use weir_types::{Position, ShardId};
 
     use super::*;
     use crate::voter::types::log_id;
@@ -411,6 +429,21 @@ mod tests {
         assert_eq!(forced(&[(30, 30, &[0]), (20, 20, &[0, 1])]), Some(at_20));
         assert_eq!(forced(&[(30, 30, &[0]), (9, 9, &[0, 1])]), Some(Start::OwnEnd));
         assert_eq!(forced(&[(30, 30, &[0]), (20, 20, &[1])]), None);
+    }
+
+    #[test]
+    fn tails_are_shared_only_if_no_position_has_every_shard() {
+        let is_stranded = |workers: &[(_, _, &[_])], is_forced| {
+            let (heads, now) = heard(workers, 2);
+            heads.stranded(at(LOG_END), |stamp| stamp <= at(LOG_END), is_forced, now).is_some()
+        };
+        let with = |fourth| [(30, 30, &[0][..]), (20, 20, &[1]), (0, 0, &[]), fourth];
+        assert!(is_stranded(&with((0, 0, &[])), false));
+        for fourth in [(20, 20, &[0][..]), (9, 9, &[0, 1]), (20, 15, &[0])] {
+            assert!(!is_stranded(&with(fourth), true), "with {fourth:?}");
+        }
+        let three = &with((0, 0, &[]))[..3];
+        assert_eq!([false, true].map(|is_forced| is_stranded(three, is_forced)), [false, true]);
     }
 
     #[test]

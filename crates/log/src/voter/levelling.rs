@@ -1,10 +1,11 @@
 //! Brings restarted workers to one position, for a log that has [gone back](super::rollback) to go on from.
 //!
-//! Workers stop and flush at different positions, and their [tails](crate::Tail) may not reach back to each other. With over three of them,
+//! Workers stop and flush at different positions. With over three of them,
 //! no one position may then have every shard. But a store knows how many of its last entries were [quiet](weir_cluster::Progress::quiet_entries).
 //! A worker that lacks only such entries has the rows of the later position already, and *leaps* there.
 //!
 //! One that lacks a write cannot. The voter then waits, until an operator gives up the later position for one that has every shard.
+//! If there is no such position, it has the workers share their [tails](crate::Tail).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,7 +17,8 @@ use weir_net::Address;
 use weir_types::{Position, ShardId};
 
 use super::Shared;
-use crate::protocol::{CompareHead, Leap};
+use super::types::log_id;
+use crate::protocol::{CompareHead, Leap, ShareTail};
 
 const LEAP_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -62,7 +64,8 @@ impl Leaps {
 impl Shared {
     /// Has every worker that can leap to the furthest head that would then have every shard, if that is ahead of a log which ends at `last`.
     pub(super) async fn level_workers(&self, last: Stamp) {
-        let Some(leaps) = self.heads.lock().leaps(last, Instant::now()) else { return };
+        let leaps = self.heads.lock().leaps(last, Instant::now());
+        let Some(leaps) = leaps else { return self.share_tails(last).await };
         let Ok(head) = self.copy_head(&leaps.source, leaps.to).await else { return };
         let placement = &head.state.placement;
         let keeps = |worker: &Address, shard| {
@@ -74,5 +77,13 @@ impl Shared {
         let Leaps { to, quiet_since, .. } = leaps;
         let leap = Leap { position: to.position, time: head.time, state: head.state, quiet_since };
         join_all(leaps.behind().map(|it| self.endpoint.call(it, leap.clone(), LEAP_TIMEOUT))).await;
+    }
+
+    /// Has the workers catch up from each other's tails, if nothing else can give any position every shard.
+    async fn share_tails(&self, last: Stamp) {
+        let has = |stamp| self.storage.contents().descends_from(log_id(stamp));
+        let workers = self.heads.lock().stranded(last, has, self.is_forced(), Instant::now());
+        let workers = workers.unwrap_or_default();
+        join_all(workers.iter().map(|it| self.endpoint.call(it, ShareTail, LEAP_TIMEOUT))).await;
     }
 }

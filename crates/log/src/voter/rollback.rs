@@ -63,9 +63,9 @@ impl Shared {
         // Until there are shards, no worker has anything to lose.
         let placement = Some(end.state.placement.clone()).filter(|it| it.is_placed());
         let (last, placement) = (end.id, placement.unwrap_or_default());
-        self.level_workers(stamp(last)).await;
         let cut = self.storage.contents().purged.map_or(0, |id| id.index);
         self.heads.lock().cut = cut;
+        self.level_workers(stamp(last)).await;
         let has = |stamp| self.storage.contents().descends_from(log_id(stamp));
         let start = self.heads.lock().choose((stamp(last), &placement), has, Instant::now())?;
         let base = match start {

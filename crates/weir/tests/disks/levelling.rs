@@ -76,6 +76,18 @@ fn workers_that_stop_at_different_writes_restart_the_log() {
 }
 
 #[test]
+fn a_restart_does_not_empty_a_workers_tail() {
+    end_at_different_writes(|worker| {
+        stop(worker);
+        worker.start().unwrap();
+        let read =
+            || text_rows(&mut worker.connect()?, "SET weir.consistency = 'strict'; SELECT 1");
+        wait_for("word from the log", read).unwrap();
+        stop(worker);
+    });
+}
+
+#[test]
 fn workers_that_crash_at_different_flushes_restart_the_log() {
     end_at_different_writes(|worker| {
         let applied = worker.metrics().unwrap().get("weir_store_applied_position").unwrap();
@@ -127,6 +139,17 @@ fn workers_that_stop_during_a_backfill_leap_and_finish_it() {
 
 #[test]
 fn force_falls_back_on_a_position_that_the_other_workers_leap_to() {
+    force_past_a_write_of_the_last("INSERT INTO marks VALUES (1)", remove_tails);
+}
+
+#[test]
+fn no_tail_takes_the_shards_of_the_position_to_fall_back_on() {
+    let staged = "SET weir.copy = 'staged'; UPDATE notes SET body = ''";
+    force_past_a_write_of_the_last(staged, |_| {});
+}
+
+/// Three workers return on copies from before `write`, and the last on its own folder.
+fn force_past_a_write_of_the_last(write: &str, prepare: fn(&Cluster)) {
     let (mut cluster, mut copies) = (with_notes(), Vec::new());
     let written = position(&cluster);
     for nth in 0..3 {
@@ -141,11 +164,13 @@ fn force_falls_back_on_a_position_that_the_other_workers_leap_to() {
         worker.start().unwrap();
         cluster.wait_healthy().unwrap();
     }
-    cluster.workers[3].connect().unwrap().batch_execute("INSERT INTO marks VALUES (1)").unwrap();
+    let mut client = cluster.workers[3].connect().unwrap();
+    write.split(';').for_each(|statement| client.batch_execute(statement).unwrap());
+    drop(client);
     await_metric(&cluster.workers[3], "weir_store_applied_position", position(&cluster));
     cluster.workers.iter_mut().for_each(stop);
     cluster.workers.iter().zip(copies).for_each(|(worker, copy)| restore_folder(worker, &copy));
-    remove_tails(&cluster);
+    prepare(&cluster);
     start_with_no_log(&mut cluster);
     let voter = cluster.voters[0].listen().to_string();
     wait_for("a forced recovery", || {
