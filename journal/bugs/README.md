@@ -490,6 +490,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [cancelled-stream-drops-the-slot](new-cancelled-stream-drops-the-slot.md): A stream that was cancelled twice cost its slot, and all tables were copied again
 - [cancelled-subscription-keeps-tables](new-cancelled-subscription-keeps-tables.md): A cancelled `CREATE SUBSCRIPTION` kept some of its tables
 - [closed-round-waits-for-its-own-queue](new-closed-round-waits-for-its-own-queue.md): A drain held all newcomers back for a transaction that it was itself holding back
+- [worker-is-known-by-its-address](new-worker-is-known-by-its-address.md): No shard is served if all its replicas move to new addresses
 - [copies-starve-a-rewrite](new-copies-starve-a-rewrite.md): A damaged store was never rewritten beside staged loads
 - [copy-misses-an-abandoned-mark](new-copy-misses-an-abandoned-mark.md): A copy of an abandoned index could lack rows, and its mark too
 - [costly-index-stops-every-table](new-costly-index-stops-every-table.md): A large write beneath a costly computed index held up every table
