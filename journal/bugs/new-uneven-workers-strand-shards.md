@@ -29,7 +29,7 @@ Now each worker [keeps its latest entries in a file](../a-tail-of-the-log-on-eac
 An independent test of recovery broke the first version, in which workers shared their tails as soon as they started. Old copies that had every shard applied a staged `COPY` without its rows, or only some of them could be brought forward, and then nothing was left to fall back on.
 Now a voter has tails shared only if no position has every shard, where the cluster would otherwise be lost. It also found that a restart emptied a worker's tail, which now keeps the older entries.
 
-**What remains.** A tail has at most 8 MiB and five minutes of entries, and none from before a change of a shard's replicas or a staged write. Workers that stop further apart than the tails reach, across a write, still need newer folders of the voters or a backup.
+**What remains.** A tail has at most 8 MiB and five minutes of entries, and none from before a change of a shard's replicas or a staged write. A worker whose disk is full has none, since the reserve is for the store's own flush. Workers that stop further apart than the tails reach, across a write, still need newer folders of the voters or a backup.
 A worker that crashes between a flush and the writing of its tail is ahead of that. The others then come to an earlier position, and `weir force-recovery` gives up the rest.
 
 A worker that has kept *running* still gives its whole window to any peer that asks. Workers on old copies can so apply a staged write whose rows they lack, and give up their shards, of every table. Stop that worker, and restore the copies again.
