@@ -204,3 +204,10 @@ About 1,400 histories at both levels, from seeds 4400000 and 4410000, gave five 
 History 7700183 seemed to keep a row after its `DELETE` had committed. It was the judge's mistake, and PostgreSQL gives the same replies. An `UPDATE` at `READ COMMITTED` read eight rows, waited for a transaction that added a ninth, and counted eight.
 The judge gave each statement one place, and found that count only after a `DELETE` which had in truth waited until the end. The next audit then did not fit.
 Before it reports a failure, the judge now searches again, and may leave a statement waiting in PostgreSQL itself (`a_statement_reads_its_rows_before_it_waits` in `crates/weir/tests/fuzz.rs`).
+
+Two more of those 1,200 histories failed, and neither showed a fault of Weir's:
+
+| History | What it was |
+|---|---|
+| 7701010 | A staged `COPY` broke a deferred unique key, and failed at its statement. The judge knew that rule only for foreign keys. It now has PostgreSQL check either kind as a commit would |
+| 7701039 | An update left a deferred unique key as it was, while another transaction had written a duplicate of it. PostgreSQL checks the key again, and so waits, but only if the update changes an indexed column. Weir does not wait, and the other transaction fails in both. The judge does not know this |

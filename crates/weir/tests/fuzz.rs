@@ -119,6 +119,16 @@ fn accepts(errors: &[&str], script: &str) {
     assert_eq!(tally.errors, errors.iter().map(|&code| (code.to_owned(), 1)).collect(), "{script}");
 }
 
+#[test]
+fn a_staged_copy_checks_a_deferred_unique_key_itself() {
+    let script = "a: CREATE TABLE t0 (id int PRIMARY KEY, i1 int UNIQUE INITIALLY DEFERRED)\n\
+                  a: INSERT INTO t0 VALUES (1, 1)\n\
+                  b: SET weir.copy = 'staged'\n\
+                  b: BEGIN\n\
+                  b: COPY t0 (id, i1) FROM STDIN CSV -- 2,1";
+    accepts(&["23505"], script);
+}
+
 /// The update misses the new row, as in PostgreSQL. Its count would also fit after the delete, but the audit would not.
 #[test]
 fn a_statement_reads_its_rows_before_it_waits() {

@@ -25,7 +25,7 @@
 //! - As in PostgreSQL, no lock keeps a privilege, or a name that a statement missed, as it was until the commit.
 //!   So those are compared at a place of their own.
 //! - A new constraint may fail at `COMMIT`, and not at its statement. A staged `COPY` may fail a
-//!   deferred foreign key at its statement, and at `COMMIT` it may fail on rows written meanwhile.
+//!   deferred key at its statement, and at `COMMIT` it may fail on rows written meanwhile.
 //! - If a statement can fail for several rows or constraints, any error of classes 21 to 23 will do.
 //!   So will either error of a few statements with two faults: see `oracle::same_error`.
 //!

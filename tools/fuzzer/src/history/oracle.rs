@@ -215,7 +215,8 @@ impl Oracle {
             let was = status;
             status = status.after(ours);
             // A staged `COPY` is the last statement of its block, and checks deferred keys itself.
-            let is_failed_copy = is_load(&ours.sql) && ours.reply.code() == Some("23503");
+            let is_failed_copy =
+                is_load(&ours.sql) && matches!(ours.reply.code(), Some("23503" | "23505"));
             let theirs = match (was, ours.kind()) {
                 _ if at < resume_at => continue,
                 _ if is_skipped(at) => {
