@@ -555,6 +555,13 @@ impl Session {
         target: &Prepared,
         own: &[weir_types::Value],
     ) -> Result<(weir_types::Row, Lease)> {
+        // They may call functions, and must get the definitions that the statement itself will.
+        if !target.params().is_empty() {
+            self.await_news_for_read().await?;
+            if self.transaction.is_some() {
+                Box::pin(self.renew_schema(&target.last_binding())).await?;
+            }
+        }
         let arguments =
             arguments.bind(target.params(), &self.catalog(), self.zone(), self.path())?;
         // Only a transaction gives the arguments and the statement the same `now()`.

@@ -53,6 +53,19 @@ fn at_read_committed_a_query_of_no_table_sees_the_latest_schema() -> Result<()> 
 }
 
 #[test]
+fn at_read_committed_the_arguments_of_execute_see_the_latest_schema() -> Result<()> {
+    let cluster = cluster()?;
+    let (mut admin, mut client) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
+    admin.batch_execute(&format!("{PRICES}; CREATE FUNCTION f() RETURNS int STABLE RETURN 1"))?;
+    client.batch_execute("PREPARE reprice (int) AS UPDATE t SET price = $1")?;
+    client.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE t")?;
+    admin.batch_execute("CREATE OR REPLACE FUNCTION f() RETURNS int STABLE RETURN 2")?;
+    assert_eq!(codes(&mut client, "EXECUTE reprice (f()); COMMIT"), "ok ok");
+    assert_eq!(rows(&mut admin, "SELECT price FROM t")?, "2 2");
+    Ok(())
+}
+
+#[test]
 fn an_error_a_label_or_a_privilege_is_a_look_too() -> Result<()> {
     let cluster = cluster()?;
     let (mut first, mut second) = (connect(&cluster, 0)?, connect(&cluster, 1)?);
