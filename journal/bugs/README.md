@@ -555,6 +555,8 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [load-of-a-parent-fails-its-childs-ddl](new-load-of-a-parent-fails-its-childs-ddl.md): A load of a parent failed a transaction that had altered its child
 - [padded-reference-is-called-an-orphan](new-padded-reference-is-called-an-orphan.md): A reference with trailing spaces was said to break its foreign key
 - [restart-repeats-concurrent-draws](new-restart-repeats-concurrent-draws.md): Values drawn during an uncommitted `RESTART` were drawn again
+- [commit-does-not-wait-for-memory](new-commit-does-not-wait-for-memory.md): A `COMMIT` with deferred checks did not wait for memory
+- [execute-calls-a-replaced-function](new-execute-calls-a-replaced-function.md): The arguments of `EXECUTE` called a function that had been replaced
 - [lock-lists-pass-the-leaders-memory](new-lock-lists-pass-the-leaders-memory.md): Readers of `pg_locks` took the leader to three times its `--memory`
 - [rerun-repeats-advisory-locks](new-rerun-repeats-advisory-locks.md): A query that waited for memory took or freed its advisory locks twice
 - [short-pause-fails-a-migration](new-short-pause-fails-a-migration.md): A short pause of its worker gave a migration `40001`

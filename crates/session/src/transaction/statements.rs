@@ -5,9 +5,10 @@
 //! A view with a window of time answers by the log's clock, so a transaction computes it by its own.
 
 use tokio::time::Instant;
-use weir_exec::Due;
+use weir_exec::{Due, Transaction};
 use weir_expr::Context;
 use weir_txn::contention::Retry;
+use weir_txn::grant::Turn;
 use weir_txn::locks::RowsLocked;
 use weir_txn::outcome::{Outcome, Rows};
 use weir_txn::statement::Prepared;
@@ -15,6 +16,14 @@ use weir_types::{Result, Value};
 
 use super::{depends_on_rows, expired};
 use crate::{Input, Session};
+
+/// Checks the deferred constraints that are `due`, and waits for the memory for that.
+async fn check_in_turn(transaction: &Transaction, due: Due, turn: &mut Turn) -> Result<()> {
+    while let Err(error) = transaction.check_references(due).await {
+        turn.wait_after(error).await?;
+    }
+    Ok(())
+}
 
 impl Session {
     pub(crate) async fn query_in_transaction(
@@ -97,9 +106,16 @@ impl Session {
         let (guard, is_serializable) = (self.guard.clone(), !self.is_read_committed());
         // Each turn but the last takes a lock that the next one has.
         while self.data().workspace.transaction.has_unlocked_parents() {
+            let mut turn = self.grant.turn_to_write();
             let transaction = &mut self.data().workspace.transaction;
             let (start, trial) = (transaction.savepoint(), transaction.begin_trial());
-            let found = guard.run(transaction.want_parents(due)).await;
+            let find = async {
+                while let Err(error) = transaction.want_parents(due).await {
+                    turn.wait_after(error).await?;
+                }
+                Ok(())
+            };
+            let found = guard.run(find).await;
             let (wanted, reads) =
                 (transaction.take_wanted_locks(&start).await, transaction.reads());
             transaction.keep(trial, false);
@@ -119,18 +135,20 @@ impl Session {
     pub(super) async fn check_references(&mut self, due: Due) -> Result<()> {
         Box::pin(self.lock_parents(due)).await?;
         let (guard, began) = (self.guard.clone(), Instant::now());
+        let mut turn = self.grant.turn_to_write();
         if self.is_read_committed() {
             // Its locks keep true whatever the check finds.
             self.renew_snapshot().await?;
             let transaction = &mut self.data().workspace.transaction;
             let trial = transaction.begin_trial();
-            let result = guard.run(transaction.check_references(due)).await;
+            let result = guard.run(check_in_turn(transaction, due, &mut turn)).await;
             let looked_up = transaction.reads();
             transaction.keep(trial, false);
             self.data().workspace.rely_on_locks(Vec::new(), &looked_up)?;
             return result.map_err(expired);
         }
-        let result = guard.run(self.data().workspace.transaction.check_references(due)).await;
+        let transaction = &self.data().workspace.transaction;
+        let result = guard.run(check_in_turn(transaction, due, &mut turn)).await;
         self.note_work(began);
         self.confirm(result).await
     }

@@ -43,8 +43,11 @@ fn hoard(cluster: &Cluster) -> Client {
     while rows >= 16 {
         let name = format!("c{}", cursors.next().unwrap());
         let query = format!("SELECT n, repeat('x', 1000) FROM generate_series(1, {rows}) n");
-        hoarder.must(&format!("SAVEPOINT s; DECLARE {name} CURSOR FOR {query} ORDER BY 1 DESC"));
-        hoarder.must("SET statement_timeout = '300ms'");
+        // The last of the room may not even do for a cursor. Then `MOVE` fails too.
+        let declare = format!("SAVEPOINT s; DECLARE {name} CURSOR FOR {query} ORDER BY 1 DESC");
+        if !hoarder.ask(&declare).contains("ERROR 53200") {
+            hoarder.must("SET statement_timeout = '300ms'");
+        }
         if hoarder.ask(&format!("MOVE 1 IN {name}")).contains("ERROR") {
             hoarder.must("ROLLBACK TO s");
             rows /= 4;
@@ -102,6 +105,25 @@ fn a_crowd_that_lists_the_locks_does_not_outgrow_the_leader() {
     assert!(replies.iter().any(|it| it.contains("(18000)")), "{replies:?}");
     let peak = cluster.voters[0].peak_resident_bytes().unwrap();
     assert!(peak < 256 << 20, "{} MiB", peak >> 20);
+}
+
+#[test]
+fn a_commit_waits_for_the_memory_of_its_deferred_checks() {
+    let (cluster, mut client) = small_worker();
+    client.must("INSERT INTO t SELECT n, repeat('x', 300) FROM generate_series(1, 1000) n");
+    client.must(
+        "CREATE TABLE c (t int REFERENCES t INITIALLY DEFERRED, n int UNIQUE INITIALLY DEFERRED)",
+    );
+    for level in ["READ COMMITTED", "SERIALIZABLE"] {
+        client.must(&format!("BEGIN ISOLATION LEVEL {level}; DELETE FROM c"));
+        client.must("INSERT INTO c SELECT id, 1 FROM t; UPDATE c SET n = t");
+        let mut hoarder = hoard(&cluster);
+        client.send(&[query("COMMIT")]);
+        // This only gives it the chance to be refused.
+        thread::sleep(std::time::Duration::from_millis(500));
+        hoarder.must("ROLLBACK");
+        assert_eq!(client.receive(1), "COMMIT; ready I", "{level}");
+    }
 }
 
 #[test]
