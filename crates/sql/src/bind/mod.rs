@@ -53,6 +53,7 @@ mod system;
 mod types;
 mod update;
 mod volatile;
+mod whole_rows;
 mod window;
 mod with;
 
@@ -87,6 +88,7 @@ use self::scope::Scope;
 pub use self::session::unknown_setting;
 use self::share::Sharing;
 pub(crate) use self::types::{is_bare, time_precision, type_name};
+pub(crate) use self::whole_rows::following_new_column;
 use self::with::Cte;
 use crate::ast::bail;
 use crate::ddl::Ddl;
@@ -139,6 +141,22 @@ impl Environment for AnySession {
     }
 }
 
+/// Whether `statement` writes rows that a check of release 0.2 will test by the host's C library. It must then compute them
+/// likewise, or `CHECK (y = log10(x))` would refuse some.
+fn is_checked_by_host_math(statement: &Statement, catalog: &Catalog) -> bool {
+    match statement {
+        Statement::Insert(weir_plan::Insert { table, .. })
+        | Statement::Update(weir_plan::Update { table, .. }) => {
+            let checks = catalog.table(*table).into_iter().flat_map(|it| &it.checks);
+            catalog.has_format_3() && checks.into_iter().any(|it| it.expr.calls_host_math())
+        }
+        Statement::Chain { steps, .. } => {
+            steps.iter().any(|it| is_checked_by_host_math(it, catalog))
+        }
+        _ => false,
+    }
+}
+
 /// Binds a statement. `params` are the types that the client declared for the first parameters;
 /// `Type::Unknown` leaves one to be inferred.
 pub fn bind(
@@ -149,6 +167,9 @@ pub fn bind(
 ) -> Result<Bound> {
     let enums = enums::of(catalog);
     let params: Vec<Type> = params.iter().map(|ty| enums.off_wire(ty)).collect::<Result<_>>()?;
+    let has_iso_intervals = catalog.has_format_3()
+        && environment.setting("intervalstyle").is_some_and(|it| it == "iso_8601");
+    let uses_host_math = std::cell::Cell::new(false);
     let attempt_with = |sharing, breaks_ties, may_share_domains| {
         let mut binder = Binder {
             sharing,
@@ -159,6 +180,8 @@ pub fn bind(
         (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
         binder.subplans = Some(Vec::new());
         binder.resolver.literal_zone = environment.literal_zone();
+        binder.resolver.has_iso_intervals = has_iso_intervals;
+        binder.resolver.rounds_correctly &= !uses_host_math.get();
         let statement = match parsed.node.as_deref() {
             // Folding its constants cannot pause, so all of them share the fuel of one row.
             Some(node) => weir_types::fuel::for_row(|| binder.statement(node, parsed)),
@@ -180,7 +203,11 @@ pub fn bind(
         }
         first => first,
     };
-    let (binder, statement) = best_attempt(false);
+    let (mut binder, mut statement) = best_attempt(false);
+    if statement.as_ref().is_ok_and(|it| is_checked_by_host_math(it, catalog)) {
+        uses_host_math.set(true);
+        (binder, statement) = best_attempt(false);
+    }
     let mut statement = statement.or_else(|error| {
         Needs::only(binder.needed_first.take()).check(environment.path().role, catalog)?;
         Err(parsed.origin.locate(error))
@@ -201,10 +228,15 @@ pub fn bind(
     sources::trace(&mut statement, catalog);
     let uses = binder.all_uses();
     let zone = binder.resolver.used_zone.then_some(binder.resolver.zone);
-    let needs = Needs::of(&statement, &uses).and(binder.viewpoint.needs.take());
+    let mut needs = Needs::of(&statement, &uses).and(binder.viewpoint.needs.take());
+    needs.names_schema = binder.reads_catalog.get()
+        || !binder.mentions.is_empty()
+        || !binder.inlined.is_empty()
+        || !binder.resolver.enums.used.is_empty();
     let relations = statement.relations(&uses, catalog);
     crate::subscription::check_use(&relations, catalog)?;
-    let (reads_settings, reads_catalog) = (binder.reads_settings, binder.reads_catalog.get());
+    let reads_settings = binder.reads_settings || binder.resolver.used_interval_style;
+    let reads_catalog = binder.reads_catalog.get();
     Ok(Bound {
         statement,
         without_ties,
@@ -252,6 +284,9 @@ struct Binder<'a> {
     collation: std::cell::Cell<collation::Collation>,
     /// The domain of the expression that was bound last, if it has one.
     last_domain: Option<domain::Declared>,
+    /// The domains of the operands that `CASE` and the like may pass on, and where those of the last expression begin.
+    possible_domains: Vec<domain::Declared>,
+    first_possible_domain: usize,
     /// If its implicit casts are being written out, those that it has met.
     implicit_casts: Option<explicit::ImplicitCasts>,
     /// The relations that it takes rows or values from.
@@ -287,6 +322,8 @@ struct Binder<'a> {
     sites: Option<restate::Sites>,
     /// Whether to do without primary keys, in order to find out if a `GROUP BY` relies on one.
     ignores_keys: bool,
+    /// A new column to leave out of [the whole rows](whole_rows) of its table.
+    masked_column: Option<(weir_types::TableId, String)>,
     /// The queries of the plain views that it reads, in its own zone.
     plain_views: BTreeMap<ViewId, (Cow<'a, Query>, Order)>,
     /// The defaults that had to be bound again for its zone.
@@ -321,6 +358,7 @@ impl<'a> Binder<'a> {
             resolver: Resolver {
                 enums: enums::of(catalog),
                 rounds_correctly: catalog.has_format_3(),
+                has_format_3: catalog.has_format_3(),
                 ..Resolver::default()
             },
             budget: Budget::default(),
@@ -337,6 +375,8 @@ impl<'a> Binder<'a> {
             headings: Headings::default(),
             collation: Default::default(),
             last_domain: None,
+            possible_domains: Vec::new(),
+            first_possible_domain: 0,
             implicit_casts: None,
             uses: BTreeSet::new(),
             mentions: BTreeSet::new(),
@@ -355,6 +395,7 @@ impl<'a> Binder<'a> {
             frames: Vec::new(),
             sites: None,
             ignores_keys: false,
+            masked_column: None,
             plain_views: BTreeMap::new(),
             local_defaults: Vec::new(),
             needed_first: RefCell::default(),
