@@ -106,3 +106,19 @@ fn a_sequence_shows_the_last_value_that_was_drawn() {
         draws(101)
     ));
 }
+
+#[test]
+fn a_sequence_shows_where_it_is_to_restart() {
+    let shown =
+        "b: SELECT last_value, is_called, pg_sequence_last_value('child_id_seq') FROM child_id_seq";
+    at_both_levels(&format!(
+        "{SERIAL}
+         {shown}  => (1, f, NULL)
+         a: SELECT setval('child_id_seq', 1000, false)
+         {shown}  => (1000, f, NULL)
+         a: {RESTART} WITH 500
+         {shown}  => (500, f, NULL)
+         a: ALTER SEQUENCE child_id_seq START 7
+         {shown}  => (500, f, NULL)"
+    ));
+}
