@@ -12,6 +12,7 @@ A serializable commit now reads its keys again however many they are. It used to
 The first fix locked the table from 32,768 keys on, at both levels. A second test found that an ordinary import then stopped all other writers of its table, and could fail them with `40P01`.
 
 **What remains.** That `40001`. The leader's memory is bounded, so it cannot keep a rival from each key, and the table's lock would turn a rare failure into a certain `40P01`.
+A higher limit would only move it. A voter of 2 GiB has room for about 745,000 locks in all, and one transaction may insert 1,445,000 rows, each with several keys.
 To try: leave the keys at their worker, and have the table's other writers ask it. That has not been tried. Expected to fail: `tests/known-bugs/large_insert_loses_a_key.py`.
 
 **Cost.** A large insert in a transaction takes a round trip for each 16,384 keys, and the leader's memory for them. Past the limit, one at `READ COMMITTED` keeps the table's other writers waiting. Claims have a new field in format 3.

@@ -17,4 +17,6 @@ An `UPDATE` or a `DELETE` releases what its source has unlocked before it waits,
 **What remains.** Any other `INSERT`, a `MERGE`, a `WITH`, and a write that unlocks both in its source and in `RETURNING` keep the lock while they wait, which can be a deadlock that PostgreSQL would not have. Their unlock may be meant to follow a write, and to release it early would bring the lost update back.
 To tell, the executor must note for which row each call was made. It computes all of a source before it writes, and does not. That has not been tried.
 
+**A failed attempt** released the lock before any wait. The false deadlock went, but a `WITH` that unlocked for each row that it updated then freed its lock although it ended up updating none. PostgreSQL keeps that lock (`a_run_that_is_abandoned_has_locked_and_unlocked_nothing`).
+
 **Test.** The last six of `crates/weir/tests/sessions/locks/advisory.rs`. Expected to fail: `tests/known-bugs/insert_keeps_what_it_has_unlocked.py`.

@@ -12,4 +12,4 @@ A second test found that `setval` still passed a lost `LOCK TABLE`. It now names
 **Cost.** Such a migration is undone if its worker fails, which it finds out only when its work is done. If only its client leaves, the locks stay until it has ended, as in PostgreSQL.
 No acknowledged change is undone: a client is answered only once the log has the publication, and the log aborts only a migration that is still running.
 
-**Test.** The last test of `crates/weir/tests/migrations/guarded.rs`, the last two of `crates/weir/tests/sessions/locks/failures.rs`, and the scene `change-under-lost-lock` of the simulator.
+**Test.** The last test of `crates/weir/tests/migrations/guarded.rs`, the last two of `crates/weir/tests/sessions/locks/failures.rs`, and the scene `change-under-lost-lock` of the simulator. Its `ALTER SYSTEM` fails without the fix. Its `TRUNCATE` passes either way, since the worker ends the session before that has its locks.

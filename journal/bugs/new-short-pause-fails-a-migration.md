@@ -1,6 +1,6 @@
 # A short pause of its worker gave a migration `40001`
 
-**Status:** fixed
+**Status:** fixed, but for a serializable migration beside a writer
 
 **Found by** an independent record of requests, as DDL transactions that had no rival and still failed.
 
@@ -10,6 +10,9 @@
 
 **Fix.** Every held migration gets the lease (`jobs/src/driver.rs`), and the error then says that the transaction lost its locks. The notice of a wait still goes at once, since its worker gives it again.
 
+**What remains.** A second test found that a serializable migration still gets `40001` if a writer of its table comes during the pause. Its table's lock is given up as soon as the worker is marked down, and the write then changes what it has read.
+To keep that lock for the lease would stop the table's writers for 10 s whenever a migration's worker dies. That has not been tried. `LOCK TABLE` and `READ COMMITTED` do keep it.
+
 **Cost.** If the worker is dead and does not start again, its migration stays for 10 s. Other changes of that table wait so long, and so does an autocommit write that would break its new constraint.
 
-**Test.** The scene `migration-outlives-a-pause` of the simulator.
+**Test.** The scene `migration-outlives-a-pause` of the simulator. Expected to fail: `tests/known-bugs/short_pause_beside_a_writer.py`.
