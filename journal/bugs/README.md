@@ -571,6 +571,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [load-of-a-parent-fails-its-childs-ddl](new-load-of-a-parent-fails-its-childs-ddl.md): A load of a parent failed a transaction that had altered its child
 - [padded-reference-is-called-an-orphan](new-padded-reference-is-called-an-orphan.md): A reference with trailing spaces was said to break its foreign key
 - [restart-repeats-concurrent-draws](new-restart-repeats-concurrent-draws.md): Values drawn during an uncommitted `RESTART` were drawn again
+- [sequence-hides-its-own-restart](new-sequence-hides-its-own-restart.md): A transaction was shown a sequence's value from before its own `RESTART`
 - [dump-forgets-a-restart](new-dump-forgets-a-restart.md): `pg_dump` forgot where a sequence was to restart
 - [commit-does-not-wait-for-memory](new-commit-does-not-wait-for-memory.md): A `COMMIT` with deferred checks did not wait for memory
 - [execute-calls-a-replaced-function](new-execute-calls-a-replaced-function.md): The arguments of `EXECUTE` called a function that had been replaced

@@ -122,3 +122,17 @@ fn a_sequence_shows_where_it_is_to_restart() {
          {shown}  => (500, f, NULL)"
     ));
 }
+
+#[test]
+fn a_transaction_is_not_shown_the_value_from_before_its_own_restart() {
+    let shown = "SELECT last_value FROM child_id_seq";
+    let script = format!(
+        "{SERIAL}
+         a: BEGIN; {RESTART} WITH 50; {DRAW}; SAVEPOINT s
+         a: {shown}  => 0A000
+         a: ROLLBACK TO s; COMMIT
+         a: {shown}  => (50)
+         a: BEGIN; ALTER SEQUENCE child_id_seq MAXVALUE 99; {shown}  => (50)"
+    );
+    on_weir(&[READ_COMMITTED, SERIALIZABLE], &script);
+}
