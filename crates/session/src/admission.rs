@@ -122,6 +122,29 @@ impl Session {
         is_admitted.then_some(Admitted(binding))
     }
 
+    /// Checks what no new binding will, for a statement that is about to be run. `binding` is its last.
+    pub(crate) async fn check_before_run(&mut self, binding: &Binding) -> Result<()> {
+        // A worker that is cut off may have missed a `REVOKE`.
+        match &binding.statement {
+            Statement::Explain(..) => self.await_news_of_role().await?,
+            Statement::Set { name, .. } if name == "role" => self.await_news_of_role().await?,
+            _ => {}
+        }
+        self.check_role(&binding.statement)?;
+        if binding.needs.is_administrative() {
+            self.await_news().await?;
+            // The query of such a statement is bound anew, and checked then.
+            let has_query = match &binding.statement {
+                Statement::Ddl(ddl) => ddl.has_query(),
+                other => matches!(other, Statement::Perform { .. }),
+            };
+            if !has_query {
+                self.check_still_allowed(binding)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Checks `binding` against the latest grants, for where its own catalog may be behind them.
     pub(crate) fn check_still_allowed(&self, binding: &Binding) -> Result<()> {
         self.authorize(&binding.needs, &binding.catalog)

@@ -318,24 +318,7 @@ impl Session {
             Box::pin(self.start_portals()).await?;
             self.start_clock();
         }
-        // A worker that is cut off may have missed a `REVOKE`.
-        match &binding.statement {
-            Statement::Explain(..) => self.await_news_of_role().await?,
-            Statement::Set { name, .. } if name == "role" => self.await_news_of_role().await?,
-            _ => {}
-        }
-        self.check_role(&binding.statement)?;
-        if binding.needs.is_administrative() {
-            self.await_news().await?;
-            // The query of such a statement is bound anew, and checked then.
-            let has_query = match &binding.statement {
-                Statement::Ddl(ddl) => ddl.has_query(),
-                other => matches!(other, Statement::Perform { .. }),
-            };
-            if !has_query {
-                self.check_still_allowed(&binding)?;
-            }
-        }
+        self.check_before_run(&binding).await?;
         Ok(match &binding.statement {
             Statement::Query { locking, .. } => {
                 Outcome::Rows(self.query(statement, input.params(), *locking, company).await?)
@@ -561,6 +544,13 @@ impl Session {
         target: &Prepared,
         own: &[weir_types::Value],
     ) -> Result<(weir_types::Row, Lease)> {
+        // They may call functions, and must get the definitions that the statement itself will.
+        if !target.params().is_empty() {
+            self.await_news_for_read().await?;
+            if self.transaction.is_some() {
+                Box::pin(self.renew_schema(&target.last_binding())).await?;
+            }
+        }
         let arguments =
             arguments.bind(target.params(), &self.catalog(), self.zone(), self.path())?;
         // Only a transaction gives the arguments and the statement the same `now()`.
