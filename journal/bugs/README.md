@@ -358,6 +358,8 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [backup-lacks-upstream-commits](new-backup-lacks-upstream-commits.md): A backup lacked commits of the upstream, and did not say so
 - [reader-of-a-followed-table-gets-40001](new-reader-of-a-followed-table-gets-40001.md): A transaction that only read got `40001` at a followed table
 - [spare-index-after-upstream-migrations](new-spare-index-after-upstream-migrations.md) (**open**): A spare index is left on a followed table
+- [migrate-trial-keeps-set-local](new-migrate-trial-keeps-set-local.md): `weir migrate` refused a read that was added after a `SET LOCAL`
+- [enum-name-begins-another](new-enum-name-begins-another.md): A table stopped if the name of one enum began another's
 - [restore-gives-up-at-its-start](new-restore-gives-up-at-its-start.md): A restore gave up at a `57P03` in its first queries
 - [restore-obeys-the-sources-rate](new-restore-obeys-the-sources-rate.md): A restore was held to its source's `max_backfill_rate`
 - [same-expression-stops-a-partitioned-table](new-same-expression-stops-a-partitioned-table.md): Same expression stops a partitioned table

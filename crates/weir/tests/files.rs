@@ -388,6 +388,22 @@ fn migrate_passes_over_no_query_that_draws_from_a_sequence_and_has_not_run() {
 }
 
 #[test]
+fn migrate_tries_an_added_read_under_the_settings_that_hold_in_its_place() {
+    let (cluster, mut client) = with_an_amount();
+    let file = |own: &str, other: &str| {
+        format!(
+            "CREATE SCHEMA other; BEGIN; SET LOCAL search_path = other; CREATE TABLE o (id int); {other} COMMIT AND CHAIN; {own}
+             SAVEPOINT s; SET search_path = other; {other} ROLLBACK TO s; {own} RELEASE s; SET search_path = other; ROLLBACK; {own}
+             SELECT set_config('search_path', 'other', true); {own} SET search_path = other; {other} RESET ALL; {own} {CENTS}"
+        )
+    };
+    for text in [file("", ""), file("TABLE t;", "TABLE o;")] {
+        migrate(&cluster, "a.sql", text.as_bytes(), &[]).unwrap();
+    }
+    assert_eq!(rows(&mut client, "SELECT n FROM t"), "500");
+}
+
+#[test]
 fn migrate_counts_the_history_that_release_0_2_wrote() {
     let (cluster, mut client) = with_an_amount();
     let history = "CREATE TABLE weir_migrate_history (file text, statement bigint, checksum text NOT NULL,

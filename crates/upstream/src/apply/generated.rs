@@ -140,17 +140,16 @@ impl<'a> Check<'a> {
 
     /// The query of whether any of `values` has another value in the generated column than its expression gives.
     fn any_differs(&self, values: &str) -> String {
-        let mut expression = self.expression.to_owned();
+        let mut ranks = Vec::new();
         for EnumShape { schema, name, labels, .. } in
             self.used.iter().filter_map(|it| self.ranked(it))
         {
             let ty = qualified(schema, name);
-            expression = expression.replace(&format!("NULL::{ty}"), "NULL::int");
-            for (rank, (_, label)) in labels.iter().enumerate() {
-                expression =
-                    expression.replace(&format!("{}::{ty}", literal(label)), &format!("({rank})"));
-            }
+            ranks.push((format!("NULL::{ty}"), "NULL::int".to_owned()));
+            let labels = labels.iter().map(|(_, label)| format!("{}::{ty}", literal(label)));
+            ranks.extend(labels.zip((0..).map(|rank| format!("({rank})"))));
         }
+        let expression = with_constants_replaced(self.expression, &ranks);
         let typed = self.used.iter().zip(1..).map(|(column, nth)| {
             let collation = column.collation.iter().map(|it| format!("COLLATE {it}")).join("");
             format!("column{nth}::{} {collation} AS {}", self.type_of(column), quoted(&column.name))
@@ -163,4 +162,39 @@ impl<'a> Check<'a> {
             typed.format(", ")
         )
     }
+}
+
+/// `sql` with each whole constant that is among `replacements` replaced. Part of a name, a string or an array's type is none.
+fn with_constants_replaced(mut sql: &str, replacements: &[(String, String)]) -> String {
+    let goes_on = |next: char| next.is_alphanumeric() || "_$'\"[".contains(next);
+    let (mut done, mut quote) = (String::new(), None);
+    while let Some(next) = sql.chars().next() {
+        let may_begin = quote.is_none() && !done.ends_with(|it| goes_on(it) && it != '[');
+        let found = replacements.iter().filter(|_| may_begin).find_map(|(old, new)| {
+            Some((new, sql.strip_prefix(old).filter(|rest| !rest.starts_with(goes_on))?))
+        });
+        if let Some((new, rest)) = found {
+            done += new;
+            sql = rest;
+            continue;
+        }
+        quote = match quote {
+            None => Some(next).filter(|it| matches!(it, '"' | '\'')),
+            open => open.filter(|it| *it != next),
+        };
+        done.push(next);
+        sql = &sql[next.len_utf8()..];
+    }
+    done
+}
+
+#[test]
+fn only_whole_constants_are_replaced() {
+    let replacements = [("'a'::s.e", "(0)"), ("NULL::s.e", "NULL::int")]
+        .map(|(old, new)| (old.into(), new.into()));
+    let kept = r#"'a'::s.e2, 'x''a'::s.e, NULL::s.e[], ' NULL::s.e ', "'a'::s.e ""#;
+    assert_eq!(
+        with_constants_replaced(&format!("{kept}, ARRAY['a'::s.e, NULL::s.e]"), &replacements),
+        format!("{kept}, ARRAY[(0), NULL::int]")
+    );
 }

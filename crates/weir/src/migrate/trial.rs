@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use tokio_postgres::error::SqlState;
 use weir_sql::script::{Entry, Kind};
 
-use super::transaction::run_if_read;
+use super::transaction::{run, run_if_read};
 use crate::client::{Gateway, explain};
 
 /// The first of the `added` queries, which are indexes of `statements`, that does more than read.
@@ -17,20 +17,35 @@ pub async fn first_change(
 ) -> Result<Option<usize>> {
     let Some(&last) = added.last() else { return Ok(None) };
     let client = gateway.connect().await?;
-    client.batch_execute("BEGIN READ ONLY").await.map_err(explain)?;
+    let mut is_in_block = false;
     for (at, statement) in statements[..=last].iter().enumerate() {
-        let (is_added, takes_lock) = (added.contains(&at), statement.kind == Kind::Limit);
-        if !is_added && statement.kind != Kind::Session {
+        // Transactions and savepoints decide how long a setting lasts.
+        match statement.kind {
+            Kind::Begin => is_in_block = true,
+            Kind::End { chains, .. } => is_in_block = chains,
+            _ => {}
+        }
+        let is_added = added.contains(&at);
+        if bounds_a_transaction(statement) {
+            run(&client, statement).await.map_err(explain)?;
+            continue;
+        } else if !is_added && statement.kind != Kind::Session {
+            continue;
+        } else if !is_in_block && !statement.is_query {
+            // If it fails, so does any query that needs it.
+            let _ = run(&client, statement).await;
             continue;
         }
         // The file's own session may hold that advisory lock.
-        let limit = format!("SET LOCAL lock_timeout = {}", if takes_lock { 100 } else { 0 });
+        let limit =
+            format!("SET lock_timeout = {}", if statement.kind == Kind::Limit { 100 } else { 0 });
         client.batch_execute(&limit).await.map_err(explain)?;
-        match run_if_read(&client, statement, true).await {
+        match run_if_read(&client, statement, is_in_block).await {
             Ok(false) if is_added => return Ok(Some(at)),
             Ok(_) => {}
             Err(error) if !is_added || error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE) => {
-                client.batch_execute("ROLLBACK TO weir_read").await.map_err(explain)?
+                let undo = if is_in_block { "ROLLBACK TO weir_read" } else { "ROLLBACK" };
+                client.batch_execute(undo).await.map_err(explain)?
             }
             Err(error) => {
                 return Err(explain(error)).with_context(|| {
@@ -43,4 +58,10 @@ pub async fn first_change(
         }
     }
     Ok(None)
+}
+
+fn bounds_a_transaction(statement: &Entry) -> bool {
+    let verb = statement.tokens().next().map(|(_, word)| word.to_ascii_lowercase());
+    matches!(statement.kind, Kind::Begin | Kind::End { .. } | Kind::Undo)
+        || matches!(verb.as_deref(), Some("savepoint" | "release"))
 }

@@ -106,6 +106,21 @@ fn values_are_confirmed_though_the_role_cannot_name_their_types() {
 }
 
 #[test]
+fn values_are_confirmed_though_the_name_of_one_such_type_begins_anothers() {
+    let mut pair = Pair::apart(
+        small(),
+        "CREATE ROLE app LOGIN REPLICATION; CREATE SCHEMA closed;
+         CREATE TYPE closed.state AS ENUM ('open', 'done'); CREATE TYPE closed.state_group AS ENUM ('shut', 'open');
+         CREATE TABLE t (s closed.state, g closed.state_group GENERATED ALWAYS AS (CASE s WHEN 'open' THEN 'open'::closed.state_group END) STORED);
+         GRANT SELECT ON t TO app; CREATE PUBLICATION site FOR TABLE t",
+    );
+    pair.here(&pair.subscription().replace("weir@", "app@"));
+    pair.there("INSERT INTO t VALUES ('open'), ('done')");
+    pair.assert_same(&["t"]);
+    assert_eq!(pair.recopies(), 0);
+}
+
+#[test]
 fn no_value_is_computed_that_depends_on_the_settings_of_its_writer() {
     let table = |(nth, expression)| {
         format!(
