@@ -360,6 +360,13 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [spare-index-after-upstream-migrations](new-spare-index-after-upstream-migrations.md) (**open**): A spare index is left on a followed table
 - [migrate-trial-keeps-set-local](new-migrate-trial-keeps-set-local.md): `weir migrate` refused a read that was added after a `SET LOCAL`
 - [enum-name-begins-another](new-enum-name-begins-another.md): A table stopped if the name of one enum began another's
+- [uncomparable-table-stops-all-reads](new-uncomparable-table-stops-all-reads.md): One table that could not be compared stopped all reads of its subscription
+- [queue-for-a-table-of-another-owner](new-queue-for-a-table-of-another-owner.md): Weir kept queuing for a table that it could not publish
+- [deferrable-key-stops-its-table](new-deferrable-key-stops-its-table.md): A table stopped if its key was replaced by a deferrable one of that name
+- [backup-fails-on-a-worker-of-0.2](new-backup-fails-on-a-worker-of-0.2.md): `weir backup` failed on a worker of 0.2
+- [migrate-refuses-a-file-that-it-has-run](new-migrate-refuses-a-file-that-it-has-run.md): `weir migrate` refused a file that it had run to its end
+- [stalled-upstream-fails-local-transactions](new-stalled-upstream-fails-local-transactions.md): A stalled upstream timed out transactions that did not need it
+- [backup-waits-for-a-copy-that-cannot-come](new-backup-waits-for-a-copy-that-cannot-come.md) (**open**): No backup can be made while a table waits for a copy from an upstream that is down
 - [restore-gives-up-at-its-start](new-restore-gives-up-at-its-start.md): A restore gave up at a `57P03` in its first queries
 - [restore-obeys-the-sources-rate](new-restore-obeys-the-sources-rate.md): A restore was held to its source's `max_backfill_rate`
 - [same-expression-stops-a-partitioned-table](new-same-expression-stops-a-partitioned-table.md): Same expression stops a partitioned table

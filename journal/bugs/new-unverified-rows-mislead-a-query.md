@@ -30,7 +30,7 @@ If it would then follow its reader's time zone or path, the read gets `57P03`.
 
 **Cost.** Reads of a subscription's tables wait, or get `57P03`, for as long as a copy of them all would take. That happens twice: when an upgraded worker first applies them, and after the raise. A table that the upstream has locked prolongs it.
 
-**Open.** A read whose staleness bound reaches back before the upgrade still gets 0.2's rows, as does any read while a worker of 0.2 is the applier. To list the tables as unreadable would end the first, but the cutover drops such tables, and with a dead upstream they are the only copy.
+**Open.** A read whose staleness bound reaches back before the upgrade still gets 0.2's rows, as does any read while a worker of 0.2 is the applier, or [once a comparison has failed](new-uncomparable-table-stops-all-reads.md). To list the tables as unreadable would end the first, but the cutover drops such tables, and with a dead upstream they are the only copy.
 
 **Test.** `a_row_that_0_2_has_got_wrong_is_not_served_before_its_table_is_compared` in `crates/weir/tests/upstream/upgrade.rs`.
 

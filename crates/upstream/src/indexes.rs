@@ -120,7 +120,7 @@ async fn refresh_table(term: &Term, mark: &Followed, connection: &mut Connection
         for index in
             old.indexes.iter().filter(|old| new.indexes.iter().all(|it| it.name != old.name))
         {
-            if editor.index(&shape, &index.name).is_some() {
+            if editor.index(&shape, &index.name).is_some_and(|it| !it.constraint) {
                 editor.run(&format!("DROP INDEX {}", qualified(&shape.schema, &index.name)))?;
             }
         }

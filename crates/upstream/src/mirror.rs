@@ -105,7 +105,8 @@ pub fn rebuild(
         Some(mark) => {
             let (old, had) = (Shape::of(&mark)?, Dependents::of(&mark));
             for index in had.indexes.iter().map(|it| &it.name).chain([&identity_index(&old)]) {
-                if editor.index(shape, index).is_some() {
+                // A deferrable key may have been recorded while the key that it replaces was still here.
+                if editor.index(shape, index).is_some_and(|it| !it.constraint) {
                     editor.run(&format!("DROP INDEX {}", qualified(&old.schema, index)))?;
                 }
             }

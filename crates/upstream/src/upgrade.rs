@@ -3,7 +3,7 @@
 //! That release could get rows and types wrong. So its columns are given their own types in place, and each table is
 //! compared with the upstream's at a moment when the two must be equal. Only one that is found to differ is copied again.
 //! A table is compared as soon as this release applies it, and once more when 0.2 can no longer run in the cluster.
-//! Until all are, the applier proves no read fresh.
+//! Until all are, or that has failed, the applier proves no read fresh.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -69,6 +69,8 @@ pub fn comparable(state: &ClusterState, id: SubscriptionId) -> Vec<Shape> {
 pub struct Unproved {
     versions: Option<(u64, u32)>,
     names: Vec<Arc<str>>,
+    /// The format in which a comparison has failed in a way that may last. Reads then wait for none.
+    failed_in: Option<u32>,
 }
 
 impl Unproved {
@@ -78,7 +80,14 @@ impl Unproved {
         if std::mem::replace(&mut self.versions, versions) != versions {
             self.names = unproved(state, id).iter().map(Shape::name).collect();
         }
-        self.names.iter().any(|it| tables.is_followed(it))
+        self.failed_in != Some(state.format.0) && self.names.iter().any(|it| tables.is_followed(it))
+    }
+
+    fn note_failure(&mut self, error: &Error, term: &Term) {
+        let format = term.gateway.stream().head().state.format.0;
+        if error.code != POSTPONED && self.failed_in.replace(format) != Some(format) {
+            tracing::warn!(%error, "tables of release 0.2 are served, though they could not be compared");
+        }
     }
 }
 
@@ -99,6 +108,8 @@ enum Need {
     Snapshots(Connection, oneshot::Sender<Snapshots>),
     /// A new copy of the table that has this shape.
     Copy(Box<Shape>),
+    /// To know that one has failed.
+    Failure(Error),
 }
 
 /// The applier's side of the comparisons, which run beside it.
@@ -125,8 +136,11 @@ impl Comparisons {
         }
         match self.needs.try_recv() {
             Ok(Need::Snapshots(holder, reply)) => {
-                self.held = applier.hold(holder).await.ok().map(|it| (it, reply));
+                let held = applier.hold(holder).await;
+                let held = held.inspect_err(|it| applier.unproved.note_failure(it, &self.term));
+                self.held = held.ok().map(|it| (it, reply));
             }
+            Ok(Need::Failure(error)) => applier.unproved.note_failure(&error, &self.term),
             Ok(Need::Copy(shape)) => {
                 // A `TRUNCATE` shows even at an older snapshot.
                 let (state, name) = (self.term.gateway.latest().await?.state.clone(), shape.name());
@@ -177,6 +191,7 @@ impl Prover {
                 }
             } else if let Err(error) = self.prove_all(&comparable(&state, self.term.id)).await {
                 tracing::info!(%error, "some tables are left for the next comparison");
+                self.ask(Need::Failure(error)).await?;
                 pause =
                     (2 * pause).min(PROOF_PAUSE.1).max(began.elapsed() * PAUSES_PER_FAILED_COPY);
             }

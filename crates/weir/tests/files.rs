@@ -404,6 +404,16 @@ fn migrate_tries_an_added_read_under_the_settings_that_hold_in_its_place() {
 }
 
 #[test]
+fn migrate_tries_an_added_read_only_once() {
+    let (cluster, mut client) = with_an_amount();
+    let longer = format!("TABLE t; {CENTS} ALTER TABLE t RENAME TO u");
+    for text in [CENTS, &longer, &longer] {
+        migrate(&cluster, "a.sql", text.as_bytes(), &[]).unwrap();
+    }
+    assert_eq!(rows(&mut client, "SELECT n FROM u"), "500");
+}
+
+#[test]
 fn migrate_counts_the_history_that_release_0_2_wrote() {
     let (cluster, mut client) = with_an_amount();
     let history = "CREATE TABLE weir_migrate_history (file text, statement bigint, checksum text NOT NULL,

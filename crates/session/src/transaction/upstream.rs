@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use weir_cluster::Settings;
 use weir_plan::SubscriptionId;
 use weir_txn::followed::{FollowedTables, is_fresh};
@@ -36,12 +36,16 @@ impl Session {
             .filter(|(_, it)| it.definition.database == settings.path.database);
         let live = Vec::from_iter(own.map(|(id, _)| id).filter(|&id| is_fresh(&head, id, since)));
         drop(head);
+        // Most of the statement's time is left for its own work.
+        let patience = settings.statement_timeout.map_or(usual, |it| usual.min(it / 4));
+        let deadline = Instant::now() + patience;
         let (none, mut fresh) = (FollowedTables::default(), Vec::new());
         for id in live {
             let barrier =
                 self.worker.upstreams().await_readable((&none, id), Position(0), Freshness::Latest);
-            let is_met =
-                self.guard.run(async { Ok(matches!(timeout(usual, barrier).await, Ok(Ok(_)))) });
+            let is_met = self
+                .guard
+                .run(async { Ok(matches!(timeout_at(deadline, barrier).await, Ok(Ok(_)))) });
             fresh.extend(is_met.await?.then_some(id));
         }
         Ok(fresh)

@@ -68,7 +68,7 @@ pub struct Applier {
     goals: VecDeque<Goal>,
     horizon: Option<Horizon>,
     unpublished: Vec<Unpublished>,
-    unproved: Unproved,
+    pub unproved: Unproved,
     recorded: Recorded,
     lookahead: usize,
     _lease: Lease,

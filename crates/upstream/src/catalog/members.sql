@@ -7,6 +7,7 @@ WITH RECURSIVE tree AS (
 SELECT json_build_object(
     'oid', r.oid::int8,
     'name', format('%I.%I', n.nspname, r.relname),
+    'is_own', pg_has_role(r.relowner, 'USAGE'),
     'is_partitioned', r.relkind = 'p',
     'is_listed', listings.own > 0,
     'is_root_listed', EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use weir_cluster::SubscriptionDefinition;
-use weir_types::{HashSet, Result};
+use weir_types::{HashSet, Result, SqlState};
 
 use super::{Extent, Member, name_of, survey};
 use crate::catalog::quoted;
@@ -24,6 +24,8 @@ const LOCKS: &str =
 pub struct BusyTables {
     /// When a wait was last in vain, and how long no other is begun.
     failed: Option<(Instant, Duration)>,
+    /// The tables that could not be published for another reason than a lock.
+    refused: HashSet<u32>,
 }
 
 impl BusyTables {
@@ -46,7 +48,10 @@ impl BusyTables {
         };
         let ((members, recorded), name) =
             (survey(connection, definition).await?, quoted(name_of(definition)));
-        for member in members.iter().filter(|it| !it.is_listed && !is_held(it)) {
+        for member in members.iter().filter(|it| it.is_own && !it.is_listed && !is_held(it)) {
+            if self.refused.contains(&member.oid) {
+                continue;
+            }
             let is_recorded = recorded.get(&member.oid) == Some(&member.identity);
             let remedy = member.remedies(&name, Extent::Urgent).into_iter().next();
             let Some(remedy) = remedy.filter(|_| is_recorded || !member.wants_whole_rows()) else {
@@ -58,6 +63,9 @@ impl BusyTables {
                     let pause = self.failed.map_or(QUEUE_PAUSE.0, |(_, pause)| 2 * pause);
                     self.failed = Some((Instant::now(), pause.min(QUEUE_PAUSE.1)));
                     return Ok(());
+                }
+                Err(error) if error.code != SqlState::DUPLICATE_OBJECT => {
+                    _ = self.refused.insert(member.oid)
                 }
                 _ => {}
             }

@@ -34,6 +34,8 @@ struct Member {
     oid: u32,
     /// As SQL.
     name: String,
+    /// Whether the role has its owner's rights.
+    is_own: bool,
     is_partitioned: bool,
     is_listed: bool,
     /// Release 0.2 listed a partitioned table by its root.

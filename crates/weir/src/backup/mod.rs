@@ -32,7 +32,7 @@ use crate::client::explain;
 use crate::output::out;
 
 const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY";
-const SNAPSHOT: &str = "SELECT position, image, tables, statements, cluster, left_out, awaited, time, upstream_time FROM pg_catalog.weir_backup";
+const SNAPSHOT: &str = "SELECT * FROM pg_catalog.weir_backup";
 const SUBSCRIPTIONS: &str = "SELECT name FROM pg_catalog.weir_subscriptions";
 /// How often a backup is begun.
 const MAX_ATTEMPTS: u32 = 10;
@@ -170,8 +170,12 @@ async fn snapshot(client: &Client) -> Result<(Row, bool)> {
     loop {
         client.batch_execute(BEGIN).await.map_err(explain)?;
         let row = client.query_one(SNAPSHOT, &[]).await.map_err(explain)?;
+        // A worker of release 0.2 does not tell.
         let (time, upstream_time): (i64, Option<i64>) =
-            (row.try_get("time")?, row.try_get("upstream_time")?);
+            match row.columns().iter().any(|it| it.name() == "time") {
+                true => (row.try_get("time")?, row.try_get("upstream_time")?),
+                false => (0, None),
+            };
         // The cluster's clock may have been set back.
         let wanted = *first_time.insert(first_time.unwrap_or(time).min(time));
         let is_behind = upstream_time.is_some_and(|it| it <= wanted || it > time);

@@ -173,6 +173,7 @@ impl<'a> History<'a> {
                 ((*key).clone(), rows[ends.len() - 1].statement - done_by(ends) as i64);
             (self.recorded, self.has_later_rows) = (done_by(ends), ends.len() < rows.len());
             self.complete(client, rows, ends).await.map_err(explain).with_context(unusable)?;
+            self.accept_added(client, rows, ends).await.map_err(explain).with_context(unusable)?;
             return Ok(done_by(ends));
         }
         if !is_new {
@@ -226,6 +227,35 @@ impl<'a> History<'a> {
         rows.iter().map_while(find).collect()
     }
 
+    /// The queries in the `part` of `row` that its run did not have, with their fingerprints.
+    fn added_queries(&self, row: &Row, part: Range<usize>) -> impl Iterator<Item = (usize, i64)> {
+        let is_edited = row.checksum != self.checksums.exact[part.end];
+        self.checksums
+            .queries(part)
+            .filter(move |(_, it)| is_edited && !row.fingerprints.contains(it))
+    }
+
+    /// Notes the queries that have passed their trial. The rest of the file may drop what they read.
+    async fn accept_added(
+        &self,
+        client: &Client,
+        rows: &[Row],
+        ends: &[usize],
+    ) -> Result<(), Error> {
+        for (row, part) in rows.iter().zip(parts_of(ends)) {
+            let added = Vec::from_iter(self.added_queries(row, part).map(|(_, it)| it));
+            if !added.is_empty() {
+                let all = Vec::from_iter(row.fingerprints.iter().chain(&added).map(i64::to_string))
+                    .join(",");
+                let condition = condition(&self.key, row.statement);
+                let update =
+                    format!("UPDATE {TABLE} SET fingerprints = '{{{all}}}' WHERE {condition}");
+                client.batch_execute(&update).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Those of the `ends` of `rows` that come before any hidden change which their run did not have.
     async fn without_added_changes(
         &self,
@@ -234,12 +264,7 @@ impl<'a> History<'a> {
     ) -> Result<Vec<usize>> {
         let mut added = Vec::new();
         for (row, part) in rows.iter().zip(parts_of(&ends)) {
-            if row.checksum != self.checksums.exact[part.end] {
-                let queries = self.checksums.queries(part);
-                added.extend(
-                    queries.filter(|(_, it)| !row.fingerprints.contains(it)).map(|(at, _)| at),
-                );
-            }
+            added.extend(self.added_queries(row, part).map(|(at, _)| at));
         }
         let change = trial::first_change(self.gateway, self.statements, &added, self.place).await?;
         ends.retain(|&end| change.is_none_or(|at| end <= at));

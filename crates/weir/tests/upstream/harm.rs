@@ -224,7 +224,11 @@ fn a_table_that_is_too_busy_to_be_given_its_identity_is_not_published_meanwhile(
 fn a_table_that_is_never_free_is_followed_if_its_transactions_are_short() {
     let mut pair = Pair::apart(
         small(),
-        "CREATE ROLE app LOGIN REPLICATION; ALTER DATABASE weir OWNER TO app; SET ROLE app;
+        "CREATE TABLE anothers (id int PRIMARY KEY); CREATE SEQUENCE waits; GRANT ALL ON waits TO PUBLIC;
+         CREATE FUNCTION tally() RETURNS event_trigger LANGUAGE plpgsql AS
+             $$BEGIN PERFORM nextval('public.waits') WHERE current_query() ~ 'lock_timeout = 2000.*anothers'; END$$;
+         CREATE EVENT TRIGGER tally ON ddl_command_start EXECUTE FUNCTION tally();
+         CREATE ROLE app LOGIN REPLICATION; ALTER DATABASE weir OWNER TO app; SET ROLE app;
          CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (1)",
     );
     // Each reader ends only once the other has the table, or has long been waiting for it.
@@ -250,6 +254,11 @@ fn a_table_that_is_never_free_is_followed_if_its_transactions_are_short() {
         ));
         pair.await_answer("TABLE a", "1");
     });
+    assert_eq!(
+        pair.there("SELECT is_called FROM waits"),
+        "f",
+        "it has queued for a table that it cannot publish"
+    );
     pair.there("ALTER TABLE a DROP CONSTRAINT a_pkey; UPDATE a SET id = 2");
     pair.assert_same(&["a"]);
 }

@@ -251,3 +251,19 @@ fn the_whole_rows_of_a_view_get_a_new_column_unless_it_would_mean_something_else
     pair.there("ALTER TABLE v ADD n int");
     pair.await_state("v", "stopped");
 }
+
+/// The indexes are looked at now and then, and for some of these tables that comes before the applier's look.
+#[test]
+fn a_key_can_be_replaced_by_a_deferrable_one_of_its_name() {
+    let names = Vec::from_iter((0..40).map(|n| format!("t{n}")));
+    let create =
+        |t| format!("CREATE TABLE {t} (id int PRIMARY KEY, n int); INSERT INTO {t} VALUES (1);");
+    let mut pair = Pair::managing(&String::from_iter(names.iter().map(create)));
+    for t in &names {
+        pair.there(&format!(
+            "ALTER TABLE {t} DROP CONSTRAINT {t}_pkey; ALTER TABLE {t} ADD PRIMARY KEY (id) DEFERRABLE; UPDATE {t} SET n = 1"
+        ));
+        pair.there("SELECT pg_sleep(0.1)");
+    }
+    names.iter().for_each(|t| pair.await_answer(&format!("TABLE {t}"), "1|1"));
+}

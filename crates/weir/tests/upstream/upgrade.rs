@@ -226,3 +226,23 @@ fn a_table_that_cannot_be_compared_for_want_of_a_right_holds_up_no_other() {
     pair.assert_same(&["b"]);
     pair.await_state("a", "stopped");
 }
+
+#[test]
+fn reads_go_on_if_no_table_can_be_compared() {
+    let mut pair = Pair::apart(
+        Options { binary: RELEASE_0_2.clone(), ..small() },
+        "CREATE ROLE app LOGIN REPLICATION; CREATE TABLE a AS SELECT 1 id; GRANT SELECT ON a TO app; CREATE PUBLICATION site FOR TABLE a",
+    );
+    pair.here(&pair.subscription().replace("weir@", "app@"));
+    pair.there("REVOKE EXECUTE ON FUNCTION pg_export_snapshot FROM PUBLIC");
+    pair.upgrade_all();
+    pair.there("INSERT INTO a VALUES (2)");
+    pair.assert_same(&["a"]);
+}
+
+#[test]
+fn a_worker_of_0_2_can_be_backed_up() {
+    let pair = followed_by_0_2("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    let (restored, _) = pair.backed_up_and_restored();
+    assert_eq!(answer(&mut restored.workers[0].connect().unwrap(), "TABLE t").unwrap(), "1");
+}
