@@ -226,7 +226,7 @@ fn a_table_that_is_never_free_is_followed_if_its_transactions_are_short() {
         small(),
         "CREATE TABLE anothers (id int PRIMARY KEY); CREATE SEQUENCE waits; GRANT ALL ON waits TO PUBLIC;
          CREATE FUNCTION tally() RETURNS event_trigger LANGUAGE plpgsql AS
-             $$BEGIN PERFORM nextval('public.waits') WHERE current_query() ~ 'lock_timeout = 2000.*anothers'; END$$;
+             $$BEGIN PERFORM nextval('public.waits') WHERE current_query() ~ '^SET LOCAL lock_timeout = 2000.*anothers'; END$$;
          CREATE EVENT TRIGGER tally ON ddl_command_start EXECUTE FUNCTION tally();
          CREATE ROLE app LOGIN REPLICATION; ALTER DATABASE weir OWNER TO app; SET ROLE app;
          CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (1)",
