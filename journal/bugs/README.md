@@ -368,7 +368,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [stalled-upstream-fails-local-transactions](new-stalled-upstream-fails-local-transactions.md): A stalled upstream timed out transactions that did not need it
 - [backup-waits-for-a-copy-that-cannot-come](new-backup-waits-for-a-copy-that-cannot-come.md) (**open**): No backup can be made while a table waits for a copy from an upstream that is down
 - [restore-gives-up-at-its-start](new-restore-gives-up-at-its-start.md): A restore gave up at a `57P03` in its first queries
-- [restore-obeys-the-sources-rate](new-restore-obeys-the-sources-rate.md): A restore was held to its source's `max_backfill_rate`
+- [restore-obeys-the-sources-rate](new-restore-obeys-the-sources-rate.md) (**open**): A restore is held to its source's `max_backfill_rate`
 - [same-expression-stops-a-partitioned-table](new-same-expression-stops-a-partitioned-table.md): Same expression stops a partitioned table
 - [effects-refuse-what-worked](new-effects-refuse-what-worked.md): The checks of effects refused statements that had worked
 - [old-check-refuses-new-rows](new-old-check-refuses-new-rows.md): After an upgrade, `CHECK (y = log10(x))` refused rows

@@ -1,6 +1,6 @@
-# A restore was held to its source's `max_backfill_rate`
+# A restore is held to its source's `max_backfill_rate`
 
-**Status:** fixed
+**Status:** open
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The settings were restored before the last step, which builds what views need and checks foreign keys.
 
-**Fix.** That one setting is restored after it.
+**A fix that was undone.** The command restored that one setting after the last step. But if it dies in that step, the cluster finishes alone, and the setting was then silently lost. An independent test found that.
 
-**Cost.** A restore that is killed between the two leaves the rate unset. If the statement fails, the restore prints it.
+**To try.** Have backfills ignore the rate while the restore's marker exists. Until then, `ALTER SYSTEM RESET weir.max_backfill_rate` before the backup avoids the wait.
 
-**Test.** `a_restore_is_not_held_to_the_backfill_rate_that_it_restores` in `crates/weir/tests/backups.rs`.
+**Test.** `tests/known-bugs/restore_obeys_the_sources_rate.py`, which is expected to fail.

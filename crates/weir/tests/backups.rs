@@ -662,20 +662,6 @@ fn of_two_runs_that_overlap_only_the_later_goes_on() -> Result<()> {
 }
 
 #[test]
-fn a_restore_is_not_held_to_the_backfill_rate_that_it_restores() -> Result<()> {
-    let (dir, _) = backup_of(&[ORDERS[0], "ALTER SYSTEM SET weir.max_backfill_rate = 7"])?;
-    let target = cluster(1)?;
-    let rate =
-        || anyhow::Ok(value(&mut target.workers[0].connect()?, "SHOW weir.max_backfill_rate"));
-    let (restore, resume) = held_at("weir_finish_restore", dir.path(), target.workers[0].sql())?;
-    assert_eq!(rate()?, "0");
-    drop(resume);
-    succeeds(restore.wait_with_output());
-    assert_eq!(rate()?, "7");
-    Ok(())
-}
-
-#[test]
 fn a_restore_waits_for_a_cluster_that_cannot_answer_its_first_queries() -> Result<()> {
     let ((dir, expected), target) = (backup_of(ORDERS)?, cluster(1)?);
     let (mut restore, resume) = held_at("pg_sequence", dir.path(), target.workers[0].sql())?;

@@ -18,7 +18,6 @@ pub use weir_jobs::MigrationFacts;
 use weir_jobs::{Migrations, Relief, pace_backfills};
 use weir_net::{Endpoint, Host};
 pub use weir_session::Worker;
-pub use weir_session::settings::MAX_BACKFILL_RATE;
 pub use weir_sql::STACK_BYTES;
 use weir_store::{Engine, EngineError};
 pub use weir_txn::Config;

@@ -20,7 +20,6 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 use weir_net::Host;
 use weir_sql::ddl::{RESTORE_MARKER, fence_of};
-use weir_worker::MAX_BACKFILL_RATE;
 
 use super::archive::{Archive, Manifest, Part};
 use super::patience::{Patience, patiently};
@@ -69,8 +68,7 @@ impl Restore {
             return Ok(());
         }
         let clients = patiently(async || self.workers.connect().await).await?;
-        let watcher =
-            patiently(async || self.workers.first()?.connect_to_all_databases().await).await?;
+        let watcher = patiently(async || self.workers.first()?.connect().await).await?;
         wait_until_idle(&watcher).await?;
         let run = take_over(&clients[0], &manifest).await.context("nothing was restored")?;
         let work = async {
@@ -85,11 +83,6 @@ impl Restore {
             finish(&clients[0], &watcher, &manifest, run).await
         };
         unless_stopped(work).await.context(UNFINISHED)?;
-        for statement in manifest.statements.iter().filter(|it| limits_backfills(it)) {
-            let missing =
-                || format!("the backup is restored, but for one setting. Run: {statement}");
-            execute(&watcher, statement).await.with_context(missing)?;
-        }
         out!("Restored {}", summary(&manifest))?;
         show_warnings(&clients[0]).await;
         Ok(())
@@ -227,14 +220,9 @@ async fn send_once(
     Ok(client.batch_execute("COMMIT").await?)
 }
 
-/// That limit spares a cluster's clients. It would only hold up the restore's own indexes and checks, so it comes last.
-fn limits_backfills(statement: &str) -> bool {
-    statement.starts_with(&format!("ALTER SYSTEM SET {MAX_BACKFILL_RATE} "))
-}
-
 async fn finish(client: &Client, watcher: &Client, manifest: &Manifest, run: i64) -> Result<()> {
     // No transaction holds these back. Each depends on the fence through `weir.restore_run`.
-    for statement in manifest.statements.iter().filter(|it| !limits_backfills(it)) {
+    for statement in &manifest.statements {
         execute(client, statement).await.context(statement.clone())?;
     }
     out!("Adding foreign keys, views and roles")?;
