@@ -11,7 +11,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::ClusterState;
 use weir_plan::{SubscriptionId, Table};
 use weir_txn::interrupt::Guard;
@@ -22,12 +22,14 @@ use crate::apply::{Applier, Tables};
 use crate::catalog::{ColumnShape, Dependents, Shape, quoted};
 use crate::copy::Copier;
 use crate::editor::{self, Editor};
-use crate::limits::{PAUSES_PER_FAILED_COPY, PROOF_PAUSE, SHAPES_PER_ENTRY, STOPPED_PAUSE};
+use crate::limits::{
+    LOCK_WAIT, PAUSES_PER_FAILED_COPY, PROOF_PAUSE, SHAPES_PER_ENTRY, STOPPED_PAUSE,
+};
 use crate::query::LocalSnapshot;
 use crate::snapshot::Snapshot;
 use crate::term::{Haste, Term, superseded};
 use crate::wire::Connection;
-use crate::{POSTPONED, altered, mirror};
+use crate::{POSTPONED, altered, mirror, unfit};
 
 /// The first format that no applier of release 0.2 can run in.
 pub const FORMAT_AFTER_0_2: u32 = 3;
@@ -205,7 +207,7 @@ impl Prover {
         }
         let (mut outcome, mut typed) = (Ok(()), Vec::new());
         for shape in shapes {
-            match self.retype(shape).await {
+            match self.in_turn(Box::pin(self.retype(shape))).await {
                 Ok(()) => typed.push(shape.oid),
                 // A value does not fit, so the table is compared as it is.
                 Err(error) if matches!(&error.code.to_string()[..2], "0A" | "22" | "23" | "54") => {
@@ -259,7 +261,7 @@ impl Prover {
                 false => Err(altered()),
             }
         };
-        self.term.alter(Haste::MayWait, mark).await?;
+        self.in_turn(Box::pin(self.term.alter(Haste::MayWait, mark))).await?;
         tracing::info!(table = %shape.name(), "a followed table equals the upstream's");
         Ok(())
     }
@@ -300,6 +302,15 @@ impl Prover {
             Ok(retyping(&*trial.table(shape)?, shape).is_none())
         };
         Guard::default().run_blocking(rebuild).await.unwrap_or(false)
+    }
+
+    /// Makes a `change` that may wait for Weir's own transactions and migrations. Reads do not wait long for those.
+    async fn in_turn(&self, mut change: impl Future<Output = Result<()>> + Unpin) -> Result<()> {
+        if let Ok(outcome) = timeout(LOCK_WAIT, &mut change).await {
+            return outcome;
+        }
+        self.ask(Need::Failure(unfit("a table is in use, and cannot be altered yet"))).await?;
+        change.await
     }
 
     async fn ask(&self, need: Need) -> Result<()> {

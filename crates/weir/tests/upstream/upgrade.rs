@@ -246,3 +246,17 @@ fn a_worker_of_0_2_can_be_backed_up() {
     let (restored, _) = pair.backed_up_and_restored();
     assert_eq!(answer(&mut restored.workers[0].connect().unwrap(), "TABLE t").unwrap(), "1");
 }
+
+#[test]
+fn reads_go_on_while_a_transaction_keeps_a_column_from_getting_its_type() {
+    let mut pair = followed_by_0_2(
+        "CREATE EXTENSION citext; CREATE TABLE t (id int PRIMARY KEY, name citext); CREATE TABLE u (id int PRIMARY KEY)",
+    );
+    pair.there("ALTER ROLE weir NOLOGIN");
+    pair.replace_worker(WEIR.as_ref());
+    let mut holder = pair.cluster.workers[0].connect().unwrap();
+    answer(&mut holder, "SET weir.max_staleness = '1h'").unwrap();
+    answer(&mut holder, "BEGIN; TABLE t").unwrap();
+    pair.there("ALTER ROLE weir LOGIN; INSERT INTO u VALUES (1)");
+    pair.assert_same(&["u"]);
+}
