@@ -361,6 +361,8 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [binary-regtype-stops-backups](new-binary-regtype-stops-backups.md): One binary `regtype` stopped every backup
 - [cut-worker-answers-by-an-old-schema](new-cut-worker-answers-by-an-old-schema.md): A worker that was cut off answered questions by its old schema
 - [small-differences-of-roles-and-settings](new-small-differences-of-roles-and-settings.md): Small differences in settings, catalogs and privileges
+- [collate-makes-a-literal-text](new-collate-makes-a-literal-text.md): `COLLATE` made a bare string `text`
+- [execute-calls-a-replaced-function](new-execute-calls-a-replaced-function.md): The arguments of `EXECUTE` called a function that had been replaced
 - [same-function-cannot-be-replaced](new-same-function-cannot-be-replaced.md): After an upgrade, a function could not be replaced by its own text
 
 ## Found in 0.2
@@ -522,6 +524,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [prepared-lock-changes-its-kind](new-prepared-lock-changes-its-kind.md): A prepared `FOR UPDATE` killed its worker once its relation was of another kind
 - [prepared-create-as-keeps-old-rights](new-prepared-create-as-keeps-old-rights.md): A prepared `CREATE TABLE AS` was checked against relations that had gone
 - [prepared-literal-changes-its-zone](new-prepared-literal-changes-its-zone.md): A prepared call read its literals in a later time zone
+- [locking-a-view-needs-its-table](new-locking-a-view-needs-its-table.md) (**open**): `FOR UPDATE` of a view needs a privilege on its table
 - [for-update-of-locks-nothing](new-for-update-of-locks-nothing.md): `FOR UPDATE OF` locked nothing beside a lateral join
 - [row-in-a-subplan-mixes-rows](new-row-in-a-subplan-mixes-rows.md): `(a, b) IN` mixed the rows of a subquery that draws or locks
 - [create-as-leaves-currval](new-create-as-leaves-currval.md): `CREATE TABLE AS` left `currval` behind

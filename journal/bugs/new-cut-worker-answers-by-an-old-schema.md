@@ -8,7 +8,7 @@
 
 **Cause.** Only a read of rows made the worker prove that it had the latest schema.
 
-**Fix.** A query that asks about the schema, or names a user's type or function, first waits for news of it. So do a plain role's draws, `SET ROLE` and `EXPLAIN`.
+**Fix.** A query that asks about the schema, or names a user's type or function, first waits for news of it. So do a plain role's draws, signals, `SET ROLE` and `EXPLAIN`.
 
 **Cost.** Those wait or fail on such a worker. `SELECT 1` still answers.
 

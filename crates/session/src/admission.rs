@@ -67,6 +67,17 @@ impl<B> Admitted<B> {
     }
 }
 
+/// Whether `statement` uses its role's rights, and reads no row that would show this worker to have missed no `REVOKE`.
+pub(crate) fn goes_by_role_alone(statement: &Statement) -> bool {
+    use weir_sql::Effect::{CancelBackend, TerminateBackend};
+    match statement {
+        Statement::Explain(..)
+        | Statement::Perform { effect: CancelBackend | TerminateBackend, .. } => true,
+        Statement::Set { name, .. } => matches!(&**name, "role" | "session_authorization"),
+        _ => false,
+    }
+}
+
 impl Session {
     pub(crate) fn identity(&self) -> Identity {
         let (login, user) = (self.settings.initial().user(), self.settings.current.user());

@@ -318,11 +318,8 @@ impl Session {
             Box::pin(self.start_portals()).await?;
             self.start_clock();
         }
-        // A worker that is cut off may have missed a `REVOKE`.
-        match &binding.statement {
-            Statement::Explain(..) => self.await_news_of_role().await?,
-            Statement::Set { name, .. } if name == "role" => self.await_news_of_role().await?,
-            _ => {}
+        if admission::goes_by_role_alone(&binding.statement) {
+            self.await_news_of_role().await?;
         }
         self.check_role(&binding.statement)?;
         if binding.needs.is_administrative() {
@@ -546,6 +543,13 @@ impl Session {
         }
         if target.columns() != statement.columns() {
             return Err(Prepared::outdated());
+        }
+        // They must call a function as the statement itself would.
+        if !arguments.are_plain() {
+            match self.transaction {
+                Some(_) => Box::pin(self.renew_schema(&statement.last_binding())).await?,
+                None => self.await_news_for_read().await?,
+            }
         }
         let (params, _lease) = self.evaluate_arguments(arguments, &target, input.params()).await?;
         self.execute(&target, &Input::Params(params[..].into()), Company::Alone).await

@@ -39,6 +39,7 @@ impl Collation {
         match ty.element().unwrap_or(ty) {
             Type::Name => self.max(Collation::ImplicitC),
             Type::Record(_) if self.is_c() || self == Collation::OfField => Collation::OfField,
+            Type::Unknown if self > Collation::ImplicitC => self,
             ty if ty.is_collatable() && self != Collation::OfField => self,
             _ => Collation::Default,
         }
@@ -111,8 +112,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn collate(&mut self, collate: &CollateClause) -> Result<Typed> {
-        let (expr, ty) = self.settled(ast::required(&collate.arg)?)?;
-        self.collation.set(match is_ascii(&collate.collname, &ty)? {
+        // A bare string stays untyped, and so takes the type of what it is compared with.
+        let (expr, ty) = self.expr(ast::required(&collate.arg)?)?;
+        let collated = if ty == Type::Unknown { &Type::Text } else { &ty };
+        self.collation.set(match is_ascii(&collate.collname, collated)? {
             true => Collation::ExplicitC,
             false => Collation::ExplicitDefault,
         });

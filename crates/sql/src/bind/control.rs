@@ -292,6 +292,12 @@ impl Binder<'_> {
 pub struct Arguments(Vec<Node>);
 
 impl Arguments {
+    /// Whether all are bare constants or parameters, which mean the same in every schema.
+    pub fn are_plain(&self) -> bool {
+        use pg_query::NodeEnum::{AConst, ParamRef};
+        self.0.iter().all(|it| matches!(it.node, Some(AConst(_) | ParamRef(_))))
+    }
+
     /// An expression, naming no columns, for each of the prepared statement's `params`.
     pub fn bind(
         &self,

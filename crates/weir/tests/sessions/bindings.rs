@@ -560,3 +560,15 @@ fn a_prepared_create_table_as_has_the_rights_of_the_day() {
     let error = client.execute(&copy, &[]).unwrap_err();
     assert_eq!(error.code().map(|it| it.code()), Some("42501"));
 }
+
+#[test]
+fn the_arguments_of_an_execute_call_a_function_as_it_is_now() {
+    let (cluster, mut admin, _client) = start();
+    admin.must("CREATE FUNCTION f() RETURNS int STABLE RETURN 1");
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute("PREPARE put (int) AS UPDATE t SET n = $1").unwrap();
+    client.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE t").unwrap();
+    admin.must("CREATE OR REPLACE FUNCTION f() RETURNS int STABLE RETURN 2");
+    client.batch_execute("EXECUTE put (f()); COMMIT").unwrap();
+    assert_eq!(client.query_one("SELECT max(n) FROM t", &[]).unwrap().get::<_, i32>(0), 2);
+}

@@ -175,3 +175,30 @@ fn a_plain_role_may_do_what_it_may_in_postgresql() {
         ],
     );
 }
+
+#[test]
+fn a_string_with_a_collation_takes_the_type_of_its_neighbour() {
+    compare(
+        "CREATE EXTENSION citext; CREATE TABLE people (id int, name citext, code char(3));
+        INSERT INTO people VALUES (1, 'ann', 'a'), (2, 'Bob', 'b')",
+        &[
+            (
+                r#"SELECT name = 'ANN' COLLATE "C", code = 'a  ' COLLATE "C", id = '1' COLLATE "C" FROM people ORDER BY id"#,
+                false,
+            ),
+            (
+                r#"SELECT upper('é' COLLATE "C"), upper(('é' COLLATE "C")::text), upper('é' COLLATE "C" || 'é'), 'É' ILIKE 'é' COLLATE "C""#,
+                false,
+            ),
+            (
+                r#"SELECT upper(word) FROM (SELECT 'é' COLLATE "C" AS word) w ORDER BY 'a' COLLATE "C""#,
+                false,
+            ),
+            (r#"SELECT upper(word) FROM (VALUES ('é' COLLATE "C")) w (word)"#, false),
+            (
+                r#"SELECT upper(word) FROM (SELECT 'é' COLLATE "C" UNION SELECT 'é') w (word)"#,
+                false,
+            ),
+        ],
+    );
+}
