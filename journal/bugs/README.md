@@ -143,6 +143,9 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 
 ## Found while these were being fixed
 
+- [look-is-dated-after-its-binding](new-look-is-dated-after-its-binding.md): A guarded step ran twice if its rival committed while its look was being bound
+- [cursor-gives-rows-out-of-order](new-cursor-gives-rows-out-of-order.md): A serializable `SKIP LOCKED` cursor gave rows out of their order
+- [two-draws-pass-a-restart](new-two-draws-pass-a-restart.md): `setval` and a foreign key's default missed a `RESTART` that was under way
 - [a-select-kept-other-rows-than-its-subquery](new-a-select-kept-other-rows-than-its-subquery.md): A `SELECT` with a `LIMIT` gave other rows than the same query in a `DELETE`
 - [added-arrays-block-backups](new-added-arrays-block-backups.md): Arrays as the defaults of added columns made every backup of a small cluster fail
 - [added-column-blocks-backups](new-added-column-blocks-backups.md): An added column took a row past what can be sent, and every backup failed
@@ -343,16 +346,21 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [hidden-table-is-reached](new-hidden-table-is-reached.md): A session reached the table that its temporary table had hidden
 - [K27](K27-stale-store-restarts-again-and-again.md): A worker with a stale store restarted again and again
 - [guarded-step-runs-twice](new-guarded-step-runs-twice.md): A step that was guarded by a look at the schema ran twice
-- [migrate-skips-a-hidden-change](new-migrate-skips-a-hidden-change.md) (**open**): `weir migrate` can skip a query that changes something
+- [migrate-skips-a-hidden-change](new-migrate-skips-a-hidden-change.md): `weir migrate` can skip a query that changes something
 - [missed-load-strands-every-table](new-missed-load-strands-every-table.md): A missed load stranded every table of the last replica
 - [one-wide-file-keeps-a-disk-full](new-one-wide-file-keeps-a-disk-full.md): One wide file kept a disk full
 - [replay-runs-in-another-session](new-replay-runs-in-another-session.md): A migration repeated its first writes under later settings
-- [generated-value-depends-on-the-writers-setting](new-generated-value-depends-on-the-writers-setting.md) (**open**): Generated value depends on the writers setting
+- [generated-value-depends-on-the-writers-setting](new-generated-value-depends-on-the-writers-setting.md): Generated value depends on the writers setting
+- [locked-table-undoes-the-event-trigger](new-locked-table-undoes-the-event-trigger.md): Locked table undoes the event trigger
 - [for-update-leaves-advisory-locks](new-for-update-leaves-advisory-locks.md): `FOR UPDATE` took advisory locks for rows that were never read
-- [locked-table-undoes-the-event-trigger](new-locked-table-undoes-the-event-trigger.md) (**open**): Locked table undoes the event trigger
 - [table-that-is-always-read-is-never-followed](new-table-that-is-always-read-is-never-followed.md) (**open**): Table that is always read is never followed
-- [each-write-copies-a-generated-table](new-each-write-copies-a-generated-table.md) (**open**): Each write copies a generated table
-- [same-expression-stops-a-partitioned-table](new-same-expression-stops-a-partitioned-table.md) (**open**): Same expression stops a partitioned table
+- [each-write-copies-a-generated-table](new-each-write-copies-a-generated-table.md): Each write copies a generated table
+- [backup-lacks-upstream-commits](new-backup-lacks-upstream-commits.md): A backup lacked commits of the upstream, and did not say so
+- [reader-of-a-followed-table-gets-40001](new-reader-of-a-followed-table-gets-40001.md): A transaction that only read got `40001` at a followed table
+- [spare-index-after-upstream-migrations](new-spare-index-after-upstream-migrations.md) (**open**): A spare index is left on a followed table
+- [restore-gives-up-at-its-start](new-restore-gives-up-at-its-start.md): A restore gave up at a `57P03` in its first queries
+- [restore-obeys-the-sources-rate](new-restore-obeys-the-sources-rate.md): A restore was held to its source's `max_backfill_rate`
+- [same-expression-stops-a-partitioned-table](new-same-expression-stops-a-partitioned-table.md): Same expression stops a partitioned table
 - [effects-refuse-what-worked](new-effects-refuse-what-worked.md): The checks of effects refused statements that had worked
 - [old-check-refuses-new-rows](new-old-check-refuses-new-rows.md): After an upgrade, `CHECK (y = log10(x))` refused rows
 - [set-config-changes-its-own-literals](new-set-config-changes-its-own-literals.md): `set_config` changed the literals and names of its own statement
@@ -362,7 +370,6 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [cut-worker-answers-by-an-old-schema](new-cut-worker-answers-by-an-old-schema.md): A worker that was cut off answered questions by its old schema
 - [small-differences-of-roles-and-settings](new-small-differences-of-roles-and-settings.md): Small differences in settings, catalogs and privileges
 - [collate-makes-a-literal-text](new-collate-makes-a-literal-text.md): `COLLATE` made a bare string `text`
-- [execute-calls-a-replaced-function](new-execute-calls-a-replaced-function.md): The arguments of `EXECUTE` called a function that had been replaced
 - [same-function-cannot-be-replaced](new-same-function-cannot-be-replaced.md): After an upgrade, a function could not be replaced by its own text
 
 ## Found in 0.2
@@ -450,7 +457,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [14.4](14.4-damaged-load-stops-every-store.md): A load that was damaged on every replica stopped every store
 - [14.5](14.5-fetched-lists-pass-memory.md): A fetch that was refused memory went on without it
 - [14.6](14.6-nested-domain-casts-pass-memory.md): Nested casts to a domain took a worker past its memory
-- [14.7](14.7-late-workers-scatter-the-convoys.md): A short pause scattered a backfill's shared scans
+- [14.7](14.7-late-workers-scatter-the-convoys.md) (**open**): A short pause scattered a backfill's shared scans
 - [14.8](14.8-crowd-of-reads-gets-53200.md): Most of a crowd of small reads got `53200`
 - [14.9](14.9-new-workers-fail-open-reads.md): Adding workers failed open cursors, snapshots and backups
 - [14.10](14.10-deleted-rows-keep-their-room.md): Deleted rows kept their room, and a restart forgot that of a TRUNCATE
@@ -484,6 +491,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [cancelled-stream-drops-the-slot](new-cancelled-stream-drops-the-slot.md): A stream that was cancelled twice cost its slot, and all tables were copied again
 - [cancelled-subscription-keeps-tables](new-cancelled-subscription-keeps-tables.md): A cancelled `CREATE SUBSCRIPTION` kept some of its tables
 - [closed-round-waits-for-its-own-queue](new-closed-round-waits-for-its-own-queue.md): A drain held all newcomers back for a transaction that it was itself holding back
+- [copy-misses-an-abandoned-mark](new-copy-misses-an-abandoned-mark.md): A copy of an abandoned index could lack rows, and its mark too
 - [costly-index-stops-every-table](new-costly-index-stops-every-table.md): A large write beneath a costly computed index held up every table
 - [crash-in-cutover-drops-every-table](new-crash-in-cutover-drops-every-table.md): A crash during the cutover dropped every followed table
 - [crash-in-cutover-leaves-full-identity](new-crash-in-cutover-leaves-full-identity.md): A crash in the cutover left the upstream's tables with `REPLICA IDENTITY FULL`
@@ -524,7 +532,6 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [prepared-lock-changes-its-kind](new-prepared-lock-changes-its-kind.md): A prepared `FOR UPDATE` killed its worker once its relation was of another kind
 - [prepared-create-as-keeps-old-rights](new-prepared-create-as-keeps-old-rights.md): A prepared `CREATE TABLE AS` was checked against relations that had gone
 - [prepared-literal-changes-its-zone](new-prepared-literal-changes-its-zone.md): A prepared call read its literals in a later time zone
-- [locking-a-view-needs-its-table](new-locking-a-view-needs-its-table.md) (**open**): `FOR UPDATE` of a view needs a privilege on its table
 - [for-update-of-locks-nothing](new-for-update-of-locks-nothing.md): `FOR UPDATE OF` locked nothing beside a lateral join
 - [row-in-a-subplan-mixes-rows](new-row-in-a-subplan-mixes-rows.md): `(a, b) IN` mixed the rows of a subquery that draws or locks
 - [create-as-leaves-currval](new-create-as-leaves-currval.md): `CREATE TABLE AS` left `currval` behind
@@ -565,6 +572,13 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [load-of-a-parent-fails-its-childs-ddl](new-load-of-a-parent-fails-its-childs-ddl.md): A load of a parent failed a transaction that had altered its child
 - [padded-reference-is-called-an-orphan](new-padded-reference-is-called-an-orphan.md): A reference with trailing spaces was said to break its foreign key
 - [restart-repeats-concurrent-draws](new-restart-repeats-concurrent-draws.md): Values drawn during an uncommitted `RESTART` were drawn again
+- [lock-lists-pass-the-leaders-memory](new-lock-lists-pass-the-leaders-memory.md): Readers of `pg_locks` took the leader to three times its `--memory`
+- [rerun-repeats-advisory-locks](new-rerun-repeats-advisory-locks.md): A query that waited for memory took or freed its advisory locks twice
+- [short-pause-fails-a-migration](new-short-pause-fails-a-migration.md): A short pause of its worker gave a migration `40001`
+- [last-value-runs-ahead](new-last-value-runs-ahead.md): A sequence showed a `last_value` that nobody had drawn
+- [rights-that-postgresql-does-not-ask](new-rights-that-postgresql-does-not-ask.md): Four statements asked for rights that PostgreSQL does not
+- [late-locks-meet-a-deadlock](new-late-locks-meet-a-deadlock.md) (**open**): A migration or a load gets `40P01` where PostgreSQL has no deadlock
+- [one-role-crowds-a-worker](new-one-role-crowds-a-worker.md) (**open**): One role can take the memory that all statements share
 - [running-worker-is-given-up](new-running-worker-is-given-up.md): Voters gave up the writes of a worker that they had heard, with no force
 - [uneven-workers-strand-shards](new-uneven-workers-strand-shards.md): A log that had gone back could not go on from workers that had stopped at different positions
 - [returning-no-columns](new-returning-no-columns.md): `RETURNING *` of a table with no columns got `XX000`
@@ -588,10 +602,15 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [table-lock-passes-a-rejoining-worker](new-table-lock-passes-a-rejoining-worker.md): `LOCK TABLE` passed the writers of a worker that had yet to rejoin
 - [table-lock-passes-a-restarted-worker](new-table-lock-passes-a-restarted-worker.md): A worker that had just restarted wrote to a table that another had locked
 - [commit-frees-locks-before-its-ddl](new-commit-frees-locks-before-its-ddl.md): `COMMIT` freed a transaction's locks before its DDL took effect
+- [costly-index-fails-its-reads](new-costly-index-fails-its-reads.md): Reads got the internal error `XXW01` from an index that was too costly to compute
+- [costly-storm-is-not-shed](new-costly-storm-is-not-shed.md) (**open**): A storm of costly misses is not shed, and all of it times out
+- [crowd-reading-the-catalog-passes-memory](new-crowd-reading-the-catalog-passes-memory.md): Sessions that read the catalog at once took a worker to six times `--memory`
 - [ddl-outlives-its-advisory-lock](new-ddl-outlives-its-advisory-lock.md): DDL and `setval` took effect after their session's advisory lock had gone to another
 - [staged-update-fails-read-committed](new-staged-update-fails-read-committed.md): A staged `UPDATE` at `READ COMMITTED` got `40001` for an unrelated write
 - [load-passes-its-waiters-earlier-locks](new-load-passes-its-waiters-earlier-locks.md): A staged `COPY` passed every lock of a session that was waiting for it
 - [pause-hides-a-deadlock](new-pause-hides-a-deadlock.md): After a pause of its worker, a migration's deadlock was never found
+- [quoted-body-borrows-the-owners-rights](new-quoted-body-borrows-the-owners-rights.md): A role read hidden tables through a function beneath a plain view
+- [storm-on-a-max-never-warms](new-storm-on-a-max-never-warms.md): A crowd on a cold view with a `max` was never served, and the workers stayed busy after it had left
 - [temporary-index-keeps-an-old-body](new-temporary-index-keeps-an-old-body.md): A temporary table's unique index went on by a function's old body
 - [transaction-sees-two-prefixes](new-transaction-sees-two-prefixes.md): A transaction saw two prefixes of the upstream's commits
 - [truncate-cascades-without-rights](new-truncate-cascades-without-rights.md): `TRUNCATE ... RESTART IDENTITY CASCADE` emptied others' tables
@@ -606,6 +625,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [upgrade-empties-followed-tables](new-upgrade-empties-followed-tables.md): The upgrade from 0.2 emptied followed tables before it had a new copy
 - [upgrade-loses-serials-at-the-cutover](new-upgrade-loses-serials-at-the-cutover.md): After an upgrade, a cutover without the upstream kept no serial
 - [upgraded-views-keep-wrong-plans](new-upgraded-views-keep-wrong-plans.md): Views of 0.2 kept their wrong plans after the upgrade
+- [view-drops-rows-that-weir-refuses](new-view-drops-rows-that-weir-refuses.md): A view with a computed key left out a row for which Weir refuses that expression
 - [view-misses-a-new-collation](new-view-misses-a-new-collation.md): A view that was built beside a change of collation kept the old one
 - [view-names-an-enum-by-number](new-view-names-an-enum-by-number.md): In a view, `pg_typeof` of an enum was a number
 - [volatile-call-by-a-unique-key](new-volatile-call-by-a-unique-key.md): A volatile function was refused where release 0.2 had answered rightly

@@ -325,8 +325,11 @@ impl Session {
         if binding.needs.is_administrative() {
             self.await_news().await?;
             // The query of such a statement is bound anew, and checked then.
-            let has_query = matches!(&binding.statement, Statement::Ddl(ddl) if ddl.has_query());
-            if !has_query && !matches!(binding.statement, Statement::Perform { .. }) {
+            let has_query = match &binding.statement {
+                Statement::Ddl(ddl) => ddl.has_query(),
+                other => matches!(other, Statement::Perform { .. }),
+            };
+            if !has_query {
                 self.check_still_allowed(&binding)?;
             }
         }
@@ -543,13 +546,6 @@ impl Session {
         }
         if target.columns() != statement.columns() {
             return Err(Prepared::outdated());
-        }
-        // They must call a function as the statement itself would.
-        if !arguments.are_plain() {
-            match self.transaction {
-                Some(_) => Box::pin(self.renew_schema(&statement.last_binding())).await?,
-                None => self.await_news_for_read().await?,
-            }
         }
         let (params, _lease) = self.evaluate_arguments(arguments, &target, input.params()).await?;
         self.execute(&target, &Input::Params(params[..].into()), Company::Alone).await
