@@ -530,7 +530,6 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [largest-limit-overflows](new-largest-limit-overflows.md): The largest `LIMIT` overflowed with an `OFFSET`
 - [limit-leaves-locks-behind](new-limit-leaves-locks-behind.md): Some limits took advisory locks for rows that they dropped
 - [prepared-lock-changes-its-kind](new-prepared-lock-changes-its-kind.md): A prepared `FOR UPDATE` killed its worker once its relation was of another kind
-- [prepared-create-as-keeps-old-rights](new-prepared-create-as-keeps-old-rights.md): A prepared `CREATE TABLE AS` was checked against relations that had gone
 - [prepared-literal-changes-its-zone](new-prepared-literal-changes-its-zone.md): A prepared call read its literals in a later time zone
 - [for-update-of-locks-nothing](new-for-update-of-locks-nothing.md): `FOR UPDATE OF` locked nothing beside a lateral join
 - [row-in-a-subplan-mixes-rows](new-row-in-a-subplan-mixes-rows.md): `(a, b) IN` mixed the rows of a subquery that draws or locks

@@ -68,7 +68,7 @@ impl<B> Admitted<B> {
 }
 
 /// Whether `statement` uses its role's rights, and reads no row that would show this worker to have missed no `REVOKE`.
-pub(crate) fn goes_by_role_alone(statement: &Statement) -> bool {
+fn goes_by_role_alone(statement: &Statement) -> bool {
     use weir_sql::Effect::{CancelBackend, TerminateBackend};
     match statement {
         Statement::Explain(..)
@@ -79,6 +79,26 @@ pub(crate) fn goes_by_role_alone(statement: &Statement) -> bool {
 }
 
 impl Session {
+    /// Checks the role before a statement starts, by its last `binding`.
+    pub(crate) async fn admit_role(&mut self, binding: &Binding) -> Result<()> {
+        if goes_by_role_alone(&binding.statement) {
+            self.await_news_of_role().await?;
+        }
+        self.check_role(&binding.statement)?;
+        if binding.needs.is_administrative() {
+            self.await_news().await?;
+            // The query of such a statement is bound anew, and checked then.
+            let has_query = match &binding.statement {
+                Statement::Ddl(ddl) => ddl.has_query(),
+                other => matches!(other, Statement::Perform { .. }),
+            };
+            if !has_query {
+                self.check_still_allowed(binding)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn identity(&self) -> Identity {
         let (login, user) = (self.settings.initial().user(), self.settings.current.user());
         Identity { login, user, role: self.role() }

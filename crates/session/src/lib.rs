@@ -318,21 +318,7 @@ impl Session {
             Box::pin(self.start_portals()).await?;
             self.start_clock();
         }
-        if admission::goes_by_role_alone(&binding.statement) {
-            self.await_news_of_role().await?;
-        }
-        self.check_role(&binding.statement)?;
-        if binding.needs.is_administrative() {
-            self.await_news().await?;
-            // The query of such a statement is bound anew, and checked then.
-            let has_query = match &binding.statement {
-                Statement::Ddl(ddl) => ddl.has_query(),
-                other => matches!(other, Statement::Perform { .. }),
-            };
-            if !has_query {
-                self.check_still_allowed(&binding)?;
-            }
-        }
+        self.admit_role(&binding).await?;
         Ok(match &binding.statement {
             Statement::Query { locking, .. } => {
                 Outcome::Rows(self.query(statement, input.params(), *locking, company).await?)
