@@ -8,7 +8,7 @@
 
 | Statement | It | Now |
 |---|---|---|
-| `pg_get_serial_sequence` of a misspelt table or column | Gave NULL, so `setval` did nothing | An error. The column is tested if the table's name is a constant |
+| `pg_get_serial_sequence` of a misspelt table or column | Gave NULL, so `setval` did nothing | An error, unless a name comes from a row. The planner may try such a call before a join that leaves the row out |
 | `current_setting('search_path')` in a function | Ignored its `SET search_path` | That path |
 | `information_schema` | Listed what the role had no right on | Relations and constraints take some privilege |
 | `COMMENT ON CONSTRAINT ... ON DOMAIN` | Got `XX000` | Kept |

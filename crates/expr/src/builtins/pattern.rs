@@ -63,7 +63,7 @@ pub(crate) fn guard_pattern(function: Function, args: &mut [Expr], fold: fn(Expr
 }
 
 fn plain_pattern(a: Args) -> Result<Value> {
-    let pattern = a.text(0);
+    let pattern = a.values[0].as_str().unwrap_or_default();
     if pattern.contains('?') && pattern.contains(')') {
         fuel::spend(64 * pattern.len() as u64)?;
         // The function itself reports any other fault.

@@ -178,6 +178,11 @@ impl Binder<'_> {
         });
         let mut table = self.oid_named(name.clone(), &Type::RegClass);
         table.fold();
+        let found = search(Expr::Array(vec![table.clone(), column.clone()]), owned);
+        // A name from a row may be tried before the join that would have left that row out.
+        if !name.is_constant() || !column.is_constant() {
+            return found;
+        }
         let oid = table.as_literal().and_then(Value::as_int);
         let (known, code, what) =
             match relations(viewpoint).iter().find(|it| Some(it.oid.into()) == oid) {
@@ -187,9 +192,12 @@ impl Binder<'_> {
                 }
                 None => (table.clone(), SqlState::UNDEFINED_TABLE, "relation"),
             };
-        let is_missing = Expr::and([known.is_null(), !name.is_null(), !column.clone().is_null()]);
+        let is_missing = Expr::and([known.is_null(), !name.is_null(), !column.is_null()]);
         let error = Expr::Fail(Error::new(code, format!("{what} does not exist")));
-        Expr::when(is_missing, error, search(Expr::Array(vec![table, column]), owned))
+        let mut answer = Expr::when(is_missing, error, found);
+        // `nextval` takes only a literal.
+        answer.fold();
+        answer
     }
 
     fn answer(&self, name: &str, args: Vec<Expr>, pretty: bool) -> Expr {

@@ -50,9 +50,13 @@ fn an_interval_has_the_sessions_style_inside_text_json_and_rows() {
 #[test]
 fn no_pattern_takes_other_text() {
     compare(
-        r"CREATE TABLE patterns AS SELECT '(\w+?)+?a' AS lazy, '<(.*?)>' AS plain",
+        r"CREATE EXTENSION citext; CREATE TABLE patterns AS SELECT '(\w+?)+?a' AS lazy, '<(.*?)>' AS plain",
         &[
             (r"SELECT regexp_match('aba', '(\w+?)+?a')", true),
+            (
+                "SELECT regexp_replace('foo'::citext, 'O+', '-'), regexp_match(plain::citext, '(<)?'::citext) FROM patterns",
+                false,
+            ),
             ("SELECT substring('aba', lazy) FROM patterns", true),
             ("SELECT regexp_matches('aba', lazy, 'g') FROM patterns", true),
             (r"SELECT regexp_replace('aba', lazy, '<\1>') FROM patterns", true),
@@ -135,6 +139,9 @@ fn questions_about_settings_and_the_schema_have_postgresqls_answers() {
             ("SELECT setval(pg_get_serial_sequence('tt', 'id'), 7) -- Fails.", false),
             ("SELECT setval(pg_get_serial_sequence('t', 'idd'), 7) -- Fails.", false),
             ("SELECT CASE WHEN to_regclass('tt') IS NOT NULL THEN pg_get_serial_sequence('tt', 'id') END", false),
+            ("SELECT nextval(pg_get_serial_sequence('t', 'id'))", false),
+            ("CREATE SCHEMA other; CREATE TABLE other.u (id serial)", false),
+            ("SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'public' AND relkind = 'r' AND pg_get_serial_sequence(relname::text || substr(nspname, 1, 0), 'id') IS NOT NULL", false),
             ("SELECT own_path(), current_setting('search_path')", false),
             ("COMMENT ON CONSTRAINT k ON DOMAIN d IS 'positive'", false),
             ("SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = 'k'", false),
