@@ -8,7 +8,7 @@
 
 **Cause.** The choice to stage took 16 bytes for each such column.
 
-**Fix.** It computes them for the latest line, and takes that for all.
+**Fix.** It computes them for the first, the middle and the last line so far, and takes the median for all. To go by the last alone staged a small `COPY` that ended with a long line.
 
 **Cost.** It is still a guess, which a volatile default or very uneven rows can defeat. `SET weir.copy = 'staged'` then helps.
 

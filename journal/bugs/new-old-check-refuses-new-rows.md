@@ -8,7 +8,8 @@
 
 **Cause.** The statement used the correctly rounded function, and the check the C library's.
 
-**Fix.** A statement that inserts into or updates such a table uses the C library too.
+**Fix.** The values that a statement writes to such a table use the C library too. That takes a check which compares two columns through such a function.
+At first any such call switched the whole statement, so that its `WHERE` chose other rows than a `SELECT`.
 
 **Cost.** Those statements can differ between unlike hosts, as the check itself can, until the check is made anew. The column must be computed again in between, which the changelog says.
 

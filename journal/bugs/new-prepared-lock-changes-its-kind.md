@@ -8,7 +8,7 @@
 
 **Cause.** A query that locks a table's rows goes the way of a write, and one with no such rows the way of a read. The session chose by the old binding, and then ran the new one.
 
-**Fix.** A statement takes no new binding of another kind, unless both are writes.
+**Fix.** A statement takes no new binding of another kind, unless both are writes. Nor does the form of it that is bound for a portal with a row limit.
 
 **Cost.** It gets `0A000` and must be prepared again, as when its columns have changed.
 

@@ -18,7 +18,7 @@ and to delete one of two duplicates leaves their referrers alone. Estimates stay
 ## Plans
 
 **Fix.** While the doubt lasts, a statement binds each plain view and default again from its text. A materialized view whose plan would now differ, or that rests on such a view, is read as a plain one.
-If it would then follow its reader's time zone or path, the read gets `57P03`.
+If it would then follow its reader's time zone, or it calls a function with a quoted body, the read gets `57P03`.
 
 **Cost.** Statements take longer to bind, and such a view is computed for each read. None of the 15 materialized views of the benchmark's site that were tried has another plan.
 

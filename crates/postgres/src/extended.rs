@@ -158,7 +158,7 @@ impl Connection {
         let tentative = self.tentative.take();
         let resumed = self.session.resume_portal(name, portal).await?;
         if let (None, Some(count)) = (&resumed, max_rows) {
-            self.session.check_read_in_parts(&portal.statement, count)?;
+            self.session.check_read_in_parts(&portal.statement, &portal.params, count)?;
         }
         let outcome = match resumed {
             Some(rows) => {

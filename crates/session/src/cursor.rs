@@ -378,7 +378,7 @@ impl Session {
         let query = self.bind_part(query, statement).await?;
         // A held cursor is run to its end by the commit.
         if !hold {
-            self.check_read_in_parts(&query, 1)?;
+            self.check_read_in_parts(&query, params, 1)?;
         }
         let query = if hold { query } else { self.stoppable(&query).await?.unwrap_or(query) };
         let (mut rows, skipping) = match self.in_block() && !hold {

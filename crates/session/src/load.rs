@@ -39,7 +39,21 @@ pub struct Gathered {
     pub wire_bytes: usize,
 }
 
-/// About what the defaults and the generated columns of `copy` add to a line that has these `fields`.
+/// About what the defaults and the generated columns of `copy` add to each of `lines`. One long line does not count.
+fn usual_computed_bytes(copy: &CopyIn, lines: &[Row]) -> usize {
+    let is_long =
+        |it: &Expr| it.is_constant() && it.as_literal().is_none_or(|it| it.heap_size() > 0);
+    let has_long_default = copy.row.iter().any(is_long);
+    if lines.is_empty() || !has_long_default && copy.bound.generated_columns().next().is_none() {
+        return 0;
+    }
+    let mut sample =
+        [0, lines.len() / 2, lines.len() - 1].map(|at| computed_bytes(copy, &lines[at]));
+    sample.sort_unstable();
+    sample[1]
+}
+
+/// What they add to a line that has these `fields`.
 fn computed_bytes(copy: &CopyIn, fields: &[Value]) -> usize {
     // What fails here fails again when the rows are made.
     let value = |expr: &Expr, row: &[Value]| match expr.is_volatile() {
@@ -110,14 +124,14 @@ impl Session {
         Ok(anew.0)
     }
 
-    /// Whether a `COPY` should go on as a [`Load`], rather than through the log. Its `last` line so far stands for them all.
-    pub fn should_load(&self, copy: &CopyIn, gathered: Gathered, last: Option<&Row>) -> bool {
+    /// Whether a `COPY` should go on as a [`Load`], rather than through the log. It has gathered these `lines`.
+    pub fn should_load(&self, copy: &CopyIn, gathered: Gathered, lines: &[Row]) -> bool {
         let head = self.worker.stream().head();
         let catalog = &head.state.catalog;
         let indexes = catalog.indexes_of(copy.table);
         let lookups = indexes.iter().filter(|index| index.is_exclusive()).count()
             + catalog.table(copy.table).map_or(0, |table| table.foreign_keys.len());
-        let computed = last.map_or(0, |fields| computed_bytes(copy, fields));
+        let computed = usual_computed_bytes(copy, lines);
         let row_bytes = (indexes.len() + 2) * ENTRY_BYTES + lookups * LOOKUP_BYTES + computed;
         // The lines are still held when the rows have been made of them.
         let needed = 2 * gathered.memory_bytes + gathered.rows * row_bytes;

@@ -17,9 +17,18 @@ impl Session {
     }
 
     /// Refuses `query` if it would draw or lock for more rows than the `count` that are first asked for.
-    pub fn check_read_in_parts(&self, query: &Prepared, count: usize) -> Result<()> {
+    pub fn check_read_in_parts(
+        &self,
+        query: &Prepared,
+        params: &[weir_types::Value],
+        count: usize,
+    ) -> Result<()> {
         let binding = query.last_binding();
-        binding.statement.check_read_in_parts(count, &binding.catalog)
+        binding.statement.check_read_in_parts(
+            count,
+            &weir_expr::Context::new(params, self.now()),
+            &binding.catalog,
+        )
     }
 
     /// The form of `query` for such a reader, if it needs one.
@@ -35,7 +44,9 @@ impl Session {
             return Ok(None);
         };
         let stoppable = self.bind_part(&parsed, query).await?;
-        if stoppable.columns() == query.columns() {
+        // In a newer schema it may lock rows, and so have to go the way of a write.
+        let is_query = matches!(stoppable.last_binding().statement, Statement::Query { .. });
+        if is_query && stoppable.columns() == query.columns() {
             Ok(Some(stoppable))
         } else {
             Err(Prepared::outdated())

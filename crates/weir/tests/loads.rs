@@ -362,5 +362,13 @@ fn short_lines_are_staged_if_their_defaults_or_generated_columns_are_long() -> R
         (0..80_000).try_for_each(|id| writeln!(writer, "{id}"))?;
         assert_eq!(writer.finish()?, 80_000);
     }
+    // One long line stages nothing, so the transaction can go on.
+    client.batch_execute(
+        "CREATE TABLE docs (body text, low text GENERATED ALWAYS AS (lower(body)) STORED); BEGIN",
+    )?;
+    let mut writer = client.copy_in("COPY docs (body) FROM STDIN")?;
+    writer.write_all(format!("{}{}\n", "ab\n".repeat(3000), "x".repeat(50_000)).as_bytes())?;
+    writer.finish()?;
+    client.batch_execute("INSERT INTO docs VALUES ('more'); COMMIT")?;
     Ok(())
 }

@@ -204,9 +204,9 @@ impl<'a> Decoder<'a> {
         }
     }
 
-    /// The latest of those rows.
-    pub(super) fn last(&self) -> Option<&Row> {
-        self.rows.last()
+    /// Those rows.
+    pub(super) fn rows(&self) -> &[Row] {
+        &self.rows
     }
 
     /// The rows so far. The lease stays as large, for those that will take their place.

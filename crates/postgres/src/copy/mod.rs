@@ -97,7 +97,7 @@ impl Connection {
                     }
                     pace(0).await;
                     let gathered = decoder.gathered();
-                    if load.is_none() && self.session.should_load(copy, gathered, decoder.last()) {
+                    if load.is_none() && self.session.should_load(copy, gathered, decoder.rows()) {
                         load = Some(Box::new(self.session.begin_load(copying).await?));
                     }
                     let is_full = gathered.rows >= BATCH_ROWS

@@ -145,7 +145,12 @@ impl Binder<'_> {
 
     /// The boolean operand of `construct`.
     pub(super) fn condition(&mut self, node: &Node, construct: &str) -> Result<Expr> {
-        let value = self.expr(node)?;
+        // Only the values that a write stores may go by the C library. It chooses its rows as a query would.
+        let for_values =
+            std::mem::replace(&mut self.resolver.rounds_correctly, self.catalog.has_format_3());
+        let value = self.expr(node);
+        self.resolver.rounds_correctly = for_values;
+        let value = value?;
         self.resolver.condition(construct, value).map_err(|error| self.blame(node, error))
     }
 

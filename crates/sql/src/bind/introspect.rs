@@ -192,12 +192,11 @@ impl Binder<'_> {
                 }
                 None => (table.clone(), SqlState::UNDEFINED_TABLE, "relation"),
             };
-        let is_missing = Expr::and([known.is_null(), !name.is_null(), !column.is_null()]);
+        let mut is_missing = Expr::and([known.is_null(), !name.is_null(), !column.is_null()]);
+        is_missing.fold();
         let error = Expr::Fail(Error::new(code, format!("{what} does not exist")));
-        let mut answer = Expr::when(is_missing, error, found);
         // `nextval` takes only a literal.
-        answer.fold();
-        answer
+        if is_missing == Expr::FALSE { found } else { Expr::when(is_missing, error, found) }
     }
 
     fn answer(&self, name: &str, args: Vec<Expr>, pretty: bool) -> Expr {

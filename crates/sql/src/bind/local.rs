@@ -141,10 +141,10 @@ impl<'a> Binder<'a> {
         if !self.doubts_plans() || !self.catalog.views_from(view).any(is_outdated) {
             return Ok(false);
         }
-        // A plain one would follow its reader in these.
+        // A plain one would follow its reader in these, and a quoted body would go by the reader's path and rights.
         let is_fixed = |View { definition: it, .. }: &View| {
             it.uses_zone && view.definition.zone != self.resolver.zone
-                || it.goes_by_path(self.catalog)
+                || it.inlined.iter().any(|body| body.is_quoted(self.catalog))
         };
         if self.catalog.views_from(view).any(is_fixed) {
             bail!(

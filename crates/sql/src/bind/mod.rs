@@ -144,11 +144,15 @@ impl Environment for AnySession {
 /// Whether `statement` writes rows that a check of release 0.2 will test by the host's C library. It must then compute them
 /// likewise, or `CHECK (y = log10(x))` would refuse some.
 fn is_checked_by_host_math(statement: &Statement, catalog: &Catalog) -> bool {
+    // A bound such as `x ^ 2 >= 0` does not tie a stored value to the function.
+    let compares = |it: &weir_expr::Expr| {
+        matches!(it, weir_expr::Expr::Compare(..)) && it.calls_host_math() && it.columns().len() > 1
+    };
     match statement {
         Statement::Insert(weir_plan::Insert { table, .. })
         | Statement::Update(weir_plan::Update { table, .. }) => {
             let checks = catalog.table(*table).into_iter().flat_map(|it| &it.checks);
-            catalog.has_format_3() && checks.into_iter().any(|it| it.expr.calls_host_math())
+            catalog.has_format_3() && checks.into_iter().any(|it| it.expr.contains(&compares))
         }
         Statement::Chain { steps, .. } => {
             steps.iter().any(|it| is_checked_by_host_math(it, catalog))

@@ -68,7 +68,7 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(13014, "triggers", "trigger_catalog:name trigger_schema:name trigger_name:name
         event_manipulation:varchar event_object_catalog:name event_object_schema:name event_object_table:name
         action_statement:varchar action_timing:varchar", Source::Empty),
-    Declaration(13015, "domains", "domain_catalog:name domain_schema:name domain_name:name data_type:varchar",
+    Declaration(13015, "domains", "domain_catalog:name=@ domain_schema:name domain_name:name data_type:varchar",
         Source::Catalog(super::domains::standard)),
 ];
 

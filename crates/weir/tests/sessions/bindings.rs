@@ -529,6 +529,17 @@ fn a_prepared_lock_survives_its_relation_becoming_another_kind() {
         }
         assert_eq!(client.query("SELECT id FROM x FOR SHARE", &[]).unwrap().len(), 2);
     }
+    let shared =
+        "WITH r AS (SELECT pg_advisory_xact_lock(1)) SELECT id FROM x, r a, r b FOR UPDATE OF x";
+    let prepared = client.prepare(shared).unwrap();
+    client.batch_execute("DROP MATERIALIZED VIEW x; CREATE VIEW x AS SELECT id FROM t").unwrap();
+    let mut transaction = client.transaction().unwrap();
+    let outcome = transaction.bind(&prepared, &[]).and_then(|it| transaction.query_portal(&it, 1));
+    assert!(
+        outcome.as_ref().err().is_none_or(|it| it.code().is_some_and(|it| it.code() == "0A000")),
+        "{outcome:?}"
+    );
+    transaction.rollback().unwrap();
     cluster.check_alive().unwrap();
 }
 

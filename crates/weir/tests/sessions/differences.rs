@@ -143,6 +143,7 @@ fn questions_about_settings_and_the_schema_have_postgresqls_answers() {
             ("CREATE SCHEMA other; CREATE TABLE other.u (id serial)", false),
             ("SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'public' AND relkind = 'r' AND pg_get_serial_sequence(relname::text || substr(nspname, 1, 0), 'id') IS NOT NULL", false),
             ("SELECT own_path(), current_setting('search_path')", false),
+            ("SELECT domain_name, data_type FROM information_schema.domains WHERE domain_schema = 'public'", false),
             ("COMMENT ON CONSTRAINT k ON DOMAIN d IS 'positive'", false),
             ("SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = 'k'", false),
             ("PREPARE tenant AS SELECT current_setting('app.tenant')", false),

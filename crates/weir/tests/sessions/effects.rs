@@ -150,6 +150,16 @@ fn a_query_that_locks_rows_takes_advisory_locks_only_for_those_that_are_read() {
         ("@ FOR UPDATE", 2, true),
         ("@ LIMIT 2 FOR UPDATE SKIP LOCKED", 2, false),
         ("SELECT * FROM (@ FOR UPDATE) x LIMIT 2", 0, false),
+        (
+            "SELECT 1::bigint v FROM jobs WHERE id IN (SELECT id FROM (@ LIMIT 3 FOR UPDATE) x) ORDER BY id LIMIT 3",
+            0,
+            false,
+        ),
+        (
+            "WITH l AS (SELECT pg_try_advisory_lock(1)) SELECT 1::bigint v FROM jobs, l FOR UPDATE",
+            2,
+            false,
+        ),
         ("SELECT * FROM (@ FOR UPDATE) x WHERE v = 1 LIMIT 1", 0, true),
         ("SELECT * FROM (SELECT * FROM (@ FOR UPDATE) x LIMIT 5) y LIMIT 1", 0, true),
         ("SELECT EXISTS (@ FOR UPDATE)::int::bigint v", 0, false),
@@ -204,4 +214,19 @@ fn set_config_changes_no_literal_or_name_of_its_own_statement() {
         ),
     ];
     compare(cases.map(|(sql, may_be_refused)| (sql.to_owned(), 0, may_be_refused)));
+}
+
+#[test]
+fn a_claim_whose_rows_fit_in_one_fetch_is_not_refused() {
+    let cluster = crate::cluster();
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute("CREATE TABLE jobs (id int PRIMARY KEY, code bigint UNIQUE); INSERT INTO jobs VALUES (1, 1), (2, 2)").unwrap();
+    for sql in [
+        "SELECT id FROM jobs WHERE pg_try_advisory_xact_lock(id) ORDER BY id LIMIT $1 FOR UPDATE SKIP LOCKED",
+        "SELECT pg_try_advisory_xact_lock(id) FROM jobs WHERE code = $1 FOR UPDATE",
+    ] {
+        let mut transaction = client.transaction().unwrap();
+        let portal = transaction.bind(sql, &[&1_i64]).unwrap();
+        assert_eq!(transaction.query_portal(&portal, 1).unwrap().len(), 1, "{sql}");
+    }
 }

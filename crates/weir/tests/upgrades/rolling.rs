@@ -189,6 +189,9 @@ fn what_release_0_2_has_computed_by_the_c_library_goes_on_working() -> Result<()
     ] {
         client.batch_execute(statement).context(statement)?;
     }
+    let test = "WHERE rank = log10(votes)";
+    let found = client.execute(&format!("SELECT FROM posts {test}"), &[])?;
+    assert_eq!(client.execute(&format!("UPDATE posts SET rank = rank {test}"), &[])?, found);
     Ok(())
 }
 

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use weir_expr::Expr;
+use weir_expr::{Context, Expr};
 use weir_plan::{Catalog, JoinKind, LockingQuery, Plan, Sorting, TableFunctionKind};
 use weir_types::{Error, Result, SequenceId};
 
@@ -82,7 +82,9 @@ impl Binder<'_> {
                 has_at_most_one_row(&query.plan, self.catalog)
             }
             Statement::LockRows(locking) if self.has_effect(&locking.query.plan) => {
-                step.narrowing == Narrowing::Exists || locks_at_most(locking, 1, self.catalog)
+                step.narrowing == Narrowing::Exists
+                    || is_at_most(&locking.limit, 1, &Context::default())
+                    || !has_later_effect(&locking.query.plan, self.catalog)
             }
             _ => return Ok(None),
         };
@@ -132,12 +134,17 @@ impl Binder<'_> {
 impl Statement {
     /// Refuses a query that locks rows, and so is run to its end at once, if its reader could spare some of its draws or
     /// advisory locks by stopping after `count` rows.
-    pub fn check_read_in_parts(&self, count: usize, catalog: &Catalog) -> Result<()> {
+    pub fn check_read_in_parts(
+        &self,
+        count: usize,
+        context: &Context,
+        catalog: &Catalog,
+    ) -> Result<()> {
         let Statement::Chain { steps, main, .. } = self else { return Ok(()) };
         let Statement::Query { query, .. } = &steps[*main] else { return Ok(()) };
         let has_effect = |step: &Statement| match step {
             Statement::Query { query, .. } | Statement::LockRows(LockingQuery { query, .. }) => {
-                query.plan.has_effect()
+                has_later_effect(&query.plan, catalog)
             }
             _ => false,
         };
@@ -152,12 +159,13 @@ impl Statement {
         let is_read_at_once = match (plan, &steps[..]) {
             _ if has_at_most_one_row(plan, catalog) => true,
             (Plan::TopK { top, .. }, _) if top.partition.is_empty() && !top.with_ties => {
-                is_at_most(&top.limit, count)
+                is_at_most(&top.limit, count, context)
             }
             (Plan::FlatMap { input, function }, [Statement::LockRows(locking), _]) => {
                 **input == Plan::unit()
                     && function.kind == TableFunctionKind::Columns
-                    && locks_at_most(locking, count, catalog)
+                    && (is_at_most(&locking.limit, count, context)
+                        || is_single(&locking.query.plan, catalog))
             }
             _ => false,
         };
@@ -165,13 +173,44 @@ impl Statement {
     }
 }
 
-fn is_at_most(limit: &Option<Expr>, count: usize) -> bool {
-    let limit = limit.as_ref().and_then(|it| it.as_literal()?.as_int());
+/// Whether `limit` is known to be `count` or less. The `context` may lack its parameters.
+fn is_at_most(limit: &Option<Expr>, count: usize, context: &Context) -> bool {
+    let is_unknown =
+        |it: &Expr| matches!(it, Expr::Param(number) if *number >= context.params.len());
+    let limit = limit.as_ref().filter(|it| !it.contains(&is_unknown) && !it.uses_now());
+    let limit = limit.and_then(|it| it.eval(&[], context).ok()?.as_int());
     limit.is_some_and(|limit| limit as u64 <= count as u64)
 }
 
-fn locks_at_most(locking: &LockingQuery, count: usize, catalog: &Catalog) -> bool {
-    is_at_most(&locking.limit, count) || has_at_most_one_row(&locking.query.plan, catalog)
+fn is_single(plan: &Plan, catalog: &Catalog) -> bool {
+    match plan {
+        _ if has_at_most_one_row(plan, catalog) => true,
+        Plan::Project { input, .. } => is_single(input, catalog),
+        // A statement, unlike a view, is bound again if a unique key is dropped.
+        Plan::Filter { input, predicate } if let Plan::Table { id, .. } = **input => {
+            let sides = predicate.conjuncts().into_iter().filter_map(Expr::as_equality);
+            let sides = sides.flat_map(|(a, b)| [(a, b), (b, a)]).filter(|it| it.1.is_constant());
+            let fixed = Vec::from_iter(sides.filter_map(|it| it.0.as_column()));
+            catalog.indexes_of(id).iter().any(|index| {
+                index.is_exclusive()
+                    && index.partial.is_none()
+                    && !catalog.may_be_broken(index)
+                    && index.columns.iter().all(|it| fixed.contains(it))
+            })
+        }
+        _ => false,
+    }
+}
+
+/// Whether `plan` may have an effect after it has given its first row.
+fn has_later_effect(plan: &Plan, catalog: &Catalog) -> bool {
+    let has_own = |it: &&Plan| it.exprs().into_iter().any(Expr::has_effect);
+    let is_once = |it: &Plan| is_single(it, catalog);
+    // A later branch of a union may have one row, and yet come after the first.
+    let has_branches = plan.operators().any(|it| {
+        matches!(it, Plan::Recursive { .. }) || matches!(it, Plan::Union(all) if all.len() > 1)
+    });
+    !is_once(plan) && plan.operators().filter(has_own).any(|it| has_branches || !is_once(it))
 }
 
 fn sequences_of(statement: &mut Statement) -> Vec<SequenceId> {
@@ -319,8 +358,10 @@ impl Search<'_> {
         let needs_one = matches!(kind, JoinKind::Semi | JoinKind::Anti) && on.is_empty();
         let mut demand = match kind {
             _ if needs_one => demand.at_most_first(),
-            // PostgreSQL may hash the padded side, but only by a key.
-            JoinKind::Left if !on.is_empty() => demand.all_if_any(),
+            // PostgreSQL may hash a subquery or the padded side, but only by a key.
+            JoinKind::Left | JoinKind::Semi | JoinKind::Anti if !on.is_empty() => {
+                demand.all_if_any()
+            }
             _ => demand,
         };
         let mut conditions = conditions.to_vec();
