@@ -1,6 +1,6 @@
 # Some documented differences gave another result with no error
 
-**Status:** fixed, from format 3 on
+**Status:** partly fixed, from format 3 on
 
 **Found by** reading the documented differences.
 
@@ -16,3 +16,16 @@
 The interval's style was first to be a part of the search path, which already keys the cached bindings. But routines store their paths, so that would have changed the backup's layout.
 
 **Test.** `crates/weir/tests/sessions/differences.rs`.
+
+## What is left
+
+An independent test of these fixes found rarer forms. No fix has been tried for them.
+
+- `pg_typeof` of a domain gives the base type through `UNION`, `USING`, `VALUES` and `lag`. That of a domain or an enum is a number in `RETURNING`, `||`, `format` and JSON.
+- `iso_8601` is ignored by a cast to `citext`, an argument of `EXECUTE`, `ALTER COLUMN ... TYPE`, and a constant in a view or a default whose text lacks the word `interval`.
+  An [outdated](new-unverified-rows-mislead-a-query.md#plans) materialized view follows its reader's style.
+- A generated `numeric(10, 2)` that becomes `numeric` has `1.5` for `1.50`.
+- `x NOT IN (SELECT ... FROM shared)` can take the advisory locks of `shared` though there is no `x`. A shared query of one row that only draws may leave a gap in its sequence: to refuse it broke plain inserts.
+- The fixes also refuse more than they must: about 6% of random readers of a shared query with effects, and `ON CONFLICT` on an index of 0.2 whose pattern is no constant.
+
+`tests/known-bugs/small_differences_remain.py` shows some, and is expected to fail.

@@ -230,3 +230,16 @@ fn a_claim_whose_rows_fit_in_one_fetch_is_not_refused() {
         assert_eq!(transaction.query_portal(&portal, 1).unwrap().len(), 1, "{sql}");
     }
 }
+
+#[test]
+fn no_gate_waits_for_its_own_step_and_one_new_id_is_not_refused() {
+    let cases = [
+        ("WITH n AS (SELECT id FROM jobs WHERE pg_try_advisory_lock(id)), m AS (SELECT id, 0 * nextval('s') v FROM n)
+          SELECT count((SELECT v FROM m WHERE m.id = j.rank)) v FROM jobs j WHERE NOT EXISTS (SELECT FROM n WHERE n.id = j.rank + 4)", true),
+        ("WITH n AS (SELECT id FROM jobs WHERE pg_try_advisory_lock(id)), m AS (SELECT id, 0 * nextval('s') v FROM n)
+          SELECT count((SELECT v FROM m WHERE m.id = n.id)) v FROM n", true),
+        ("WITH n AS (SELECT nextval('s') v), a AS (UPDATE jobs SET rank = (SELECT v FROM n) WHERE id = 1 RETURNING id)
+          INSERT INTO taken SELECT id, (SELECT v FROM n) FROM a RETURNING v", false),
+    ];
+    compare(cases.map(|(sql, may_be_refused)| (sql.to_owned(), 0, may_be_refused)));
+}

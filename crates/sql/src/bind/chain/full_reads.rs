@@ -124,7 +124,10 @@ impl Binder<'_> {
             full.iter().any(|full| full.conditions.iter().all(holds))
         };
         if full.is_empty() || !partial.iter().all(is_covered) {
-            return Err(Error::effect_read_ahead());
+            // One row of new ids is drawn anyway. If nothing then reads it, the sequence has a gap.
+            let is_one_draw =
+                is_shared && is_one_row && !full.is_empty() && !locks(&mut step.statement.clone());
+            return if is_one_draw { Ok(None) } else { Err(Error::effect_read_ahead()) };
         }
         let ways = Vec::from_iter(full.into_iter().map(|it| it.conditions));
         Ok(ways.iter().all(|way| !way.is_empty()).then_some(ways))
@@ -221,6 +224,14 @@ fn sequences_of(statement: &mut Statement) -> Vec<SequenceId> {
         }
     });
     sequences
+}
+
+fn locks(statement: &mut Statement) -> bool {
+    let mut locks = false;
+    statement.visit_exprs_mut(&mut |node| {
+        locks |= matches!(node, Expr::Call(function, _) if function.name().contains("advisory"));
+    });
+    locks
 }
 
 fn is_among(expr: &Expr, params: &Range<usize>) -> bool {

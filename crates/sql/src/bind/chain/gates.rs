@@ -5,7 +5,7 @@
 
 use weir_expr::{Expr, Resolver};
 use weir_plan::{Plan, Top};
-use weir_types::{Result, Type};
+use weir_types::{Error, Result, Type};
 
 use super::Step;
 use super::full_reads::{Condition, reads_anywhere};
@@ -16,13 +16,18 @@ use crate::bind::query::Rows;
 impl Binder<'_> {
     /// Whether `plan` gives the same rows if it is run once more, before `step`.
     pub(super) fn can_be_tested_before(&self, plan: &Plan, step: usize) -> bool {
-        let (mut waiting, mut seen) = (self.steps_named(plan), vec![false; self.steps.len()]);
+        !self.depend_on(self.steps_named(plan), step) && !self.budget.is_volatile(plan)
+    }
+
+    /// Whether any of the `waiting` steps is `step`, or must be run after it.
+    fn depend_on(&self, mut waiting: Vec<usize>, step: usize) -> bool {
+        let mut seen = vec![false; self.steps.len()];
         while let Some(next) = waiting.pop() {
             if !std::mem::replace(&mut seen[next], true) {
                 waiting.extend(&self.steps[next].reads);
             }
         }
-        !seen[step] && !self.budget.is_volatile(plan)
+        seen[step]
     }
 
     /// Has `step` run only if all the conditions of one of these `ways` hold. Gives that test.
@@ -44,6 +49,10 @@ impl Binder<'_> {
         let gate = Expr::or(open);
         let gated = |input| Plan::Filter { input: Box::new(input), predicate: gate.clone() };
         let named = self.steps_named(&gated(Plan::unit()));
+        // The gate of a reader may itself ask about these rows. No step may come to wait for itself.
+        if self.depend_on(named.clone(), step) {
+            return Err(Error::effect_read_ahead());
+        }
         self.steps[step].reads.splice(0..0, named);
         for plan in self.steps[step].statement.plans_mut() {
             *plan = gated(std::mem::replace(plan, Plan::unit()));
