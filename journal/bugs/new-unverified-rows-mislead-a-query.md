@@ -39,10 +39,10 @@ If it would then follow its reader's time zone, or it calls a function with a qu
 **Open.** An index may lack any row, and only a scan of its table can tell. So until one scan has ended, a right answer takes a scan or a refusal.
 While a node of 0.2 can write, no scan proves anything for long.
 
-| Option | Why not. Neither was built |
+| Option | Why not |
 |---|---|
 | Refuse statements until their tables are verified | Every cluster would stop for the whole rolling upgrade and the scans after it, though few have a wrong index |
-| Plan without unverified indexes | Each lookup, foreign key and miss of a view would scan a table, which on a large one is the same outage |
+| Plan without unverified indexes | Tried, by leaving them out of the planner's choice. The expected failure then passed. But on 500,000 rows a lookup took 119 ms for 1.7 (a development build, five lookups), and a transaction got `40001` from an unrelated insert, since it had read the whole table. The routes of materializations and the checks of constraints do not go through that choice, so they would need more. On a large table that is the same outage |
 
 So a fix exists, at the price of the promise that an upgrade needs no pause. To have it now, keep clients away until `weir status` is healthy and no longer warns of unverified tables.
 
