@@ -378,6 +378,8 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [binary-regtype-stops-backups](new-binary-regtype-stops-backups.md): One binary `regtype` stopped every backup
 - [cut-worker-answers-by-an-old-schema](new-cut-worker-answers-by-an-old-schema.md): A worker that was cut off answered questions by its old schema
 - [small-differences-of-roles-and-settings](new-small-differences-of-roles-and-settings.md): Small differences in settings, catalogs and privileges
+- [collate-makes-a-literal-text](new-collate-makes-a-literal-text.md): `COLLATE` made a bare string `text`
+- [gates-in-a-circle](new-gates-in-a-circle.md): Two gates waited for each other, and a `SELECT` killed its worker
 - [same-function-cannot-be-replaced](new-same-function-cannot-be-replaced.md): After an upgrade, a function could not be replaced by its own text
 
 ## Found in 0.2
@@ -540,7 +542,6 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [largest-limit-overflows](new-largest-limit-overflows.md): The largest `LIMIT` overflowed with an `OFFSET`
 - [limit-leaves-locks-behind](new-limit-leaves-locks-behind.md): Some limits took advisory locks for rows that they dropped
 - [prepared-lock-changes-its-kind](new-prepared-lock-changes-its-kind.md): A prepared `FOR UPDATE` killed its worker once its relation was of another kind
-- [prepared-create-as-keeps-old-rights](new-prepared-create-as-keeps-old-rights.md): A prepared `CREATE TABLE AS` was checked against relations that had gone
 - [prepared-literal-changes-its-zone](new-prepared-literal-changes-its-zone.md): A prepared call read its literals in a later time zone
 - [for-update-of-locks-nothing](new-for-update-of-locks-nothing.md): `FOR UPDATE OF` locked nothing beside a lateral join
 - [row-in-a-subplan-mixes-rows](new-row-in-a-subplan-mixes-rows.md): `(a, b) IN` mixed the rows of a subquery that draws or locks
@@ -603,7 +604,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [rewrite-loses-a-grant](new-rewrite-loses-a-grant.md): A committed `GRANT` vanished if a rewrite had waited for it
 - [rollup-passes-memory](new-rollup-passes-memory.md): Nested casts under `ROLLUP` passed the memory limit
 - [root-published-for-a-moment](new-root-published-for-a-moment.md): A followed partition lost writes while its root was published for a moment
-- [silent-differences](new-silent-differences.md): Some documented differences gave another result with no error
+- [silent-differences](new-silent-differences.md) (**open**): Some documented differences gave another result with no error
 - [setval-misses-earlier-calls](new-setval-misses-earlier-calls.md): `setval` and `set_config` missed the calls before them
 - [short-pop-stalls-producers](new-short-pop-stalls-producers.md): A serializable `SKIP LOCKED` that comes up short holds up its queue's producers
 - [skip-locked-skips-a-free-row](new-skip-locked-skips-a-free-row.md): `SKIP LOCKED` passed over a row that nobody had locked

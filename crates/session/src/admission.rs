@@ -67,7 +67,38 @@ impl<B> Admitted<B> {
     }
 }
 
+/// Whether `statement` uses its role's rights, and reads no row that would show this worker to have missed no `REVOKE`.
+fn goes_by_role_alone(statement: &Statement) -> bool {
+    use weir_sql::Effect::{CancelBackend, TerminateBackend};
+    match statement {
+        Statement::Explain(..)
+        | Statement::Perform { effect: CancelBackend | TerminateBackend, .. } => true,
+        Statement::Set { name, .. } => matches!(&**name, "role" | "session_authorization"),
+        _ => false,
+    }
+}
+
 impl Session {
+    /// Checks the role before a statement starts, by its last `binding`.
+    pub(crate) async fn admit_role(&mut self, binding: &Binding) -> Result<()> {
+        if goes_by_role_alone(&binding.statement) {
+            self.await_news_of_role().await?;
+        }
+        self.check_role(&binding.statement)?;
+        if binding.needs.is_administrative() {
+            self.await_news().await?;
+            // The query of such a statement is bound anew, and checked then.
+            let has_query = match &binding.statement {
+                Statement::Ddl(ddl) => ddl.has_query(),
+                other => matches!(other, Statement::Perform { .. }),
+            };
+            if !has_query {
+                self.check_still_allowed(binding)?;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn identity(&self) -> Identity {
         let (login, user) = (self.settings.initial().user(), self.settings.current.user());
         Identity { login, user, role: self.role() }
@@ -120,29 +151,6 @@ impl Session {
         let is_admitted = binding.borrow().suits(catalog, self.zone(), self.path())
             && (identity == identity.at_login() || identity.check(catalog).is_ok());
         is_admitted.then_some(Admitted(binding))
-    }
-
-    /// Checks what no new binding will, for a statement that is about to be run. `binding` is its last.
-    pub(crate) async fn check_before_run(&mut self, binding: &Binding) -> Result<()> {
-        // A worker that is cut off may have missed a `REVOKE`.
-        match &binding.statement {
-            Statement::Explain(..) => self.await_news_of_role().await?,
-            Statement::Set { name, .. } if name == "role" => self.await_news_of_role().await?,
-            _ => {}
-        }
-        self.check_role(&binding.statement)?;
-        if binding.needs.is_administrative() {
-            self.await_news().await?;
-            // The query of such a statement is bound anew, and checked then.
-            let has_query = match &binding.statement {
-                Statement::Ddl(ddl) => ddl.has_query(),
-                other => matches!(other, Statement::Perform { .. }),
-            };
-            if !has_query {
-                self.check_still_allowed(binding)?;
-            }
-        }
-        Ok(())
     }
 
     /// Checks `binding` against the latest grants, for where its own catalog may be behind them.

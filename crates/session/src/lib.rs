@@ -318,7 +318,7 @@ impl Session {
             Box::pin(self.start_portals()).await?;
             self.start_clock();
         }
-        self.check_before_run(&binding).await?;
+        self.admit_role(&binding).await?;
         Ok(match &binding.statement {
             Statement::Query { locking, .. } => {
                 Outcome::Rows(self.query(statement, input.params(), *locking, company).await?)
