@@ -17,12 +17,12 @@ and to delete one of two duplicates leaves their referrers alone. Estimates stay
 
 ## Plans
 
-**Fix.** While the doubt lasts, a statement binds each plain view and default again from its text. A materialized view whose plan would now differ, or that rests on such a view, is read as a plain one.
-If it would then follow its reader's time zone, or it calls a function with a quoted body, the read gets `57P03`.
+**Fix.** While the doubt lasts, a statement binds each plain view and default again from its text. That makes it longer to bind.
 
-**Cost.** Statements take longer to bind, and such a view is computed for each read. None of the 15 materialized views of the benchmark's site that were tried has another plan.
+**Open** for materialized views, until the last node has been upgraded and they are planned again. An attempt read one as a plain view if its plan would now differ, and gave `57P03` if it would then follow its reader's zone or path.
+An independent test showed that one `ADD COLUMN` under 0.2 makes every plan of that table differ. Right views were then scanned for each read, or refused, and some stayed so after the upgrade. That is far more common than a wrong plan, so it was undone.
 
-**Test.** `no_statement_goes_by_a_plan_that_has_yet_to_be_replaced` in the same file.
+**Test.** `no_statement_goes_by_a_plan_that_has_yet_to_be_replaced`, and the expected failure `nor_does_a_read_of_a_materialized_view`, in the same file.
 
 ## Followed tables
 

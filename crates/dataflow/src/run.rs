@@ -97,11 +97,6 @@ impl Kept for Demand {
         }
     }
 
-    fn holds(&self, shape: &Shape, key: &Key, at: Position) -> bool {
-        let id = CellId::in_shape(shape, key);
-        self.cells.cache.section(&id).peek(&id).is_some_and(|cell| cell.read(at, 0).is_some())
-    }
-
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key> {
         let id = CellId::in_shape(shape, key);
         let section = self.only.is_none().then(|| self.cells.cache.section(&id))?;

@@ -16,8 +16,14 @@ impl Catalog {
     pub fn read_by_quoted_bodies(&self, view: &View) -> BTreeSet<ObjectId> {
         let mut read = BTreeSet::new();
         for view in self.views_through(view, |it| !it.materialized) {
-            let quoted = view.definition.inlined.iter().filter(|body| body.is_quoted(self));
-            let named = quoted.flat_map(|body| &body.vocabulary).map(|it| it.of);
+            let bodies = &view.definition.inlined;
+            // Any of the others may have been called by a quoted one.
+            let has_quoted = bodies.iter().any(|body| body.is_quoted(self));
+            let named = bodies
+                .iter()
+                .filter(|_| has_quoted)
+                .flat_map(|body| &body.vocabulary)
+                .map(|it| it.of);
             read.extend(named.filter(|it| it.is_relation() && view.uses.contains(it)));
         }
         read

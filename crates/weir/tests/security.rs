@@ -499,11 +499,13 @@ async fn a_quoted_body_beneath_a_plain_view_has_its_readers_rights() {
          CREATE TABLE notes AS SELECT 'secret' AS body;
          CREATE FUNCTION by_path() {function} AS 'SELECT body FROM notes';
          CREATE FUNCTION qualified() {function} AS 'SELECT body FROM public.notes';
+         CREATE FUNCTION standard() {function} BEGIN ATOMIC SELECT body FROM notes; END;
+         CREATE FUNCTION indirect() {function} SET search_path = public AS 'SELECT * FROM standard()';
          CREATE FUNCTION own_path() {function} SET search_path = public AS 'SELECT body FROM notes'"
     );
     root.batch_execute(&site).await.unwrap();
     let web = connect(cluster.workers[0].sql(), "web", "").await.unwrap();
-    for name in ["by_path", "qualified", "own_path"] {
+    for name in ["by_path", "qualified", "own_path", "indirect"] {
         let views = format!(
             "CREATE VIEW {name} AS SELECT * FROM {name}();
              CREATE VIEW above_{name} AS TABLE {name};

@@ -59,9 +59,21 @@ impl Difference {
         !self.is_unknown && self.linear.is_empty() && self.values.is_empty()
     }
 
-    /// Whether it takes away a value that may be a `min` or a `max`.
-    pub fn may_lose_extreme(&self) -> bool {
-        self.values.values().any(|&count| count < 0)
+    /// Whether it takes away a value that may be a `min` or a `max`, and adds none that outdoes that.
+    pub fn may_lose_extreme(&self, groups: &Groups) -> bool {
+        !self.values.is_empty() && extremes(groups).any(|it| self.unmatched_loss(it).is_some())
+    }
+
+    /// The best value for an `extreme` among those that it adds, or that it removes if `sign` is negative.
+    fn best_of(&self, (nth, extreme): (usize, &Aggregate), sign: i64) -> &Value {
+        let values = self.values.iter().filter(|((of, _), n)| *of == nth && n.signum() == sign);
+        values.fold(&Value::Null, |a, ((_, b), _)| best(extreme, a, b))
+    }
+
+    /// The best that it removes, unless it adds a better one.
+    fn unmatched_loss(&self, extreme: (usize, &Aggregate)) -> Option<&Value> {
+        let (added, removed) = (self.best_of(extreme, 1), self.best_of(extreme, -1));
+        (!removed.is_null() && best(extreme.1, added, removed) != added).then_some(removed)
     }
 
     /// The one that undoes it.
@@ -94,20 +106,13 @@ impl Difference {
         }
         let value = |(nth, extreme): (usize, &Aggregate)| {
             let held = old.map_or(&Value::Null, |old| &old[groups.key.len() + nth]);
-            let best_of = |sign: i64| {
-                let values =
-                    self.values.iter().filter(|((of, _), n)| *of == nth && n.signum() == sign);
-                values.fold(&Value::Null, |a, ((_, b), _)| best(extreme, a, b))
-            };
-            let (added, removed) = (best_of(1), best_of(-1));
-            let has_gone = !removed.is_null() && best(extreme, held, removed) == removed;
-            if has_gone
-                && best(extreme, added, removed) != added
+            let lost = self.unmatched_loss((nth, extreme));
+            if lost.is_some_and(|lost| best(extreme, held, lost) == lost)
                 && !Bug::KeepLostExtreme.is_planted()
             {
                 return next(nth);
             }
-            Some(best(extreme, held, added).clone())
+            Some(best(extreme, held, self.best_of((nth, extreme), 1)).clone())
         };
         // All are asked for at once.
         let values = Vec::from_iter(extremes(groups).map(value));

@@ -31,9 +31,6 @@ pub trait Kept {
     /// Whether a key with this digest may have a cell, in the shape with this `probe`. It may have changed up to `at`.
     fn may_have(&self, probe: Probe, digest: Digest, at: Position) -> bool;
 
-    /// Whether a key of `shape` has a cell that goes back to a position.
-    fn holds(&self, shape: &Shape, key: &Key, at: Position) -> bool;
-
     /// The last place in the order of `shape` at which anything wants the rows of a key that it [may have](Self::may_have).
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key>;
 

@@ -2,7 +2,7 @@
 //!
 //! A change takes its old row from one group and adds its new row to another. That [difference](Difference) patches
 //! the group's cell with no lookup, and is dropped if the group is a hole. The group's own row is looked up only for
-//! a consumer, for a cell that is sorted by an aggregate, or for a cell whose `min` or `max` may have gone.
+//! a consumer, for a cell that is sorted by an aggregate, or when a `min` or a `max` may have gone.
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use weir_types::{Key, Position, Value};
 
 use super::arena::{Load, Region, RowRef, evaluated, passes};
 use super::gate::digest_of;
-use super::nodes::{Node, Nodes, Sketch};
+use super::nodes::{Kind, Node, Nodes, Sketch};
 use super::state::{History, State};
 use super::table::Picker;
 use super::window::Timeline;
@@ -234,19 +234,12 @@ impl Work<'_> {
             return Ok(());
         }
         let shapes = self.graph.shapes(number);
-        let seeks_extreme = difference.may_lose_extreme() && !self.kept.is_private();
-        // To compute a group for the sake of an open hole, or of a cell that was one, would hold up every other cell.
-        // Those take the difference, and mostly keep their extremes.
-        let (kept, start) = (self.kept, self.start());
-        let needs_row = |shape: &&Arc<Shape>| {
-            !shape.takes_differences()
-                || seeks_extreme && kept.holds(shape, &shape.key_of(difference.key()), start)
+        let Kind::Groups(plan) = &self.graph.node(number).kind else {
+            unreachable!("it has groups")
         };
-        // Cells come and go meanwhile, so each shape is asked about only once.
-        let by_row =
-            SmallVec::<[_; 2]>::from_iter(shapes.iter().filter(needs_row).map(|it| it.id()));
-        let needs_row = |shape: &Shape| by_row.contains(&shape.id());
-        if !by_row.is_empty() {
+        let seeks_extreme = difference.may_lose_extreme(&plan.groups) && !self.kept.is_private();
+        let needs_row = |shape: &Shape| !shape.takes_differences() || seeks_extreme;
+        if shapes.iter().any(|shape| needs_row(shape)) {
             self.output_row(number, (at, key), needs_row)?;
         }
         for (nth, shape) in shapes.iter().enumerate().filter(|(_, shape)| !needs_row(shape)) {

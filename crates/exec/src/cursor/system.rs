@@ -1,4 +1,4 @@
-//! Reads a system table. All its rows are built at once, and held for as long as the cursor is.
+//! Reads a system table. All its rows are built at once, and held until the last has been given.
 
 use weir_plan::SystemRead;
 use weir_types::{Result, Row};
@@ -11,11 +11,12 @@ pub struct System {
     /// How many rows it has given, and the memory that all take, once it has given any.
     given: usize,
     bytes: Option<usize>,
+    has_ended: bool,
 }
 
 impl System {
     pub fn new(table: SystemRead) -> System {
-        System { table, ticket: None, given: 0, bytes: None }
+        System { table, ticket: None, given: 0, bytes: None, has_ended: false }
     }
 }
 
@@ -25,13 +26,19 @@ pub fn bytes_of(rows: &[Row]) -> usize {
 
 impl Cursor for System {
     fn next(&mut self, run: &mut Run, out: &mut Batch, _: usize) -> Result<Next> {
+        if self.has_ended {
+            return Ok(Next::End);
+        }
         let ticket = self.ticket.get_or_insert_with(|| run.request_system_rows(self.table.clone()));
         let Some(rows) = ticket.get() else { return Ok(Next::Pending) };
         self.bytes.get_or_insert_with(|| bytes_of(rows));
         if run.must_yield() {
             return Ok(Next::Pending);
         }
-        let Some(row) = rows.get(self.given) else { return Ok(Next::End) };
+        let Some(row) = rows.get(self.given) else {
+            (self.ticket, self.bytes, self.has_ended) = (None, None, true);
+            return Ok(Next::End);
+        };
         self.given += 1;
         Ok(give(row, out))
     }

@@ -183,7 +183,11 @@ impl<'a> Planner<'a> {
             let is_materialized =
                 |&id: &TableId| self.table(id).is_ok_and(|it| it.derivation.is_some());
             let materialized = BTreeSet::from_iter(read.filter(is_materialized));
-            let can_be_unfit = materialized.iter().any(|&table| self.catalog.can_be_unfit(table));
+            // What is volatile cannot be run again, and reads no materialization that can raise an error.
+            let can_be_unfit = materialized.iter().any(|&table| match self.has_volatile {
+                true => self.catalog.can_raise(table),
+                false => self.catalog.can_be_unfit(table),
+            });
             if is_keyed && !can_be_unfit || self.advisor.is_some() || materialized.is_empty() {
                 return Ok(compiled);
             }

@@ -274,7 +274,7 @@ impl<'a> Binder<'a> {
     /// The rows of `view`. A plain one, too, is a leaf until the plan around it has been optimized.
     pub(super) fn view_item(&mut self, view: &'a View, alias: Option<&Alias>) -> Result<Source> {
         self.check_populated(view)?;
-        let (width, mut order) = if view.materialized && !self.must_compute(view)? {
+        let (width, mut order) = if view.materialized {
             // A view's rows end with what it only sorts by. If that changes, the views above are bound again.
             let Query { plan, order, .. } = &view.query;
             (plan.width(), Order::new(order.iter().copied(), Origin::ViewClause))

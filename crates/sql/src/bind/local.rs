@@ -12,7 +12,6 @@ use weir_types::{Error, Result, SqlState};
 
 use super::order::Order;
 use super::{Binder, Text};
-use crate::ast::bail;
 
 /// Whose names the quoted bodies in a definition go by, when it is used.
 #[derive(Clone)]
@@ -129,31 +128,6 @@ impl<'a> Binder<'a> {
     /// Whether this is a statement's binder, and the catalog may have plans that release 0.2 has made.
     fn doubts_plans(&self) -> bool {
         self.session.is_some() && self.catalog.is_unverified()
-    }
-
-    /// Whether the materialized `view` must be read as a plain one, since it rests on a plan that is
-    /// [outdated](crate::ddl::outdated).
-    pub(super) fn must_compute(&self, view: &View) -> Result<bool> {
-        let is_outdated = |it: &View| {
-            let now = super::view(Text::Kept(&it.definition), it.materialized, self.catalog);
-            !now.is_ok_and(|(now, _)| now.query.plan == it.query.plan)
-        };
-        if !self.doubts_plans() || !self.catalog.views_from(view).any(is_outdated) {
-            return Ok(false);
-        }
-        // A plain one would follow its reader in these, and a quoted body would go by the reader's path and rights.
-        let is_fixed = |View { definition: it, .. }: &View| {
-            it.uses_zone && view.definition.zone != self.resolver.zone
-                || it.inlined.iter().any(|body| body.is_quoted(self.catalog))
-        };
-        if self.catalog.views_from(view).any(is_fixed) {
-            bail!(
-                CANNOT_CONNECT_NOW,
-                "view {} has yet to be planned again since the upgrade",
-                view.name
-            );
-        }
-        Ok(true)
     }
 
     /// Whether what was bound for `definition` depends on a zone or a session other than this binder's, or may be outdated.

@@ -2,8 +2,8 @@
 
 use std::cmp::Ordering;
 
-use pg_query::Node;
 use pg_query::protobuf::{LimitOption, SelectStmt, SetOperation};
+use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Resolver, SortKey, Typed};
 use weir_plan::{JoinKind, Numbering, OutputColumn, Plan, Query, Top};
 use weir_types::{Result, Type};
@@ -292,6 +292,7 @@ impl Binder<'_> {
         let (mut rows, mut are_ascii) = (Vec::<Vec<Typed>>::new(), Vec::new());
         for list in lists {
             let items = &cast!(list, List).items;
+            refuse(items.iter().any(ends_in_star), "a star in VALUES")?;
             are_ascii.resize(items.len(), false);
             let bind = |binder: &mut Self| {
                 let value = |(item, any): (_, &mut bool)| {
@@ -500,4 +501,14 @@ pub(super) fn rows_reached(top: &Top) -> Option<Expr> {
     // Applications write the largest number for no limit.
     let most = Expr::literal(i64::MAX).minus(skipped.clone());
     Some(limit.extreme(Ordering::Less, most).plus(skipped))
+}
+
+/// Whether `node` stands for several columns, as `t.*` and `(value).*` do in a list.
+fn ends_in_star(node: &Node) -> bool {
+    let last = match &node.node {
+        Some(NodeEnum::ColumnRef(reference)) => reference.fields.last(),
+        Some(NodeEnum::AIndirection(path)) => path.indirection.last(),
+        _ => None,
+    };
+    matches!(last, Some(Node { node: Some(NodeEnum::AStar(_)) }))
 }

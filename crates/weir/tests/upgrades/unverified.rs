@@ -53,13 +53,23 @@ fn no_statement_relies_on_a_constraint_that_has_yet_to_be_verified() -> Result<(
 fn no_statement_goes_by_a_plan_that_has_yet_to_be_replaced() -> Result<()> {
     let statements = [
         "SELECT count(*) FROM totals WHERE site IS NULL",
-        "SELECT count FROM kept_labels WHERE label = 'all'",
         "SELECT count(*) FROM scores WHERE score IS NULL",
         "SELECT count(DISTINCT token) FROM tokens",
+    ];
+    assert_eq!(answers("0.2-faults/folder.tar.gz", &statements)?, ["1", "3", "5"]);
+    Ok(())
+}
+
+/// See `journal/bugs/new-unverified-rows-mislead-a-query.md`.
+#[test]
+#[should_panic(expected = "the plan misleads")]
+fn nor_does_a_read_of_a_materialized_view() {
+    let statements = [
+        "SELECT count FROM kept_labels WHERE label = 'all'",
         "SELECT * FROM analyst.kept_peek WHERE id = 2",
     ];
-    assert_eq!(answers("0.2-faults/folder.tar.gz", &statements)?, ["1", "2", "3", "5", ""]);
-    Ok(())
+    let answers = answers("0.2-faults/folder.tar.gz", &statements).unwrap();
+    assert_eq!(answers, ["2", ""], "the plan misleads");
 }
 
 /// See `journal/bugs/new-unverified-rows-mislead-a-query.md`.

@@ -42,8 +42,6 @@ struct World {
     reached: usize,
     shapes: Vec<Arc<Shape>>,
     cells: Vec<(Arc<Shape>, Range, RefCell<Head>)>,
-    /// The keys that are being computed, and whose changes are wanted meanwhile.
-    holes: Vec<(Probe, Digest)>,
     /// How often an expression or a lookup fails.
     failures: f64,
     tally: Tally,
@@ -62,15 +60,7 @@ struct Tally {
 
 impl Kept for World {
     fn may_have(&self, probe: Probe, digest: Digest, _: Position) -> bool {
-        self.holes.contains(&(probe, digest))
-            || self
-                .cells
-                .iter()
-                .any(|(of, range, _)| of.probe == probe && range.key.digest() == digest)
-    }
-
-    fn holds(&self, shape: &Shape, key: &Key, _: Position) -> bool {
-        self.cells.iter().any(|(of, range, _)| of.probe == shape.probe && range.key == *key)
+        self.cells.iter().any(|(of, range, _)| of.probe == probe && range.key.digest() == digest)
     }
 
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key> {
@@ -113,7 +103,6 @@ impl World {
             reached,
             shapes,
             cells,
-            holes: Vec::new(),
             failures,
             tally,
         };
@@ -515,17 +504,14 @@ fn a_change_to_a_hole_costs_only_the_lookup_of_its_key() {
 }
 
 #[test]
-fn a_group_that_is_being_computed_is_not_computed_again_for_its_maximum() {
+fn a_group_is_not_looked_up_for_a_maximum_that_is_replaced_by_a_greater() {
     let mut world = site(&[100 * TALLIES.0], 3);
-    let vote = [0, 7, 5, 0].map(Value::Int);
-    world.write(vec![(VOTES, vote.to_vec().into(), true)], 0);
-    world.reached = 2;
-    world.holes.push((world.shapes[0].probe, Key::of([Value::Int(7)]).digest()));
-    world.write(vec![(VOTES, vote.to_vec().into(), false)], 0);
     // With an odd number of positions, nothing is at hand.
-    world.write(Vec::new(), 0);
+    for weight in [1, 2, 3] {
+        world.write(vec![put(VOTES, [0, 3, weight, 0])], 0);
+    }
     world.follow(u64::MAX);
-    assert_eq!(world.tally.questions, 0);
+    assert_eq!((world.tally.questions, world.tally.unknown, world.cells.len()), (0, 0, 1));
 }
 
 #[test]

@@ -160,7 +160,7 @@ impl<'a> Planner<'a> {
                     || !scope.has_written_beneath(id))
         };
         // What is volatile cannot be run again without the materialization.
-        !(self.has_volatile && self.catalog.can_be_unfit(id))
+        !(self.has_volatile && self.catalog.can_raise(id))
             && (self.uses_windows || !self.catalog.is_windowed(id))
             && (self.advisor.is_some() || self.scope.is_none_or(is_known))
     }
