@@ -210,3 +210,14 @@ fn a_string_with_a_collation_takes_the_type_of_its_neighbour() {
         ],
     );
 }
+
+#[test]
+fn a_star_in_values_is_not_taken_for_one_column() {
+    compare(
+        "CREATE TABLE t (id int, a text); INSERT INTO t VALUES (1, 'x')",
+        &[
+            ("SELECT r.* FROM t, LATERAL (VALUES (t.*)) r", true),
+            ("SELECT r.* FROM t, LATERAL (VALUES ((t).*)) r", true),
+        ],
+    );
+}
