@@ -193,6 +193,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [auditing-homes-and-direct-reads](auditing-homes-and-direct-reads.md): the audit before release 0.2, of forwarding, hints, proofs, direct reads, races of plans and deferred keys.
 - [auditing-partial-state](auditing-partial-state.md): an independent audit of kept keys, locks and cached queries, and of the tests that changed with them.
 - [auditing-subscriptions-and-watches](auditing-subscriptions-and-watches.md): an independent audit of those, of functions and of splits: what held, and how the tests changed.
+- [what-the-fixes-cost](what-the-fixes-cost.md): the site's benchmark beside release 0.2.
 - [finds-by-part](finds-by-part.md): how many bugs each independent test has found since 0.2.
 - [past-audits](past-audits.md): every earlier audit and fault run, and what each found.
 - [checking-answers-under-load](checking-answers-under-load.md): the benchmark checks every answer as it runs.

@@ -588,7 +588,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [commit-does-not-wait-for-memory](new-commit-does-not-wait-for-memory.md): A `COMMIT` with deferred checks did not wait for memory
 - [execute-calls-a-replaced-function](new-execute-calls-a-replaced-function.md): The arguments of `EXECUTE` called a function that had been replaced
 - [lock-lists-pass-the-leaders-memory](new-lock-lists-pass-the-leaders-memory.md): Readers of `pg_locks` took the leader to three times its `--memory`
-- [rerun-repeats-advisory-locks](new-rerun-repeats-advisory-locks.md): A query that waited for memory took or freed its advisory locks twice
+- [rerun-repeats-advisory-locks](new-rerun-repeats-advisory-locks.md) (**open**): A query that waited for memory took or freed its advisory locks twice
 - [short-pause-fails-a-migration](new-short-pause-fails-a-migration.md): A short pause of its worker gave a migration `40001`
 - [last-value-runs-ahead](new-last-value-runs-ahead.md): A sequence showed a `last_value` that nobody had drawn
 - [rights-that-postgresql-does-not-ask](new-rights-that-postgresql-does-not-ask.md): Four statements asked for rights that PostgreSQL does not
@@ -617,7 +617,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [table-lock-passes-a-rejoining-worker](new-table-lock-passes-a-rejoining-worker.md): `LOCK TABLE` passed the writers of a worker that had yet to rejoin
 - [table-lock-passes-a-restarted-worker](new-table-lock-passes-a-restarted-worker.md): A worker that had just restarted wrote to a table that another had locked
 - [commit-frees-locks-before-its-ddl](new-commit-frees-locks-before-its-ddl.md): `COMMIT` freed a transaction's locks before its DDL took effect
-- [costly-index-fails-its-reads](new-costly-index-fails-its-reads.md): Reads got the internal error `XXW01` from an index that was too costly to compute
+- [costly-index-fails-its-reads](new-costly-index-fails-its-reads.md) (**open**): Reads got the internal error `XXW01` from an index that was too costly to compute
 - [costly-storm-is-not-shed](new-costly-storm-is-not-shed.md) (**open**): A storm of costly misses is not shed, and all of it times out
 - [crowd-reading-the-catalog-passes-memory](new-crowd-reading-the-catalog-passes-memory.md): Sessions that read the catalog at once took a worker to six times `--memory`
 - [ddl-outlives-its-advisory-lock](new-ddl-outlives-its-advisory-lock.md): DDL and `setval` took effect after their session's advisory lock had gone to another
@@ -625,7 +625,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [load-passes-its-waiters-earlier-locks](new-load-passes-its-waiters-earlier-locks.md): A staged `COPY` passed every lock of a session that was waiting for it
 - [pause-hides-a-deadlock](new-pause-hides-a-deadlock.md): After a pause of its worker, a migration's deadlock was never found
 - [quoted-body-borrows-the-owners-rights](new-quoted-body-borrows-the-owners-rights.md): A role read hidden tables through a function beneath a plain view
-- [storm-on-a-max-never-warms](new-storm-on-a-max-never-warms.md): A crowd on a cold view with a `max` was never served, and the workers stayed busy after it had left
+- [storm-on-a-max-never-warms](new-storm-on-a-max-never-warms.md) (**open**): A crowd on a cold view with a `max` was never served, and the workers stayed busy after it had left
 - [temporary-index-keeps-an-old-body](new-temporary-index-keeps-an-old-body.md): A temporary table's unique index went on by a function's old body
 - [transaction-sees-two-prefixes](new-transaction-sees-two-prefixes.md): A transaction saw two prefixes of the upstream's commits
 - [truncate-cascades-without-rights](new-truncate-cascades-without-rights.md): `TRUNCATE ... RESTART IDENTITY CASCADE` emptied others' tables
@@ -640,6 +640,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [upgrade-empties-followed-tables](new-upgrade-empties-followed-tables.md): The upgrade from 0.2 emptied followed tables before it had a new copy
 - [upgrade-loses-serials-at-the-cutover](new-upgrade-loses-serials-at-the-cutover.md): After an upgrade, a cutover without the upstream kept no serial
 - [upgraded-views-keep-wrong-plans](new-upgraded-views-keep-wrong-plans.md): Views of 0.2 kept their wrong plans after the upgrade
+- [values-keeps-a-star-whole](new-values-keeps-a-star-whole.md): `VALUES (t.*)` gave one column
 - [view-drops-rows-that-weir-refuses](new-view-drops-rows-that-weir-refuses.md): A view with a computed key left out a row for which Weir refuses that expression
 - [view-misses-a-new-collation](new-view-misses-a-new-collation.md): A view that was built beside a change of collation kept the old one
 - [view-names-an-enum-by-number](new-view-names-an-enum-by-number.md): In a view, `pg_typeof` of an enum was a number

@@ -1,6 +1,6 @@
 # Reads got the internal error `XXW01` from an index that was too costly to compute
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by** an independent test of views.
 
@@ -10,6 +10,8 @@
 
 **Fix.** Both go by `StoredJoin::can_be_too_costly`.
 
-**Cost.** Such statements are planned twice, and one with a volatile function does not use the index. The second plan gets no index of its own, so it may scan.
+**Cost.** Such statements are planned twice. The second plan gets no index of its own, so it may scan.
+
+**Open.** A statement with a volatile function cannot be run again, and still gets the error. To plan those without the index made each of them scan its table, 40 times as long at 100,000 rows, and was undone. The expected failure is `tests/known-bugs/costly_index_fails_a_volatile_read.py`.
 
 **Test.** `a_row_that_is_too_costly_to_index_is_read_from_its_table` in `crates/weir/tests/partial_state.rs`.

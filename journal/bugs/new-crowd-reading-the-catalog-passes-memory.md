@@ -10,6 +10,6 @@
 
 **Fix.** They are charged like any page of rows (`crates/exec/src/cursor/system.rs`), so such statements wait for each other.
 
-**Cost.** A system table that is larger than a statement's memory gets `53200`.
+**Cost.** A statement whose system tables do not fit in its memory together gets `53200`: psql's `\d` did with 16,000 columns on a worker of 128 MiB, and passed with 32,000 at 256. On a busy machine 15% of that crowd's reads got `57P03`.
 
 **Test.** `a_crowd_that_reads_the_catalog_stays_within_memory` in `crates/weir/tests/memory.rs`.

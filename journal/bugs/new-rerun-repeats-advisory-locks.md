@@ -1,6 +1,6 @@
 # A query that waited for memory took or freed its advisory locks twice
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by** an independent test of memory.
 
@@ -11,6 +11,8 @@
 **Fix.** A statement notes its calls and their answers. A later run is given those, and makes only the calls that come after them (`exec/src/lock_calls.rs`). It also computes its subplans again, so that it comes to the same calls.
 To take the calls back between runs, as a write does, was rejected: the client may have been told of a lock already, and a cursor's run spans other statements.
 Of a query's other effects, `setval`, `set_config` and `pg_notify` are made by the session once all rows are computed. `nextval` draws again, which leaves a gap.
+
+**Open.** Nothing asks whether a later run has used up the noted calls. One that makes fewer, as under `random() < 0.5`, keeps a lock that it does not report. It should get `53200` too. No fix has been tried. The expected failure is `tests/known-bugs/rerun_keeps_an_untold_lock.py`.
 
 **Cost.** A query that has made over 1,024 such calls, or would make others in its next run, gets `53200` instead of waiting. As after any error, it keeps the session locks that it has taken.
 

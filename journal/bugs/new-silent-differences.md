@@ -23,9 +23,9 @@ An independent test of these fixes found rarer forms. No fix has been tried for 
 
 - `pg_typeof` of a domain gives the base type through `UNION`, `USING`, `VALUES` and `lag`. That of a domain or an enum is a number in `RETURNING`, `||`, `format` and JSON.
 - `iso_8601` is ignored by a cast to `citext`, an argument of `EXECUTE`, `ALTER COLUMN ... TYPE`, and a constant in a view or a default whose text lacks the word `interval`.
-  An [outdated](new-unverified-rows-mislead-a-query.md#plans) materialized view follows its reader's style.
 - A generated `numeric(10, 2)` that becomes `numeric` has `1.5` for `1.50`.
 - `x NOT IN (SELECT ... FROM shared)` can take the advisory locks of `shared` though there is no `x`. A shared query of one row that only draws may leave a gap in its sequence: to refuse it broke plain inserts.
 - The fixes also refuse more than they must: about 6% of random readers of a shared query with effects, and `ON CONFLICT` on an index of 0.2 whose pattern is no constant.
+  So do `pg_typeof(coalesce(domain_column, 0))` and a view of 0.2 that sorts by an `hstore`. A parameter's default of `current_setting('search_path')` now gives its function's own path.
 
 `tests/known-bugs/small_differences_remain.py` shows some, and is expected to fail.

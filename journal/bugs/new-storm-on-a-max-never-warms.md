@@ -1,6 +1,6 @@
 # A crowd on a cold view with a `max` was never served, and the workers stayed busy after it had left
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by** an independent test of overload.
 
@@ -9,8 +9,12 @@
 **Cause.** When a change takes a value from a `max`, the follower looks up the whole group, in case that was the greatest. It did so for any key that passed the filter, and that includes an open hole: a key that is being computed just then.
 So the follower computed the heavy key once more, at its own older position, since a `max` cannot be taken back in time. It fell behind and was evicted with all its cells, and the fills began again.
 
-**Fix.** Only a cell that goes back to the start of the flow has its group looked up (`Kept::holds`). A first attempt also looked up for cells that were filled later, and the workers still stayed busy. Any other key takes the difference, as for a sum, and fails only if its own extreme has really gone. The same load then computed 400 keys 401 times (one run, a development build).
+**Fix.** A change that adds a value which outdoes the one that it removes cannot lose the extreme, so it is passed on as a difference, with no lookup. That is the usual change to a latest time beneath a join.
 
-**Cost.** A key whose extreme is removed while it is being computed is computed again, where before that was done by the follower.
+An earlier attempt looked up only for cells that went back to the start of the flow, and gave open holes every difference. That ended this storm too. But an independent test showed that the minimum of a queue was then never cached, since each fill lost its extreme: 179 ms for a read, from 0.7. It was undone.
 
-**Test.** `a_group_that_is_being_computed_is_not_computed_again_for_its_maximum` in `crates/dataflow/src/operators/tests/mod.rs`.
+**Open.** A change that only removes a value still takes the lookup. So a crowd on cold heavy keys beside deletes may do the same, which was not tried. The finder also saw it once with `count(DISTINCT)`.
+
+**Cost.** None known.
+
+**Test.** `a_group_is_not_looked_up_for_a_maximum_that_is_replaced_by_a_greater` in `crates/dataflow/src/operators/tests/mod.rs`.
