@@ -37,3 +37,10 @@ A test that is changed after it has failed can hide the failure. So someone who 
 | A lone stale store restarts once, and not three times | The old test was wrong: it asserted K27. The new one is as exact, and has the same audit |
 | The record of formats passes over `serde(remote = "Self")` | As strict: the fields and both written-out serializers are recorded |
 | The scene `change-after-lost-removal` | Stricter. It had passed without its fix |
+| The judge may leave a statement waiting, and checks a staged `COPY`'s deferred unique keys | As strict: it is wider only by real runs of PostgreSQL, whose replies are still compared |
+| The simulated operator counts recovering voters at the nodes | The old test was wrong: its own fault hid that voter. As strict |
+| `hoard` in `crowding.rs` accepts `53200` at `DECLARE` | The old set-up was wrong. As strict |
+| The cutover's constraints leave out `contype = 'n'` | The old test was wrong on PostgreSQL 18. The new one compares `attnotnull`, but would miss a stray row of that type |
+| `no_row_is_lost_if_the_upstream_dies...` reads under a raised staleness bound | **Weaker.** The old test was right: such reads [now wait](bugs/new-unverified-rows-mislead-a-query.md#followed-tables). Its check for a loss is unchanged |
+| Three cases of `unverified.rs` became one expected failure | Their fix was undone. It would not notice if only some were mended |
+| Ten expected failures were deleted | Nine pass when run again. The statements of `for_update_leaves_advisory_locks` are now refused |

@@ -211,3 +211,16 @@ Two more of those 1,200 histories failed, and neither showed a fault of Weir's:
 |---|---|
 | 7701010 | A staged `COPY` broke a deferred unique key, and failed at its statement. The judge knew that rule only for foreign keys. It now has PostgreSQL check either kind as a commit would |
 | 7701039 | An update left a deferred unique key as it was, while another transaction had written a duplicate of it. PostgreSQL checks the key again, and so waits, but only if the update changes an indexed column. Weir does not wait, and the other transaction fails in both. The judge does not know this |
+
+## A thousand seeds
+
+At `4e9e30e1` the simulator passed 989 of the seeds 770000 to 770999. No failure was a loss or a wrong answer. All eleven were run again at `e5357ea2`, and a seed that passes after a change may only have moved.
+
+| Seeds | What | Then |
+|---|---|---|
+| 770198, 770213, 770257, 770382, 770578, 770743 | A voter is never replaced. The simulated operator could not see that it was recovering | They pass |
+| 770234, 770683, 770999 | The cluster ends unhealthy. In the first, [copies starved a rewrite](bugs/new-copies-starve-a-rewrite.md) | They pass |
+| 770762 | Likewise | **Open,** and not diagnosed |
+| 770986 | A transaction with no rival lost its locks | It passes, and was not diagnosed |
+
+The same build played 1,279 histories in an hour from seed 7700000, with the three failures above and 30 undecided. It also passed 1,500 rounds of choices.

@@ -13,7 +13,8 @@ So the follower computed the heavy key once more, at its own older position, sin
 
 An earlier attempt looked up only for cells that went back to the start of the flow, and gave open holes every difference. That ended this storm too. But an independent test showed that the minimum of a queue was then never cached, since each fill lost its extreme: 179 ms for a read, from 0.7. It was undone.
 
-**Open.** A change that only removes a value still takes the lookup. So a crowd on cold heavy keys beside deletes may do the same, which was not tried. The finder also saw it once with `count(DISTINCT)`.
+**Open.** A change that only removes a value still takes the lookup. So with deletes among the writes, 15 reads of 304 were answered: `tests/known-bugs/storm_on_a_max_beside_deletes.py`. The earlier attempt passed that. The likely fix is to have both: spare an open hole the lookup, unless its key has just been spoiled.
+The first finder also saw the storm once with `count(DISTINCT)`.
 
 **Cost.** None known.
 

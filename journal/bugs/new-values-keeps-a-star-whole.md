@@ -10,6 +10,6 @@
 
 **Fix.** It is refused with `0A000`. The manual never claimed it.
 
-**Cost.** Name the columns.
+**Cost.** Name the columns. A view of 0.2 with such a star is refused after the upgrade, and `weir status` names it.
 
 **Test.** `a_star_in_values_is_not_taken_for_one_column` in `crates/weir/tests/sessions/differences.rs`.

@@ -53,10 +53,9 @@ fn no_statement_relies_on_a_constraint_that_has_yet_to_be_verified() -> Result<(
 fn no_statement_goes_by_a_plan_that_has_yet_to_be_replaced() -> Result<()> {
     let statements = [
         "SELECT count(*) FROM totals WHERE site IS NULL",
-        "SELECT count(*) FROM scores WHERE score IS NULL",
         "SELECT count(DISTINCT token) FROM tokens",
     ];
-    assert_eq!(answers("0.2-faults/folder.tar.gz", &statements)?, ["1", "3", "5"]);
+    assert_eq!(answers("0.2-faults/folder.tar.gz", &statements)?, ["1", "5"]);
     Ok(())
 }
 
@@ -66,10 +65,11 @@ fn no_statement_goes_by_a_plan_that_has_yet_to_be_replaced() -> Result<()> {
 fn nor_does_a_read_of_a_materialized_view() {
     let statements = [
         "SELECT count FROM kept_labels WHERE label = 'all'",
+        "SELECT count(*) FROM scores WHERE score IS NULL",
         "SELECT * FROM analyst.kept_peek WHERE id = 2",
     ];
     let answers = answers("0.2-faults/folder.tar.gz", &statements).unwrap();
-    assert_eq!(answers, ["2", ""], "the plan misleads");
+    assert_eq!(answers, ["2", "3", ""], "the plan misleads");
 }
 
 /// See `journal/bugs/new-unverified-rows-mislead-a-query.md`.
