@@ -146,6 +146,15 @@ impl History {
         *self.due.write() = Some(Instant::now() + time);
     }
 
+    /// Notes that it is still at those entries, and has found so much more `work` in them. An entry does not tell what
+    /// its computed indexes will take.
+    pub fn go_on_applying(&self, work: usize) {
+        if let Some(due) = &mut *self.due.write() {
+            let more = Duration::from_secs_f64(work as f64 / LEAST_APPLY_RATE);
+            *due = (*due).max(Instant::now() + LEAST_APPLY_TIME) + more;
+        }
+    }
+
     pub fn end_applying(&self) {
         *self.due.write() = None;
     }

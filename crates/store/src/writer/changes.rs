@@ -65,6 +65,12 @@ impl Writer {
         bytes > most
     }
 
+    /// What to call for each row of an index, with any bytes that it adds, so that reads wait for a long computation.
+    fn heartbeat(&self, layout: &Layout) -> impl Fn(usize) + use<> {
+        let history = layout.can_fail().then(|| self.history.clone());
+        move |bytes| history.iter().for_each(|it| it.go_on_applying(bytes))
+    }
+
     /// The writes of `changes` as a parcel, unless the disk has failed.
     fn pack_changes(&mut self, changes: &Changes) -> Option<Box<dyn Parcel>> {
         let packed = self.until_packed(|writer| writer.try_to_pack(changes));
@@ -83,7 +89,9 @@ impl Writer {
         indexes.sort_by_key(|(layout, _)| layout.index);
         for (layout, rows) in indexes {
             let (mut here, allowance) = (Vec::new(), Allowance::start(layout, changes));
+            let go_on = self.heartbeat(layout);
             for number in self.rows_here(&rows, layout).take_while(|_| !allowance.is_spent()) {
+                go_on(0);
                 let (row, sign) = rows.row(number);
                 let removed = (sign < 0).then(|| layout.limits_to_remove(row.as_bytes(), entry));
                 for &limit in removed.unwrap_or(&[Limit::Usual]) {
@@ -107,6 +115,7 @@ impl Writer {
                 let mut writes = Vec::with_capacity(of_shard.len());
                 for &(shard, limit, number) in of_shard {
                     layout.locate_within(limit, rows.bytes(number), count, entry);
+                    go_on(0);
                     entry.move_to(shard);
                     self.note_written(layout.index, shard, &entry.key);
                     writes.push((entry.key.clone(), number));
@@ -119,6 +128,7 @@ impl Writer {
                         let (row, 1) = rows.row(*number) else { return parcel.delete(key) };
                         layout.locate(row.as_bytes(), count, entry);
                         layout.encode(row.as_bytes(), entry);
+                        go_on(entry.value.len());
                         parcel.put(key, &entry.value)
                     })
                 };
@@ -144,7 +154,9 @@ impl Writer {
             for layout in schema.indexes_of(rows.table.id) {
                 here.extend(self.rows_here(&rows, layout));
                 let allowance = Allowance::start(layout, changes);
+                let go_on = self.heartbeat(layout);
                 for change in rows.changes(here.drain(..)) {
+                    go_on(0);
                     let sides = [&change.before, &change.after];
                     let sides = sides.map(|row| row.as_ref().map(|row| row.as_bytes()));
                     layout.edit(

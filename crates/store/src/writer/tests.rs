@@ -109,15 +109,30 @@ fn a_shard_that_misses_a_load_keeps_its_other_tables_whenever_it_splits() {
     }
 }
 
-#[test]
-fn no_page_of_an_abandoned_index_is_copied() {
-    let (mut writer, shard, index) = (Writer::with_tables(), ShardId(0), IndexId(DERIVED + 2));
+fn add_computed_index(writer: &mut Writer, index: IndexId) {
     let filter = Some(Expr::Not(Box::new(Expr::IsNull(Box::new(Expr::Column(0))))));
     let columns = vec![Expr::Column(0)];
     let part = Part { table: TableId(KEPT), key: vec![], null_safe: false, filter, columns };
     let join = Derivation::Join(StoredJoin { parts: vec![part], computed: vec![] });
     let computed = Index::new(index, TableId(DERIVED), vec![0]);
     writer.edit(table(DERIVED, Some(join)).into_iter().chain([computed.into()]).collect());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_is_computing_an_index_is_not_taken_to_be_stuck() {
+    let mut writer = Writer::with_tables();
+    add_computed_index(&mut writer, IndexId(DERIVED + 2));
+    writer.history.begin_applying(0);
+    tokio::time::advance(std::time::Duration::from_secs(60)).await;
+    assert!(!writer.history.is_applying());
+    writer.insert(0..ROWS);
+    assert!(writer.history.is_applying());
+}
+
+#[test]
+fn no_page_of_an_abandoned_index_is_copied() {
+    let (mut writer, shard, index) = (Writer::with_tables(), ShardId(0), IndexId(DERIVED + 2));
+    add_computed_index(&mut writer, index);
     writer.insert(0..ROWS);
     let mark = abandoned::mark(index, writer.bucket(shard));
     let past_mark = [&mark[..], &[0]].concat();
