@@ -31,7 +31,7 @@ impl Version {
     /// Release 0.1 had what would be version 1, and marked nothing with it.
     pub const FIRST: Version = Version(2);
     /// The newest that this build can read.
-    pub const NEWEST: Version = Version(3);
+    pub const NEWEST: Version = Version(4);
 
     /// Fails if `bytes` are those of a [`Versioned`] value that this build is too old for.
     pub fn check(bytes: &[u8]) -> Result<(), TooNew> {
