@@ -912,6 +912,19 @@ fn a_backup_of_0_2_is_restored_with_new_plans_and_its_false_constraints_marked()
 }
 
 #[test]
+fn the_backups_of_0_3_give_the_same_answers() -> Result<()> {
+    let release = Path::new(releases::RELEASE_0_1).with_file_name("0.3");
+    for (backup, answers) in
+        [("backup", releases::RELEASE_0_1), ("backup-of-faults", releases::FAULTS_OF_0_2)]
+    {
+        let target = cluster(1)?;
+        succeeds(weir("restore", &release.join(backup), &addresses(&target)).output());
+        releases::assert_answers_like(answers, target.workers[0].sql());
+    }
+    Ok(())
+}
+
+#[test]
 fn rows_of_an_old_backup_that_break_checks_and_not_nulls_are_restored_too() -> Result<()> {
     let manifest = fs::read(Path::new(releases::FAULTS_OF_0_2).join("backup/manifest.json"))?;
     let manifest: serde_json::Value = serde_json::from_slice(&manifest)?;

@@ -60,6 +60,7 @@ fn so_do_the_images_of_earlier_releases() {
     assert_restores_the_schema("tests/sql/images/5");
     assert_restores_the_schema("tests/sql/images/6");
     assert_restores_the_schema("tests/sql/images/7");
+    assert_restores_the_schema("tests/sql/images/8");
 }
 
 /// Release 0.2 reads format 7, and would pass over the fields that it does not know.
