@@ -56,10 +56,8 @@ impl Entry {
 
     /// Whether a store needs nothing of it but the state `after` it: it changes no row, index or count of shards.
     /// A migration or a load begins and ends with a new catalog, and a store's own records say what it lacks of one.
-    /// None counts as quiet until the cluster has left its first format, which cannot say so.
     pub fn is_quiet(&self, before: &ClusterState, after: &ClusterState) -> bool {
         self.changes.is_empty()
-            && before.has_left_first_format()
             && before.catalog.version() == after.catalog.version()
             && before.placement.shard_count() == after.placement.shard_count()
     }

@@ -121,16 +121,9 @@ pub enum Setting {
 }
 
 impl ClusterState {
-    /// Whether no node can be of release 0.2.
-    pub fn has_left_first_format(&self) -> bool {
+    /// Whether it has left the format of release 0.2. Entries before that are applied as that release did.
+    pub(crate) fn has_left_first_format(&self) -> bool {
         self.format > Version::FIRST
-    }
-
-    /// Whether all that release 0.2 may have left wrong has been mended or marked.
-    pub fn is_verified(&self) -> bool {
-        self.has_left_first_format()
-            && !self.has_outdated_plans
-            && self.unverified_tables.is_empty()
     }
 
     /// How many values of a sequence have been reserved.
@@ -391,15 +384,15 @@ impl ClusterState {
             Command::Set(Setting::ReadCommitted(is)) => self.settings.is_read_committed = *is,
             Command::Set(Setting::MaxBackfillRate(rate)) => self.settings.max_backfill_rate = *rate,
         }
-        if self.format >= Version(3) && changes_members(command) {
+        if self.has_left_first_format() && changes_members(command) {
             Arc::make_mut(&mut self.memberships).record(&self.placement);
         }
+        self.settle_doubt();
     }
 
     fn raise_format(&mut self, to: Version) {
         if std::mem::replace(&mut self.format, to) == Version::FIRST {
-            let tables = self.catalog.all_tables().filter(|it| it.derivation.is_none());
-            self.unverified_tables = Arc::new(tables.map(|it| it.id).collect());
+            self.unverified_tables = Arc::new(self.tables_to_verify().collect());
             self.has_outdated_plans = self.catalog.object_count() > 0;
             Arc::make_mut(&mut self.catalog).raise_format();
             self.memberships = Arc::new(Memberships::inferred(self));
@@ -414,7 +407,7 @@ impl ClusterState {
     }
 
     fn lock(&mut self, request: &crate::LockRequest) {
-        if self.format >= Version(3) {
+        if self.has_left_first_format() {
             self.grants.add(request, &self.locks, &self.catalog);
         }
         Arc::make_mut(&mut self.locks).set(request);
@@ -425,7 +418,7 @@ impl ClusterState {
             Arc::make_mut(&mut self.placement).begin_epoch();
         }
         let forgotten = Arc::make_mut(&mut self.lineage).begin(start);
-        if let Some(epoch) = forgotten.filter(|_| self.format >= Version(3)) {
+        if let Some(epoch) = forgotten.filter(|_| self.has_left_first_format()) {
             let epochs = Arc::make_mut(&mut self.earlier_epochs);
             epochs.truncate(EPOCHS_REMEMBERED - 1);
             epochs.push_front(epoch);
@@ -484,7 +477,6 @@ impl ClusterState {
         });
         let removed = Vec::from_iter(removed);
         Arc::make_mut(&mut self.catalog).apply(edits);
-        self.settle_doubt();
         for id in removed.into_iter().filter(|&id| self.catalog.sequence(id).is_none()) {
             let dropped = Arc::make_mut(&mut self.dropped_sequences);
             dropped.push_front(id);

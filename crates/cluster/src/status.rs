@@ -120,7 +120,7 @@ impl Status {
             replicas: 0,
             replicas_wanted: 0,
             workers: workers(placement, reports, now),
-            warnings: state.warnings(),
+            warnings: state.catalog.warnings(),
         };
         status.warnings.extend(reports.with_stores_set_aside().map(|worker| {
             format!(
@@ -128,11 +128,7 @@ impl Status {
                  {worker} keeps in `parted-at-*`; recover them, or move that out of its folder"
             )
         }));
-        if state.has_outdated_plans {
-            status.add_problem(
-                "the views of the last release are being planned again: see weir_migrations",
-            );
-        }
+        status.problems.extend(state.verification_left());
         if state.id.is_none() {
             status.add_problem("the cluster has not been created: run `weir init`");
         } else if !placement.is_placed() {
@@ -237,20 +233,6 @@ impl Status {
         for (copies, shards) in by_copies.range(..wanted) {
             self.add_problem(format!("{shards} shards have {copies} of their {wanted} replicas"));
         }
-    }
-}
-
-impl ClusterState {
-    /// See [`Status::warnings`].
-    pub fn warnings(&self) -> Vec<String> {
-        if !self.has_left_first_format() {
-            return Vec::new();
-        }
-        let (mut warnings, count) = (self.catalog.warnings(), self.unverified_tables.len());
-        warnings.extend((count > 0).then(|| {
-        format!("the indexes and constraints of {count} tables have yet to be verified since the upgrade")
-    }));
-        warnings
     }
 }
 

@@ -4,6 +4,8 @@
 //! version until the log has raised the cluster to that, which it does once every node can read it. So until then
 //! it writes just what the release before it did, and any node can go back to that. Afterwards an older build refuses
 //! what it cannot read, and never misreads it.
+//!
+//! No message has a version before that of the last release, so the releases before that one refuse them all.
 
 use std::cell::Cell;
 use std::fmt;
@@ -30,6 +32,8 @@ pub struct Version(pub u32);
 impl Version {
     /// Release 0.1 had what would be version 1, and marked nothing with it.
     pub const FIRST: Version = Version(2);
+    /// The oldest that a node may have as its newest, and share a cluster with this build. Older records are still read.
+    pub const OLDEST_PEER: Version = Version(3);
     /// The newest that this build can read.
     pub const NEWEST: Version = Version(4);
 
@@ -92,8 +96,12 @@ pub struct Versioned<T> {
 impl<T: Serialize> Versioned<T> {
     /// `value`, in the oldest version that can hold it.
     pub fn of(value: T) -> Self {
-        let has_choice = Version::NEWEST > Version::FIRST;
-        Versioned { version: if has_choice { needed_by(&value) } else { Version::FIRST }, value }
+        Versioned { version: needed_by(&value), value }
+    }
+
+    /// `value`, in the oldest version that can hold it and that only a [peer](Version::OLDEST_PEER) can read.
+    pub fn for_peer(value: T) -> Self {
+        Versioned { version: needed_by(&value).max(Version::OLDEST_PEER), value }
     }
 }
 

@@ -52,9 +52,6 @@ impl Migrations {
             return Ok(None);
         }
         let step = self.latest().await?.outline();
-        if !step.state.has_left_first_format() {
-            return Ok(None);
-        }
         request.authorize(&step.state.catalog)?;
         let (mut draft, mut broken) = (Draft::new(&step), Vec::new());
         guard.run_blocking(|| draft.stage(ddl, 0)).await?;

@@ -92,7 +92,7 @@ impl Migrations {
                 Job::Correct(owner, _) => self.correct_locks(owner).await,
                 Job::Expire(owner) => self.expire_locks(owner).await,
                 Job::Sweep(_) => self.sweep().await,
-                Job::Verify(table) => self.verify_indexes(table).await,
+                Job::Verify(table) => self.verify(table).await,
                 Job::Rebind => self.rebind_outdated().await,
             };
             let error = match outcome {

@@ -1,4 +1,6 @@
-//! Replaces the [outdated] views and defaults after an upgrade, each by a migration of its own, while they go on serving.
+//! Replaces the [outdated] views and defaults after an upgrade, each by a migration of its own.
+//!
+//! Clients wait for all of them. So a view whose migration fails, or is cancelled, is made unreadable instead.
 
 use std::sync::Arc;
 
@@ -7,13 +9,13 @@ use tokio::time::sleep;
 use weir_cluster::{Command, MigrationId};
 use weir_log::Step;
 use weir_plan::{Edit, ObjectId};
-use weir_sql::ddl::{outdated, rebind};
+use weir_sql::ddl::{outdated, rebind, refuse};
 use weir_txn::follow::concurrent_change;
 use weir_txn::interrupt::Guard;
 use weir_txn::schema::draft::Draft;
 use weir_txn::schema::footprint::Footprint;
 use weir_txn::schema::phases::Phases;
-use weir_types::{Result, SqlState};
+use weir_types::{Error, Result};
 
 use crate::Migrations;
 use crate::check::passes;
@@ -31,10 +33,10 @@ impl Migrations {
         for id in present {
             slow.extend(self.rebind(id, false).await.is_err().then_some(id));
         }
-        let outcomes = stream::iter(slow).map(|id| self.rebind(id, true));
+        let outcomes = stream::iter(slow).map(|id| self.rebind_or_refuse(id));
         let outcomes: Vec<_> = outcomes.buffer_unordered(MAX_WAITING).collect().await;
         if let Some(error) = outcomes.into_iter().find_map(Result::err) {
-            if !passes(&error) && error.code != SqlState::SERIALIZATION_FAILURE {
+            if !is_transient(&error) {
                 tracing::warn!(%error, "a view has not been planned again, and will be later");
                 sleep(RETRY_AFTER).await;
             }
@@ -43,6 +45,19 @@ impl Migrations {
         match coming {
             Some(id) => self.end_of(id).await.and(Err(concurrent_change())),
             None => self.submit(Command::Rebound).await,
+        }
+    }
+
+    async fn rebind_or_refuse(&self, id: ObjectId) -> Result<()> {
+        match (self.rebind(id, true).await, id) {
+            (Err(error), ObjectId::View(view)) if !is_transient(&error) => {
+                let stage = |draft: &mut Draft, _: &Step| {
+                    draft.mend(refuse(draft.base(), view, error.clone(), weir_exec::advise)?);
+                    Ok(Vec::new())
+                };
+                self.run_alone(stage, None, &Guard::default()).await.map(drop)
+            }
+            (outcome, _) => outcome,
         }
     }
 
@@ -58,6 +73,11 @@ impl Migrations {
         };
         self.run_alone(stage, None, &Guard::default()).await.map(drop)
     }
+}
+
+/// Whether a migration that has failed with `error` has only lost a race, a lock or its contact with the log.
+fn is_transient(error: &Error) -> bool {
+    passes(error) || matches!(&error.code.as_str()[..2], "40" | "55")
 }
 
 /// What is outdated at `step`, and a running migration that will publish something outdated.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_cluster::Command;
+use weir_cluster::{ClusterState, Command};
 use weir_expr::Expr;
 use weir_log::Step;
 use weir_plan::{Catalog, Index, Lookup, Selection, Target};
@@ -24,7 +24,7 @@ use weir_types::{IndexId, Result, Row, TableId};
 use crate::Migrations;
 use crate::check::passes;
 
-/// A write that reads a wrong index can spoil another, so a table is compared again after a rebuild. But an index of a costly
+/// A write by a worker of release 0.3 can read a wrong index and spoil another, so a table is compared again after a rebuild. But an index of a costly
 /// expression may always differ, since it leaves out the rows that it could not compute.
 const MAX_REBUILDS: usize = 3;
 /// The pause after a rebuild has failed, as it does if it is cancelled or has no room.
@@ -32,7 +32,17 @@ pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(60);
 
 impl Migrations {
     /// Makes the indexes of `table` agree with its rows, marks the rules that those break, and records that this is done.
-    pub(crate) async fn verify_indexes(&self, table: TableId) -> Result<()> {
+    pub(crate) async fn verify(&self, table: TableId) -> Result<()> {
+        // Its foreign keys are tested through the indexes of the tables that they refer to.
+        let parents = unverified_parents(table, &self.latest().await?.state);
+        for table in parents.into_iter().chain([table]) {
+            self.mend_indexes(table).await?;
+        }
+        self.mark_broken_rules(table).await?;
+        self.submit(Command::Verified(table)).await
+    }
+
+    async fn mend_indexes(&self, table: TableId) -> Result<()> {
         for _ in 0..MAX_REBUILDS {
             let wrong = self.wrong_indexes(table, &self.latest().await?.outline()).await?;
             if wrong.is_empty() {
@@ -44,32 +54,32 @@ impl Migrations {
                 return Err(error);
             }
         }
-        self.mark_broken_rules(table).await?;
-        self.submit(Command::Verified(table)).await
+        Ok(())
     }
 
     /// The storage of each index of `table` that differs from it at `step`. A load changes an index's id, but not that.
     async fn wrong_indexes(&self, table: TableId, step: &Step) -> Result<BTreeSet<IndexId>> {
-        let (catalog, mut wrong) = (&step.state.catalog, BTreeSet::new());
-        let Some(table) = catalog.table(table) else { return Ok(wrong) };
+        let (catalog, mut wrong) = (&step.state.catalog, Vec::new());
+        let Some(table) = catalog.table(table) else { return Ok(BTreeSet::new()) };
         // One that is still being built may have had a stale change too, and cannot be read yet.
-        if table.is_shadow || catalog.indexes_fed_by(table.id).any(|index| !index.ready) {
+        let is_building = catalog.indexes_fed_by(table.id).any(|index| !index.ready);
+        // A constraint that is being added may pass by a wrong index, so it is tested again once it is there.
+        let is_adding = step.state.pending_constraints().any(|(_, it)| it.table() == table.id);
+        if table.is_shadow || is_building || is_adding {
             return Err(concurrent_change());
         }
         for index in catalog.indexes_fed_by(table.id).filter(|index| index.id != table.primary) {
             let [of_index, of_table] = held_columns(index, catalog);
             let found = self.checksum(step, index.id, of_index).await?;
             if found.is_none() || found != self.checksum(step, table.primary, of_table).await? {
-                let (table, name) = (&table.name, &index.name);
-                tracing::warn!(
-                    table,
-                    index = name,
-                    "an index differs from its table, and is being rebuilt"
-                );
-                wrong.insert(index.storage());
+                wrong.push(index);
             }
         }
-        Ok(wrong)
+        for Index { name: index, .. } in wrong.iter().map(|it| &***it) {
+            let table = &table.name;
+            tracing::warn!(table, index, "an index differs from its table, and is being rebuilt");
+        }
+        Ok(wrong.iter().map(|index| index.storage()).collect())
     }
 
     /// The sum of the hashes of the rows that a `selection` makes of an index at `step`, unless it can never be read.
@@ -111,6 +121,13 @@ impl Migrations {
         };
         self.run_alone(stage, None, &Guard::default()).await.map(drop)
     }
+}
+
+/// The other tables that `table` refers to, and whose turn has yet to come.
+fn unverified_parents(table: TableId, state: &ClusterState) -> BTreeSet<TableId> {
+    let keys = state.catalog.table(table).into_iter().flat_map(|it| &it.foreign_keys);
+    let parents = keys.filter_map(|key| Some(state.catalog.index(key.references)?.table));
+    parents.filter(|parent| *parent != table && state.unverified_tables.contains(parent)).collect()
 }
 
 /// Selects the columns that `index` holds: from its own rows, and from those of the table that it is made from.

@@ -134,6 +134,13 @@ async fn reported_status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
         status.advice.push("Run the `weir status` of the cluster's own release.".into());
         return status;
     }
+    // Nor may voters that are too old to answer be taken for lost.
+    let old = voters.iter().zip(&before).filter_map(|(voter, it)| too_old("voter", voter, it));
+    let problems = Vec::from_iter(old);
+    if status.leader.is_none() && !problems.is_empty() {
+        return LogStatus { problems, ..status };
+    }
+    status.problems = old_workers(endpoint, status.cluster.as_ref()).await;
     let unreachable = unreachable_leader(&voters, &before).filter(|_| status.leader.is_none());
     if status.leader.is_none() && unreachable.is_none() {
         status.problems.push("the log has no leader".into());
@@ -232,6 +239,26 @@ async fn is_of_later_format(endpoint: &Endpoint, voters: &[Address], answers: &[
     let replying = voters.iter().zip(answers).filter(|(_, answer)| has_replied(answer));
     let calls = replying.map(|(voter, _)| endpoint.call(voter, Inspect, CALL_TIMEOUT));
     join_all(calls).await.iter().any(|reply| reply.as_ref().is_err_and(CallError::is_unreadable))
+}
+
+/// The problem with a `node` whose `answer` shows that its release cannot share a cluster with this one.
+fn too_old<T>(kind: &str, node: &Address, answer: &Result<T, CallError>) -> Option<String> {
+    match answer {
+        Err(error @ CallError::Refused(reason)) if error.is_of_old_release() => {
+            Some(format!("{kind} {node} is refused: {reason}"))
+        }
+        _ => None,
+    }
+}
+
+/// That problem for each such worker. One of those keeps the cluster from the newest format, and cannot keep up.
+async fn old_workers(endpoint: &Endpoint, cluster: Option<&Status>) -> Vec<String> {
+    let cluster = cluster.filter(|it| !it.healthy && it.format < weir_format::Version::NEWEST.0);
+    let asked = cluster.iter().flat_map(|it| &it.workers).map(async |worker| {
+        let answer = endpoint.call(&worker.address, weir_net::NewestFormat, CALL_TIMEOUT).await;
+        too_old("worker", &worker.address, &answer)
+    });
+    join_all(Vec::from_iter(asked)).await.into_iter().flatten().collect()
 }
 
 /// A voter that gave no answer, although another has just heard from it as the leader.

@@ -37,7 +37,7 @@ pub(crate) async fn unreached(endpoint: &Endpoint, voters: &[Address]) -> Vec<Ad
     join_all(Vec::from_iter(probes)).await.into_iter().flatten().collect()
 }
 
-/// A problem for each such link. A node of release 0.2, or one that cannot be asked from here, adds none.
+/// A problem for each such link. A node that cannot be asked from here adds none.
 pub(crate) async fn broken_links(endpoint: &Endpoint, status: &LogStatus) -> Vec<String> {
     let workers = status.cluster.as_ref().map_or(&[][..], |cluster| &cluster.workers);
     let sample = workers.iter().step_by(workers.len().div_ceil(MAX_WORKERS_ASKED).max(1));

@@ -38,7 +38,7 @@ impl<'a, R: Request> Call<'a, R> {
     ) -> Self {
         let send = |(call, outcome)| {
             let header = Header::Request { call, method: method_id::<R>(), to };
-            let frame = frame::encode(&header, &Versioned::of(request));
+            let frame = frame::encode(&header, &Versioned::for_peer(request));
             if frame.len() > MAX_FRAME_BYTES {
                 caller.abandon(call);
                 return Err(CallError::Unsent("the request is too large".into()));

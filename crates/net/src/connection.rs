@@ -5,7 +5,8 @@
 //! has too many replies unread, or while its large request must wait for those of others to arrive. The end that has dialled
 //! waits for neither, so the two ends of a [shared](crate::links) connection never wait for each other.
 
-use std::{io, sync::Arc, time::Duration};
+use std::sync::{Arc, Once};
+use std::{io, time::Duration};
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -15,7 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::frame::{self, Frames, Header};
 use crate::server::{PONG_INTERVAL, Server};
-use crate::{Address, CallError, Host, Socket, caller::Caller};
+use crate::{Address, CallError, Host, Socket, caller::Caller, release};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A handshake takes two more round trips, and work of a peer that may be busy.
@@ -47,6 +48,10 @@ impl Connection<'_> {
             }
             Err(error) => self.caller.close(CallError::Unsent(error.to_string())),
         };
+        if error.is_of_old_release() {
+            static REPORTED: Once = Once::new();
+            REPORTED.call_once(|| tracing::error!("node {peer} is refused: {}", release::TOO_OLD));
+        }
         tracing::debug!(%peer, %error, "connection ended");
     }
 
@@ -120,6 +125,9 @@ impl Connection<'_> {
                     }
                     Header::Request { .. } => {
                         return Err(frame::damaged("a server sent a request"));
+                    }
+                    Header::Reply { call: release::CALL } if release::is_too_old(&body) => {
+                        return Ok(release::TOO_OLD.into());
                     }
                     Header::Reply { call } => caller.end(call, Ok(body)),
                     Header::Refused { call } => {

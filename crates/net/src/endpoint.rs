@@ -11,13 +11,14 @@ use std::{io, time::Duration};
 use bytes::Bytes;
 use futures::future::{MaybeDone, maybe_done};
 use futures::{Stream, stream};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::mpsc;
 use weir_format::{Version, Versioned};
 use weir_types::{decode, shared};
 
 use crate::caller::{Caller, PartSender};
 use crate::frame::{self, Addressee, GREETING, Header};
+use crate::release::{self, NewestFormat};
 use crate::{
     Address, Call, Host, Parts, connection::Connection, links::Lane, outbox::Outbox, server::Server,
 };
@@ -45,16 +46,6 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
     fn is_quick(&self) -> bool {
         false
     }
-}
-
-/// Asks any node for the newest version of the formats that its build can read.
-#[derive(Serialize, Deserialize)]
-pub struct NewestFormat;
-
-impl Request for NewestFormat {
-    const METHOD: &'static str = "net.newest_format";
-    /// A plain number, which an older build can read too.
-    type Reply = u32;
 }
 
 pub fn method_id<R: Request>() -> u32 {
@@ -109,6 +100,11 @@ impl CallError {
     /// Whether a reply came whole, in a format that this build does not know.
     pub fn is_unreadable(&self) -> bool {
         matches!(self, CallError::Lost(reason) if reason.starts_with(UNREADABLE))
+    }
+
+    /// Whether the peer runs a release that is too old to share a cluster with this one.
+    pub fn is_of_old_release(&self) -> bool {
+        matches!(self, CallError::Refused(reason) if reason == release::TOO_OLD)
     }
 
     /// Whether the peer may have acted on the request, or may yet.
@@ -324,6 +320,7 @@ impl Endpoint {
         } else {
             outbox.push(frame::encode(&seeking, &()));
         }
+        outbox.push(release::question());
         let caller = Caller::new(outbox, true);
         let (dialling, peer) = (caller.clone(), peer.clone());
         tokio::spawn(async move {

@@ -27,6 +27,7 @@ mod parts;
 mod pending;
 mod presence;
 mod promptness;
+mod release;
 mod server;
 #[cfg(feature = "sim")]
 pub mod sim;
@@ -36,7 +37,7 @@ mod traffic;
 
 pub use address::Address;
 pub use call::Call;
-pub use endpoint::{CallError, Endpoint, MAX_TRANSIT, Method, NewestFormat, Request};
+pub use endpoint::{CallError, Endpoint, MAX_TRANSIT, Method, Request};
 pub use frame::{GREETING, MAX_FRAME_BYTES};
 pub use hedging::{Hedging, RetryBudget};
 pub use host::{Host, Listener, Machine, Socket};
@@ -44,5 +45,6 @@ pub use parts::Parts;
 pub use pending::{Pending, PendingConnections};
 pub use presence::Client;
 pub use promptness::{Promptness, Stopwatch};
+pub use release::NewestFormat;
 pub use threads::ThreadGroup;
 pub use tls::{Tls, Trust, provider as tls_provider};

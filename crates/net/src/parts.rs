@@ -37,7 +37,7 @@ impl<R: Request> Parts<R> {
     /// Sends a reply. Says whether the connection is still there.
     pub fn send(&self, reply: &R::Reply) -> bool {
         let Some(outbox) = self.outbox.upgrade() else { return false };
-        let frame = frame::encode(&Header::Part { call: self.call }, &Versioned::of(reply));
+        let frame = frame::encode(&Header::Part { call: self.call }, &Versioned::for_peer(reply));
         self.traffic.sent::<R>(frame::body_bytes(&frame));
         outbox.push(frame);
         true

@@ -262,7 +262,7 @@ fn mismatch(ours: u64, theirs: u64) -> Option<String> {
 }
 
 fn reply_frame(call: u64, reply: &impl serde::Serialize) -> Pieces {
-    let frame = frame::encode(&Header::Reply { call }, &Versioned::of(reply));
+    let frame = frame::encode(&Header::Reply { call }, &Versioned::for_peer(reply));
     if frame.len() > MAX_FRAME_BYTES { void_frame(call) } else { frame }
 }
 

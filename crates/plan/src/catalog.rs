@@ -88,6 +88,7 @@ pub struct Catalog {
     directory: Noted<Directory>,
     roles: Roles,
     namespaces: Namespaces,
+    /// Only release 0.3 reads this.
     #[serde(default, with = "weir_format::Since::<3>")]
     has_format_3: bool,
     #[serde(skip)]
@@ -154,12 +155,7 @@ impl Catalog {
         *self.version
     }
 
-    /// Whether no node of release 0.2 is left, so that definitions and plans may have what that does not know.
-    pub fn has_format_3(&self) -> bool {
-        self.has_format_3
-    }
-
-    /// Takes note that this has become so. Its objects and its version stay as they are.
+    /// Tells the nodes of release 0.3 that the cluster has left format 2. Its objects and its version stay as they are.
     pub fn raise_format(&mut self) {
         self.has_format_3 = true;
     }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_expr::{Context, Expr, SortKey};
 use weir_types::{IndexId, Result, TableId, Value};
 
-use crate::{Catalog, Definition, Timing};
+use crate::{Definition, Timing};
 
 /// A copy of a table's rows, ordered by some columns and sharded by the first of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,9 +88,8 @@ pub struct IndexClauses {
 
 impl IndexClauses {
     /// The same for the successor of an index that has the id `old`, which takes over its oid.
-    pub fn succeeding(&self, old: u32, catalog: &Catalog) -> IndexClauses {
-        let first_oid = self.first_oid.or(catalog.has_format_3().then_some(old));
-        IndexClauses { first_oid, ..self.clone() }
+    pub fn succeeding(&self, old: u32) -> IndexClauses {
+        IndexClauses { first_oid: self.first_oid.or(Some(old)), ..self.clone() }
     }
 
     /// The name of the access method.
@@ -144,10 +143,10 @@ impl Index {
     }
 
     /// The same index, as far as SQL can tell, under this `id`.
-    pub fn with_id(&self, id: IndexId, catalog: &Catalog) -> Index {
+    pub fn with_id(&self, id: IndexId) -> Index {
         let mut new = Index { id, ..self.clone() };
         if id != self.id && !self.implicit {
-            new.clauses = self.clauses.succeeding(self.id.0, catalog);
+            new.clauses = self.clauses.succeeding(self.id.0);
         }
         new
     }

@@ -1,5 +1,4 @@
-//! Gives an owner to what release 0.2 has left without one. That can come with an upgrade, a restore, or a node that
-//! has yet to be upgraded.
+//! Gives an owner to what release 0.2 has left without one. That can come with an upgrade or a restore.
 
 use weir_jobs::Migrations;
 use weir_plan::RoleId;

@@ -544,5 +544,7 @@ pub(crate) fn may_be_news(error: &Error) -> bool {
             | SqlState::INVALID_TEXT_REPRESENTATION
             | SqlState::INSUFFICIENT_PRIVILEGE
             | SqlState::INVALID_COLUMN_REFERENCE
+            // The catalog has yet to be verified.
+            | SqlState::CANNOT_CONNECT_NOW
     )
 }

@@ -15,7 +15,6 @@ use std::time::Duration;
 use tokio::time::Instant;
 use weir_cluster::{Command, CommitRequest, MigrationId, Notification, abridged};
 use weir_exec::{Recheck, Transaction};
-use weir_format::Version;
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, Constraint, Read, Redo};
 use weir_types::{Error, Position, Result, SqlState};
@@ -163,7 +162,7 @@ impl Committing {
     /// finding a row is no queue's consumer: that there was none is all that it went by.
     fn set_searches_apart(&self, commit_request: &mut CommitRequest) {
         let is_consumer = self.transaction().has_picked() || commit_request.changes.is_empty();
-        if is_consumer && self.workspace.step().state.format >= Version(3) {
+        if is_consumer {
             commit_request.searches = self.transaction().searches();
             // If another statement has read the same, it is there twice, and stays.
             let mut searches = BTreeSet::from_iter(&commit_request.searches);

@@ -94,8 +94,8 @@ struct Parts {
     threads: usize,
     metrics: Metrics,
     traffic: Arc<Traffic>,
-    /// The newest version of the catalog that a session has used, and where it was first seen.
-    catalog_seen: Mutex<(u64, Position)>,
+    /// The newest catalog that a session has used, by its version and whether it was unverified, and where it was first seen.
+    catalog_seen: Mutex<((u64, bool), Position)>,
 }
 
 impl Gateway {
@@ -180,6 +180,7 @@ impl Gateway {
     /// Whether clients should be sent here.
     pub fn is_ready(&self) -> bool {
         self.is_fresh()
+            && self.stream().head().state.is_verified()
             && !self.stream().is_warming()
             && !self.stream().is_cut_off()
             && !self.sessions().is_draining()
@@ -330,8 +331,9 @@ impl Gateway {
     pub fn catalog_since(&self) -> Position {
         let mut seen = self.0.catalog_seen.lock();
         let head = self.stream().head();
-        if head.state.catalog.version() != seen.0 {
-            *seen = (head.state.catalog.version(), head.position);
+        let catalog = (head.state.catalog.version(), head.state.catalog.is_unverified());
+        if catalog != seen.0 {
+            *seen = (catalog, head.position);
         }
         seen.1
     }

@@ -88,7 +88,7 @@ impl Client<'_> {
     }
 
     /// Waits for `work` as long as it takes, saying now and then what is in the way.
-    async fn explaining(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+    pub async fn explaining(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
         let explain = async {
             loop {
                 tokio::time::sleep(EXPLAIN_EVERY).await;

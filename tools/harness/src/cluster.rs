@@ -157,7 +157,7 @@ impl Cluster {
         command
     }
 
-    /// Waits until a new cluster has left the format of release 0.2, in which it begins.
+    /// Waits until a new cluster has left the first format, in which it begins.
     pub fn await_newest_format(&self) -> Result<()> {
         wait_for("the newest format", || {
             ensure!(self.status()?["cluster"]["format"] != 2);

@@ -102,6 +102,7 @@ impl LogView for Batch<'_> {
         }
     }
 
+    /// In format 2 the next leader may be of release 0.3, which would grant locks and note nothing.
     fn takes_notes(&self) -> bool {
         self.checker.state.format >= Version(3)
     }

@@ -1,8 +1,8 @@
 //! Powers, logarithms and trigonometry of floats.
 //!
 //! Each function comes twice. The *rounded* one gives the float that is nearest to the true result, and so the same on
-//! every machine. The other comes from the host's C library. That is for what release 0.2 has stored, or must still
-//! run. See `journal/correct-rounding.md`.
+//! every machine. The other comes from the host's C library. That is for what release 0.2 has stored.
+//! See `journal/correct-rounding.md`.
 
 use pxfm::{
     f_acos, f_asin, f_atan, f_atan2, f_cos, f_cosh, f_exp, f_log, f_log10, f_pow, f_sin, f_sinh,

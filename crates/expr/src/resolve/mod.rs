@@ -39,10 +39,8 @@ pub struct Resolver {
     pub used_zone: bool,
     /// Whether the call at hand is under `COLLATE "C"`.
     pub is_ascii: bool,
-    /// Whether every node has the correctly rounded `sin`, `exp` and so on.
+    /// Whether it calls the correctly rounded `sin`, `exp` and so on, and not those of the host's C library.
     pub rounds_correctly: bool,
-    /// Whether every node has the other functions that came with format 3.
-    pub has_format_3: bool,
     /// Whether the session has `IntervalStyle = iso_8601`.
     pub has_iso_intervals: bool,
     /// Whether another `IntervalStyle` could have given another expression.
@@ -394,9 +392,7 @@ impl Resolver {
         let function =
             self.rounds_correctly.then(|| function.rounded()).flatten().unwrap_or(function);
         let (mut args, ty) = self.arguments(function.signature(), args)?;
-        if self.has_format_3 {
-            crate::builtins::guard_pattern(function, &mut args, folded);
-        }
+        crate::builtins::guard_pattern(function, &mut args, folded);
         Ok((self.call(function, args), ty))
     }
 

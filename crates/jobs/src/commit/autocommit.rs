@@ -191,7 +191,7 @@ impl Migrations {
         for _ in 0..MAX_ATTEMPTS {
             let step = self.latest().await?;
             let (base, race) = (Draft::new(&step), Race::new(contention, guard));
-            let session_locks = race.locks_to_record(&step);
+            let session_locks = race.locks();
             let migration = Some(Migration { session_locks, ..migration.clone() });
             let notice = Phases { edits: Vec::new(), migration }.declaration(&base);
             let empty = self.empty_commit_request(step.position);

@@ -127,7 +127,7 @@ impl Migrations {
                 declared.await.map_err(harmless)?.map(|position| Attempt::Held(position, hold))
             }
             migration => {
-                let session_locks = race.locks_to_record(draft.origin());
+                let session_locks = race.locks();
                 migration.iter_mut().for_each(|it| it.session_locks = session_locks);
                 let ending = if migration.is_some() { Attempt::Declared } else { Attempt::Done };
                 race.run(self, phases.declaration(draft), commit_request).await?.map(ending)

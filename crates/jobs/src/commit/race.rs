@@ -3,8 +3,7 @@
 use tokio::sync::MutexGuard;
 use tokio::time::Instant;
 use weir_cluster::{Command, CommitRequest, LockHolder};
-use weir_format::Version;
-use weir_log::{Refusal, Step};
+use weir_log::Refusal;
 use weir_txn::contention::{Contention, Retry};
 use weir_txn::interrupt::Guard;
 use weir_types::{Position, Result, SqlState};
@@ -41,11 +40,6 @@ impl<'a> Race<'a> {
     /// The row locks and advisory locks that the change is made under, if there are any.
     pub fn locks(&self) -> Option<LockHolder> {
         self.contention.lasting_locks()
-    }
-
-    /// The same, as the [`session_locks`](weir_cluster::Migration::session_locks) of a migration that is declared after `step`.
-    pub fn locks_to_record(&self, step: &Step) -> Option<LockHolder> {
-        self.locks().filter(|_| step.state.format >= Version(3))
     }
 
     /// Submits `command` ahead of all else in `commit_request`. Gives the position where they took effect,

@@ -45,8 +45,8 @@ impl Shared {
             let call = self.call_locks(known.map(|(address, _)| address), CallLocks(call));
             match timeout(lease.expire(), call).await.ok().flatten() {
                 Some((address, reply)) => {
-                    let (term, format) = (reply.stamp.term, self.window.head().state.format);
-                    leader = lease.accept(receipt, reply, format).then_some((address, term));
+                    let term = reply.stamp.term;
+                    leader = lease.accept(receipt, reply).then_some((address, term));
                 }
                 None => leader = None,
             }

@@ -15,7 +15,6 @@ use weir_commit::locks::{
     Action, Held, LEASE, LockCall, LockReply, OnConflict, Operation, Outcome, Release, Renewal,
     Request,
 };
-use weir_format::Version;
 use weir_net::Address;
 use weir_planted::Bug;
 
@@ -54,8 +53,6 @@ struct State {
     /// How many operations there have been, over all leases.
     queued: u64,
     owners: BTreeMap<LockOwner, Holdings>,
-    /// The cluster's.
-    format: Version,
 }
 
 struct Holdings {
@@ -187,7 +184,6 @@ impl LockLease {
         &self,
         (number, sent, began): (u64, u64, Instant),
         reply: LockReply,
-        format: Version,
     ) -> bool {
         let mut state = self.state.lock();
         if reply.stamp.term < state.stamp.term {
@@ -195,7 +191,6 @@ impl LockLease {
         } else if number != state.number {
             return true;
         }
-        state.format = format;
         match reply.renewal {
             Some(renewal) if state.opened.is_none_or(|opened| opened == renewal.opened) => {
                 state.unconfirmed = state.unconfirmed.max(Some(began));
@@ -303,7 +298,6 @@ impl State {
         let mut operations = Vec::new();
         for (&owner, Holdings { transaction, held, pending, .. }) in &mut self.owners {
             held.retain(|held| !held.lock.purpose.is_brief());
-            held.iter_mut().filter(|_| self.format < Version(3)).for_each(|held| held.since = None);
             let claim = (!held.is_empty()).then(|| Action::Reclaim(self.stamp, held.clone()));
             let ask = pending.as_ref().map(|(serial, it, _)| Action::Ask(*serial, it.clone()));
             let operation = |action| Operation { owner, transaction: *transaction, action };

@@ -425,8 +425,7 @@ impl Stream {
 
     /// Says whether any client is connected. That keeps a drained worker a member through a pause.
     pub fn report_sessions(&self, are_any: bool) {
-        let can_say = self.head().state.format >= weir_format::Version(3);
-        self.0.news.lock().own.has_sessions = are_any && can_say;
+        self.0.news.lock().own.has_sessions = are_any;
     }
 
     /// Says how many stores this worker has set aside, with entries that the log has lost.

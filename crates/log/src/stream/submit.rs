@@ -6,7 +6,6 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{Command, CommitRequest, CommitRequestId};
-use weir_format::Version;
 use weir_types::{Error, Position, Result, SqlState};
 
 use super::{
@@ -82,11 +81,9 @@ impl Shared {
     ) -> Verdict {
         let (mut pause, mut stop, mut reason) = (MIN_DEFERRAL, std::pin::pin!(stop), None);
         loop {
-            let (head, sent) = (self.window.head(), Instant::now());
-            let proof = self.proofs.newest().filter(|_| head.state.format >= Version(3));
+            let (sent_after, sent) = (self.window.head().position, Instant::now());
+            let proof = self.proofs.newest();
             envelope.expires = proof.map(|it| it.time + lifetime.lock().as_micros() as i64);
-            let sent_after = head.position;
-            drop(head);
             // This follows the choice of its expiry, so that no pause gives a new lifetime to a request that is not wanted.
             reason = reason.or_else(|| stop.as_mut().now_or_never());
             envelope.is_withdrawn = reason.is_some();

@@ -191,10 +191,7 @@ impl Shared {
             let busy = news.meter.read(self.host.busy_time());
             self.endpoint.note_load(busy, placement.up_workers().len().saturating_sub(1));
             let applied = news.own.progress.applied.min(news.views_applied);
-            let (mut report, has_locks) = (Report::clone(&news.own), self.locks.has_any());
-            if !head.state.has_left_first_format() {
-                report.stores_set_aside = 0;
-            }
+            let (report, has_locks) = (Report::clone(&news.own), self.locks.has_any());
             beats.push(Beat { report, received, applied, busy, has_locks });
         }
         beats

@@ -2,6 +2,9 @@
 //!
 //! A member that does not answer holds that up, since it may come back with its old build. No safety rests on the
 //! answers: a build that meets a format which it does not know refuses it.
+//!
+//! Nothing holds up the raise to [the format of the last release](Version::OLDEST_PEER). No older one can be a member, and a
+//! cluster that it wrote serves nothing until then.
 
 use std::time::Duration;
 
@@ -33,7 +36,11 @@ impl Leadership {
                 sleep(FOUNDING_POLL).await;
                 continue;
             }
-            match common_format(endpoint, state, holdout.as_ref()).await {
+            let common = match common_format(endpoint, state, holdout.as_ref()).await {
+                Err(_) if state.format < Version::OLDEST_PEER => Ok(Version::OLDEST_PEER),
+                common => common,
+            };
+            match common {
                 Ok(to) => {
                     let id = CommitRequestId { origin: self.host.random(), sequence: 0 };
                     let commands = vec![Command::RaiseFormat { base: state.placement.version, to }];

@@ -103,7 +103,7 @@ impl Worker {
                 }
             } else if head.state.has_outdated_plans {
                 // Its table was made before the format was raised, and a real worker's job would end so.
-                commit_request.commands = vec![Command::Rebound];
+                commit_request.commands = vec![Command::Rebound, Command::Verified(TABLE)];
                 let _ = self.stream.submit(commit_request).await;
             } else if head.position <= self.record.borrow().received() {
                 self.increment(commit_request).await;

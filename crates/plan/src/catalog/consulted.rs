@@ -66,7 +66,7 @@ impl<T> DerefMut for Noted<T> {
     }
 }
 
-/// What has been read of a catalog. Its format, its roles and its namespaces always count as read.
+/// What has been read of a catalog. Its roles and its namespaces always count as read.
 #[derive(Clone)]
 pub struct Consulted(Arc<[Subject]>);
 
@@ -105,10 +105,7 @@ impl Consulted {
             }
             Subject::Everything => false,
         };
-        old.has_format_3 == new.has_format_3
-            && old.roles == new.roles
-            && old.namespaces == new.namespaces
-            && self.0.iter().all(is_alike)
+        old.roles == new.roles && old.namespaces == new.namespaces && self.0.iter().all(is_alike)
     }
 }
 

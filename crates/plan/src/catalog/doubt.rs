@@ -1,4 +1,4 @@
-//! Whether plans may rely on a catalog's unique keys and computed indexes.
+//! Whether a catalog's indexes, constraints and plans can be relied on.
 
 use super::Catalog;
 use crate::Index;
@@ -21,7 +21,8 @@ impl Catalog {
         self.doubt = Doubt { is_unverified };
     }
 
-    /// Whether that is so, or its views may still have the plans that it made.
+    /// Whether that is so, or its indexes may be wrong, or its views may still have the plans that it made.
+    /// Only the verification itself may then read a table.
     pub fn is_unverified(&self) -> bool {
         self.doubt.is_unverified
     }

@@ -203,8 +203,7 @@ impl<'a> Binder<'a> {
     /// Whether the text that has just been bound depends on the time zone, or is to follow its reader's `IntervalStyle`.
     fn follows_formats(&self) -> bool {
         let resolver = &self.resolver;
-        resolver.used_zone
-            || self.may_lack_session && resolver.has_format_3 && resolver.used_interval_style
+        resolver.used_zone || self.may_lack_session && resolver.used_interval_style
     }
 
     /// What the text that has just been bound names, as those things are called now.

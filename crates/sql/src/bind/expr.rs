@@ -146,8 +146,7 @@ impl Binder<'_> {
     /// The boolean operand of `construct`.
     pub(super) fn condition(&mut self, node: &Node, construct: &str) -> Result<Expr> {
         // Only the values that a write stores may go by the C library. It chooses its rows as a query would.
-        let for_values =
-            std::mem::replace(&mut self.resolver.rounds_correctly, self.catalog.has_format_3());
+        let for_values = std::mem::replace(&mut self.resolver.rounds_correctly, true);
         let value = self.expr(node);
         self.resolver.rounds_correctly = for_values;
         let value = value?;

@@ -125,17 +125,11 @@ impl<'a> Binder<'a> {
         Ok(None)
     }
 
-    /// Whether this is a statement's binder, and the catalog may have plans that release 0.2 has made.
-    fn doubts_plans(&self) -> bool {
-        self.session.is_some() && self.catalog.is_unverified()
-    }
-
-    /// Whether what was bound for `definition` depends on a zone or a session other than this binder's, or may be outdated.
+    /// Whether what was bound for `definition` depends on a zone or a session other than this binder's.
     fn is_foreign(&mut self, definition: &Definition) -> bool {
         self.resolver.used_zone |= definition.uses_zone;
         self.reads_settings |= definition.uses_session;
         definition.uses_zone && definition.zone != self.resolver.zone
-            || self.doubts_plans()
             || definition.uses_session && self.session.is_some()
     }
 

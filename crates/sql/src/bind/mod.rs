@@ -152,7 +152,7 @@ fn is_checked_by_host_math(statement: &Statement, catalog: &Catalog) -> bool {
         Statement::Insert(weir_plan::Insert { table, .. })
         | Statement::Update(weir_plan::Update { table, .. }) => {
             let checks = catalog.table(*table).into_iter().flat_map(|it| &it.checks);
-            catalog.has_format_3() && checks.into_iter().any(|it| it.expr.contains(&compares))
+            checks.into_iter().any(|it| it.expr.contains(&compares))
         }
         Statement::Chain { steps, .. } => {
             steps.iter().any(|it| is_checked_by_host_math(it, catalog))
@@ -171,8 +171,7 @@ pub fn bind(
 ) -> Result<Bound> {
     let enums = enums::of(catalog);
     let params: Vec<Type> = params.iter().map(|ty| enums.off_wire(ty)).collect::<Result<_>>()?;
-    let has_iso_intervals = catalog.has_format_3()
-        && environment.setting("intervalstyle").is_some_and(|it| it == "iso_8601");
+    let has_iso_intervals = environment.setting("intervalstyle").is_some_and(|it| it == "iso_8601");
     let uses_host_math = std::cell::Cell::new(false);
     let attempt_with = |sharing, breaks_ties, may_share_domains| {
         let mut binder = Binder {
@@ -361,8 +360,7 @@ impl<'a> Binder<'a> {
             marks_rows: false,
             resolver: Resolver {
                 enums: enums::of(catalog),
-                rounds_correctly: catalog.has_format_3(),
-                has_format_3: catalog.has_format_3(),
+                rounds_correctly: true,
                 ..Resolver::default()
             },
             budget: Budget::default(),

@@ -63,7 +63,7 @@ pub(crate) use self::editor::describe;
 pub use self::index::unused;
 pub use self::integrity::check_integrity;
 pub(crate) use self::orphans::acting_owner;
-pub use self::outdated::{outdated, rebind};
+pub use self::outdated::{outdated, rebind, refuse};
 pub use self::renew::{OldRows, renew, renew_indexes};
 pub use self::restore::{
     MARKER as RESTORE_MARKER, backed_up, fence_of, image, restore_object, superseded,

@@ -33,7 +33,7 @@ pub fn renew_indexes(catalog: &Catalog, indexes: &BTreeSet<IndexId>, rows: OldRo
         let heir_of = (rows == OldRows::Kept).then(|| old.storage());
         edits.push(Edit::Remove(ObjectId::Index(old.id)));
         let replaces = old.replaces.iter().map(|it| *successors.get(it).unwrap_or(it)).collect();
-        edits.push(Index { heir_of, replaces, ..old.with_id(id, catalog) }.into());
+        edits.push(Index { heir_of, replaces, ..old.with_id(id) }.into());
     }
     let replace = |index: &mut IndexId| *index = successors.get(index).copied().unwrap_or(*index);
     for old in catalog.tables() {

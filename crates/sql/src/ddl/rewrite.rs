@@ -90,9 +90,7 @@ impl Editor {
     /// Puts `table` in the catalog under a new id, which it gives, and takes away what has its present id.
     pub(super) fn replace_table(&mut self, mut table: Table) -> Result<TableId> {
         let (old, new) = (table.id, TableId(self.fresh_id()));
-        if self.catalog.has_format_3() {
-            table.first_id.get_or_insert(old);
-        }
+        table.first_id.get_or_insert(old);
         self.remove_stored_above(old, None)?;
         // Views and foreign keys will ask again for the indexes that Weir made.
         let mut kept = self.catalog.indexes_of(old).to_vec();
@@ -117,7 +115,7 @@ impl Succession {
         for old in catalog.indexes_of(self.old) {
             edits.push(Edit::Remove(ObjectId::Index(old.id)));
             let Some(&id) = self.indexes.get(&old.id) else { continue };
-            let mut new = Index { table: self.new, heir_of: None, ..old.with_id(id, catalog) };
+            let mut new = Index { table: self.new, heir_of: None, ..old.with_id(id) };
             // Every row is tested on its way in.
             new.clauses.is_broken = false;
             new.partial.iter_mut().for_each(|it| self.redirect_names(&mut it.definition));

@@ -219,7 +219,7 @@ impl Editor {
         }
         let successor = self.reader(new, reader.name.clone(), key, Some(old));
         if reader.name.is_some() && successor.id != reader.id {
-            clauses = clauses.succeeding(reader.id.0, &self.catalog);
+            clauses = clauses.succeeding(reader.id.0);
         }
         Ok(Reader { clauses, ..successor })
     }

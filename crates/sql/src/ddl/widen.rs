@@ -331,7 +331,7 @@ impl Editor {
             self.put(Index {
                 name: index.name.clone(),
                 partial,
-                clauses: index.with_id(base.id, &self.catalog).clauses,
+                clauses: index.with_id(base.id).clauses,
                 ..base
             });
         }

@@ -37,6 +37,22 @@ pub fn inline_views(plan: &Plan, catalog: &Catalog) -> Result<Plan> {
     inline(plan.clone(), &|id| Ok(Some(&catalog.view(id).ok_or_else(gone)?.query.plan)))
 }
 
+/// A form of an optimized `plan` that is the same however many columns its tables had beside those that it reads.
+/// It is only for comparing plans.
+pub(crate) fn without_unused_columns(mut plan: Plan, catalog: &Catalog) -> Plan {
+    fn widen(plan: &mut Plan, catalog: &Catalog) {
+        match *plan {
+            // With one column more than it has, every read of a table needs a projection.
+            Plan::Table { id, width } if let Some(table) = catalog.table(id) => {
+                *plan = Plan::Table { id, width: table.columns.len() + 1 }.select(0..width);
+            }
+            _ => plan.children_mut().into_iter().for_each(|input| widen(input, catalog)),
+        }
+    }
+    widen(&mut plan, catalog);
+    prune::prune(plan, Ties::Settled)
+}
+
 /// Gives the plan to put in a view's place, or `None` if the view is to stay.
 type Definitions<'a, 'p> = dyn Fn(ViewId) -> Result<Option<&'p Plan>> + 'a;
 

@@ -1,6 +1,8 @@
 //! No statement leaves a catalog that contradicts itself, and one that release 0.2 has left can be mended.
 
 use weir_harness::random_ddl;
+use weir_plan::{ObjectId, View};
+use weir_sql::ddl::outdated;
 use weir_types::SqlState;
 
 use crate::database::Database;
@@ -30,6 +32,33 @@ impl Database {
     fn unsound() -> Database {
         Database::restored(include_str!("images/unsound").trim()).unwrap()
     }
+}
+
+#[test]
+fn a_plan_is_outdated_only_if_it_differs_in_more_than_the_columns_that_it_does_not_read() {
+    let mut database = Database::default();
+    database.play(
+        "CREATE TABLE t (id int PRIMARY KEY, k int, x float8)
+         CREATE TABLE u (id int PRIMARY KEY, t int)
+         CREATE VIEW everything AS TABLE t
+         CREATE VIEW latest AS SELECT * FROM everything WHERE k > 0 ORDER BY k LIMIT 3
+         CREATE MATERIALIZED VIEW counts AS SELECT k, count(*) FROM t GROUP BY k
+         CREATE MATERIALIZED VIEW pairs AS SELECT t.*, u.id AS u FROM t JOIN u ON u.t = t.id WHERE x > 0
+         CREATE VIEW either AS SELECT id, k FROM t UNION TABLE u
+         CREATE VIEW waves AS SELECT sin(x) FROM t
+         CREATE VIEW others AS SELECT sin(k) FROM t
+         ALTER TABLE t ADD more text
+         ALTER TABLE u ADD more text",
+    );
+    let mut catalog = database.catalog().clone();
+    assert_eq!(outdated(catalog.objects(), &catalog).unwrap(), []);
+
+    let view = |name| View::clone(catalog.views().find(|it| it.name == name).unwrap());
+    let mut waves = view("waves");
+    waves.query.plan = view("others").query.plan;
+    let id = ObjectId::View(waves.id);
+    catalog.apply(&[waves.into()]);
+    assert_eq!(outdated(catalog.objects(), &catalog).unwrap(), [id]);
 }
 
 #[test]

@@ -35,16 +35,14 @@ pub async fn begin_rewrite(
 /// and have just read it through. They may be damaged elsewhere. No two stores rely on each other, since each stops vouching
 /// before it asks for the last time, and vouches for those shards again only when it has saved them again, or has kept them.
 ///
-/// The lowest address goes first, but may have less room. So one that `has_tried` goes out of turn, once no peer can be
-/// of release 0.2, which relies on that order alone.
+/// The lowest address goes first, but may have less room. So one that `has_tried` goes out of turn.
 pub async fn rewrite_in_part(
     replica: &Replica,
     has_tried: bool,
     backfills: &Backfills,
 ) -> Result<bool, EngineError> {
     let Some((since, holders)) = at_stake(replica).await else { return Ok(false) };
-    let out_of_turn = has_tried && replica.stream.head().state.has_left_first_format();
-    let quorum = Quorum::AllEvenDamaged { out_of_turn };
+    let quorum = Quorum::AllEvenDamaged { out_of_turn: has_tried };
     let vouchers = async |holders| vouching(replica, holders, since, quorum).await;
     let mut spare = Holders::new();
     for (shard, peers) in vouchers(holders).await.unwrap_or_default() {

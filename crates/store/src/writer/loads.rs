@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_cluster::{Absorption, ClusterState, Command, Entry, MigrationId};
-use weir_format::Version;
 use weir_types::{Position, ShardId};
 
 use super::{Condition, Writer};
@@ -148,7 +147,7 @@ impl Writer {
     /// What is left of a shard that has missed a `load`, once it has given up its backfills.
     fn left_without(&self, load: &Manifest, shard: ShardId) -> Holding {
         let mut short = match self.holdings.all().get(&shard) {
-            Some(Holding::Whole) if self.state.format >= Version(3) => BTreeSet::new(),
+            Some(Holding::Whole) => BTreeSet::new(),
             Some(Holding::Short(_, indexes)) => indexes.clone(),
             _ => return Holding::Copying(Bytes::new()),
         };

@@ -43,7 +43,6 @@ impl Writer {
         let mut writer = Writer::new(engine, Arc::default(), address.clone(), None);
         let replica = Replica { worker: WorkerId(0), serving: true, leaving: false, since: 0 };
         writer.obey(vec![Command::Init { id: 1, voters: vec![], workers: 1 }]);
-        writer.obey(vec![Command::RaiseFormat { base: 0, to: weir_format::Version(3) }]);
         writer.adjust(Adjustment::Join(address, String::new()));
         writer.adjust(Adjustment::Place(vec![vec![replica]]));
         writer.edit([KEPT, LOADED].map(|id| table(id, None)).concat());

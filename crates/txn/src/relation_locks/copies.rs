@@ -4,7 +4,6 @@
 //! transactions that have written or locked the table's rows. It does not wait for another `COPY`, which has yet to do either.
 
 use weir_cluster::{ClusterState, LockRequest, MigrationId};
-use weir_format::Version;
 use weir_plan::{LockMode, ObjectId, Relations};
 use weir_types::{Result, TableId};
 
@@ -28,9 +27,8 @@ impl RelationLocks {
 
     /// Lets loads pass its weak locks until it next asks for any. Its transaction must have written no rows.
     pub fn only_copy(&mut self) {
-        let state = self.gateway.stream().head().state.clone();
-        // A worker of an older release would have two loads wait for each other.
-        if self.is_listed && state.format >= Version(3) {
+        if self.is_listed {
+            let state = self.gateway.stream().head().state.clone();
             self.note_lapses(&state);
             self.only_copies = true;
             self.table().set_only_copies(self.id, true);

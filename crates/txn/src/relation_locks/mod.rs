@@ -25,7 +25,6 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use weir_cluster::{ClusterState, Command, CommitRequest, CommitRequestId, MigrationId, WeakLocks};
-use weir_format::Version;
 use weir_plan::{LockMode, ObjectId, Relations};
 use weir_planted::Bug;
 use weir_types::{Error, Result, SqlState, TableId};
@@ -315,8 +314,7 @@ impl RelationLocks {
     }
 
     fn name_weak_locks(&self, commit_request: &mut CommitRequest) {
-        let can_say = self.gateway.stream().head().state.format >= Version(3);
-        commit_request.weak_locks = self.as_last_seen().filter(|_| can_say);
+        commit_request.weak_locks = self.as_last_seen();
     }
 
     /// The command by which a commit ends its strong locks, and shows that it still had them.

@@ -8,6 +8,7 @@ mod binding;
 mod cache;
 mod prepared;
 mod source;
+mod unverified;
 
 pub use self::binding::{Binding, plan_of, query_of};
 pub use self::cache::ScriptCache;

@@ -11,6 +11,7 @@ use weir_views::ViewQuery;
 
 use super::binding::{Binding, constant_row, query_of, reads_data};
 use super::prepared::Signature;
+use super::unverified;
 use crate::followed::FollowedTables;
 use crate::footprint;
 
@@ -103,7 +104,8 @@ impl Source {
         since: Position,
         environment: &dyn Environment,
     ) -> Result<Binding> {
-        panics::contain(|| self.try_bind(names, catalog, since, environment))
+        let binding = panics::contain(|| self.try_bind(names, catalog, since, environment))?;
+        unverified::check(&binding).map(|()| binding)
     }
 
     fn try_bind(

@@ -107,7 +107,12 @@ async fn supervise(
 
 async fn serving(layout: &Layout) -> Result<()> {
     let voters = Voters { log: layout.voters(), security: Security::default() };
-    voters.client()?.init(layout.workers.into()).await?;
+    let client = voters.client()?;
+    client.init(layout.workers.into()).await?;
+    client.explaining(ready(layout)).await
+}
+
+async fn ready(layout: &Layout) -> Result<()> {
     for member in layout.members() {
         let url = format!("http://{}/ready", member.http);
         let ask = move || {

@@ -15,9 +15,7 @@ use weir_harness::{Cluster, Node, Options, Ports, connect, wait_for};
 use crate::releases::{RELEASE_0_1, assert_answers_like};
 use crate::{Running, WEIR, build, restore, run, until_flushed, up};
 
-static OLD: LazyLock<PathBuf> = LazyLock::new(|| {
-    std::env::var_os("WEIR_OLD_BINARY").map_or_else(|| build("b762a0f").unwrap(), PathBuf::from)
-});
+static OLD: LazyLock<PathBuf> = LazyLock::new(|| build("b762a0f").unwrap());
 
 const NOTES: &str = "CREATE TABLE notes (id int PRIMARY KEY)";
 

@@ -1,7 +1,7 @@
 //! One build takes over what another has written.
 //!
-//! `scripts/build-release` makes the other builds, which takes some minutes the first time. `WEIR_OLD_BINARY` may
-//! name one of release 0.1 instead.
+//! `scripts/build-release` makes the other builds, which takes some minutes the first time. `WEIR_RELEASES` may
+//! name a folder that has them instead, as `weir-0.1` and so on.
 
 #[path = "../releases/build.rs"]
 mod build;
@@ -10,12 +10,14 @@ mod folders;
 #[path = "../releases/mod.rs"]
 mod releases;
 mod rolling;
+mod stopped;
 mod unverified;
 
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
 use weir_harness::wait_for;
@@ -23,6 +25,8 @@ use weir_harness::wait_for;
 use crate::build::build;
 
 const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+static RELEASE_0_2: LazyLock<PathBuf> = LazyLock::new(|| build("7dcebcae").unwrap());
+static RELEASE_0_3: LazyLock<PathBuf> = LazyLock::new(|| build("0aaccf10").unwrap());
 
 /// A command that is killed when this is dropped.
 struct Running(Child);
@@ -59,9 +63,14 @@ impl Drop for Running {
 
 /// A `weir up` that serves. When it is dropped, its nodes exit without saving anything.
 fn up(binary: impl AsRef<Path>, dir: &Path, flags: &str) -> Result<Running> {
+    start_up(binary, dir, flags)?.until_it_says("ready")
+}
+
+/// The same, which may not serve yet.
+fn start_up(binary: impl AsRef<Path>, dir: &Path, flags: &str) -> Result<Running> {
     let mut command = Command::new(binary.as_ref());
     command.args(["up", "--threads=1", "--dir"]).arg(dir).args(flags.split_whitespace());
-    Running::start(&mut command)?.until_it_says("ready")
+    Running::start(&mut command)
 }
 
 /// A command that loads the backup of release 0.1.
@@ -74,6 +83,12 @@ fn restore(binary: impl AsRef<Path>, worker: SocketAddr) -> Command {
 
 fn run(command: &mut Command) -> Result<()> {
     Running::start(command)?.succeeds().with_context(|| format!("{command:?}"))
+}
+
+/// The code of the error that `sql` gets, if any.
+fn code_of(client: &mut postgres::Client, sql: &str) -> Option<String> {
+    let error = client.batch_execute(sql).err()?;
+    Some(error.code().unwrap_or_else(|| panic!("{sql}: {error:?}")).code().to_owned())
 }
 
 /// Waits until the workers' stores have on disk all that has been written. The cluster has this one voter.

@@ -1,9 +1,8 @@
-//! Two builds that differ in a format share a cluster, while its nodes are replaced under a checked load.
+//! The last release and this build share a cluster, while its nodes are replaced under a checked load.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use anyhow::{Context, Result, ensure};
@@ -12,12 +11,7 @@ use weir_checker::{Config, Connect, Workload};
 use weir_format::Version;
 use weir_harness::{Cluster, Node, Options, http_get, wait_for};
 
-use crate::{WEIR, build};
-
-/// This build, with a field of a new format in the cluster's state.
-static NEXT: LazyLock<PathBuf> = LazyLock::new(|| build("next").unwrap());
-
-const RELEASE_0_2: &str = "7dcebcae";
+use crate::{RELEASE_0_3, WEIR};
 
 /// Three voters, and then three workers.
 const NODES: usize = 6;
@@ -70,7 +64,7 @@ impl Operator<'_> {
 
     /// A part of the status, as the newer build reads it.
     fn status(&self, path: &str) -> Result<serde_json::Value> {
-        let mut status = Command::new(&*NEXT);
+        let mut status = Command::new(WEIR);
         status.args(self.cluster.command("status").get_args()).arg("--json");
         wait_for("a leader", || {
             let status: serde_json::Value = serde_json::from_slice(&status.output()?.stdout)?;
@@ -78,42 +72,33 @@ impl Operator<'_> {
         })
     }
 
-    /// Takes a cluster of the `released` binary to this build, with one step back on the way.
-    fn upgrade_from(&mut self, released: &Path) -> Result<()> {
-        let new = Path::new(WEIR);
+    /// Takes the cluster to this build, with one step back on the way. A worker is the last to go.
+    fn upgrade(&mut self) -> Result<()> {
+        let (released, new) = (&**RELEASE_0_3, Path::new(WEIR));
         for (index, binary) in
             [(3, new), (0, new), (4, new), (3, released), (1, new), (2, new), (3, new)]
         {
             self.replace(index, binary)?;
-            ensure!(self.status("cluster/format")? == Version::FIRST.0);
+            ensure!(self.status("cluster/format")? == Version::OLDEST_PEER.0);
         }
         self.replace(5, new)?;
         ensure!(self.status("cluster/format")? == Version::NEWEST.0);
         self.until_serving()
     }
 
-    fn upgrade(&mut self) -> Result<()> {
-        let (old, format) = (Path::new(WEIR), Version::NEWEST.0);
+    fn upgrade_twice(&mut self) -> Result<()> {
+        let (old, new) = (&**RELEASE_0_3, Path::new(WEIR));
         // All but a worker go forward, and back. Then all but a voter go forward.
         for (binary, nodes) in
-            [(&**NEXT, [0, 1, 2, 3, 4]), (old, [3, 0, 4, 1, 2]), (&**NEXT, [5, 4, 3, 2, 1])]
+            [(new, [0, 1, 2, 3, 4]), (old, [3, 0, 4, 1, 2]), (new, [5, 4, 3, 2, 1])]
         {
             for index in nodes {
                 self.replace(index, binary)?;
-                ensure!(
-                    self.status("cluster/format")? == format
-                        && self.status("cluster/counted")? == 0
-                );
+                ensure!(self.status("cluster/format")? == Version::OLDEST_PEER.0);
             }
         }
-        self.replace(0, &NEXT)?;
-        wait_for("the new format to be used", || {
-            ensure!(
-                self.status("cluster/format")? == format + 1
-                    && self.status("cluster/counted")? != 0
-            );
-            Ok(())
-        })?;
+        self.replace(0, new)?;
+        ensure!(self.status("cluster/format")? == Version::NEWEST.0);
         wait_for("the old build's status to blame itself", || {
             let said = String::from_utf8(self.cluster.command("status").output()?.stdout)?;
             ensure!(said.contains("cannot read the cluster's format"), said);
@@ -128,7 +113,7 @@ impl Operator<'_> {
             })?;
             ensure!(index < 3 || http_get(node.http(), "/ready").is_err());
             node.kill()?;
-            node.start_as(&NEXT)?;
+            node.start_as(new)?;
             self.until_serving()?;
         }
         Ok(())
@@ -137,72 +122,20 @@ impl Operator<'_> {
 
 #[test]
 fn nodes_go_to_a_new_format_one_at_a_time_and_can_go_back_until_the_last_has_gone() -> Result<()> {
-    under_load(Path::new(WEIR), 3 * NODES, |operator| operator.upgrade())
+    under_load(3 * NODES, |operator| operator.upgrade_twice())
 }
 
 #[test]
-fn a_cluster_of_release_0_2_is_upgraded_one_node_at_a_time() -> Result<()> {
-    let released = build(RELEASE_0_2)?;
-    under_load(&released, NODES, |operator| operator.upgrade_from(&released))
+fn a_cluster_of_release_0_3_is_upgraded_one_node_at_a_time() -> Result<()> {
+    under_load(NODES, |operator| operator.upgrade())
 }
 
-/// A cluster that has run `script` as release 0.2, and is healthy again as this one.
-fn upgraded(script: &str) -> Result<Cluster> {
-    let released = Options { voters: 1, workers: 1, ..Options::new(build(RELEASE_0_2)?) };
-    let mut cluster = Cluster::start(released)?;
-    cluster.workers[0].connect()?.batch_execute(script)?;
-    let mut status = Command::new(WEIR);
-    status.args(cluster.command("status").get_args());
-    for node in cluster.voters.iter_mut().chain(&mut cluster.workers) {
-        ensure!(node.stop()?.success());
-        node.start_as(Path::new(WEIR))?;
-        wait_for("health", || status.output()?.status.success().then_some(()).context("none"))?;
-    }
-    Ok(cluster)
-}
-
-#[test]
-fn an_upgraded_cluster_is_healthy_only_once_its_views_have_their_new_plans() -> Result<()> {
-    let cluster = upgraded(
-        "CREATE VIEW v AS SELECT x::bigint AS wide, x FROM (VALUES (1)) one (x) GROUP BY ROLLUP (x::bigint, x)",
-    )?;
-    let subtotals = cluster.workers[0].connect()?.query("SELECT FROM v WHERE x IS NULL", &[])?;
-    assert_eq!(subtotals.len(), 2);
-    Ok(())
-}
-
-#[test]
-fn what_release_0_2_has_computed_by_the_c_library_goes_on_working() -> Result<()> {
-    let function = "CREATE OR REPLACE FUNCTION digits(x float8) RETURNS float8 LANGUAGE sql IMMUTABLE AS 'SELECT log10(x)'";
-    let cluster = upgraded(&format!(
-        "{function};
-        CREATE TABLE posts (votes int PRIMARY KEY, rank float8 CHECK (rank = log10(votes)) CHECK (rank = digits(votes)));
-        CREATE INDEX ON posts (digits(rank + 1)); CREATE INDEX ON posts (rank) WHERE digits(votes) > 1;
-        INSERT INTO posts SELECT n, log10(n) FROM generate_series(1, 500) n"
-    ))?;
-    let mut client = cluster.workers[0].connect()?;
-    for statement in [
-        "INSERT INTO posts SELECT n, log10(n) FROM generate_series(501, 1000) n",
-        "UPDATE posts SET rank = digits(votes)",
-        function,
-        "ALTER TABLE posts ALTER votes TYPE bigint",
-    ] {
-        client.batch_execute(statement).context(statement)?;
-    }
-    let test = "WHERE rank = log10(votes)";
-    let found = client.execute(&format!("SELECT FROM posts {test}"), &[])?;
-    assert_eq!(client.execute(&format!("UPDATE posts SET rank = rank {test}"), &[])?, found);
-    Ok(())
-}
-
-/// Starts a cluster of `binary`, and checks a load of `least_rounds` or more while `work` is done to it.
+/// Starts a cluster of the last release, and checks a load of `least_rounds` or more while `work` is done to it.
 fn under_load(
-    binary: &Path,
     least_rounds: usize,
     work: impl FnOnce(&mut Operator) -> Result<()> + Send,
 ) -> Result<()> {
-    LazyLock::force(&NEXT);
-    let (mut cluster, rounds) = (Cluster::start(Options::new(binary))?, AtomicU64::new(0));
+    let (mut cluster, rounds) = (Cluster::start(Options::new(&*RELEASE_0_3))?, AtomicU64::new(0));
     let workers = Workers([0, 1, 2].map(|worker| cluster.workers[worker].sql()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let workload = Workload::new(workers, Config::new(1));

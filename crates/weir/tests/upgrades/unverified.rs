@@ -1,82 +1,95 @@
-//! What a new worker answers while the cluster has a voter of release 0.2, so that nothing has been verified.
+//! What clients get from a folder of release 0.2 with a wrong index, while its verification is held up.
 
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::process::Command;
+use std::net::TcpListener;
+use std::path::Path;
 
-use anyhow::Result;
-use weir_harness::{connect, text_rows, wait_for};
+use anyhow::{Result, ensure};
+use weir_harness::{connect, http_get, text_rows, wait_for};
 
-use crate::folders::PORT;
-use crate::releases::RELEASE_0_1;
-use crate::{Running, WEIR, build, run};
+use crate::folders::{Recorded, port};
+use crate::{RELEASE_0_2, RELEASE_0_3, Running, WEIR, code_of, start_up, until_flushed, up};
 
-/// The values of each of `statements`, or its error's code, on the folder that is recorded in `archive`.
-fn answers(archive: &str, statements: &[&str]) -> Result<Vec<String>> {
-    let at = |offset| SocketAddr::from((Ipv4Addr::LOCALHOST, PORT + offset));
-    let (dir, released) = (tempfile::tempdir()?, build("7dcebcae")?);
-    let _claim = wait_for("another run to leave the ports", || Ok(UdpSocket::bind(at(0))?))?;
-    run(Command::new("tar")
-        .args(["-xzf", &format!("{RELEASE_0_1}/../{archive}")])
-        .current_dir(&dir))?;
-    let start = |binary, name, first| {
-        let mut node = Command::new(binary);
-        node.args(["node", "--threads=1", "--memory=1GiB", "--dir"]).arg(dir.path().join(name));
-        let addresses = [("sql", first), ("listen", first + 1), ("http", first + 2), ("log", 4)];
-        Running::start(
-            node.args(addresses.map(|(flag, offset)| format!("--{flag}={}", at(offset)))),
-        )
-    };
-    let _nodes = [start(released, "log-0", 3)?, start(WEIR.into(), "worker-0", 0)?];
-    let answer = |sql: &str| match text_rows(&mut connect(at(0))?, sql) {
-        Ok(rows) => Ok(Vec::from_iter(rows.into_iter().flatten().flatten()).join(" ")),
-        Err(error) => match error.downcast_ref().and_then(postgres::Error::code) {
-            Some(code) if code.code().starts_with('2') => Ok(code.code().to_owned()),
-            _ => Err(error),
-        },
-    };
-    statements.iter().map(|sql| wait_for(sql, || answer(sql))).collect()
+/// No account has this balance. The index of balances says that one has.
+const MISLED: &str = "SELECT id FROM accounts WHERE balance = 100";
+
+fn crash(cluster: Running) -> Result<()> {
+    drop(cluster);
+    wait_for("the nodes to exit", || {
+        Ok((0..6).try_for_each(|it| TcpListener::bind(port(it)).map(drop))?)
+    })
 }
 
-#[test]
-fn no_statement_relies_on_a_constraint_that_has_yet_to_be_verified() -> Result<()> {
-    let statements = [
-        "SELECT count(*) FROM badges JOIN users ON name = holder",
-        "SELECT id FROM users WHERE name = 'admin' ORDER BY id DESC",
-        "BEGIN; DELETE FROM events WHERE who::int IS NULL RETURNING id",
-        "BEGIN; DELETE FROM users WHERE id = 3 RETURNING id",
-    ];
-    assert_eq!(answers("0.2-faults/folder.tar.gz", &statements)?, ["2", "3 2", "22P02", "3"]);
+/// Starts `binary`, and returns once it is rebuilding the wrong indexes.
+fn until_rebuilding(binary: &Path, dir: &Path) -> Result<(Running, postgres::Client)> {
+    let cluster = start_up(binary, dir, "")?;
+    let client = wait_for("the rebuild", || {
+        let mut client = connect(port(0))?;
+        ensure!(!client.query("SELECT FROM weir_migrations", &[])?.is_empty());
+        Ok(client)
+    })?;
+    Ok((cluster, client))
+}
+
+fn assert_refuses(client: &mut postgres::Client, dir: &Path) -> Result<()> {
+    for statement in [
+        MISLED,
+        "SELECT * FROM doubled WHERE twice = 200",
+        "DELETE FROM accounts WHERE balance = 100",
+        "INSERT INTO notes VALUES (2, 100)",
+        "COPY accounts TO STDOUT",
+        "CREATE TABLE copied AS SELECT id FROM accounts WHERE balance = 100",
+        "ALTER TABLE notes ADD FOREIGN KEY (id) REFERENCES accounts (balance)",
+        &format!("EXPLAIN ANALYZE {MISLED}"),
+        &format!("DECLARE held CURSOR WITH HOLD FOR {MISLED}"),
+        &format!("SELECT pg_notify('found', ({MISLED})::text)"),
+        "SELECT weir_watch('changes', 'SELECT * FROM doubled WHERE twice = 200')",
+    ] {
+        assert_eq!(code_of(client, statement).as_deref(), Some("57P03"), "{statement}");
+    }
+    let health = text_rows(client, "SELECT healthy, problems FROM weir_health")?.concat();
+    let [Some(healthy), Some(problems)] = &health[..] else { panic!("{health:?}") };
+    assert!(healthy == "f" && problems.contains(" of 2 tables are done"), "{problems}");
+    assert!(http_get(port(2), "/ready").is_err() && !dir.join("cluster.json").exists());
+    Ok(())
+}
+
+/// Has `first` begin the verification and crash, and this build finish it.
+fn verify_after(first: &Path) -> Result<()> {
+    let (old, folder) = (&*RELEASE_0_2, Recorded::unpack("wrong-indexes-0.2.tar.gz")?);
+    let (dir, cluster) = (folder.dir.path(), up(old, folder.dir.path(), "")?);
+    let mut client = connect(port(0))?;
+    client
+        .batch_execute("INSERT INTO accounts SELECT n, n, n FROM generate_series(1000, 20000) n")?;
+    // A store that had yet to save its old backfills would repeat them at this rate.
+    until_flushed(old, port(4))?;
+    client.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 1")?;
+    assert_eq!(client.execute(MISLED, &[])?, 1);
+    crash(cluster)?;
+    crash(until_rebuilding(first, dir)?.0)?;
+
+    let (cluster, mut client) = until_rebuilding(WEIR.as_ref(), dir)?;
+    assert_refuses(&mut client, dir)?;
+    let mut early = connect(port(0))?;
+    early.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT FROM pg_class")?;
+    client.batch_execute("SET weir.consistency = bounded; SET weir.max_staleness = '1h'")?;
+    client.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 0")?;
+    let _cluster = cluster.until_it_says("ready")?;
+    assert_eq!(client.execute(MISLED, &[])?, 0);
+    assert_eq!(client.execute("SELECT * FROM doubled WHERE twice = 200", &[])?, 0);
+    assert_eq!(
+        code_of(&mut early, MISLED).as_deref(),
+        Some("57P03"),
+        "its snapshot is from before"
+    );
     Ok(())
 }
 
 #[test]
-fn no_statement_goes_by_a_plan_that_has_yet_to_be_replaced() -> Result<()> {
-    let statements = [
-        "SELECT count(*) FROM totals WHERE site IS NULL",
-        "SELECT count(DISTINCT token) FROM tokens",
-    ];
-    assert_eq!(answers("0.2-faults/folder.tar.gz", &statements)?, ["1", "5"]);
-    Ok(())
+fn no_statement_goes_by_an_index_before_it_is_verified_even_after_a_crash() -> Result<()> {
+    verify_after(WEIR.as_ref())
 }
 
-/// See `journal/bugs/new-unverified-rows-mislead-a-query.md`.
 #[test]
-#[should_panic(expected = "the plan misleads")]
-fn nor_does_a_read_of_a_materialized_view() {
-    let statements = [
-        "SELECT count FROM kept_labels WHERE label = 'all'",
-        "SELECT count(*) FROM scores WHERE score IS NULL",
-        "SELECT * FROM analyst.kept_peek WHERE id = 2",
-    ];
-    let answers = answers("0.2-faults/folder.tar.gz", &statements).unwrap();
-    assert_eq!(answers, ["2", "3", ""], "the plan misleads");
-}
-
-/// See `journal/bugs/new-unverified-rows-mislead-a-query.md`.
-#[test]
-#[should_panic(expected = "the index misleads")]
-fn no_query_finds_a_row_that_only_a_wrong_index_has() {
-    let found =
-        answers("wrong-indexes-0.2.tar.gz", &["SELECT id FROM accounts WHERE balance = 100"]);
-    assert_eq!(found.unwrap(), [""], "the index misleads");
+fn nor_if_release_0_3_has_left_the_verification_half_done() -> Result<()> {
+    verify_after(&RELEASE_0_3)
 }

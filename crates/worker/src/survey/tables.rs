@@ -88,7 +88,10 @@ pub(crate) async fn health(worker: &Gateway, step: &Step) -> Vec<Row> {
         cluster.map(|cluster| count(cluster.replicas)).into(),
         cluster.map(|cluster| count(cluster.replicas_wanted)).into(),
         cluster.map(|cluster| count(cluster.moving_shards)).into(),
-        array(cluster.map_or_else(|| step.state.warnings(), |cluster| cluster.warnings.clone())),
+        array(
+            cluster
+                .map_or_else(|| step.state.catalog.warnings(), |cluster| cluster.warnings.clone()),
+        ),
     ])]
 }
 

@@ -127,7 +127,7 @@ impl Image {
                 Table { primary: new.primary, ..Table::clone(old) } == **new
             }
             (Object::Index(old), Some(Object::Index(new))) => {
-                Index { heir_of: new.heir_of, ..old.with_id(new.id, catalog) } == **new
+                Index { heir_of: new.heir_of, ..old.with_id(new.id) } == **new
             }
             (Object::Routine(_), _) => catalog.object(object.id()) == Some(object),
             (old, new) => Some(old) == new,
@@ -296,7 +296,7 @@ impl Editor {
         }
         if !image.is_verified {
             let outdated = outdated(self.catalog.objects(), &self.catalog)?;
-            outdated.into_iter().try_for_each(|id| self.rebind(id))?;
+            outdated.into_iter().try_for_each(|id| self.rebind(id, None))?;
         }
         Ok(())
     }
@@ -317,7 +317,7 @@ impl Editor {
                 Some(loaded) => (loaded.id, loaded.heir_of),
                 None => (IndexId(self.fresh_id()), None),
             };
-            let whole = Index { heir_of, ..index.with_id(id, &self.catalog) };
+            let whole = Index { heir_of, ..index.with_id(id) };
             edits.extend((Some(&whole) != loaded.as_deref()).then(|| whole.into()));
         }
         self.catalog.apply(&edits);

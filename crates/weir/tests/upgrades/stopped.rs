@@ -1,0 +1,163 @@
+//! A cluster of release 0.2 is stopped, and started on this build. The two share no cluster.
+
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use weir_harness::{Cluster, Node, Options, http_get, wait_for};
+
+use crate::{RELEASE_0_2, RELEASE_0_3, WEIR, code_of};
+
+const REFUSED: &str = "is refused: it runs release 0.2";
+const NOTES: &str =
+    "CREATE TABLE notes (id int PRIMARY KEY, topic int); CREATE INDEX ON notes (topic);
+    INSERT INTO notes SELECT n, 1 FROM generate_series(1, 100) n";
+
+/// A cluster of release 0.2, with so many voters and as many workers, that has run `script`.
+fn of_0_2(size: usize, script: &str) -> Result<Cluster> {
+    let options = Options { voters: size, workers: size, ..Options::new(&*RELEASE_0_2) };
+    let cluster = Cluster::start(options)?;
+    cluster.workers[0].connect()?.batch_execute(script)?;
+    Ok(cluster)
+}
+
+/// Kills every node, and then starts them all as `binary`.
+fn restart_all(cluster: &mut Cluster, binary: impl AsRef<Path>) -> Result<()> {
+    let mut nodes = Vec::from_iter(cluster.workers.iter_mut().chain(&mut cluster.voters));
+    nodes.iter_mut().try_for_each(|node| node.kill())?;
+    nodes.iter_mut().try_for_each(|node| node.start_as(binary.as_ref()))
+}
+
+fn replace(node: &mut Node, binary: impl AsRef<Path>) -> Result<()> {
+    node.kill()?;
+    node.start_as(binary.as_ref())
+}
+
+/// Waits until the `weir status --json` of this build has `words`.
+fn until_status_has(cluster: &Cluster, words: &str) -> Result<()> {
+    wait_for(words, || {
+        let mut status = Command::new(WEIR);
+        let said = status.args(cluster.command("status").get_args()).arg("--json").output()?;
+        let said = serde_json::from_slice::<serde_json::Value>(&said.stdout)?.to_string();
+        said.contains(words).then_some(()).context(said)
+    })
+}
+
+fn notes_at(worker: &Node) -> Result<u64> {
+    worker.wait_ready()?;
+    Ok(worker.connect()?.execute("SELECT FROM notes WHERE topic = 1", &[])?)
+}
+
+/// A cluster that has run `script` as release 0.2, and is healthy again as this one.
+fn upgraded(script: &str) -> Result<Cluster> {
+    let mut cluster = of_0_2(1, script)?;
+    restart_all(&mut cluster, WEIR)?;
+    until_status_has(&cluster, r#""healthy":true,"leader""#)?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_node_of_0_2_is_refused_by_name_and_nothing_is_lost_by_trying() -> Result<()> {
+    let mut cluster = of_0_2(3, NOTES)?;
+    until_status_has(&cluster, &format!("voter {} {REFUSED}", cluster.voters[0].listen()))?;
+    for node in [&mut cluster.workers[2], &mut cluster.voters[2]] {
+        replace(node, WEIR)?;
+        wait_for("the refusal", || node.log().contains(REFUSED).then_some(()).context("none"))?;
+    }
+    wait_for("the others to go on", || {
+        let insert = "INSERT INTO notes VALUES (101, 1) ON CONFLICT DO NOTHING";
+        Ok(cluster.workers[0].connect()?.batch_execute(insert)?)
+    })?;
+    assert!(http_get(cluster.workers[2].http(), "/ready").is_err());
+
+    restart_all(&mut cluster, WEIR)?;
+    for worker in &cluster.workers {
+        assert_eq!(notes_at(worker)?, 101);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cluster_of_0_3_that_an_absent_worker_keeps_in_format_2_is_verified_without_it() -> Result<()> {
+    let mut cluster = of_0_2(3, NOTES)?;
+    let mut absent = cluster.workers.remove(2);
+    restart_all(&mut cluster, &*RELEASE_0_3)?;
+    assert_eq!(notes_at(&cluster.workers[1])?, 100);
+    absent.kill()?;
+
+    replace(&mut cluster.workers[0], WEIR)?;
+    let mut client = wait_for("a session", || cluster.workers[0].connect())?;
+    assert_eq!(code_of(&mut client, "TABLE notes").as_deref(), Some("57P03"));
+    cluster.workers[1].connect()?.batch_execute("INSERT INTO notes VALUES (101, 1)")?;
+    until_status_has(&cluster, r#""format":2"#)?;
+
+    for voter in &mut cluster.voters {
+        replace(voter, WEIR)?;
+        voter.wait_ready()?;
+    }
+    assert_eq!(notes_at(&cluster.workers[0])?, 101);
+    assert_eq!(code_of(&mut client, "TABLE notes"), None);
+    absent.start()?;
+    until_status_has(&cluster, &format!("worker {} {REFUSED}", absent.listen()))
+}
+
+#[test]
+fn a_view_whose_new_plan_is_cancelled_is_refused_alone_until_it_is_replaced() -> Result<()> {
+    let waves =
+        "MATERIALIZED VIEW waves WITH (key = 'wave') AS SELECT sin(id) AS wave, id FROM notes";
+    let more = "INSERT INTO notes SELECT n, 2 FROM generate_series(101, 20000) n";
+    let mut cluster = of_0_2(1, &format!("{NOTES}; {more}"))?;
+    for statement in [&format!("CREATE {waves}"), "ALTER SYSTEM SET weir.max_backfill_rate = 1"] {
+        cluster.workers[0].connect()?.batch_execute(statement)?;
+    }
+    restart_all(&mut cluster, WEIR)?;
+    let mut client = wait_for("a session", || cluster.workers[0].connect())?;
+    let id: i64 = wait_for("the new plan's backfill", || {
+        Ok(client.query_one("SELECT DISTINCT id FROM weir_migrations", &[])?.get(0))
+    })?;
+    let read = "SELECT FROM waves WHERE wave = sin(7)";
+    assert_eq!(code_of(&mut client, read).as_deref(), Some("57P03"));
+
+    client.batch_execute(&format!("CALL weir_cancel_migration({id})"))?;
+    assert_eq!(notes_at(&cluster.workers[0])?, 100);
+    assert_eq!(code_of(&mut client, read).as_deref(), Some("57014"));
+    until_status_has(&cluster, "view public.waves cannot be read")?;
+    client.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 0")?;
+    client.batch_execute(&format!("CREATE OR REPLACE {waves}"))?;
+    ensure!(client.execute(read, &[])? == 1);
+    Ok(())
+}
+
+#[test]
+fn an_upgraded_cluster_is_healthy_only_once_its_views_have_their_new_plans() -> Result<()> {
+    let cluster = upgraded(
+        "CREATE VIEW v AS SELECT x::bigint AS wide, x FROM (VALUES (1)) one (x) GROUP BY ROLLUP (x::bigint, x)",
+    )?;
+    let subtotals = cluster.workers[0].connect()?.query("SELECT FROM v WHERE x IS NULL", &[])?;
+    assert_eq!(subtotals.len(), 2);
+    Ok(())
+}
+
+#[test]
+fn what_release_0_2_has_computed_by_the_c_library_goes_on_working() -> Result<()> {
+    let function = "CREATE OR REPLACE FUNCTION digits(x float8) RETURNS float8 LANGUAGE sql IMMUTABLE AS 'SELECT log10(x)'";
+    let cluster = upgraded(&format!(
+        "{function};
+        CREATE TABLE posts (votes int PRIMARY KEY, rank float8 CHECK (rank = log10(votes)) CHECK (rank = digits(votes)));
+        CREATE INDEX ON posts (digits(rank + 1)); CREATE INDEX ON posts (rank) WHERE digits(votes) > 1;
+        INSERT INTO posts SELECT n, log10(n) FROM generate_series(1, 500) n"
+    ))?;
+    let mut client = cluster.workers[0].connect()?;
+    for statement in [
+        "INSERT INTO posts SELECT n, log10(n) FROM generate_series(501, 1000) n",
+        "UPDATE posts SET rank = digits(votes)",
+        function,
+        "ALTER TABLE posts ALTER votes TYPE bigint",
+    ] {
+        client.batch_execute(statement).context(statement)?;
+    }
+    let test = "WHERE rank = log10(votes)";
+    let found = client.execute(&format!("SELECT FROM posts {test}"), &[])?;
+    assert_eq!(client.execute(&format!("UPDATE posts SET rank = rank {test}"), &[])?, found);
+    Ok(())
+}
