@@ -17,6 +17,7 @@ use weir_txn::schema::footprint;
 use weir_types::{IndexId, Result, TableId};
 
 use crate::Migrations;
+use crate::verify::next_to_verify;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
@@ -137,7 +138,7 @@ fn jobs(state: &ClusterState, address: &Address, held: &[MigrationId]) -> BTreeS
     let Some(me) = placement.worker_at(address) else { return jobs };
     let leads = placement.up_workers().iter().min() == Some(&me);
     jobs.extend(leads.then(|| Job::Sweep(state.catalog.version())));
-    jobs.extend(state.unverified_tables.first().filter(|_| leads).copied().map(Job::Verify));
+    jobs.extend(leads.then(|| next_to_verify(state)).flatten().map(Job::Verify));
     jobs.extend((leads && state.has_outdated_plans).then_some(Job::Rebind));
     for (&id, running) in &state.migrations {
         let unfinished = running.backfills.iter().filter(|(_, backfill)| leads && !backfill.done);

@@ -33,12 +33,14 @@ pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(60);
 impl Migrations {
     /// Makes the indexes of `table` agree with its rows, marks the rules that those break, and records that this is done.
     pub(crate) async fn verify(&self, table: TableId) -> Result<()> {
-        // Its foreign keys are tested through the indexes of the tables that they refer to.
-        let parents = unverified_parents(table, &self.latest().await?.state);
-        for table in parents.into_iter().chain([table]) {
-            self.mend_indexes(table).await?;
+        self.mend_indexes(table).await?;
+        // A foreign key that was tested before this turn may have passed by a wrong index of this table.
+        let state = self.latest().await?.state.clone();
+        let done = state.catalog.tables().filter(|it| !state.unverified_tables.contains(&it.id));
+        let children = done.filter(|it| parents(it.id, &state.catalog).any(|it| it == table));
+        for table in Vec::from_iter(children.map(|it| it.id).chain([table])) {
+            self.mark_broken_rules(table).await?;
         }
-        self.mark_broken_rules(table).await?;
         self.submit(Command::Verified(table)).await
     }
 
@@ -123,11 +125,18 @@ impl Migrations {
     }
 }
 
-/// The other tables that `table` refers to, and whose turn has yet to come.
-fn unverified_parents(table: TableId, state: &ClusterState) -> BTreeSet<TableId> {
-    let keys = state.catalog.table(table).into_iter().flat_map(|it| &it.foreign_keys);
-    let parents = keys.filter_map(|key| Some(state.catalog.index(key.references)?.table));
-    parents.filter(|parent| *parent != table && state.unverified_tables.contains(parent)).collect()
+/// The table whose turn it is. Its foreign keys are tested through its parents' indexes, so those go first if they can.
+pub(crate) fn next_to_verify(state: &ClusterState) -> Option<TableId> {
+    let left = &state.unverified_tables;
+    let is_due = |&&table: &&TableId| !parents(table, &state.catalog).any(|it| left.contains(&it));
+    left.iter().find(is_due).or(left.first()).copied()
+}
+
+/// The other tables that `table` refers to.
+fn parents(table: TableId, catalog: &Catalog) -> impl Iterator<Item = TableId> {
+    let keys = catalog.table(table).into_iter().flat_map(|it| &it.foreign_keys);
+    let parents = keys.filter_map(|key| Some(catalog.index(key.references)?.table));
+    parents.filter(move |&parent| parent != table)
 }
 
 /// Selects the columns that `index` holds: from its own rows, and from those of the table that it is made from.

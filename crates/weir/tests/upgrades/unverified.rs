@@ -60,6 +60,8 @@ fn verify_after(first: &Path) -> Result<()> {
     let mut client = connect(port(0))?;
     client
         .batch_execute("INSERT INTO accounts SELECT n, n, n FROM generate_series(1000, 20000) n")?;
+    // The wrong index lets this orphan in.
+    client.batch_execute("INSERT INTO notes VALUES (9, 100)")?;
     // A store that had yet to save its old backfills would repeat them at this rate.
     until_flushed(old, port(4))?;
     client.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 1")?;
@@ -81,6 +83,11 @@ fn verify_after(first: &Path) -> Result<()> {
         Some("57P03"),
         "its snapshot is from before"
     );
+    let marked = text_rows(
+        &mut client,
+        "SELECT conrelid::regclass FROM pg_constraint WHERE NOT convalidated",
+    )?;
+    assert_eq!(marked, [[Some("notes".to_owned())]]);
     Ok(())
 }
 
