@@ -33,4 +33,4 @@ The first version could not be mended by its own advice. To delete one of two du
 A backup says whether its cluster had been through all this. If not, its rows are loaded with only the primary keys in force, and tested before the last call of the restore. So a restored cluster never trusts a false constraint.
 That stages the last call twice, which took a schema of 2,850 views 10 s each time, and made one upgrade from 0.1 outlast its test's minute. Most of that went to putting each plain view into the catalog a second time, which is no longer done.
 
-**Costs.** After the upgrade each table is scanned once for its checks, and once for each unique and foreign key, through one worker. An old backup's restore does the same, where all the workers used to share that. With 3 million rows on three workers it took 69 s for 26 s (one run each, a development build against a release build, on a busy machine). Until a view's or a table's turn has come, it is as 0.2 left it. Neither was timed at full size.
+**Costs.** After the upgrade each table is scanned once for its checks, and once for each unique and foreign key, through one worker. An old backup's restore does the same, where all the workers used to share that. With 3 million rows on three workers it took 69 s for 26 s (one run each, a development build against a release build, on a busy machine). In 0.3 a view or a table was served as 0.2 left it until its turn had come. [Now clients wait](verifying-before-serving.md). Neither was timed at full size.

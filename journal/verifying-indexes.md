@@ -16,6 +16,6 @@ The first version stopped there, and its test still saw the wrong row. A view's 
 
 A new cluster also begins in format 2, and used to be raised up to a second after its first statement. It is now raised within milliseconds of its shards being placed, and `weir init` waits for that, so it has nothing to verify.
 
-**Costs.** Every view is cold once more after the upgrade. Each index and, once for each index, its table pass through one worker. That was not timed at full size. A wrong index goes on serving until its rebuild ends. A computed index that has left out a row as too costly or failing may never match, and is then rebuilt three times for nothing.
+**Costs.** Every view is cold once more after the upgrade. Each index and, once for each index, its table pass through one worker. That was not timed at full size. In 0.3 a wrong index went on serving until its rebuild ended. [Now clients wait](verifying-before-serving.md). A computed index that has left out a row as too costly or failing may never match, and is then rebuilt three times for nothing.
 
 **Test.** `the_indexes_that_release_0_2_left_wrong_are_rebuilt_and_no_others`, in `crates/weir/tests/upgrades/folders.rs`, opens a folder in which the binary of 0.2 met the bug.

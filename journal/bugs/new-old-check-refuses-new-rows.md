@@ -13,6 +13,6 @@ At first any such call switched the whole statement, so that its `WHERE` chose o
 
 **Cost.** Those statements can differ between unlike hosts, as the check itself can, until the check is made anew. The column must be computed again in between, which the changelog says.
 
-**Test.** `what_release_0_2_has_computed_by_the_c_library_goes_on_working` in `crates/weir/tests/upgrades/rolling.rs`.
+**Test.** `what_release_0_2_has_computed_by_the_c_library_goes_on_working` in `crates/weir/tests/upgrades/stopped.rs`.
 
 **Open.** Only a plain comparison counts as such a tie. A check by `IS NOT DISTINCT FROM`, `IN`, `= ANY` or `NULLIF` still refuses some right rows with `23514`, until it is made again as the changelog says.

@@ -10,4 +10,4 @@
 
 **Fix.** What is bound again keeps the C library's functions if it had them. That also holds for checks, when a function is replaced or a column gets another type.
 
-**Test.** `what_release_0_2_has_computed_by_the_c_library_goes_on_working` in `crates/weir/tests/upgrades/rolling.rs`.
+**Test.** `what_release_0_2_has_computed_by_the_c_library_goes_on_working` in `crates/weir/tests/upgrades/stopped.rs`.
