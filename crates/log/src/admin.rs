@@ -14,6 +14,7 @@ use crate::advice::{STRANGERS, advise};
 use crate::protocol::{Envelope, Refusal, Submit};
 use crate::reach::{MEND_LINKS, broken_links};
 use crate::voter::LOG_IS_GONE;
+use crate::voter::last_writes::AskPossibleLoss;
 use crate::voter::stakes::{AskStakes, READ_TIMEOUT};
 use crate::voter::standing::{Force, Found, Inquire, Inspect, Standing};
 use crate::voter::types::term;
@@ -81,6 +82,9 @@ pub enum VoterRole {
 /// Asks the voters how things stand. This needs no leader, and says why if there is none.
 pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
     let mut status = reported_status(endpoint, voters).await;
+    if let Some(cluster) = &mut status.cluster {
+        cluster.warnings.extend(possible_loss(endpoint, &status.voters).await);
+    }
     // A node that is down would be named by every other.
     if status.healthy && status.voters.len() > 1 {
         status.problems = broken_links(endpoint, &status).await;
@@ -94,6 +98,22 @@ pub async fn status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
             .push("every node has been upgraded, and the format has yet to be raised".into());
     }
     status
+}
+
+/// The warning of those `voters` that have gone on by themselves although the last writes may have been lost.
+async fn possible_loss(endpoint: &Endpoint, voters: &[VoterStatus]) -> Option<String> {
+    let answers = |it: &&VoterStatus| !matches!(it.role, VoterRole::Down | VoterRole::Unreachable);
+    let calls = voters.iter().filter(answers).map(async |VoterStatus { address, .. }| {
+        Some((endpoint.call(address, AskPossibleLoss, CALL_TIMEOUT).await.ok()??, address.as_str()))
+    });
+    let (times, voters): (Vec<_>, Vec<_>) = join_all(calls).await.into_iter().flatten().unzip();
+    let time = jiff::Timestamp::from_microsecond(times.into_iter().min()?).unwrap_or_default();
+    Some(format!(
+        "acknowledged writes may be lost: most voters started on empty or copied folders when some \
+         workers had crashed, and went on from the writes up to {time}; to accept that, run \
+         `weir force-recovery` on {}",
+        voters.join(" and ")
+    ))
 }
 
 /// Whether every node can read a newer format than the cluster's. The upgrade has not ended then: some fixes begin at the raise.

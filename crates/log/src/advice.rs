@@ -3,6 +3,7 @@
 use weir_cluster::{Status, WorkerStatus};
 use weir_net::Address;
 
+use crate::voter::last_writes::LAST_WRITES;
 use crate::voter::{
     LATER_WORKERS, LOG_IS_GONE, LOG_IS_SHORT, NEEDS_WORKERS, TWO_HISTORIES, UNEVEN_WORKERS,
 };
@@ -15,7 +16,7 @@ pub(crate) const STRANGERS: &str =
     "the voters have a new cluster, and are turning away nodes of another";
 
 /// What a recovering voter may wait for, each with its remedy. Only the first that applies is given.
-const REMEDIES: [(&str, &str); 6] = [
+const REMEDIES: [(&str, &str); 7] = [
     (
         TWO_HISTORIES,
         "The nodes have two histories. Move aside the folders of those whose history has ended, \
@@ -37,6 +38,12 @@ const REMEDIES: [(&str, &str); 6] = [
         LATER_WORKERS,
         "Start every worker that has joined since the folders were copied, with its own folder. If \
          all are running, run `weir force-recovery` on the voters: read docs/failures.md first.",
+    ),
+    (
+        LAST_WRITES,
+        "Stop the voters, and start them on the folders that they last ran with: check that their \
+         volumes are mounted. Only if those are lost, run `weir force-recovery` on the voters, which \
+         gives up the writes that no worker had saved: read docs/failures.md first.",
     ),
     (
         LOG_IS_SHORT,

@@ -36,7 +36,7 @@ pub use admin::{
 };
 pub use disk::{FileDisk, LogDisk, SimulatedDisk, create_durable_directory};
 pub use draws::{BlockSize, Drawn};
-pub use folder_mark::FolderMark;
+pub use folder_mark::{FolderMark, MarkFiles};
 pub use protocol::{Parting, Refusal};
 pub use size::{
     CommitRequestSize, MAX_COMMIT_REQUEST_BYTES, check_decoded_row_size, check_row_size,

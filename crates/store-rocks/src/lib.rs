@@ -37,6 +37,7 @@ use weir_store::engine::{
     Batch, BulkLimits, Engine, EngineError, Parcel, Scratch, Snapshot, Space, Write,
 };
 
+pub use self::generations::has_store;
 use self::generations::{Generation, Generations, reserve_at};
 use self::level_zero::LevelZero;
 use self::obsolete::Obsolete;

@@ -154,9 +154,10 @@ impl Node {
         let loopback = self.voters.security.relies_on_loopback().then(|| self.http.clone());
         tokio::spawn(pages.serve(http, loopback));
 
-        let mut tail = None;
+        let (mut tail, mut mark) = (None, None);
         let run = async {
-            let started = self.start(host, endpoint, folder, memory).await?;
+            let started;
+            (started, mark) = self.start(host.clone(), endpoint, folder, memory).await?;
             if let Role::Worker(worker) = &started {
                 tail = Some(Tail::start(worker.stream(), &folder.join("")));
             }
@@ -186,8 +187,9 @@ impl Node {
         {
             tracing::warn!("no other node took over");
         }
-        if let (Some(Role::Worker(worker)), Some(tail)) = (role.get(), tail)
-            && let saving = worker.shards().save().then(|()| tail.save())
+        if let (Some(Role::Worker(worker)), Some(tail), Some(mark)) = (role.get(), tail, mark)
+            && let saving = mark.stop(&host, worker.stream(), worker.shards().save())
+            && let saving = saving.then(|()| tail.save())
             && tokio::time::timeout(SAVE_WAIT, saving).await.is_err()
         {
             tracing::warn!("the store was not flushed in time; the next start will replay the log");
@@ -195,13 +197,14 @@ impl Node {
         Ok(())
     }
 
+    /// Gives a worker with the mark of its folder.
     async fn start(
         &self,
         host: Host,
         endpoint: Endpoint,
         folder: &Folder,
         memory: Memory,
-    ) -> Result<Role> {
+    ) -> Result<(Role, Option<FolderMark>)> {
         let (address, voters) = (endpoint.address().clone(), self.voters.all()?.to_vec());
         let (log, store) = (folder.join(LOG_FOLDER), folder.join(STORE_FOLDER));
         let (dir, threads) = (self.dir.display(), self.threads(&address)?);
@@ -214,16 +217,17 @@ impl Node {
             if let Err(error) = watch_resident_size(memory.total, weir_types::Memory::new(0)) {
                 tracing::warn!(%error, "cannot watch the resident size");
             }
-            return Ok(Role::Voter(voter.context("cannot start the voter")?));
+            return Ok((Role::Voter(voter.context("cannot start the voter")?), None));
         }
         ensure!(!log.exists(), "{dir} is a voter's folder, but {address} is not in --log");
         tracing::info!(%address, sql = %self.sql, %dir, threads, ?memory, "starting a worker");
         let sql = host.listen(&self.sql).await;
         let sql = sql.with_context(|| format!("cannot bind --sql {}", self.sql))?;
-        let mark = FolderMark::open(&folder.join(""), store.exists());
-        let mark = mark.context("cannot read the folder's mark")?;
-        mark.serve(&endpoint);
         set_aside::carry_out(folder).context("cannot set the store aside")?;
+        let mark = weir_store_rocks::has_store(&store)
+            .and_then(|has_store| FolderMark::open(&folder.join(""), has_store))
+            .context("cannot read the folder's mark")?;
+        mark.serve(&endpoint);
         let engine = open_store(&store, memory.engine).await?;
         let config = Config {
             voters,
@@ -238,7 +242,7 @@ impl Node {
         let worker = worker.context("cannot start the worker")?;
         set_aside::report(host.clone(), worker.stream().clone(), folder.join(""))
             .context("cannot list the folder")?;
-        tokio::spawn(mark.follow(host, worker.stream().clone()));
+        tokio::spawn(mark.clone().follow(host, worker.stream().clone()));
         if let Err(error) = watch_resident_size(memory.total, worker.memory().clone()) {
             tracing::warn!(%error, "cannot watch the resident size; going by estimates alone");
         }
@@ -251,7 +255,7 @@ impl Node {
             tracing::info!(sessions, "the limit on open files allows fewer than --max-connections");
         }
         tokio::spawn(weir_postgres::serve(sql, worker.clone(), sessions));
-        Ok(Role::Worker(worker))
+        Ok((Role::Worker(worker), Some(mark)))
     }
 }
 

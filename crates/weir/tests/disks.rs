@@ -1,5 +1,7 @@
 //! Real processes on disks that fill up, rot, or belong to somebody else.
 
+#[path = "disks/last_writes.rs"]
+mod last_writes;
 #[path = "disks/levelling.rs"]
 mod levelling;
 
@@ -764,6 +766,7 @@ fn writes_that_snapshots_have_lost_are_warned_of_and_can_be_recovered() {
         fs::remove_dir_all(&store).and_then(|()| fs::rename(kept(worker), store)).unwrap();
     }
     cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());
+    cluster.await_doubt_of_last_writes().and_then(|()| cluster.force_most_voters()).unwrap();
     cluster.workers.iter().for_each(|worker| assert_notes(worker, 20));
 }
 

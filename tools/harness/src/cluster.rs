@@ -184,13 +184,26 @@ impl Cluster {
 
     /// Waits until every voter, having restarted, says that it needs only the `absent` worker. Then forces most to go on.
     pub fn force_past(&self, absent: &Node) -> Result<()> {
-        let silent = format!("1 silent: {}", absent.listen());
-        wait_for("every voter to ask for the worker that is away", || {
+        self.await_obstacle(&format!("1 silent: {}", absent.listen()))?;
+        self.force_most_voters()
+    }
+
+    /// Waits until every voter says that the last writes may be on no folder.
+    pub fn await_doubt_of_last_writes(&self) -> Result<()> {
+        self.await_obstacle("the last writes may be on no folder")
+    }
+
+    fn await_obstacle(&self, obstacle: &str) -> Result<()> {
+        wait_for(&format!("every voter to say `{obstacle}`"), || {
             let status = self.status()?;
-            let waiting = status["problems"].to_string().matches(&silent).count();
+            let waiting = status["problems"].to_string().matches(obstacle).count();
             ensure!(waiting == self.voters.len(), "{status}");
             Ok(())
-        })?;
+        })
+    }
+
+    /// Runs `weir force-recovery` on a majority of the voters.
+    pub fn force_most_voters(&self) -> Result<()> {
         for voter in &self.voters[..=self.voters.len() / 2] {
             let output = self.command("force-recovery").arg(voter.listen().to_string()).output()?;
             ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::task::JoinHandle;
 use weir_cluster::{Command, CommitRequest, Setting};
-use weir_log::{SimulatedDisk, Voter};
+use weir_log::{FolderMark, MarkFiles, SimulatedDisk, Voter};
 use weir_net::{Endpoint, Host};
 use weir_store::{Engine, MemoryEngine};
 use weir_types::Error;
@@ -222,7 +222,11 @@ async fn boot(name: Name, host: Host, disk: Disk, shape: Shape) -> anyhow::Resul
             engine.limit_pages(shape.rows_per_page);
             engine.gather(shape.rows_per_page.map_or(1 << 20, |rows| 1024 * rows as u64));
             let sql = host.listen(&name.sql_address()).await?;
-            let worker = weir_worker::start(host, endpoint, Arc::new(engine), config)?;
+            // Every disk passes for the original, and no worker stops cleanly.
+            let mark = FolderMark::open_in(MarkFiles::simulated(), true)?;
+            mark.serve(&endpoint);
+            let worker = weir_worker::start(host.clone(), endpoint, Arc::new(engine), config)?;
+            tokio::spawn(mark.follow(host, worker.stream().clone()));
             tokio::spawn(weir_postgres::serve(sql, worker.clone(), weir_postgres::MAX_CONNECTIONS));
             Ok(Role::Worker(worker))
         }

@@ -116,10 +116,46 @@ pub fn uneven_workers(world: &mut World) -> Result<String> {
         }
         restore(world, disks);
         world.workers().into_iter().for_each(|worker| world.start(worker));
+        // Snapshots pass for the voters' own disks, but empty ones do not.
+        if batch == 2 {
+            expect_wait_for_last_writes(world)?;
+            force(world);
+        }
         await_health(world)?;
         (0..4).try_for_each(|worker| execute(world, worker, &has_only(&[1, 2][..batch])))?;
     }
     await_equal_replicas(world).map(|()| "nothing was lost".to_owned())
+}
+
+fn expect_wait_for_last_writes(world: &mut World) -> Result<()> {
+    world.run_for(45_000);
+    let status = world.status_since(0).context("there is no status")?;
+    let waiting = status.problems.iter().filter(|it| it.contains("the last writes may be on no"));
+    ensure!(waiting.count() == world.voters().len(), "some voter does not wait: {status:?}");
+    Ok(())
+}
+
+pub fn voters_on_other_folders(world: &mut World) -> Result<String> {
+    let copy = |(name, disk)| match disk {
+        Disk::Log(disk) => (name, Disk::Log(disk.copy_of_files())),
+        Disk::Store(_) => unreachable!("a voter"),
+    };
+    let old = Vec::from_iter(back_up(world, world.voters()).into_iter().map(copy));
+    let empty = Vec::from_iter(world.voters().into_iter().map(|it| (it, Disk::empty(it, 0))));
+    for (batch, disks) in (1..).zip([empty, old]) {
+        world.run_for(FLUSHING);
+        insert(world, batch)?;
+        world.nodes.values_mut().for_each(|node| node.kill());
+        let own = back_up(world, world.voters());
+        restore(world, disks);
+        world.workers().into_iter().for_each(|worker| world.start(worker));
+        expect_wait_for_last_writes(world)?;
+        expect_refusal(world, 0, "SELECT * FROM quiet")?;
+        restore(world, own);
+        await_health(world)?;
+        (0..4).try_for_each(|worker| execute(world, worker, &has_only(&[1, 2][..batch])))?;
+    }
+    await_equal_replicas(world).map(|()| "the voters waited for their own folders".to_owned())
 }
 
 pub fn lone_worker_ahead(world: &mut World) -> Result<String> {

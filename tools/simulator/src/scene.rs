@@ -144,6 +144,8 @@ pub enum Scene {
     RolledBackLog,
     /// The workers stop one by one after the last write, and the voters come back on old or empty disks. Nothing is lost.
     UnevenWorkers,
+    /// All nodes crash just after a write, and the voters start on empty disks or copies. They wait, and their own disks have it.
+    VotersOnOtherFolders,
     /// All go back but one worker, which restarts. Its writes are given up only by force.
     LoneWorkerAhead,
     /// A worker returns with rows that the log has lost, after the log has grown past it.
@@ -241,6 +243,7 @@ impl Scene {
             Scene::Following => following::following(world),
             Scene::RolledBackLog => crate::rollback::rolled_back_log(world),
             Scene::UnevenWorkers => crate::rollback::uneven_workers(world),
+            Scene::VotersOnOtherFolders => crate::rollback::voters_on_other_folders(world),
             Scene::LoneWorkerAhead => crate::rollback::lone_worker_ahead(world),
             Scene::DivergedWorker => crate::rollback::diverged_worker(world),
             Scene::DeafLeader => deaf_leader(world),

@@ -73,6 +73,7 @@ fn every_scene_passes() {
         "following",
         "rolled-back-log",
         "uneven-workers",
+        "voters-on-other-folders",
         "lone-worker-ahead",
         "diverged-worker",
         "deaf-leader",

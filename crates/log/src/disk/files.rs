@@ -41,7 +41,7 @@ impl FileDisk {
     pub fn open(host: Host, directory: impl Into<PathBuf>) -> io::Result<Self> {
         let directory = std::path::absolute(directory.into())?;
         create_durable_directory(&directory)?;
-        let mark = FolderMark::open(&directory, fs::read_dir(&directory)?.next().is_some())?;
+        let mark = FolderMark::open(&directory, !segments_in(&directory)?.is_empty())?;
         Ok(Self { host, directory: directory.into(), mark })
     }
 
@@ -68,20 +68,7 @@ impl LogDisk for FileDisk {
 
     async fn list(&self) -> io::Result<Vec<(u64, u64)>> {
         let directory = self.directory.clone();
-        let list = move || {
-            let mut segments = Vec::new();
-            for file in patiently(|| fs::read_dir(&directory))? {
-                let file = file?;
-                let name = file.file_name();
-                let number = name.to_str().and_then(|name| name.strip_suffix(SUFFIX)?.parse().ok());
-                if let Some(number) = number {
-                    segments.push((number, file.metadata()?.len()));
-                }
-            }
-            segments.sort_unstable();
-            Ok(segments)
-        };
-        self.host.blocking(list).await
+        self.host.blocking(move || segments_in(&directory)).await
     }
 
     async fn read(&self, segment: u64, range: Range<u64>) -> io::Result<Vec<u8>> {
@@ -167,6 +154,21 @@ impl LogDisk for FileDisk {
     }
 }
 
+/// The number and the length of each segment, in order. Other entries, such as `lost+found`, are not the log's.
+fn segments_in(directory: &Path) -> io::Result<Vec<(u64, u64)>> {
+    let mut segments = Vec::new();
+    for file in patiently(|| fs::read_dir(directory))? {
+        let file = file?;
+        let name = file.file_name();
+        let number = name.to_str().and_then(|name| name.strip_suffix(SUFFIX)?.parse().ok());
+        if let Some(number) = number {
+            segments.push((number, file.metadata()?.len()));
+        }
+    }
+    segments.sort_unstable();
+    Ok(segments)
+}
+
 fn is_due_for_zeros(Range { start, end }: Range<u64>) -> bool {
     end - start <= STRIDE_BYTES / 4
         && start / STRIDE_BYTES < end / STRIDE_BYTES
@@ -222,6 +224,14 @@ fn sync_directory(directory: &Path) -> io::Result<()> {
 /// Hides the error's kind: the kernel may have dropped the pages, so it must never be retried.
 fn failed_sync(error: io::Error) -> io::Error {
     io::Error::other(format!("fsync failed: {error}"))
+}
+
+#[test]
+fn a_new_volume_is_not_taken_for_the_original_folder() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir(directory.path().join("lost+found")).unwrap();
+    let disk = FileDisk::open(Host::real(), directory.path()).unwrap();
+    assert!(!disk.mark().provenance().is_original);
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::LogDisk;
-use crate::FolderMark;
+use crate::{FolderMark, MarkFiles};
 
 /// Small, so that a short simulation closes and removes many segments.
 const SEGMENT_BYTES: u64 = 8 << 10;
@@ -24,6 +24,7 @@ pub struct SimulatedDisk(Arc<Mutex<Contents>>);
 struct Contents {
     segments: BTreeMap<u64, Vec<u8>>,
     watermarks: [Vec<u8>; 2],
+    marks: MarkFiles,
     random: StdRng,
     fault: Option<io::ErrorKind>,
     delay: Duration,
@@ -51,6 +52,7 @@ impl SimulatedDisk {
         let contents = Contents {
             segments,
             watermarks,
+            marks: MarkFiles::simulated(),
             random,
             fault,
             delay,
@@ -62,7 +64,7 @@ impl SimulatedDisk {
         Self(Arc::new(Mutex::new(contents)))
     }
 
-    /// Another disk, holding what this one would after a crash now.
+    /// Another disk, holding what this one would after a crash now. It passes for the original, as a snapshot of a volume does.
     pub fn copy(&self) -> Self {
         let contents = self.0.lock();
         let mut segments = contents.segments.clone();
@@ -71,21 +73,32 @@ impl SimulatedDisk {
         {
             lost.fill(0);
         }
-        Self::sound(segments, contents.watermarks.clone(), contents.random.clone())
+        let copy = Self::sound(segments, contents.watermarks.clone(), contents.random.clone());
+        copy.0.lock().marks = contents.marks.duplicate(false);
+        copy
+    }
+
+    /// Likewise, but copied file by file, which shows.
+    pub fn copy_of_files(&self) -> Self {
+        let copy = self.copy();
+        copy.0.lock().marks = self.0.lock().marks.duplicate(true);
+        copy
     }
 
     /// Goes back to what an earlier [`copy`](Self::copy) holds.
     pub fn restore(&self, copy: &Self) {
         let segments = copy.0.lock().segments.clone();
         let watermarks = copy.0.lock().watermarks.clone();
+        let marks = copy.0.lock().marks.duplicate(false);
         let contents = &mut *self.0.lock();
-        (contents.segments, contents.watermarks) = (segments, watermarks);
+        (contents.segments, contents.watermarks, contents.marks) = (segments, watermarks, marks);
     }
 
     /// Loses everything.
     pub fn wipe(&self) {
         let contents = &mut *self.0.lock();
         (contents.segments, contents.watermarks) = Default::default();
+        contents.marks = MarkFiles::simulated();
     }
 
     /// Makes appends fail with this kind of error, or work again.
@@ -125,9 +138,10 @@ impl LogDisk for SimulatedDisk {
         SEGMENT_BYTES
     }
 
-    /// A [restored](Self::restore) disk passes for the original, as a snapshot of a volume does.
     fn mark(&self) -> FolderMark {
-        FolderMark::in_memory(!self.0.lock().segments.is_empty())
+        let contents = self.0.lock();
+        let mark = FolderMark::open_in(contents.marks.clone(), !contents.segments.is_empty());
+        mark.expect("simulated files do not fail")
     }
 
     async fn list(&self) -> io::Result<Vec<(u64, u64)>> {

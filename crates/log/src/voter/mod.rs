@@ -15,6 +15,7 @@ mod headroom;
 mod heads;
 mod idling;
 pub(crate) mod intake;
+pub(crate) mod last_writes;
 mod later_workers;
 mod leadership;
 mod ledger;
@@ -214,6 +215,8 @@ impl Voter {
         shared.serve_farewells();
         shared.serve_heads();
         shared.serve_stakes();
+        shared.serve_possible_loss();
+        shared.mark.serve(&shared.endpoint);
         shared.serve_raft();
         shared.serve_workers();
         tokio::spawn(Runtime::scope(shared.host.random(), shared.clone().run(memory_bytes)));

@@ -16,7 +16,7 @@
 //!
 //! **It listens for the full time, whoever has spoken.** The log and any worker may be older than some of the members,
 //! so no list of theirs shows that everyone has been heard. Only time does: a running worker speaks within [`LISTENING`](super::heads::LISTENING).
-//! For those that are not running, see [`later_workers`](super::later_workers).
+//! For those that are not running, see [`later_workers`](super::later_workers). For those that have crashed, see [`last_writes`](super::last_writes).
 //!
 //! **It begins an epoch** (see [`Lineage`](weir_cluster::Lineage)), by voting for itself in a term far ahead.
 //! To Raft that is a candidate that failed, which is always safe. Every majority then includes a voter that has
@@ -81,6 +81,7 @@ impl Shared {
         let start = base.as_ref().map_or(last, |base| base.id);
         self.heads.lock().check_none_ahead_fell_silent(stamp(start))?;
         self.heads.lock().check_reach(start, acknowledged)?;
+        self.vouch_for_last_writes(base.as_ref().unwrap_or(&end)).await?;
         let vote = self.storage.contents().vote.map(|vote| vote.leader_id);
         let vote = vote.max(acknowledged.map(|id| id.leader_id)).map(term);
         let known = vote.max(base.as_ref().map(|base| stamp(base.id).term)).unwrap_or_default();

@@ -46,7 +46,10 @@ impl Shared {
 
     async fn stakes(&self) -> String {
         if self.member().is_some() {
-            return "It takes part already, so nothing changes.".into();
+            return match self.mark.possible_loss() {
+                Some(_) => "It takes part already, and stops warning of lost writes.".into(),
+                None => "It takes part already, so nothing changes.".into(),
+            };
         }
         if let Some(shortfall) = self.heads.lock().shortfall.as_ref().filter(|it| !it.has_fallback)
         {

@@ -82,6 +82,7 @@ impl Request for Found {
 }
 
 /// Tells a recovering voter to make do with the voters that answer, or with the workers if it is waiting for those.
+/// One that takes part already no longer warns of [writes that may be lost](super::last_writes).
 #[derive(Serialize, Deserialize)]
 pub struct Force;
 
@@ -101,6 +102,11 @@ impl Shared {
         self.serve(|voter, Force| async move {
             voter.heads.lock().force();
             voter.forced.store(true, Ordering::Relaxed);
+            if voter.member().is_some()
+                && let Err(error) = voter.mark.accept_possible_loss(&voter.host).await
+            {
+                tracing::warn!(%error, "cannot record that the possible loss is accepted");
+            }
         });
         self.serve(|voter, Found { cluster, workers }| async move {
             let _one_at_a_time = voter.founding.lock();

@@ -244,6 +244,12 @@ impl Cluster {
         self.crash(voter);
     }
 
+    pub fn stop_worker(&mut self, worker: &str) {
+        self.record().stopping = Some(worker.into());
+        self.run_until("the worker stop", |cluster| cluster.record().stopping.is_none());
+        self.crash(worker);
+    }
+
     pub fn restart(&mut self, node: &str) {
         self.crash(node);
         self.sim.bounce(node);

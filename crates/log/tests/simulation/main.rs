@@ -5,6 +5,7 @@
 
 mod cluster;
 mod farewells;
+mod last_writes;
 mod leaders;
 mod record;
 mod rollback;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{fmt, sync::Arc, time::Duration};
 
 use weir_cluster::{ClusterState, CommitRequestId};
-use weir_log::{Refusal, Step};
+use weir_log::{MarkFiles, Refusal, Step};
 use weir_types::{PackedRow, Position, Value};
 
 use crate::cluster::name;
@@ -21,6 +21,10 @@ pub struct Record {
     seen: Vec<(Duration, Position)>,
     /// What each worker would find on its disk.
     pub saved: BTreeMap<String, (Position, i64, ClusterState)>,
+    /// The marks of the workers that have ever been stopped. Any other disk passes for the original, whatever is put on it.
+    pub marks: BTreeMap<String, MarkFiles>,
+    /// A worker that has been told to stop, until it has.
+    pub stopping: Option<String>,
     pub writers: BTreeSet<String>,
     /// A worker whose troubles are not counted.
     pub excused: Option<String>,

@@ -12,7 +12,7 @@ use crate::SECOND;
 use crate::cluster::{Cluster, address};
 use crate::record::Record;
 
-fn force(cluster: &mut Cluster, voters: &[&str]) {
+pub fn force(cluster: &mut Cluster, voters: &[&str]) {
     for voter in voters.iter().map(|voter| address(voter)) {
         let force = async move |endpoint, _| weir_log::force_recovery(&endpoint, &voter).await;
         cluster.operate(force).unwrap();

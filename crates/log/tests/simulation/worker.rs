@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use tokio::time::sleep;
 use weir_cluster::{Command, CommitRequest, Progress, Setting};
-use weir_log::{Refusal, Step, Stream, StreamConfig};
+use weir_log::{FolderMark, MarkFiles, Refusal, Step, Stream, StreamConfig};
 use weir_net::{Address, Endpoint, Host};
 use weir_plan::{Column, Edit, Index, Read, Table};
 use weir_types::{Change, IndexId, Key, PackedRow, TableId, Type, Value};
@@ -45,9 +45,14 @@ pub async fn run(
         window_bytes: 64 << 10,
         memory_bytes: 64 << 20,
     };
+    let files = record.borrow().marks.get(&name(&address)).cloned();
+    let files = files.unwrap_or_else(MarkFiles::simulated);
+    let mark = FolderMark::open_in(files.clone(), from.is_some()).unwrap();
+    mark.serve(&endpoint);
     let stream = Stream::start(host.clone(), endpoint, config, from);
+    tokio::spawn(mark.clone().follow(host.clone(), stream.clone()));
     let worker = Worker { name: name(&address), host, address, stream, record };
-    tokio::join!(biased; worker.follow(), worker.write(), worker.write(), worker.read(), worker.read_strictly());
+    tokio::join!(biased; worker.follow(), worker.stop_when_told(mark, files), worker.write(), worker.write(), worker.read(), worker.read_strictly());
 }
 
 impl Worker {
@@ -67,6 +72,16 @@ impl Worker {
             };
             self.save(&last);
         }
+    }
+
+    async fn stop_when_told(&self, mark: FolderMark, files: MarkFiles) {
+        while self.record.borrow().stopping.as_ref() != Some(&self.name) {
+            sleep(Duration::from_millis(20)).await;
+        }
+        mark.stop(&self.host, &self.stream, async { self.save(&self.stream.head()) }).await;
+        let record = &mut *self.record.borrow_mut();
+        record.marks.insert(self.name.clone(), files);
+        record.stopping = None;
     }
 
     fn save(&self, Step { position, entry, state }: &Step) {

@@ -55,6 +55,34 @@ impl Directory {
     }
 }
 
+/// Whether `root` has a store for a start to take. Other entries, such as `lost+found`, do not count.
+pub fn has_store(root: &Path) -> io::Result<bool> {
+    Ok(root.exists() && Listing::of(root)?.newest().is_some())
+}
+
+/// The numbers that are in use in a store's folder.
+struct Listing {
+    stores: Vec<u64>,
+    unfinished: Vec<u64>,
+    corrupt: Vec<u64>,
+}
+
+impl Listing {
+    fn of(root: &Path) -> io::Result<Self> {
+        let names = fs::read_dir(root)?.map(|entry| Ok(entry?.file_name()));
+        let names = names.collect::<io::Result<Vec<_>>>()?;
+        let numbers = |prefix: &str| {
+            let named = names.iter().filter_map(|name| name.to_str()?.strip_prefix(prefix));
+            Vec::from_iter(named.filter_map(|number| number.parse().ok()))
+        };
+        Ok(Self { stores: numbers(""), unfinished: numbers(UNFINISHED), corrupt: numbers(CORRUPT) })
+    }
+
+    fn newest(&self) -> Option<&u64> {
+        self.stores.iter().filter(|number| !self.unfinished.contains(number)).max()
+    }
+}
+
 /// Gives the store, and a number that no directory has had. Others, which a crash has left, are
 /// removed. If the store is too corrupt to open it may be renamed, but it may also be the last copy of
 /// something, and is kept.
@@ -65,16 +93,10 @@ pub(super) fn open_newest(
 ) -> Result<(Arc<Generation>, u64), EngineError> {
     // Also so that no power loss brings back the marker of the newest, once the others have been removed.
     weir_log::create_durable_directory(root)?;
-    let names = fs::read_dir(root)?.map(|entry| Ok(entry?.file_name()));
-    let names = names.collect::<io::Result<Vec<_>>>()?;
-    let numbers = |prefix: &str| {
-        let named = names.iter().filter_map(|name| name.to_str()?.strip_prefix(prefix));
-        Vec::from_iter(named.filter_map(|number| number.parse::<u64>().ok()))
-    };
-    let (stores, unfinished, corrupt) = (numbers(""), numbers(UNFINISHED), numbers(CORRUPT));
-    let unused = stores.iter().chain(&unfinished).chain(&corrupt).max().unwrap_or(&0) + 1;
-    let newest = stores.iter().filter(|number| !unfinished.contains(number)).max();
-    for &other in stores.iter().chain(&unfinished).filter(|&other| Some(other) != newest) {
+    let listing = Listing::of(root)?;
+    let (Listing { stores, unfinished, corrupt }, newest) = (&listing, listing.newest());
+    let unused = stores.iter().chain(unfinished).chain(corrupt).max().unwrap_or(&0) + 1;
+    for &other in stores.iter().chain(unfinished).filter(|&other| Some(other) != newest) {
         Directory::new(root, other, false).remove()?;
     }
     let open = |number| Generation::open(Directory::new(root, number, false), options);

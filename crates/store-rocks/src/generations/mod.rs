@@ -21,6 +21,7 @@ use rust_rocksdb::{Options, ReadOptions, WriteBatch, properties};
 use weir_store::engine::EngineError;
 
 pub use self::database::Generation;
+pub use self::directory::has_store;
 use self::directory::{Directory, open_newest};
 use self::room::identify_disk;
 pub use self::room::reserve_at;

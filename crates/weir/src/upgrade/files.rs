@@ -150,7 +150,11 @@ fn parts_of(dir: &Path) -> impl Iterator<Item = &'static str> {
 }
 
 fn has_data(dir: &Path) -> bool {
-    parts_of(dir).any(|part| fs::read_dir(dir.join(part)).is_ok_and(|mut all| all.next().is_some()))
+    // A new volume that is mounted there has `lost+found`, or hidden entries such as `.snapshot`.
+    let is_data = |name: &std::ffi::OsString| {
+        name != "lost+found" && !name.as_encoded_bytes().starts_with(b".")
+    };
+    parts_of(dir).any(|part| names_in(&dir.join(part)).is_ok_and(|all| all.iter().any(is_data)))
 }
 
 fn has_old_data(dir: &Path) -> bool {

@@ -46,8 +46,8 @@ fn start_with_no_log(cluster: &mut Cluster) {
     cluster.workers.iter_mut().chain(&mut cluster.voters).for_each(|node| node.start().unwrap());
 }
 
-/// Has each worker `end` after a write that those before it lack.
-fn end_at_different_writes(end: impl Fn(&mut Node)) {
+/// Has each worker `end` after a write that those before it lack. If that `is_crash`, the voter must be forced.
+fn end_at_different_writes(is_crash: bool, end: impl Fn(&mut Node)) {
     let (mut cluster, mut ids, mut acknowledged) = (with_notes(), 0.., Vec::new());
     let mut client = cluster.workers[3].connect().unwrap();
     for nth in 0..4 {
@@ -61,7 +61,11 @@ fn end_at_different_writes(end: impl Fn(&mut Node)) {
         end(&mut cluster.workers[nth]);
     }
     start_with_no_log(&mut cluster);
+    if is_crash {
+        cluster.await_doubt_of_last_writes().and_then(|()| cluster.force_most_voters()).unwrap();
+    }
     cluster.wait_healthy().unwrap();
+    assert_eq!(cluster.status().unwrap()["cluster"]["warnings"].to_string(), "[]");
     for worker in &cluster.workers {
         assert_notes(worker, 1000);
         let read = || text_rows(&mut worker.connect()?, "TABLE marks");
@@ -72,12 +76,12 @@ fn end_at_different_writes(end: impl Fn(&mut Node)) {
 
 #[test]
 fn workers_that_stop_at_different_writes_restart_the_log() {
-    end_at_different_writes(stop);
+    end_at_different_writes(false, stop);
 }
 
 #[test]
 fn a_restart_does_not_empty_a_workers_tail() {
-    end_at_different_writes(|worker| {
+    end_at_different_writes(false, |worker| {
         stop(worker);
         worker.start().unwrap();
         let read =
@@ -89,7 +93,7 @@ fn a_restart_does_not_empty_a_workers_tail() {
 
 #[test]
 fn workers_that_crash_at_different_flushes_restart_the_log() {
-    end_at_different_writes(|worker| {
+    end_at_different_writes(true, |worker| {
         let applied = worker.metrics().unwrap().get("weir_store_applied_position").unwrap();
         await_metric(worker, "weir_store_durable_position", applied);
         let tail = || fs::read(worker.dir().join("tail")).ok();

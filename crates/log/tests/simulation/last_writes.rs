@@ -1,0 +1,123 @@
+//! Voters whose folders are empty or copies, beside workers that have crashed, stopped cleanly or kept running.
+
+use weir_log::SimulatedDisk;
+
+use crate::SECOND;
+use crate::cluster::Cluster;
+use crate::rollback::force;
+
+const WORKERS: [&str; 3] = ["w0", "w1", "w2"];
+
+fn expect_waiting(cluster: &mut Cluster) {
+    cluster.mend();
+    cluster.run_for(40 * SECOND);
+    let status = cluster.status();
+    assert!(status.leader.is_none(), "{status:?}");
+    assert!(status.problems.concat().contains("the last writes may be on no folder"), "{status:?}");
+    assert!(status.advice.concat().contains("run `weir force-recovery`"), "{status:?}");
+}
+
+fn warnings(cluster: &mut Cluster) -> Vec<String> {
+    cluster.converge();
+    let all = cluster.status().cluster.unwrap().warnings;
+    all.into_iter().filter(|it| it.starts_with("acknowledged writes may be lost")).collect()
+}
+
+fn force_all(cluster: &mut Cluster) {
+    force(cluster, &Vec::from_iter(cluster.voters().iter().map(String::as_str)));
+}
+
+/// The record checks that no position gets a second entry, so nothing is lost once the voters have their own folders again.
+#[test]
+fn after_a_crash_of_all_workers_voters_wait_for_their_own_folders() {
+    for (voters, others, are_copies) in [(1, 1, false), (1, 1, true), (3, 3, false), (3, 2, true)] {
+        let mut cluster = Cluster::running(41, voters, 3);
+        let disks = Vec::from_iter(cluster.voters()[..others].iter().map(|it| cluster.disk(it)));
+        let copies = Vec::from_iter(disks.iter().map(SimulatedDisk::copy_of_files));
+        cluster.run_for(SECOND);
+        let flushed = cluster.record().saved.clone();
+        cluster.run_for(SECOND);
+        cluster.nodes().iter().for_each(|node| cluster.crash(node));
+        cluster.record().saved = flushed;
+        let own = Vec::from_iter(disks.iter().map(SimulatedDisk::copy));
+        for (disk, copy) in disks.iter().zip(&copies) {
+            if are_copies { disk.restore(copy) } else { disk.wipe() }
+        }
+        // What a voter has copied from the workers does not make the folder its own.
+        for _ in 0..2 {
+            expect_waiting(&mut cluster);
+            cluster.nodes().iter().for_each(|node| cluster.crash(node));
+        }
+        disks.iter().zip(&own).for_each(|(disk, own)| disk.restore(own));
+        assert_eq!(warnings(&mut cluster), [""; 0]);
+    }
+}
+
+#[test]
+fn a_minority_of_empty_voters_needs_no_worker_to_vouch() {
+    let mut cluster = Cluster::running(42, 3, 3);
+    for crashed in [&WORKERS[..], &WORKERS[1..]] {
+        cluster.crash_voters_with_nothing_to_tell();
+        crashed.iter().for_each(|worker| cluster.crash(worker));
+        cluster.disk("v1").wipe();
+        assert_eq!(warnings(&mut cluster), [""; 0]);
+    }
+}
+
+#[test]
+fn workers_that_stopped_cleanly_vouch_through_any_number_of_clean_restarts() {
+    for voters in [1, 3] {
+        let mut cluster = Cluster::running(43, voters, 3);
+        cluster.lose_log();
+        for _ in 0..3 {
+            WORKERS.iter().for_each(|worker| cluster.stop_worker(worker));
+            WORKERS.iter().for_each(|worker| cluster.restart(worker));
+            cluster.run_for(SECOND);
+        }
+        assert_eq!(warnings(&mut cluster), [""; 0]);
+    }
+}
+
+#[test]
+fn a_clean_stop_before_or_after_a_crash_vouches_for_nothing() {
+    let mut cluster = Cluster::running(44, 1, 3);
+    WORKERS.iter().for_each(|worker| cluster.stop_worker(worker));
+    cluster.converge();
+    cluster.lose_log();
+    WORKERS.iter().for_each(|worker| cluster.restart(worker));
+    cluster.run_for(SECOND);
+    WORKERS.iter().for_each(|worker| cluster.stop_worker(worker));
+    expect_waiting(&mut cluster);
+    force_all(&mut cluster);
+    assert_eq!(warnings(&mut cluster), [""; 0]);
+}
+
+#[test]
+fn a_worker_that_the_log_has_outlived_vouches_for_nothing() {
+    let mut cluster = Cluster::running(45, 3, 3);
+    cluster.stop_worker("w0");
+    cluster.run_for(5 * SECOND);
+    cluster.lose_log();
+    WORKERS[1..].iter().for_each(|worker| cluster.crash(worker));
+    expect_waiting(&mut cluster);
+}
+
+#[test]
+fn if_only_some_workers_vouch_the_status_warns_until_an_operator_accepts_that() {
+    for (voters, is_stopped) in [(1, false), (3, false), (3, true)] {
+        let mut cluster = Cluster::running(46, voters, 3);
+        cluster.lose_log();
+        WORKERS[1..].iter().for_each(|worker| cluster.crash(worker));
+        if is_stopped {
+            cluster.stop_worker("w0");
+        }
+        for _ in 0..2 {
+            assert_eq!(warnings(&mut cluster).len(), 1);
+            cluster.nodes().iter().for_each(|node| cluster.crash(node));
+        }
+        cluster.converge();
+        force_all(&mut cluster);
+        cluster.voters().iter().for_each(|voter| cluster.crash(voter));
+        assert_eq!(warnings(&mut cluster), [""; 0]);
+    }
+}
