@@ -42,6 +42,6 @@ pub use size::{
     CommitRequestSize, MAX_COMMIT_REQUEST_BYTES, check_decoded_row_size, check_row_size,
     is_too_large,
 };
-pub use stream::{Follower, Gap, LockLease, OnLoss, Step, Stream, StreamConfig, Tail};
+pub use stream::{Follower, Gap, LoadTest, LockLease, OnLoss, Step, Stream, StreamConfig, Tail};
 pub use voter::Voter;
 pub use weir_commit::locks;

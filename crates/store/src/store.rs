@@ -118,6 +118,7 @@ impl Store {
         });
         replica.report_space(replica.history.applied(), replica.engine.space());
         serve(&endpoint, &server, &replica);
+        repair::guard_loads(&replica);
         tokio::spawn(replica.clone().follow(follower));
         tokio::spawn(replica.clone().keep_durable());
         tokio::spawn(replica.clone().expire_history(schema_bytes));

@@ -6,6 +6,7 @@ use crate::convergence::{await_equal_replicas, await_health};
 use crate::network::{Millis, Name};
 use crate::node::Disk;
 use crate::scene::{execute, expect_refusal};
+use crate::sql;
 use crate::world::World;
 
 /// Every store flushes within this time.
@@ -176,6 +177,45 @@ pub fn lone_worker_ahead(world: &mut World) -> Result<String> {
     world.run_for(20_000);
     (0..3).try_for_each(|worker| execute(world, worker, &has_only(&[1])))?;
     Ok("the voters waited to be forced".to_owned())
+}
+
+/// Like [`insert`], by a staged write.
+fn stage(world: &mut World, batch: usize) -> Result<()> {
+    let ids = batch * 100..batch * 100 + ROWS;
+    world.perform("the load", sql::load(world.network.clone(), Name::Worker(3), ids, batch))?
+}
+
+/// Each shard of the write has three replicas, so some of its rows are on none of the copies, and not at the worker that runs.
+pub fn old_workers_meet_a_load(world: &mut World) -> Result<String> {
+    let running = Name::Worker(3);
+    insert(world, 1)?;
+    world.run_for(FLUSHING);
+    let old = back_up(world, world.nodes.keys().copied().filter(|&it| it != running).collect());
+    stage(world, 3)?;
+    insert(world, 2)?;
+    restore(world, old);
+    world.run_for(45_000);
+    let status = world.status_since(0).context("there is no status")?;
+    ensure!(status.leader.is_none(), "its writes were given up unforced: {status:?}");
+    force(world);
+    world.run_for(20_000);
+    (0..3).try_for_each(|worker| execute(world, worker, &has_only(&[1])))?;
+    Ok("the copies kept their shards".to_owned())
+}
+
+/// Three workers crash when they have staged a write, and have yet to save the entry that applies it.
+pub fn staged_rows_outlast_the_log(world: &mut World) -> Result<String> {
+    insert(world, 1)?;
+    world.run_for(FLUSHING);
+    let old = back_up(world, world.voters());
+    stage(world, 3)?;
+    let crashed = back_up(world, (0..3).map(Name::Worker).collect());
+    insert(world, 2)?;
+    world.run_for(500);
+    restore(world, old.into_iter().chain(crashed).collect());
+    await_health(world)?;
+    (0..4).try_for_each(|worker| execute(world, worker, &has_only(&[1, 2, 3])))?;
+    await_equal_replicas(world).map(|()| "nothing was lost".to_owned())
 }
 
 pub fn diverged_worker(world: &mut World) -> Result<String> {

@@ -148,6 +148,10 @@ pub enum Scene {
     VotersOnOtherFolders,
     /// All go back but one worker, which restarts. Its writes are given up only by force.
     LoneWorkerAhead,
+    /// Likewise, but that worker keeps running, and has a staged write. The others stop before it, and force goes on from there.
+    OldWorkersMeetALoad,
+    /// The voters go back, and most workers crash with the rows of a staged write. They fetch its entry from the last worker.
+    StagedRowsOutlastTheLog,
     /// A worker returns with rows that the log has lost, after the log has grown past it.
     DivergedWorker,
     /// A leader that nobody can connect to gives way to another.
@@ -245,6 +249,8 @@ impl Scene {
             Scene::UnevenWorkers => crate::rollback::uneven_workers(world),
             Scene::VotersOnOtherFolders => crate::rollback::voters_on_other_folders(world),
             Scene::LoneWorkerAhead => crate::rollback::lone_worker_ahead(world),
+            Scene::OldWorkersMeetALoad => crate::rollback::old_workers_meet_a_load(world),
+            Scene::StagedRowsOutlastTheLog => crate::rollback::staged_rows_outlast_the_log(world),
             Scene::DivergedWorker => crate::rollback::diverged_worker(world),
             Scene::DeafLeader => deaf_leader(world),
             Scene::MigrationsOnASlowLog => slow_log::migrations(world),

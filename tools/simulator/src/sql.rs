@@ -1,8 +1,9 @@
 //! The operator's own SQL, which the checker knows nothing of.
 
-use std::{io, time::Duration};
+use std::{io, ops::Range, time::Duration};
 
 use anyhow::Result;
+use futures::SinkExt;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls};
@@ -35,6 +36,15 @@ pub async fn connect_as(network: &Network, worker: Name, role: &str) -> Result<C
 pub async fn execute(network: Network, worker: Name, text: String) -> Result<()> {
     let call = async { Ok(connect(&network, worker).await?.batch_execute(&text).await?) };
     tokio::time::timeout(TIMEOUT, call).await.map_err(io::Error::from)?
+}
+
+/// Adds a row with `n` to the scenes' table `quiet` for each of `ids`, by a staged `COPY`.
+pub async fn load(network: Network, worker: Name, ids: Range<usize>, n: usize) -> Result<()> {
+    let client = connect(&network, worker).await?;
+    client.batch_execute("SET weir.copy = 'staged'").await?;
+    let mut rows = Box::pin(client.copy_in("COPY quiet FROM STDIN").await?);
+    rows.send(io::Cursor::new(String::from_iter(ids.map(|id| format!("{id}\t{n}\n"))))).await?;
+    Ok(rows.as_mut().finish().await.map(drop)?)
 }
 
 /// Whether faults excuse an error from [`execute`].

@@ -75,6 +75,8 @@ fn every_scene_passes() {
         "uneven-workers",
         "voters-on-other-folders",
         "lone-worker-ahead",
+        "old-workers-meet-a-load",
+        "staged-rows-outlast-the-log",
         "diverged-worker",
         "deaf-leader",
     ] {

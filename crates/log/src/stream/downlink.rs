@@ -64,8 +64,11 @@ impl Shared {
             let request = Fetch { after: head.stamp(), follows: false };
             let reply =
                 self.endpoint.call(placement.address(peer), request, LEVELLING_TIMEOUT).await;
-            if let Ok(Fetched::Entries { entries, .. }) = reply {
-                self.receive(head, entries).await;
+            if let Ok(Fetched::Entries { entries, .. }) = reply
+                && let Some(mut slots) = self.decode(head.clone(), entries).await
+            {
+                self.load_guard.cut(&mut slots).await;
+                self.append(&head, slots);
             }
         }
     }
@@ -133,13 +136,22 @@ impl Shared {
         if entries.is_empty() {
             return true;
         }
-        let (bytes, catalog) =
-            (entries.iter().map(Encoded::size).sum(), head.state.catalog.version());
+        self.decode(head.clone(), entries).await.is_some_and(|slots| self.append(&head, slots))
+    }
+
+    async fn decode(&self, head: Arc<Step>, entries: Vec<Encoded>) -> Option<Vec<Slot>> {
+        let bytes = entries.iter().map(Encoded::size).sum();
         let Some(slots) = process(&self.host, bytes, move || decode(&head, entries)).await else {
             tracing::error!("received a damaged entry");
-            return false;
+            return None;
         };
         self.received_bytes.inc_by(bytes as u64);
+        Some(slots)
+    }
+
+    /// Adds the `slots` that follow `head` to the window. Returns whether there were any.
+    fn append(&self, head: &Step, slots: Vec<Slot>) -> bool {
+        let catalog = head.state.catalog.version();
         let Some(last) = slots.last().map(|slot| slot.step.clone()) else { return false };
         let head = self.move_head(last.position, &last.state, || self.window.extend(slots));
         if head.state.catalog.version() != catalog {

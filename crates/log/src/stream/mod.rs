@@ -5,6 +5,7 @@
 
 mod downlink;
 mod draws;
+mod load_guard;
 mod lock_calls;
 mod lock_lease;
 mod parting;
@@ -21,6 +22,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::{collections::BTreeMap, time::Duration};
 
+use load_guard::LoadGuard;
+pub use load_guard::LoadTest;
 pub use lock_lease::{LockLease, OnLoss};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
@@ -96,6 +99,7 @@ struct Shared {
     old_tail: Mutex<tail::StampedEntries>,
     shares_tail: AtomicBool,
     has_follower: AtomicBool,
+    load_guard: LoadGuard,
     /// Set before the head says that this worker is down, and cleared after it says otherwise.
     is_marked_down: AtomicBool,
     moving_head: Mutex<()>,
@@ -172,6 +176,7 @@ impl Stream {
             old_tail: Mutex::default(),
             shares_tail: AtomicBool::new(false),
             has_follower: AtomicBool::new(false),
+            load_guard: LoadGuard::default(),
             is_marked_down: AtomicBool::new(false),
             moving_head: Mutex::default(),
             proofs: Proofs::new(host.clone()),
@@ -248,6 +253,14 @@ impl Stream {
     pub fn follower(&self) -> Follower {
         assert!(!self.0.has_follower.swap(true, Ordering::Relaxed), "a stream has one follower");
         Follower(self.0.window.clone())
+    }
+
+    /// Has the stream take no load from a peer, while there is no leader, unless it passes `test`.
+    ///
+    /// # Panics
+    /// If it has a test already.
+    pub fn guard_loads(&self, test: LoadTest) {
+        self.0.load_guard.set(test);
     }
 
     /// An answer true at or after this position reflects every write acknowledged more than

@@ -11,6 +11,7 @@
 //! the worker [starts again](until_stranded), from the stale store and the log.
 
 mod copy;
+mod missed_load;
 mod rewrite;
 mod staged;
 mod stranded;
@@ -26,6 +27,7 @@ use weir_net::Address;
 use weir_types::ShardId;
 
 use self::copy::copy_shards;
+pub use self::missed_load::guard_loads;
 use self::rewrite::{Rewrite, begin_rewrite, rewrite_in_part, rewrite_part};
 pub use self::staged::{Remedy, await_remedy};
 pub use self::stranded::until_stranded;

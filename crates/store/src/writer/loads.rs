@@ -103,6 +103,22 @@ impl Writer {
         self.unreadable.is_empty()
     }
 
+    /// The shards that would stay whole if the next entry absorbed `load`, with so many `chunks` in each.
+    pub fn fully_staged(&self, load: MigrationId, chunks: &[u64]) -> Vec<ShardId> {
+        let Some(manifest) = self.manifest(load) else { return Vec::new() };
+        let (disk, undivided) = (self.engine.snapshot(), Vec::from_iter(self.undivided(&manifest)));
+        let has_all = |&shard: &ShardId| {
+            let (prefix, mut found) =
+                (keys::shard_prefix(keys::staging(load), self.bucket(shard)), 0);
+            let read = disk.scan_once(&prefix, &prefix, &mut |_, _| {
+                found += 1;
+                ControlFlow::Continue(())
+            });
+            read.is_ok() && chunks.get(usize::from(shard.0)) == Some(&found)
+        };
+        self.holdings.whole().filter(|shard| !undivided.contains(shard)).filter(has_all).collect()
+    }
+
     pub fn unreadable(&self) -> &[ShardId] {
         &self.unreadable
     }
