@@ -34,6 +34,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [suspicions-in-the-cluster](suspicions-in-the-cluster.md): what else an audit suspected of the log, the store and the commands, and what was found.
 - [a-tail-of-the-log-on-each-worker](a-tail-of-the-log-on-each-worker.md): workers that stopped at different writes can restart a lost log.
 - [telling-a-copy](telling-a-copy.md): a file that holds its own time of creation shows that a folder is a copy.
+- [vouching-for-the-last-writes](vouching-for-the-last-writes.md): voters on empty or copied folders go on only if workers have kept running or stopped cleanly.
 
 ## The store
 

@@ -41,7 +41,7 @@ of which **every one with a shard must be running**. Until then `weir status` na
 
 If workers are ahead of the log, it goes on from their position, once they have flushed their stores there. That takes up to half a minute, and each voter that does it logs both positions.
 Nothing that those workers had is lost. Workers that were behind copy their shards afresh.
-That works even if every voter's folder is empty, once every worker runs, most with their folders, or else after `weir force-recovery`. `weir init` meanwhile only waits for that: it creates no cluster while most of the workers that are running have one.
+That works even if every voter's folder is empty, once every worker runs, most with their folders, and some [have not crashed](vouching-for-the-last-writes.md), or else after `weir force-recovery`. `weir init` meanwhile only waits for that: it creates no cluster while most of the workers that are running have one.
 If they were silent it does create one, and `weir status` then says that the voters are `turning away nodes of another`. Nothing is lost: stop all voters, move aside their folders and those of any workers that joined the new cluster, and start them.
 
 Reads and writes then go on. Changes of the schema, of settings and of sequences, `TRUNCATE` and a staged `COPY` get `57P03` until at least half of the workers are with the log, or for an hour, since the rest

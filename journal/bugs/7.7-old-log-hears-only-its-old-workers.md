@@ -12,7 +12,7 @@ A second case was found by reading. If the newer workers are started one by one,
 workers, which did. Now the furthest head is given up [only by `weir force-recovery`](new-running-worker-is-given-up.md).
 
 **Silent newer workers.** If they were all down or cut off during those 1.5 s, the log still went on without their rows. Now each folder has a mark that holds its own time of creation, which no copy of the files
-matches, and the count of workers that have joined (`log/src/folder_mark.rs`). A voter whose folder is a copy, or was empty, goes on only if half of the members have kept theirs.
+matches, and the count of workers that have joined (`log/src/folder_mark/`). A voter whose folder is a copy, or was empty, goes on only if half of the members have kept theirs.
 No voter goes on if a member's mark shows a join that the log lacks. [The options](../telling-a-copy.md).
 
 **The loss was silent, and could be final.** When the newer workers came back, `weir status` spoke of them only for the few seconds until they had set their stores aside. And they did that without a flush,

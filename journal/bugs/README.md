@@ -22,6 +22,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [1.15](1.15-wide-row-in-a-load.md): A backup with a wide row and several indexes could not be restored
 - [1.16](1.16-copy-dropped-rows.md): `COPY` succeeded having dropped or merged rows
 - [7.7](7.7-old-log-hears-only-its-old-workers.md): An old log heard only the workers that it knew
+- [16.2](16.2-voters-on-other-folders.md): After a crash of all nodes, voters on empty or copied folders went on without the last writes
 - [7.9](7.9-manifest-bit-deletes-tables.md): One flipped bit in RocksDB's manifest deleted intact tables
 - [page-cache-after-a-failed-fsync](new-page-cache-after-a-failed-fsync.md): A restarted voter trusted its page cache after a failed fsync
 - [unsynced-folders](new-unsynced-folders.md): The path to a store was not synced

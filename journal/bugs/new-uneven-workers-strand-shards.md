@@ -1,6 +1,6 @@
 # A log that had gone back could not go on from workers that had stopped at different positions
 
-**Status:** partly fixed. `workers_stop_far_apart.py` and `old_workers_replay_a_load.py`, in `tests/known-bugs`, show what remains
+**Status:** partly fixed. `tests/known-bugs/workers_stop_far_apart.py` shows what remains
 
 **Found by** an independent test of recovery. Four workers were stopped one by one, with no write in between, and the voters returned on old folders. They waited for ever. `weir force-recovery` said that it kept every write,
 and then 8 of 32 shards had no replica for good. With empty folders, the voters could not be forced at all.
@@ -32,8 +32,14 @@ Now a voter has tails shared only if no position has every shard, where the clus
 **What remains.** A tail has at most 8 MiB and five minutes of entries, and none from before a change of a shard's replicas or a staged write. A worker whose disk is full has none, since the reserve is for the store's own flush. Workers that stop further apart than the tails reach, across a write, still need newer folders of the voters or a backup.
 A worker that crashes between a flush and the writing of its tail is ahead of that. The others then come to an earlier position, and `weir force-recovery` gives up the rest.
 
-A worker that has kept *running* still gives its whole window to any peer that asks. Workers on old copies can so apply a staged write whose rows they lack, and give up their shards, of every table. Stop that worker, and restore the copies again.
-To withhold such entries from restarted workers would strand those that do have the rows, and need the entry to reach the furthest position. The choice belongs to the voter, as for tails. That was not built.
+**A worker that had kept *running*** gave its whole window to any peer that asked. Workers on old copies so applied a staged write whose rows they lacked, and gave up their shards, of every table.
+Now a stream with no leader takes such an entry only once each shard of the load has a replica with the rows, staged or applied (`store/src/repair/missed_load.rs`). The other options, argued:
+
+- *Withhold it from restarted workers.* That strands those that do have the rows, and need the entry to reach the furthest position.
+- *Stop the store, and let the stream go on.* The voters go by a worker's head, and one beyond the position that they choose has diverged.
+- *Stop only a worker that lacks rows itself.* With six workers or more, all replicas of some other shard may have no part in the load. They would go on, and neither position would have every shard.
+
+The scenes `old-workers-meet-a-load` and `staged-rows-outlast-the-log` test both outcomes.
 
 No bound is enough for every case. While all replicas of a shard are down its writes are still acknowledged, and only the voters keep them. To outlast the voters' disks, each worker would have to keep all that they keep, which makes it a voter.
 The other way is to let no store flush past the slowest worker's flush. One worker that is down would then stop all others as soon as their memory was full.
