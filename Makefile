@@ -1,4 +1,4 @@
-# All but `make quick` is built in the release profile, so that RocksDB is compiled only once.
+# All but `make quick` and `make plain` is built in the release profile, so that RocksDB is compiled only once.
 
 # Flags for `make audit`, `make bench`, `make demo` and `make faults`: make bench ARGS="--cores 8 --scale 20"
 ARGS ?=
@@ -12,6 +12,12 @@ export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin
 build:
 	@scripts/prerequisites build
 	cargo build --release --locked
+
+# In target/plain, for benchmarks and fault runs while working. It builds sooner, and favours no older code.
+.PHONY: plain
+plain:
+	@scripts/prerequisites build
+	cargo build --profile plain --locked
 
 # After `make build`. It takes PREFIX, by default /usr/local, and DESTDIR.
 .PHONY: install deb
@@ -82,6 +88,19 @@ bench-shapes: build
 reach: build
 	@scripts/prerequisites postgres redis
 	@scripts/reach $(STEP) $(ARGS)
+
+# The work for a read on a site that is far larger than its workers' memory. Its first loading takes 27 GB of disk.
+COUNTS := --during 'scripts/counts target/site/run 8'
+.PHONY: count-reads count-writes
+count-reads: plain
+	BUILD=plain WORKERS=32 SCALE=100 MEMORY=640MiB CORES=8 TEACH=45 scripts/site --warm-up 60 $(COUNTS) $(ARGS)
+
+# The work for a write as the cluster grows.
+WORKER_COUNTS ?= 4 16 48
+count-writes: plain
+	@for workers in $(WORKER_COUNTS); do echo "$$workers workers" && \
+		BUILD=plain WORKERS=$$workers SCALE=2 MEMORY=512MiB CORES=7 \
+		scripts/site --rate 1500 --reads-per-write 2 --warm-up 50 $(COUNTS) $(ARGS) || exit; done
 
 # Ten minutes of random histories, and then 100,000 random views, compared with PostgreSQL.
 # For an hour of histories alone: make fuzz ARGS="histories --minutes 60 --clusters 16"
