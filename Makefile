@@ -35,15 +35,11 @@ test:
 	@scripts/prerequisites build lint postgres psql redis strace network browser drivers
 	@scripts/test
 
-# The gate for a merge: the linters, and the tests that are cheap, in the dev profile. Under five minutes.
-QUICK_TESTS := --lib --test sql --test exec --test sessions --test backups --test tutorial
-QUICK_SKIPS := random dates_and_times differential:: corpus:: conformance:: crowding:: harm:: limits:: ordered::the_engine
+# The gate for a merge: the linters, and each area's cheap tests, in the dev profile. For a part: make quick AREAS="views store"
 .PHONY: quick
 quick:
 	@scripts/prerequisites build lint postgres psql
-	cargo fmt --all --check
-	cargo clippy --quiet --locked --workspace --all-targets -- -D warnings
-	scripts/run-tests $(QUICK_TESTS) -- $(addprefix --skip ,$(QUICK_SKIPS))
+	@scripts/quick $(AREAS)
 
 # The expected failures: a script for each of the README's known issues. Some need root.
 known-bugs: build
