@@ -1,6 +1,6 @@
 # A query that waited for memory took or freed its advisory locks twice
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by** an independent test of memory.
 
@@ -12,8 +12,9 @@
 To take the calls back between runs, as a write does, was rejected: the client may have been told of a lock already, and a cursor's run spans other statements.
 Of a query's other effects, `setval`, `set_config` and `pg_notify` are made by the session once all rows are computed. `nextval` draws again, which leaves a gap.
 
-**Open.** Nothing asks whether a later run has used up the noted calls. One that makes fewer, as under `random() < 0.5`, keeps a lock that it does not report. It should get `53200` too. No fix has been tried. The expected failure is `tests/known-bugs/rerun_keeps_an_untold_lock.py`.
+At first nothing asked whether a later run had used up the noted calls. One that made fewer, as under `random() < 0.5`, kept a lock that it did not report. It now gets `53200` too.
+That is tested before the run's first new row as well as at its end, since a driver that fetches one row never asks for the end.
 
 **Cost.** A query that has made over 1,024 such calls, or would make others in its next run, gets `53200` instead of waiting. As after any error, it keeps the session locks that it has taken.
 
-**Test.** `sessions::crowding::a_query_that_waits_for_its_memory_calls_each_advisory_lock_once`.
+**Test.** `sessions::crowding::a_query_that_waits_for_its_memory_calls_each_advisory_lock_once`, and the test after it.

@@ -57,6 +57,12 @@ impl RecordedLocks {
         tape.passed = *start.get_or_init(|| tape.made);
     }
 
+    /// Fails if the present run has yet to come to some call of an earlier one. Its client would not learn of that lock.
+    pub fn check_all_repeated(&self) -> Result<()> {
+        let tape = self.tape.lock();
+        if tape.passed < tape.made { Err(unrepeatable()) } else { Ok(()) }
+    }
+
     pub async fn call(&self, call: &Call) -> Result<Value> {
         let number = {
             let tape = &mut *self.tape.lock();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use futures::channel::mpsc;
 use futures::{FutureExt, SinkExt, StreamExt, stream};
@@ -400,6 +400,8 @@ pub struct Planned {
     width: usize,
     /// How many calls of locks its statement had made before its first run.
     earlier_calls: std::sync::OnceLock<usize>,
+    /// The most rows that any run has given.
+    rows_given: AtomicUsize,
 }
 
 impl Compiled {
@@ -529,6 +531,7 @@ impl Scope {
             has_ended: AtomicBool::new(false),
             width,
             earlier_calls: Default::default(),
+            rows_given: AtomicUsize::new(0),
         })
     }
 }
@@ -559,7 +562,17 @@ impl Planned {
             let (mut evaluation, width) = (self.evaluate().counting_batches(), self.width);
             let visible =
                 move |row: Row| if row.len() == width { row } else { row[..width].into() };
-            while let Some(batch) = evaluation.next_batch().await.transpose() {
+            let mut given = 0;
+            loop {
+                let batch = evaluation.next_batch().await.and_then(|batch| {
+                    given += batch.as_ref().map_or(0, Vec::len);
+                    // A batch makes its calls before its first row, so only rows that are repeated may precede any.
+                    if batch.is_none() || self.rows_given.fetch_max(given, Relaxed) < given {
+                        self.scope.locks.iter().try_for_each(|locks| locks.check_all_repeated())?;
+                    }
+                    Ok(batch)
+                });
+                let Some(batch) = batch.transpose() else { break };
                 let failed = batch.is_err();
                 self.has_ended.store(!failed && evaluation.has_ended(), Relaxed);
                 let batch = batch.map(|rows| rows.into_iter().map(visible).collect());

@@ -87,6 +87,31 @@ fn a_query_that_waits_for_its_memory_calls_each_advisory_lock_once() {
 }
 
 #[test]
+fn a_query_that_waits_for_its_memory_keeps_no_lock_that_it_does_not_report() {
+    let (cluster, mut client) = small_worker();
+    let mut watcher = Client::connect(cluster.workers[0].sql());
+    client.must("CREATE SEQUENCE runs");
+    let mut hoarder = hoard(&cluster);
+    // Only its first run takes the lock.
+    client.send(&[query(
+        "SELECT max(got), max(work) FROM (
+            SELECT CASE WHEN nextval('runs') = 1 THEN pg_try_advisory_lock(2)::int END AS got, 0 AS work
+            UNION ALL SELECT NULL, count(DISTINCT repeat('x', 1000) || n) FROM generate_series(1, 3000) n) parts",
+    )]);
+    wait_for("its first run", || {
+        let locks = watcher.ask("SELECT FROM pg_locks WHERE objid = 2");
+        anyhow::ensure!(locks.contains("SELECT 1"), "{locks}");
+        Ok(())
+    })
+    .unwrap();
+    // This only gives it the chance to be refused.
+    thread::sleep(std::time::Duration::from_millis(500));
+    hoarder.must("ROLLBACK");
+    let reply = client.receive(1);
+    assert!(reply.contains("ERROR 53200") || reply.contains("(1, 3000)"), "{reply}");
+}
+
+#[test]
 fn a_crowd_that_lists_the_locks_does_not_outgrow_the_leader() {
     let options = Options::new(env!("CARGO_BIN_EXE_weir"));
     let options = Options { voters: 1, workers: 1, memory: "256MiB".into(), ..options };
