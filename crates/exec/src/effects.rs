@@ -250,6 +250,19 @@ impl Scope {
             || self.shared.stock.lock().dropped.contains_key(&id)
     }
 
+    /// The state of each sequence that is not [shared](Self::is_shared).
+    pub fn own_sequences(&self) -> Vec<(SequenceId, SequenceState)> {
+        if Arc::ptr_eq(&self.catalog, &self.shared.stored) {
+            return Vec::new();
+        }
+        let state = |it: &Sequence| {
+            let drawn = self.shared.stock.lock().private.get(&(it.id, it.restart)).copied();
+            drawn.unwrap_or(it.first_state())
+        };
+        let own = self.catalog.sequences().filter(|it| !self.is_shared(it.id));
+        own.map(|it| (it.id, state(it))).collect()
+    }
+
     /// Makes sure that `exprs` can be evaluated for this many `rows`, by one who makes no calls.
     pub async fn stock(&self, exprs: &[Expr], rows: usize) -> Result<()> {
         for (id, each) in draws_of(exprs, self, true) {
@@ -391,11 +404,13 @@ impl Effects for Scope {
             Error::new(SqlState::UNDEFINED_TABLE, "the sequence has been dropped")
         })?;
         let (draw, private) = if is_shared {
-            // Others go on drawing by the old increment until the transaction commits.
-            if self.shared.stored.sequence(id).is_some_and(|it| it.increment != sequence.increment)
-            {
-                let what =
-                    "nextval in the transaction that changes the increment, without RESTART,";
+            // The log goes by the old definition until the transaction commits.
+            let differs = |old: &Arc<Sequence>| {
+                old.increment != sequence.increment
+                    || (old.cycle || sequence.cycle) && !old.steps_like(sequence)
+            };
+            if self.shared.stored.sequence(id).is_some_and(differs) {
+                let what = "nextval in the transaction that changes the increment or the cycle, without RESTART,";
                 return Err(Error::unsupported(what));
             }
             let draw = stock.draws.get_mut(&id).and_then(VecDeque::pop_front);

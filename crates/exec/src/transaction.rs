@@ -359,6 +359,11 @@ impl Transaction {
         current.map(|(&(id, _), &state)| (id, state)).collect()
     }
 
+    /// The state of each sequence that the transaction itself has created or restarted, whether it has used it or not.
+    pub fn own_sequences(&self) -> Vec<(SequenceId, SequenceState)> {
+        self.scope.own_sequences()
+    }
+
     /// Takes every row of `table` to have been read.
     pub fn assume_read(&self, table: TableId) {
         self.scope.shared.reads.lock().table(table);

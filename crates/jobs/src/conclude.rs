@@ -23,7 +23,11 @@ impl Migrations {
         let mut wait = Wait::new(self, &mut locks);
         wait.before_publishing(id);
         let end = loop {
-            match wait.for_locks(&draft, &wanted, &Guard::default()).await {
+            let prepared = async {
+                wait.for_locks(&draft, &wanted, &Guard::default()).await?;
+                self.0.gateway.check_bounds_of(&draft).await
+            };
+            match prepared.await {
                 Ok(()) => break Command::Publish(id),
                 // Losing contact with the log is no reason to abort, or to check the rows again.
                 Err(error) if passes(&error) => self.0.stream.next_proof().await,

@@ -50,7 +50,7 @@ pub struct Restart {
 }
 
 /// How far a sequence has come, in PostgreSQL's terms.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SequenceState {
     /// The value that it gave last, or will give first.
     pub last_value: i64,
@@ -90,6 +90,22 @@ impl Sequence {
     pub fn steps_like(&self, other: &Sequence) -> bool {
         let steps = |it: &Sequence| (it.increment, it.min, it.max, it.cycle);
         steps(self) == steps(other)
+    }
+
+    /// Whether it goes on from the state of `old`, whose value its own bounds may exclude.
+    pub fn narrows(&self, old: &Sequence) -> bool {
+        self.restart == old.restart && (self.min > old.min || self.max < old.max)
+    }
+
+    /// Fails unless `value` is within its bounds. The error calls it the value of the option `what`.
+    pub fn check_within(&self, what: &str, value: i64) -> Result<()> {
+        let fault = match value {
+            _ if value < self.min => format!("less than MINVALUE ({})", self.min),
+            _ if value > self.max => format!("greater than MAXVALUE ({})", self.max),
+            _ => return Ok(()),
+        };
+        let message = format!("{what} value ({value}) cannot be {fault}");
+        Err(Error::new(SqlState::INVALID_PARAMETER_VALUE, message))
     }
 
     /// The bounds that it goes from and towards.

@@ -1,8 +1,9 @@
 //! System tables, as a plan sees them.
 
 use weir_expr::{Comparison, Expr};
-use weir_types::TableId;
+use weir_types::{SequenceId, TableId};
 
+use crate::SequenceState;
 use crate::catalog::FIRST_ID;
 
 const SYSTEM_IDS: std::ops::Range<u32> = 800..FIRST_ID;
@@ -19,6 +20,8 @@ pub struct SystemRead {
     pub table: TableId,
     /// What its last column is to equal, or NULL. A table that depends on who reads it is told that in this way.
     pub argument: weir_types::Value,
+    /// Filled in when it runs: the sequences that its transaction has made or restarted, of which the log knows nothing yet.
+    pub own_sequences: Vec<(SequenceId, SequenceState)>,
 }
 
 impl SystemRead {
@@ -29,6 +32,7 @@ impl SystemRead {
             let is_last = |side: &Expr| side.as_column() == width.checked_sub(1);
             [(a, b), (b, a)].into_iter().find(|(side, _)| is_last(side))?.1.as_literal()
         });
-        SystemRead { table, argument: argument.cloned().unwrap_or(weir_types::Value::Null) }
+        let argument = argument.cloned().unwrap_or(weir_types::Value::Null);
+        SystemRead { table, argument, own_sequences: Vec::new() }
     }
 }

@@ -32,12 +32,10 @@ impl weir_txn::SystemTables for Tables {
         };
         let value = |id| {
             let (before, now) = (&step.state.catalog, &latest.state.catalog);
-            // The log knows nothing yet of a restart by the reader's own transaction.
-            if catalog.sequence(id)?.restart > before.sequence(id).and_then(|it| it.restart) {
-                return None;
-            }
             let is_shown = !SystemTable::has_lost_sequence(read, id, before, now);
-            let state = states.get(&id).copied().or_else(|| latest.state.sequence_state(id));
+            let own = read.own_sequences.iter().find(|(own, _)| *own == id).map(|(_, state)| state);
+            let state =
+                own.or(states.get(&id)).copied().or_else(|| latest.state.sequence_state(id));
             state.map(|it| (it.last_value, it.is_called && is_shown))
         };
         if let Some(rows) = weir_types::blocking::if_long(|| {

@@ -342,6 +342,7 @@ impl<'a> Run<'a> {
         }
         let scope = || self.scope.expect("a program reads no system table and no sequence");
         for (table, ticket) in system_tables {
+            let table = SystemRead { own_sequences: scope().own_sequences(), ..table };
             let rows = self.snapshot.system_rows(&table, &scope().catalog).await?;
             bytes += super::system::bytes_of(&rows);
             let _ = ticket.set(rows);

@@ -98,6 +98,7 @@ impl Migrations {
         if !wait.holds(&wanted)? {
             return Ok(Attempt::Unlocked(wanted));
         }
+        self.0.gateway.check_bounds_of(draft).await?;
         let origin = draft.origin().position;
         let has_used_schema = transaction.as_ref().is_some_and(|it| it.has_used_schema());
         // Its client's locks must last until the change takes effect.

@@ -133,7 +133,8 @@ impl Migrations {
                 hold.check(&self.0.stream.head())?;
                 contention.release();
             }
-            wait.for_locks(draft, &wanted, guard).await
+            wait.for_locks(draft, &wanted, guard).await?;
+            self.0.gateway.check_bounds_of(draft).await
         };
         let work = unless(prepared, self.keep_fresh(transaction, |step| hold.catalog_at(step)));
         if let Err(error) = guard.run(work).await.map_err(harmless) {

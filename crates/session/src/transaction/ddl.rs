@@ -2,7 +2,7 @@
 //!
 //! At first it locks out only other DDL, so reads, writes and backfills go on, and its exclusive locks are taken at
 //! the commit. But once the transaction has touched the rows of a table that it changes, any other write would
-//! defeat it. So it then takes them at once, as it does when it restarts a sequence, and for a table that one of its writes scans.
+//! defeat it. So it then takes them at once, as it does when it restarts or narrows a sequence, and for a table that one of its writes scans.
 //! At `READ COMMITTED` nothing validates what it has read there, so it cannot commit if those locks have lapsed.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use weir_expr::Context;
 use weir_jobs::{Filled, Filling};
-use weir_plan::{LockMode, ObjectId, Relations};
+use weir_plan::{Catalog, LockMode, ObjectId, Relations};
 use weir_sql::Isolation;
 use weir_txn::commit::Committing;
 use weir_txn::follow::concurrent_change;
@@ -32,8 +32,8 @@ fn early_locks(draft: &Draft, used: &Relations, isolation: Isolation) -> Relatio
     let used = Relations::from_iter(used.iter().filter(|&(_, mode)| !is_validated(mode)));
     let is_touched = |id: &ObjectId| matches!(id, ObjectId::Table(_)) && used.names(*id);
     let touched = Vec::from_iter(wanted.ids().filter(is_touched));
-    // What others drew from a restarted sequence before the commit would be drawn again after it.
-    if touched.is_empty() && !draft.restarts_a_sequence() {
+    // What others drew from a restarted sequence before the commit, or beyond its new bounds, would be drawn again.
+    if touched.is_empty() && !draft.stops_draws() {
         return Relations::default();
     }
     // A weaker lock would let readers in, who could then deadlock with its next statement.
@@ -109,17 +109,41 @@ impl Session {
         loop {
             let data = self.data();
             let draft = data.draft.get_or_insert_with(|| Draft::new(data.workspace.step()));
+            draft.has_checked_bounds = true;
             let own = draft.catalog().clone();
             let extended = guard.run(migrations.extend(draft, request, now, &guard)).await;
             let (next, notices) = self.confirm(extended).await?;
             if self.secure_draft(&next, first).await? {
                 self.authorize_ddl(&request.ddl, &own, now).await?;
+                Box::pin(self.carry_sequences_over(&own, next.catalog())).await?;
                 return Ok((next, notices));
             }
             let step = guard.run(self.worker.latest()).await?;
             let refreshed = self.refresh_or_replay(step).await;
             refreshed.map_err(|error| self.migration_lost(&next.locks_to_publish(), error))?;
         }
+    }
+
+    /// Fails unless each sequence that a statement alters, from `before` to `after`, can go on from its present value.
+    async fn carry_sequences_over(&mut self, before: &Catalog, after: &Catalog) -> Result<()> {
+        let own = self.data().workspace.transaction.own_sequences();
+        for new in after.sequences() {
+            let Some(old) = before.sequence(new.id).filter(|old| old.restart == new.restart) else {
+                continue;
+            };
+            match own.iter().find(|(id, _)| *id == new.id) {
+                Some(&(_, state)) => {
+                    new.check_within("RESTART", state.last_value)?;
+                    // A new `START` is only for a later `RESTART`.
+                    if new.first_state() != old.first_state() {
+                        self.data().workspace.transaction.restart_private(old, state);
+                    }
+                }
+                None if new.narrows(old) => self.guard.run(self.worker.check_bounds(new)).await?,
+                None => {}
+            }
+        }
+        Ok(())
     }
 
     /// Moves to where the table of a statement has been `filled`, and adds the statement there. Gives the count of rows.
@@ -172,7 +196,7 @@ impl Session {
         if drains && !self.relation_locks.strong().covers(wanted) {
             self.locks.contention.release();
         }
-        self.relation_locks.rely_on_locks(self.is_read_committed() || draft.restarts_a_sequence());
+        self.relation_locks.rely_on_locks(self.is_read_committed() || draft.stops_draws());
         let locks = &mut self.relation_locks;
         let outcome = self.worker.migrations().make_way((draft, wanted), locks, &self.guard).await;
         outcome.map_err(|error| self.migration_lost(wanted, error))

@@ -152,17 +152,14 @@ impl Session {
         Ok(())
     }
 
-    /// Waits for any transaction that has restarted a sequence among `used`. An open transaction keeps their locks.
+    /// Waits for any transaction that has restarted or narrowed a sequence among `used`. Their locks last until the transaction or
+    /// the batch ends, so that no draw comes between the check of new bounds and its commit.
     pub(crate) async fn lock_sequences(&mut self, used: &Relations) -> Result<()> {
         let wanted = used.iter().filter(|(id, _)| matches!(id, ObjectId::Sequence(_))).collect();
-        let outcome = match self.relation_locks.try_share(&wanted) {
+        match self.relation_locks.try_share(&wanted) {
             true => Ok(()),
             false => self.wait_to_share(&wanted).await,
-        };
-        if self.transaction.is_none() {
-            self.relation_locks.release();
         }
-        outcome
     }
 
     /// `LOCK`. It takes no snapshot, so a transaction that begins with it sees all that the last holder wrote.

@@ -68,11 +68,10 @@ impl Binder<'_> {
         let id = ObjectId::Sequence(sequence.id);
         self.viewpoint.needs.borrow_mut().add_privilege(id, Privilege::Select);
         let table = SystemTable::named(PG_CATALOG, "pg_sequences").expect("it is declared");
-        let [oid, last, is_committed, value] = [".oid", "last_value", ".is_committed", ".value"]
+        let [oid, last, is_known, value] = [".oid", "last_value", ".is_known", ".value"]
             .map(|name| Expr::Column(table.place_of(name)));
-        let refusal =
-            Error::unsupported("reading a sequence in the transaction that creates or restarts it");
-        let known = |value| Expr::when(is_committed.clone(), value, Expr::Fail(refusal.clone()));
+        let refusal = Error::unsupported("reading a sequence that has been dropped");
+        let known = |value| Expr::when(is_known.clone(), value, Expr::Fail(refusal.clone()));
         let plan = filter(self.system_rows(table)?, [oid.equals(Expr::literal(id.oid()))]);
         let plan = plan.project(vec![known(value), Expr::literal(0), known(!last.is_null())]);
         let columns =

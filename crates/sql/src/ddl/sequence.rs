@@ -83,7 +83,7 @@ impl Editor {
         let restart = options.number("restart")?;
         let new = options.apply(old, ty, false, &self.viewpoint())?;
         let Some(value) = restart.map(|value| value.unwrap_or(new.start)) else { return Ok(new) };
-        check_within("RESTART", value, &new)?;
+        new.check_within("RESTART", value)?;
         Ok(Sequence { restart: Some(Restart { id: self.fresh_id(), value }), ..new })
     }
 }
@@ -169,18 +169,9 @@ impl<'a> Options<'a> {
         } else if min >= max {
             Err(invalid(format!("MINVALUE ({min}) must be less than MAXVALUE ({max})")))
         } else {
-            check_within("START", start, &new).map(|()| new)
+            new.check_within("START", start).map(|()| new)
         }
     }
-}
-
-fn check_within(what: &str, value: i64, Sequence { min, max, .. }: &Sequence) -> Result<()> {
-    let fault = match value {
-        _ if value < *min => format!("less than MINVALUE ({min})"),
-        _ if value > *max => format!("greater than MAXVALUE ({max})"),
-        _ => return Ok(()),
-    };
-    Err(invalid(format!("{what} value ({value}) cannot be {fault}")))
 }
 
 /// The greatest value that a sequence of this type can have.

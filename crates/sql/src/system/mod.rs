@@ -34,7 +34,7 @@ pub(crate) const SYSTEM_SCHEMAS: [(NamespaceId, &str); 2] =
 /// Each has a value for each column that is not constant.
 type Rows = Vec<Vec<Value>>;
 
-/// Gives the last value of a sequence and whether that was handed out, unless the sequence is yet to be committed.
+/// Gives the last value of a sequence and whether that was handed out, unless the sequence was dropped long ago.
 type SequenceValues<'a> = &'a dyn Fn(SequenceId) -> Option<(i64, bool)>;
 
 fn may_see_sequence(role: RoleId, id: SequenceId, catalog: &Catalog) -> bool {

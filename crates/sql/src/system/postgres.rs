@@ -68,7 +68,7 @@ pub(super) static TABLES: &[Declaration] = &[
         indexdef:text", Source::Catalog(index_definitions)),
     Declaration(12006, "pg_sequences", "schemaname:name sequencename:name sequenceowner:name data_type:regtype
         start_value:int8 min_value:int8 max_value:int8 increment_by:int8 cycle:bool cache_size:int8
-        last_value:int8 .oid:oid .is_committed:bool .value:int8", Source::Sequences(sequence_values)),
+        last_value:int8 .oid:oid .is_known:bool .value:int8", Source::Sequences(sequence_values)),
     // The binder gives this the rows of its session.
     Declaration(12008, "pg_settings", "name:text setting:text unit:text=NULL category:text=NULL short_desc:text=NULL
         extra_desc:text=NULL context:text=NULL vartype:text=NULL source:text=NULL min_val:text=NULL max_val:text=NULL

@@ -8,7 +8,7 @@ use weir_exec::advise;
 use weir_log::Step;
 use weir_plan::{
     Catalog, Constraint, Edit, Fill, Ids, Index, Object, ObjectId, Reader, Relations, RoleId,
-    SearchPath, View,
+    SearchPath, Sequence, View,
 };
 use weir_sql::ddl::{Applied, Ddl, OldRows};
 use weir_sql::{Bound, Environment, Needs, Statement};
@@ -127,6 +127,8 @@ pub struct Draft {
     is_restore: bool,
     /// Whether it [mends](Self::mend) what an earlier release has left.
     is_mend: bool,
+    /// Whether each statement has checked the new bounds of its sequences, and keeps others from drawing since.
+    pub has_checked_bounds: bool,
 }
 
 /// Keeps a table that has been filled from being swept away, for as long as some draft names it.
@@ -180,6 +182,7 @@ impl Draft {
             shadows,
             is_restore: false,
             is_mend: false,
+            has_checked_bounds: false,
         }
     }
 
@@ -356,12 +359,19 @@ impl Draft {
         objects.any(|id| matches!(id, ObjectId::Sequence(_)) && self.base.object(id).is_none())
     }
 
-    /// Whether it restarts a sequence that others can draw from.
-    pub fn restarts_a_sequence(&self) -> bool {
-        self.catalog.objects().any(|object| {
-            matches!(object, Object::Sequence(new)
-                if self.base.sequence(new.id).is_some_and(|old| old.restart != new.restart))
+    /// Whether it restarts or narrows a sequence that others can draw from, who must then wait for its commit.
+    pub fn stops_draws(&self) -> bool {
+        self.catalog.sequences().any(|new| {
+            self.base
+                .sequence(new.id)
+                .is_some_and(|old| old.restart != new.restart || new.narrows(old))
         })
+    }
+
+    /// The new definitions of the sequences that it gives narrower bounds.
+    pub fn narrowed_sequences(&self) -> impl Iterator<Item = &Arc<Sequence>> {
+        let sequences = self.catalog.sequences();
+        sequences.filter(|new| self.base.sequence(new.id).is_some_and(|old| new.narrows(old)))
     }
 
     /// Notes that the old rows have been found to meet `constraint`.
@@ -379,6 +389,7 @@ impl Draft {
         let mut merged = Draft {
             settled: self.settled.clone(),
             is_restore: self.is_restore,
+            has_checked_bounds: self.has_checked_bounds,
             ..Draft::new(step)
         };
         let mut ours = written(&self.base, &self.catalog);

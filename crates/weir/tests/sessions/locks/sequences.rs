@@ -1,4 +1,4 @@
-//! A transaction that restarts a sequence has it to itself.
+//! A transaction that restarts a sequence, or narrows its bounds, has it to itself.
 
 use super::*;
 
@@ -124,15 +124,95 @@ fn a_sequence_shows_where_it_is_to_restart() {
 }
 
 #[test]
-fn a_transaction_is_not_shown_the_value_from_before_its_own_restart() {
-    let shown = "SELECT last_value FROM child_id_seq";
-    let script = format!(
+fn a_transaction_is_shown_its_own_restart_and_draws() {
+    let shown = "SELECT s.last_value, is_called, p.last_value FROM child_id_seq s, pg_sequences p";
+    at_both_levels(&format!(
+        "a: BEGIN
+         {SERIAL}
+         a: {shown}  => (1, f, NULL)
+         a: {DRAW}; {DRAW}; {shown}  => (2, t, 2)
+         a: COMMIT; BEGIN; {RESTART} WITH 50; {shown}  => (50, f, NULL)
+         a: {DRAW}; {shown}  => (50, t, 50)
+         a: SELECT setval('child_id_seq', 60); {shown}  => (60, t, 60)
+         a: COMMIT; {shown}  => (60, t, 60)
+         a: BEGIN; ALTER SEQUENCE child_id_seq MAXVALUE 99; {shown}  => (60, t, 60)"
+    ));
+}
+
+#[test]
+fn a_bound_that_the_sequence_has_passed_is_refused() {
+    let draws = "SELECT max(nextval('child_id_seq')) FROM generate_series(1, 11)";
+    let changes = [
+        "ALTER SEQUENCE child_id_seq MAXVALUE 10",
+        "ALTER SEQUENCE child_id_seq MINVALUE 12 START 12",
+        "ALTER TABLE child ALTER id SET MAXVALUE 10",
+        "ALTER TABLE child ALTER id SET MAXVALUE 10, ADD UNIQUE (parent)",
+        "ALTER TABLE child ALTER id SET MAXVALUE 10, ALTER parent TYPE smallint",
+    ];
+    let mut scripts = Vec::from_iter(changes.map(|change| {
+        format!(
+            "{SERIAL}
+             b: {draws}  => (11)
+             a: {change}  => 22023
+             a: BEGIN; {change}  => 22023
+             a: ROLLBACK; BEGIN; {RESTART}; {draws}; {change}  => 22023
+             a: ROLLBACK
+             a: ALTER SEQUENCE child_id_seq MAXVALUE 12
+             b: {DRAW}  => (12)
+             b: {DRAW}  => 2200H
+             a: ALTER SEQUENCE child_id_seq NO MAXVALUE
+             b: {DRAW}  => (13)"
+        )
+    }));
+    scripts.push(format!(
         "{SERIAL}
-         a: BEGIN; {RESTART} WITH 50; {DRAW}; SAVEPOINT s
-         a: {shown}  => 0A000
-         a: ROLLBACK TO s; COMMIT
-         a: {shown}  => (50)
-         a: BEGIN; ALTER SEQUENCE child_id_seq MAXVALUE 99; {shown}  => (50)"
+         a: SELECT setval('child_id_seq', 40000)
+         a: ALTER TABLE child ALTER id TYPE smallint  => 22023"
+    ));
+    at_both_levels(&scripts.join("\n\n"));
+}
+
+#[test]
+fn no_draw_comes_between_the_check_of_a_bound_and_its_commit() {
+    at_both_levels(&format!(
+        "{SERIAL}
+         a: SELECT setval('child_id_seq', 8)
+         a: BEGIN; ALTER SEQUENCE child_id_seq MAXVALUE 8
+         b: {DRAW}  => waits
+         a: COMMIT  => COMMIT
+         b: => 2200H
+
+         {SERIAL}
+         b: BEGIN; SELECT setval('child_id_seq', 8)
+         a: ALTER SEQUENCE child_id_seq MAXVALUE 8  => waits
+         b: {DRAW}; COMMIT
+         a: => 22023"
+    ));
+}
+
+#[test]
+fn a_lone_query_keeps_its_sequence_until_it_has_drawn() {
+    on_weir(
+        &[SERIALIZABLE],
+        &format!(
+            "{SERIAL}
+             a: SELECT setval('child_id_seq', 8)
+             c: SELECT pg_advisory_lock(1)
+             b: SELECT CASE WHEN pg_advisory_lock(1) IS NOT NULL THEN nextval('child_id_seq') END  => waits
+             a: ALTER SEQUENCE child_id_seq MAXVALUE 8  => waits
+             c: SELECT pg_advisory_unlock(1)
+             b: => (9)
+             a: => 22023"
+        ),
     );
-    on_weir(&[READ_COMMITTED, SERIALIZABLE], &script);
+}
+
+#[test]
+fn a_new_start_does_not_move_a_sequence_that_the_transaction_has_made() {
+    at_both_levels(&format!(
+        "a: BEGIN
+         {SERIAL}
+         a: ALTER SEQUENCE child_id_seq START 7; COMMIT
+         b: {DRAW}  => (1)"
+    ));
 }
