@@ -67,9 +67,11 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [2.35](2.35-small-differences-in-writes.md): Small differences from PostgreSQL in volatile calls and chains of writes
 - [2.36](2.36-small-differences-on-the-wire.md): Small things that a driver was given otherwise than by PostgreSQL
 - [7.8](7.8-parted-worker-outlasts-the-lineage.md): A worker of an abandoned history was taken back after 128 elections
+- [16.6](16.6-cursor-gave-a-deleted-row.md): A cursor `FOR UPDATE` gave a row that its transaction had deleted
 
 ## Crashes and ways in
 
+- [16.8](16.8-released-catalog-was-used.md): A prepared locking query panicked after twenty migrations
 - [3.1](3.1-write-into-many-indexes.md): One accepted write into a table with a dozen indexes took every worker to several times `--memory`
 - [3.2](3.2-long-keys.md): Nothing bounded the key of an index
 - [3.3](3.3-messages-too-long-to-send.md): A role with no grants aborted workers, by a long salt or a wide `COPY`
@@ -589,7 +591,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [commit-does-not-wait-for-memory](new-commit-does-not-wait-for-memory.md): A `COMMIT` with deferred checks did not wait for memory
 - [execute-calls-a-replaced-function](new-execute-calls-a-replaced-function.md): The arguments of `EXECUTE` called a function that had been replaced
 - [lock-lists-pass-the-leaders-memory](new-lock-lists-pass-the-leaders-memory.md): Readers of `pg_locks` took the leader to three times its `--memory`
-- [rerun-repeats-advisory-locks](new-rerun-repeats-advisory-locks.md) (**open**): A query that waited for memory took or freed its advisory locks twice
+- [rerun-repeats-advisory-locks](new-rerun-repeats-advisory-locks.md): A query that waited for memory took or freed its advisory locks twice
 - [short-pause-fails-a-migration](new-short-pause-fails-a-migration.md): A short pause of its worker gave a migration `40001`
 - [last-value-runs-ahead](new-last-value-runs-ahead.md): A sequence showed a `last_value` that nobody had drawn
 - [rights-that-postgresql-does-not-ask](new-rights-that-postgresql-does-not-ask.md): Four statements asked for rights that PostgreSQL does not

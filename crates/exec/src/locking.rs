@@ -24,7 +24,7 @@ use crate::skip_locked::CANDIDATE_GROWTH;
 use crate::skipping_cursor::goes_row_by_row;
 use crate::slices::pace;
 use crate::step::Limit;
-use crate::{Planned, Savepoint, Transaction, Written};
+use crate::{LockedRows, Planned, Savepoint, Transaction, Written};
 
 /// A statement whose client has not been told of it. Until it is kept or undone, the transaction's reads are its own.
 pub struct Trial {
@@ -143,10 +143,10 @@ impl Transaction {
         &mut self,
         locking: &LockingQuery,
         context: &Context<'_>,
-    ) -> Result<Written> {
+    ) -> Result<(Written, LockedRows)> {
         let LockingQuery { query, targets, offset, limit, .. } = locking;
         if crate::chain::is_shut(query, context) {
-            return Ok(Written::default());
+            return Ok((Written::default(), LockedRows::new(locking, Vec::new(), 0, None, self)));
         }
         let limit = Limit { offset: offset.clone(), count: limit.clone(), ..Limit::default() };
         let (offset, end) = (limit.offset(context)?, limit.end(context)?);
@@ -177,9 +177,10 @@ impl Transaction {
             let keys = Vec::from_iter(rows.iter().map(|row| row.key(&target.key)));
             self.lock_referred_keys(target, keys, context).await?;
         }
+        let locked = LockedRows::new(locking, rows, offset, end, self);
         let rows =
-            Vec::from_iter(rows.iter().skip(offset).map(|row| row[..query.columns.len()].into()));
-        Ok(Written { count: rows.len() as u64, rows })
+            Vec::from_iter(locked.result().iter().map(|row| row[..query.columns.len()].into()));
+        Ok((Written { count: rows.len() as u64, rows }, locked))
     }
 
     /// The first `count` rows of `locking`, not counting those that its statement [has written](Self::locks_spent_row).

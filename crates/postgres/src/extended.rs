@@ -142,9 +142,9 @@ impl Connection {
 
     pub(crate) async fn execute(&mut self, name: &str, max_rows: Option<usize>) -> Result<()> {
         let mut portal = self.session.take_portal(name)?;
-        self.session.read_in_parts(max_rows.is_some() && portal.statement.is_query());
+        self.session.read_in_parts(max_rows.filter(|_| portal.statement.is_any_query()));
         let rest = self.run_portal(name, &mut portal, max_rows).await;
-        self.session.read_in_parts(false);
+        self.session.read_in_parts(None);
         self.session.put_back(name, portal, rest)
     }
 
@@ -156,10 +156,8 @@ impl Connection {
         max_rows: Option<usize>,
     ) -> Result<Option<Rows>> {
         let tentative = self.tentative.take();
-        let resumed = self.session.resume_portal(name, portal).await?;
-        if let (None, Some(count)) = (&resumed, max_rows) {
-            self.session.check_read_in_parts(&portal.statement, &portal.params, count)?;
-        }
+        let resumed =
+            self.session.resume_portal(name, portal, max_rows.unwrap_or(usize::MAX)).await?;
         let outcome = match resumed {
             Some(rows) => {
                 tentative.iter().for_each(|tentative| self.settle(tentative, portal));

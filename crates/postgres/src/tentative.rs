@@ -165,7 +165,7 @@ impl Connection {
                 started => return started,
             }
             let mut portal = self.session.take_portal(&name)?;
-            if self.session.resume_portal(&name, &mut portal).await.is_ok() {
+            if self.session.resume_portal(&name, &mut portal, 0).await.is_ok() {
                 // It was an earlier portal that failed.
                 self.session.open_portal(
                     &name,

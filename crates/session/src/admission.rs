@@ -11,7 +11,7 @@ use std::sync::Arc;
 use weir_plan::{Catalog, RoleId};
 use weir_sql::ddl::Ddl;
 use weir_sql::{Needs, Statement, usable_schemas};
-use weir_txn::statement::Binding;
+use weir_txn::statement::{Binding, LastBinding};
 use weir_types::{Error, Result, SqlState};
 
 use crate::Session;
@@ -80,7 +80,7 @@ fn goes_by_role_alone(statement: &Statement) -> bool {
 
 impl Session {
     /// Checks the role before a statement starts, by its last `binding`.
-    pub(crate) async fn admit_role(&mut self, binding: &Binding) -> Result<()> {
+    pub(crate) async fn admit_role(&mut self, binding: &LastBinding) -> Result<()> {
         if goes_by_role_alone(&binding.statement) {
             self.await_news_of_role().await?;
         }
@@ -93,7 +93,7 @@ impl Session {
                 other => matches!(other, Statement::Perform { .. }),
             };
             if !has_query {
-                self.check_still_allowed(binding)?;
+                self.check_last_allowed(binding)?;
             }
         }
         Ok(())
@@ -158,11 +158,19 @@ impl Session {
         self.authorize(&binding.needs, &binding.catalog)
     }
 
+    /// Likewise, but the needs of a binding that has been released are looked up in the session's catalog.
+    fn check_last_allowed(&self, binding: &LastBinding) -> Result<()> {
+        match binding {
+            LastBinding::Whole(binding) => self.check_still_allowed(binding),
+            LastBinding::Released(outline) => self.authorize(&outline.needs, &self.catalog()),
+        }
+    }
+
     /// The same, for work that goes on at an old snapshot. That has shown nothing to be fresh, and a worker that is cut
     /// off may have missed a `REVOKE`.
-    pub(crate) async fn confirm_allowed(&mut self, binding: &Binding) -> Result<()> {
+    pub(crate) async fn confirm_allowed(&mut self, binding: impl Into<LastBinding>) -> Result<()> {
         self.await_news_of_role().await?;
-        self.check_still_allowed(binding)
+        self.check_last_allowed(&binding.into())
     }
 
     /// Fails unless the session's identity is still valid.

@@ -94,7 +94,8 @@ impl Session {
     /// Says whether it did; if not, there is no use in offering the ones behind it.
     pub fn read_ahead(&mut self, statement: &Prepared, params: &[Value], is_alone: bool) -> bool {
         let binding = self.binding_at_hand(statement);
-        let Some((query, floor)) = self.wanted(binding.form(is_alone)) else { return false };
+        let wanted = binding.whole().and_then(|binding| self.wanted(binding.form(is_alone)));
+        let Some((query, floor)) = wanted else { return false };
         let has_room = self.enqueue(query, params, is_alone);
         if has_room {
             let may_go_back = is_alone && self.settings.current.consistency == Consistency::Bounded;
@@ -166,7 +167,7 @@ impl Session {
         matches!(self.ahead.queue.front()?.state, State::Done(Err(ReadError::Shed)))
             .then_some(())?;
         let binding = statement.binding.lock();
-        let (query, _) = self.wanted(binding.form(self.is_alone(company)))?;
+        let (query, _) = self.wanted(binding.whole()?.form(self.is_alone(company)))?;
         self.ahead.queue[0].is_for(query, params).then_some(())?;
         self.uncounted_reads += 1;
         self.ahead.pop()?.err()?.refusal()

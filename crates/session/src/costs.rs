@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use weir_sql::{Parsed, Statement};
 use weir_txn::queries::SLOW_STATEMENT;
-use weir_txn::statement::{Binding, Prepared, Source};
+use weir_txn::statement::{Binding, LastBinding, Prepared, Source};
 use weir_types::{Result, Type, Value};
 
 use crate::{Company, Input, Outcome, Session};
@@ -47,7 +47,7 @@ impl Session {
         outcome: Option<&mut Outcome>,
     ) {
         use Statement::{Chain, Delete, Insert, LockRows, Query, Update};
-        let binding = statement.last_binding();
+        let LastBinding::Whole(binding) = statement.last_binding() else { return };
         match binding.statement {
             Query { .. } if binding.reads_data => {}
             Insert(_) | Update(_) | Delete(_) | Chain { .. } | LockRows(_) => {}
@@ -101,7 +101,8 @@ impl Session {
             self.fetch(&mut rows).await?;
         }
         let (execution, binding) = (began.elapsed() - planning, statement.last_binding());
-        let forms = [&binding].into_iter().chain(&binding.without_ties);
+        let forms =
+            binding.whole().into_iter().flat_map(|it| [it].into_iter().chain(&it.without_ties));
         let reads = forms
             .filter_map(|form: &Arc<Binding>| form.view_read.as_ref().or(form.timed_read.as_ref()));
         let how = match reads.map(|read| read.take_fills()).max() {

@@ -12,9 +12,10 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use weir_exec::SkippingCursor;
+use weir_expr::Context;
 use weir_sql::Parsed;
 use weir_txn::outcome::{Outcome, Rows, Tag};
-use weir_txn::statement::{Binding, Prepared, Source, too_many_prepared};
+use weir_txn::statement::{Binding, LastBinding, Prepared, Source, too_many_prepared};
 use weir_types::{Error, HashMap, Lease, Result, Row, SqlState, Value};
 
 use self::hold::Hold;
@@ -52,9 +53,9 @@ pub struct Portal {
 enum Progress {
     Unstarted,
     /// The rest of its rows, and the binding that they come from.
-    Started(Box<Rows>, Arc<Binding>),
+    Started(Box<Rows>, LastBinding),
     /// It locks its rows as they are fetched.
-    Skipping(SkippingCursor),
+    Skipping(SkippingCursor, Arc<Binding>),
     Finished,
     /// What the next attempt to run it is told.
     Failed(Error),
@@ -190,14 +191,9 @@ impl Session {
         Ok(portal)
     }
 
-    /// The rest of a portal's rows, unless its statement is still to be run. Each part of them is
-    /// timed, and must be allowed, as a statement is.
-    pub async fn resume_portal(&mut self, name: &str, portal: &mut Portal) -> Result<Option<Rows>> {
-        self.resume_for(name, portal, usize::MAX).await
-    }
-
-    /// The same, when only `count` of them will be read.
-    async fn resume_for(
+    /// The rest of a portal's rows, of which `count` will now be read, unless its statement is still to be run. Each
+    /// part of them is timed, and must be allowed, as a statement is.
+    pub async fn resume_portal(
         &mut self,
         name: &str,
         portal: &mut Portal,
@@ -206,20 +202,25 @@ impl Session {
         self.portals.is_interleaved |= !matches!(portal.progress, Progress::Unstarted);
         match std::mem::replace(&mut portal.progress, Progress::Finished) {
             Progress::Unstarted => Ok(None),
-            Progress::Started(rows, binding) => {
+            Progress::Started(mut rows, binding) => {
                 self.start_clock();
-                Box::pin(self.confirm_allowed(&binding)).await?;
+                Box::pin(self.confirm_allowed(binding.clone())).await?;
                 Box::pin(self.confirm_undone_load()).await?;
+                if rows.depend_on_writes() && self.executor().is_some() {
+                    // The changes of a staged write are not at hand.
+                    Box::pin(self.check_can_go_on()).await?;
+                    rows.skip_changed(count, self.executor().expect("it has a snapshot"))?;
+                }
                 portal.progress = Progress::Started(Box::new(Rows::selected([])), binding);
                 Ok(Some(*rows))
             }
-            Progress::Skipping(cursor) => {
+            Progress::Skipping(cursor, binding) => {
                 self.start_clock();
-                let binding = portal.statement.last_binding();
-                Box::pin(self.confirm_allowed(&binding)).await?;
-                let fetch = self.fetch_skipping((binding, &portal.params), cursor, count);
+                Box::pin(self.confirm_allowed(binding.clone())).await?;
+                let fetch = self.fetch_skipping((binding.clone(), &portal.params), cursor, count);
                 let (rows, rest) = Box::pin(fetch).await?;
-                portal.progress = rest.map_or(Progress::Finished, Progress::Skipping);
+                portal.progress =
+                    rest.map_or(Progress::Finished, |it| Progress::Skipping(it, binding));
                 Ok(Some(rows))
             }
             Progress::Finished if portal.statement.columns().is_some() => {
@@ -249,10 +250,13 @@ impl Session {
     }
 
     fn progress_with(&self, portal: &Portal, rest: Option<Rows>) -> Result<Progress> {
-        if let Progress::Skipping(cursor) = &portal.progress {
-            return Ok(Progress::Skipping(cursor.clone()));
+        if let Progress::Skipping(cursor, binding) = &portal.progress {
+            return Ok(Progress::Skipping(cursor.clone(), binding.clone()));
         }
         let Some(mut rows) = rest else { return Ok(Progress::Finished) };
+        if portal.statement.executes().is_some() {
+            rows.ignore_writes();
+        }
         // Its plan has the parameters written in, and the transaction's later writes must leave it the earlier.
         let writes = self.executor().map_or(0, weir_exec::Transaction::bytes_copied_on_write);
         rows.charge(self.budget(), weight(&portal.params) + writes)?;
@@ -260,7 +264,7 @@ impl Session {
         Ok(Progress::Started(Box::new(rows), binding))
     }
 
-    fn binding_that_ran(&self, portal: &Portal) -> Result<Arc<Binding>> {
+    fn binding_that_ran(&self, portal: &Portal) -> Result<LastBinding> {
         Ok(match (&portal.progress, portal.statement.executes()) {
             (Progress::Started(_, binding), _) => binding.clone(),
             (_, Some(name)) => self.statement(&name)?.last_binding(),
@@ -271,13 +275,24 @@ impl Session {
     /// Starts the open transaction's queries that have been bound and not yet run. An error of one of
     /// them is kept for its turn, unless PostgreSQL would have given it to the Bind.
     pub async fn start_portals(&mut self) -> Result<()> {
+        self.start_portals_if(Prepared::is_query).await
+    }
+
+    /// Likewise, before `next` is run. Those that lock rows start out of their turn only if it may write.
+    pub(super) async fn start_portals_before(&mut self, next: &Prepared) -> Result<()> {
+        let may_write = next.last_binding().statement.writes() || next.executes().is_some();
+        self.start_portals_if(if may_write { Prepared::is_any_query } else { Prepared::is_query })
+            .await
+    }
+
+    async fn start_portals_if(&mut self, is_wanted: fn(&Prepared) -> bool) -> Result<()> {
         if self.transaction.as_ref().is_none_or(|open| open.failed) {
             return Ok(());
         }
         let unnamed = self.portals.unnamed.iter().map(|portal| ("", portal));
         let all = unnamed.chain(self.portals.named.iter().map(|(name, portal)| (&**name, portal)));
         let waiting = all.filter(|(_, portal)| {
-            matches!(portal.progress, Progress::Unstarted) && portal.statement.is_query()
+            matches!(portal.progress, Progress::Unstarted) && is_wanted(&portal.statement)
         });
         for name in Vec::from_iter(waiting.map(|(name, _)| name.to_owned())) {
             let mut portal = self.portals.take(&name).expect("it has just been found");
@@ -310,9 +325,9 @@ impl Session {
         if self.must_lock_batch(statement) {
             Box::pin(self.lock_batch(statement)).await?;
         }
-        let later = std::mem::take(&mut self.portals);
+        let later = (std::mem::take(&mut self.portals), self.first_part.take());
         let result = self.execute(statement, input, Company::Batch).await;
-        self.portals = later;
+        (self.portals, self.first_part) = later;
         result
     }
 
@@ -333,9 +348,9 @@ impl Session {
     }
 
     async fn start_query(&mut self, query: &Prepared, params: &[Value]) -> Result<Rows> {
-        let was_in_parts = std::mem::replace(&mut self.is_read_in_parts, true);
+        let first_part = self.first_part.replace(1);
         let rows = self.query(query, params, query.is_locking(), Company::Alone).await;
-        self.is_read_in_parts = was_in_parts;
+        self.first_part = first_part;
         rows
     }
 
@@ -378,7 +393,9 @@ impl Session {
         let query = self.bind_part(query, statement).await?;
         // A held cursor is run to its end by the commit.
         if !hold {
-            self.check_read_in_parts(&query, params, 1)?;
+            let (binding, context) =
+                (self.whole_binding(&query).await?, Context::new(params, self.now()));
+            binding.statement.check_read_in_parts(1, &context, &binding.catalog)?;
         }
         let query = if hold { query } else { self.stoppable(&query).await?.unwrap_or(query) };
         let (mut rows, skipping) = match self.in_block() && !hold {
@@ -388,11 +405,14 @@ impl Session {
         if hold && !self.in_block() {
             rows = self.compute_first_rows(rows, &query).await?;
         }
+        let progress = match skipping {
+            Some(cursor) => Progress::Skipping(cursor, self.whole_binding(&query).await?),
+            None => Progress::Unstarted,
+        };
         // It is never bound again, so its syntax tree need not be kept.
         let (source, columns) = (Source::new(Parsed::default(), Vec::new()), query.columns());
         let query = Prepared::new(source, query.last_binding(), columns.map(<[_]>::to_vec));
         self.open_portal(name, query, (params.into(), Formats::TEXT))?;
-        let progress = skipping.map_or(Progress::Unstarted, Progress::Skipping);
         let portal = Portal {
             progress,
             hold: if hold { Hold::Asked } else { Hold::No },
@@ -411,7 +431,7 @@ impl Session {
         statement: &Prepared,
     ) -> Result<Outcome> {
         let Portal { statement: source, progress, .. } = self.portal(name)?;
-        if matches!(progress, Progress::Unstarted) && !source.is_query() {
+        if matches!(progress, Progress::Unstarted) && !source.is_any_query() {
             return Err(Error::unsupported("FETCH or MOVE in a portal that is not a query's"));
         } else if statement.columns().is_some_and(|columns| Some(columns) != source.columns()) {
             return Err(Prepared::outdated());
@@ -421,7 +441,7 @@ impl Session {
         let (mut lease, mut fetched, mut passed) = (self.lease(), Vec::new(), 0);
         let width = portal.statement.columns().map_or(0, <[_]>::len);
         let rest = async {
-            let mut rows = match self.resume_for(name, &mut portal, count as usize).await? {
+            let mut rows = match self.resume_portal(name, &mut portal, count as usize).await? {
                 Some(rows) => rows,
                 None => self.start_query(&portal.statement, &portal.params).await?,
             };

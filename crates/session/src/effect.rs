@@ -85,7 +85,9 @@ impl Session {
         let subjects =
             calls.iter().flat_map(|call| call[others..].iter().step_by(arity).take(together));
         let shape = Shape { rows: calls.len(), together, has_later: !later.is_empty() };
-        let mut reliance = self.reliance(effect, &query, &Vec::from_iter(subjects), shape)?;
+        let ran = self.whole_binding(&query).await?;
+        let mut reliance =
+            self.reliance(effect, (&query, &ran), &Vec::from_iter(subjects), shape)?;
         let before = self.visible_settings();
         // Each call's result takes the place of its arguments.
         for (nth, call) in calls.iter_mut().enumerate() {

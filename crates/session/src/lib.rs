@@ -151,8 +151,8 @@ pub struct Session {
     has_lost_block: bool,
     /// Whether its batch is a simple query of several statements.
     is_in_script: bool,
-    /// Whether a query that starts now may be [left before its end](parts).
-    is_read_in_parts: bool,
+    /// How many rows are first asked for of a query that starts now, if it may be [left before its end](parts).
+    first_part: Option<usize>,
     /// Room for the last long text that was parsed, until the session rests.
     parsing: Option<Arc<Admission>>,
     /// Its place among the running statements, likewise.
@@ -171,7 +171,7 @@ impl Session {
             grant: worker.shares().statements.grant(),
             has_lost_block: false,
             is_in_script: false,
-            is_read_in_parts: false,
+            first_part: None,
             locks: locks::Locking::new(&worker),
             relation_locks: RelationLocks::new(&worker, 0),
             worker,
@@ -301,7 +301,7 @@ impl Session {
         // The catalog can change what a statement does, but not what kind it is. So this binding tells
         // the kind, and whatever depends on a catalog or a zone must come from the one that runs.
         let binding = statement.last_binding();
-        if binding.view_read.is_none() || self.transaction.is_some() {
+        if binding.whole().is_none_or(|it| it.view_read.is_none()) || self.transaction.is_some() {
             // Any that are left were bound and not run, and must not go on for as long as this does.
             self.ahead.clear();
         }
@@ -315,7 +315,7 @@ impl Session {
             }
         }
         if statement.may_change_what_queries_give() {
-            Box::pin(self.start_portals()).await?;
+            Box::pin(self.start_portals_before(statement)).await?;
             self.start_clock();
         }
         self.admit_role(&binding).await?;

@@ -116,7 +116,7 @@ impl Session {
         self.relation_locks.end_copy(begun.plan().table);
         // It may have let go of its locks to be run again, and a batch then makes its tables anew, under other ids.
         let anew = Copying(self.bind_source(&begun.1, &self.catalog()).await?, begun.1.clone());
-        self.confirm_allowed(&anew.0).await?;
+        self.confirm_allowed(anew.0.clone()).await?;
         if anew.plan().fields != begun.plan().fields {
             let message = "the table's columns changed while the rows were being sent";
             return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, message));

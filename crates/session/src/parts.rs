@@ -3,31 +3,27 @@
 
 use std::sync::Arc;
 
+use weir_expr::Context;
 use weir_sql::Statement;
-use weir_txn::statement::Prepared;
-use weir_types::Result;
+use weir_txn::statement::{Binding, Prepared};
+use weir_types::{Result, Value};
 
 use crate::Session;
 
 impl Session {
-    /// Says whether the queries that start from now on may be left before their ends.
+    /// Says how many rows are first asked for of the queries that start from now on, if they may be left before their ends.
     #[inline]
-    pub fn read_in_parts(&mut self, is_read_in_parts: bool) {
-        self.is_read_in_parts = is_read_in_parts;
+    pub fn read_in_parts(&mut self, first_part: Option<usize>) {
+        self.first_part = first_part;
     }
 
-    /// Refuses `query` if it would draw or lock for more rows than the `count` that are first asked for.
-    pub fn check_read_in_parts(
-        &self,
-        query: &Prepared,
-        params: &[weir_types::Value],
-        count: usize,
-    ) -> Result<()> {
-        let binding = query.last_binding();
-        binding.statement.check_read_in_parts(
+    /// Refuses a query that would draw or lock for more rows than are first asked for.
+    pub(crate) fn check_read_in_parts(&self, query: &Binding, params: &[Value]) -> Result<()> {
+        let Some(count) = self.first_part else { return Ok(()) };
+        query.statement.check_read_in_parts(
             count,
-            &weir_expr::Context::new(params, self.now()),
-            &binding.catalog,
+            &Context::new(params, self.now()),
+            &query.catalog,
         )
     }
 

@@ -12,7 +12,7 @@ use weir_plan::{Catalog, OutputColumn};
 use weir_sql::{Parsed, Statement};
 use weir_txn::footprint::COLUMN_BYTES;
 use weir_txn::running::Progress;
-use weir_txn::statement::{Binding, Prepared, Script, Source, too_many_prepared};
+use weir_txn::statement::{Binding, LastBinding, Prepared, Script, Source, too_many_prepared};
 use weir_types::datetime::Zone;
 use weir_types::{Error, HashMap, Result, SqlState, Type, Value, blocking, fuel};
 
@@ -428,11 +428,19 @@ impl Session {
         let binding = self.rebind(statement, &self.catalog()).await?;
         // A transaction keeps its catalog, but not what has been revoked since.
         if self.pinned_catalog().is_some() && binding.needs.names_a_relation() {
-            self.confirm_allowed(&binding).await?;
+            self.confirm_allowed(binding.clone()).await?;
         } else if self.transaction.is_some() {
             self.check_still_allowed(&binding)?;
         }
         Ok(binding)
+    }
+
+    /// The binding that `statement` last ran by, or its current one if that has been released.
+    pub(super) async fn whole_binding(&mut self, statement: &Prepared) -> Result<Arc<Binding>> {
+        match statement.last_binding() {
+            LastBinding::Whole(binding) => Ok(binding),
+            LastBinding::Released(_) => self.current_binding(statement).await,
+        }
     }
 
     /// The statement's binding for `catalog`.
@@ -443,8 +451,9 @@ impl Session {
     ) -> Result<Arc<Binding>> {
         // It may have waited since its statement began.
         self.check_identity(&self.worker.stream().head().state.catalog)?;
-        let binding = statement.binding.lock().clone();
-        if binding.suits(catalog, self.zone(), self.path()) {
+        if let LastBinding::Whole(binding) = statement.last_binding()
+            && binding.suits(catalog, self.zone(), self.path())
+        {
             return Ok(binding);
         }
         // As in PostgreSQL, its literals stay the instants that they were when it was prepared.
@@ -500,7 +509,7 @@ impl Session {
         let is_cached = self.worker.scripts().admits(source, binding.bytes);
         if !is_cached && binding.bytes > source.bytes {
             let lease = self.worker.session_budget().charge(binding.bytes);
-            binding.lease = Some(Arc::new(lease.map_err(|_| too_many_prepared())?));
+            binding.outline.lease = Some(Arc::new(lease.map_err(|_| too_many_prepared())?));
         }
         if is_cached && binding.view_read.is_none() {
             binding.plans =

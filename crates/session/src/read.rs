@@ -24,7 +24,7 @@ use weir_planted::Bug;
 use weir_sql::Statement;
 use weir_txn::memory::Admission;
 use weir_txn::outcome::Rows;
-use weir_txn::statement::{Binding, Prepared, plan_of};
+use weir_txn::statement::{Binding, LastBinding, Outline, Prepared, plan_of};
 use weir_txn::workspace::{Purpose, Workspace};
 use weir_types::{Position, Result, Value, blocking};
 use weir_views::{Answer, ReadError, ViewQuery};
@@ -66,7 +66,7 @@ impl Session {
         company: Company,
     ) -> Option<Rows> {
         let bound = self.binding_at_hand(statement);
-        let binding = bound.form(self.is_alone(company));
+        let binding = bound.whole()?.form(self.is_alone(company));
         if company == Company::Batch || !self.batch_admits(binding, company) {
             return None;
         }
@@ -97,14 +97,14 @@ impl Session {
     pub(super) fn binding_at_hand<'a>(
         &mut self,
         statement: &'a Prepared,
-    ) -> MutexGuard<'a, Arc<Binding>> {
+    ) -> MutexGuard<'a, LastBinding> {
         let bound = statement.binding.lock();
         if !bound.reads_data || self.find_horizon().is_none() {
             return bound;
         }
         let catalog = self.horizon.as_ref().expect("it was found").catalog();
         // Nothing yields on this path, and a pipeline may have hundreds of different statements.
-        if Arc::ptr_eq(&bound.catalog, catalog)
+        if bound.whole().is_some_and(|it| Arc::ptr_eq(&it.catalog, catalog))
             || blocking::is_slice_spent()
             || !Arc::ptr_eq(catalog, &self.catalog())
         {
@@ -127,7 +127,7 @@ impl Session {
             && self.transaction.is_none()
             && self.batch.is_none()
             && self.ahead.is_empty()
-            && binding.view_read.is_some()
+            && binding.whole().is_some_and(|it| it.view_read.is_some())
             && !binding.is_locking()
     }
 
@@ -240,10 +240,10 @@ impl Session {
         if may_draw(&statement.binding.lock()) && !self.is_read_only() {
             // An error is left to the binding that is run, which may find a newer schema.
             let binding = self.current_binding(statement).await;
-            let binding = binding.unwrap_or_else(|_| statement.last_binding());
+            let binding = binding.map_or_else(|_| statement.last_binding(), LastBinding::Whole);
             Box::pin(self.lock_sequences(&binding.relations)).await?;
         }
-        let stoppable = match self.is_read_in_parts {
+        let stoppable = match self.first_part.is_some() {
             true => Box::pin(self.stoppable(statement)).await?,
             false => None,
         };
@@ -416,12 +416,12 @@ impl Session {
     }
 
     /// Whether `auto` makes a read of `binding` strict.
-    pub(super) fn needs_latest(&self, binding: &Binding) -> bool {
+    pub(super) fn needs_latest(&self, binding: &Outline) -> bool {
         let (settings, usual) = (&self.settings.current, weir_cluster::Settings::default());
         settings.consistency == Consistency::Auto
             && settings.max_staleness <= Some(usual.max_staleness)
             && binding.reads_data
-            && !binding.reads_materialized_view()
+            && !binding.reads_materialized_view
     }
 
     /// A position that covers all that was acknowledged before the input arrived. If the log is lost, and the
@@ -524,7 +524,7 @@ fn answer_of(outcome: Result<Answer, ReadError>) -> Result<Option<Answer>> {
 }
 
 /// Whether it names a sequence, if only through a view.
-fn may_draw(binding: &Binding) -> bool {
+fn may_draw(binding: &Outline) -> bool {
     binding.relations.ids().any(|id| matches!(id, weir_plan::ObjectId::Sequence(_)))
 }
 

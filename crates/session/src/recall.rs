@@ -48,13 +48,17 @@ impl Session {
             && let Some((_, statement)) = known.iter().find(|(path, _)| path == self.path())
             && statement.source.declared == declared
             && statement.zone_other_than(self.zone()).is_none()
-            && statement.binding.lock().suits(catalog, self.zone(), self.path())
+            && statement
+                .binding
+                .lock()
+                .whole()
+                .is_some_and(|it| it.suits(catalog, self.zone(), self.path()))
         {
             return Some(statement.clone());
         }
         literals::is_select(text).then_some(())?;
         let statement = self.cached(text, declared)?;
-        let binding = statement.last_binding();
+        let binding = statement.binding.lock().whole()?.clone();
         (binding.view_read.is_some() || binding.constant.is_some()).then_some(())?;
         (binding.catalog.version() == texts.version).then_some(())?;
         if texts.bytes > KEPT_BYTES {

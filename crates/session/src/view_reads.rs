@@ -56,7 +56,7 @@ impl ViewReads {
 
     /// Whether any that is listed names no materialized view.
     pub fn any_is_of_tables(&self) -> bool {
-        self.bindings.iter().any(|binding| !binding.reads_materialized_view())
+        self.bindings.iter().any(|binding| !binding.reads_materialized_view)
     }
 
     /// The relations that they used.

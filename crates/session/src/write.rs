@@ -11,7 +11,7 @@ use weir_log::Step;
 use weir_sql::Statement;
 use weir_txn::contention::Contention;
 use weir_txn::outcome::{Outcome, Secured};
-use weir_txn::statement::{Binding, Prepared};
+use weir_txn::statement::{Binding, Outline, Prepared};
 use weir_txn::writes::{Job, Recency, Verdict};
 use weir_types::{Position, Result, SqlState};
 
@@ -51,7 +51,7 @@ impl Batching {
 }
 
 /// Whether an autocommit write must be run as a transaction is: it locks rows, or must wait for an upstream.
-fn needs_transaction(binding: &Binding) -> bool {
+fn needs_transaction(binding: &Outline) -> bool {
     binding.followed.is_some() || binding.statement.locking_queries().next().is_some()
 }
 
@@ -185,7 +185,7 @@ impl Session {
 
     fn admit_together(&self, statement: &Prepared) -> Option<Admitted<Arc<Binding>>> {
         use Statement::{Delete, Insert, Update};
-        let binding = statement.last_binding();
+        let binding = statement.binding.lock().whole()?.clone();
         let is_plain = matches!(binding.statement, Insert(_) | Update(_) | Delete(_))
             && !needs_transaction(&binding)
             && self.transaction.is_none()

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use weir_plan::{
     Catalog, ConflictAction, CopyFormat, CopyIn, Delete, Insert, LockMode, LockingQuery, ObjectId,
-    OutputColumn, Plan, Query, Relations, Update,
+    OutputColumn, Plan, Query, Relations, TableFunctionKind, Update,
 };
 use weir_types::datetime::Zone;
 use weir_types::{TableId, Type};
@@ -381,6 +381,22 @@ impl Statement {
             Statement::LockRows(query) => Some(query),
             _ => None,
         })
+    }
+
+    /// Whether it gives just the rows that it locks, in their order.
+    pub fn gives_locked_rows(&self) -> bool {
+        let Statement::Chain { steps, .. } = self else { return false };
+        let [Statement::LockRows(_), Statement::Query { query, .. }] = &steps[..] else {
+            return false;
+        };
+        let (mut plan, mut sorted_by) =
+            (&query.plan, query.order.first().map(|key| Some(key.column)));
+        while let Plan::Project { input, exprs } = plan {
+            (plan, sorted_by) = (input, sorted_by.map(|column| exprs[column?].as_column()));
+        }
+        matches!(plan, Plan::FlatMap { input, function } if function.kind == TableFunctionKind::Columns
+            && **input == Plan::unit()
+            && sorted_by.is_none_or(|column| column == Some(function.args.len())))
     }
 
     /// The subqueries that are computed before a query.

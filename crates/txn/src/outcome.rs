@@ -6,11 +6,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::time::Instant;
+use weir_exec::{LockedRows, Transaction};
 use weir_plan::{CopyFormat, OutputColumn};
 use weir_types::{Budget, Error, Lease, PackedRow, PackedRows, Result, Row, SqlState, Value};
 
 use crate::memory::Admission;
-use crate::statement::Binding;
+use crate::statement::LastBinding;
 
 /// An answer that takes no more than this, or a row that takes no more to send, needs no room.
 pub const UNCOUNTED_REPLY_BYTES: usize = 8 << 10;
@@ -134,7 +135,15 @@ struct Holdings {
     /// For a cached answer, unless it has `lease`.
     room: Option<Arc<Admission>>,
     /// The query of the cursor that the rows were fetched from, by whose grants they may be sent.
-    cursor: Option<Arc<Binding>>,
+    cursor: Option<LastBinding>,
+    locked: Option<LockedSource>,
+}
+
+/// The locked rows that a result was computed from.
+pub(crate) struct LockedSource {
+    pub queries: Vec<LockedRows>,
+    /// Whether there is one query, and the result has a row for each of its rows, in their order.
+    pub is_result: bool,
 }
 
 fn weight(rows: &[Row]) -> usize {
@@ -197,14 +206,53 @@ impl Rows {
     }
 
     /// Notes the statement of the cursor that these come from.
-    pub fn fetched_from(mut self, cursor: Arc<Binding>) -> Rows {
+    pub fn fetched_from(mut self, cursor: LastBinding) -> Rows {
         self.holdings.get_or_insert_default().cursor = Some(cursor);
         self
     }
 
     /// The statement of the cursor that these come from, if any.
-    pub fn cursor(&self) -> Option<Arc<Binding>> {
+    pub fn cursor(&self) -> Option<LastBinding> {
         self.holdings.as_ref()?.cursor.clone()
+    }
+
+    pub(crate) fn computed_from(mut self, locked: LockedSource) -> Rows {
+        self.holdings.get_or_insert_default().locked = Some(locked);
+        self
+    }
+
+    /// Whether a write of their transaction could change those that are still to be read.
+    pub fn depend_on_writes(&self) -> bool {
+        self.holdings.as_ref().is_some_and(|it| it.locked.is_some())
+    }
+
+    /// Makes them final, as they are in PostgreSQL once `EXECUTE` has stored them.
+    pub fn ignore_writes(&mut self) {
+        self.holdings.iter_mut().for_each(|it| it.locked = None);
+    }
+
+    /// Leaves out the locked rows that `transaction` has since changed, for a reader who will now read `count` rows.
+    pub fn skip_changed(&mut self, count: usize, transaction: &Transaction) -> Result<()> {
+        let Some(holdings) = &mut self.holdings else { return Ok(()) };
+        let (Some(locked), AtHand::Listed(rows, read)) = (&holdings.locked, &mut self.at_hand)
+        else {
+            return Ok(());
+        };
+        if !locked.is_result {
+            if *read == 0 || *read < rows.len() {
+                locked.queries.iter().try_for_each(|it| it.check_unchanged(transaction))?;
+            }
+            return Ok(());
+        }
+        // Those to be given move to the end of the stretch, so that each later row keeps its place.
+        let are_given = locked.queries[0].next(*read, count, transaction)?;
+        let (stretch, mut first) = (&mut rows[*read..], are_given.len());
+        for at in (0..are_given.len()).rev().filter(|&at| are_given[at]) {
+            first -= 1;
+            stretch.swap(at, first);
+        }
+        *read += first;
+        Ok(())
     }
 
     /// Gives them a tag other than `SELECT`.

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use weir_cluster::CommitRequest;
-use weir_exec::{RowStream, Snapshot, Transaction, Written};
+use weir_exec::{LockedRows, RowStream, Snapshot, Transaction, Written};
 use weir_expr::Context;
 use weir_log::{Refusal, Step};
 use weir_plan::{Catalog, ObjectId, Read, Redo, Relations};
@@ -22,7 +22,7 @@ use crate::Gateway;
 use crate::grant::MemoryGrant;
 use crate::input::Input;
 use crate::locks::{LockMark, Locker};
-use crate::outcome::{Outcome, Rows, Tag};
+use crate::outcome::{LockedSource, Outcome, Rows, Tag};
 use crate::pins::Pin;
 use crate::prefetch::Prefetcher;
 use crate::statement::Binding;
@@ -252,9 +252,11 @@ impl Workspace {
         self.admit(binding)?;
         let transaction = &mut self.transaction;
         transaction.keep_plans_in(binding.plans.clone());
+        let mut locked = Vec::new();
         let written = match (statement, input) {
             (Statement::Chain { steps, main, kind }, _) => {
-                Box::pin(run_chain(transaction, steps, (*main, *kind), context)).await?
+                Box::pin(run_chain(transaction, steps, (*main, *kind), &mut locked, context))
+                    .await?
             }
             (Statement::CopyIn(copy), Input::Rows(_, lines)) => {
                 transaction.copy(copy, lines, context).await?
@@ -267,7 +269,15 @@ impl Workspace {
         };
         let tag = Tag::counted(verb(statement), written.count);
         Ok(match statement.columns() {
-            Some(_) => Outcome::Rows(Rows::selected(written.rows).tagged(tag)),
+            // PostgreSQL too runs a write to its end before it gives a row.
+            Some(_) if statement.writes() => {
+                Outcome::Rows(Rows::selected(written.rows).tagged(tag))
+            }
+            Some(_) => {
+                let source =
+                    LockedSource { queries: locked, is_result: statement.gives_locked_rows() };
+                Outcome::Rows(Rows::selected(written.rows).tagged(tag).computed_from(source))
+            }
             None => Outcome::Done(tag),
         })
     }
@@ -384,11 +394,12 @@ async fn run_write(
     }
 }
 
-/// Runs the steps of a [`Statement::Chain`], and gives what the main one comes to.
+/// Runs the steps of a [`Statement::Chain`], and gives what the main one comes to. It adds to the rows that are `locked`.
 async fn run_chain(
     transaction: &mut Transaction,
     steps: &[Statement],
     (main, kind): (usize, ChainKind),
+    locked: &mut Vec<LockedRows>,
     context: &Context<'_>,
 ) -> Result<Written> {
     let (mut chain, mut params) = (transaction.chain(), context.params.to_vec());
@@ -397,7 +408,11 @@ async fn run_chain(
         let context = &Context::new(&params, context.now);
         let written = match step {
             Statement::Query { query, .. } => chain.collect(query, context).await?,
-            Statement::LockRows(query) => chain.lock_rows(query, context).await?,
+            Statement::LockRows(query) => {
+                let (written, rows) = chain.lock_rows(query, context).await?;
+                locked.push(rows);
+                written
+            }
             write => run_write(&mut chain, write, context).await?,
         };
         params.extend(weir_exec::arrays_of(&written.rows, step.columns().map_or(0, <[_]>::len)));

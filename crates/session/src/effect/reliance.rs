@@ -5,9 +5,9 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use weir_expr::Expr;
-use weir_plan::{JoinKind, Plan, SearchPath};
+use weir_plan::{Catalog, JoinKind, Plan, SearchPath};
 use weir_sql::{Bound, Effect, Environment, Parsed, Statement, SystemTable};
-use weir_txn::statement::{Prepared, Source, plan_of};
+use weir_txn::statement::{Binding, Prepared, Source, plan_of};
 use weir_types::datetime::Zone;
 use weir_types::{Error, HashSet, Result, Value};
 
@@ -66,11 +66,12 @@ impl Environment for Recorder<'_> {
 /// Binds `parsed`, which is `query` or a part of it. Also gives the name of each setting, as often as it was read.
 fn record(
     (parsed, query): (&Parsed, &Prepared),
+    catalog: &Catalog,
     settings: &VisibleSettings,
     path: SearchPath,
 ) -> Result<(Bound, Vec<String>)> {
     let recorder = Recorder { settings, path, names: RefCell::default() };
-    let bound = weir_sql::bind(parsed, &query.last_binding().catalog, query.params(), &recorder)?;
+    let bound = weir_sql::bind(parsed, catalog, query.params(), &recorder)?;
     Ok((bound, recorder.names.into_inner()))
 }
 
@@ -84,6 +85,7 @@ fn refusal(what: &str) -> Error {
 
 /// What the rows of a query have taken from the settings, and no `set_config` before the last may change.
 pub(super) struct Reliance {
+    catalog: Arc<Catalog>,
     settings: VisibleSettings,
     names: Vec<String>,
     statement: Statement,
@@ -92,26 +94,32 @@ pub(super) struct Reliance {
 }
 
 impl Reliance {
-    fn of(query: &Prepared, settings: VisibleSettings, rows: usize) -> Result<Reliance> {
+    fn of(
+        query: &Prepared,
+        catalog: Arc<Catalog>,
+        settings: VisibleSettings,
+        rows: usize,
+    ) -> Result<Reliance> {
         let (parsed, path) = (&query.source.parsed, settings.path());
-        let (bound, mut names) = record((parsed, query), &settings, path.clone())?;
+        let (bound, mut names) = record((parsed, query), &catalog, &settings, path.clone())?;
         // What is computed before the first call cannot see any, in PostgreSQL either.
         let before = [parsed.fenced_sources().filter(|_| rows == 1), parsed.listed_settings()];
         let before = before.into_iter().flatten();
-        let before = before.filter_map(|it| record((&it, query), &settings, path.clone()).ok());
+        let before =
+            before.filter_map(|it| record((&it, query), &catalog, &settings, path.clone()).ok());
         for name in before.flat_map(|(_, names)| names) {
             if let Some(at) = names.iter().position(|it| *it == name) {
                 names.swap_remove(at);
             }
         }
         names.extend(bound.zone.map(|_| "timezone".to_owned()));
-        Ok(Reliance { settings, names, statement: bound.statement, path })
+        Ok(Reliance { catalog, settings, names, statement: bound.statement, path })
     }
 
     /// Fails if `query` could have other rows under the settings that there are `now`. The error undoes those.
     pub fn check(&mut self, now: &VisibleSettings, query: &Prepared) -> Result<()> {
         let binds_alike = |settings| {
-            record((&query.source.parsed, query), settings, now.path())
+            record((&query.source.parsed, query), &self.catalog, settings, now.path())
                 .is_ok_and(|(bound, _)| plans_of(&bound.statement).eq(plans_of(&self.statement)))
         };
         // The values of `pg_settings` are asked for even if only its names are used.
@@ -143,7 +151,8 @@ impl Session {
         // `current_user` gives the new role.
         let old = SearchPath { role: now.path().role, ..before.path() };
         if old != now.path() {
-            let bound = |path| record((arguments, statement), &now, path);
+            let catalog = self.catalog();
+            let bound = |path| record((arguments, statement), &catalog, &now, path);
             let ((old, names), new) = (bound(old)?, bound(now.path()));
             let asks_for_path = names.iter().any(|it| it == "search_path");
             let is_alike = |new: &Bound| plans_of(&new.statement).eq(plans_of(&old.statement));
@@ -165,18 +174,20 @@ impl Session {
     pub(super) fn reliance(
         &self,
         effect: Effect,
-        query: &Prepared,
+        (query, binding): (&Prepared, &Binding),
         subjects: &[&Value],
         shape: Shape,
     ) -> Result<Option<Box<Reliance>>> {
-        let binding = query.last_binding();
         let operators = || plans_of(&binding.statement).flat_map(Plan::operators);
         let reads_clock = |expr: &Expr| matches!(expr, Expr::Call(function, _) if function.name() == "clock_timestamp");
         match effect {
             _ if shape.rows == 0 || !shape.has_arguments_after(0, 0) => Ok(None),
-            Effect::SetConfig => {
-                Ok(Some(Box::new(Reliance::of(query, self.visible_settings(), shape.rows)?)))
-            }
+            Effect::SetConfig => Ok(Some(Box::new(Reliance::of(
+                query,
+                binding.catalog.clone(),
+                self.visible_settings(),
+                shape.rows,
+            )?))),
             Effect::SetValue if uses_sequences(operators(), subjects, shape) => {
                 Err(refusal("using a sequence that an earlier setval of this query changes"))
             }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use weir_cluster::CommitRequest;
 use weir_log::Step;
 use weir_plan::{Catalog, Consulted, Object};
-use weir_txn::statement::Binding;
+use weir_txn::statement::{Binding, Outline};
 use weir_types::{Position, Result};
 
 use super::expired;
@@ -115,7 +115,7 @@ impl Session {
     }
 
     /// Gives a transaction's query of no table the schema that one of a table would get.
-    pub(crate) async fn renew_schema(&mut self, binding: &Binding) -> Result<()> {
+    pub(crate) async fn renew_schema(&mut self, binding: &Outline) -> Result<()> {
         let guard = self.guard.clone();
         let Some(known) = self.snapshot_catalog().map(|catalog| catalog.version()) else {
             // One that is read-only must not fail, so it stays where it has looked.

@@ -3,28 +3,12 @@
 use std::sync::Arc;
 
 use weir_exec::SkippingCursor;
-use weir_plan::{Catalog, Plan, TableFunctionKind};
-use weir_sql::Statement;
+use weir_plan::Catalog;
 use weir_txn::outcome::{Outcome, Rows};
 use weir_txn::statement::{Binding, Prepared};
 use weir_types::{Error, Result, SqlState, TableId, Type, Value};
 
 use crate::{Company, Input, Session};
-
-/// Whether `statement` gives just the rows that it locks, in their order.
-fn gives_locked_rows(statement: &Statement) -> bool {
-    let Statement::Chain { steps, .. } = statement else { return false };
-    let [Statement::LockRows(_), Statement::Query { query, .. }] = &steps[..] else {
-        return false;
-    };
-    let (mut plan, mut sorted_by) = (&query.plan, query.order.first().map(|key| Some(key.column)));
-    while let Plan::Project { input, exprs } = plan {
-        (plan, sorted_by) = (input, sorted_by.map(|column| exprs[column?].as_column()));
-    }
-    matches!(plan, Plan::FlatMap { input, function } if function.kind == TableFunctionKind::Columns
-        && **input == Plan::unit()
-        && sorted_by.is_none_or(|column| column == Some(function.args.len())))
-}
 
 /// A binding has an enum's labels written in, so it could not read a row that has been given a newer one.
 fn locks_an_enum(binding: &Binding) -> bool {
@@ -50,8 +34,8 @@ impl Session {
         query: &Prepared,
         params: &[Value],
     ) -> Result<(Rows, Option<SkippingCursor>)> {
-        let binding = query.last_binding();
-        if !gives_locked_rows(&binding.statement) || locks_an_enum(&binding) {
+        let binding = self.whole_binding(query).await?;
+        if !binding.statement.gives_locked_rows() || locks_an_enum(&binding) {
             return Ok((self.query(query, params, false, Company::Alone).await?, None));
         }
         self.ensure_snapshot().await?;

@@ -211,7 +211,7 @@ impl Session {
     }
 
     /// Fails if a transaction that has a snapshot can only end.
-    pub(super) async fn check_can_go_on(&mut self) -> Result<()> {
+    pub(crate) async fn check_can_go_on(&mut self) -> Result<()> {
         if self.data().is_torn {
             return Err(concurrent_change());
         }

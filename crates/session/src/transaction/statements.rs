@@ -71,11 +71,12 @@ impl Session {
         input: &Input,
     ) -> Result<Outcome> {
         let is_fresh = self.pinned_catalog().is_none() || self.is_read_committed();
-        match self.may_go_by_locks(&statement.last_binding()) {
+        match statement.last_binding().whole().is_some_and(|it| self.may_go_by_locks(it)) {
             true => self.ensure_unproved_snapshot().await?,
             false => self.ensure_snapshot().await?,
         }
         let binding = self.admit(statement, Some(input)).await?;
+        self.check_read_in_parts(&binding, input.params())?;
         let outcome = match self.has_changed_catalog() {
             true => Box::pin(self.write_in_migration(statement, binding, input)).await,
             false => self.write_for_replay((statement, binding), input, is_fresh).await,

@@ -1,6 +1,7 @@
 //! A statement that is bound to one catalog, with what can be told from its plan.
 
-use std::sync::{Arc, LazyLock};
+use std::ops::Deref;
+use std::sync::Arc;
 
 use weir_exec::PlanCache;
 use weir_plan::{Catalog, Consulted, Delete, Insert, Plan, Query, Relations, SearchPath, Update};
@@ -14,14 +15,30 @@ use crate::followed::FollowedTables;
 use crate::outcome::Tag;
 use crate::writes;
 
-/// The catalog of a binding that has let go of its own. No session ever sees it.
-pub(super) static NO_CATALOG: LazyLock<Arc<Catalog>> = LazyLock::new(Arc::default);
-
 /// A statement bound to one catalog.
 pub struct Binding {
     /// The catalog that its names were resolved in.
     pub catalog: Arc<Catalog>,
-    /// A position at which `catalog` is in force. Reads must not be from before it.
+    /// What the binder has read of the catalog.
+    pub consulted: Consulted,
+    /// Present if it is a query whose answers can be cached.
+    pub view_read: Option<Arc<ViewQuery>>,
+    /// Present instead if it would be, but that it calls `now()`.
+    pub timed_read: Option<Arc<ViewQuery>>,
+    /// Its one row, if that is of short literals. Pools test their connections with `SELECT 1`.
+    pub constant: Option<PackedRows>,
+    /// The plans that its runs share, if it has no `view_read`.
+    pub plans: Option<Arc<PlanCache>>,
+    /// What is run instead, unless it is a transaction of its own. See [`Bound::without_ties`].
+    pub without_ties: Option<Arc<Binding>>,
+    /// All the rest.
+    pub outline: Outline,
+}
+
+/// The part of a [`Binding`] that keeps no catalog alive. It describes the statement, but cannot be run.
+#[derive(Clone)]
+pub struct Outline {
+    /// A position at which the catalog is in force. Reads must not be from before it.
     pub since: Position,
     /// The session's time zone, if the statement depends on it.
     pub(super) zone: Option<Zone>,
@@ -29,8 +46,6 @@ pub struct Binding {
     pub(super) reads_settings: bool,
     /// Whether it asks about the schema, as `to_regclass` does.
     pub reads_catalog: bool,
-    /// What the binder has read of the catalog.
-    pub consulted: Consulted,
     /// What it does.
     pub statement: Statement,
     /// The types of its parameters.
@@ -44,48 +59,68 @@ pub struct Binding {
     /// Whether it is a query that names a table or a view. That follows from its text, so it holds in
     /// every catalog: a view that reads no table may be replaced by one that does.
     pub reads_data: bool,
-    /// Present if it is a query whose answers can be cached.
-    pub view_read: Option<Arc<ViewQuery>>,
-    /// Present instead if it would be, but that it calls `now()`.
-    pub timed_read: Option<Arc<ViewQuery>>,
-    /// Its one row, if that is of short literals. Pools test their connections with `SELECT 1`.
-    pub constant: Option<PackedRows>,
-    /// The plans that its runs share, if it has no `view_read`.
-    pub plans: Option<Arc<PlanCache>>,
-    /// What is run instead, unless it is a transaction of its own. See [`Bound::without_ties`].
-    pub without_ties: Option<Arc<Binding>>,
-    /// About what it takes.
+    /// Whether it is a query of a materialized view, among other things or not.
+    pub reads_materialized_view: bool,
+    /// About what its binding takes.
     pub bytes: usize,
     /// For those bytes, if they are too many for the cache and far more than its text would suggest.
     pub lease: Option<Arc<Lease>>,
 }
 
+/// What a prepared statement keeps of its last binding. Another thread may release that at any time.
+#[derive(Clone)]
+pub enum LastBinding {
+    /// All of it.
+    Whole(Arc<Binding>),
+    /// Its catalog was too old to keep, so the statement must be bound again before it is run.
+    Released(Arc<Outline>),
+}
+
+impl LastBinding {
+    /// The binding, unless it has been released.
+    #[inline]
+    pub fn whole(&self) -> Option<&Arc<Binding>> {
+        match self {
+            LastBinding::Whole(binding) => Some(binding),
+            LastBinding::Released(_) => None,
+        }
+    }
+}
+
+impl From<Arc<Binding>> for LastBinding {
+    fn from(binding: Arc<Binding>) -> LastBinding {
+        LastBinding::Whole(binding)
+    }
+}
+
+impl Deref for LastBinding {
+    type Target = Outline;
+
+    #[inline]
+    fn deref(&self) -> &Outline {
+        match self {
+            LastBinding::Whole(binding) => binding,
+            LastBinding::Released(outline) => outline,
+        }
+    }
+}
+
+impl Deref for Binding {
+    type Target = Outline;
+
+    #[inline]
+    fn deref(&self) -> &Outline {
+        &self.outline
+    }
+}
+
 impl Binding {
-    /// The database, role and search path that it is for.
-    pub fn path(&self) -> &SearchPath {
-        &self.path
-    }
-
-    /// Whether it has asked about its session, and so is good for one run only.
-    pub fn reads_settings(&self) -> bool {
-        self.reads_settings
-    }
-
     /// Whether it is right for `catalog`, in a session with this `zone` and `path`.
     pub fn suits(&self, catalog: &Arc<Catalog>, zone: &Zone, path: &SearchPath) -> bool {
         Arc::ptr_eq(&self.catalog, catalog)
             && !self.reads_settings
             && self.path == *path
             && self.zone.as_ref().is_none_or(|own| own == zone)
-    }
-
-    /// Whether it is a query of a materialized view, among other things or not.
-    pub fn reads_materialized_view(&self) -> bool {
-        let is_kept = |plan: &Plan| matches!(plan, Plan::View { id, .. } if self.catalog.view(*id).is_none_or(|it| it.materialized));
-        match &self.view_read {
-            Some(read) => !read.program.is_of_tables(),
-            None => operators_of(&self.statement).any(is_kept),
-        }
     }
 
     /// The form of it to run. Only a statement that is a transaction of its own may leave ties.
@@ -104,33 +139,29 @@ impl Binding {
                 Some(form) => Some(Arc::new(form.carried_to(catalog, since)?)),
                 None => None,
             },
-            followed: FollowedTables::of(&self.relations, catalog),
             catalog: catalog.clone(),
-            since,
-            ..self.without_catalog()
-        })
-    }
-
-    /// The same statement, which still tells its kind and its columns, but suits no catalog and keeps none.
-    pub(super) fn without_catalog(&self) -> Binding {
-        Binding {
-            catalog: NO_CATALOG.clone(),
-            zone: self.zone.clone(),
-            path: self.path.clone(),
             consulted: self.consulted.clone(),
-            statement: self.statement.clone(),
-            params: self.params.clone(),
-            needs: self.needs.clone(),
-            relations: self.relations.clone(),
-            followed: self.followed.clone(),
-            view_read: None,
+            timed_read: None,
             constant: None,
             plans: None,
-            timed_read: None,
-            without_ties: None,
-            lease: self.lease.clone(),
-            ..*self
-        }
+            outline: Outline {
+                followed: FollowedTables::of(&self.relations, catalog),
+                since,
+                ..self.outline.clone()
+            },
+        })
+    }
+}
+
+impl Outline {
+    /// The database, role and search path that it is for.
+    pub fn path(&self) -> &SearchPath {
+        &self.path
+    }
+
+    /// Whether it has asked about its session, and so is good for one run only.
+    pub fn reads_settings(&self) -> bool {
+        self.reads_settings
     }
 
     /// Whether it is a query with `FOR UPDATE` or the like.
@@ -157,6 +188,18 @@ pub(super) fn reads_data(statement: &Statement, needs: &Needs) -> bool {
     let is_relation = |plan: &Plan| matches!(plan, Plan::Table { .. } | Plan::View { .. });
     matches!(statement, Statement::Query { .. } | Statement::CopyOut { .. })
         && (needs.names_a_relation() || operators_of(statement).any(is_relation))
+}
+
+pub(super) fn reads_materialized_view(
+    statement: &Statement,
+    view_read: Option<&ViewQuery>,
+    catalog: &Catalog,
+) -> bool {
+    let is_kept = |plan: &Plan| matches!(plan, Plan::View { id, .. } if catalog.view(*id).is_none_or(|it| it.materialized));
+    match view_read {
+        Some(read) => !read.program.is_of_tables(),
+        None => operators_of(statement).any(is_kept),
+    }
 }
 
 pub(super) fn constant_row(statement: &Statement, needs: &Needs) -> Option<PackedRows> {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::{Mutex, MutexGuard};
 use weir_types::{HashMap, Type};
 
-use super::binding::{Binding, NO_CATALOG};
+use super::binding::{Binding, LastBinding, Outline};
 use super::{Prepared, Script, Source};
 
 /// Longer texts are mostly data, and unlikely to come again.
@@ -62,16 +62,16 @@ impl ScriptCache {
         if self.swept.fetch_update(Relaxed, Relaxed, is_due).is_err() {
             return;
         }
-        // Many statements may share a binding, and must go on doing so. The old one is kept until the end,
+        let is_old = |binding: &Binding| binding.catalog.version() + KEPT_VERSIONS <= latest;
+        // Many statements may share a binding, and must then share its outline. The binding is kept until the end,
         // so that no other can come to have its address.
-        let mut released = HashMap::<usize, (Arc<Binding>, Arc<Binding>)>::default();
-        let mut release = |binding: &mut Arc<Binding>| {
-            let catalog = &binding.catalog;
-            if catalog.version() + KEPT_VERSIONS <= latest && !Arc::ptr_eq(catalog, &NO_CATALOG) {
+        let mut released = HashMap::<usize, (Arc<Binding>, Arc<Outline>)>::default();
+        let mut release = |last: &mut LastBinding| {
+            if let Some(binding) = last.whole().filter(|binding| is_old(binding)) {
                 let entry = released.entry(Arc::as_ptr(binding).addr());
                 let pair =
-                    entry.or_insert_with(|| (binding.clone(), Arc::new(binding.without_catalog())));
-                *binding = pair.1.clone();
+                    entry.or_insert_with(|| (binding.clone(), Arc::new(binding.outline.clone())));
+                *last = LastBinding::Released(pair.1.clone());
             }
         };
         let named = Vec::from_iter(self.named.lock().iter().filter_map(Weak::upgrade));
@@ -81,7 +81,7 @@ impl ScriptCache {
         sources.extend(scripts.flat_map(|script| script.iter().cloned()));
         drop(generations);
         named.iter().for_each(|statement| release(&mut statement.binding.lock()));
-        sources.iter().for_each(|source| source.latest.lock().iter_mut().for_each(&mut release));
+        sources.iter().for_each(|source| source.latest.lock().retain(|binding| !is_old(binding)));
     }
 
     /// Lets others share `source`, which is all of `text`, for as long as it lives.

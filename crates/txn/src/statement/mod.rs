@@ -10,7 +10,7 @@ mod prepared;
 mod source;
 mod unverified;
 
-pub use self::binding::{Binding, plan_of, query_of};
+pub use self::binding::{Binding, LastBinding, Outline, plan_of, query_of};
 pub use self::cache::ScriptCache;
 pub use self::prepared::{Prepared, Repetition, too_many_prepared};
 pub use self::source::{Script, Source};

@@ -10,7 +10,7 @@ use weir_sql::{Effect, Statement};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, Lease, Result, SqlState, Type, prefetch_value};
 
-use super::binding::Binding;
+use super::binding::{Binding, LastBinding};
 use super::source::{KEPT_PATHS, Source};
 use crate::footprint::COLUMN_BYTES;
 
@@ -40,7 +40,7 @@ pub struct Prepared {
     /// What it is bound from.
     pub source: Arc<Source>,
     /// Kept here as well as in the source, so that reads on different threads share no lock.
-    pub binding: Mutex<Arc<Binding>>,
+    pub binding: Mutex<LastBinding>,
     signature: Arc<Signature>,
     /// The time zone that it was prepared in, if it depends on that.
     zone: Option<Zone>,
@@ -55,9 +55,10 @@ impl Prepared {
     /// A statement with its first binding.
     pub fn new(
         source: Arc<Source>,
-        binding: Arc<Binding>,
+        binding: impl Into<LastBinding>,
         columns: Option<Vec<OutputColumn>>,
     ) -> Arc<Prepared> {
+        let binding = binding.into();
         let zone = source.literal_zone.clone().or_else(|| binding.zone.clone());
         let signature = Signature { params: binding.params.clone(), columns }.shared_by(&source);
         let bytes = source.bytes + if binding.lease.is_some() { 0 } else { binding.bytes };
@@ -88,16 +89,17 @@ impl Prepared {
     /// cache by their next turn, and each of these parts would otherwise be waited for by itself.
     #[inline]
     pub fn prefetch(&self) {
-        let binding = self.binding.lock();
         prefetch_value(&*self.signature);
-        prefetch_value(&**binding);
-        binding.view_read.as_deref().inspect(|read| prefetch_value(*read));
+        if let Some(binding) = self.binding.lock().whole() {
+            prefetch_value(&**binding);
+            binding.view_read.as_deref().inspect(|read| prefetch_value(*read));
+        }
         self.params().first().inspect(|ty| prefetch_value(*ty));
         self.columns().inspect(|all| prefetch_value(&all[..all.len().min(PREFETCHED_COLUMNS)]));
     }
 
     /// The binding that it was last run by, or else prepared with.
-    pub fn last_binding(&self) -> Arc<Binding> {
+    pub fn last_binding(&self) -> LastBinding {
         self.binding.lock().clone()
     }
 
@@ -154,7 +156,7 @@ impl Prepared {
 
     /// A number that is the same for two statements, while both live, only if they share their memory.
     pub fn identity(&self) -> usize {
-        Arc::as_ptr(&self.binding.lock()).addr()
+        std::ptr::from_ref(&**self.binding.lock()).addr()
     }
 
     /// The error for a statement whose description the catalog has made untrue.
@@ -172,7 +174,7 @@ impl Prepared {
         if new.columns() != old.columns() || !is_run_alike {
             return Err(Prepared::outdated());
         }
-        *current = binding.clone();
+        *current = binding.clone().into();
         Ok(binding)
     }
 
@@ -196,7 +198,14 @@ impl Prepared {
         matches!(self.binding.lock().statement, Statement::Empty)
     }
 
-    /// Whether it is a SELECT or the like.
+    /// Whether it is a SELECT or the like that writes nothing, though it may lock the rows of tables.
+    pub fn is_any_query(&self) -> bool {
+        let statement = &self.binding.lock().statement;
+        matches!(statement, Statement::Query { .. } | Statement::Chain { .. })
+            && !statement.writes()
+    }
+
+    /// Whether it is such a query, and locks no row of a table.
     pub fn is_query(&self) -> bool {
         matches!(self.binding.lock().statement, Statement::Query { .. })
     }

@@ -9,7 +9,9 @@ use weir_types::datetime::Zone;
 use weir_types::{Lease, Position, Result, Type, panics};
 use weir_views::ViewQuery;
 
-use super::binding::{Binding, constant_row, query_of, reads_data};
+use super::binding::{
+    Binding, Outline, constant_row, query_of, reads_data, reads_materialized_view,
+};
 use super::prepared::Signature;
 use super::unverified;
 use crate::followed::FollowedTables;
@@ -144,27 +146,35 @@ impl Source {
                 });
                 let mut view_read =
                     carried.or_else(|| ViewQuery::of(query?, &catalog)).map(Arc::new);
+                let timed_read = view_read.take_if(|read| read.program.calls_now());
                 Binding {
-                    bytes: footprint::of_statement(&statement, &catalog),
-                    plans: None,
-                    lease: None,
-                    without_ties: None,
-                    timed_read: view_read.take_if(|read| read.program.calls_now()),
-                    view_read,
-                    constant: constant_row(&statement, &needs),
-                    followed: FollowedTables::of(&relations, &catalog),
-                    reads_data: reads_data(&statement, &needs),
                     catalog: catalog.clone(),
-                    since,
-                    zone: zone.clone(),
-                    path: path.clone(),
-                    reads_settings,
-                    reads_catalog,
                     consulted: consulted.clone(),
-                    statement,
-                    params,
-                    needs,
-                    relations,
+                    constant: constant_row(&statement, &needs),
+                    plans: None,
+                    without_ties: None,
+                    outline: Outline {
+                        bytes: footprint::of_statement(&statement, &catalog),
+                        lease: None,
+                        followed: FollowedTables::of(&relations, &catalog),
+                        reads_data: reads_data(&statement, &needs),
+                        reads_materialized_view: reads_materialized_view(
+                            &statement,
+                            view_read.as_deref(),
+                            &catalog,
+                        ),
+                        since,
+                        zone: zone.clone(),
+                        path: path.clone(),
+                        reads_settings,
+                        reads_catalog,
+                        statement,
+                        params,
+                        needs,
+                        relations,
+                    },
+                    timed_read,
+                    view_read,
                 }
             };
         let without_ties = without_ties.map(|statement| {
@@ -177,9 +187,9 @@ impl Source {
                 relations.clone(),
             ))
         });
-        let binding = binding_of(statement, earlier, params, needs, relations);
-        let bytes = binding.bytes + without_ties.as_ref().map_or(0, |other| other.bytes);
-        Ok(Binding { bytes, without_ties, ..binding })
+        let mut binding = binding_of(statement, earlier, params, needs, relations);
+        binding.outline.bytes += without_ties.as_ref().map_or(0, |other| other.bytes);
+        Ok(Binding { without_ties, ..binding })
     }
 }
 

@@ -19,6 +19,37 @@ fn start() -> (Cluster, Client, Client) {
 }
 
 #[test]
+fn a_statement_that_has_let_go_of_its_catalog_runs_as_before() {
+    let (_cluster, _admin, mut client) = start();
+    let texts = [
+        "SELECT n FROM t WHERE id = 1 FOR UPDATE",
+        "SELECT n, pg_try_advisory_xact_lock(n) FROM t WHERE id = 1 FOR UPDATE",
+        "SELECT set_config('search_path', 'public', true), set_config('app.n', (1::amount)::text, true)",
+        "UPDATE t SET n = n WHERE id = 1",
+        "SELECT n FROM t ORDER BY id",
+    ];
+    client.must("CREATE DOMAIN amount AS int");
+    for (name, text) in texts.iter().enumerate() {
+        client.exchange(&[parse(&name.to_string(), text), sync()], 1);
+    }
+    let run_each = |client: &mut Client| {
+        let run = |name: usize| {
+            let frames = [bind("p", &name.to_string(), &[], 0), execute("p", 1), execute("p", 1)];
+            client.must("BEGIN ISOLATION LEVEL READ COMMITTED");
+            let parts = if texts[name].starts_with("SELECT") { 3 } else { 2 };
+            let reply = client.exchange(&[&frames[..parts], &[sync()]].concat(), 1);
+            client.must("ROLLBACK");
+            reply
+        };
+        Vec::from_iter((0..texts.len()).map(run))
+    };
+    let before = run_each(&mut client);
+    assert!(before.iter().all(|it| !it.contains("ERROR")), "{before:?}");
+    (0..20).for_each(|it| client.must(&format!("CREATE TABLE other{it} (id int PRIMARY KEY)")));
+    assert_eq!(run_each(&mut client), before);
+}
+
+#[test]
 fn a_batch_that_is_run_again_beside_a_new_column_commits_whole() {
     let (_cluster, mut admin, mut client) = start();
     admin.must("CREATE TABLE lock (id int PRIMARY KEY); INSERT INTO lock VALUES (1)");

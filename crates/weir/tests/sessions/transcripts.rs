@@ -51,6 +51,28 @@ impl Pair {
 }
 
 #[test]
+fn a_locking_portal_skips_the_rows_that_its_transaction_has_changed() {
+    let mut pair = Pair::start();
+    let locking = "SELECT id, name FROM t ORDER BY id FOR UPDATE";
+    pair.script(&format!("PREPARE stored AS {locking}"));
+    for text in [locking, "EXECUTE stored"] {
+        for first in
+            [Some(execute("p", 1)), None].into_iter().take(1 + usize::from(text == locking))
+        {
+            pair.script("BEGIN");
+            let opening = [parse("", text), bind("p", "", &[], 0)].into_iter().chain(first);
+            pair.both(&Vec::from_iter(opening.chain([sync()])), 1);
+            pair.script("DELETE FROM t WHERE id = 2; UPDATE t SET name = 'new' WHERE id = 3; INSERT INTO t VALUES (7, 1, 'g')");
+            pair.both(&[execute("p", 2), sync()], 1);
+            pair.script("DELETE FROM t WHERE id = 6");
+            pair.both(&[execute("p", 0), sync()], 1);
+            pair.script("ROLLBACK");
+        }
+    }
+    pair.finish();
+}
+
+#[test]
 fn notifications_are_sent_at_commit_once_each_and_in_order() {
     let mut pair = Pair::start();
     pair.script(

@@ -14,6 +14,7 @@
 
 mod advisory;
 mod crowds;
+mod cursors;
 mod failures;
 mod isolation;
 mod needed;
