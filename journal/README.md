@@ -161,6 +161,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [running-a-file-once](running-a-file-once.md): running a file once.
 - [mending-what-0.2-stored](mending-what-0.2-stored.md): the upgrade plans views again, and marks the constraints that are false.
 - [verifying-before-serving](verifying-before-serving.md): no cluster is shared with 0.2, and its folders are served only once they have been verified.
+- [collations-of-an-upstream](collations-of-an-upstream.md): what would go by a collation or a type that Weir lacks is refused, and whose default a literal has.
 - [upgrading-followed-tables](upgrading-followed-tables.md): followed tables are compared after the upgrade, and not copied.
 
 ## Speed

@@ -61,6 +61,9 @@ pub struct SubscriptionDefinition {
     pub publications: Vec<String>,
     /// Whether Weir makes the publication, adds new tables to it, and drops it at the end.
     pub manages_publication: bool,
+    /// Whether its text goes by Weir's own order, cases and classes, whatever its collation at the upstream.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub asks_for_c: bool,
 }
 
 /// A replication slot, and the history of the server that its positions belong to.
@@ -158,6 +161,8 @@ pub enum SubscriptionCommand {
         /// Whether tables that are unreadable are to be dropped. Otherwise there must be none.
         drops_unreadable: bool,
     },
+    /// Sets [`asks_for_c`](SubscriptionDefinition::asks_for_c). It came with format 4.
+    SetCollation(bool),
 }
 
 /// What only the applier of the latest term may do.
@@ -218,7 +223,7 @@ impl Subscriptions {
         command: &SubscriptionCommand,
         catalog: &Catalog,
     ) -> Result<()> {
-        use SubscriptionCommand::{Claim, Create, End, Fail, InTerm, Reconnect};
+        use SubscriptionCommand::{Claim, Create, End, Fail, InTerm, Reconnect, SetCollation};
         let is_in_turn = match (command, self.get(id)) {
             (Create(definition), None) => return self.check_name_free(&definition.name),
             (Create(_), Some(_)) | (_, None) => false,
@@ -230,6 +235,7 @@ impl Subscriptions {
             (InTerm(_, ApplierCommand::Restart(..)), Some(it)) if it.is_ending => false,
             (InTerm(term, _), Some(it)) => *term == it.term,
             (Fail(_) | Reconnect(_), Some(_)) => true,
+            (SetCollation(_), Some(it)) => !it.is_ending,
             (End { drops_unreadable }, Some(it)) => {
                 let mut names = catalog.followed_by(id).map(|(_, mark)| &mark.name);
                 !it.is_ending
@@ -249,6 +255,9 @@ impl Subscriptions {
             SubscriptionCommand::Reconnect(connection) => {
                 Arc::make_mut(&mut it.definition).connection = connection.clone();
                 (it.term, it.is_failing) = (it.term + 1, false);
+            }
+            SubscriptionCommand::SetCollation(asks_for_c) => {
+                Arc::make_mut(&mut it.definition).asks_for_c = *asks_for_c;
             }
             SubscriptionCommand::Claim(term) => it.term = *term,
             SubscriptionCommand::Fail(error) => {
@@ -322,6 +331,7 @@ mod tests {
             connection: ConnectionString::new("password=hunter2"),
             publications: vec!["all".to_owned()],
             manages_publication: false,
+            asks_for_c: false,
         };
         let mut all = Subscriptions::default();
         assert!(accepts(&mut all, Create(definition.into())));

@@ -21,6 +21,7 @@ fn table(number: u32) -> [Edit; 2] {
         followed: None,
         on_commit: Default::default(),
         first_id: None,
+        default_collation: Default::default(),
     };
     [table.into(), Index::new(primary, id, vec![0]).into()]
 }

@@ -51,6 +51,7 @@ pub(crate) fn table(id: TableId, primary: IndexId) -> Table {
         followed: None,
         on_commit: Default::default(),
         first_id: None,
+        default_collation: Default::default(),
     }
 }
 

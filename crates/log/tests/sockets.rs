@@ -66,6 +66,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         followed: None,
         on_commit: Default::default(),
         first_id: None,
+        default_collation: Default::default(),
     };
     let (name, columns) = ("t_pkey".into(), vec![0]);
     let primary = Index {

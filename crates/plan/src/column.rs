@@ -1,10 +1,12 @@
 //! The columns of tables.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
 use weir_types::{DomainId, Type, Value};
 
-use crate::Definition;
+use crate::{Definition, Foreign};
 
 /// A column of a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +43,9 @@ pub struct Column {
     /// The domain that it was declared with, of which `ty` is the base.
     #[serde(default)]
     pub domain: Option<DomainId>,
+    /// The collation or the type that it has at an upstream, if Weir lacks that.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub foreign: Option<Arc<Foreign>>,
 }
 
 /// The expression of a generated column.
@@ -70,6 +75,7 @@ impl Column {
             generated: None,
             is_ascii: false,
             domain: None,
+            foreign: None,
         }
     }
 

@@ -19,6 +19,7 @@ mod display;
 mod domain;
 mod fill;
 mod followed;
+mod foreign;
 mod groups;
 mod index;
 mod learned;
@@ -57,6 +58,7 @@ pub use definition::{Definition, Names};
 pub use domain::Domain;
 pub use fill::{Fill, FillSource};
 pub use followed::{Followed, SubscriptionId};
+pub use foreign::{DefaultCollation, Foreign};
 pub use index::{Index, IndexClauses, Partial};
 pub use learned::LearnedRead;
 pub use lookup::{

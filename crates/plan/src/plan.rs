@@ -4,11 +4,13 @@
 //! know them all. No operator is correlated: an expression sees one input row and the
 //! statement's parameters, nothing else. Running a plan needs no types.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use weir_expr::{Aggregate, Expr, SortKey};
 use weir_types::{TableId, Type, ViewId};
 
-use crate::{Over, Recursion, TableFunction, WindowCall};
+use crate::{Foreign, Over, Recursion, TableFunction, WindowCall};
 
 /// A bag of rows, described by how to compute it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -436,6 +438,9 @@ pub struct OutputColumn {
     /// Whether it has collation `C`.
     #[serde(default)]
     pub is_ascii: bool,
+    /// The collation or the type that it has at an upstream, if Weir lacks that.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub foreign: Option<Arc<Foreign>>,
     /// The column of a relation that it shows, if that has been traced.
     #[serde(skip)]
     pub source: SourceColumn,
@@ -460,6 +465,7 @@ impl PartialEq for SourceColumn {
 impl OutputColumn {
     /// One with the default collation.
     pub fn new(name: impl Into<String>, ty: Type) -> OutputColumn {
-        OutputColumn { name: name.into(), ty, is_ascii: false, source: SourceColumn::default() }
+        let (is_ascii, foreign, source) = Default::default();
+        OutputColumn { name: name.into(), ty, is_ascii, foreign, source }
     }
 }

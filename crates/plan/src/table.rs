@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use weir_expr::Expr;
 use weir_types::{IndexId, PackedRow, Row, TableId, Value};
 
-use crate::{Belonging, Column, Definition, Derivation, Followed};
+use crate::{Belonging, Column, DefaultCollation, Definition, Derivation, Followed};
 
 /// A table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,9 @@ pub struct Table {
     /// The id that it had before a rewrite first gave it another.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub first_id: Option<TableId>,
+    /// That of the database which it comes from, if that is an upstream's.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub default_collation: DefaultCollation,
 }
 
 /// The `ON COMMIT` of a table.
@@ -84,6 +87,7 @@ impl Table {
             followed: None,
             on_commit: Default::default(),
             first_id: None,
+            default_collation: Default::default(),
         }
     }
 

@@ -58,6 +58,7 @@ impl Session {
                 connection,
                 publications,
                 manages_publication,
+                asks_for_c,
             } => {
                 let definition = SubscriptionDefinition {
                     name: name.clone(),
@@ -66,9 +67,14 @@ impl Session {
                     connection: ConnectionString::new(connection),
                     publications: publications.clone(),
                     manages_publication: *manages_publication,
+                    asks_for_c: *asks_for_c,
                 };
                 upstreams.subscribe(definition, &guard).await?
             }
+            SubscriptionStatement::SetCollation { name, asks_for_c } => (
+                upstreams.set_collation(upstreams.find(name).await?, *asks_for_c).await?,
+                Vec::new(),
+            ),
             SubscriptionStatement::Alter { name, connection } => {
                 let connection = connection.as_deref().map(ConnectionString::new);
                 (

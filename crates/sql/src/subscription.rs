@@ -13,6 +13,7 @@ use weir_plan::{
 use weir_types::{Error, HashMap, Result, SqlState, Value};
 
 use crate::ast::{self, bail, cast, refuse};
+use crate::ddl::foreign;
 
 /// A statement about a subscription. It prints as its tag, since it may hold a password.
 #[derive(Clone)]
@@ -27,6 +28,15 @@ pub enum SubscriptionStatement {
         publications: Vec<String>,
         /// `WITH (manage_publication)`.
         manages_publication: bool,
+        /// `WITH (collation = 'C')`.
+        asks_for_c: bool,
+    },
+    /// `ALTER SUBSCRIPTION ... SET (collation = ...)`.
+    SetCollation {
+        /// The subscription's name.
+        name: String,
+        /// Whether that is `C`, and not `upstream`.
+        asks_for_c: bool,
     },
     /// `ALTER SUBSCRIPTION`, with `CONNECTION` or else with `REFRESH PUBLICATION`.
     Alter {
@@ -64,11 +74,12 @@ impl SubscriptionStatement {
     fn create(create: &CreateSubscriptionStmt) -> Result<SubscriptionStatement> {
         let publications =
             Vec::from_iter(ast::names(&create.publication)?.into_iter().map(String::from));
-        let mut manages_publication = false;
+        let (mut manages_publication, mut asks_for_c) = (false, false);
         for option in &create.options {
             let option = cast!(option, DefElem);
             match option.defname.as_str() {
                 "manage_publication" => manages_publication = ast::option_flag(option)?,
+                foreign::COLLATION => asks_for_c = foreign::asks_for_c(option)?,
                 name @ ("connect" | "copy_data" | "create_slot" | "enabled") => {
                     refuse(
                         !ast::option_flag(option)?,
@@ -86,13 +97,21 @@ impl SubscriptionStatement {
             bail!(INVALID_PARAMETER_VALUE, "manage_publication takes only one publication");
         }
         let (name, connection) = (create.subname.clone(), create.conninfo.clone());
-        Ok(Self::Create { name, connection, publications, manages_publication })
+        Ok(Self::Create { name, connection, publications, manages_publication, asks_for_c })
     }
 
     fn alter(alter: &AlterSubscriptionStmt) -> Result<SubscriptionStatement> {
         let connection = match alter.kind() {
             AlterSubscriptionType::AlterSubscriptionConnection => Some(alter.conninfo.clone()),
             AlterSubscriptionType::AlterSubscriptionRefresh if alter.options.is_empty() => None,
+            AlterSubscriptionType::AlterSubscriptionOptions
+                if let [option] = &alter.options[..]
+                    && let option = cast!(option, DefElem)
+                    && option.defname == foreign::COLLATION =>
+            {
+                let asks_for_c = foreign::asks_for_c(option)?;
+                return Ok(Self::SetCollation { name: alter.subname.clone(), asks_for_c });
+            }
             _ => return Err(Error::unsupported("this form of ALTER SUBSCRIPTION")),
         };
         Ok(Self::Alter { name: alter.subname.clone(), connection })
@@ -102,7 +121,7 @@ impl SubscriptionStatement {
     pub fn tag(&self) -> &'static str {
         match self {
             Self::Create { .. } => "CREATE SUBSCRIPTION",
-            Self::Alter { .. } => "ALTER SUBSCRIPTION",
+            Self::Alter { .. } | Self::SetCollation { .. } => "ALTER SUBSCRIPTION",
             Self::Drop { .. } => "DROP SUBSCRIPTION",
         }
     }
@@ -198,6 +217,7 @@ fn essence<'a>(table: &'a Table, catalog: &'a Catalog) -> impl PartialEq + 'a {
     (
         (name_of(table.belongs.schema), &table.name, table.checks.len(), table.foreign_keys.len()),
         Vec::from_iter(table.visible_columns().map(plain)),
+        &table.default_collation,
         Vec::from_iter(enums.map(|it| (name_of(NamespaceId(it.schema)), &it.name, &it.labels))),
         Vec::from_iter(keys.map(|index| &index.name)),
     )

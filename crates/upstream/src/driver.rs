@@ -84,11 +84,19 @@ impl Upstreams {
         loop {
             let began = Instant::now();
             let outcome = if is_ending {
-                cutover::run(&self, id).await
+                async {
+                    self.update_marks(id).await?;
+                    cutover::run(&self, id).await
+                }
+                .await
             } else {
                 self.follow(id, &mut waiters, &mut failures).await
             };
             let Err(error) = outcome else { return };
+            if error.code != SqlState::SERIALIZATION_FAILURE {
+                // What an earlier release has followed does not go unmarked for as long as the upstream is away.
+                let _ = self.update_marks(id).await;
+            }
             self.report(id, error).await;
             pause = if began.elapsed() > RESTART_PAUSE.1 {
                 RESTART_PAUSE.0

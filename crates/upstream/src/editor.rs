@@ -116,6 +116,11 @@ impl Editor {
         self.put(table);
     }
 
+    /// Gives a table other [marks](crate::marks), and binds its views again.
+    pub fn remark(&mut self, table: Table) -> Result<()> {
+        self.draft.remark(table)
+    }
+
     /// Empties `tables`. Nothing else may be staged with that.
     pub fn truncate(&mut self, tables: &[TableId]) {
         self.draft.renew(tables, OldRows::Dropped);

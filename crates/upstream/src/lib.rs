@@ -21,6 +21,7 @@ mod enums;
 mod follow;
 mod indexes;
 mod limits;
+mod marks;
 mod mirror;
 mod pairing;
 mod publication;

@@ -9,7 +9,7 @@ use weir_types::{Error, Result, SqlState};
 
 use crate::catalog::{ColumnShape, Dependents, Identity, LEAVE_OUT, Shape, literal, qualified};
 use crate::editor::Editor;
-use crate::{enums, unfit};
+use crate::{enums, marks, unfit};
 
 /// A column of an old shape, and the one that it becomes.
 type Kept<'a> = (&'a ColumnShape, &'a ColumnShape);
@@ -139,8 +139,13 @@ pub fn rebuild(
                 .run(&format!("CREATE TABLE {name} ({elements})"))
                 .map_err(|error| error.with_hint(LEAVE_OUT))?;
             editor.empty_tables.push(editor.table(shape)?.id);
+            // The indexes of a followed table may go by anything that it is marked with.
+            let (name, dependents) = (name.clone(), Dependents::default().encode());
+            let mark = Followed { subscription: id, name, shape: shape.encode(), dependents };
+            editor.mark(&*editor.table(shape)?, Some(mark));
         }
     }
+    marks::stage(editor, shape, id)?;
     for index in &dependents.indexes {
         free_index_name(editor, &shape.schema, &index.name)?;
         // One that Weir cannot have changes no answer until the cutover, which names it.
@@ -264,6 +269,7 @@ pub fn evolve(editor: &mut Editor, old: &Shape, new: &Shape) -> Result<()> {
     {
         return Err(unfit("the index that finds its rows has gone with a column"));
     }
+    table.followed.iter().try_for_each(|it| marks::stage(editor, new, it.subscription))?;
     mark_as(editor, new)
 }
 

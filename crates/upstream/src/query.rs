@@ -17,6 +17,10 @@ impl weir_sql::Environment for Owner {
         None
     }
 
+    fn wants_own_meaning(&self) -> bool {
+        true
+    }
+
     fn path(&self) -> SearchPath {
         self.0.clone()
     }

@@ -10,9 +10,9 @@ use weir_cluster::{
 };
 use weir_log::Step;
 use weir_plan::SubscriptionId;
-use weir_txn::follow;
 use weir_txn::followed::FollowedTables;
 use weir_txn::interrupt::{Guard, canceled};
+use weir_txn::{Gateway, follow};
 use weir_types::{Error, Notice, Position, Result, SqlState};
 
 use crate::catalog::{self, Shape};
@@ -20,7 +20,7 @@ use crate::editor::Editor;
 use crate::limits::{INDEX_INTERVAL, LOCK_WAIT};
 use crate::term::{IMPATIENCE, Term, submit, superseded};
 use crate::wire::{Connection, Server};
-use crate::{Freshness, POSTPONED, Upstreams, cutover, is_passing, mirror, publication};
+use crate::{Freshness, POSTPONED, Upstreams, cutover, is_passing, marks, mirror, publication};
 
 pub(crate) fn warning(message: String) -> Notice {
     Notice::warning(SqlState::WARNING, message)
@@ -107,8 +107,9 @@ impl Upstreams {
             );
             return Err(Error::new(SqlState::DUPLICATE_OBJECT, message));
         }
+        let editor = Editor::new(&step, definition);
         let examined =
-            examine_tables(&mut connection, &Editor::new(&step, definition), id, definition).await;
+            examine_tables(&mut connection, &self.0.gateway, &editor, id, definition).await;
         if examined.is_err() && definition.manages_publication {
             publication::remove(&mut connection, definition).await?;
         }
@@ -178,6 +179,28 @@ impl Upstreams {
         submit(&self.0.gateway, id, SubscriptionCommand::Reconnect(connection)).await
     }
 
+    /// Says whether a subscription's text goes by Weir's own collation, and returns once its tables and their views do.
+    pub async fn set_collation(&self, id: SubscriptionId, asks_for_c: bool) -> Result<Position> {
+        let gateway = &self.0.gateway;
+        marks::await_format(gateway).await?;
+        submit(gateway, id, SubscriptionCommand::SetCollation(asks_for_c)).await?;
+        // The applier may begin another term meanwhile.
+        while let Err(error) = self.update_marks(id).await {
+            if error.code != SqlState::SERIALIZATION_FAILURE {
+                return Err(error);
+            }
+        }
+        let position = gateway.latest().await?.position;
+        gateway.stream().everywhere(position).await.map(|()| position)
+    }
+
+    /// Brings the [marks] of a subscription's tables up to date, beside its applier.
+    pub(crate) async fn update_marks(&self, id: SubscriptionId) -> Result<()> {
+        let state = self.0.gateway.latest().await?.state.clone();
+        let Some(subscription) = state.subscriptions.get(id) else { return Ok(()) };
+        marks::update(&Term::join(self, id, subscription)).await
+    }
+
     async fn until_copied(&self, id: SubscriptionId, created: Position) -> Result<Arc<Step>> {
         let outcome = |step: &Step| {
             let Some(it) = step.state.subscriptions.get(id).filter(|it| !it.is_ending) else {
@@ -236,6 +259,7 @@ pub(crate) fn is_unpublished(step: &Step, id: SubscriptionId, name: &str) -> boo
 
 async fn examine_tables(
     connection: &mut Connection,
+    gateway: &Gateway,
     editor: &Editor,
     id: SubscriptionId,
     definition: &SubscriptionDefinition,
@@ -245,8 +269,10 @@ async fn examine_tables(
         connection.query(IMPATIENCE).await?;
         left_out = publication::extend(connection, definition).await?;
     }
-    for shape in Shape::fetch_all(connection, definition).await? {
-        mirror::check_name(editor, &shape, id)?;
+    let shapes = Shape::fetch_all(connection, definition).await?;
+    shapes.iter().try_for_each(|shape| mirror::check_name(editor, shape, id))?;
+    if definition.asks_for_c || shapes.iter().any(marks::are_needed) {
+        marks::await_format(gateway).await?;
     }
     let notice = |(table, error): (String, Error)| {
         warning(format!("table {table} is not published yet: {}", error.message))
@@ -278,9 +304,16 @@ fn describe(
         for column in Shape::of(mark)?.columns.iter().filter(|column| column.becomes_text()) {
             let (table, name, ty) = (&mark.name, &column.name, &column.type_name);
             notices.push(Notice::new(format!(
-                "column \"{name}\" of table {table} is text, since Weir lacks type {ty}"
+                "column \"{name}\" of table {table} is text, since Weir lacks type {ty}. A query can return it, and can compare it once it is cast to text"
             )));
         }
+    }
+    for name in marks::collations(step.state.catalog.followed_by(id).map(|(table, _)| table)) {
+        notices.push(Notice::new(format!(
+            "Weir lacks collation {name}, so a query that orders such text is refused unless it says COLLATE \"C\". \
+             To order it by code point everywhere, run ALTER SUBSCRIPTION {} SET (collation = 'C')",
+            weir_expr::quote_ident(&definition.name)
+        )));
     }
     notices
         .extend(cutover::foresee(Editor::new(step, definition), id)?.into_iter().map(Notice::new));

@@ -9,6 +9,7 @@ use weir_net::Host;
 use weir_plan::SubscriptionId;
 use weir_types::{Error, Row, Value};
 
+use crate::marks;
 use crate::statements::is_unpublished;
 use crate::wire::Server;
 
@@ -64,6 +65,7 @@ pub fn subscriptions(step: &Step, now: i64) -> Vec<Row> {
             () => "following",
         };
         let definition = &it.definition;
+        let tables = step.state.catalog.followed_by(id).map(|(table, _)| table);
         Row::from([
             Value::text(&definition.name),
             step.state
@@ -83,6 +85,7 @@ pub fn subscriptions(step: &Step, now: i64) -> Vec<Row> {
             (it.copied_rows.0 as i64).into(),
             (it.copied_rows.1 as i64).into(),
             stopped.into_iter().next().filter(|_| !it.is_failing).or(failure).into(),
+            Vec::from_iter(marks::collations(tables).iter().map(Value::text)).into(),
         ])
     };
     step.state.subscriptions.iter().map(row).collect()

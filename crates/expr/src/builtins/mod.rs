@@ -42,7 +42,7 @@ mod whole;
 mod word_edges;
 mod zoned;
 
-pub(crate) use self::pattern::guard_pattern;
+pub(crate) use self::pattern::{goes_by_cases, guard_pattern};
 use weir_types::{Error, Inet, Interval, Json, Numeric, Result, SequenceId, SqlState, Value};
 
 use crate::Context;

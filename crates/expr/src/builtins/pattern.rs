@@ -9,7 +9,7 @@ use std::rc::Rc;
 use weir_types::{Error, Result, SqlState, Value, check_size, fuel};
 
 use super::array::{collect, try_collect};
-use super::ctype::Alphabet;
+use super::ctype::{Alphabet, Ctype};
 use super::matcher::{Found, Matcher, Wanted};
 use super::regexp::translate;
 use super::{Args, count, ok};
@@ -60,6 +60,28 @@ pub(crate) fn guard_pattern(function: Function, args: &mut [Expr], fold: fn(Expr
         let pattern = std::mem::replace(&mut args[1], Expr::NULL);
         args[1] = fold(Expr::Call(Function::known("plain pattern(T, text)"), vec![pattern, flags]));
     }
+}
+
+/// Whether a call of `function` may depend on which characters have a case or a class. One with a constant regular
+/// expression does not, unless that names a class or has options.
+pub(crate) fn goes_by_cases(function: Function, args: &[Expr]) -> bool {
+    let id = function.signature().id.trim_start_matches("ascii ");
+    let name = id.split('(').next().unwrap_or_default();
+    let takes_regex = matches!(name, "~" | "!~" | "substring") || name.contains("regexp_");
+    if !takes_regex || id.contains("(citext") || !Ctype::matters_to(name, id) {
+        return Ctype::matters_to(name, id);
+    }
+    let letter_follows = |text: &str, start: &str| {
+        text.split(start).skip(1).any(|rest| rest.starts_with(char::is_alphabetic))
+    };
+    let is_plain = |arg: &Expr, test: &dyn Fn(&str) -> bool| {
+        arg.as_literal().is_some_and(|it| it.as_str().is_none_or(test))
+    };
+    let flags = args.get(if name == "regexp_replace" { 3 } else { 2 });
+    let names_class =
+        |it: &str| it.contains("[:") || letter_follows(it, "\\") || letter_follows(it, "(?");
+    !is_plain(&args[1], &|it| !names_class(it))
+        || flags.is_some_and(|flags| !is_plain(flags, &|it| !it.contains(['i', 'x'])))
 }
 
 fn plain_pattern(a: Args) -> Result<Value> {

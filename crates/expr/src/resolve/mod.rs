@@ -39,6 +39,8 @@ pub struct Resolver {
     pub used_zone: bool,
     /// Whether the call at hand is under `COLLATE "C"`.
     pub is_ascii: bool,
+    /// Whether another locale's cases or classes of characters could have given a call another result.
+    pub used_cases: bool,
     /// Whether it calls the correctly rounded `sin`, `exp` and so on, and not those of the host's C library.
     pub rounds_correctly: bool,
     /// Whether the session has `IntervalStyle = iso_8601`.
@@ -392,6 +394,7 @@ impl Resolver {
         let function =
             self.rounds_correctly.then(|| function.rounded()).flatten().unwrap_or(function);
         let (mut args, ty) = self.arguments(function.signature(), args)?;
+        self.used_cases |= crate::builtins::goes_by_cases(function, &args);
         crate::builtins::guard_pattern(function, &mut args, folded);
         Ok((self.call(function, args), ty))
     }

@@ -214,6 +214,7 @@ fn schema() -> Vec<Edit> {
         followed: None,
         on_commit: Default::default(),
         first_id: None,
+        default_collation: Default::default(),
         id: TABLE,
         name: "counters".into(),
         belongs: Default::default(),

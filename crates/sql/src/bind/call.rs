@@ -251,9 +251,9 @@ impl Binder<'_> {
         for node in nodes {
             let by = cast!(node, SortBy);
             keys.push(sort_key(by, args.len())?);
-            let (value, _) = self.column_value(ast::required(&by.node)?)?;
+            let (value, collation) = self.column_value(ast::required(&by.node)?)?;
             super::select::require_order(&value.1)?;
-            args.push(self.sortable(value)?);
+            args.push(self.sort_value(value, &collation)?);
         }
         Ok(keys)
     }

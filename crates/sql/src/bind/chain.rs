@@ -244,7 +244,7 @@ impl Binder<'_> {
             let plan = Plan::FlatMap { input: Box::new(Plan::unit()), function };
             let outputs = columns.iter().map(|column| (&*column.name, column.ty.clone()));
             Rows { order: Order::position(columns.len()), ..Rows::new(plan, outputs) }
-                .collated(columns.iter().map(|column| column.is_ascii))
+                .collated(columns.iter().map(super::collation::Collation::of_output))
         });
         self.steps_read.push(self.steps.len());
         self.steps.push(Step::new(statement, reads));

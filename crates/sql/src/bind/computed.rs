@@ -3,12 +3,11 @@
 
 use pg_query::Node;
 use weir_expr::{Expr, Typed};
-use weir_plan::{Catalog, Column, Definition, Generated, ObjectId, Table};
+use weir_plan::{Catalog, Column, Definition, Generated, Table};
 use weir_types::datetime::Zone;
 use weir_types::{Result, Type};
 
 use super::definition::expression;
-use super::scope::Scope;
 use super::{Binder, Headings, Text};
 use crate::ast::bail;
 
@@ -92,8 +91,7 @@ pub(super) fn is_immutable(expr: &Expr, definition: &Definition) -> bool {
 impl Binder<'_> {
     /// A value of one row of `table`. Errors call it one of `kind`.
     fn row_value(&mut self, node: &Node, table: &Table, kind: &str) -> Result<Typed> {
-        self.mentions.insert(ObjectId::Table(table.id));
-        let (node, scope) = (expression(node)?, Scope::of(self.table_relation(table)));
+        let (node, scope) = (expression(node)?, self.scope_of_row(table));
         let value = self.within(scope, |binder| binder.expr(node))?;
         self.require_simple(&value.0, kind)?;
         Ok(value)

@@ -81,10 +81,8 @@ impl Binder<'_> {
                 column.rounded(field)
             };
             fields.push(OutputColumn {
-                source: Default::default(),
-                name: column.name.clone(),
-                ty,
                 is_ascii: column.is_ascii,
+                ..OutputColumn::new(&column.name, ty)
             });
         }
         let format = format(copy, &fields)?;

@@ -17,7 +17,9 @@ use weir_types::datetime::Zone;
 use weir_types::{Error, Result, SqlState, Type, fuel};
 
 use super::Binder;
+use super::collation::Collation;
 use super::domain::Declared;
+use super::foreign::Refusals;
 use super::from::Source;
 use super::order::{Order, Origin};
 use super::scope::{Field, Relation, Scope};
@@ -39,6 +41,8 @@ pub(crate) struct ViewQuery {
     pub key_origins: Vec<Origin>,
     /// The tables and views that its text names, which the optimized plan may no longer show.
     pub uses: Vec<ObjectId>,
+    /// The plan that it would have, if its query only fails, since that goes by something that Weir [lacks](super::foreign).
+    pub withheld: Option<Plan>,
 }
 
 /// A column's `DEFAULT`.
@@ -151,6 +155,7 @@ impl<'a> Binder<'a> {
             }
             Text::Kept(definition) => {
                 binder.vocabulary = Some(&definition.vocabulary);
+                binder.refusals = Refusals::kept();
                 binder.inlined_before = &definition.inlined;
                 binder.resolver.enums.as_written =
                     super::enums::as_written(&definition.vocabulary, catalog);
@@ -215,14 +220,18 @@ impl<'a> Binder<'a> {
 
     pub(super) fn view_query(&mut self, node: &Node, materialized: bool) -> Result<ViewQuery> {
         self.may_lack_session = !materialized;
-        let rows = self.query(cast!(node, SelectStmt))?;
+        let mut rows = self.query(cast!(node, SelectStmt))?;
+        if let Some(known) = self.collations.for_second_attempt() {
+            self.collations = known;
+            rows = self.query(cast!(node, SelectStmt))?;
+        }
         ast::refuse(self.locking, "FOR UPDATE or FOR SHARE in a view")?;
         // Like a table, a materialized view spends nothing on an order that nobody wrote.
-        let (order, key_origins) = match materialized {
+        let (order, mut key_origins) = match materialized {
             true => (rows.order.written(), Vec::new()),
             false => (rows.order.all(), rows.order.origins()),
         };
-        let query = self.sorted_query(rows, order)?;
+        let mut query = self.sorted_query(rows, order)?;
         // Columns that have gone do no harm if they were only passed along, and are now pruned.
         let mut lost = None;
         for expr in query.plan.operators().flat_map(Plan::exprs) {
@@ -234,7 +243,11 @@ impl<'a> Binder<'a> {
         if let Some(error) = lost {
             return Err(error.clone());
         }
-        Ok(ViewQuery { query, key_origins, uses: self.all_uses().into_iter().collect() })
+        let withheld = self.refusals.take().map(|refusal| {
+            (query.order, key_origins) = Default::default();
+            std::mem::replace(&mut query.plan, Plan::failing(query.columns.len(), refusal))
+        });
+        Ok(ViewQuery { query, key_origins, uses: self.all_uses().into_iter().collect(), withheld })
     }
 
     pub(super) fn default(&mut self, node: &Node, column: &Column) -> Result<Expr> {
@@ -263,16 +276,26 @@ impl<'a> Binder<'a> {
         clause: &str,
         kind: &str,
     ) -> Result<Expr> {
-        self.mentions.insert(ObjectId::Table(table.id));
-        let (node, scope) = (expression(node)?, Scope::of(self.table_relation(table)));
+        let (node, scope) = (expression(node)?, self.scope_of_row(table));
         let condition = self.within(scope, |binder| binder.condition(node, clause))?;
         self.require_simple(&condition, kind)?;
         Ok(condition)
     }
 
+    /// What an expression that `table` is to keep can name.
+    pub(super) fn scope_of_row(&mut self, table: &Table) -> Scope {
+        self.mentions.insert(ObjectId::Table(table.id));
+        // An index changes no answer, and a subscription judges its generated columns and its constraints by itself.
+        if table.followed.is_some() {
+            self.refusals = Refusals::Ignored;
+        }
+        Scope::of(self.table_relation(table))
+    }
+
     /// The rows of `view`. A plain one, too, is a leaf until the plan around it has been optimized.
     pub(super) fn view_item(&mut self, view: &'a View, alias: Option<&Alias>) -> Result<Source> {
         self.check_populated(view)?;
+        self.note_tables_under(view);
         let (width, mut order) = if view.materialized {
             // A view's rows end with what it only sorts by. If that changes, the views above are bound again.
             let Query { plan, order, .. } = &view.query;
@@ -286,13 +309,13 @@ impl<'a> Binder<'a> {
         let (mut plan, columns) = (Plan::View { id: view.id, width }, &view.query.columns);
         let relation = match self.known_names(ObjectId::View(view.id)) {
             None => {
-                let are_ascii = columns.iter().map(|column| column.is_ascii);
+                let collations = columns.iter().map(Collation::of_output);
                 let columns = columns.iter().map(|c| (c.name.clone(), c.ty.clone()));
                 let schema = self.viewpoint.name_of(view.belongs.schema).to_owned();
                 let domains = (0..).map(|column| Some(Declared::InView(view.id, column)));
                 Relation {
                     schema,
-                    ..Relation::new(&view.name, columns).collated(are_ascii).of_domains(domains)
+                    ..Relation::new(&view.name, columns).collated(collations).of_domains(domains)
                 }
             }
             // A view that has been replaced may have its columns in another order, or lack some.
@@ -305,9 +328,10 @@ impl<'a> Binder<'a> {
                         lost.push(Expr::Fail(lost_column(&view.name, name)));
                         width + lost.len() - 1
                     });
-                    let is_ascii = found.is_some_and(|column| columns[column].is_ascii);
+                    let collation =
+                        found.map(|it| Collation::of_output(&columns[it])).unwrap_or_default();
                     let domain = found.map(|column| Declared::InView(view.id, column));
-                    fields.push(Field { name: name.clone(), ty, column, is_ascii, domain });
+                    fields.push(Field { name: name.clone(), ty, column, collation, domain });
                 }
                 (plan, _) = crate::algebra::extend(plan, lost);
                 // PostgreSQL cannot replace a materialized view, and so has no other answer for one.
@@ -357,6 +381,7 @@ impl<'a> Binder<'a> {
 
     /// The columns of `table`, as the text that is being bound knows them.
     pub(super) fn table_relation(&self, table: &Table) -> Relation {
+        self.collations.note_table(table);
         let Some(known) = self.known_names(ObjectId::Table(table.id)) else {
             let schema = self.viewpoint.name_of(table.belongs.schema).to_owned();
             return Relation { schema, ..Relation::of_table(table) };

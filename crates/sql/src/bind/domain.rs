@@ -8,6 +8,7 @@ use weir_expr::{Expr, Typed};
 use weir_plan::{Catalog, Column, Definition, Domain, ObjectId};
 use weir_types::{DomainId, Result, Type, ViewId};
 
+use super::collation::Collation;
 use super::definition::expression;
 use super::scope::{Relation, Scope};
 use super::{Binder, Text};
@@ -36,7 +37,10 @@ pub(crate) fn domain_check(
 
 /// What a check of a domain with this `base` can name.
 pub(super) fn scope_of(base: &Column) -> Scope {
-    Scope::of(Relation::new("", [("value".to_owned(), base.ty.clone())]).collated([base.is_ascii]))
+    Scope::of(
+        Relation::new("", [("value".to_owned(), base.ty.clone())])
+            .collated([Collation::of_column(base)]),
+    )
 }
 
 impl<'a> Binder<'a> {
@@ -105,8 +109,9 @@ impl<'a> Binder<'a> {
             (Expr::Param(_), Type::Unknown) => self.assign(value, &domain.base)?,
             _ => domain.base.rounded(self.explicit_cast(value, ty)?),
         };
-        let collation = super::collation::Collation::implicit(domain.base.is_ascii);
-        self.collation.set(self.collation.get().max(collation));
+        if domain.base.is_ascii {
+            self.collations.meet(&Collation::of_column(&domain.base), ty);
+        }
         let mut branches = Vec::new();
         for check in domain.checks_of(0) {
             let is_broken = !self.budget.applied(&check.expr, &value)?;

@@ -33,8 +33,9 @@ impl Binder<'_> {
         crate::depth::check_stack()?;
         self.begin_operand();
         let first_domain = self.possible_domains.len();
-        let value = self
-            .operand(|binder| binder.bare_expr(node).map_err(|error| binder.blame(node, error)))?;
+        let value = self.operand(node, |binder| {
+            binder.bare_expr(node).map_err(|error| binder.blame(node, error))
+        })?;
         // Each of these has said what its domain is.
         if !matches!(
             node.node,
@@ -317,12 +318,12 @@ impl Binder<'_> {
     }
 
     fn case(&mut self, case: &CaseExpr) -> Result<Typed> {
-        let subject = case.arg.as_deref().map(|arg| self.apart(|it| it.settled(arg)));
-        let subject = subject.transpose()?.map(|(subject, _)| subject);
+        let subject = case.arg.as_deref().map(|arg| self.compared_value(arg)).transpose()?;
+        let subject = subject.map(|subject| self.resolver.settle(subject)).transpose()?;
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
         for branch in &case.args {
             let branch = cast!(branch, CaseWhen);
-            let (mut test, _) = self.column_value(ast::required(&branch.expr)?)?;
+            let mut test = self.compared_value(ast::required(&branch.expr)?)?;
             if let Some(subject) = &subject {
                 let subject = self.repeat(subject)?;
                 test = self.resolver.operator("=", vec![subject, test])?;
@@ -355,7 +356,7 @@ impl Binder<'_> {
                 _ if is_subscript(&run[0]) => self.subscripted(value, run)?,
                 Some(name) => {
                     let field = record::field(value, &name)?;
-                    self.check_field_collation(&field.1)?;
+                    self.meet(&self.collation_of_field(&field.1)?, &field.1);
                     field
                 }
                 None => return Err(Error::unsupported("row expansion via \"*\" in this place")),

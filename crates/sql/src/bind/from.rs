@@ -9,6 +9,7 @@ use weir_plan::{Object, Plan, Privilege, Table, TableFunction, TableFunctionKind
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
+use super::collation::Collation;
 use super::deferred::Stage;
 use super::order::Order;
 use super::query::Rows;
@@ -34,11 +35,11 @@ impl Source {
         name: &str,
         alias: Option<&pg_query::protobuf::Alias>,
     ) -> Result<Source> {
-        let are_ascii = Vec::from_iter(rows.columns.iter().map(|column| column.is_ascii));
+        let collations = rows.collations();
         let domains = Vec::from_iter(rows.columns.iter().map(|column| column.domain));
         let columns = rows.columns.into_iter().map(|column| (column.name, column.ty));
         let scope = Scope::of(
-            Relation::new(name, columns).collated(are_ascii).of_domains(domains).aliased(alias)?,
+            Relation::new(name, columns).collated(collations).of_domains(domains).aliased(alias)?,
         );
         Ok(Source { plan: rows.plan, scope, order: rows.order })
     }
@@ -131,7 +132,10 @@ impl<'a> Binder<'a> {
             self.need_first(object.id(), privilege);
         }
         match object {
-            Object::Table(table) => Ok(table),
+            Object::Table(table) => {
+                self.collations.note_table(table);
+                Ok(table)
+            }
             Object::View(view) if view.materialized => {
                 bail!(WRONG_OBJECT_TYPE, "cannot change materialized view \"{}\"", view.name)
             }
@@ -187,7 +191,7 @@ impl<'a> Binder<'a> {
         refuse(item.is_rowsfrom, "ROWS FROM")?;
         let [function] = &item.functions[..] else { return Err(ast::malformed()) };
         let node = cast!(function, List).items.first().ok_or_else(ast::malformed)?;
-        if let Some(source) = self.routine_item(node, item)? {
+        if let Some(source) = self.apart(|it| it.routine_item(node, item))? {
             return Ok(source);
         }
         let name = &self.headings.of(node).to_owned();
@@ -195,20 +199,26 @@ impl<'a> Binder<'a> {
             let rows = self.query(&query?)?;
             return Source::of_rows(rows, name, item.alias.as_ref());
         }
-        let (mut are_ascii, mut check) = (Vec::new(), None);
+        let (mut collations, mut check) = (Vec::new(), None);
         let (kind, args, types, fields) = match self.json_record(node, &item.coldeflist)? {
             Some((objects, fields, test)) => {
                 check = test;
                 (Some(TableFunctionKind::Unnest), vec![objects], vec![Type::Json], Some(fields))
             }
             None => {
-                let (kind, args, types) = self.row_function(node, name, &mut are_ascii)?;
+                let (kind, args, types) = self.row_function(node, name, &mut collations)?;
                 let fields = super::record::fields(&(Expr::Column(0), types[0].clone()))
                     .filter(|_| types.len() == 1);
-                refuse(
-                    fields.is_some() && are_ascii[0],
-                    "a function's records in which some field has collation \"C\"",
-                )?;
+                if let Some(fields) = &fields {
+                    let record = collations.remove(0);
+                    refuse(
+                        record.is_ascii,
+                        "a function's records in which some field has collation \"C\"",
+                    )?;
+                    for (_, (_, ty)) in fields {
+                        collations.push(self.collation_in(&record, ty)?);
+                    }
+                }
                 (kind, args, types, fields)
             }
         };
@@ -235,7 +245,8 @@ impl<'a> Binder<'a> {
                 .project(fields.iter().map(|(_, (expr, _))| expr.clone()).chain(number).collect());
             fields.extend(ordinality.then(|| ("ordinality".to_owned(), (Expr::NULL, Type::Int8))));
             let relation =
-                Relation::new(name, fields.into_iter().map(|(name, (_, ty))| (name, ty)));
+                Relation::new(name, fields.into_iter().map(|(name, (_, ty))| (name, ty)))
+                    .collated(collations);
             return Ok(Source { plan, scope: Scope::of(relation.aliased(alias)?), order });
         }
         let order = kind.map_or_else(Order::default, |_| Order::position(types.len()));
@@ -247,17 +258,17 @@ impl<'a> Binder<'a> {
         let scalar = types.len() == 1 && !ordinality;
         let columns = types.into_iter().map(|ty| (heading.to_owned(), ty));
         let columns = columns.chain(ordinality.then(|| ("ordinality".to_owned(), Type::Int8)));
-        let relation = Relation { scalar, ..Relation::new(name, columns).collated(are_ascii) };
+        let relation = Relation { scalar, ..Relation::new(name, columns).collated(collations) };
         Ok(Source { plan, scope: Scope::of(relation.aliased(alias)?), order })
     }
 
     /// The function that `node` calls, its arguments, and the types of its columns. An ordinary
-    /// expression is no function, and its own only argument. Says in `are_ascii` which columns have collation `C`.
+    /// expression is no function, and its own only argument. Gives the `collations` of those columns too.
     fn row_function(
         &mut self,
         node: &Node,
         name: &str,
-        are_ascii: &mut Vec<bool>,
+        collations: &mut Vec<Collation>,
     ) -> Result<(Option<TableFunctionKind>, Vec<Expr>, Vec<Type>)> {
         if let NodeEnum::FuncCall(call) = ast::node(node)?
             && name == "unnest"
@@ -265,7 +276,7 @@ impl<'a> Binder<'a> {
         {
             let args = call.args.iter().map(|arg| self.column_value(arg));
             let arrays: Vec<_>;
-            (arrays, *are_ascii) = args.collect::<Result<_>>()?;
+            (arrays, *collations) = args.collect::<Result<_>>()?;
             let (arrays, types): (_, Vec<Type>) =
                 arrays.into_iter().map(Resolver::only_elements).unzip();
             let Some(types) = types.iter().map(|ty| ty.element().cloned()).collect() else {
@@ -273,9 +284,9 @@ impl<'a> Binder<'a> {
             };
             return Ok((Some(TableFunctionKind::Unnest), arrays, types));
         }
-        let (value, is_ascii) = self.column_value(node)?;
+        let (value, collation) = self.column_value(node)?;
         let (value, ty) = self.resolver.settle(value)?;
-        are_ascii.push(is_ascii);
+        collations.push(collation);
         Ok(match self.as_set_function(&value) {
             Some((kind, args)) => (Some(kind), args, vec![ty]),
             None => (None, vec![value], vec![ty]),

@@ -7,6 +7,7 @@ use weir_plan::{JoinKind, Plan};
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
+use super::collation::Collation;
 use super::deferred::Stage;
 use super::from::Source;
 use super::order::Order;
@@ -32,8 +33,8 @@ struct Shared {
 }
 
 impl Shared {
-    fn into_field(self, column: usize, is_ascii: bool) -> Field {
-        Field { is_ascii, ..Field::new(self.name, self.ty, column) }
+    fn into_field(self, column: usize, collation: Collation) -> Field {
+        Field { collation, ..Field::new(self.name, self.ty, column) }
     }
 }
 
@@ -80,21 +81,7 @@ impl Binder<'_> {
         } else {
             ast::names(&join.using_clause)?.into_iter().map(str::to_owned).collect()
         };
-        let (mut shared, mut are_ascii) = (Vec::<Shared>::new(), Vec::new());
-        for name in names {
-            if shared.iter().any(|earlier| earlier.name == name) {
-                bail!(
-                    DUPLICATE_COLUMN,
-                    "column name \"{name}\" appears more than once in USING clause"
-                );
-            }
-            let mut fields = left.scope.fields.iter().chain(&right.scope.fields);
-            are_ascii.push(fields.any(|field| field.is_ascii && field.name == name));
-            let sides = [(&mut left.scope, "left"), (&mut right.scope, "right")];
-            let sides = sides.map(|(scope, side)| take_field(scope, &name, side));
-            let sides: Vec<Typed> = sides.into_iter().collect::<Result<_>>()?;
-            shared.push(self.share(name, sides)?);
-        }
+        let (shared, collations) = self.take_shared(names, &mut left, &mut right)?;
         if join.jointype() != JoinType::JoinInner {
             right = self.ready_for_padding(join.jointype(), &mut left, right);
         }
@@ -128,8 +115,9 @@ impl Binder<'_> {
             _ => both.left.clone(),
         });
         let (plan, places) = extend(plan, values);
-        let field = |((both, column), is_ascii)| Shared::into_field(both, column, is_ascii);
-        let fields: Vec<Field> = shared.into_iter().zip(places).zip(are_ascii).map(field).collect();
+        let field = |((both, column), collation)| Shared::into_field(both, column, collation);
+        let fields: Vec<Field> =
+            shared.into_iter().zip(places).zip(collations).map(field).collect();
         scope.fields.splice(0..0, fields.clone());
         if let Some(alias) = &join.join_using_alias {
             let relations = vec![
@@ -142,6 +130,36 @@ impl Binder<'_> {
             scope = Scope { origins: scope.origins, ..Scope::of(whole.aliased(Some(alias))?) };
         }
         Ok(Source { plan, scope, order })
+    }
+
+    /// Takes the columns of `USING` that have these `names` from both sides. Gives their collations too.
+    fn take_shared(
+        &mut self,
+        names: Vec<String>,
+        left: &mut Source,
+        right: &mut Source,
+    ) -> Result<(Vec<Shared>, Vec<Collation>)> {
+        let (mut shared, mut collations) = (Vec::<Shared>::new(), Vec::new());
+        for name in names {
+            if shared.iter().any(|earlier| earlier.name == name) {
+                bail!(
+                    DUPLICATE_COLUMN,
+                    "column name \"{name}\" appears more than once in USING clause"
+                );
+            }
+            let own = [&left.scope, &right.scope].map(|scope| {
+                let field = scope.fields.iter().find(|field| field.name == name);
+                field.map(|it| it.collation.clone()).unwrap_or_default()
+            });
+            own.iter().try_for_each(|it| self.require_known_equality(it))?;
+            let sides = [(&mut left.scope, "left"), (&mut right.scope, "right")];
+            let sides = sides.map(|(scope, side)| take_field(scope, &name, side));
+            let sides: Vec<Typed> = sides.into_iter().collect::<Result<_>>()?;
+            let both = self.share(name, sides)?;
+            collations.push(self.collations.common(own.each_ref(), &both.ty));
+            shared.push(both);
+        }
+        Ok((shared, collations))
     }
 
     /// Has both sides of an outer join note what they need for rows that may be absent. Gives back the `right`.

@@ -243,7 +243,7 @@ impl Binder<'_> {
                 ty: Type::Unknown,
                 open: None,
                 domain: None,
-                is_ascii: false,
+                collation: Default::default(),
             });
         }
         rows.order = rows.order.through(&mut exprs);

@@ -16,6 +16,7 @@ mod domain;
 mod enums;
 mod explicit;
 mod expr;
+mod foreign;
 mod frame;
 mod from;
 mod group;
@@ -70,6 +71,7 @@ use weir_types::{Result, RoutineId, Type, ViewId};
 
 pub(crate) use self::arguments::MAX_PARAMETERS;
 use self::chain::Step;
+use self::collation::Collations;
 pub use self::control::Arguments;
 pub(crate) use self::control::set;
 use self::deferred::Deferred;
@@ -126,6 +128,11 @@ pub trait Environment {
         None
     }
 
+    /// Whether it asks what Weir itself makes of followed text, and not what the upstream would.
+    fn wants_own_meaning(&self) -> bool {
+        false
+    }
+
     /// The settings that `SHOW ALL` lists, with their values.
     fn settings(&self) -> Vec<(&'static str, String)> {
         Vec::new()
@@ -173,16 +180,9 @@ pub fn bind(
     let params: Vec<Type> = params.iter().map(|ty| enums.off_wire(ty)).collect::<Result<_>>()?;
     let has_iso_intervals = environment.setting("intervalstyle").is_some_and(|it| it == "iso_8601");
     let uses_host_math = std::cell::Cell::new(false);
-    let attempt_with = |sharing, breaks_ties, may_share_domains| {
-        let mut binder = Binder {
-            sharing,
-            breaks_ties,
-            may_share_domains,
-            ..Binder::new(catalog, Some(environment))
-        };
-        (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
-        binder.subplans = Some(Vec::new());
-        binder.resolver.literal_zone = environment.literal_zone();
+    let attempt_under = |collations, sharing, breaks_ties, may_share_domains| {
+        let fresh = Binder::for_statement(catalog, environment, &params);
+        let mut binder = Binder { collations, sharing, breaks_ties, may_share_domains, ..fresh };
         binder.resolver.has_iso_intervals = has_iso_intervals;
         binder.resolver.rounds_correctly &= !uses_host_math.get();
         let statement = match parsed.node.as_deref() {
@@ -192,11 +192,18 @@ pub fn bind(
         };
         (binder, statement)
     };
+    let attempt_with = |sharing: fn() -> Sharing, breaks_ties, may_share_domains| {
+        let first = attempt_under(Collations::default(), sharing(), breaks_ties, may_share_domains);
+        match first.0.collations.for_second_attempt() {
+            Some(known) => attempt_under(known, sharing(), breaks_ties, may_share_domains),
+            None => first,
+        }
+    };
     // Shared domains make a plan larger, and so perhaps too complex.
     let attempt =
-        |sharing: fn() -> Sharing, breaks_ties| match attempt_with(sharing(), breaks_ties, true) {
+        |sharing: fn() -> Sharing, breaks_ties| match attempt_with(sharing, breaks_ties, true) {
             (binder, Err(_)) if binder.has_shared_domain => {
-                attempt_with(sharing(), breaks_ties, false)
+                attempt_with(sharing, breaks_ties, false)
             }
             first => first,
         };
@@ -283,8 +290,8 @@ struct Binder<'a> {
     /// Whether it takes the row of a relation as one value.
     takes_whole_rows: std::cell::Cell<bool>,
     headings: Headings,
-    /// The strongest among the operands, so far, of the call that is being bound.
-    collation: std::cell::Cell<collation::Collation>,
+    collations: Collations,
+    refusals: foreign::Refusals,
     /// The domain of the expression that was bound last, if it has one.
     last_domain: Option<domain::Declared>,
     /// The domains of the operands that `CASE` and the like may pass on, and where those of the last expression begin.
@@ -375,7 +382,8 @@ impl<'a> Binder<'a> {
             repeats_targets: false,
             takes_whole_rows: false.into(),
             headings: Headings::default(),
-            collation: Default::default(),
+            collations: Collations::default(),
+            refusals: Default::default(),
             last_domain: None,
             possible_domains: Vec::new(),
             first_possible_domain: 0,
@@ -409,6 +417,22 @@ impl<'a> Binder<'a> {
             reads_catalog: false.into(),
             places: Vec::new(),
         }
+    }
+
+    /// A binder for a statement of the session that has this `environment`.
+    fn for_statement(
+        catalog: &'a Catalog,
+        environment: &'a dyn Environment,
+        params: &[Type],
+    ) -> Binder<'a> {
+        let mut binder = Binder::new(catalog, Some(environment));
+        (binder.resolver.params, binder.resolver.zone) = (params.to_vec(), environment.zone());
+        binder.resolver.literal_zone = environment.literal_zone();
+        binder.subplans = Some(Vec::new());
+        if environment.wants_own_meaning() {
+            binder.refusals = foreign::Refusals::Ignored;
+        }
+        binder
     }
 
     fn all_uses(&self) -> BTreeSet<ObjectId> {

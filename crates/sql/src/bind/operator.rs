@@ -81,7 +81,7 @@ impl Binder<'_> {
     fn compared_with_row(&mut self, node: &Node, width: usize) -> Result<Vec<Typed>> {
         match ast::node(node)? {
             NodeEnum::AConst(constant) if constant.val.is_none() => {
-                Ok(vec![(Expr::NULL, Type::Unknown); width])
+                (0..width).map(|_| self.expr(node)).collect()
             }
             _ => self.row_beside_row(node),
         }

@@ -5,10 +5,11 @@ use std::cmp::Ordering;
 use pg_query::protobuf::{LimitOption, SelectStmt, SetOperation};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Resolver, SortKey, Typed};
-use weir_plan::{JoinKind, Numbering, OutputColumn, Plan, Query, Top};
+use weir_plan::{JoinKind, Numbering, Plan, Query, Top};
 use weir_types::{Result, Type};
 
 use super::Binder;
+use super::collation::Collation;
 use super::deferred::Stage;
 use super::domain::Declared;
 use super::order::{Branches, Order, Origin};
@@ -34,8 +35,7 @@ pub(super) struct Output {
     pub ty: Type,
     /// The literal or parameter in this column, if its type is left to whatever uses the rows.
     pub open: Option<Expr>,
-    /// Whether it has collation `C`.
-    pub is_ascii: bool,
+    pub collation: Collation,
     pub domain: Option<Declared>,
 }
 
@@ -47,16 +47,24 @@ impl Rows {
             ty,
             open: None,
             domain: None,
-            is_ascii: false,
+            collation: Collation::default(),
         };
         let columns: Vec<Output> = columns.into_iter().map(output).collect();
         Rows { plan, order: Order::arbitrary(0..columns.len()), columns }
     }
 
-    /// Gives collation `C` to the columns for which `are_ascii` says so.
-    pub fn collated(mut self, are_ascii: impl IntoIterator<Item = bool>) -> Rows {
-        self.columns.iter_mut().zip(are_ascii).for_each(|(column, is)| column.is_ascii = is);
+    /// Gives their `collations` to its columns.
+    pub fn collated(mut self, collations: impl IntoIterator<Item = Collation>) -> Rows {
+        self.columns
+            .iter_mut()
+            .zip(collations)
+            .for_each(|(column, it)| column.collation = it.implicit());
         self
+    }
+
+    /// Those of its columns.
+    pub fn collations(&self) -> Vec<Collation> {
+        self.columns.iter().map(|column| column.collation.clone()).collect()
     }
 
     /// Whether no visible column can differ from one row to the next.
@@ -93,7 +101,7 @@ impl Binder<'_> {
         crate::depth::check_stack()?;
         let bind = |binder: &mut Self| binder.reading(|binder| binder.query_body(select, ties));
         let calls = self.volatile_calls;
-        let ((rows, read), _) = self.apart(|it| it.for_outer_rows(bind, |(rows, _)| &rows.plan))?;
+        let (rows, read) = self.apart(|it| it.for_outer_rows(bind, |(rows, _)| &rows.plan))?;
         if calls != self.volatile_calls && innermost_level(&rows.plan).is_none() {
             self.volatile_calls = calls;
         }
@@ -191,12 +199,8 @@ impl Binder<'_> {
         let mut exprs = columns(0..outputs.len());
         let order = Order::new(order, Origin::Clause).through(&mut exprs).all();
         let (plan, columns) = (plan.project(exprs), outputs);
-        let columns = columns.into_iter().map(|Output { name, ty, is_ascii, .. }| OutputColumn {
-            source: Default::default(),
-            name,
-            ty,
-            is_ascii,
-        });
+        let columns =
+            columns.into_iter().map(|it| self.collations.output(it.name, it.ty, &it.collation));
         Ok(Query { plan: self.optimize(plan)?, order, columns: columns.collect() })
     }
 
@@ -225,6 +229,14 @@ impl Binder<'_> {
             ));
         }
         let (mut of_left, mut of_right, mut types) = (Vec::new(), Vec::new(), Vec::new());
+        for (a, b) in left.columns.iter().zip(&right.columns) {
+            let is_null = |it: &Output| it.open == Some(Expr::NULL);
+            let is_alike = a.collation.foreign == b.collation.foreign || is_null(a) || is_null(b);
+            if kind.is_some() || !select.all || !is_alike {
+                let what = format!("{construct} with a value");
+                [a, b].iter().try_for_each(|it| self.require_known_type(&it.collation, &what))?;
+            }
+        }
         for (a, b) in left.values().into_iter().zip(right.values()) {
             let (mut both, ty) = self
                 .resolver
@@ -237,16 +249,13 @@ impl Binder<'_> {
             }
             types.push(ty);
         }
-        let sides = left.columns.iter().zip(&right.columns);
-        let are_ascii = Vec::from_iter(sides.map(|(a, b)| a.is_ascii || b.is_ascii));
+        let sides = left.columns.iter().zip(&right.columns).zip(&types);
+        let common = |((a, b), ty): ((&Output, &Output), _)| {
+            self.collations.common([&a.collation, &b.collation], ty)
+        };
+        let collations = Vec::from_iter(sides.map(common));
         if let Some(recursion) = recursion {
-            if let Some(at) = (0..width).find(|&at| are_ascii[at] != left.columns[at].is_ascii) {
-                bail!(
-                    COLLATION_MISMATCH,
-                    "recursive query column {} has collation \"default\" in non-recursive term but collation \"C\" overall",
-                    at + 1
-                );
-            }
+            self.check_recursive_collations(&left, &collations)?;
             return recursion.finish(select, left, right.plan.project(of_right), &types);
         }
         let outputs = left.columns.iter().map(|column| &*column.name).zip(types);
@@ -262,7 +271,7 @@ impl Binder<'_> {
             self.find_spare_keys(&right.plan, &mut right.order)?;
             branches.push(right.plan, of_right, right.order);
             let (plan, order) = branches.finish();
-            return Ok(Rows { order, ..Rows::new(plan, outputs).collated(are_ascii) });
+            return Ok(Rows { order, ..Rows::new(plan, outputs).collated(collations) });
         }
         let is_as_it_is = is_as_it_is && left.plan.width() == width;
         let a = if is_as_it_is { left.plan } else { left.plan.project(of_left) };
@@ -280,25 +289,33 @@ impl Binder<'_> {
                 let plan = shielded(a.join(kind, b, same_prefix(width + 1), None));
                 return Ok(Rows {
                     order: Order::arbitrary(0..=width),
-                    ..Rows::new(plan, outputs).collated(are_ascii)
+                    ..Rows::new(plan, outputs).collated(collations)
                 });
             }
             Some(kind) => shielded(distinct(a).join(kind, b, same_prefix(width), None)),
         };
-        Ok(Rows::new(plan, outputs).collated(are_ascii))
+        Ok(Rows::new(plan, outputs).collated(collations))
     }
 
     fn values(&mut self, lists: &[Node]) -> Result<Rows> {
-        let (mut rows, mut are_ascii) = (Vec::<Vec<Typed>>::new(), Vec::new());
+        let (mut rows, mut collations) = (Vec::<Vec<Typed>>::new(), Vec::new());
         for list in lists {
             let items = &cast!(list, List).items;
             refuse(items.iter().any(ends_in_star), "a star in VALUES")?;
-            are_ascii.resize(items.len(), false);
+            collations.resize(items.len(), Collation::default());
             let bind = |binder: &mut Self| {
-                let value = |(item, any): (_, &mut bool)| {
-                    binder.column_value(item).inspect(|(_, is)| *any |= is).map(|(value, _)| value)
+                let value = |(item, so_far): (_, &mut Collation)| {
+                    let (value, own) = binder.column_value(item)?;
+                    if lists.len() > 1 {
+                        binder.require_known_type(&own, "VALUES with a value")?;
+                    }
+                    // A NULL has the type of the others.
+                    if value.0 != Expr::NULL || value.1 != Type::Unknown {
+                        *so_far = binder.collations.common([so_far, &own], &value.1);
+                    }
+                    Ok(value)
                 };
-                items.iter().zip(&mut are_ascii).map(value).collect()
+                items.iter().zip(&mut collations).map(value).collect()
             };
             rows.push(self.within(Scope::default(), bind)?);
         }
@@ -319,7 +336,7 @@ impl Binder<'_> {
         let plan = self.constant(converted, width + 1)?;
         Ok(Rows {
             order,
-            ..Rows::new(plan, names.iter().map(|name| &**name).zip(types)).collated(are_ascii)
+            ..Rows::new(plan, names.iter().map(|name| &**name).zip(types)).collated(collations)
         })
     }
 
@@ -347,9 +364,9 @@ impl Binder<'_> {
         }
         let names = rows.columns.iter().map(|column| column.name.clone());
         let types = rows.columns.iter().map(|column| column.ty.clone());
-        let are_ascii = rows.columns.iter().map(|column| column.is_ascii);
-        let scope = Scope::of(Relation::new("", names.clone().zip(types)).collated(are_ascii));
-        let mut targets = Targets::new(names.zip(rows.values()).collect());
+        let scope =
+            Scope::of(Relation::new("", names.clone().zip(types)).collated(rows.collations()));
+        let mut targets = Targets::new(names.zip(rows.values()).collect(), rows.collations());
         let order = self.within(scope, |binder| binder.order_by(clause, &mut targets))?;
         let mut exprs: Vec<Expr> = targets.values.into_iter().map(|(expr, _)| expr).collect();
         exprs.iter().try_for_each(|expr| self.require_simple(expr, "ORDER BY"))?;

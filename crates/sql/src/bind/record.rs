@@ -6,6 +6,7 @@ use weir_types::Result;
 
 use super::Binder;
 use super::expr::star_qualifier;
+use super::select::Target;
 use crate::ast::{self, bail};
 
 /// The fields of a value, with their names, if it is a record.
@@ -38,15 +39,15 @@ impl Binder<'_> {
     pub(super) fn row_values(&mut self, items: &[Node]) -> Result<Vec<Typed>> {
         let mut values = Vec::new();
         for item in items {
-            let several = match ast::node(item)? {
-                NodeEnum::ColumnRef(it) if let Some(name) = star_qualifier(it) => {
-                    Some(self.star(&ast::names(name)?)?)
-                }
-                _ => self.expanded_record(item)?,
-            };
-            match several {
-                Some(fields) => values.extend(fields.into_iter().map(|(_, value)| value)),
-                None => values.push(self.expr(item)?),
+            if let NodeEnum::ColumnRef(it) = ast::node(item)?
+                && let Some(name) = star_qualifier(it)
+            {
+                values.extend(self.star(&ast::names(name)?)?.into_iter().map(|(_, value)| value));
+            } else if let Some(fields) = self.expanded_record(item)? {
+                fields.iter().for_each(|it| self.meet(&it.collation, &it.value.1));
+                values.extend(fields.into_iter().map(|it| it.value));
+            } else {
+                values.push(self.expr(item)?);
             }
             super::select::check_count(values.len())?;
         }
@@ -62,16 +63,23 @@ impl Binder<'_> {
     }
 
     /// The fields that `node` stands for, if it is `(value).*`.
-    pub(super) fn expanded_record(&mut self, node: &Node) -> Result<Option<Vec<(String, Typed)>>> {
+    pub(super) fn expanded_record(&mut self, node: &Node) -> Result<Option<Vec<Target>>> {
         let NodeEnum::AIndirection(path) = ast::node(node)? else { return Ok(None) };
         let [steps @ .., Node { node: Some(NodeEnum::AStar(_)) }] = &path.indirection[..] else {
             return Ok(None);
         };
-        let value = self.subscripts(ast::required(&path.arg)?, steps)?;
-        let Some(count) = value.1.fields().map(|fields| fields.len()) else {
-            bail!(WRONG_OBJECT_TYPE, "type {} is not composite", value.1);
-        };
-        self.budget.charge(crate::limits::size(&value.0) * count)?;
-        Ok(fields(&value))
+        self.apart(|binder| {
+            let value =
+                binder.operand(node, |it| it.subscripts(ast::required(&path.arg)?, steps))?;
+            let Some(count) = value.1.fields().map(|fields| fields.len()) else {
+                bail!(WRONG_OBJECT_TYPE, "type {} is not composite", value.1);
+            };
+            binder.budget.charge(crate::limits::size(&value.0) * count)?;
+            let target = |(name, value): (String, Typed)| {
+                let collation = binder.collation_of_field(&value.1)?;
+                Ok(Target { name, value, collation, domain: None })
+            };
+            fields(&value).map(|all| all.into_iter().map(target).collect()).transpose()
+        })
     }
 }

@@ -12,6 +12,7 @@ use weir_plan::{JoinKind, Plan, Recursion};
 use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
+use super::collation::Collation;
 use super::deferred::Kind;
 use super::order::Order;
 use super::query::Rows;
@@ -139,6 +140,25 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// Fails unless the columns of `seed` have the `overall` collations, since the second term has been bound with theirs.
+    pub(super) fn check_recursive_collations(
+        &self,
+        seed: &Rows,
+        overall: &[Collation],
+    ) -> Result<()> {
+        for (number, (column, overall)) in (1..).zip(seed.columns.iter().zip(overall)) {
+            let own = self.collations.common([&column.collation; 2], &column.ty);
+            let [own, overall] = [&own, overall].map(|it| self.collations.resolved(it).name());
+            if own != overall {
+                bail!(
+                    COLLATION_MISMATCH,
+                    "recursive query column {number} has collation {own} in non-recursive term but collation {overall} overall"
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// The second term of a set operation, and its reference to the whole if it has one.
     pub(super) fn second_term(
         &mut self,
@@ -151,8 +171,7 @@ impl Binder<'_> {
             let settled = |ty: &Type| if *ty == Type::Unknown { Type::Text } else { ty.clone() };
             let columns = first.columns.iter().map(|column| (&*column.name, settled(&column.ty)));
             let plan = Plan::WorkingTable { id: reference.id, width: columns.len() };
-            let rows =
-                Rows::new(plan, columns).collated(first.columns.iter().map(|it| it.is_ascii));
+            let rows = Rows::new(plan, columns).collated(first.collations());
             name_columns(reference.rows.insert(rows), &reference.query)?;
         }
         let second = self.query(ast::required(&select.rarg)?)?;

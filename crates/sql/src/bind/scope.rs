@@ -25,20 +25,19 @@ pub(super) struct Field {
     pub name: String,
     pub ty: Type,
     pub column: usize,
-    /// Whether it has collation `C`.
-    pub is_ascii: bool,
+    pub collation: Collation,
     pub domain: Option<Declared>,
 }
 
 impl Field {
     pub fn new(name: impl Into<String>, ty: Type, column: usize) -> Field {
-        Field { name: name.into(), ty, column, is_ascii: false, domain: None }
+        Field { name: name.into(), ty, column, collation: Collation::default(), domain: None }
     }
 
     /// The `column` of a table that has this `definition`.
     pub fn of_table(column: usize, definition: &Column) -> Field {
         Field {
-            is_ascii: definition.is_ascii,
+            collation: Collation::of_column(definition),
             domain: definition.domain.map(Declared::As),
             ..Field::new(&definition.name, definition.ty.clone(), column)
         }
@@ -82,9 +81,12 @@ impl Relation {
         Relation { name: name.to_owned(), fields, ..Relation::default() }
     }
 
-    /// Gives collation `C` to the first fields, where `are_ascii` says so.
-    pub fn collated(mut self, are_ascii: impl IntoIterator<Item = bool>) -> Relation {
-        self.fields.iter_mut().zip(are_ascii).for_each(|(field, is)| field.is_ascii = is);
+    /// Gives their `collations` to the first fields.
+    pub fn collated(mut self, collations: impl IntoIterator<Item = Collation>) -> Relation {
+        self.fields
+            .iter_mut()
+            .zip(collations)
+            .for_each(|(field, it)| field.collation = it.implicit());
         self
     }
 
@@ -335,7 +337,7 @@ impl Binder<'_> {
         let target = |field: &Field| Target {
             name: field.name.clone(),
             value: self.reference(level, field),
-            is_ascii: field.is_ascii,
+            collation: field.collation.clone(),
             domain: field.domain,
         };
         Ok(fields.iter().map(target).collect())
@@ -369,7 +371,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn reference(&self, level: Level, field: &Field) -> Typed {
-        self.collation.set(self.collation.get().max(Collation::implicit(field.is_ascii)));
+        self.collations.meet(&field.collation, &field.ty);
         let own = level == self.level();
         let expr = if own { Expr::Column(field.column) } else { level.value(field.column) };
         (self.constant_argument(level, field.column).unwrap_or(expr), field.ty.clone())

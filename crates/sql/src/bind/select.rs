@@ -9,6 +9,7 @@ use weir_plan::{LockTarget, Plan, Top};
 use weir_types::{HashMap, Result, Type};
 
 use super::call::sort_key;
+use super::collation::Collation;
 use super::deferred::{Kind, Stage};
 use super::domain::Declared;
 use super::expr::star_qualifier;
@@ -27,8 +28,7 @@ const MAX_TARGETS: usize = 1664;
 pub(super) struct Target {
     pub name: String,
     pub value: Typed,
-    /// Whether it has collation `C`.
-    pub is_ascii: bool,
+    pub collation: Collation,
     pub domain: Option<Declared>,
 }
 
@@ -36,12 +36,14 @@ pub(super) struct Target {
 pub(super) struct Targets {
     pub names: Vec<String>,
     pub values: Vec<Typed>,
+    /// Those of its visible columns.
+    collations: Vec<Collation>,
 }
 
 impl Targets {
-    pub fn new(visible: Vec<(String, Typed)>) -> Targets {
+    pub fn new(visible: Vec<(String, Typed)>, collations: Vec<Collation>) -> Targets {
         let (names, values) = visible.into_iter().unzip();
-        Targets { names, values }
+        Targets { names, values, collations }
     }
 
     fn place(&mut self, value: Typed) -> Result<usize> {
@@ -134,8 +136,10 @@ impl Binder<'_> {
         locked: &mut [LockTarget],
     ) -> Result<Rows> {
         let (targets, read) = self.reading(|binder| binder.target_list(&select.target_list))?;
-        let traits = Vec::from_iter(targets.iter().map(|target| (target.is_ascii, target.domain)));
-        let mut targets = Targets::new(targets.into_iter().map(|it| (it.name, it.value)).collect());
+        let domains = Vec::from_iter(targets.iter().map(|target| target.domain));
+        let (visible, collations) =
+            targets.into_iter().map(|it| ((it.name, it.value), it.collation)).unzip();
+        let mut targets = Targets::new(visible, collations);
         let level = self.level().0;
         self.scopes[level].may_be_grouped = false;
         self.where_clause(&mut stage, select.where_clause.as_deref())?;
@@ -167,13 +171,14 @@ impl Binder<'_> {
             locks && merges_rows,
             "FOR UPDATE or FOR SHARE with groups, DISTINCT or windows",
         )?;
-        let output = |((name, (expr, ty)), (is_ascii, domain)): ((String, &Typed), _)| Output {
+        let output = |((name, (expr, ty)), (collation, domain)): ((String, &Typed), _)| Output {
             domain,
             name,
-            is_ascii,
+            collation,
             ty: ty.clone(),
             open: (*ty == Type::Unknown).then(|| expr.clone()),
         };
+        let traits = targets.collations.into_iter().zip(domains);
         let columns =
             targets.names.into_iter().zip(&targets.values).zip(traits).map(output).collect();
         let mut exprs: Vec<Expr> = targets.values.into_iter().map(|(expr, _)| expr).collect();
@@ -238,32 +243,22 @@ impl Binder<'_> {
                     self.star_targets(&qualifier).map_err(|error| self.blame(node, error))?,
                 );
                 self.note_star(reference.location, &qualifier)?;
-            } else if let Some(fields) = self.expanded_fields(node)? {
-                let target = |(name, value)| Target { name, value, is_ascii: false, domain: None };
-                targets.extend(fields.into_iter().map(target));
+            } else if let Some(fields) = self.expanded_record(node)? {
+                targets.extend(fields);
             } else {
-                let (value, is_ascii) = self.column_value(node)?;
+                let (value, collation) = self.column_value(node)?;
                 let name =
                     if target.name.is_empty() { self.headings.of(node) } else { &target.name };
                 targets.push(Target {
                     name: name.to_owned(),
                     value,
-                    is_ascii,
+                    collation,
                     domain: self.last_domain,
                 });
             }
             check_count(targets.len())?;
         }
         Ok(targets)
-    }
-
-    fn expanded_fields(&mut self, node: &Node) -> Result<Option<Vec<(String, Typed)>>> {
-        let expand = |binder: &mut Self| {
-            let fields = binder.expanded_record(node)?;
-            let mut types = fields.iter().flatten().map(|(_, (_, ty))| ty);
-            types.try_for_each(|ty| binder.check_field_collation(ty)).map(|()| fields)
-        };
-        self.apart(expand).map(|(fields, _)| fields)
     }
 
     /// Computes the targets, and drops duplicates. `sorted` is the `ORDER BY`, over the targets.
@@ -399,6 +394,7 @@ impl Binder<'_> {
         match clause {
             [] => Ok(Distinct::No),
             [Node { node: None }] => {
+                targets.collations.iter().try_for_each(|it| self.require_known_equality(it))?;
                 for value in &mut targets.values[..targets.names.len()] {
                     *value = self.groupable(value.clone())?;
                 }
@@ -439,8 +435,11 @@ impl Binder<'_> {
             listed(node, "GROUP BY", targets).map_err(|error| self.blame(node, error))?
         };
         let value = match listed {
-            Some(column) => targets.set_apart(column),
-            None => self.expr(node)?,
+            Some(column) => {
+                self.require_known_equality(&targets.collations[column])?;
+                targets.set_apart(column)
+            }
+            None => self.compared_value(node)?,
         };
         self.require_per_row(&value.0, "GROUP BY")?;
         let place = listed.or_else(|| targets.values.iter().position(|it| *it == value));
@@ -458,17 +457,29 @@ impl Binder<'_> {
 
     /// The target that an item of `ORDER BY` or `DISTINCT ON` means, added if it is new.
     fn sort_target(&mut self, node: &Node, clause: &str, targets: &mut Targets) -> Result<usize> {
-        let column = match listed(node, clause, targets)? {
-            Some(column) => column,
-            None => targets.place(self.expr(node)?)?,
+        let (column, collation) = match listed(node, clause, targets)? {
+            Some(column) => (column, targets.collations[column].clone()),
+            None => {
+                let (value, collation) = self.column_value(node)?;
+                (targets.place(value)?, collation)
+            }
         };
         targets.values[column] = self.resolver.settle(targets.values[column].clone())?;
         let (value, ty) = targets.values[column].clone();
-        let key = self.sortable((value.clone(), ty.clone()))?;
+        let key = self.sort_value((value.clone(), ty.clone()), &collation)?;
         if key == value { Ok(column) } else { targets.place((key, ty)) }
     }
 
-    /// What to sort or partition by, for `value`.
+    /// What to sort by, for a `value` that has this `collation`.
+    pub(super) fn sort_value(&mut self, value: Typed, collation: &Collation) -> Result<Expr> {
+        let value = self.resolver.settle(value)?;
+        if value.0.as_literal().is_none() {
+            self.require_known_order(collation, &value.1)?;
+        }
+        self.sortable(value)
+    }
+
+    /// What to partition by, for `value`.
     pub(super) fn sortable(&mut self, value: Typed) -> Result<Expr> {
         let (value, ty) = self.resolver.settle(value)?;
         require_equality(&ty)?;

@@ -68,7 +68,7 @@ impl Binder<'_> {
                 ty: Type::Bool,
                 open: None,
                 domain: None,
-                is_ascii: false,
+                collation: Default::default(),
             });
         }
         let query = self.finish(rows)?;

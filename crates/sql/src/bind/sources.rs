@@ -2,10 +2,15 @@
 //!
 //! A column that an outer join may pad is given no source, so whoever asks takes it to be nullable.
 
-use weir_plan::{Catalog, Delete, Insert, JoinKind, Plan, SourceColumn, Update};
+use weir_plan::{Catalog, Delete, Insert, JoinKind, OutputColumn, Plan, SourceColumn, Update};
 use weir_types::TableId;
 
 use crate::Statement;
+
+/// Leaves `column` with what a client is told of it. A prepared statement then outlives a change of its collation.
+fn describe(column: &mut OutputColumn, source: Option<SourceColumn>) {
+    (column.source, column.is_ascii, column.foreign) = (source.unwrap_or_default(), false, None);
+}
 
 /// Gives the columns that `statement` returns their sources.
 pub(super) fn trace(statement: &mut Statement, catalog: &Catalog) {
@@ -15,7 +20,7 @@ pub(super) fn trace(statement: &mut Statement, catalog: &Catalog) {
         Statement::Chain { steps, main, .. } => trace(&mut steps[*main], catalog),
         Statement::Query { query, .. } => {
             for (place, column) in query.columns.iter_mut().enumerate() {
-                column.source = of_plan(&query.plan, place, catalog).unwrap_or_default();
+                describe(column, of_plan(&query.plan, place, catalog));
             }
         }
         Statement::Insert(Insert { table, returning: Some(list), .. })
@@ -24,8 +29,7 @@ pub(super) fn trace(statement: &mut Statement, catalog: &Catalog) {
             let first = rows_before * catalog.table(*table).map_or(0, |it| it.columns.len());
             for (expr, column) in list.exprs.iter().zip(&mut list.columns) {
                 let place = shown(expr).and_then(|it| it.checked_sub(first));
-                column.source =
-                    place.and_then(|it| of_table(*table, it, catalog)).unwrap_or_default();
+                describe(column, place.and_then(|it| of_table(*table, it, catalog)));
             }
         }
         _ => {}

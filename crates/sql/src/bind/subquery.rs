@@ -11,7 +11,6 @@ use weir_plan::{JoinKind, Plan, Top};
 use weir_types::{Error, Result, Type, Value};
 
 use super::Binder;
-use super::collation::Collation;
 use super::deferred::{Kind, Stage};
 use super::order::{Order, Origin};
 use super::query::{Output, Rows};
@@ -119,7 +118,7 @@ impl Binder<'_> {
     fn sublink_rows(&mut self, select: &Node) -> Result<Rows> {
         let (rows, fixed_from) = self.once(|binder| binder.subselect(select))?;
         self.sharing.fix_from(fixed_from);
-        self.meet(Collation::implicit(rows.columns.first().is_some_and(|it| it.is_ascii)));
+        rows.columns.iter().for_each(|it| self.meet(&it.collation.implicit(), &it.ty));
         Ok(rows)
     }
 

@@ -6,8 +6,7 @@ use pg_query::protobuf::{DeleteStmt, RangeVar, ReturningClause, TruncateStmt, Up
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Context, Expr, Typed};
 use weir_plan::{
-    Catalog, Column, Delete, Identity, ObjectId, OutputColumn, Plan, Privilege, Returning, Table,
-    Update,
+    Catalog, Column, Delete, Identity, ObjectId, Plan, Privilege, Returning, Table, Update,
 };
 use weir_types::{Result, TableId, Type};
 
@@ -178,13 +177,13 @@ impl Binder<'_> {
         let Some(clause) = clause else { return Ok(None) };
         refuse(!clause.options.is_empty(), "RETURNING WITH")?;
         let mut returning = Returning { exprs: Vec::new(), columns: Vec::new() };
-        for super::select::Target { name, value, is_ascii, .. } in
+        for super::select::Target { name, value, collation, .. } in
             self.target_list(&clause.exprs)?
         {
             let (expr, ty) = self.resolver.settle(value)?;
             self.require_simple(&expr, "RETURNING")?;
             returning.exprs.push(expr);
-            returning.columns.push(OutputColumn { is_ascii, ..OutputColumn::new(name, ty) });
+            returning.columns.push(self.collations.output(name, ty, &collation));
         }
         if returning.columns.is_empty() {
             bail!(SYNTAX_ERROR, "RETURNING must have at least one column");

@@ -236,7 +236,7 @@ impl Binder<'_> {
         let mut partition = Vec::new();
         for node in &window.partition_clause {
             partition.push(args.len());
-            let (value, _) = self.column_value(node)?;
+            let value = self.compared_value(node)?;
             args.push(self.sortable(value)?);
         }
         for arg in &args {

@@ -111,7 +111,12 @@ pub(super) fn views_on_column(
 ) -> Result<Vec<Arc<View>>> {
     let is_broken = |view: &View| {
         view.uses.contains(&ObjectId::Table(table))
-            && bind::view(Text::Kept(&view.definition), view.materialized, after).is_err()
+            && match bind::view(Text::Kept(&view.definition), view.materialized, after) {
+                Ok((bound, _)) => {
+                    bound.withheld.is_some_and(|it| columns_read(&it).contains(&(table, column)))
+                }
+                Err(_) => true,
+            }
     };
     let mut found = BTreeSet::new();
     let mut views = views_above(catalog, ObjectId::Table(table))?;

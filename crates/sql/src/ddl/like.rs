@@ -92,6 +92,7 @@ impl Editor {
                     .map(|it| likeness.generated(it))
                     .transpose()?,
                 is_ascii: old.is_ascii,
+                foreign: old.foreign.clone(),
                 domain: old.domain,
                 ..Column::new(&old.name, old.ty.clone())
             };
@@ -191,10 +192,13 @@ impl Editor {
             bail!(SYNTAX_ERROR, "too many column names were specified");
         }
         outputs.iter().enumerate().try_for_each(
-            |(number, OutputColumn { name, ty, is_ascii, .. })| {
+            |(number, OutputColumn { name, ty, is_ascii, foreign, .. })| {
                 let name = names.get(number).copied().unwrap_or(name);
                 let column = Column::new(name, check_column_type(ty.clone())?);
-                self.push_column(id, Column { is_ascii: *is_ascii, ..column })
+                self.push_column(
+                    id,
+                    Column { is_ascii: *is_ascii, foreign: foreign.clone(), ..column },
+                )
             },
         )
     }

@@ -106,6 +106,13 @@ impl Editor {
                 self.skip_foreign_keys(table, command.subtype() == AtDisableTrigAll)
             }
             AtSetAccessMethod => storage::check_place("", &command.name),
+            AtSetRelOptions => {
+                let given = &cast!(ast::required(&command.def)?, List).items;
+                let others = self.set_collation(table.id, given)?;
+                let options = storage::set(&table.options, &others, storage::OF_TABLE)?;
+                self.edit_table(table.id, |table| table.options = options);
+                Ok(())
+            }
             _ => {
                 let options = altered_options(&table.options, command, storage::OF_TABLE)?;
                 self.edit_table(table.id, |table| table.options = options);

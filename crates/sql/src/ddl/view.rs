@@ -10,7 +10,8 @@ use pg_query::protobuf::{
     CreateTableAsStmt, DefElem, IndexStmt, RefreshMatViewStmt, ViewCheckOption, ViewStmt,
 };
 use weir_plan::{
-    Belonging, Catalog, IndexClauses, LearnedRead, Object, ObjectId, Query, Reader, View,
+    Belonging, Catalog, IndexClauses, LearnedRead, Object, ObjectId, OutputColumn, Query, Reader,
+    View,
 };
 use weir_types::datetime::Zone;
 use weir_types::{Error, ReaderId, Result, SqlState, ViewId, fuel, panics};
@@ -107,7 +108,7 @@ impl Editor {
             };
         old.iter().try_for_each(|old| self.check_owner(&Object::View(old.clone())))?;
         let source = (request.query, request.statement);
-        let (ViewQuery { mut query, key_origins, uses }, definition) =
+        let (ViewQuery { mut query, key_origins, uses, .. }, definition) =
             bind::new_view(source, (&request.zone, &self.path), key.is_some(), &self.catalog)?;
         name_columns(&mut query, &ast::names(request.aliases)?)?;
         let mut view = View {
@@ -152,7 +153,14 @@ impl Editor {
 
     fn check_replaceable(&self, old: &View, new: &View) -> Result<()> {
         CircleSearch::check(new, &self.catalog)?;
-        if !new.materialized && !new.query.columns.starts_with(&old.query.columns) {
+        // A collation of an upstream may give way to one that Weir has.
+        let is_kept = |(old, new): (&OutputColumn, &OutputColumn)| {
+            (&old.name, &old.ty) == (&new.name, &new.ty)
+                && (old.is_ascii == new.is_ascii || old.foreign.is_some())
+        };
+        let (old, columns) = (&old.query.columns, &new.query.columns);
+        if !new.materialized && (columns.len() < old.len() || !old.iter().zip(columns).all(is_kept))
+        {
             let message = "cannot drop, rename or change the type of a view's columns";
             return Err(Error::new(SqlState::INVALID_TABLE_DEFINITION, message));
         }
@@ -308,8 +316,9 @@ impl Editor {
 /// `old`, with what its text comes to in `catalog`.
 pub(super) fn bound_again(old: &View, catalog: &Catalog) -> Result<View> {
     let mut new = old.clone();
+    let withheld;
     (
-        ViewQuery { query: new.query, key_origins: new.key_origins, uses: new.uses },
+        ViewQuery { query: new.query, key_origins: new.key_origins, uses: new.uses, withheld },
         new.definition,
     ) = bind::view(Text::Kept(&old.definition), old.materialized, catalog)?;
     CircleSearch::check(&new, catalog)?;
@@ -320,7 +329,7 @@ pub(super) fn bound_again(old: &View, catalog: &Catalog) -> Result<View> {
     let is_dropped = |&(table, column): &(_, usize)| {
         catalog.table(table).is_some_and(|table| table.columns[column].is_vacant())
     };
-    if columns_read(&new.query.plan).iter().any(is_dropped) {
+    if columns_read(withheld.as_ref().unwrap_or(&new.query.plan)).iter().any(is_dropped) {
         let message = "it would read a column that has been dropped";
         return Err(Error::new(SqlState::UNDEFINED_COLUMN, message));
     }

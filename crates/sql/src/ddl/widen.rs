@@ -78,11 +78,26 @@ impl Editor {
             )?;
         }
         self.edit_table(table.id, |table| table.columns[number].domain = domain);
+        self.unmark(table.id, number)?;
         self.retype_default_and_checks(table.id, number)?;
         self.retype_generated(table.id, number)?;
         self.retype_predicates(table.id, number)?;
         self.remake_foreign_keys(table.id, number)?;
         self.retype_identity(table.id, number)
+    }
+
+    /// A column that is given a type has Weir's own meaning, unless a subscription keeps its marks.
+    fn unmark(&mut self, id: TableId, number: usize) -> Result<()> {
+        let mut table = Table::clone(&self.table(id));
+        if table.followed.is_some() || table.columns[number].foreign.take().is_none() {
+            return Ok(());
+        }
+        // A rewrite binds the views again by itself.
+        if self.rewrite.is_some() {
+            self.put(table);
+            return Ok(());
+        }
+        self.remark(table)
     }
 
     /// Replaces a column of `table` by `new`, whose values are computed. Views are typed again with the rewrite.

@@ -125,7 +125,7 @@ static WEIR: &[Declaration] = &[
     Declaration(
         12530,
         "weir_subscriptions",
-        "name:text database:text upstream:text publications:text[] slot:text state:text lsn:text lag_ms:float8 tables:int8 tables_stopped:int8 rows_copied:int8 rows_expected:int8 last_error:text",
+        "name:text database:text upstream:text publications:text[] slot:text state:text lsn:text lag_ms:float8 tables:int8 tables_stopped:int8 rows_copied:int8 rows_expected:int8 last_error:text lacking_collations:text[]",
         Source::Worker,
     ),
     Declaration(

@@ -76,6 +76,7 @@ impl Bench {
             followed: None,
             on_commit: Default::default(),
             first_id: None,
+            default_collation: Default::default(),
         };
         let index = |id: IndexId, column| {
             let (name, columns) = (id.to_string(), vec![column]);

@@ -52,6 +52,7 @@ fn state() -> ClusterState {
         followed: None,
         on_commit: Default::default(),
         first_id: None,
+        default_collation: Default::default(),
     };
     let edits = indexes().into_iter().map(Into::into).chain([table.into()]).collect();
     let mut state = ClusterState::default();

@@ -228,6 +228,7 @@ impl Writer {
             followed: None,
             on_commit: Default::default(),
             first_id: None,
+            default_collation: Default::default(),
         }
         .into()
     }

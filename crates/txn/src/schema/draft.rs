@@ -461,6 +461,12 @@ impl Draft {
         self.catalog = Arc::new(weir_sql::ddl::renew(&self.catalog, tables, rows));
     }
 
+    /// Puts `table` in place of one that differs only in what it is [marked](weir_plan::Foreign) with.
+    pub fn remark(&mut self, table: weir_plan::Table) -> Result<()> {
+        self.catalog = Arc::new(weir_sql::ddl::remark(&self.catalog, table, advise)?);
+        Ok(())
+    }
+
     /// Gives `reader` what it needs for `read`, and says whether there was anything to give.
     pub fn learn(&mut self, reader: ReaderId, read: &weir_plan::LearnedRead) -> Result<bool> {
         let learned = weir_sql::ddl::learn(&self.catalog, reader, read, advise)?;

@@ -62,6 +62,8 @@ pub struct Applier {
     seen: Option<BTreeSet<Arc<str>>>,
     /// The digest of the schema that the tables have been made to match.
     pub digest: Option<String>,
+    /// The cluster's format when they were. A later one may have more [marks](crate::marks).
+    format: u32,
     /// All before this is in the log, though the log may not say so yet.
     pub position: UpstreamPosition,
     pub as_of: Option<i64>,
@@ -110,6 +112,7 @@ impl Applier {
             published: BTreeSet::new(),
             seen: None,
             digest: None,
+            format: 0,
             position,
             as_of: None,
             goals: VecDeque::new(),

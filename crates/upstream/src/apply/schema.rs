@@ -19,11 +19,15 @@ use crate::editor::Editor;
 use crate::publication::{self, Extent};
 use crate::term::Haste;
 use crate::wire::malformed;
-use crate::{POSTPONED, enums, is_passing, mirror, unfit, upgrade};
+use crate::{POSTPONED, enums, is_passing, marks, mirror, unfit, upgrade};
 
 impl Applier {
     /// Probes the upstream, and makes the tables match the schema that the probe saw.
     pub(super) async fn follow_schema(&mut self) -> Result<Probe> {
+        let format = self.term.gateway.stream().head().state.format.0;
+        if std::mem::replace(&mut self.format, format) != format {
+            self.digest = None;
+        }
         let time = self.term.gateway.stream().head().entry.time;
         let probe = self.prober.probe(time).await?;
         if self.digest.as_ref() == Some(&self.prober.digest) {
@@ -123,7 +127,8 @@ impl Applier {
             self.rename_enums(&upstream).await?;
             self.announce(&new).await?;
         }
-        self.evolve_all(&local, &changed, probe.end).await
+        self.evolve_all(&local, &changed, probe.end).await?;
+        if is_main { marks::update(&self.term).await } else { Ok(()) }
     }
 
     /// Takes each table that is still followed from its `local` shape to the `changed` one, if need be by a copy.
@@ -166,7 +171,8 @@ impl Applier {
     async fn evolve(&mut self, old: &Shape, new: &Shape, end: Lsn) -> Result<()> {
         if new.has_stream_of(old) {
             // If a migration is in the way, the old record serves until the next change.
-            let marked = self.term.alter(Haste::AtOnce, |it| mirror::mark_as(it, new)).await;
+            let haste = if new.has_locales_of(old) { Haste::AtOnce } else { Haste::MayWait };
+            let marked = self.term.alter(haste, |it| mirror::mark_as(it, new)).await;
             return marked.err().filter(|it| it.code != POSTPONED).map_or(Ok(()), Err);
         }
         let provisos = new

@@ -12,7 +12,7 @@ pub use self::dependents::{
     Dependents, Meaning, SequenceUse, UpstreamConstraint, UpstreamIndex, UpstreamSequence,
     check_names,
 };
-pub use self::shape::{ColumnShape, Doubt, EnumShape, Identity, LEAVE_OUT, Shape};
+pub use self::shape::{ColumnShape, Doubt, EnumShape, Identity, LEAVE_OUT, Locale, Shape};
 use crate::unfit;
 use crate::wire::{Connection, number};
 

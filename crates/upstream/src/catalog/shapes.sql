@@ -59,6 +59,14 @@ WITH RECURSIVE publication AS (
     WHERE inside.oid <> 0 AND n.oid >= 16384
 ), locale AS NOT MATERIALIZED (
     :locales
+), described AS NOT MATERIALIZED (
+    -- Each as a `Locale`. The bytes of most encodings are in another order than their code points, and they lack some capitals.
+    SELECT oid, json_build_object(
+        'name', concat('"', name, '"'),
+        'is_by_code_point', is_by_code_point AND encoding IN ('UTF8', 'SQL_ASCII', 'LATIN1'),
+        'has_known_cases', cases IN ('C', 'POSIX') OR encoding = 'UTF8' AND cases !~* '^(icu|tr|az|crh|ku|tt|turk|PG_UNICODE)',
+        'has_ascii_cases', cases IN ('C', 'POSIX')) AS document
+    FROM locale, current_setting('server_encoding') encoding
 )
 SELECT json_build_object(
     'schema', n.nspname,
@@ -72,6 +80,7 @@ SELECT json_build_object(
     'is_filtered', m.is_filtered,
     'is_partitioned', c.relkind = 'p',
     'width', c.relnatts,
+    'locale', (SELECT document FROM described WHERE oid = 100),
     'primary_key', coalesce(k.conkey, '{}'),
     'primary_key_name', k.conname,
     'column_versions', (SELECT sum(xmin::text::int8) FROM pg_attribute WHERE attrelid = c.oid),
@@ -87,6 +96,7 @@ SELECT json_build_object(
             'base_array', CASE WHEN u.oid <> t.oid THEN json_build_array(u.oid::int8, format_type(u.oid, eb.modifier)) END,
             'declared_oid', a.atttypid::int8,
             'collation', nullif(nullif(a.attcollation, 0), 100)::regcollation::text,
+            'locale', (SELECT document FROM described WHERE oid = nullif(a.attcollation, 100)),
             'type_versions', coalesce(inside.versions, 0),
             'type_digest', concat(inside.digest),
             'relation_names', (

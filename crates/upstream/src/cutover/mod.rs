@@ -65,6 +65,7 @@ pub async fn run(upstreams: &Upstreams, id: SubscriptionId) -> Result<()> {
     losses
         .extend(term.alter(Haste::MayWait, |it| Ok(sequences::stage(it, &tables, &drawn))).await?);
     sequences::advance(&term, &drawn).await?;
+    losses.extend(crate::marks::reminder(term.editor().await?.catalog(), id).map(Loss::warning));
     losses
         .extend(term.alter(Haste::MayWait, |editor| make_writable(editor, &tables, &drawn)).await?);
     let warnings = Vec::from_iter(losses.into_iter().map(|it| it.message));

@@ -18,7 +18,7 @@ const FOLLOWED_FILE: &str = "followed";
 const OWN_TABLES: &str =
     "SELECT FROM pg_tables WHERE schemaname NOT IN ('pg_catalog', 'information_schema') LIMIT 1";
 const POLL: Duration = Duration::from_millis(200);
-const STATUS: &str = "SELECT upstream, state, tables, rows_copied, rows_expected FROM weir_subscriptions WHERE name = 'upstream'";
+const STATUS: &str = "SELECT upstream, state, tables, rows_copied, rows_expected, lacking_collations FROM weir_subscriptions WHERE name = 'upstream'";
 
 #[derive(clap::Args)]
 pub struct Follow {
@@ -28,6 +28,9 @@ pub struct Follow {
     /// Follow only this publication's tables. Otherwise Weir makes a publication, and may give tables REPLICA IDENTITY FULL.
     #[arg(long, value_name = "NAME", requires = "follow")]
     publication: Option<String>,
+    /// With C, order the upstream's text by code point. Otherwise a query that orders text by a collation which Weir lacks is refused.
+    #[arg(long, value_parser = ["C", "upstream"], ignore_case = true, requires = "follow")]
+    collation: Option<String>,
 }
 
 impl Follow {
@@ -47,9 +50,14 @@ impl Follow {
     pub async fn start(&self, port: u16, folder: &Folder) -> Result<()> {
         let Some((connection, shown)) = self.upstream()? else { return Ok(()) };
         let (client, watcher) = (connect(port).await?, connect(port).await?);
+        let collation = self.collation.as_deref().map(|it| format!("collation = {}", literal(it)));
         if let Some(row) = watcher.query_opt(STATUS, &[]).await? {
             let other: &str = row.get("upstream");
             ensure!(other == shown, "this cluster follows {other}. Choose another --dir");
+            if let Some(collation) = &collation {
+                let alter = format!("ALTER SUBSCRIPTION {NAME} SET ({collation})");
+                client.batch_execute(&alter).await.map_err(explain)?;
+            }
         } else if std::fs::read_to_string(folder.join(FOLLOWED_FILE)).is_ok_and(|it| it == shown)
             && !watcher.query(OWN_TABLES, &[]).await?.is_empty()
         {
@@ -57,14 +65,13 @@ impl Follow {
         } else {
             let publication = match &self.publication {
                 Some(name) => format!("\"{}\"", name.replace('"', "\"\"")),
-                None => format!(
-                    "weir_{:08x} WITH (manage_publication)",
-                    weir_net::Host::real().random() as u32
-                ),
+                None => format!("weir_{:08x}", weir_net::Host::real().random() as u32),
             };
+            let managed = format!("manage_publication = {}", self.publication.is_none());
             let create = format!(
-                "CREATE SUBSCRIPTION {NAME} CONNECTION {} PUBLICATION {publication}",
-                literal(&connection)
+                "CREATE SUBSCRIPTION {NAME} CONNECTION {} PUBLICATION {publication} WITH ({})",
+                literal(&connection),
+                Vec::from_iter([managed].into_iter().chain(collation)).join(", ")
             );
             tokio::select! {
                 created = client.batch_execute(&create) => created.map_err(explain)?,
@@ -73,6 +80,12 @@ impl Follow {
         }
         folder.write(FOLLOWED_FILE, shown.as_bytes())?;
         let row = connect(port).await?.query_one(STATUS, &[]).await?;
+        if let lacking @ [_, ..] = &row.get::<_, Vec<&str>>("lacking_collations")[..] {
+            out!(
+                "queries that order text by collation {} are refused: add COLLATE \"C\" to them, or start with --collation C",
+                lacking.join(" or ")
+            )?;
+        }
         out!("{}: {} tables of {shown}", row.get::<_, &str>("state"), row.get::<_, i64>("tables"))
     }
 }

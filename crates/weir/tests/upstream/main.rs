@@ -8,6 +8,7 @@ mod build;
 #[allow(dead_code, reason = "the tests of sessions use the rest")]
 #[path = "../sessions/client.rs"]
 mod client;
+mod collations;
 mod cutover;
 mod failures;
 mod generated;

@@ -32,7 +32,11 @@ fn values_of_every_type_are_copied_and_followed() {
     pair.assert_same(&[things]);
     pair.there(&format!("{}; UPDATE {things} SET id = id + 10, t = 'high' WHERE id < 3; DELETE FROM {things} WHERE id = 4", insert(3)));
     pair.assert_same(&[things]);
-    assert_eq!(pair.here(&format!("SELECT max(t), pg_typeof(min(w)) FROM {things}")), "high|text");
+    assert_eq!(
+        pair.here(&format!("SELECT max(t), pg_typeof(min(w::text)) FROM {things}")),
+        "high|text"
+    );
+    pair.refused(&format!("SELECT min(w) FROM {things}"), "0A000");
     assert_eq!(pair.recopies(), 0);
 }
 

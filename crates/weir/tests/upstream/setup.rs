@@ -152,16 +152,17 @@ fn it_logs_in_by_scram_under_tls_and_never_shows_its_password() {
     assert_eq!(answer(&mut restored.workers[0].connect().unwrap(), sql).unwrap(), "1\n2\n3");
 }
 
+/// Stops `weir up`, even after a panic.
+struct Up(Child);
+impl Drop for Up {
+    fn drop(&mut self) {
+        let _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
+        let _ = self.0.wait();
+    }
+}
+
 #[test]
 fn up_follows_a_database_with_no_superuser_and_breaks_none_of_its_writes() {
-    /// Stops `weir up`, even after a panic.
-    struct Up(Child);
-    impl Drop for Up {
-        fn drop(&mut self) {
-            let _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
-            let _ = self.0.wait();
-        }
-    }
     let (mut postgres, dir, ports) =
         (start_postgres(), tempfile::tempdir().unwrap(), Ports::claim(21).unwrap());
     postgres.write_file("pg_hba.conf", "host all weir all trust\nhost all app all md5\n").unwrap();
@@ -211,6 +212,33 @@ fn up_follows_a_database_with_no_superuser_and_breaks_none_of_its_writes() {
             .any(|line| line.unwrap().starts_with("ready"))
     );
     assert_eq!(answer(upstream, "TABLE pg_publication; TABLE pg_replication_slots").unwrap(), "");
+}
+
+#[test]
+fn up_says_which_collation_it_lacks_until_it_is_asked_for_c() {
+    let (postgres, dir, ports) =
+        (start_postgres(), tempfile::tempdir().unwrap(), Ports::claim(21).unwrap());
+    let tags =
+        r#"CREATE TABLE tags (name text COLLATE "en-x-icu"); INSERT INTO tags VALUES ('a'), ('B')"#;
+    postgres.connect().unwrap().batch_execute(tags).unwrap();
+    for (flags, least) in [(&[][..], None), (&["--collation", "C"], Some("B")), (&[], Some("B"))] {
+        let mut command = Command::new(WEIR);
+        command
+            .args(["up", "--workers", "1", "--log-nodes", "1", "--memory", "256MiB", "--dir"])
+            .arg(dir.path());
+        command.args(["--port", &ports.address(0).port().to_string()]).args(flags);
+        command.args(["--follow", &format!("postgres://weir@{}/weir", postgres.sql())]);
+        let mut up = Up(command.stdout(Stdio::piped()).spawn().unwrap());
+        let lines = BufReader::new(up.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let said = String::from_iter(lines.take_while(|line| !line.starts_with("ready")));
+        assert_eq!(
+            said.contains("en-x-icu") && said.contains("--collation C"),
+            least.is_none(),
+            "{said}"
+        );
+        let found = answer(&mut connect(ports.address(0)).unwrap(), "SELECT min(name) FROM tags");
+        assert_eq!(found.as_deref().map_err(|it| it.code().code()), least.ok_or("0A000"));
+    }
 }
 
 #[test]

@@ -16,7 +16,9 @@ use weir_types::{Error, Result, RoutineId, SqlState, Type};
 
 use super::Call;
 use crate::ast::{self, bail, refuse};
+use crate::bind::collation::Collation;
 use crate::bind::definition::{lost_column, names};
+use crate::bind::foreign::Refusals;
 use crate::bind::local::Caller;
 use crate::bind::query::Rows;
 use crate::bind::scope::{Field, Relation, Scope};
@@ -117,6 +119,8 @@ impl<'a> Binder<'a> {
         self.environment = Some(&AnySession);
         self.session = self.environment;
         self.resolver.is_definition = false;
+        // Each call is judged by itself, with the collations of its arguments.
+        self.refusals = Refusals::Ignored;
         self.within(Scope::default(), |binder| {
             let count = binder.with_defaults(routine, vec![None; routine.inputs().count()])?.len();
             let (args, expected) = ((0..count).map(Expr::Param), binder.result_fields(routine)?);
@@ -127,7 +131,12 @@ impl<'a> Binder<'a> {
                 })?;
             let order = rows.order.all();
             let (query, uses) = (binder.sorted_query(rows, order)?, binder.all_uses());
-            Ok(ViewQuery { query, key_origins: Vec::new(), uses: uses.into_iter().collect() })
+            Ok(ViewQuery {
+                query,
+                key_origins: Vec::new(),
+                uses: uses.into_iter().collect(),
+                withheld: None,
+            })
         })
     }
 
@@ -259,7 +268,7 @@ impl<'a> Binder<'a> {
         // A standard body may qualify a parameter by the name that the routine had then.
         let own = self.known_names(ObjectId::Routine(routine.id));
         let parameters = Relation::new(own.map_or(&routine.name, |it| &it.relation), inputs)
-            .collated(std::iter::repeat(self.resolver.is_ascii));
+            .collated(std::iter::repeat(self.collations.of_call()));
         let level = self.level();
         let mut scopes = vec![Scope::default(); level.0];
         scopes.push(Scope::of(parameters));
@@ -276,7 +285,7 @@ impl<'a> Binder<'a> {
         let bound = self.apart(bind);
         (self.scopes, self.ctes, self.windows, self.sharing, self.repeats_targets) = outer;
         self.frames.pop();
-        Ok(bound?.0)
+        bound
     }
 
     /// The columns of the result, as the text that is being bound knows them. Those of a relation keep their numbers.
@@ -308,7 +317,13 @@ impl<'a> Binder<'a> {
         };
         let known = self.known_names(id).cloned().unwrap_or_else(|| names(object, &self.viewpoint));
         let field = |name: String| match view.query.columns.iter().position(|it| it.name == name) {
-            Some(column) => Ok(Field::new(name, view.query.columns[column].ty.clone(), column)),
+            Some(column) => {
+                let output = &view.query.columns[column];
+                Ok(Field {
+                    collation: Collation::of_output(output),
+                    ..Field::new(name, output.ty.clone(), column)
+                })
+            }
             None => Err(lost_column(&view.name, &name)),
         };
         known.columns.into_iter().flatten().map(field).collect()

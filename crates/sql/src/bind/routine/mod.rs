@@ -25,7 +25,7 @@ use super::Binder;
 use super::deferred::{Deferred, Kind, Stage};
 use super::from::Source;
 use super::order::Order;
-use super::query::{Rows, cut_before_effects};
+use super::query::{Output, Rows, cut_before_effects};
 use super::scope::{Field, Relation, Scope};
 use crate::algebra::{columns, filter};
 use crate::ast::{self, refuse};
@@ -50,6 +50,13 @@ impl<'a> Binder<'a> {
                     None => binder.as_subquery(routine, select, args.len()),
                 }
             })?;
+        if !matches!(routine.returns, Returns::Value(_)) {
+            for mut field in self.result_fields(routine)? {
+                // No string could be taken from a record that said so. Its strings get the default instead.
+                field.collation.is_ascii = false;
+                self.meet(&field.collation, &field.ty);
+            }
+        }
         let parts = self.deferred_in(&value, |_| true);
         // A volatile argument of a subquery is computed beneath it, where a lateral join would take it for a sample.
         self.volatile_calls += usize::from(!parts.is_empty() && args.iter().any(Expr::is_volatile));
@@ -172,7 +179,11 @@ impl<'a> Binder<'a> {
         let call = self.choose_routine(&candidates, written, &args)?;
         let Some(call) = call.filter(|call| call.routine.returns_set) else { return Ok(None) };
         refuse(!item.coldeflist.is_empty(), "a column definition list for this function")?;
-        let is_scalar = matches!(call.routine.returns, Returns::Value(_));
+        for collation in self.collations.of_operands() {
+            self.require_known_type(&collation, "computing with a value")?;
+        }
+        let (is_scalar, of_call) =
+            (matches!(call.routine.returns, Returns::Value(_)), self.collations.of_call());
         let (Rows { mut plan, mut order, columns }, fixed_from) =
             self.once(|binder| binder.routine_rows(call))?;
         self.sharing.fix_from(fixed_from);
@@ -180,8 +191,11 @@ impl<'a> Binder<'a> {
         let (name, alias) = (self.headings.of(node), item.alias.as_ref());
         let unnamed = alias.map_or(name, |alias| &alias.aliasname);
         let heading = |own: String| if own.is_empty() { unnamed.to_owned() } else { own };
+        let collation = |it: &Output| if is_scalar { &of_call } else { &it.collation }.clone();
+        let collations = Vec::from_iter(columns.iter().map(collation));
         let mut relation =
-            Relation::new(name, columns.into_iter().map(|it| (heading(it.name), it.ty)));
+            Relation::new(name, columns.into_iter().map(|it| (heading(it.name), it.ty)))
+                .collated(collations);
         relation.scalar = is_scalar && !item.ordinality;
         if item.ordinality {
             let (name, column) = ("ordinality".to_owned(), plan.width());
@@ -251,7 +265,8 @@ impl<'a> Binder<'a> {
             plan = plan.project(exprs);
         }
         let outputs = expected.iter().map(|field| (&*field.name, field.ty.clone()));
-        Ok(Rows { order, ..Rows::new(plan, outputs) })
+        let collations = expected.iter().map(|field| field.collation.clone());
+        Ok(Rows { order, ..Rows::new(plan, outputs).collated(collations) })
     }
 
     /// What must hold of those arguments that `matter`, for the body of a strict routine to be run.

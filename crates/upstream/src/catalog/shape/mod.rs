@@ -77,6 +77,20 @@ pub struct Shape {
     logged_keys: Vec<Vec<i16>>,
     /// Why its rows cannot all be had.
     obstacle: Option<String>,
+    /// The default collation of its database. Release 0.3 did not record this.
+    #[serde(default)]
+    pub locale: Option<Locale>,
+}
+
+/// What a collation does, as far as Weir is concerned.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Locale {
+    /// In quotes.
+    pub name: String,
+    pub is_by_code_point: bool,
+    /// Whether its cases and classes of characters are those of `C` or of `C.UTF-8`, and whether they are the former.
+    pub has_known_cases: bool,
+    pub has_ascii_cases: bool,
 }
 
 /// A published column. One of a domain has the type beneath that.
@@ -95,6 +109,9 @@ pub struct ColumnShape {
     /// As SQL for the upstream.
     #[serde(default)]
     pub collation: Option<String>,
+    /// What that does. Release 0.3 did not record this.
+    #[serde(default)]
+    pub locale: Option<Locale>,
     /// If it is an array of a domain, the oid and the name of the array of the type beneath that.
     pub base_array: Option<(u32, String)>,
     /// Changes with any label or attribute within its type.
@@ -111,7 +128,7 @@ pub struct ColumnShape {
     /// Whether its collation is called `C` or `POSIX`, and whether it has the cases of those under any name.
     is_ascii: bool,
     #[serde(default)]
-    has_ascii_cases: bool,
+    pub has_ascii_cases: bool,
     /// Whether its collation takes some different strings for equal.
     #[serde(default)]
     is_nondeterministic: bool,
@@ -396,11 +413,19 @@ impl Shape {
         Some(provisos)
     }
 
-    /// Whether it differs from `old` only in how it is published, so that a change means the same under both.
+    /// Whether all its text has the collations that it had in `old`.
+    pub fn has_locales_of(&self, old: &Shape) -> bool {
+        let mut pairs = self.columns.iter().zip(&old.columns);
+        self.locale == old.locale && pairs.all(|(new, old)| new.locale == old.locale)
+    }
+
+    /// Whether it differs from `old` only in how it is published or ordered, so that a change means the same under both.
     pub fn has_stream_of(&self, old: &Shape) -> bool {
         let definition = |shape: &Shape| {
-            let (lineage, logs_whole_rows, logged_keys) = Default::default();
-            let mut shape = Shape { lineage, logs_whole_rows, logged_keys, ..shape.clone() };
+            let (lineage, logs_whole_rows, logged_keys, locale) = Default::default();
+            let mut shape =
+                Shape { lineage, logs_whole_rows, logged_keys, locale, ..shape.clone() };
+            shape.columns.iter_mut().for_each(|it| it.locale = None);
             shape.parts.iter_mut().for_each(|it| it.listings.clear());
             shape.encode()
         };
@@ -457,6 +482,11 @@ impl ColumnShape {
     /// Whether Weir lacks its type, and keeps its values as text.
     pub fn becomes_text(&self) -> bool {
         self.enumeration.is_none() && self.extension.is_none() && self.builtin_type().is_none()
+    }
+
+    /// Whether its values may be rows.
+    pub fn may_be_composite(&self) -> bool {
+        self.type_versions != 0 && !self.type_name.ends_with("[]")
     }
 
     /// The type that Weir gives it, as SQL.

@@ -1,0 +1,225 @@
+//! Refuses whatever would go by a collation or a type that Weir [lacks](Foreign), and so have another meaning here.
+//!
+//! Under such a collation, text can be compared for equality, but not ordered, and perhaps not given another case. A value of
+//! such a type can only be passed along, or cast to text. A refusal too many costs a `COLLATE`. One too few is a wrong answer.
+
+use std::cell::RefCell;
+
+use pg_query::protobuf::{AExprKind, FuncCall, SubLinkType};
+use pg_query::{Node, NodeEnum};
+use weir_expr::Typed;
+use weir_plan::Foreign;
+use weir_types::{Error, Result, SqlState, Type};
+
+use super::Binder;
+use super::collation::{Collation, Operand, strongest};
+use crate::ast;
+
+const FOR_ALL: &str = "To do so everywhere, run ALTER SUBSCRIPTION ... SET (collation = 'C'), \
+    or ALTER TABLE ... SET (collation = 'C') if the table has no subscription.";
+
+/// What becomes of a refusal.
+#[derive(Default)]
+pub(super) enum Refusals {
+    /// It fails the statement.
+    #[default]
+    Raised,
+    /// Binding goes on, and the first is kept. A stored text must not stand in the way of a change at the upstream.
+    Kept(RefCell<Option<Error>>),
+    /// What is being bound gives no client an answer.
+    Ignored,
+}
+
+impl Refusals {
+    pub fn kept() -> Refusals {
+        Refusals::Kept(RefCell::default())
+    }
+
+    /// The first that has been kept.
+    pub fn take(&self) -> Option<Error> {
+        if let Refusals::Kept(first) = self { first.take() } else { None }
+    }
+
+    fn raise(&self, error: Error) -> Result<()> {
+        match self {
+            Refusals::Raised => return Err(error),
+            Refusals::Kept(first) => _ = first.borrow_mut().get_or_insert(error),
+            Refusals::Ignored => {}
+        }
+        Ok(())
+    }
+}
+
+impl Binder<'_> {
+    /// Fails unless the expression `node` means what it does at the upstream. It has these `operands`, and was bound as `value`.
+    /// Gives its collation too.
+    pub(super) fn judge(
+        &self,
+        node: &Node,
+        value: Result<Typed>,
+        operands: &[Operand],
+        used_cases: bool,
+    ) -> Result<(Typed, Collation)> {
+        let judged = |value: Result<Typed>| {
+            let (syntax, ty) = (ast::node(node)?, value.as_ref().ok().map(|(_, ty)| ty));
+            let is_cast_to_text = matches!(syntax, NodeEnum::TypeCast(_))
+                && matches!(ty, Some(Type::Text | Type::Varchar(_)));
+            // That an operator or a function does not take text would be no help.
+            let is_mistyped = |error: &Error| MISTYPED.contains(&error.code);
+            if !is_cast_to_text && value.as_ref().err().is_none_or(is_mistyped) {
+                for operand in operands.iter().filter(|it| !passes_along(syntax, it)) {
+                    self.require_known_type(&operand.collation, "computing with a value")?;
+                }
+            }
+            let value = value?;
+            for compared in ordered(syntax, operands) {
+                let typed = compared.iter().map(|it| &it.ty).find(|ty| **ty != Type::Unknown);
+                self.require_known_order(&strongest(compared), typed.unwrap_or(&Type::Text))?;
+            }
+            if used_cases {
+                self.require_known_cases(&self.collations.of_result(operands, &Type::Text))?;
+            }
+            let own = self.collations.of_result(operands, &value.1);
+            let is_plain_text = is_cast_to_text && lacking_type(&own).is_some();
+            Ok((value, if is_plain_text { Collation::default() } else { own }))
+        };
+        judged(value).map_err(|error| self.blame(node, error))
+    }
+
+    /// Fails if a value with this `collation` is of a type that Weir lacks, or has such a field. `what` would be done to it.
+    pub(super) fn require_known_type(&self, collation: &Collation, what: &str) -> Result<()> {
+        let Some(Foreign::Type { name, .. }) = lacking_type(collation) else { return Ok(()) };
+        self.refusals.raise(
+            Error::unsupported(format_args!("{what} of the upstream's type {name}")).with_hint(
+                "Weir holds only the text of such a value. To go by that, cast it to text.",
+            ),
+        )
+    }
+
+    /// Fails unless Weir finds the same values equal as the upstream does.
+    pub(super) fn require_known_equality(&self, collation: &Collation) -> Result<()> {
+        self.require_known_type(collation, "comparing values")
+    }
+
+    /// A value that is no operand, and is to be compared for equality.
+    pub(super) fn compared_value(&mut self, node: &Node) -> Result<Typed> {
+        let (value, collation) = self.column_value(node)?;
+        self.require_known_equality(&collation).map_err(|error| self.blame(node, error))?;
+        Ok(value)
+    }
+
+    /// Fails unless Weir orders the values of `ty` that have this `collation` as the upstream does.
+    pub(super) fn require_known_order(&self, collation: &Collation, ty: &Type) -> Result<()> {
+        self.require_known_equality(collation)?;
+        let lacking = |collation| match self.collations.resolved(collation).foreign.as_deref() {
+            Some(Foreign::Collation { lacks_order: true, name, .. }) => Some(name.clone()),
+            _ => None,
+        };
+        // The strings in a document always go by the default.
+        let default = Collation::default();
+        let (what, name, way) = if ty.any_scalar(&|ty| *ty == Type::Jsonb)
+            && let Some(name) = lacking(&default)
+        {
+            ("jsonb", name, "Cast it to a number, or to text with COLLATE \"C\",")
+        } else if ty.any_scalar(&|ty| ty.is_collatable() && *ty != Type::Char)
+            && let Some(name) = lacking(collation)
+        {
+            ("text", name, "Add COLLATE \"C\"")
+        } else {
+            return Ok(());
+        };
+        self.refusals.raise(
+            Error::unsupported(format_args!("ordering {what} by the upstream's collation {name}"))
+                .with_hint(format!("{way} to order by code point instead. {FOR_ALL}")),
+        )
+    }
+
+    fn require_known_cases(&self, collation: &Collation) -> Result<()> {
+        match self.collations.resolved(collation).foreign.as_deref() {
+            Some(Foreign::Collation { lacks_cases: true, name, .. }) => self.refusals.raise(
+                Error::unsupported(format_args!(
+                    "a case or a class of characters under the upstream's collation {name}"
+                ))
+                .with_hint(format!(
+                    "Add COLLATE \"C\" to go by ASCII's instead, or COLLATE \"C.utf8\" for Unicode's. {FOR_ALL}"
+                )),
+            ),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The errors for an operand of the wrong type.
+const MISTYPED: [SqlState; 4] = [
+    SqlState::UNDEFINED_FUNCTION,
+    SqlState::DATATYPE_MISMATCH,
+    SqlState::CANNOT_COERCE,
+    SqlState::WRONG_OBJECT_TYPE,
+];
+
+fn lacking_type(collation: &Collation) -> Option<&Foreign> {
+    collation.foreign.as_deref().filter(|it| it.collation().is_none())
+}
+
+/// Whether `node` means the same for `operand` as it would if Weir had its type.
+fn passes_along(node: &NodeEnum, operand: &Operand) -> bool {
+    let Some(lacking) = lacking_type(&operand.collation) else { return true };
+    match node {
+        NodeEnum::AIndirection(_) => operand.ty.has_record(),
+        NodeEnum::ColumnRef(_) | NodeEnum::ParamRef(_) | NodeEnum::RowExpr(_) => true,
+        NodeEnum::NullTest(_) => !matches!(lacking, Foreign::Type { is_composite: true, .. }),
+        NodeEnum::SubLink(link) => {
+            matches!(link.sub_link_type(), SubLinkType::ExprSublink | SubLinkType::ExistsSublink)
+        }
+        NodeEnum::FuncCall(call) => match name_of(call) {
+            "count" => !call.agg_distinct,
+            "first_value" | "last_value" | "nth_value" | "lag" | "lead" => {
+                call.over.is_some() && call.args.len() < 3
+            }
+            _ => false,
+        },
+        _ => false,
+    }
+}
+
+/// The groups of its `operands` that `node` puts in order, each under a collation of its own.
+fn ordered<'o>(node: &NodeEnum, operands: &'o [Operand]) -> Vec<Vec<&'o Operand>> {
+    let is_ordering =
+        |name: &[Node]| matches!(ast::builtin_name(name), Ok("<" | "<=" | ">" | ">="));
+    // Rows are compared field by field, and the first of the `sides` with each of the others.
+    let pairs = |sides: usize| {
+        let width = operands.len() / sides;
+        debug_assert_eq!(width * sides, operands.len(), "the sides are equally wide");
+        if width * sides != operands.len() {
+            return operands.iter().map(|it| vec![it]).collect();
+        }
+        Vec::from_iter((width..operands.len()).map(|at| vec![&operands[at % width], &operands[at]]))
+    };
+    match node {
+        NodeEnum::AExpr(test) => match test.kind() {
+            AExprKind::AexprBetween
+            | AExprKind::AexprNotBetween
+            | AExprKind::AexprBetweenSym
+            | AExprKind::AexprNotBetweenSym => pairs(3),
+            _ if is_ordering(&test.name) => pairs(2),
+            _ => Vec::new(),
+        },
+        NodeEnum::SubLink(link) if is_ordering(&link.oper_name) => pairs(2),
+        NodeEnum::MinMaxExpr(_) => vec![operands.iter().collect()],
+        NodeEnum::FuncCall(call) => {
+            let count = match name_of(call) {
+                "min" | "max" => 1,
+                // These give their distinct values in order.
+                "array_agg" | "string_agg" | "json_agg" | "jsonb_agg" if call.agg_distinct => 1,
+                "json_object_agg" | "jsonb_object_agg" if call.agg_distinct => 2,
+                _ => 0,
+            };
+            operands.iter().take(count).map(|it| vec![it]).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn name_of(call: &FuncCall) -> &str {
+    ast::builtin_name(&call.funcname).unwrap_or_default()
+}
