@@ -482,6 +482,42 @@ fn migrate_resumes_with_the_session_that_the_file_had_or_not_at_all() {
 }
 
 #[test]
+fn migrate_skips_the_last_queries_of_a_file_only_if_they_have_run() {
+    let (cluster, mut client) = with_an_amount();
+    let schema = "CREATE SEQUENCE s; CREATE FUNCTION draw() RETURNS int8 RETURN nextval('s');
+        CREATE TABLE shadowed (n int)";
+    client.batch_execute(schema).unwrap();
+    // Each makes something of its session, which its last query needs.
+    let files = [
+        ("CREATE TEMP TABLE w AS SELECT 1 n; ANALYZE", "SELECT draw() FROM w"),
+        ("CREATE TEMP TABLE shadowed AS SELECT 1 n", "SELECT draw() FROM shadowed"),
+        ("CREATE TEMP TABLE w AS SELECT 1 n", "SELECT 1 / count(*) FROM w"),
+        ("CREATE TEMP TABLE w AS SELECT 1 n", "SELECT draw() FROM w; TABLE w"),
+        ("DECLARE c CURSOR WITH HOLD FOR SELECT 1; ANALYZE", "FETCH c"),
+        (
+            "SELECT set_config('my.n', draw()::text, false)",
+            "SELECT draw() WHERE current_setting('my.n', true) <> ''",
+        ),
+    ];
+    for (nth, (first, last)) in files.into_iter().enumerate() {
+        let run = |name: &str, divisor: u8, more: &str| {
+            let text = format!("{first}; SELECT 1 / {divisor}; {last}; {more}");
+            migrate(&cluster, &format!("{name}{nth}.sql"), text.as_bytes(), &[])
+        };
+        assert_refused(run("broken", 0, ""), "division by zero");
+        assert_refused(run("broken", 1, ""), "ended with the session");
+
+        run("whole", 1, "").expect(last);
+        let drawn = rows(&mut client, "SELECT last_value FROM s");
+        run("whole", 1, "-- A comment.").expect(last);
+        assert_eq!(rows(&mut client, "SELECT last_value FROM s"), drawn, "{last}");
+        if !last.contains("draw") {
+            assert_refused(run("whole", 1, last), "ended with the session");
+        }
+    }
+}
+
+#[test]
 fn migrate_runs_once_a_change_that_cannot_share_a_transaction() {
     let (cluster, mut client) = with_an_amount();
     client.batch_execute("CREATE TABLE log (n int, id serial)").unwrap();

@@ -72,6 +72,11 @@ impl<'a> Checksums<'a> {
         all
     }
 
+    /// The fingerprint which says that the statements from the index `from` on have all run.
+    pub fn ending(&self, from: usize) -> i64 {
+        number_of(&["end", &String::from_iter(self.statements[from..].iter().map(normal_form))])
+    }
+
     /// The index of each query in this `part` that [`effect`](Self::effect) may leave out, with a fingerprint.
     pub fn queries(&self, part: Range<usize>) -> impl Iterator<Item = (usize, i64)> {
         let mut counts = BTreeMap::<_, usize>::new();

@@ -41,12 +41,14 @@ pub struct History<'a> {
     /// Whether its user has said that it is no edited copy.
     is_new: bool,
     /// Names the file and the line of a statement.
-    place: &'a dyn Fn(&Entry) -> String,
+    pub place: &'a dyn Fn(&Entry) -> String,
     gateway: &'a Gateway<'a>,
     /// How many statements had been run when the last row was written.
     recorded: usize,
     /// Whether an earlier run went on to changes that the file now lacks.
     has_later_rows: bool,
+    /// Whether an earlier run has noted that it ran all the statements after those.
+    has_ended: bool,
     /// Added to a statement's number in its row, so that rows stay in order when a read before them is deleted.
     shift: i64,
 }
@@ -117,6 +119,7 @@ impl<'a> History<'a> {
             gateway,
             recorded: 0,
             has_later_rows: false,
+            has_ended: false,
             shift: 0,
         })
     }
@@ -172,6 +175,8 @@ impl<'a> History<'a> {
             (self.key, self.shift) =
                 ((*key).clone(), rows[ends.len() - 1].statement - done_by(ends) as i64);
             (self.recorded, self.has_later_rows) = (done_by(ends), ends.len() < rows.len());
+            let ending = self.checksums.ending(self.recorded);
+            self.has_ended = rows[ends.len() - 1].fingerprints.contains(&ending);
             self.complete(client, rows, ends).await.map_err(explain).with_context(unusable)?;
             self.accept_added(client, rows, ends).await.map_err(explain).with_context(unusable)?;
             return Ok(done_by(ends));
@@ -185,6 +190,26 @@ impl<'a> History<'a> {
             .chain((2..).map(|nth| format!("{}/{nth}", self.name)));
         self.key = { keys }.find(|key| !files.contains_key(key)).expect("there is no end of them");
         Ok(0)
+    }
+
+    /// How many statements had been run when the last row was written.
+    pub fn recorded(&self) -> usize {
+        self.recorded
+    }
+
+    /// Whether an earlier run has [noted](Self::note_end) the end of this very file.
+    pub fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
+    /// Adds to the last row that the statements after it, which have no rows of their own, have run too.
+    pub async fn note_end(&self, client: &Client) -> Result<(), Error> {
+        let ending = self.checksums.ending(self.recorded);
+        let condition = condition(&self.key, self.recorded as i64 + self.shift);
+        let update = format!(
+            "UPDATE {TABLE} SET fingerprints = pg_catalog.array_append(fingerprints, '{ending}'::int8) WHERE {condition}"
+        );
+        client.batch_execute(&update).await
     }
 
     /// Fails if a hidden change after those that have been run would take the place of another.

@@ -71,19 +71,10 @@ impl Migrate {
         let done = if has_change(&statements) { runner.done_before().await? } else { 0 };
         if done > 0 {
             out!("{done} of the {} statements of {file} have been run before", statements.len())?;
-            let (before, rest) = statements.split_at(done);
-            let repeated = match session::to_repeat(before, rest) {
-                _ if rest.is_empty() => return Ok(()),
-                Ok(repeated) => repeated,
-                Err(_) if runner.only_reads_from(done).await? => return Ok(()),
-                Err(lost) => bail!(
-                    "{}: what this made ended with the session of an earlier run, and the rest of the file may need \
-                     it. Nothing was run. Put the statements from {} on in a new file, with what they need",
-                    place_of(lost),
-                    place_of(&rest[0]),
-                ),
-            };
-            for statement in repeated {
+            if done == statements.len() {
+                return Ok(());
+            }
+            for statement in runner.to_repeat()? {
                 let failed = || {
                     format!(
                         "{}: cannot be run again, as the rest of the file needs",
@@ -118,7 +109,7 @@ impl Migrate {
         // Only a transaction can have a savepoint.
         match client.batch_execute("SAVEPOINT unfinished").await {
             Ok(()) => bail!("{file} ends in a transaction, which has been rolled back"),
-            Err(error) if error.code() == Some(&SqlState::NO_ACTIVE_SQL_TRANSACTION) => Ok(()),
+            Err(error) if error.code() == Some(&SqlState::NO_ACTIVE_SQL_TRANSACTION) => runner.finish().await,
             Err(error) => Err(explain(error))
                 .with_context(|| format!("cannot tell whether {file} ended in a transaction")),
         }

@@ -5,12 +5,14 @@
 
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tokio_postgres::Client;
 use weir_sql::script::{Entry, Kind};
 
 use super::history::History;
+use super::session;
 use super::transaction::{self, has_change, run, run_if_read};
+use crate::client::explain;
 
 pub struct Runner<'a> {
     client: &'a Client,
@@ -39,25 +41,40 @@ impl<'a> Runner<'a> {
     pub async fn done_before(&mut self) -> Result<usize> {
         if let (Some(history), None) = (&mut self.history, self.done) {
             history.take_turn(self.client).await?;
-            self.done = Some(history.resume(self.other).await?);
+            let done = history.resume(self.other).await?;
+            let is_over = history.has_ended() || !session::has_work(&self.statements[done..]);
+            let (before, rest) = self.statements.split_at(done);
+            let is_lost = session::to_repeat(before, rest).is_err();
+            self.done = Some(if is_lost && is_over { self.statements.len() } else { done });
         }
         Ok(self.done.unwrap_or(0))
     }
 
-    /// Whether the statements from the index `from` on only read. A query that fails here is taken to.
-    pub async fn only_reads_from(&self, from: usize) -> Result<bool> {
-        if has_change(&self.statements[from..]) {
-            return Ok(false);
+    /// The statements that give the rest of the file the session of an earlier run. Fails if none can.
+    pub fn to_repeat(&self) -> Result<Vec<&'a Entry<'a>>> {
+        let (before, rest) = self.statements.split_at(self.done.unwrap_or(0));
+        let (Some(history), Some(next)) = (&self.history, rest.first()) else {
+            return Ok(Vec::new());
+        };
+        session::to_repeat(before, rest).map_err(|lost| {
+            anyhow!(
+                "{}: what this made ended with the session of an earlier run, and the rest of the file may need \
+                 it. Nothing was run. Put the statements from {} on in a new file, with what they need",
+                (history.place)(lost),
+                (history.place)(next),
+            )
+        })
+    }
+
+    /// Notes that the whole file has run, if the next run would otherwise have to refuse its last queries.
+    pub async fn finish(&self) -> Result<()> {
+        let Some(history) = &self.history else { return Ok(()) };
+        let (before, rest) = self.statements.split_at(history.recorded());
+        if session::has_work(rest) && session::to_repeat(before, rest).is_err() {
+            let noted = history.note_end(self.other).await.map_err(explain);
+            noted.context("every statement has run, but that could not be recorded")?;
         }
-        let rest = self.statements.iter().zip(&self.transactions).skip(from);
-        for (query, _) in rest.filter(|(it, transaction)| it.is_query && transaction.is_some()) {
-            match run_if_read(self.client, query, false).await {
-                Ok(true) => {}
-                Ok(false) => return Ok(false),
-                Err(_) => self.client.batch_execute("ROLLBACK").await?,
-            }
-        }
-        Ok(true)
+        Ok(())
     }
 
     /// Runs again a statement that only made the session of an earlier run.
@@ -83,10 +100,11 @@ impl<'a> Runner<'a> {
             self.is_change = has_change(&self.statements[part.clone()]);
         }
         if statement.is_query && !self.is_change {
-            if run_if_read(client, statement, part.len() > 1).await?
-                || at < self.done_before().await?
-            {
+            if run_if_read(client, statement, part.len() > 1).await? {
                 return Ok(());
+            } else if at < self.done_before().await? {
+                // To pass over it may leave the session without a cursor or a setting.
+                return self.to_repeat().map(drop);
             }
             self.history.iter().try_for_each(History::check_is_at_end)?;
             self.is_change = true;

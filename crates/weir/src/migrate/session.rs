@@ -44,6 +44,11 @@ pub fn to_repeat<'a>(
     Ok(done.iter().filter(is_needed).collect())
 }
 
+/// Whether `statements` may do anything but change the settings of their session.
+pub fn has_work(statements: &[Entry]) -> bool {
+    statements.iter().any(|it| it.is_query || !matches!(it.kind, Kind::Session | Kind::Limit))
+}
+
 /// What `statements` may have left in their session, each with the statement that made it.
 fn temporary_objects<'a>(statements: &'a [Entry<'a>]) -> BTreeMap<&'a str, &'a Entry<'a>> {
     let (mut objects, mut dropped) = (BTreeMap::<&str, _>::new(), BTreeMap::new());
