@@ -9,7 +9,8 @@ use std::task::{Context, Poll};
 use std::{io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
+use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::io::{
@@ -45,21 +46,20 @@ pub enum Trust {
 /// A certificate, its key, and the authority that it trusts. Clones share them.
 #[derive(Clone)]
 pub struct Tls {
-    acceptor: TlsAcceptor,
-    connector: TlsConnector,
+    credentials: Arc<Mutex<Arc<Credentials>>>,
     last_warning: Arc<Mutex<Option<Instant>>>,
 }
 
-impl Tls {
-    /// The file with the authority's certificate.
-    pub const AUTHORITY: &str = "ca.crt";
-    /// The file with the holder's certificate.
-    pub const CERTIFICATE: &str = "weir.crt";
-    /// The file with the holder's key.
-    pub const KEY: &str = "weir.key";
+/// What one reading of the files has made.
+struct Credentials {
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+    roots: Arc<RootCertStore>,
+    chain: Vec<CertificateDer<'static>>,
+}
 
-    /// Reads the three files in `folder`.
-    pub fn load(folder: &Path) -> io::Result<Tls> {
+impl Credentials {
+    fn read(folder: &Path) -> io::Result<Credentials> {
         let roots = roots_of(read(folder, Tls::AUTHORITY)?)?;
         let chain = read::<CertificateDer>(folder, Tls::CERTIFICATE)?;
         let key = read::<PrivateKeyDer>(folder, Tls::KEY)?.swap_remove(0);
@@ -75,19 +75,65 @@ impl Tls {
         let client = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .and_then(|client| {
-                client.with_root_certificates(roots).with_client_auth_cert(chain, key)
+                client.with_root_certificates(roots.clone()).with_client_auth_cert(chain.clone(), key)
             });
-        Ok(Tls {
+        Ok(Credentials {
             acceptor: Arc::new(server.map_err(io::Error::other)?).into(),
             connector: Arc::new(client.map_err(io::Error::other)?).into(),
-            last_warning: Arc::default(),
+            roots,
+ chain,
         })
+    }
+
+    /// Fails unless a peer that trusts `roots` would take these for the node at `address`, whichever of the two calls.
+    fn check(&self, roots: &Arc<RootCertStore>, address: &Address) -> io::Result<()> {
+        let name = ServerName::try_from(address.host()).map_err(io::Error::other)?;
+        let (own, links, now) = (&self.chain[0], &self.chain[1..], UnixTime::now());
+        let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
+        let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider());
+        let callers = callers.build().map_err(io::Error::other)?;
+        let servers = servers.build().map_err(io::Error::other)?;
+        callers
+            .verify_client_cert(own, links, now)
+            .and_then(|_| servers.verify_server_cert(own, links, &name, &[], now))
+            .map(drop)
+            .map_err(|error| io::Error::other(format!("{}: {error}", Tls::CERTIFICATE)))
+    }
+}
+
+impl Tls {
+    /// The file with the authority's certificate.
+    pub const AUTHORITY: &str = "ca.crt";
+    /// The file with the holder's certificate.
+    pub const CERTIFICATE: &str = "weir.crt";
+    /// The file with the holder's key.
+    pub const KEY: &str = "weir.key";
+
+    /// Reads the three files in `folder`.
+    pub fn load(folder: &Path) -> io::Result<Tls> {
+        let credentials = Arc::new(Mutex::new(Arc::new(Credentials::read(folder)?)));
+        Ok(Tls { credentials, last_warning: Arc::default() })
+    }
+
+    /// Reads them again for the node at `address`, and makes later handshakes with those.
+    ///
+    /// Nothing changes unless both the new authorities and the old ones, which its peers may still have, accept the new certificate.
+    pub fn reload(&self, folder: &Path, address: &Address) -> io::Result<()> {
+        let new = Credentials::read(folder)?;
+        new.check(&new.roots, address)?;
+        new.check(&self.current().roots, address)?;
+        *self.credentials.lock() = Arc::new(new);
+        Ok(())
+    }
+
+    fn current(&self) -> Arc<Credentials> {
+        self.credentials.lock().clone()
     }
 
     /// Answers a handshake. A certificate of another authority fails it.
     pub async fn accept(&self, socket: Box<dyn Socket>) -> io::Result<(Box<dyn Socket>, Trust)> {
         let socket = Metered { socket, allowance: Some(MAX_HANDSHAKE_BYTES) };
-        let accepted = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket)).await?;
+        let accepted = timeout(HANDSHAKE_TIMEOUT, self.current().acceptor.accept(socket)).await?;
         let mut socket = accepted.map_err(|error| self.explain(error, "a caller"))?;
         socket.get_mut().0.allowance = None;
         let certified = socket.get_ref().1.peer_certificates().is_some();
@@ -113,7 +159,7 @@ impl Tls {
         peer: &Address,
     ) -> io::Result<Box<dyn Socket>> {
         let name = ServerName::try_from(peer.host().to_owned()).map_err(io::Error::other)?;
-        let connected = self.connector.connect(name, socket).await;
+        let connected = self.current().connector.connect(name, socket).await;
         Ok(Box::new(connected.map_err(|error| self.explain(error, peer.as_str()))?))
     }
 

@@ -25,11 +25,13 @@ mod container;
 mod cores;
 mod folder;
 mod gate;
+mod hangup;
 mod http;
 mod logging;
 mod migrate;
 mod node;
 mod output;
+mod paths;
 mod resources;
 mod security;
 mod set_aside;
@@ -41,7 +43,7 @@ mod upgrade;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use tokio::signal::unix::{SignalKind, signal};
 use weir_worker::STACK_BYTES;
 
@@ -82,7 +84,8 @@ enum Command {
 
 fn main() -> ExitCode {
     allocator::allow_huge_pages(false);
-    let command = Command::parse();
+    let arguments = paths::refusing_urls(Command::command()).get_matches();
+    let command = Command::from_arg_matches(&arguments).unwrap_or_else(|error| error.exit());
     // With `--threads 1` everything runs on this thread, and the main one's stack is too small.
     let thread = std::thread::Builder::new().name("weir".into()).stack_size(STACK_BYTES);
     let thread = thread.spawn(|| run(command)).expect("a thread can be started");

@@ -21,6 +21,7 @@ use weir_worker::{Config, Worker};
 
 use crate::admin::Voters;
 use crate::folder::Folder;
+use crate::hangup::Hangups;
 use crate::http::Pages;
 use crate::resources::{Connections, Limits, Memory, watch_resident_size};
 use crate::security::resolve;
@@ -96,6 +97,7 @@ impl Role {
 
 impl Node {
     pub fn run(self) -> Result<()> {
+        let hangups = Hangups::catch()?;
         for (flag, at) in [("--listen", &self.listen), ("--sql", &self.sql), ("--http", &self.http)]
         {
             self.voters.security.check(flag, std::slice::from_ref(at))?;
@@ -112,7 +114,7 @@ impl Node {
         umask(Mode::RWXG | Mode::RWXO);
         crate::upgrade::adopt(&folder)?;
         folder.keep_private(&[LOG_FOLDER, STORE_FOLDER]);
-        crate::block_on(self.threads(&address)?, self.serve(address, &folder, memory))?;
+        crate::block_on(self.threads(&address)?, self.serve(address, &folder, memory, hangups))?;
         // Without unlocking the folder or running C++ destructors under threads that still write.
         signal_hook::low_level::exit(0)
     }
@@ -138,9 +140,10 @@ impl Node {
         Ok(voters.iter().find(is_own).unwrap_or(own).clone())
     }
 
-    async fn serve(&self, address: Address, folder: &Folder, memory: Memory) -> Result<()> {
+    async fn serve(&self, address: Address, folder: &Folder, memory: Memory, hangups: Hangups) -> Result<()> {
         let stop = crate::stop_requested()?;
         let (host, role) = (self.voters.security.host()?, Arc::new(OnceLock::new()));
+        hangups.on_each(self.voters.security.reloader(&host, &address))?;
         host.limit_pending(connections(&memory).pending);
         let endpoint = Endpoint::bind(host.clone(), &self.listen, address)
             .await

@@ -56,6 +56,16 @@ impl Security {
     pub fn host(&self) -> Result<Host> {
         Ok(self.certs.as_deref().map(load).transpose()?.map_or_else(Host::real, Host::secured))
     }
+
+    /// What the node at `address` does at SIGHUP: it gives its `host` the certificates that are in the folder by then.
+    pub fn reloader(&self, host: &Host, address: &Address) -> impl Fn() + Send + use<> {
+        let (certs, address) = (host.tls().cloned().zip(self.certs.clone()), address.clone());
+        move || match certs.as_ref().map(|(tls, folder)| tls.reload(folder, &address)) {
+            None => tracing::info!("SIGHUP: there are no certificates to reload; going on"),
+            Some(Ok(())) => tracing::info!("SIGHUP: the certificates have been reloaded"),
+            Some(Err(error)) => tracing::error!(%error, "SIGHUP: keeping the old certificates"),
+        }
+    }
 }
 
 /// The certificates in a `--certs` folder.

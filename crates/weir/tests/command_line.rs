@@ -117,6 +117,56 @@ fn up_serves_stops_everything_and_resumes() {
 }
 
 #[test]
+fn sighup_ends_neither_up_nor_its_nodes() {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim(21).unwrap());
+    let (sql, port) = (ports.address(0), ports.address(0).port().to_string());
+    let mut up = Up::start(dir.path(), &["--port", &port, "--workers", "1", "--log-nodes", "1"]);
+    let mut client = connect(sql).unwrap();
+    kill_process(Pid::from_child(&up.process), Signal::HUP).unwrap();
+    for node in &up.nodes {
+        let pid = Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
+        kill_process(pid, Signal::HUP).unwrap();
+        let log = format!("{}.log", node["dir"].as_str().unwrap());
+        wait_for("the node's word", || {
+            std::fs::read_to_string(&log)?.contains("SIGHUP").then_some(()).context("it is silent")
+        })
+        .unwrap();
+    }
+    client.batch_execute(NOTE).unwrap();
+    assert!(up.end(Signal::TERM));
+    assert!(!up.any_node_listens());
+}
+
+#[test]
+fn a_url_is_refused_wherever_a_path_is_wanted() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = |line: &str| refusal(Command::new(WEIR).current_dir(&dir).args(line.split(' ')));
+    for line in [
+        "backup s3://bucket/x",
+        "backup s3:/bucket/x",
+        "backup postgres://me:hunter2@127.0.0.1/weir",
+        "backup x --certs gs://bucket",
+        "restore --check file:///x",
+        "migrate https://127.0.0.1/up.sql",
+        "certs --dir s3://bucket",
+        "up --dir=S3://bucket",
+        "node --dir s3://bucket",
+        "status --certs s3://bucket",
+        "upgrade --old-binary https://127.0.0.1/weir",
+        "upgrade --old-binary weir node --dir s3://bucket",
+    ] {
+        let said = run(line);
+        assert!(said.contains("not a URL") && !said.contains("hunter2"), "{line}: {said}");
+    }
+    assert_eq!(std::fs::read_dir(&dir).unwrap().count(), 0);
+    for path in ["./s3://bucket", "at-02:00/x"] {
+        let mut certs = Command::new(WEIR);
+        assert!(certs.current_dir(&dir).args(["certs", "--dir", path]).status().unwrap().success());
+        assert!(dir.path().join(path).join("ca.crt").exists());
+    }
+}
+
+#[test]
 fn up_resumes_in_a_copy_of_its_folder() {
     let (dir, ports) = (tempfile::tempdir().unwrap(), Ports::claim(21).unwrap());
     let (original, copy, sql) = (dir.path().join("a"), dir.path().join("b"), ports.address(0));

@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 use std::sync::Arc;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit, setrlimit};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -176,6 +176,47 @@ fn a_foreign_certificate_is_refused_and_so_is_none() {
         Ok(())
     })
     .unwrap();
+}
+
+#[tokio::test]
+async fn sighup_reloads_the_certificates_unless_they_are_bad() {
+    let (ours, theirs) = (Certs::new(), Certs::new());
+    let (cluster, folder) = (ours.cluster(), ours.path("127.0.0.1"));
+    let worker = &cluster.workers[0];
+    let shown = async || {
+        let socket = ours.encrypt(TcpStream::connect(worker.http()).await.unwrap()).await;
+        socket.get_ref().1.peer_certificates().unwrap()[0].clone()
+    };
+    let hang_up = |words: &str| {
+        let before = worker.log().matches(words).count();
+        kill_process(Pid::from_raw(worker.pid().unwrap() as i32).unwrap(), Signal::HUP).unwrap();
+        wait_for(words, || {
+            anyhow::ensure!(worker.log().matches(words).count() > before, "{}", worker.log());
+            Ok(())
+        })
+        .unwrap();
+    };
+    let first = shown().await;
+    let issue = |hosts| printed(Command::new(WEIR).args(["certs", hosts, "--dir"]).arg(ours.0.path()));
+    issue("other");
+    let all = ["ca.crt", "weir.crt", "weir.key"];
+    let [good, foreign, misnamed] = [ours.path("good"), theirs.path("127.0.0.1"), ours.path("other")];
+    std::fs::rename(&folder, &good).unwrap();
+    hang_up("keeping the old certificates");
+    std::fs::create_dir(&folder).unwrap();
+    for (bad, files) in [(&foreign, &all[..]), (&foreign, &all[..1]), (&misnamed, &all[1..]), (&misnamed, &all[2..])] {
+        for name in all {
+            let source = if files.contains(&name) { bad } else { &good };
+            std::fs::copy(source.join(name), folder.join(name)).unwrap();
+        }
+        hang_up("keeping the old certificates");
+        assert_eq!(shown().await, first);
+    }
+    std::fs::remove_dir_all(&folder).unwrap();
+    issue("127.0.0.1,localhost");
+    hang_up("have been reloaded");
+    assert_eq!(shown().await, CertificateDer::from_pem_file(folder.join("weir.crt")).unwrap());
+    printed(&mut ours.psql(worker.sql(), &ours.operator(), "CREATE TABLE t (id int)"));
 }
 
 #[test]

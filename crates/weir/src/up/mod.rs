@@ -22,6 +22,7 @@ use self::process::Process;
 pub use self::process::last_words;
 use crate::admin::Voters;
 use crate::folder::Folder;
+use crate::hangup::Hangups;
 use crate::output::{err, out};
 use crate::resources::Limits;
 use crate::security::Security;
@@ -45,6 +46,7 @@ pub struct Up {
 impl Up {
     pub async fn run(self) -> Result<()> {
         let stop = crate::stop_requested()?;
+        Hangups::catch()?.on_each(|| err!("SIGHUP: the cluster goes on. SIGTERM stops it"))?;
         self.limits.memory()?;
         self.follow.upstream()?;
         let folder = Folder::lock(&self.dir)?;
