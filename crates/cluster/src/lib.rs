@@ -12,6 +12,7 @@ mod controller;
 mod course;
 mod doubt;
 mod entry;
+mod followed;
 mod grants;
 mod layout;
 mod lineage;
@@ -33,6 +34,7 @@ pub use course::Course;
 pub use entry::{
     Command, CommitRequest, CommitRequestId, Entry, LockHolder, LockOwner, Notification,
 };
+pub use followed::{FORMAT_AFTER_0_3, Obstacle, Verification};
 pub use grants::WeakLocks;
 pub use lineage::{Lineage, Stamp, Term};
 pub use locks::{LockRequest, StrongLocks};

@@ -38,6 +38,9 @@ pub struct Status {
     /// What an earlier release has left wrong, or a log that went back has lost, or may have. It is no reason to put off a restart.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub warnings: Vec<String>,
+    /// Why some followed tables cannot be read, or are not current. No node is at fault, so `healthy` does not count these.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub subscription_problems: Vec<String>,
 }
 
 /// One member, as the leader sees it.
@@ -121,6 +124,7 @@ impl Status {
             replicas_wanted: 0,
             workers: workers(placement, reports, now),
             warnings: state.catalog.warnings(),
+            subscription_problems: Vec::new(),
         };
         status.warnings.extend(reports.with_stores_set_aside().map(|worker| {
             format!(

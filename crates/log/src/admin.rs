@@ -48,6 +48,24 @@ pub struct LogStatus {
     pub cluster: Option<Status>,
 }
 
+impl LogStatus {
+    /// The same, with the problems of subscriptions counted too. Whoever waits to start or stop a node leaves those out.
+    pub fn with_subscriptions(mut self) -> LogStatus {
+        let problems = self.cluster.iter().flat_map(|it| it.subscription_problems.clone());
+        let problems = Vec::from_iter(problems);
+        if !problems.is_empty() {
+            self.healthy = false;
+            self.problems.extend(problems);
+            self.advice.push(
+                "Look at weir_subscriptions and weir_subscription_tables, and at the upstream. \
+                 `weir status --nodes` says whether a node may be restarted meanwhile."
+                    .into(),
+            );
+        }
+        self
+    }
+}
+
 /// One voter, in its own words.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoterStatus {

@@ -75,13 +75,15 @@ impl Credentials {
         let client = ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .and_then(|client| {
-                client.with_root_certificates(roots.clone()).with_client_auth_cert(chain.clone(), key)
+                client
+                    .with_root_certificates(roots.clone())
+                    .with_client_auth_cert(chain.clone(), key)
             });
         Ok(Credentials {
             acceptor: Arc::new(server.map_err(io::Error::other)?).into(),
             connector: Arc::new(client.map_err(io::Error::other)?).into(),
             roots,
- chain,
+            chain,
         })
     }
 

@@ -17,7 +17,7 @@ pub struct Followed {
     pub subscription: SubscriptionId,
     /// The table's name with its schema, as SQL. Unlike its id, this outlives a rewrite.
     pub name: Arc<str>,
-    /// The upstream table's columns and storage, as JSON that only the crate `upstream` reads.
+    /// The upstream table's columns and storage, as JSON that the crate `upstream` writes.
     pub shape: Arc<str>,
     /// Likewise its indexes, constraints, defaults and sequences.
     pub dependents: Arc<str>,

@@ -5,14 +5,18 @@
 
 use std::sync::Arc;
 
-use weir_cluster::Unreadable;
+use weir_cluster::{Obstacle, Verification};
 use weir_log::{Step, Stream};
 use weir_plan::{Catalog, Followed, Object, Relations, SubscriptionId};
 use weir_types::{Error, Position, Result, SqlState};
 
 /// The followed tables that one statement uses, directly or through views.
 #[derive(Default)]
-pub struct FollowedTables(Vec<Arc<Followed>>);
+pub struct FollowedTables {
+    marks: Vec<Arc<Followed>>,
+    /// Whether any had yet to be verified when the statement was bound. One that has been verified stays so.
+    has_unverified: bool,
+}
 
 /// Whether the subscription `id` has, at `step`, all that its upstream had committed by `time`. One that has ended always does.
 pub fn is_fresh(step: &Step, id: SubscriptionId, time: i64) -> bool {
@@ -33,52 +37,62 @@ impl FollowedTables {
         });
         let mut marks = Vec::from_iter(marks);
         marks.sort_by_key(|mark| mark.subscription);
-        (!marks.is_empty()).then(|| Arc::new(FollowedTables(marks)))
+        let has_unverified = marks.iter().any(|it| Verification::of(it) != Verification::Done);
+        (!marks.is_empty()).then(|| Arc::new(FollowedTables { marks, has_unverified }))
+    }
+
+    /// The same for their subscription's own queries, which read rows in order to verify them.
+    pub fn even_if_unverified(&self) -> Arc<FollowedTables> {
+        Arc::new(FollowedTables { marks: self.marks.clone(), has_unverified: false })
     }
 
     /// Adds those of another statement.
     pub fn add(&mut self, other: &FollowedTables) {
-        for mark in &other.0 {
-            if !self.0.iter().any(|known| Arc::ptr_eq(known, mark)) {
-                let place = self.0.partition_point(|it| it.subscription <= mark.subscription);
-                self.0.insert(place, mark.clone());
+        self.has_unverified |= other.has_unverified;
+        for mark in &other.marks {
+            if !self.marks.iter().any(|known| Arc::ptr_eq(known, mark)) {
+                let place = self.marks.partition_point(|it| it.subscription <= mark.subscription);
+                self.marks.insert(place, mark.clone());
             }
         }
     }
 
     /// Each of their subscriptions once.
     pub fn subscriptions(&self) -> impl Iterator<Item = SubscriptionId> {
-        self.0.chunk_by(|a, b| a.subscription == b.subscription).map(|run| run[0].subscription)
+        self.marks.chunk_by(|a, b| a.subscription == b.subscription).map(|run| run[0].subscription)
     }
 
-    /// The name and the state of one that is unreadable at `step`. One that has stopped comes first.
-    pub fn unreadable_at<'a>(&'a self, step: &'a Step) -> Option<(&'a str, &'a Unreadable)> {
-        let all = self.0.iter().filter_map(|mark| {
-            Some((
-                &*mark.name,
-                step.state.subscriptions.get(mark.subscription)?.unreadable.get(&mark.name)?,
-            ))
+    /// The name of one that is unreadable at `step`, and why. One that has stopped comes first.
+    pub fn unreadable_at(&self, step: &Step) -> Option<(&str, Obstacle)> {
+        let all = self.marks.iter().filter_map(|mark| {
+            let subscription = step.state.subscriptions.get(mark.subscription)?;
+            Some((&*mark.name, subscription.obstacle(&mark.name, self.verification(mark, step))?))
         });
-        all.max_by_key(|(_, state)| matches!(state, Unreadable::Stopped(_)))
+        all.max_by_key(|(_, obstacle)| matches!(obstacle, Obstacle::Stopped(_)))
+    }
+
+    fn verification(&self, mark: &Followed, step: &Step) -> Verification {
+        if !self.has_unverified {
+            return Verification::Done;
+        }
+        // If it has been renamed or dropped, the statement is bound again before it reads at `step`.
+        let mut marks = step.state.catalog.followed_by(mark.subscription);
+        let present = marks.find(|(_, it)| it.name == mark.name);
+        present.map_or(Verification::Done, |(_, it)| Verification::of(it))
     }
 
     /// Fails unless all are readable at `step`.
     pub fn check(&self, step: &Step) -> Result<()> {
-        let Some((name, state)) = self.unreadable_at(step) else { return Ok(()) };
-        let not_now = |what| {
-            Error::new(SqlState::CANNOT_CONNECT_NOW, format!("table {name} is {what} its upstream"))
-                .with_hint("See weir_subscriptions, and try again.")
-        };
-        Err(match state {
-            Unreadable::Copying => not_now("being copied from"),
-            Unreadable::CatchingUp { .. } => not_now("catching up with"),
+        let Some((name, obstacle)) = self.unreadable_at(step) else { return Ok(()) };
+        let (code, hint) = match obstacle {
             // The reason may quote a row that the reader could not see through its view.
-            Unreadable::Stopped(_) => {
-                let message = format!("table {name} has stopped following its upstream");
-                Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-                    .with_hint("weir_subscription_tables has the reason.")
-            }
-        })
+            Obstacle::Stopped(_) => (
+                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "weir_subscription_tables has the reason.",
+            ),
+            _ => (SqlState::CANNOT_CONNECT_NOW, "See weir_subscriptions, and try again."),
+        };
+        Err(Error::new(code, format!("table {name} {}", obstacle.predicate())).with_hint(hint))
     }
 
     /// The same for a snapshot that has been chosen already. Its transaction may fare better with another.
@@ -114,7 +128,9 @@ impl FollowedTables {
         let head = stream.head();
         let version = self.unreadable_at(&head).is_none().then(|| version_at(&head))?;
         stream.first_where(floor, |step| {
-            version_at(step) == version && time.is_none_or(|it| is_fresh(step, id, it))
+            version_at(step) == version
+                && time.is_none_or(|it| is_fresh(step, id, it))
+                && (!self.has_unverified || self.unreadable_at(step).is_none())
         })
     }
 }

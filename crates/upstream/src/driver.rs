@@ -55,7 +55,9 @@ impl Upstreams {
             sleep(DRIVER_INTERVAL).await;
             let head = self.0.gateway.stream().head();
             metrics.observe(&head);
-            let own = head.state.subscriptions.iter().filter(|_| self.applies_at(&head));
+            // An applier finds rows by indexes, which release 0.2 may have left wrong.
+            let may_apply = self.applies_at(&head) && head.state.is_verified();
+            let own = head.state.subscriptions.iter().filter(|_| may_apply);
             let jobs = BTreeMap::from_iter(own.map(|(id, it)| (id, Job::of(it))));
             for (id, (_, task)) in running.extract_if(.., |id, (job, _)| jobs.get(id) != Some(job))
             {

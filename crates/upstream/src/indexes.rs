@@ -15,7 +15,6 @@ use crate::editor::{self, Editor};
 use crate::limits::{INDEX_INTERVAL, MAX_MEND_PAUSE};
 use crate::publication::{self, BusyTables, Extent};
 use crate::term::{Haste, Term};
-use crate::upgrade::FORMAT_AFTER_0_2;
 use crate::wire::Connection;
 use crate::{POSTPONED, altered, is_interruption, is_passing, mirror, watchdog};
 
@@ -36,7 +35,7 @@ pub async fn follow(term: Term) -> Result<Infallible> {
     loop {
         sleep(INDEX_INTERVAL).await;
         let state = term.gateway.stream().head().state.clone();
-        let (catalog, has_0_2) = (&state.catalog, state.format.0 < FORMAT_AFTER_0_2);
+        let catalog = &state.catalog;
         if let Some(slot) = state.subscriptions.get(term.id).and_then(|it| it.slot.as_ref()) {
             // Somebody may have ended it.
             watchdog::ensure(&term, &mut connection, &slot.name, None).await?;
@@ -44,8 +43,7 @@ pub async fn follow(term: Term) -> Result<Infallible> {
         // An index may be on a column that the applier has yet to add.
         let shapes =
             Vec::from_iter(catalog.followed_by(term.id).map(|(_, mark)| mark.shape.clone()));
-        let schemas =
-            Some((connection.query(&format!("{DIGEST}; {MORE_DIGEST}")).await?, shapes, has_0_2));
+        let schemas = Some((connection.query(&format!("{DIGEST}; {MORE_DIGEST}")).await?, shapes));
         if seen != schemas {
             mend_at = mend_at.or_else(|| term.definition.manages_publication.then(Instant::now));
             let failures = refresh(&term, &mut connection).await?;
@@ -54,9 +52,8 @@ pub async fn follow(term: Term) -> Result<Infallible> {
         if mend_at.take_if(|due| *due <= Instant::now()).is_some() {
             let shapes = catalog.followed_by(term.id).flat_map(|(_, mark)| Shape::of(mark));
             let roots = Vec::from_iter(shapes.filter(Shape::is_listed_needlessly).map(|it| it.oid));
-            // The publication stays as release 0.2 expects it, for as long as that may take over.
-            let extent = if has_0_2 { Extent::Urgent } else { Extent::All(&roots) };
-            let left_out = publication::mend(&mut connection, &term.definition, extent).await?;
+            let left_out =
+                publication::mend(&mut connection, &term.definition, Extent::All(&roots)).await?;
             let is_done = left_out.iter().all(|(_, error)| error.code != POSTPONED);
             if !is_done {
                 busy.publish(&mut connection, &term.definition).await?;
@@ -109,7 +106,11 @@ async fn refresh_table(term: &Term, mark: &Followed, connection: &mut Connection
         {
             old.clone()
         }
-        fetched => Dependents { positions: old.positions.clone(), ..fetched? },
+        fetched => Dependents {
+            positions: old.positions.clone(),
+            comparison_failure: old.comparison_failure.clone(),
+            ..fetched?
+        },
     };
     let note = |editor: &mut Editor| {
         let latest = editor.table(&shape).ok().and_then(|table| table.followed.clone());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use tokio::time::timeout;
-use weir_cluster::ClusterState;
+use weir_cluster::{ClusterState, FORMAT_AFTER_0_3};
 use weir_plan::{Catalog, DefaultCollation, Foreign, SubscriptionId, Table};
 use weir_txn::{Gateway, follow};
 use weir_types::{Result, Type};
@@ -19,9 +19,6 @@ use crate::indexes::has_index;
 use crate::limits::{LOCK_WAIT, SHAPES_PER_ENTRY};
 use crate::term::{Haste, Term};
 use crate::unfit;
-
-/// The first format that has marks.
-const FORMAT: u32 = 4;
 
 /// The mark for text under `locale`. One that has not been recorded may be any.
 fn of_locale(locale: Option<&Locale>, is_default: bool) -> Option<Arc<Foreign>> {
@@ -71,7 +68,8 @@ fn marked(table: &Table, shape: &Shape, asks_for_c: bool) -> Table {
 /// `table` with other marks, if it is to have those in `state`.
 fn mended(table: &Table, shape: &Shape, id: SubscriptionId, state: &ClusterState) -> Option<Table> {
     let asks_for_c = state.subscriptions.get(id).is_some_and(|it| it.definition.asks_for_c);
-    Some(marked(table, shape, asks_for_c)).filter(|it| state.format.0 >= FORMAT && it != table)
+    Some(marked(table, shape, asks_for_c))
+        .filter(|it| state.format.0 >= FORMAT_AFTER_0_3 && it != table)
 }
 
 /// Stages the marks of the table that has been made to match `shape`, for the subscription `id`.
@@ -121,7 +119,7 @@ pub fn are_needed(shape: &Shape) -> bool {
 
 /// Fails unless the cluster can record marks. A new one can in a moment.
 pub async fn await_format(gateway: &Gateway) -> Result<()> {
-    let raised = follow::until(gateway.stream(), |step| step.state.format.0 >= FORMAT);
+    let raised = follow::until(gateway.stream(), |step| step.state.format.0 >= FORMAT_AFTER_0_3);
     let too_old = |_| {
         unfit("the cluster cannot yet record which collations and types of the upstream Weir lacks")
             .with_hint("Finish upgrading its nodes first.")

@@ -159,11 +159,10 @@ pub fn rebuild(
         free_index_name(editor, &shape.schema, &identity_index(shape))?;
         editor.run(&format!("CREATE INDEX {} ON {name} ({columns})", identity_index(shape)))?;
     }
-    let proved = shape.proved(editor.draft().origin().state.format.0);
     let mark = Followed {
         subscription: id,
         name,
-        shape: proved.encode(),
+        shape: shape.proved().encode(),
         dependents: dependents.encode(),
     };
     editor.mark(&*editor.table(shape)?, Some(mark));

@@ -45,7 +45,8 @@ impl LocalSnapshot {
     pub async fn query(&self, sql: &str) -> Result<impl Stream<Item = Result<Vec<Row>>> + use<>> {
         let step = self.workspace.step();
         let source = Source::new(weir_sql::parse(sql)?.pop().unwrap_or_default(), Vec::new());
-        let binding = source.bind(step.state.catalog.clone(), step.position, &self.owner)?;
+        let mut binding = source.bind(step.state.catalog.clone(), step.position, &self.owner)?;
+        binding.outline.followed = binding.followed.as_ref().map(|it| it.even_if_unverified());
         self.workspace.query(&binding, &Context::default()).await
     }
 }

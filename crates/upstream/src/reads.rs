@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::{ClusterState, Settings, Subscription, Unreadable};
+use weir_cluster::{ClusterState, Obstacle, Settings, Subscription, Unreadable};
 use weir_log::Step;
 use weir_net::Request;
 use weir_plan::SubscriptionId;
@@ -19,7 +19,6 @@ use weir_types::{Error, Position, Result, SqlState};
 use crate::Upstreams;
 use crate::driver::applier_at;
 use crate::limits::{READ_WAITS, RETRY_PAUSE};
-use crate::upgrade::comparable;
 
 /// Asks a subscription's applier for a barrier. There is none if the applier is not running there.
 #[derive(Serialize, Deserialize)]
@@ -130,12 +129,14 @@ impl Upstreams {
             let (subscription, unreadable) =
                 (head.state.subscriptions.get(id), tables.unreadable_at(&head));
             let position = subscription.map(|it| it.position);
-            if position != progress.0 && !matches!(unreadable, Some((_, Unreadable::Copying))) {
+            let is_aside =
+                matches!(unreadable, Some((_, Obstacle::Copying | Obstacle::Unverified)));
+            if position != progress.0 && !is_aside {
                 progress = (position, Instant::now());
             }
             let is_failing = subscription.is_some_and(|it| it.is_failing);
             let patience = if is_failing { after_failure } else { without_progress };
-            let is_stopped = matches!(unreadable, Some((_, Unreadable::Stopped(_))))
+            let is_stopped = matches!(unreadable, Some((_, Obstacle::Stopped(_))))
                 && (is_proved.load(Relaxed) || began.elapsed() >= after_failure);
             if is_stopped || progress.1.elapsed() >= patience || began.elapsed() >= in_all {
                 return tables.check(&head).err().unwrap_or_else(|| behind(&head.state, id));
@@ -223,12 +224,6 @@ fn behind(state: &ClusterState, id: SubscriptionId) -> Error {
     .with_hint("See weir_subscriptions. A greater weir.max_staleness allows older rows.");
     error.detail = subscription
         .filter(|it| it.is_failing)
-        .and_then(|it| Some(it.last_error.as_ref()?.message.clone()))
-        .or_else(|| {
-            let table = comparable(state, id).first()?.name();
-            Some(format!(
-                "Table {table} is yet to be compared with the upstream's, after an upgrade."
-            ))
-        });
+        .and_then(|it| Some(it.last_error.as_ref()?.message.clone()));
     error
 }

@@ -1,9 +1,7 @@
 //! The rows of `weir_subscriptions` and `weir_subscription_tables`, and the metrics. They come from the log alone.
 
-use std::collections::BTreeSet;
-
 use prometheus_client::metrics::gauge::Gauge;
-use weir_cluster::{Subscription, Unreadable};
+use weir_cluster::{Obstacle, Subscription, Unreadable};
 use weir_log::Step;
 use weir_net::Host;
 use weir_plan::SubscriptionId;
@@ -36,9 +34,9 @@ impl Metrics {
     pub fn observe(&self, step: &Step) {
         let all = || step.state.subscriptions.iter().map(|(_, it)| it);
         let oldest = all().filter_map(|it| it.as_of).min().unwrap_or(step.entry.time);
-        let stopped = all()
-            .flat_map(|it| it.unreadable.values())
-            .filter(|it| matches!(it, Unreadable::Stopped(_)));
+        let tables =
+            step.state.subscriptions.iter().flat_map(|(id, _)| step.state.followed_tables(id));
+        let stopped = tables.filter(|(_, it)| matches!(it, Some(Obstacle::Stopped(_))));
         self.lag_ms.set((step.entry.time - oldest).max(0) / 1000);
         self.stopped_tables.set(stopped.count() as i64);
     }
@@ -47,8 +45,9 @@ impl Metrics {
 /// A row for each subscription at `step`, when the time is `now`.
 pub fn subscriptions(step: &Step, now: i64) -> Vec<Row> {
     let row = |(id, it): (SubscriptionId, &Subscription)| -> Row {
-        let stopped = it.unreadable.iter().filter_map(|(name, state)| match state {
-            Unreadable::Stopped(error) => {
+        let states = step.state.followed_tables(id);
+        let stopped = states.iter().filter_map(|(name, obstacle)| match obstacle {
+            Some(Obstacle::Stopped(error)) => {
                 Some(format!("table {name} cannot be followed: {}", words(error)))
             }
             _ => None,
@@ -80,7 +79,7 @@ pub fn subscriptions(step: &Step, now: i64) -> Vec<Row> {
             state.into(),
             it.position.lsn.to_string().into(),
             it.as_of.map(|time| (now - time).max(0) as f64 / 1e3).into(),
-            (names(step, id, it).len() as i64).into(),
+            (states.len() as i64).into(),
             (stopped.len() as i64).into(),
             (it.copied_rows.0 as i64).into(),
             (it.copied_rows.1 as i64).into(),
@@ -95,29 +94,20 @@ pub fn subscriptions(step: &Step, now: i64) -> Vec<Row> {
 pub fn tables(step: &Step) -> Vec<Row> {
     let mut rows = Vec::new();
     for (id, it) in step.state.subscriptions.iter() {
-        rows.extend(names(step, id, it).into_iter().map(|name| {
-            let (state, error) = match it.unreadable.get(name) {
+        rows.extend(step.state.followed_tables(id).into_iter().map(|(name, obstacle)| {
+            let (state, error) = match obstacle {
                 None => ("following", None),
-                Some(Unreadable::Copying) => {
+                Some(Obstacle::Copying) => {
                     ("copying", is_unpublished(step, id, name).then(|| UNPUBLISHED.to_owned()))
                 }
-                Some(Unreadable::CatchingUp { .. }) => ("catching up", None),
-                Some(Unreadable::Stopped(error)) => ("stopped", Some(words(error))),
+                Some(Obstacle::CatchingUp) => ("catching up", None),
+                Some(Obstacle::Unverified) => ("verifying", None),
+                Some(Obstacle::Stopped(error)) => ("stopped", Some(words(&error))),
             };
             Row::from([Value::text(&it.definition.name), name.into(), state.into(), error.into()])
         }));
     }
     rows
-}
-
-/// Those of its tables, and of the ones that have not been made.
-fn names<'a>(
-    step: &'a Step,
-    id: SubscriptionId,
-    subscription: &'a Subscription,
-) -> BTreeSet<&'a str> {
-    let made = step.state.catalog.followed_by(id).map(|(_, mark)| &mark.name);
-    made.chain(subscription.unreadable.keys()).map(|name| &**name).collect()
 }
 
 fn words(error: &Error) -> String {

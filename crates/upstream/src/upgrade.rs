@@ -2,18 +2,20 @@
 //!
 //! That release could get rows and types wrong. So its columns are given their own types in place, and each table is
 //! compared with the upstream's at a moment when the two must be equal. Only one that is found to differ is copied again.
-//! A table is compared as soon as this release applies it, and once more when 0.2 can no longer run in the cluster.
-//! Until all are, or that has failed, the applier proves no read fresh.
+//! No table is [served](weir_cluster::Obstacle) before that. One that cannot be compared keeps its rows, takes its changes,
+//! and is tried again, while the others are served.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::ClusterState;
-use weir_plan::{SubscriptionId, Table};
+use tokio::time::{Instant, sleep};
+use weir_cluster::{ClusterState, Verification, abridged};
+use weir_plan::{Followed, SubscriptionId, Table};
 use weir_txn::interrupt::Guard;
 use weir_txn::schema::draft::Request;
 use weir_types::{Error, HashMap, Result, SqlState};
@@ -22,17 +24,12 @@ use crate::apply::{Applier, Tables};
 use crate::catalog::{ColumnShape, Dependents, Shape, quoted};
 use crate::copy::Copier;
 use crate::editor::{self, Editor};
-use crate::limits::{
-    LOCK_WAIT, PAUSES_PER_FAILED_COPY, PROOF_PAUSE, SHAPES_PER_ENTRY, STOPPED_PAUSE,
-};
+use crate::limits::{PAUSES_PER_FAILED_COPY, PROOF_PAUSE, SHAPES_PER_ENTRY, STOPPED_PAUSE};
 use crate::query::LocalSnapshot;
 use crate::snapshot::Snapshot;
 use crate::term::{Haste, Term, superseded};
 use crate::wire::Connection;
-use crate::{POSTPONED, altered, mirror, unfit};
-
-/// The first format that no applier of release 0.2 can run in.
-pub const FORMAT_AFTER_0_2: u32 = 3;
+use crate::{POSTPONED, altered, is_passing, mirror, unfit};
 
 /// Completes the shapes that release 0.2 has recorded for any `tables` that are followed, by those of the `upstream`.
 pub async fn complete_shapes(term: &Term, upstream: &[Shape], tables: &Tables) -> Result<()> {
@@ -52,50 +49,32 @@ pub async fn complete_shapes(term: &Term, upstream: &[Shape], tables: &Tables) -
     Ok(())
 }
 
-/// The shapes of the subscription's tables that are yet to be compared.
-fn unproved(state: &ClusterState, id: SubscriptionId) -> Vec<Shape> {
-    let shapes = state.catalog.followed_by(id).flat_map(|(_, mark)| Shape::of(mark));
-    shapes.filter(|it| it.awaits_proof(state.format.0)).collect()
+/// The marks of the subscription's tables that have all their rows, and have not been verified.
+pub fn unverified(state: &ClusterState, id: SubscriptionId) -> impl Iterator<Item = &Followed> {
+    let marks = whole_tables(state, id).map(|(_, mark)| mark);
+    marks.filter(|it| Verification::of(it) != Verification::Done)
 }
 
-/// Those of them that can be read.
-pub fn comparable(state: &ClusterState, id: SubscriptionId) -> Vec<Shape> {
-    let (mut shapes, subscription) = (unproved(state, id), state.subscriptions.get(id));
-    shapes
-        .retain(|shape| subscription.is_some_and(|it| !it.unreadable.contains_key(&shape.name())));
-    shapes
+/// The names of the subscription's tables whose first comparison is yet to come.
+pub fn pending(state: &ClusterState, id: SubscriptionId) -> impl Iterator<Item = &str> {
+    let marks = state.catalog.followed_by(id).map(|(_, mark)| mark);
+    marks.filter(|it| Verification::of(it) == Verification::Pending).map(|it| &*it.name)
 }
 
-/// The names of the tables that are yet to be compared, as of some catalog and format.
-#[derive(Default)]
-pub struct Unproved {
-    versions: Option<(u64, u32)>,
-    names: Vec<Arc<str>>,
-    /// The format in which a comparison has failed in a way that may last. Reads then wait for none.
-    failed_in: Option<u32>,
-}
-
-impl Unproved {
-    /// Whether the applier of these `tables` would show any such.
-    pub fn has_any(&mut self, state: &ClusterState, id: SubscriptionId, tables: &Tables) -> bool {
-        let versions = Some((state.catalog.version(), state.format.0));
-        if std::mem::replace(&mut self.versions, versions) != versions {
-            self.names = unproved(state, id).iter().map(Shape::name).collect();
-        }
-        self.failed_in != Some(state.format.0) && self.names.iter().any(|it| tables.is_followed(it))
-    }
-
-    fn note_failure(&mut self, error: &Error, term: &Term) {
-        let format = term.gateway.stream().head().state.format.0;
-        if error.code != POSTPONED && self.failed_in.replace(format) != Some(format) {
-            tracing::warn!(%error, "tables of release 0.2 are served, though they could not be compared");
-        }
-    }
+fn whole_tables(
+    state: &ClusterState,
+    id: SubscriptionId,
+) -> impl Iterator<Item = (&Table, &Followed)> {
+    let subscription = state.subscriptions.get(id);
+    let tables = state.catalog.followed_by(id).map(|(table, mark)| (&**table, &**mark));
+    tables.filter(move |(_, mark)| {
+        subscription.is_some_and(|it| !it.unreadable.contains_key(&mark.name))
+    })
 }
 
 /// The shapes of the subscription's tables that still have a type of release 0.2.
 fn mistyped(state: &ClusterState, id: SubscriptionId) -> Vec<Shape> {
-    let tables = state.catalog.followed_by(id);
+    let tables = whole_tables(state, id);
     tables
         .filter_map(|(table, mark)| Shape::of(mark).ok().filter(|it| retyping(table, it).is_some()))
         .collect()
@@ -107,11 +86,9 @@ type Snapshots = (Snapshot, LocalSnapshot);
 /// What the comparisons need of the applier.
 enum Need {
     /// A connection to hold the upstream's, and where they go.
-    Snapshots(Connection, oneshot::Sender<Snapshots>),
+    Snapshots(Connection, oneshot::Sender<Result<Snapshots>>),
     /// A new copy of the table that has this shape.
     Copy(Box<Shape>),
-    /// To know that one has failed.
-    Failure(Error),
 }
 
 /// The applier's side of the comparisons, which run beside it.
@@ -119,13 +96,15 @@ pub struct Comparisons {
     term: Term,
     needs: mpsc::Receiver<Need>,
     /// The snapshot that the applier is being held at.
-    held: Option<(Snapshot, oneshot::Sender<Snapshots>)>,
+    held: Option<(Snapshot, oneshot::Sender<Result<Snapshots>>)>,
 }
 
 impl Comparisons {
     pub fn start(term: &Term, tasks: &mut JoinSet<Result<Infallible>>) -> Comparisons {
         let (applier, needs) = mpsc::channel(1);
-        term.spawn(tasks, Prover { term: term.clone(), applier }.run());
+        let prover = Prover { term: term.clone(), applier, keep_types: Arc::default() };
+        term.spawn(tasks, prover.clone().retype_all());
+        term.spawn(tasks, prover.prove_all());
         Comparisons { term: term.clone(), needs, held: None }
     }
 
@@ -134,15 +113,13 @@ impl Comparisons {
         if let Some(is_exact) = applier.release()
             && let Some((snapshot, reply)) = self.held.take().filter(|_| is_exact)
         {
-            let _ = reply.send((snapshot, LocalSnapshot::latest(&self.term).await?));
+            let _ = reply.send(Ok((snapshot, LocalSnapshot::latest(&self.term).await?)));
         }
         match self.needs.try_recv() {
-            Ok(Need::Snapshots(holder, reply)) => {
-                let held = applier.hold(holder).await;
-                let held = held.inspect_err(|it| applier.unproved.note_failure(it, &self.term));
-                self.held = held.ok().map(|it| (it, reply));
-            }
-            Ok(Need::Failure(error)) => applier.unproved.note_failure(&error, &self.term),
+            Ok(Need::Snapshots(holder, reply)) => match applier.hold(holder).await {
+                Ok(snapshot) => self.held = Some((snapshot, reply)),
+                Err(error) => drop(reply.send(Err(error))),
+            },
             Ok(Need::Copy(shape)) => {
                 // A `TRUNCATE` shows even at an older snapshot.
                 let (state, name) = (self.term.gateway.latest().await?.state.clone(), shape.name());
@@ -159,78 +136,130 @@ impl Comparisons {
     }
 }
 
+#[derive(Clone)]
 struct Prover {
     term: Term,
     applier: mpsc::Sender<Need>,
+    /// The oids of the tables that cannot be given their own types for now, and so are compared as they are.
+    keep_types: Arc<Mutex<BTreeSet<u32>>>,
 }
 
 impl Prover {
-    async fn run(self) -> Result<Infallible> {
-        let (mut pause, mut proved_at) = (PROOF_PAUSE.0, None);
-        let (mut retype_at, mut retype_pause) = (Instant::now(), STOPPED_PAUSE.0);
+    /// This may wait for Weir's own transactions and migrations, so the comparisons run beside it.
+    async fn retype_all(self) -> Result<Infallible> {
+        let (mut seen, mut pause) = (None, STOPPED_PAUSE.0);
+        let mut retry_at = None;
         loop {
-            sleep(pause).await;
+            sleep(PROOF_PAUSE.0).await;
             let (state, began) = (self.term.gateway.stream().head().state.clone(), Instant::now());
-            let versions = Some((state.catalog.version(), state.format));
-            if proved_at == versions {
-                pause = PROOF_PAUSE.0;
-            } else if unproved(&state, self.term.id).is_empty() {
-                pause = PROOF_PAUSE.0;
-                if began < retype_at {
-                    continue;
+            // A view that relied on an old type may have gone, or a value that did not fit the new one.
+            let unreadable = state.subscriptions.get(self.term.id).map(|it| it.unreadable_version);
+            let versions = Some((state.catalog.version(), unreadable));
+            if retry_at.map_or(seen == versions, |due| began < due) {
+                continue;
+            }
+            (seen, retry_at) = (versions, None);
+            let mut is_done = true;
+            for shape in mistyped(&state, self.term.id) {
+                let Err(error) = self.retype(&shape).await else { continue };
+                is_done = false;
+                match &error.code.as_str()[..2] {
+                    // A value does not fit.
+                    "0A" | "22" | "23" | "54" => self.keep_old_types(&shape, &error),
+                    _ => self.note_failure(&shape, &error).await,
                 }
-                // A view that relied on an old type may have gone, or a value that did not fit the new one.
-                let mut is_done = true;
-                for shape in mistyped(&state, self.term.id) {
-                    is_done &= self.retype(&shape).await.is_ok();
-                }
-                if is_done {
-                    proved_at = versions;
-                } else {
-                    retype_at =
-                        Instant::now() + retype_pause.max(began.elapsed() * PAUSES_PER_FAILED_COPY);
-                    retype_pause = (2 * retype_pause).min(STOPPED_PAUSE.1);
-                }
-            } else if let Err(error) = self.prove_all(&comparable(&state, self.term.id)).await {
-                tracing::info!(%error, "some tables are left for the next comparison");
-                self.ask(Need::Failure(error)).await?;
-                pause =
-                    (2 * pause).min(PROOF_PAUSE.1).max(began.elapsed() * PAUSES_PER_FAILED_COPY);
+            }
+            if !is_done {
+                let rest = pause.max(began.elapsed() * PAUSES_PER_FAILED_COPY);
+                (retry_at, pause) = (Some(Instant::now() + rest), STOPPED_PAUSE.1.min(2 * pause));
             }
         }
     }
 
-    /// One table's failure holds up no other.
-    async fn prove_all(&self, shapes: &[Shape]) -> Result<()> {
-        if shapes.is_empty() {
-            return Ok(());
-        }
-        let (mut outcome, mut typed) = (Ok(()), Vec::new());
-        for shape in shapes {
-            match self.in_turn(Box::pin(self.retype(shape))).await {
-                Ok(()) => typed.push(shape.oid),
-                // A value does not fit, so the table is compared as it is.
-                Err(error) if matches!(&error.code.to_string()[..2], "0A" | "22" | "23" | "54") => {
-                    warn_of_old_types(shape, &error);
-                    typed.push(shape.oid);
+    async fn prove_all(self) -> Result<Infallible> {
+        let mut pause = PROOF_PAUSE.0;
+        loop {
+            sleep(pause).await;
+            let (state, began) = (self.term.gateway.stream().head().state.clone(), Instant::now());
+            let shapes = self.comparable(&state);
+            if shapes.is_empty() {
+                continue;
+            }
+            let failures = self.prove_each().await;
+            let failures = failures
+                .unwrap_or_else(|error| shapes.into_iter().map(|it| (it, error.clone())).collect());
+            pause = match failures.is_empty() {
+                true => PROOF_PAUSE.0,
+                false => {
+                    (2 * pause).min(PROOF_PAUSE.1).max(began.elapsed() * PAUSES_PER_FAILED_COPY)
                 }
-                Err(error) => outcome = outcome.and(Err(error)),
+            };
+            for (shape, error) in failures {
+                self.note_failure(&shape, &error).await;
             }
         }
+    }
+
+    /// The shapes of the unverified tables that wait for no new types.
+    fn comparable(&self, state: &ClusterState) -> Vec<Shape> {
+        let mut shapes = Vec::from_iter(unverified(state, self.term.id).flat_map(Shape::of));
+        if !shapes.is_empty() {
+            let mistyped =
+                BTreeSet::from_iter(mistyped(state, self.term.id).iter().map(|it| it.oid));
+            let kept = self.keep_types.lock();
+            shapes.retain(|it| !mistyped.contains(&it.oid) || kept.contains(&it.oid));
+        }
+        shapes
+    }
+
+    /// Gives the tables that could not be compared. Each holds up no other.
+    async fn prove_each(&self) -> Result<Vec<(Shape, Error)>> {
         let (reply, snapshots) = oneshot::channel();
         self.ask(Need::Snapshots(self.term.connect().await?, reply)).await?;
         let missed = |_| Error::new(POSTPONED, "the snapshot is no prefix of the stream");
-        let (snapshot, local) = snapshots.await.map_err(missed)?;
+        let (snapshot, local) = snapshots.await.map_err(missed)??;
         let upstream =
             HashMap::from_iter(snapshot.shapes().await?.into_iter().map(|it| (it.oid, it)));
-        let copier = Copier::new(&self.term, snapshot).await?;
-        let mut shapes = comparable(&local.workspace.step().state, self.term.id);
-        shapes.retain(|it| typed.contains(&it.oid));
-        for shape in shapes {
-            outcome =
-                outcome.and(self.prove(&shape, upstream.get(&shape.oid), &copier, &local).await);
+        let (copier, mut failures) = (Copier::new(&self.term, snapshot).await?, Vec::new());
+        for shape in self.comparable(&local.workspace.step().state) {
+            let outcome = self.prove(&shape, upstream.get(&shape.oid), &copier, &local).await;
+            failures.extend(outcome.err().map(|error| (shape, error)));
         }
-        outcome
+        Ok(failures)
+    }
+
+    /// Stops a table that is not verified, unless `error` is about to pass. Its readers then wait for it no longer.
+    async fn note_failure(&self, shape: &Shape, error: &Error) {
+        tracing::info!(table = %shape.name(), code = %error.code, "a table of release 0.2 is left for the next try");
+        if error.code == POSTPONED
+            || is_passing(error) && error.code != SqlState::CONNECTION_FAILURE
+        {
+            return;
+        }
+        let failure = unfit(format!(
+            "release 0.2 may have left its rows wrong, and they cannot be compared with the upstream's: {}",
+            error.message
+        ));
+        let note = |editor: &mut Editor| {
+            let table = editor.table(shape)?;
+            let mark = table.followed.as_deref().ok_or_else(altered)?;
+            let failure = abridged(&failure);
+            if ![Verification::Done, Verification::Failed(failure.clone())]
+                .contains(&Verification::of(mark))
+            {
+                let noted =
+                    Dependents { comparison_failure: Some(failure), ..Dependents::of(mark) };
+                editor.mark(&table, Some(Followed { dependents: noted.encode(), ..mark.clone() }));
+            }
+            Ok(())
+        };
+        // Otherwise its readers go on waiting until the next try.
+        let _ = self.term.alter(Haste::AtOnce, note).await;
+    }
+
+    fn keep_old_types(&self, shape: &Shape, error: &Error) {
+        tracing::warn!(table = %shape.name(), %error, "a followed table keeps the types of release 0.2");
+        self.keep_types.lock().insert(shape.oid);
     }
 
     /// Compares the table that has `shape` at the `local` snapshot, and `theirs` at the upstream's.
@@ -241,27 +270,22 @@ impl Prover {
         copier: &Copier,
         local: &LocalSnapshot,
     ) -> Result<()> {
-        let (mut theirs, step) = (theirs.ok_or_else(altered)?.clone(), local.workspace.step());
+        let mut theirs = theirs.ok_or_else(altered)?.clone();
         theirs.inherit(shape, 0, true);
         if theirs.encode() != shape.encode() && !theirs.has_stream_of(shape) {
             return Err(altered());
         }
-        let is_equal = match copier.finds_equal(shape, local).await {
-            // A copy stops it with that reason, so that the others need not wait for it.
-            Err(error) if error.code == SqlState::INSUFFICIENT_PRIVILEGE => false,
-            outcome => outcome?,
-        };
-        if !is_equal {
+        if !copier.finds_equal(shape, local).await? {
             return self.ask(Need::Copy(shape.clone().into())).await;
         }
         let mark = |editor: &mut Editor| {
             let latest = Shape::of(editor.table(shape)?.followed.as_ref().ok_or_else(altered)?)?;
             match latest.is_same_table(shape) {
-                true => mirror::mark_as(editor, &latest.proved(step.state.format.0)),
+                true => mirror::mark_as(editor, &latest.proved()),
                 false => Err(altered()),
             }
         };
-        self.in_turn(Box::pin(self.term.alter(Haste::MayWait, mark))).await?;
+        self.term.alter(Haste::AtOnce, mark).await?;
         tracing::info!(table = %shape.name(), "a followed table equals the upstream's");
         Ok(())
     }
@@ -288,7 +312,7 @@ impl Prover {
                 self.ask(Need::Copy(shape.clone().into())).await
             }
             Err(error) => {
-                warn_of_old_types(shape, &error);
+                self.keep_old_types(shape, &error);
                 Ok(())
             }
         }
@@ -304,22 +328,9 @@ impl Prover {
         Guard::default().run_blocking(rebuild).await.unwrap_or(false)
     }
 
-    /// Makes a `change` that may wait for Weir's own transactions and migrations. Reads do not wait long for those.
-    async fn in_turn(&self, mut change: impl Future<Output = Result<()>> + Unpin) -> Result<()> {
-        if let Ok(outcome) = timeout(LOCK_WAIT, &mut change).await {
-            return outcome;
-        }
-        self.ask(Need::Failure(unfit("a table is in use, and cannot be altered yet"))).await?;
-        change.await
-    }
-
     async fn ask(&self, need: Need) -> Result<()> {
         self.applier.send(need).await.map_err(|_| superseded())
     }
-}
-
-fn warn_of_old_types(shape: &Shape, error: &Error) {
-    tracing::warn!(table = %shape.name(), %error, "a followed table keeps the types of release 0.2");
 }
 
 /// The statement that gives the columns of a table their own types, if any lacks that.

@@ -129,14 +129,18 @@ pub struct Status {
     #[command(flatten)]
     voters: Voters,
     /// Prints JSON, in which "healthy" is true only if every member is up and caught up, every shard
-    /// is fully replicated, no disk is full, and the workers reach each other.
+    /// is fully replicated, no disk is full, the workers reach each other, and followed tables can be read.
     #[arg(long)]
     json: bool,
+    /// Leaves subscriptions out of the verdict, as a rolling restart should.
+    #[arg(long)]
+    nodes: bool,
 }
 
 impl Status {
     pub async fn run(self) -> Result<()> {
         let status = self.voters.client()?.status().await;
+        let status = if self.nodes { status } else { status.with_subscriptions() };
         match self.json {
             true => out!("{}", serde_json::to_string_pretty(&status)?)?,
             false => out!("{}", Overview(&status).to_string().trim_end())?,

@@ -140,7 +140,13 @@ impl Node {
         Ok(voters.iter().find(is_own).unwrap_or(own).clone())
     }
 
-    async fn serve(&self, address: Address, folder: &Folder, memory: Memory, hangups: Hangups) -> Result<()> {
+    async fn serve(
+        &self,
+        address: Address,
+        folder: &Folder,
+        memory: Memory,
+        hangups: Hangups,
+    ) -> Result<()> {
         let stop = crate::stop_requested()?;
         let (host, role) = (self.voters.security.host()?, Arc::new(OnceLock::new()));
         hangups.on_each(self.voters.security.reloader(&host, &address))?;

@@ -197,14 +197,21 @@ async fn sighup_reloads_the_certificates_unless_they_are_bad() {
         .unwrap();
     };
     let first = shown().await;
-    let issue = |hosts| printed(Command::new(WEIR).args(["certs", hosts, "--dir"]).arg(ours.0.path()));
+    let issue =
+        |hosts| printed(Command::new(WEIR).args(["certs", hosts, "--dir"]).arg(ours.0.path()));
     issue("other");
     let all = ["ca.crt", "weir.crt", "weir.key"];
-    let [good, foreign, misnamed] = [ours.path("good"), theirs.path("127.0.0.1"), ours.path("other")];
+    let [good, foreign, misnamed] =
+        [ours.path("good"), theirs.path("127.0.0.1"), ours.path("other")];
     std::fs::rename(&folder, &good).unwrap();
     hang_up("keeping the old certificates");
     std::fs::create_dir(&folder).unwrap();
-    for (bad, files) in [(&foreign, &all[..]), (&foreign, &all[..1]), (&misnamed, &all[1..]), (&misnamed, &all[2..])] {
+    for (bad, files) in [
+        (&foreign, &all[..]),
+        (&foreign, &all[..1]),
+        (&misnamed, &all[1..]),
+        (&misnamed, &all[2..]),
+    ] {
         for name in all {
             let source = if files.contains(&name) { bad } else { &good };
             std::fs::copy(source.join(name), folder.join(name)).unwrap();

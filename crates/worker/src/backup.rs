@@ -6,7 +6,7 @@
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use weir_cluster::{Settings, Unreadable};
+use weir_cluster::{Obstacle, Settings, Verification};
 use weir_log::Step;
 use weir_plan::{Catalog, Object, Sequence, SequenceState};
 use weir_session::settings::{
@@ -26,8 +26,8 @@ pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {
     for table in whole.tables() {
         let Some(mark) = &table.followed else { continue };
         let subscription = state.subscriptions.get(mark.subscription);
-        match subscription.and_then(|it| it.unreadable.get(&mark.name)) {
-            Some(Unreadable::Stopped(_)) => stopped.push(Object::Table(table.clone())),
+        match subscription.and_then(|it| it.obstacle(&mark.name, Verification::of(mark))) {
+            Some(Obstacle::Stopped(_)) => stopped.push(Object::Table(table.clone())),
             Some(_) => awaited = Some(mark.name.to_string()),
             None => {}
         }

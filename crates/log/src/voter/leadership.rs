@@ -344,6 +344,7 @@ impl Leadership {
             controller.observe_cut(released);
             controller.status(&applied.state, applied.position(), self.elected.elapsed())
         })?;
+        status.subscription_problems = applied.state.subscription_problems(applied.time);
         if self.is_waiting_for_room.load(Relaxed) {
             status.add_problem("writes are waiting for room on the voters' disks");
         }

@@ -62,7 +62,8 @@ pub enum Event {
     Reached(Lsn),
 }
 
-/// Which of the transactions that have no change count as [commits](Feed::last_commit). Release 0.2 is sent none of them.
+/// Which of the transactions that have no change count as [commits](Feed::last_commit). The one that release 0.2
+/// has recorded as its last may be followed by some, since it was sent none of them.
 pub enum EmptyCommits {
     All,
     Only(Option<UpstreamCommit>),
@@ -143,7 +144,7 @@ impl Feed {
             described: None,
             transaction: None,
             opening: None,
-            empty_commits: EmptyCommits::Only(None),
+            empty_commits: EmptyCommits::All,
             commits: VecDeque::new(),
             start,
             reached: start.lsn,

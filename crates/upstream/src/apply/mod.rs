@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::{ApplierCommand, Lsn, UnreadableTables, UpstreamPosition};
+use weir_cluster::{ApplierCommand, FORMAT_AFTER_0_3, Lsn, UnreadableTables, UpstreamPosition};
 use weir_log::Refusal;
 use weir_txn::follow;
 use weir_txn::writes::is_transient;
@@ -35,13 +35,12 @@ use self::horizon::Horizon;
 use self::probe::{Probe, Prober};
 pub use self::tables::{Scope, Tables};
 use self::unpublished::Unpublished;
-use crate::Waiter;
 use crate::limits::{
     ARRIVAL_WAIT, BATCHES_HELD, FLUSH_WAIT, HEARTBEAT_INTERVAL, LOOKAHEAD_ROWS, MAX_GOALS,
     RETRY_PAUSE, ROUND_INTERVAL, ROUNDS_PER_PROBE, batch_bytes,
 };
 use crate::term::Term;
-use crate::upgrade::{FORMAT_AFTER_0_2, Unproved};
+use crate::{Waiter, upgrade};
 
 /// The code of an error which says that a table's rows may differ from the upstream's. A copy mends that.
 const DIVERGED: SqlState = SqlState::INTERNAL_ERROR;
@@ -70,7 +69,6 @@ pub struct Applier {
     goals: VecDeque<Goal>,
     horizon: Option<Horizon>,
     unpublished: Vec<Unpublished>,
-    pub unproved: Unproved,
     recorded: Recorded,
     lookahead: usize,
     _lease: Lease,
@@ -118,7 +116,6 @@ impl Applier {
             goals: VecDeque::new(),
             horizon: None,
             unpublished: Vec::new(),
-            unproved: Unproved::default(),
             recorded: Recorded { position, unreadable: None, at: Instant::now(), changed },
             lookahead: LOOKAHEAD_ROWS.0,
             _lease: grant.charge_in_turn(BATCHES_HELD * batch_bytes(&term.gateway)).await?,
@@ -157,9 +154,6 @@ impl Applier {
 
     /// Makes one round. `waiters` are answered once all that the upstream has committed by now is in the log.
     pub async fn round(&mut self, waiters: Vec<Waiter>) -> Result<()> {
-        if self.term.gateway.stream().head().state.format.0 >= FORMAT_AFTER_0_2 {
-            self.feed.empty_commits = EmptyCommits::All;
-        }
         self.feed.read_arrived()?;
         let mut probe = self.follow_schema().await?;
         // A partition that has just been published must be seen to be empty before its first rows come.
@@ -224,8 +218,9 @@ impl Applier {
             )
             .await?;
 
-        // Rows that release 0.2 may have left wrong are not fresh, however far the stream has come.
-        let is_proved = !self.unproved.has_any(&step.state, self.term.id, &self.tables);
+        // A worker of release 0.3 serves unverified rows as soon as they are fresh.
+        let is_proved = step.state.format.0 >= FORMAT_AFTER_0_3
+            || !upgrade::pending(&step.state, self.term.id).any(|it| self.tables.is_followed(it));
         let is_reached = |goal: &&Goal| is_proved && goal.end <= progress.position.lsn;
         let reached = self.goals.iter().take_while(is_reached).count();
         let by_goal = reached.checked_sub(1).map(|last| self.goals[last].time);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use weir_plan::{Followed, SequenceState};
-use weir_types::Result;
+use weir_types::{Error, Result};
 
 use super::{Shape, about_locales, documents, fill, qualified, quoted};
 use crate::altered;
@@ -27,6 +27,9 @@ pub struct Dependents {
     /// Where all the upstream's sequences stood just before the cutover. One table keeps that for all.
     #[serde(default)]
     pub positions: Vec<(UpstreamSequence, SequenceState)>,
+    /// Why its rows could not be compared, as [`weir_cluster::Verification`] reads it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub comparison_failure: Option<Error>,
     /// All but that of its primary key.
     pub indexes: Vec<UpstreamIndex>,
     /// Those that no index stands for, with those of its partitions and its domains.

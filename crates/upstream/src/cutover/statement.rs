@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use weir_cluster::{Subscription, SubscriptionCommand, Unreadable};
+use weir_cluster::{FORMAT_AFTER_0_3, Obstacle, Subscription, SubscriptionCommand, Unreadable};
 use weir_net::Request;
 use weir_plan::{Followed, SubscriptionId};
 use weir_txn::follow;
@@ -17,7 +17,7 @@ use super::{rehearse, rules, tables_of};
 use crate::catalog::{self, Dependents};
 use crate::driver::applier_at;
 use crate::editor::Editor;
-use crate::limits::{LOGIN_TIMEOUT, READ_WAITS, RETRY_PAUSE};
+use crate::limits::{LOGIN_TIMEOUT, PROOF_PAUSE, READ_WAITS, RETRY_PAUSE};
 use crate::statements::warning;
 use crate::term::{Haste, Term, submit, superseded};
 use crate::wire::Server;
@@ -103,23 +103,21 @@ impl Upstreams {
         cascade: bool,
         waivers: &Waivers,
     ) -> Result<Option<(bool, Vec<Notice>)>> {
+        // A worker of release 0.3 might be the one to make the cutover, and would lose the upstream's defaults.
+        if self.0.gateway.latest().await?.state.format.0 < FORMAT_AFTER_0_3 {
+            return Err(Error::new(POSTPONED, "some nodes have yet to be upgraded"));
+        }
+        self.await_comparisons(id).await;
         let Some((before, was_drained)) = self.settle(id, cascade).await? else { return Ok(None) };
         let term = Term::join(self, id, &before);
         let editor = term.editor().await?;
-        if let Some(shape) = upgrade::comparable(&editor.draft().origin().state, id).first()
-            && (was_drained || !before.is_failing)
-            && !waivers.has(Kind::Upstream)
-        {
-            let table = shape.name();
-            let message = format!("table {table} is yet to be compared with the upstream's");
-            return Err(Error::new(POSTPONED, message));
-        }
         let keeps_tables = editor
             .catalog()
             .followed_by(id)
             .any(|(_, it)| !before.unreadable.contains_key(&it.name));
         let may_lack_commits = !was_drained && (keeps_tables || before.as_of.is_some());
         let mut losses = Vec::from_iter(may_lack_commits.then(|| lost_commits(&before)));
+        losses.extend(upgrade::unverified(&editor.draft().origin().state, id).map(doubtful_rows));
         let mut notices = Vec::from_iter(losses.iter().map(|it| warning(it.message.clone())));
         waivers.check(&losses)?;
         losses.extend(prepare(&term, &before, was_drained).await?);
@@ -137,6 +135,24 @@ impl Upstreams {
             (!doomed.is_empty()).then(|| Notice::new(format!("drop cascades to {doomed}"))),
         );
         Ok(Some((!doomed.is_empty(), notices)))
+    }
+
+    /// Gives the applier some time to verify the tables of release 0.2, as long as it is running.
+    async fn await_comparisons(&self, id: SubscriptionId) {
+        let began = Instant::now();
+        loop {
+            let state = self.0.gateway.stream().head().state.clone();
+            let is_running = state.subscriptions.get(id).is_some_and(|it| !it.is_failing);
+            let is_coming =
+                state.followed_tables(id).iter().any(|(_, it)| *it == Some(Obstacle::Unverified));
+            if !is_coming
+                || began.elapsed() >= READ_WAITS[2]
+                || !is_running && !self.is_reachable(id).await
+            {
+                return;
+            }
+            sleep(PROOF_PAUSE.0).await;
+        }
     }
 
     /// Waits for the commits and the copies that are coming. Gives the subscription, unless it is ending, and whether
@@ -188,9 +204,7 @@ impl Upstreams {
                 return Ok(true);
             }
             let state = stream.head().state.clone();
-            if state.subscriptions.get(id).is_some_and(|it| !it.is_failing)
-                && upgrade::comparable(&state, id).is_empty()
-            {
+            if state.subscriptions.get(id).is_some_and(|it| !it.is_failing) {
                 worked = Instant::now();
             }
             if worked.elapsed() >= READ_WAITS[2] || !self.is_reachable(id).await {
@@ -218,6 +232,13 @@ fn lost_commits(subscription: &Subscription) -> Loss {
         "the tables lack any of the upstream's commits after {}, and any sequence that no column uses: {}",
         subscription.position.lsn,
         failure.map_or("it does not answer", |it| &it.message)
+    ))
+}
+
+fn doubtful_rows(mark: &Followed) -> Loss {
+    Kind::Upstream.loss(format!(
+        "table {} has not been compared with the upstream's, and has any rows that release 0.2 left wrong",
+        mark.name
     ))
 }
 

@@ -50,7 +50,7 @@ impl Pages {
         if let Some(Role::Worker(worker)) = self.role.get() {
             worker.stream().head().state.voters.amend(&mut voters);
         }
-        weir_log::status(&self.endpoint, &voters).await
+        weir_log::status(&self.endpoint, &voters).await.with_subscriptions()
     }
 
     async fn informant(&self) -> Result<Address, CallError> {

@@ -109,7 +109,9 @@ impl Migrate {
         // Only a transaction can have a savepoint.
         match client.batch_execute("SAVEPOINT unfinished").await {
             Ok(()) => bail!("{file} ends in a transaction, which has been rolled back"),
-            Err(error) if error.code() == Some(&SqlState::NO_ACTIVE_SQL_TRANSACTION) => runner.finish().await,
+            Err(error) if error.code() == Some(&SqlState::NO_ACTIVE_SQL_TRANSACTION) => {
+                runner.finish().await
+            }
             Err(error) => Err(explain(error))
                 .with_context(|| format!("cannot tell whether {file} ended in a transaction")),
         }

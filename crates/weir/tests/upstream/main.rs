@@ -13,6 +13,7 @@ mod cutover;
 mod failures;
 mod generated;
 mod harm;
+mod health;
 mod identity;
 mod migrations;
 mod partitions;
@@ -124,6 +125,11 @@ impl Pair {
             "{:?}",
             answer(&mut self.weir, "TABLE weir_subscriptions; TABLE weir_subscription_tables")
         )
+    }
+
+    /// What `weir_health` says is wrong.
+    fn problems(&mut self) -> String {
+        self.here("SELECT unnest(problems) FROM weir_health")
     }
 
     /// The error that Weir gives for `sql`, which must have this `code`.

@@ -1,11 +1,11 @@
-//! A cluster of release 0.2 is upgraded while it follows.
+//! The folders of a cluster that followed under release 0.2 are opened.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::sync::mpsc::{self, TryRecvError};
 
 use postgres::error::SqlState;
-use weir_harness::{Options, wait_for};
+use weir_harness::{Cluster, Options, wait_for};
 
 use crate::{Pair, WEIR, answer, small};
 
@@ -45,34 +45,45 @@ fn writes() -> String {
 }
 
 impl Pair {
-    fn replace_worker(&mut self, binary: &Path) {
-        self.cluster.workers[0].kill().unwrap();
-        self.cluster.workers[0].start_as(binary).unwrap();
-        self.weir = wait_for("the worker", || self.cluster.workers[0].connect()).unwrap();
-    }
-
+    /// No node of 0.2 can share a cluster with this release.
     fn upgrade_all(&mut self) {
+        self.cluster.workers[0].kill().unwrap();
         self.cluster.voters[0].stop().unwrap();
         self.cluster.voters[0].start_as(WEIR.as_ref()).unwrap();
-        self.replace_worker(WEIR.as_ref());
+        self.cluster.workers[0].start_as(WEIR.as_ref()).unwrap();
+        self.weir = wait_for("the worker", || self.cluster.workers[0].connect()).unwrap();
+        self.await_answer("SELECT count(*) FROM weir_subscriptions", "1");
     }
 }
 
+/// Asserts that `sql` gets `code`, whatever staleness its session accepts.
+#[track_caller]
+fn assert_never_served(cluster: &Cluster, sql: &str, code: &str) {
+    std::thread::scope(|scope| {
+        for (consistency, bound) in [("auto", "1s"), ("auto", "1h"), ("bounded", "1h")] {
+            let mut client = cluster.workers[0].connect().unwrap();
+            scope.spawn(move || {
+                let set = format!(
+                    "SET weir.consistency = {consistency}; SET weir.max_staleness = '{bound}'"
+                );
+                client.batch_execute(&set).unwrap();
+                let refusal = client.simple_query(sql).expect_err("unverified rows are served");
+                assert_eq!(refusal.code().map(SqlState::code), Some(code), "{sql}: {refusal:?}");
+            });
+        }
+    });
+}
+
 #[test]
-fn no_table_is_copied_again_however_the_applier_moves_between_the_releases() {
+fn no_table_is_copied_again_or_compared_twice() {
     let mut pair = followed_by_0_2(&format!("{SCHEMA}; {}", writes()));
     pair.here(
         "CREATE MATERIALIZED VIEW namesakes AS SELECT name, count(*) FROM people GROUP BY name",
     );
     let slot = pair.here("SELECT slot FROM weir_subscriptions");
-    for binary in [WEIR.as_ref(), &**RELEASE_0_2, WEIR.as_ref(), &**RELEASE_0_2] {
-        // Either release commits such a transaction now and then, and only the later is sent it.
-        pair.there("SELECT pg_logical_emit_message(true, 'weir', '')");
-        pair.here("TABLE keyless");
-        pair.replace_worker(binary);
-        pair.there(&writes());
-        pair.assert_same(&["keyless"]);
-    }
+    // Either release commits such a transaction now and then, and only the later is sent it.
+    pair.there("SELECT pg_logical_emit_message(true, 'weir', '')");
+    pair.here("TABLE keyless");
     std::thread::scope(|scope| {
         let ((_writing, stop), mut writer) =
             (mpsc::channel::<()>(), pair.postgres.connect().unwrap());
@@ -89,6 +100,10 @@ fn no_table_is_copied_again_however_the_applier_moves_between_the_releases() {
         );
     });
     pair.assert_same(&TABLES);
+    pair.while_away(|_| {});
+    pair.assert_same(&TABLES);
+    let comparisons = pair.cluster.workers[0].log().matches("equals the upstream's").count();
+    assert_eq!(comparisons, TABLES.len());
     assert_eq!(pair.here("SELECT slot FROM weir_subscriptions"), slot);
     pair.here("DROP SUBSCRIPTION site");
     pair.assert_same(&TABLES);
@@ -103,10 +118,9 @@ fn no_row_is_lost_if_the_upstream_dies_before_it_could_be_read_again() {
     let mut pair = followed_by_0_2("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
     pair.there("BEGIN; LOCK t");
     pair.upgrade_all();
-    pair.here("SET weir.max_staleness = '1h'");
-    assert_eq!(pair.here("TABLE t"), "1");
-    pair.here("RESET weir.max_staleness");
     pair.postgres.crash();
+    assert_never_served(&pair.cluster, "TABLE t", "57P03");
+    assert!(pair.refused("DROP SUBSCRIPTION site", "55000").contains("has not been compared"));
     pair.here("SET weir.cutover_without = 'upstream'");
     pair.here("DROP SUBSCRIPTION site");
     assert_eq!(pair.here("TABLE t"), "1");
@@ -184,8 +198,10 @@ fn a_table_is_compared_although_a_value_does_not_fit_its_own_type() {
 /// The upstream's lock keeps the table from being compared.
 fn upgraded_with_a_wrong_row() -> Pair {
     let mut pair = followed_by_0_2(
-        "CREATE TABLE t (id int PRIMARY KEY, a int, b int) PARTITION BY RANGE (id); CREATE TABLE whole PARTITION OF t DEFAULT",
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int) PARTITION BY RANGE (id); CREATE TABLE whole PARTITION OF t DEFAULT;
+         CREATE TABLE u AS SELECT 1 id",
     );
+    pair.here("CREATE MATERIALIZED VIEW sums AS SELECT sum(a) FROM t");
     let swap =
         "ALTER TABLE t RENAME a TO x; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME x TO b";
     pair.there(&format!("{swap}; INSERT INTO t VALUES (3, 1, 2); {swap}"));
@@ -198,46 +214,61 @@ fn upgraded_with_a_wrong_row() -> Pair {
 #[test]
 fn a_row_that_0_2_has_got_wrong_is_not_served_before_its_table_is_compared() {
     let mut pair = upgraded_with_a_wrong_row();
-    let refusal = pair.weir.simple_query("TABLE t").expect_err("the wrong row is served");
-    assert_eq!(refusal.code(), Some(&SqlState::CANNOT_CONNECT_NOW));
+    pair.assert_same(&["u"]);
+    pair.await_state("t", "verifying");
+    assert!(pair.problems().contains("public.t is yet to be compared"));
+    std::thread::scope(|scope| {
+        for sql in ["TABLE t", "TABLE sums", "BEGIN; TABLE t", "CREATE TABLE c AS TABLE t"] {
+            let cluster = &pair.cluster;
+            scope.spawn(move || assert_never_served(cluster, sql, "57P03"));
+        }
+    });
     pair.there("COMMIT");
-    pair.assert_same(&["t"]);
-}
-
-/// See `journal/bugs/new-unverified-rows-mislead-a-query.md`.
-#[test]
-#[should_panic(expected = "the wrong row is served")]
-fn nor_is_it_served_to_a_read_that_accepts_rows_from_before_the_upgrade() {
-    let mut pair = upgraded_with_a_wrong_row();
     pair.here("SET weir.max_staleness = '1h'");
-    assert_ne!(pair.here("TABLE t"), "3|2|1", "the wrong row is served");
+    assert_eq!([pair.here("TABLE t"), pair.here("TABLE sums")], ["3|1|2", "1"]);
 }
 
-#[test]
-fn a_table_that_cannot_be_compared_for_want_of_a_right_holds_up_no_other() {
+/// Its role may read the tables `a` and `b` until the upstream runs `revoke`, just before the upgrade.
+fn upgraded_after(revoke: &str) -> Pair {
     let mut pair = Pair::apart(
         Options { binary: RELEASE_0_2.clone(), ..small() },
         "CREATE ROLE app LOGIN REPLICATION; CREATE TABLE a AS SELECT 1 id; CREATE TABLE b AS SELECT 2 id;
          GRANT SELECT ON a, b TO app; CREATE PUBLICATION site FOR TABLE a, b",
     );
     pair.here(&pair.subscription().replace("weir@", "app@"));
-    pair.there("REVOKE SELECT ON a FROM app");
+    pair.there(revoke);
     pair.upgrade_all();
-    pair.assert_same(&["b"]);
-    pair.await_state("a", "stopped");
+    pair
 }
 
 #[test]
-fn reads_go_on_if_no_table_can_be_compared() {
-    let mut pair = Pair::apart(
-        Options { binary: RELEASE_0_2.clone(), ..small() },
-        "CREATE ROLE app LOGIN REPLICATION; CREATE TABLE a AS SELECT 1 id; GRANT SELECT ON a TO app; CREATE PUBLICATION site FOR TABLE a",
-    );
-    pair.here(&pair.subscription().replace("weir@", "app@"));
-    pair.there("REVOKE EXECUTE ON FUNCTION pg_export_snapshot FROM PUBLIC");
-    pair.upgrade_all();
+fn a_table_that_cannot_be_compared_stops_alone_and_keeps_its_rows() {
+    let mut pair = upgraded_after("REVOKE SELECT ON a FROM app");
+    pair.assert_same(&["b"]);
+    pair.await_state("a", "stopped");
     pair.there("INSERT INTO a VALUES (2)");
-    pair.assert_same(&["a"]);
+    pair.while_away(|_| {});
+    assert_never_served(&pair.cluster, "TABLE a", "55000");
+    assert!(pair.problems().contains("permission denied"));
+    assert!(pair.backed_up_with(&["--allow-partial"]).1.contains("public.a is left out"));
+    assert!(
+        pair.refused("DROP SUBSCRIPTION site CASCADE", "55000")
+            .contains("public.a has not been compared")
+    );
+    pair.here("SET weir.cutover_without = 'upstream'");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.assert_same(&["a", "b"]);
+}
+
+#[test]
+fn tables_are_served_again_once_they_can_be_compared() {
+    let mut pair = upgraded_after("REVOKE EXECUTE ON FUNCTION pg_export_snapshot FROM PUBLIC");
+    pair.there("INSERT INTO a VALUES (2)");
+    assert_never_served(&pair.cluster, "TABLE a", "55000");
+    pair.there("GRANT EXECUTE ON FUNCTION pg_export_snapshot TO PUBLIC");
+    pair.await_answer("SELECT DISTINCT state FROM weir_subscription_tables", "following");
+    pair.assert_same(&["a", "b"]);
+    assert_eq!(pair.recopies(), 0);
 }
 
 #[test]
@@ -253,10 +284,11 @@ fn reads_go_on_while_a_transaction_keeps_a_column_from_getting_its_type() {
         "CREATE EXTENSION citext; CREATE TABLE t (id int PRIMARY KEY, name citext); CREATE TABLE u (id int PRIMARY KEY)",
     );
     pair.there("ALTER ROLE weir NOLOGIN");
-    pair.replace_worker(WEIR.as_ref());
+    pair.upgrade_all();
     let mut holder = pair.cluster.workers[0].connect().unwrap();
-    answer(&mut holder, "SET weir.max_staleness = '1h'").unwrap();
-    answer(&mut holder, "BEGIN; TABLE t").unwrap();
+    answer(&mut holder, "BEGIN; LOCK t IN ACCESS SHARE MODE").unwrap();
     pair.there("ALTER ROLE weir LOGIN; INSERT INTO u VALUES (1)");
     pair.assert_same(&["u"]);
+    answer(&mut holder, "COMMIT").unwrap();
+    pair.assert_same(&["t"]);
 }

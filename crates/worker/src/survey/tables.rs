@@ -79,6 +79,7 @@ pub(crate) fn advice(step: &Step) -> Vec<Row> {
 
 pub(crate) async fn health(worker: &Gateway, step: &Step) -> Vec<Row> {
     let status = weir_log::status(worker.endpoint(), step.state.voters.seats()).await;
+    let status = status.with_subscriptions();
     let count = |n: usize| Value::Int(n as i64);
     let cluster = status.cluster.as_ref();
     vec![Row::from([

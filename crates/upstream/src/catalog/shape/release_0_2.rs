@@ -1,28 +1,21 @@
 //! The shapes that release 0.2 has recorded.
 //!
-//! The applier may move to and fro between that release and this one during an upgrade. So each field that it knows keeps
-//! its meaning, and whatever it lacks is taken from the upstream. That proves nothing of the rows, which are
-//! [compared](crate::upgrade) later.
+//! Whatever they lack is taken from the upstream. That proves nothing of the rows, which are [compared](crate::upgrade) later.
 
+use weir_cluster::Verification;
 use weir_plan::Table;
 use weir_types::Type;
 
 use super::{ASCII, ColumnShape, Shape};
-use crate::upgrade::FORMAT_AFTER_0_2;
 
 impl Shape {
     pub fn is_of_release_0_2(&self) -> bool {
         self.server.is_empty()
     }
 
-    /// Whether release 0.2 may have written its rows since they were proved, and can be ruled out further in `format`.
-    pub fn awaits_proof(&self, format: u32) -> bool {
-        self.proved_in < format.min(FORMAT_AFTER_0_2)
-    }
-
-    /// The same, for rows that are known to be right while the cluster has `format`.
-    pub fn proved(&self, format: u32) -> Shape {
-        Shape { proved_in: format, ..self.clone() }
+    /// The same, for rows that are known to be right.
+    pub fn proved(&self) -> Shape {
+        Shape { proved_in: Verification::FIRST_SOUND_FORMAT, ..self.clone() }
     }
 
     /// One of release 0.2, with the rest as in the `present` shape of its table. The two then differ wherever that release
