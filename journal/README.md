@@ -162,7 +162,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [mending-what-0.2-stored](mending-what-0.2-stored.md): the upgrade plans views again, and marks the constraints that are false.
 - [verifying-before-serving](verifying-before-serving.md): no cluster is shared with 0.2, and its folders are served only once they have been verified.
 - [collations-of-an-upstream](collations-of-an-upstream.md): what would go by a collation or a type that Weir lacks is refused, and whose default a literal has.
-- [upgrading-followed-tables](upgrading-followed-tables.md): followed tables are compared after the upgrade, and not copied.
+- [upgrading-followed-tables](upgrading-followed-tables.md): followed tables are compared after the upgrade, and not copied. **Partly superseded** by the next.
+- [what-keeps-a-table-from-being-read](what-keeps-a-table-from-being-read.md): reads, backups and health share one test of a followed table, and an unverified one stops alone.
 
 ## Speed
 

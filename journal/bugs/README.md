@@ -67,11 +67,14 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [2.35](2.35-small-differences-in-writes.md): Small differences from PostgreSQL in volatile calls and chains of writes
 - [2.36](2.36-small-differences-on-the-wire.md): Small things that a driver was given otherwise than by PostgreSQL
 - [7.8](7.8-parted-worker-outlasts-the-lineage.md): A worker of an abandoned history was taken back after 128 elections
+- [16.5](16.5-resumed-migrate-skipped-queries.md): A resumed `weir migrate` skipped its last queries, and exited with 0
 - [16.6](16.6-cursor-gave-a-deleted-row.md): A cursor `FOR UPDATE` gave a row that its transaction had deleted
+- [16.7](16.7-backup-to-a-url.md): `weir backup s3://bucket/x` succeeded, into a local folder named `s3:`
 
 ## Crashes and ways in
 
 - [16.8](16.8-released-catalog-was-used.md): A prepared locking query panicked after twenty migrations
+- [16.11](16.11-sighup-killed-a-node.md): SIGHUP killed a node
 - [3.1](3.1-write-into-many-indexes.md): One accepted write into a table with a dozen indexes took every worker to several times `--memory`
 - [3.2](3.2-long-keys.md): Nothing bounded the key of an index
 - [3.3](3.3-messages-too-long-to-send.md): A role with no grants aborted workers, by a long salt or a wide `COPY`
@@ -140,6 +143,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 
 ## Other promises
 
+- [16.10](16.10-unreadable-follower-was-healthy.md): A follower whose tables could not be read was healthy
 - [6.1](6.1-idle-time-counted.md): No driver's cursor could outlast `statement_timeout`
 - [6.2](6.2-isolation-level-shown.md): A transaction said that it was `read committed`, and kept one snapshot
 - [6.3](6.3-clauses-accepted-and-ignored.md): Clauses were accepted and ignored
@@ -638,7 +642,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [undone-constraint-fails-read-committed](new-undone-constraint-fails-read-committed.md): A constraint that was rolled back failed a transaction at `READ COMMITTED`
 - [unfinished-primary-key-loses-rows](new-unfinished-primary-key-loses-rows.md): A partitioned table lost rows under a primary key that was not yet valid
 - [unknown-write-lands-late](new-unknown-write-lands-late.md): A write that had ended in `40003` took effect after its client had checked
-- [unverified-rows-mislead-a-query](new-unverified-rows-mislead-a-query.md): What 0.2 left wrong misleads queries until it has been verified
+- [unverified-rows-mislead-a-query](new-unverified-rows-mislead-a-query.md): What 0.2 left wrong misled queries until it had been verified
 - [up-fails-after-the-cutover](new-up-fails-after-the-cutover.md): `weir up --follow` did not start after the cutover
 - [update-of-large-rows-stops-following](new-update-of-large-rows-stops-following.md): An update of short rows and then of long ones stopped all following
 - [upgrade-empties-followed-tables](new-upgrade-empties-followed-tables.md): The upgrade from 0.2 emptied followed tables before it had a new copy

@@ -8,6 +8,6 @@
 
 **Cause.** Reads waited for a comparison that failed each time.
 
-**Fix.** Once a comparison fails for another reason than a lock or a change at the upstream, or has waited 2 s to alter a table in Weir, reads no longer wait, and the log says so. The cutover is still refused. Such a table is served as 0.2 left it, which is the older bug.
+**Fix.** Only that table stops, with `55000`. The first fix served it as 0.2 had left it, which was the older bug again.
 
-**Test.** `reads_go_on_if_no_table_can_be_compared` and `reads_go_on_while_a_transaction_keeps_a_column_from_getting_its_type` in `crates/weir/tests/upstream/upgrade.rs`.
+**Test.** `a_table_that_cannot_be_compared_stops_alone_and_keeps_its_rows` and `reads_go_on_while_a_transaction_keeps_a_column_from_getting_its_type` in `crates/weir/tests/upstream/upgrade.rs`.

@@ -1,6 +1,6 @@
-# What 0.2 left wrong misleads queries until it has been verified
+# What 0.2 left wrong misled queries until it had been verified
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by** a reading of the manual against the promises.
 
@@ -16,12 +16,8 @@
 
 ## Followed tables
 
-**Fix.** An applier proves no read fresh while one of its tables is yet to be compared (`crates/upstream/src/apply/mod.rs`). A table that the role may no longer read stops, so that the others go on.
+**Fix.** Each read goes by the marks of its own tables, and gets none that has not been compared. [The design](../what-keeps-a-table-from-being-read.md) has the options.
 
-**Cost.** Reads of a subscription's tables wait, or get `57P03`, for as long as a copy of them all would take. That happens twice: when an upgraded worker first applies them, and after the raise. A table that the upstream has locked prolongs it.
+**Cost.** A table cannot be read for about as long as its copy would take, or for as long as its upstream is away.
 
-**Open.** A read whose staleness bound reaches back before the upgrade still gets 0.2's rows, as does any read [once a comparison has failed](new-uncomparable-table-stops-all-reads.md). To list the tables as unreadable would end the first, but the cutover drops such tables, and with a dead upstream they are the only copy.
-
-**Test.** `a_row_that_0_2_has_got_wrong_is_not_served_before_its_table_is_compared` in `crates/weir/tests/upstream/upgrade.rs`.
-
-**Expected failure.** `nor_is_it_served_to_a_read_that_accepts_rows_from_before_the_upgrade` in the same file.
+**Tests.** `a_row_that_0_2_has_got_wrong_is_not_served_before_its_table_is_compared` and `a_table_that_cannot_be_compared_stops_alone_and_keeps_its_rows` in `crates/weir/tests/upstream/upgrade.rs`.
