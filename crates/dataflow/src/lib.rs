@@ -8,48 +8,27 @@
 //! materializations, which the follower brings from one position to the next. `keeper` has a costly key
 //! computed once for the whole cluster.
 
-mod amend;
+mod admission;
 mod asker;
-mod backlog;
-mod blocking;
-mod bridge;
 mod cache;
-mod cell;
 mod cells;
-mod filter;
-mod follower;
-mod head;
+mod fill;
+mod flows;
+mod follow;
 mod hints;
-mod hole;
-mod keeper;
-mod lanes;
+mod keys;
 mod limits;
-mod live;
 mod metrics;
-mod miss;
 mod operators;
-mod patcher;
-mod patience;
-mod pins;
+mod owners;
 mod planted;
-mod quantum;
-mod read;
-mod rent;
-mod run;
-mod shape;
-mod tested;
-mod toll;
-mod upcoming;
+mod serve;
+mod tasks;
 mod upquery;
-mod version;
 
 pub use crate::asker::Asker;
-pub use crate::blocking::{BlockingPool, Movable};
 pub use crate::cache::{Cache, Weigh};
-pub use crate::cells::{Cells, Tuning};
-pub use crate::head::Version;
-pub use crate::hole::Hole;
+pub use crate::cells::{Cells, Current, Dependency, Hole, Pin, Tuning, Version, Versions};
 pub use crate::limits::{ENTRY_BYTES, MAX_HEAD_BYTES};
-pub use crate::pins::Pin;
+pub use crate::tasks::{BlockingPool, Movable};
 pub use crate::upquery::{Outcome, Upquerier, Upqueries};
-pub use crate::version::{Current, Dependency, Versions};

@@ -18,12 +18,12 @@ use weir_types::{Change, PackedRows, Position};
 use super::Hint;
 use super::marks::Scope;
 use crate::cells::Cells;
+use crate::flows::{Demand, Run, step_after};
 use crate::limits::{
     FULL_REHEARSAL_ODDS, HINT_BYTES_PER_ROW, LEAST_HINTED_WORKERS, MAX_HINT_BYTES,
     MAX_REHEARSED_BYTES, MAX_REHEARSED_ROWS, REHEARSAL_COST,
 };
 use crate::operators::{Allowance, Flow, Question};
-use crate::run::{Demand, Run};
 
 /// The rows that a rehearsal has gone by.
 #[derive(Default)]
@@ -73,7 +73,7 @@ impl Cells {
             && Arc::ptr_eq(catalog, &graph.nodes.catalog)
             && Arc::ptr_eq(catalog, &self.stream.at(snapshot)?.state.catalog);
         is_worth_it.then_some(())?;
-        let next = crate::amend::step_after(&step, changes.iter().cloned().collect());
+        let next = step_after(&step, changes.iter().cloned().collect());
         let demand = Demand::rehearsing(self.clone(), step.position);
         let cost = REHEARSAL_COST * (1 + changes.len() as u64 / 4);
         let allowance = Allowance { cost, bytes: self.flow_bytes };

@@ -15,16 +15,15 @@ use weir_types::{
     Digest, IndexId, Key, PackedRows, Packer, Position, TableId, Value, prefetch_all,
 };
 
-use super::Graph;
 use super::arena::Arena;
 use super::gate::{Tester, Tests};
+use super::graph::Graph;
 use super::lookups::Facts;
 use super::state::{History, Phase, State, States, Status};
 use super::work::{Allowance, Work};
-use crate::filter::Probe;
+use crate::keys::{FlowTests, Patch, Probe, Shape};
 use crate::limits::MAX_FORETESTED_ROWS;
-use crate::shape::{Patch, Shape};
-use crate::{planted, tested};
+use crate::planted;
 
 /// What a flow needs to know of the cells.
 pub trait Kept {
@@ -269,13 +268,13 @@ impl Flow {
     }
 
     /// The tests that it has made since it was last asked, if any.
-    pub fn take_tests(&mut self) -> Option<tested::Tests> {
+    pub fn take_tests(&mut self) -> Option<FlowTests> {
         let span = (self.steps[0].position, self.steps[self.steps.len() - 1].position);
         let fingerprints = self.tester.take();
         fingerprints
             .as_ref()
             .is_none_or(|it| !it.is_empty())
-            .then_some(tested::Tests { span, fingerprints })
+            .then_some(FlowTests { span, fingerprints })
     }
 
     /// The questions that it has not asked before.

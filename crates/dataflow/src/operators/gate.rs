@@ -13,10 +13,10 @@ use weir_plan::ChangedRows;
 use weir_planted::Bug;
 use weir_types::{Digest, Key, Position, Value};
 
-use super::Kept;
+use super::flow::Kept;
 use super::nodes::Sketch;
 use super::work::{Stop, Work, distinct};
-use crate::filter::Probe;
+use crate::keys::Probe;
 use crate::limits::{MAX_GATE_TESTS, MAX_NOTED_TESTS};
 
 /// Each shape that a row may reach, with the row's column that its keys begin with.

@@ -16,9 +16,8 @@ use weir_types::{TableId, prefetch_all};
 use super::gate::{Gate, Tests, union};
 use super::groups;
 use super::nodes::{Kind, Node, Nodes, Sketch};
-use crate::filter::Probe;
+use crate::keys::{Probe, Shape};
 use crate::limits::{CHANGES_PER_COST, MAX_IDLE_REHEARSALS, ROW_COST, TESTS_PER_COST};
-use crate::shape::Shape;
 
 /// How the changes of one node reach its cells.
 pub struct Output {

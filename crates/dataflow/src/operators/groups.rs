@@ -13,14 +13,14 @@ use weir_planted::Bug;
 use weir_types::{Key, Position, Value};
 
 use super::arena::{Load, Region, RowRef, evaluated, passes};
+use super::flow::{Fact, Question};
 use super::gate::digest_of;
 use super::nodes::{Kind, Node, Nodes, Sketch};
 use super::state::{History, State};
 use super::table::Picker;
 use super::window::Timeline;
 use super::work::{Stop, Work, around};
-use super::{Difference, Fact, Question};
-use crate::shape::{Delta, Patch, Shape};
+use crate::keys::{Delta, Difference, Patch, Shape};
 
 pub(super) struct Plan {
     pub groups: Groups,

@@ -7,11 +7,11 @@ use weir_plan::Range;
 use weir_types::{HashMap, Key, PackedRows, Position};
 
 use super::arena::Region;
+use super::flow::{Fact, Question};
 use super::nodes::{Kind, Sketch};
 use super::state::History;
 use super::table::Columns;
 use super::work::{Sides, Stop, Work, around, both};
-use super::{Fact, Question};
 use crate::limits::{CHANGES_PER_TASK, LOOKUP_COST, ROW_COST};
 
 pub(super) type Pages = SmallVec<[PackedRows; 1]>;

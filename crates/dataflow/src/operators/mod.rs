@@ -11,7 +11,6 @@
 //! So rows are worked out only on demand, and a change to a hole is dropped at a [gate], before it has cost a lookup.
 
 mod arena;
-mod difference;
 mod flow;
 mod gate;
 mod graph;
@@ -30,7 +29,6 @@ mod visible;
 mod window;
 mod work;
 
-pub use self::difference::Difference;
 pub use self::flow::{Fact, Finished, Flow, Kept, Patches, Question};
 pub use self::graph::{Graph, Output};
 pub use self::nodes::Nodes;

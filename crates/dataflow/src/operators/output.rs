@@ -9,8 +9,8 @@ use weir_types::{Key, PackedRow, Position};
 
 use super::nodes::Sketch;
 use super::work::{Sides, Stop, Work, around};
+use crate::keys::{Delta, Patch, Shape};
 use crate::limits::ROW_COST;
-use crate::shape::{Delta, Patch, Shape};
 
 impl Work<'_> {
     /// Patches the cells that have the row with `key`, of the shapes that are `chosen`.

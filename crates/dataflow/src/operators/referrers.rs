@@ -16,12 +16,12 @@ use weir_planted::Bug;
 use weir_types::{IndexId, Key, PackedRow, Position};
 
 use super::arena::Region;
+use super::flow::{Fact, Question};
 use super::join::{Plan, part_with};
 use super::nodes::{Kind, Nodes, Sketch};
 use super::state::History;
 use super::table::Columns;
 use super::work::{Action, Stop, Task, Work};
-use super::{Fact, Question};
 use crate::limits::{CHANGES_PER_COST, CHANGES_PER_TASK, FIRST_LIST_ROWS, LOOKUP_COST};
 use crate::planted;
 

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use weir_types::{HashMap, HashSet, Key, Position};
 
+use super::flow::Patches;
 use super::table::Columns;
 use super::work::{Known, Task};
-use super::{Difference, Patches};
+use crate::keys::Difference;
 
 /// One row, before the entries and after each of its changes that is known so far.
 pub(super) struct History {

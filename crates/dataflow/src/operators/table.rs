@@ -10,13 +10,13 @@ use smallvec::SmallVec;
 use weir_plan::{ChangedRows, Table};
 use weir_types::{Key, PackedRow, Position, Value, fuel};
 
-use super::Kept;
 use super::arena::{Arena, Region, RowRef};
+use super::flow::Kept;
 use super::nodes::Kind;
 use super::state::History;
 use super::work::{Action, Stop, Task, Work};
+use crate::keys::{Delta, Patch, Shape};
 use crate::limits::{CHANGES_PER_COST, CHANGES_PER_TASK, ROWS_PER_TASK, TESTS_PER_COST};
-use crate::shape::{Delta, Patch, Shape};
 
 /// A set of a table's columns. The last bit stands for all from the 64th on.
 #[derive(Clone, Copy)]

@@ -12,12 +12,12 @@ use weir_planted::Bug;
 use weir_types::{HashSet, IndexId, Key, PackedRow, Position, TableId, Value};
 
 use super::arena::{Region, RowRef};
+use super::flow::{Fact, Question};
 use super::groups::Plan;
 use super::lookups::Pages;
 use super::nodes::{Kind, Nodes};
 use super::table::Picker;
 use super::work::{Stop, Task, Work};
-use super::{Fact, Question};
 use crate::limits::{LIST_PAGE_ROWS, LOOKAHEAD_MICROS, STRETCH_ROWS};
 use crate::planted;
 

@@ -6,14 +6,13 @@
 use weir_log::Step;
 use weir_types::{Key, Position, fuel};
 
-use super::Kept;
 use super::arena::{Arena, RowRef};
+use super::flow::Kept;
 use super::gate::Tester;
 use super::graph::Graph;
 use super::lookups::Facts;
 use super::nodes::Kind;
 use super::state::{History, Phase, State, States};
-
 use crate::limits::{CHANGES_PER_COST, CHANGES_PER_TASK, COST_FUEL, SPARED_FLOW_SHARE};
 
 /// Why a row cannot be given.

@@ -19,13 +19,13 @@ use weir_types::{
 };
 
 use self::model::{BADGES, Database, KARMA, POISON, RANKING, STORIES, TABLES, TALLIES, VOTES};
-use super::{Allowance, Fact, Finished, Flow, Graph, Kept, Question};
-use crate::filter::{Filter, Probe};
-use crate::head::{Effect, Head, Retention};
+use super::flow::{Fact, Finished, Flow, Kept, Question};
+use super::graph::Graph;
+use super::work::Allowance;
+use crate::cells::{Effect, Head, Live, Retention};
 use crate::hints::Hints;
-use crate::live::Live;
+use crate::keys::{Filter, Part, Patch, Probe, Shape};
 use crate::planted;
-use crate::shape::{Part, Patch, Shape};
 use crate::upquery::Upqueries;
 
 /// A database at each position so far, and some cells of it.

@@ -1,0 +1,6 @@
+//! Decides which keys of materializations become cells.
+
+mod crew;
+mod toll;
+
+pub use self::toll::Tolls;

@@ -1,0 +1,402 @@
+//! What a worker follows: the shapes in which it has cells, and the operators that keep them.
+//!
+//! An operator is *live* from when one of its keys is first kept until it is evicted, with all its cells at once.
+//! A later read may bring it back, as a new operator that shares nothing with the old.
+//!
+//! A shape ceases to be followed only by the end of its frontier, which at once makes its cells unreadable at every position
+//! and outdates the answers that rest on them. Freeing those cells is left for later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+use weir_cluster::ClusterState;
+use weir_log::Step;
+use weir_plan::Catalog;
+use weir_planted::Bug;
+use weir_types::{HashMap, IndexId, Position, TableId};
+
+use super::backlog::Holes;
+use super::pins::Pin;
+use super::version::{Current, Frontier, Versions};
+use crate::keys::{Family, Filter, Shape, ShapeId};
+use crate::limits::{
+    FIRST_CREDIT, LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DOUBLED_DEBT, MAX_DOUBLINGS, MAX_PAST_BYTES,
+    PAST_SHARE,
+};
+use crate::operators::{Graph, Nodes, Output};
+use crate::owners::MAX_LIGHT_COST;
+use crate::planted;
+
+/// A shape whose changes the follower looks for.
+pub struct Followed {
+    pub shape: Arc<Shape>,
+    /// Absent for a table's.
+    pub operator: Option<Arc<Operator>>,
+    /// Every change after this is looked for.
+    pub since: Position,
+    pub holes: Holes,
+    pub filter: Arc<Filter>,
+    versions: Arc<Versions>,
+    /// The most that the past versions of one cell may take.
+    pub past_bytes: usize,
+    /// The most that one of its light cells saves a read, if another worker would hold the key instead.
+    pub max_saving: u64,
+    /// How far its cells have come. That is no further than its operator.
+    frontier: Frontier,
+}
+
+impl Followed {
+    /// A shape of a table that no follower looks for.
+    #[cfg(test)]
+    pub fn alone(shape: Shape) -> Arc<Followed> {
+        let (operator, since, holes) = Default::default();
+        let versions = Arc::<Versions>::default();
+        let frontier = versions.frontier(None).expect("it is the first");
+        let (shape, filter) = (Arc::new(shape), Arc::new(Filter::new(0)));
+        let (past_bytes, max_saving) = (LEAST_PAST_BYTES, u64::MAX);
+        Arc::new(Followed {
+            shape,
+            operator,
+            since,
+            holes,
+            filter,
+            versions,
+            past_bytes,
+            max_saving,
+            frontier,
+        })
+    }
+
+    /// What one of its cells that has had this `cost` is worth to its operator.
+    pub fn worth(&self, cost: u64) -> u64 {
+        if cost > MAX_LIGHT_COST { cost } else { cost.min(self.max_saving) }
+    }
+
+    /// Whether its changes are still looked for.
+    pub fn is_live(&self) -> bool {
+        self.frontier.get().is_some()
+    }
+
+    /// Begins the first version of one of its cells.
+    pub fn begin_version(&self) -> Current {
+        self.versions.begin(Some(&self.frontier))
+    }
+}
+
+/// The operator of one materialization, at one worker.
+pub struct Operator {
+    pub table: TableId,
+    basis: Basis,
+    /// How far its cells have come.
+    pub frontier: Frontier,
+    /// While it is behind, what keeps its position readable.
+    pub pin: Mutex<Option<Arc<Pin>>>,
+    /// Whether it is still at work on entries that the other cells have had.
+    pub is_busy: AtomicBool,
+    /// Tells that its frontier has moved.
+    pub moved: Notify,
+    /// What computing all its cells has cost.
+    pub worth: AtomicU64,
+    /// What its cells have saved, less what following has cost. See [`rent`](crate::rent).
+    pub credit: AtomicI64,
+    /// What following has cost it since the [lanes](crate::lanes) were last divided.
+    pub recent_cost: AtomicU64,
+    /// Bounds the new cells that wait for lookups in order to catch up.
+    pub bridges: Arc<Semaphore>,
+    /// Each hole that is open for a slow computation has a clone.
+    pub awaited: Arc<()>,
+}
+
+/// The primary indexes of all that a table's rows come from. `TRUNCATE` and a bulk load replace one, and change
+/// rows that no entry tells of. Each is with whether its table is unverified, since what was computed until then may be wrong.
+#[derive(PartialEq)]
+pub struct Basis(Vec<Option<(IndexId, bool)>>);
+
+impl Basis {
+    pub fn of(table: TableId, state: &ClusterState) -> Basis {
+        let ClusterState { catalog, unverified_tables, .. } = state;
+        let primary = |id| Some((catalog.table(id)?.primary, unverified_tables.contains(&id)));
+        Basis(catalog.beneath(table).into_iter().map(primary).collect())
+    }
+
+    /// Whether any may differ between two states.
+    pub fn may_differ(a: &ClusterState, b: &ClusterState) -> bool {
+        !Arc::ptr_eq(&a.catalog, &b.catalog) || a.unverified_tables != b.unverified_tables
+    }
+}
+
+impl Operator {
+    /// Whether one of its keys is being computed slowly, and so has had no time to save anything.
+    pub fn is_awaited(&self) -> bool {
+        Arc::strong_count(&self.awaited) > 1
+    }
+
+    /// What it may still lose.
+    pub fn balance(&self) -> i64 {
+        self.credit.load(Relaxed) + self.worth.load(Relaxed) as i64
+    }
+
+    /// Waits until its cells have reached `position`, or it has been evicted.
+    pub async fn reach(&self, position: Position) {
+        loop {
+            let moved = self.moved.notified();
+            if self.frontier.get().is_none_or(|frontier| frontier >= position) {
+                return;
+            }
+            moved.await;
+        }
+    }
+}
+
+/// All that is followed, as the follower needs it.
+pub struct Following {
+    pub tables: HashMap<TableId, Vec<Arc<Followed>>>,
+    pub operators: HashMap<TableId, (Arc<Operator>, Vec<Arc<Followed>>)>,
+    /// The columns of each table by which its changed rows are tested against the filter.
+    pub tested: HashMap<TableId, BTreeSet<(usize, Family)>>,
+    /// Absent if there are no operators.
+    graph: Option<Arc<Graph>>,
+}
+
+impl Following {
+    /// The graph of its operators, for lookups where the cells were when it was given.
+    pub fn graph(&self) -> Option<&Arc<Graph>> {
+        self.graph.as_ref()
+    }
+
+    /// One that has at least some `wanted` operators, for lookups under `catalog`.
+    pub fn graph_for(&self, catalog: &Arc<Catalog>, wanted: &[Arc<Operator>]) -> Arc<Graph> {
+        if let Some(graph) = self.graph().filter(|graph| Arc::ptr_eq(&graph.nodes.catalog, catalog))
+        {
+            return graph.clone();
+        }
+        let shapes = wanted.iter().flat_map(|operator| &self.operators[&operator.table].1);
+        Arc::new(Graph::new(catalog, shapes.map(|followed| followed.shape.clone())))
+    }
+}
+
+pub struct Live {
+    /// The last step that the follower has begun to apply. What is added now is followed from the next.
+    pub begun: Arc<Step>,
+    shapes: HashMap<ShapeId, Arc<Followed>>,
+    pub operators: BTreeMap<TableId, Arc<Operator>>,
+    /// For each operator that did not pay for itself, what its upqueries must cost before it is tried again.
+    pub debts: HashMap<TableId, u64>,
+    /// How often in a row it has been evicted with one.
+    pub vain_tries: HashMap<TableId, u32>,
+    following: Option<Arc<Following>>,
+    /// The graph that the follower last went by.
+    pub graph: Option<Arc<Graph>>,
+    /// What of that outlasts a change to other operators.
+    nodes: Option<Arc<Nodes>>,
+    outputs: HashMap<TableId, Arc<Output>>,
+    /// The graphs for one shape each, of the latest catalog.
+    private: Mutex<HashMap<ShapeId, Arc<Graph>>>,
+    filter: Arc<Filter>,
+    versions: Arc<Versions>,
+    past_bytes: usize,
+}
+
+impl Live {
+    /// Nothing yet, for a cache of so many `bytes`.
+    pub fn new(
+        begun: Arc<Step>,
+        filter: Arc<Filter>,
+        versions: Arc<Versions>,
+        bytes: usize,
+    ) -> Live {
+        let (shapes, operators, debts, vain_tries, following, graph, nodes, outputs, private) =
+            Default::default();
+        Live {
+            begun,
+            shapes,
+            operators,
+            debts,
+            vain_tries,
+            following,
+            graph,
+            nodes,
+            outputs,
+            private,
+            filter,
+            versions,
+            past_bytes: (bytes / PAST_SHARE).clamp(LEAST_PAST_BYTES, MAX_PAST_BYTES),
+        }
+    }
+
+    pub fn shape(&self, id: ShapeId) -> Option<Arc<Followed>> {
+        self.shapes.get(&id).cloned()
+    }
+
+    /// The graph for the private flows of one `shape`, with lookups under `catalog`.
+    pub fn private_graph(&self, shape: &Arc<Shape>, catalog: &Arc<Catalog>) -> Arc<Graph> {
+        let new = || Arc::new(Graph::new(catalog, [shape.clone()]));
+        if !Arc::ptr_eq(catalog, &self.begun.state.catalog) {
+            return new();
+        }
+        self.private.lock().entry(shape.id()).or_insert_with(new).clone()
+    }
+
+    /// Has a shape followed, if it can be. An index that is not ready gains rows without any change.
+    pub fn add(
+        &mut self,
+        id @ (index, columns, part): ShapeId,
+        max_saving: u64,
+    ) -> Option<Arc<Followed>> {
+        if let Some(known) = self.shape(id) {
+            return Some(known);
+        }
+        let catalog = self.begun.state.catalog.clone();
+        let index = catalog.index(index).filter(|index| index.ready)?;
+        let operator = match catalog.is_virtual(index.table) {
+            true => Some(self.operator(index.table)?),
+            false => None,
+        };
+        let frontier = self.versions.frontier(operator.as_ref().map(|it| &it.frontier))?;
+        if let Some(operator) = &operator {
+            self.debts.remove(&index.table);
+            self.operators.insert(index.table, operator.clone());
+        }
+        let followed = Arc::new(Followed {
+            shape: Arc::new(Shape::new(index, columns, part, &catalog)),
+            operator,
+            since: self.begun.position,
+            holes: Holes::default(),
+            filter: self.filter.clone(),
+            versions: self.versions.clone(),
+            past_bytes: self.past_bytes,
+            max_saving,
+            frontier,
+        });
+        self.shapes.insert(id, followed.clone());
+        self.outputs.remove(&index.table);
+        self.following = None;
+        Some(followed)
+    }
+
+    /// The live operator of `table`, or else a new one.
+    fn operator(&self, table: TableId) -> Option<Arc<Operator>> {
+        if let Some(known) = self.operators.get(&table) {
+            return Some(known.clone());
+        }
+        Some(Arc::new(Operator {
+            table,
+            basis: Basis::of(table, &self.begun.state),
+            frontier: self.versions.frontier(None)?,
+            pin: Mutex::default(),
+            is_busy: false.into(),
+            moved: Notify::new(),
+            worth: 0.into(),
+            recent_cost: 0.into(),
+            credit: FIRST_CREDIT.into(),
+            bridges: Arc::new(Semaphore::new(MAX_BRIDGES)),
+            awaited: Arc::default(),
+        }))
+    }
+
+    /// Makes holes of all the keys of an operator. What it has cost beyond its savings and its worth becomes its debt.
+    pub fn evict(&mut self, operator: &Arc<Operator>) {
+        if self.operators.get(&operator.table).is_none_or(|live| !Arc::ptr_eq(live, operator)) {
+            return;
+        }
+        self.operators.remove(&operator.table);
+        self.drop_shapes(|shape| shape.table == operator.table);
+        operator.frontier.end();
+        operator.pin.lock().take();
+        operator.moved.notify_waiters();
+        if let debt @ 1.. = -operator.balance() {
+            let (debt, tries) =
+                ((debt + FIRST_CREDIT) as u64, self.vain_tries.entry(operator.table).or_default());
+            self.debts.insert(operator.table, (debt << *tries).min(MAX_DOUBLED_DEBT).max(debt));
+            *tries = MAX_DOUBLINGS.min(*tries + 1);
+        }
+    }
+
+    fn drop_shapes(&mut self, is_dropped: impl Fn(&Shape) -> bool) {
+        for (_, followed) in self.shapes.extract_if(|_, followed| is_dropped(&followed.shape)) {
+            if !planted::has(Bug::ReadCellOfDroppedIndex) {
+                followed.frontier.end();
+            }
+            self.outputs.remove(&followed.shape.table);
+        }
+        self.following = None;
+    }
+
+    /// Notes that the follower begins to apply the steps up to `last`. Gives what it is to look for in them, and
+    /// whether some of that has just been dropped.
+    pub fn begin(&mut self, last: &Arc<Step>) -> (Arc<Following>, bool) {
+        let (before, catalog) = (self.begun.state.catalog.clone(), &last.state.catalog);
+        let count = self.shapes.len();
+        if Basis::may_differ(&self.begun.state, &last.state) {
+            let is_renewed = |it: &&Arc<Operator>| it.basis != Basis::of(it.table, &last.state);
+            for operator in Vec::from_iter(self.operators.values().filter(is_renewed).cloned()) {
+                if !Bug::KeepKeysOverTruncate.is_planted()
+                    || catalog.table(operator.table).is_none()
+                {
+                    self.evict(&operator);
+                }
+            }
+            self.drop_shapes(|shape| catalog.index(shape.index).is_none());
+            let is_idle =
+                |it: &&Arc<Operator>| self.shapes.values().all(|of| of.shape.table != it.table);
+            if self.shapes.len() < count {
+                let idle = Vec::from_iter(self.operators.values().filter(is_idle).cloned());
+                idle.iter().for_each(|operator| self.evict(operator));
+            }
+            self.debts.retain(|&table, _| catalog.table(table).is_some());
+            self.vain_tries.retain(|&table, _| catalog.table(table).is_some());
+            self.private.get_mut().clear();
+        }
+        self.begun = last.outline();
+        let following = self.following.take().unwrap_or_else(|| Arc::new(self.compile(&before)));
+        self.following = Arc::ptr_eq(&before, catalog).then(|| following.clone());
+        (following, self.shapes.len() < count)
+    }
+
+    /// Forgets everything, and goes on from `step`.
+    pub fn restart(&mut self, step: Arc<Step>) {
+        self.operators.clone().values().for_each(|operator| self.evict(operator));
+        self.drop_shapes(|_| true);
+        self.private.get_mut().clear();
+        self.begun = step;
+    }
+
+    fn compile(&mut self, catalog: &Arc<Catalog>) -> Following {
+        let mut tables = HashMap::<_, Vec<_>>::default();
+        let empty =
+            |(&table, operator): (_, &Arc<Operator>)| (table, (operator.clone(), Vec::new()));
+        let mut operators = HashMap::from_iter(self.operators.iter().map(empty));
+        for followed in self.shapes.values() {
+            match operators.get_mut(&followed.shape.table) {
+                Some((_, shapes)) => shapes.push(followed.clone()),
+                None => tables.entry(followed.shape.table).or_default().push(followed.clone()),
+            }
+        }
+        if self.nodes.take_if(|nodes| !Arc::ptr_eq(&nodes.catalog, catalog)).is_some() {
+            self.outputs.clear();
+        }
+        let graph = (!operators.is_empty()).then(|| {
+            let nodes = self.nodes.get_or_insert_with(|| Arc::new(Nodes::new(catalog)));
+            let outputs = operators.iter_mut().map(|(&table, (_, shapes))| {
+                // An output has its shapes in this order, whenever it was made.
+                shapes.sort_by_key(|it| (it.shape.index, it.shape.columns, it.shape.part as u8));
+                let output =
+                    || Output::new(nodes, shapes.iter().map(|followed| followed.shape.clone()));
+                self.outputs.entry(table).or_insert_with(output).clone()
+            });
+            Arc::new(Graph::over(nodes.clone(), outputs))
+        });
+        self.graph.clone_from(&graph);
+        let mut tested = HashMap::<_, BTreeSet<_>>::default();
+        let shapes = tables.values().flatten().map(|followed| &followed.shape);
+        let own = shapes.filter_map(|it| Some((it.table, it.probe, it.first_column()?)));
+        for (table, probe, column) in own.chain(graph.iter().flat_map(|graph| graph.tests())) {
+            tested.entry(table).or_default().insert((column, probe.family));
+        }
+        Following { tables, operators, tested, graph }
+    }
+}

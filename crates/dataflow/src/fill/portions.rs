@@ -1,0 +1,114 @@
+//! Carries the portions of a long upquery to the workers that compute them.
+//!
+//! A portion may take any time, for as long as its worker is up and answers pings.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use tokio::time::{sleep, timeout};
+use weir_cluster::WorkerId;
+use weir_log::Step;
+use weir_net::NewestFormat;
+use weir_types::{Position, ShardId};
+
+use super::fetch::Source;
+use crate::cells::Cells;
+use crate::owners::{
+    CHURNED_PORTION_ROWS, CHURNED_REDUCED_BYTES, Help, PING_INTERVAL, PING_PATIENCE,
+    PORTION_PATIENCE, POSITION_PATIENCE, on_own_task,
+};
+use crate::tasks::Movable;
+use crate::upquery::{Helpers, Outcome, Reduced, Task};
+
+impl Helpers for Source<'_> {
+    fn deal(&self) -> Vec<(Option<WorkerId>, Vec<ShardId>)> {
+        self.end_turn();
+        let (head, mut dealt) = (self.cells.stream.head(), BTreeMap::<_, Vec<_>>::new());
+        let is_same = head.state.placement.shard_count() == self.step.state.placement.shard_count();
+        let placement = if is_same { &head.state.placement } else { &self.step.state.placement };
+        for shard in (0..placement.shard_count()).map(ShardId) {
+            let load = |worker: &WorkerId| dealt.get(&Some(*worker)).map_or(0, Vec::len);
+            dealt.entry(placement.live_replicas(shard).min_by_key(load)).or_default().push(shard);
+        }
+        dealt.into_iter().collect()
+    }
+
+    fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Outcome<Reduced>>> {
+        let (cells, step) = (self.cells.clone(), self.step.clone());
+        Box::pin(async move {
+            let (endpoint, at) = (cells.shards.endpoint(), step.position);
+            let address = cells.stream.head().state.placement.workers.get(&worker)?.address.clone();
+            if address == *endpoint.address() {
+                return cells.reduce(step, task).await;
+            }
+            let is_lost = async {
+                loop {
+                    sleep(PING_INTERVAL).await;
+                    cells.shards.keep(at);
+                    let is_up = cells.stream.head().state.placement.is_up(worker);
+                    if !is_up || endpoint.call(&address, NewestFormat, PING_PATIENCE).await.is_err()
+                    {
+                        return;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                reply = endpoint.call(&address, Help { at, task }, PORTION_PATIENCE) => reply.ok()?,
+                () = is_lost => None,
+            }
+        })
+    }
+
+    fn max_light_cost(&self) -> u64 {
+        self.cells.max_light_cost()
+    }
+
+    fn forced_sizes(&self) -> Option<(usize, usize)> {
+        let is_cramped = self.cells.churns(self.step.position, 0, 3);
+        let bytes = CHURNED_REDUCED_BYTES[usize::from(is_cramped)];
+        self.cells.tuning.is_churned.then_some((CHURNED_PORTION_ROWS, bytes))
+    }
+}
+
+impl Cells {
+    pub(crate) async fn help(self: Arc<Self>, Help { at, task }: Help) -> Option<Outcome<Reduced>> {
+        on_own_task(async move {
+            let (step, table) = (self.step_for_peer(at).await?, task.table());
+            // Nothing says that its sender has given it up. One that still wants it, at an old snapshot, computes it itself.
+            let is_dropped = async {
+                sleep(PING_INTERVAL).await;
+                while self.stream.head().state.catalog.table(table).is_some() {
+                    sleep(PING_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                reduced = self.reduce(step, task) => reduced,
+                () = is_dropped => None,
+            }
+        })
+        .await
+    }
+
+    /// The step at which another worker asks for something, unless that is too far from this one's.
+    pub(crate) async fn step_for_peer(&self, at: Position) -> Option<Arc<Step>> {
+        timeout(POSITION_PATIENCE, self.stream.wait_for(at)).await.ok()?;
+        let step = self.stream.at(at)?.outline();
+        self.me(&step.state.placement).map(|_| step)
+    }
+
+    fn reduce(self: &Arc<Self>, step: Arc<Step>, task: Task) -> Movable<Option<Outcome<Reduced>>> {
+        let cells = self.clone();
+        let reduce = async move {
+            let (source, mut lease) = (Source::heavy(&cells, &step), cells.budget.lease());
+            lease.grow(task.size()).ok()?;
+            let turn = cells.keeper.helping.take((task.kind(), task.is_scan())).await;
+            *source.turn.lock() = Some(turn);
+            cells.keeper.portions.inc();
+            source.upquerier().reduce(task).await.ok()
+        };
+        self.keeper.blocking.movable(None, Box::pin(reduce))
+    }
+}

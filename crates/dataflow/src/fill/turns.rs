@@ -1,0 +1,80 @@
+//! The portions that a worker may compute at once: of lists, which are short, and of shards.
+//!
+//! Those of one materialization are taken in order, so that of many cold keys the first is soon done. The materializations
+//! take turns, and a long portion gives way now and then, so neither many keys nor costly ones keep another view waiting.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use weir_types::Budget;
+
+use crate::owners::{PORTIONS_PER_CORE, SLICES_PER_TURN, SUSPENDED_PORTION_BYTES};
+use crate::tasks::Semaphores;
+
+/// A number for a materialization, and whether its portion is of a shard.
+type Kind = (u64, bool);
+
+pub struct Turns {
+    count: usize,
+    places: [Arc<Semaphore>; 2],
+    /// Only the first of each queue waits for a place.
+    queues: Semaphores<Kind>,
+    /// No more of one kind are begun than there are places.
+    begun: Semaphores<Kind>,
+}
+
+/// What a portion holds from its beginning.
+pub struct Turn {
+    kind: Kind,
+    slices: usize,
+    place: Option<OwnedSemaphorePermit>,
+    _begun: OwnedSemaphorePermit,
+}
+
+impl Turns {
+    pub fn new(cores: usize) -> Turns {
+        let (count, (queues, begun)) = (PORTIONS_PER_CORE * cores, Default::default());
+        Turns { count, places: [(); 2].map(|()| Arc::new(Semaphore::new(count))), queues, begun }
+    }
+
+    pub async fn take(&self, kind: Kind) -> Turn {
+        let _begun = self.begun.acquire(kind, self.count).await;
+        Turn { kind, slices: 0, place: self.place(kind).await, _begun }
+    }
+
+    async fn place(&self, kind @ (_, is_scan): Kind) -> Option<OwnedSemaphorePermit> {
+        let _first = self.queues.acquire(kind, 1).await;
+        self.places[usize::from(is_scan)].clone().acquire_owned().await.ok()
+    }
+
+    /// Counts a slice of a portion, unless its `turn` has ended. After many it queues again, if `budget` can cover its wait.
+    pub async fn give_way(&self, turn: &Mutex<Option<Turn>>, budget: &Budget) {
+        let leave = |turn: &mut Turn| {
+            turn.slices += 1;
+            turn.slices.is_multiple_of(SLICES_PER_TURN).then_some(())?;
+            let lease = budget.charge(SUSPENDED_PORTION_BYTES).ok()?;
+            turn.place.take().map(|_| (turn.kind, lease))
+        };
+        let Some((kind, _lease)) = turn.lock().as_mut().and_then(leave) else { return };
+        let place = self.place(kind).await;
+        if let Some(turn) = &mut *turn.lock() {
+            turn.place = place;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_short_portion_is_done_before_any_long_one_of_another_materialization() {
+    let (turns, budget, order) = (Turns::new(1), Budget::new(1 << 30), Mutex::new(Vec::new()));
+    let compute = async |slices: usize| {
+        let turn = Mutex::new(Some(turns.take((slices as u64, false)).await));
+        for _ in 0..slices {
+            turns.give_way(&turn, &budget).await;
+            tokio::task::yield_now().await;
+        }
+        order.lock().push(slices);
+    };
+    futures::future::join_all([3 * SLICES_PER_TURN; 20].into_iter().chain([1]).map(compute)).await;
+    assert_eq!(order.lock()[0], 1);
+}

@@ -1,0 +1,179 @@
+//! Works out the past changes to one key, in order to move its rows from one position to another.
+//!
+//! For a materialization that takes a *private flow*, which patches no cell. It runs only over the entries in which the
+//! follower has [tested](crate::tested) that key.
+//!
+//! The busier a cluster is, the further keys are from where they are wanted. So a key that is cheap to fetch again is never
+//! moved by lookups, which would make others later still.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use weir_log::Step;
+use weir_plan::{Prefix, Range};
+use weir_types::{Key, Position};
+
+use super::run::{Demand, Run};
+use crate::cells::{Basis, Cells, Effect, Head, Retention};
+use crate::keys::{Delta, Part, Patch, Shape, Span};
+use crate::limits::{LEAST_ALLOWANCE, PRIVATE_FLOWS_AT_ONCE};
+use crate::operators::{Allowance, Flow, patches_of};
+
+/// What may be spent on moving a key.
+#[derive(Clone, Copy)]
+pub struct Effort {
+    pub cost: u64,
+    pub may_look_up: bool,
+}
+
+impl Effort {
+    /// That for a heavy key, which would otherwise be computed again at this `cost`.
+    pub fn for_heavy_key(cost: u64) -> Effort {
+        Effort { cost: cost.saturating_add(LEAST_ALLOWANCE), may_look_up: true }
+    }
+}
+
+impl Cells {
+    /// The changes to one key between two positions, unless they cannot be had with this `effort`.
+    pub(crate) async fn changes_of(
+        self: &Arc<Self>,
+        shape: &Arc<Shape>,
+        key: &Key,
+        (from, to): (Position, Position),
+        effort: Effort,
+    ) -> Option<Vec<Patch>> {
+        (to.0 - from.0 <= effort.cost).then_some(())?;
+        let steps = self.steps(from, to)?;
+        let [first, last] = [steps.first()?, steps.last()?].map(|step| &step.state);
+        let is_same = !Basis::may_differ(first, last)
+            || Basis::of(shape.table, first) == Basis::of(shape.table, last);
+        let [first, last] = [first, last].map(|state| &state.catalog);
+        (is_same && first.index(shape.index).is_some()).then_some(())?;
+        let mut patches = Vec::new();
+        if first.is_virtual(shape.table) {
+            let spans = self.spans_that_may_change(shape, key, (from, to));
+            let part = |&(start, end): &Span| {
+                &steps[(start.0 - from.0) as usize..=(end.0 - from.0) as usize]
+            };
+            let is_sparse = spans != [(from, to)] && Arc::ptr_eq(first, last);
+            let parts = if is_sparse { spans.iter().map(part).collect() } else { vec![&steps[..]] };
+            let mut found = self.flow_privately((shape, key), &parts, effort).await;
+            // The store may have kept only the first position.
+            let is_known =
+                |all: &Vec<Patch>| all.iter().all(|it| !matches!(it.delta, Delta::Unknown));
+            if is_sparse && effort.may_look_up && !found.as_ref().is_some_and(is_known) {
+                found = self.flow_privately((shape, key), &[&steps[..]], effort).await;
+            }
+            patches = found?;
+        } else {
+            // A table's changes are in the entries, and take no operator.
+            let demand = Demand::new(self.clone(), Some(key.digest()));
+            for step in &steps[1..] {
+                for rows in step.entry.changes.by_table(&step.state.catalog, |it| it == shape.table)
+                {
+                    let count = if key.is_empty() { rows.numbers().len() } else { 0 };
+                    ((patches.len() + count) as u64 <= effort.cost).then_some(())?;
+                    patches_of(shape, (rows, rows.numbers()), step.position, &demand, &mut patches);
+                }
+            }
+        }
+        patches.retain(|patch| patch.key == *key);
+        patches.sort_by_key(|patch| patch.at);
+        Some(patches)
+    }
+
+    /// The parts of a `span` in which a key of a materialization may have changed.
+    fn spans_that_may_change(&self, shape: &Shape, key: &Key, span: Span) -> Vec<Span> {
+        let covered = || {
+            let followed = self.live.read().shape(shape.id())?;
+            // An operator that is left behind has its frontier before the others' position is published.
+            let reached = self.now().0;
+            let reached = reached.min(followed.operator.as_ref()?.frontier.get()?);
+            followed.is_live().then_some((followed.since, reached))
+        };
+        let Some(covered) = covered() else { return vec![span] };
+        self.tested.read().changes_within(span, covered, shape.probe.fingerprint(key.digest()))
+    }
+
+    /// The patches for the keys with the digest of one, from a flow for each of some `parts` of the stream.
+    async fn flow_privately(
+        self: &Arc<Self>,
+        (shape, key): (&Arc<Shape>, &Key),
+        parts: &[&[Arc<Step>]],
+        Effort { cost: allowance, may_look_up }: Effort,
+    ) -> Option<Vec<Patch>> {
+        let Some([first, ..]) = parts.first() else { return Some(Vec::new()) };
+        let graph = self.live.read().private_graph(shape, &first.state.catalog);
+        let least_cost = parts.iter().map(|steps| graph.least_cost(&steps[1..])).sum::<u64>();
+        (least_cost <= allowance).then_some(())?;
+        let start = |steps: &&[Arc<Step>]| {
+            let cost =
+                (allowance / least_cost.max(1)).saturating_mul(4 * graph.least_cost(&steps[1..]));
+            let allowance = Allowance { cost, bytes: self.flow_bytes };
+            let flow = Flow::new(graph.clone(), steps.to_vec(), &[shape.table], allowance);
+            Run::new(self.clone(), flow, Some(key.digest()))
+        };
+        let (mut patches, mut lease) = (Vec::new(), self.bridging_budget.lease());
+        for (nth, some) in parts.chunks(PRIVATE_FLOWS_AT_ONCE).enumerate() {
+            if nth > 0 {
+                tokio::task::yield_now().await;
+            }
+            let mut runs = Vec::from_iter(some.iter().map(start));
+            if may_look_up {
+                join_all(Vec::from_iter(runs.iter_mut().map(Run::finish))).await;
+            }
+            for mut run in runs {
+                run.finish_with_what_is_at_hand().await.then_some(())?;
+                let found = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default().all;
+                lease.grow(Patch::size_of_all(&found)).ok()?;
+                patches.extend(found);
+            }
+        }
+        Some(patches)
+    }
+
+    /// Takes the first rows of `range` from how they were at one position to how they are at another, which may be
+    /// the earlier. Both must be in the stream's window. It may give fewer rows, or fail to tell.
+    /// It gives up if that would cost more than `allowance`.
+    pub(crate) async fn carry(
+        self: &Arc<Self>,
+        (range, prefix): (&Range, Prefix),
+        (from, to): (Position, Position),
+        allowance: u64,
+    ) -> Option<Prefix> {
+        if from == to {
+            return Some(prefix);
+        }
+        let catalog = self.stream.at(from.min(to))?.state.catalog.clone();
+        let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
+        let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, &catalog));
+        let effort = Effort { cost: allowance, may_look_up: true };
+        let mut patches =
+            self.changes_of(&shape, &range.key, (from.min(to), from.max(to)), effort).await?;
+        if to < from {
+            patches.reverse();
+            patches = Vec::from_iter(
+                patches.into_iter().map(|it| Patch { delta: it.delta.inverse(), ..it }),
+            );
+        }
+        self.patched(&shape, (prefix, range.rows), &patches)
+    }
+
+    /// A head of which so many rows are `wanted`, after some `patches`.
+    pub(crate) fn patched(
+        &self,
+        shape: &Shape,
+        (prefix, wanted): (Prefix, usize),
+        patches: &[Patch],
+    ) -> Option<Prefix> {
+        let at = Position(0);
+        let mut head =
+            Head::new(self.versions.begin(None), prefix, at, wanted).with_reserve(&shape.rank);
+        for together in patches.chunk_by(|a, b| a.at == b.at) {
+            let deltas = together.iter().map(|patch| &patch.delta);
+            (head.apply(shape, deltas, (at..=at, Retention::default())) != Effect::Lost)
+                .then_some(())?;
+        }
+        Some(head.whole().0)
+    }
+}

@@ -1,0 +1,346 @@
+//! Applies the stream to the cells.
+//!
+//! For each batch of entries, the live operators first work out their patches, from lookups at the position that
+//! the cells still have. Then all cells are patched, and the new position is published for all of them together.
+//!
+//! An operator that keeps a read waiting for the new position, or takes very long, is left behind. Only its own readers
+//! then wait for it. It finishes by itself, and joins the next batch with all the entries that it has missed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+use weir_log::Step;
+use weir_planted::Bug;
+use weir_types::{Position, TableId, prefetch_all};
+
+use super::lanes::Lanes;
+use super::patcher::Delivery;
+use crate::cells::{Cells, Following, Operator, Pin};
+use crate::flows::{Demand, Run};
+use crate::limits::{
+    CHURNED_LANE_COST, CHURNED_LANES, FINE, LANE_COST, LEAST_ALLOWANCE, PATCH_COST, PATCHED_ROWS,
+};
+use crate::operators::{Allowance, Finished, Flow, Patches};
+use crate::tasks::{Patience, Quantum};
+
+impl Cells {
+    /// Applies the stream, for ever.
+    pub async fn follow(self: Arc<Self>) {
+        self.serve_as_keeper();
+        tokio::spawn(self.clone().collect_rent());
+        let (mut quantum, mut reached) = (Quantum::new(), self.reach(Position(0)).await);
+        // The operators that have been left behind, and may still be.
+        let (mut behind, mut patience) = (BTreeSet::new(), Patience::default());
+        let mut lanes = match self.tuning.is_churned {
+            true => Lanes::new(CHURNED_LANES, CHURNED_LANE_COST),
+            false => Lanes::new(self.shards.cores(), LANE_COST),
+        };
+        loop {
+            let steps = tokio::select! {
+                biased;
+                steps = self.stream.after(reached.position) => steps,
+                () = self.rested.notified() => Ok(Vec::new()),
+            };
+            reached = match steps {
+                Ok(mut steps) => {
+                    steps.insert(0, reached);
+                    self.apply(steps, (&mut behind, &mut lanes, &mut patience), &mut quantum).await
+                }
+                Err(gap) => {
+                    self.live.write().restart(gap.restart.clone());
+                    self.cache.sections().for_each(|mut section| section.clear());
+                    self.publish(gap.restart.clone());
+                    gap.restart
+                }
+            };
+        }
+    }
+
+    /// Waits until someone is waiting for a later position than the cells have.
+    async fn until_awaited(&self) {
+        let reached = self.now().0;
+        let _ = self.awaited.subscribe().wait_for(|&position| position > reached).await;
+    }
+
+    /// Applies all `steps` but the first, which the cells have reached. Gives the last.
+    async fn apply(
+        self: &Arc<Self>,
+        steps: Vec<Arc<Step>>,
+        (behind, lanes, patience): (&mut BTreeSet<TableId>, &mut Lanes, &mut Patience),
+        quantum: &mut Quantum,
+    ) -> Arc<Step> {
+        let last = steps.last().expect("there is the first").outline();
+        let (following, has_dropped) = self.live.write().begin(&last);
+        if has_dropped {
+            self.rent_due.notify_one();
+        }
+        self.prefetch_filter(&following, &steps[1..]);
+        self.take_in_hints(&following, &steps);
+        steps[1..].iter().for_each(|step| self.tolls.lock().take_in(step));
+        lanes.review(&following, self.metrics.following_cost.get(), last.entry.time);
+        let (began, end) = (Instant::now(), (last.position, *patience));
+        let (mut tasks, mut outcomes) =
+            (self.start_runs(&following, &steps, behind, lanes), Vec::new());
+        let own = tasks.pop().unwrap_or_default();
+        let start = |runs| {
+            let (cells, following) = (self.clone(), following.clone());
+            tokio::spawn(async move {
+                cells.follow_lane(&following, runs, end, &mut Quantum::new()).await
+            })
+        };
+        let others = Vec::from_iter(tasks.into_iter().map(start));
+
+        outcomes.push(self.follow_lane(&following, own, end, quantum).await);
+        self.patch_tables(&following, &steps[1..], quantum).await;
+        for other in others {
+            match other.await {
+                Ok(outcome) => outcomes.push(outcome),
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The node is stopping.
+                Err(_) => std::future::pending().await,
+            }
+        }
+        if steps[1..].iter().any(|step| !step.entry.changes.is_empty()) {
+            patience.note(began.elapsed());
+        }
+        if steps.len() > 1 {
+            self.publish(last.clone());
+        }
+        for (run, end) in outcomes.into_iter().flatten() {
+            behind.extend(run.flow.unfinished());
+            match end {
+                Some(end) => _ = tokio::spawn(self.clone().catch_up(following.clone(), run, end)),
+                // Freeing a large flow takes a tenth as long as making it.
+                None if lanes.count() > 1 => _ = tokio::spawn(async { run.keep_learned() }),
+                None => run.keep_learned(),
+            }
+        }
+        last
+    }
+
+    /// Patches the cells of those operators of some `runs` that reach the `end` in time. Gives each run back, with a pin
+    /// of its end if it has others.
+    async fn follow_lane(
+        self: &Arc<Self>,
+        following: &Following,
+        mut runs: Vec<Run>,
+        (end, patience): (Position, Patience),
+        quantum: &mut Quantum,
+    ) -> Vec<(Run, Option<Arc<Pin>>)> {
+        if runs.iter().any(|run| !run.flow.is_done()) && !self.churns(end, 0, 4) {
+            let patience = async {
+                let [least, most] = patience.waits();
+                sleep(least).await;
+                let _ = timeout(most - least, self.until_awaited()).await;
+            };
+            tokio::select! {
+                biased;
+                _ = join_all(runs.iter_mut().map(Run::finish)) => {}
+                () = patience => {}
+            }
+        }
+        // The positions of those that are left behind stay readable: the cells keep the one that is published.
+        let mut outcomes = Vec::new();
+        for mut run in runs {
+            let late = (!run.flow.is_done()).then(|| self.leave_behind(following, &mut run));
+            self.conclude(following, &mut run.flow, None, quantum).await;
+            if late.is_none() {
+                run.derive_hints();
+            }
+            outcomes.push((run, late));
+        }
+        outcomes
+    }
+
+    /// Starts to load the parts of the filter that the first changes of `steps` will be tested against.
+    fn prefetch_filter(&self, following: &Following, steps: &[Arc<Step>]) {
+        let mut room = PATCHED_ROWS;
+        for step in steps {
+            let Some(left) = room.checked_sub(step.entry.changes.len()) else { return };
+            room = left;
+            for rows in step
+                .entry
+                .changes
+                .by_table(&step.state.catalog, |it| following.tested.contains_key(&it))
+            {
+                for &(column, family) in &following.tested[&rows.table.id] {
+                    self.filter.prefetch(family, rows.digests(column));
+                }
+            }
+        }
+    }
+
+    /// Takes in the hints of all `steps` but the first, if there is an operator to use them.
+    fn take_in_hints(&self, following: &Following, steps: &[Arc<Step>]) {
+        let (oldest, mut hints) = (self.pinned()[0].min(steps[0].position), self.hints.write());
+        let [first, last] = [0, steps.len() - 1].map(|nth| &steps[nth].state.unverified_tables);
+        if following.graph().is_none() || first != last {
+            return hints.clear();
+        }
+        steps[1..].iter().for_each(|it| hints.take_in(it, oldest, self.churns(it.position, 1, 8)));
+    }
+
+    /// Runs up to the last of `steps`, for the operators that are not at work already, by task. The last is the follower's own.
+    fn start_runs(
+        self: &Arc<Self>,
+        following: &Following,
+        steps: &[Arc<Step>],
+        behind: &mut BTreeSet<TableId>,
+        lanes: &Lanes,
+    ) -> Vec<Vec<Run>> {
+        let (reached, end) = (steps[0].position, steps[steps.len() - 1].position);
+        let Some(graph) = following.graph() else { return Vec::new() };
+        if self.tuning.is_churned {
+            let operators = following.operators.values().map(|(operator, _)| operator);
+            operators
+                .filter(|it| self.churns(end, it.table.0.into(), 32))
+                .for_each(|it| self.evict(it));
+        }
+        let mut starts = BTreeMap::<Position, Vec<Arc<Operator>>>::new();
+        behind.retain(|table| {
+            let Some((operator, _)) = following.operators.get(table) else { return false };
+            let is_busy = operator.is_busy.load(Acquire);
+            let start = operator.frontier.get().filter(|&start| start <= reached);
+            if let Some(start) = start.filter(|_| !is_busy) {
+                starts.entry(start).or_default().push(operator.clone());
+            }
+            is_busy || start.is_some()
+        });
+        let allowance = Allowance { cost: LEAST_ALLOWANCE, bytes: self.flow_bytes };
+        let demand = Demand::new(self.clone(), None);
+        let in_step = |lane: usize| {
+            let is_ours = |table| !behind.contains(&table) && lanes.of(table) == lane;
+            let allowance = Allowance { bytes: allowance.bytes / lanes.count(), ..allowance };
+            let mut flow =
+                Flow::of_affected(graph.clone(), steps.to_vec(), is_ours, Some(&demand), allowance);
+            if flow.is_done() {
+                self.note_tests(&mut flow);
+            }
+            (!flow.is_done()).then(|| Run::new(self.clone(), flow, None))
+        };
+        let start = |(start, operators): (Position, Vec<Arc<Operator>>)| {
+            let missed = if start < reached {
+                self.steps(start, reached)
+            } else {
+                Some(steps[..1].to_vec())
+            };
+            let Some(mut all) = missed else {
+                operators.iter().for_each(|operator| self.evict(operator));
+                return None;
+            };
+            all.extend_from_slice(&steps[1..]);
+            let graph = following.graph_for(&all[0].state.catalog, &operators);
+            let outputs = Vec::from_iter(operators.iter().map(|operator| operator.table));
+            let flow = Flow::new(graph, all, &outputs, allowance);
+            Some(Run::new(self.clone(), flow, None))
+        };
+        let rejoining = starts.into_iter().filter_map(start);
+        let runs = (0..lanes.count()).filter_map(in_step).chain(rejoining);
+        match lanes.count() {
+            1 => vec![runs.collect()],
+            _ => runs.map(|run| vec![run]).chain([Vec::new()]).collect(),
+        }
+    }
+
+    /// Must be called before any operator of `flow` is taken to have reached its end.
+    fn note_tests(&self, flow: &mut Flow) {
+        flow.take_tests().into_iter().for_each(|tests| self.tested.write().add(tests));
+    }
+
+    /// Holds the operators that `run` has not finished where it began. Gives a pin of where it ends.
+    fn leave_behind(&self, following: &Following, run: &mut Run) -> Arc<Pin> {
+        run.flow.tell_all();
+        let [start, end] = [run.flow.steps().first(), run.flow.steps().last()]
+            .map(|step| step.expect("it has a step").position);
+        let pin = Arc::new(self.pin(start));
+        for table in run.flow.unfinished() {
+            let (operator, _) = &following.operators[&table];
+            operator.is_busy.store(true, Release);
+            *operator.pin.lock() = Some(pin.clone());
+            if !Bug::ReadOperatorThatIsBehind.is_planted() {
+                operator.frontier.hold(start);
+            }
+            self.metrics.left_behind.inc();
+        }
+        Arc::new(self.pin(end))
+    }
+
+    /// Finishes a run that has been left behind.
+    async fn catch_up(self: Arc<Self>, following: Arc<Following>, mut run: Run, end: Arc<Pin>) {
+        let mut quantum = Quantum::new();
+        if self.tuning.is_churned {
+            sleep(Duration::from_millis(end.position().0 % 8 * 3)).await;
+        }
+        while !run.flow.is_done() {
+            run.progress().await;
+            if run.flow.is_done() {
+                run.derive_hints();
+            }
+            self.conclude(&following, &mut run.flow, Some(&end), &mut quantum).await;
+        }
+        run.keep_learned();
+    }
+
+    /// Patches the cells of the operators that a `flow` has finished. They are then in step with the others, unless they are `late` and have reached
+    /// only that position.
+    async fn conclude(
+        self: &Arc<Self>,
+        following: &Following,
+        flow: &mut Flow,
+        late: Option<&Arc<Pin>>,
+        quantum: &mut Quantum,
+    ) {
+        self.note_tests(flow);
+        let all = Vec::from_iter(
+            flow.take_finished().into_iter().map(|it| (&following.operators[&it.table], it)),
+        );
+        for ((operator, shapes), _) in &all {
+            prefetch_all(std::slice::from_ref(&**operator));
+            prefetch_all(shapes);
+        }
+        let (mut deliveries, mut followed) = (Vec::new(), Vec::with_capacity(all.len()));
+        for ((operator, shapes), Finished { patches, cost, .. }) in all {
+            let count =
+                |of: fn(&Patches) -> usize| patches.iter().flatten().map(of).sum::<usize>() as u64;
+            let (row_cost, cost) =
+                (cost / count(Patches::rows).max(1), cost + PATCH_COST * count(|it| it.all.len()));
+            operator.recent_cost.fetch_add(cost, Relaxed);
+            // One that keeps giving up without having saved anything runs into debt, and so is seldom tried.
+            let is_fined = patches.is_none() && !self.tuning.is_churned;
+            self.charge(operator, cost + if is_fined { FINE } else { 0 });
+            let Some(patches) = patches else {
+                self.evict(operator);
+                continue;
+            };
+            let some = shapes.iter().zip(patches).filter(|(_, patches)| patches.rows() > 0);
+            deliveries.extend(some.map(|(followed, patches)| Delivery {
+                followed,
+                patches,
+                row_cost,
+            }));
+            followed.push(operator);
+        }
+        self.deliver(deliveries, quantum).await;
+        for operator in
+            followed.into_iter().filter(|it| late.is_some() || !it.frontier.is_in_step())
+        {
+            *operator.pin.lock() = late.cloned();
+            match late {
+                Some(end) => operator.frontier.hold(end.position()),
+                None => operator.frontier.release(),
+            }
+            if operator.frontier.get().is_none() {
+                operator.pin.lock().take();
+            }
+            operator.moved.notify_waiters();
+            if late.is_some() {
+                operator.is_busy.store(false, Release);
+                self.rested.notify_one();
+            }
+        }
+    }
+}

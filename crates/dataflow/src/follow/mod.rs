@@ -1,0 +1,6 @@
+//! Applies the stream to the cells.
+
+mod follower;
+mod lanes;
+mod patcher;
+mod rent;

@@ -1,0 +1,157 @@
+//! Takes patches to their cells.
+//!
+//! Patching a cell reads six places in memory, and the processor has seldom cached any. So cells are patched a few dozen
+//! at a time, of whatever shapes, and all those places are loaded together.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use weir_log::Step;
+use weir_plan::Range;
+use weir_planted::Bug;
+use weir_types::{Key, Position};
+
+use crate::cache::hash_of;
+use crate::cells::{CellId, Cells, Followed, Following};
+use crate::fill::Had;
+use crate::flows::Demand;
+use crate::keys::Patch;
+use crate::limits::{COST_FUEL, FILTER_FUEL, PATCH_COST, PATCHED_ROWS, PREFETCHED_CELLS};
+use crate::operators::{Patches, patches_of};
+use crate::tasks::Quantum;
+
+/// What some entries mean for the cells of one shape.
+pub struct Delivery<'f> {
+    pub followed: &'f Arc<Followed>,
+    pub patches: Patches,
+    /// What working out each of its rows has cost.
+    pub row_cost: u64,
+}
+
+/// The part of that which is for one cell: its patches, and what they and its other rows have cost.
+struct Visit<'d> {
+    followed: &'d Arc<Followed>,
+    id: CellId,
+    patches: &'d [Patch],
+    cost: u64,
+}
+
+impl Delivery<'_> {
+    fn add_visits<'d>(&'d mut self, visits: &mut Vec<Visit<'d>>) {
+        let Delivery { followed, patches: Patches { all, below_floor }, row_cost } = self;
+        all.sort_by(|a, b| (&a.key, a.at).cmp(&(&b.key, b.at)));
+        let mut visit = |key: &Key, patches, rows: usize| {
+            let id = CellId::in_shape(&followed.shape, key);
+            visits.push(Visit { followed, id, patches, cost: *row_cost * rows as u64 });
+        };
+        all.chunk_by(|a, b| a.key == b.key).for_each(|it| visit(&it[0].key, it, it.len()));
+        below_floor.iter().for_each(|(key, rows)| visit(key, &[], *rows));
+    }
+}
+
+impl Cells {
+    /// Patches the cells of the tables that some `steps` change.
+    pub(crate) async fn patch_tables(
+        self: &Arc<Self>,
+        following: &Following,
+        steps: &[Arc<Step>],
+        quantum: &mut Quantum,
+    ) {
+        let (demand, mut deliveries, mut held) = (Demand::new(self.clone(), None), Vec::new(), 0);
+        let is_followed = |table| following.tables.contains_key(&table);
+        for step in steps {
+            for rows in
+                Vec::from_iter(step.entry.changes.by_table(&step.state.catalog, is_followed))
+            {
+                let (shapes, count) = (&following.tables[&rows.table.id], rows.numbers().end);
+                self.metrics.cells_sought.inc_by((shapes.len() * count) as u64);
+                for first in (0..count).step_by(PATCHED_ROWS) {
+                    let numbers = first..count.min(first + PATCHED_ROWS);
+                    for followed in shapes {
+                        let (some, mut patches) = ((rows, numbers.clone()), Patches::default());
+                        patches_of(&followed.shape, some, step.position, &demand, &mut patches.all);
+                        held += patches.rows();
+                        deliveries.extend((patches.rows() > 0).then_some(Delivery {
+                            followed,
+                            patches,
+                            row_cost: 0,
+                        }));
+                        if held >= PATCHED_ROWS {
+                            self.deliver(std::mem::take(&mut deliveries), quantum).await;
+                            held = 0;
+                        }
+                    }
+                    quantum.spend(FILTER_FUEL * (shapes.len() * numbers.len()) as u64).await;
+                }
+            }
+        }
+        self.deliver(deliveries, quantum).await;
+    }
+
+    /// Takes patches to their cells and open holes, in order. Each cell gets all that one delivery has for it at once.
+    pub(crate) async fn deliver(
+        self: &Arc<Self>,
+        mut deliveries: Vec<Delivery<'_>>,
+        quantum: &mut Quantum,
+    ) {
+        let mut visits = Vec::with_capacity(deliveries.iter().map(|it| it.patches.rows()).sum());
+        deliveries.iter_mut().for_each(|delivery| delivery.add_visits(&mut visits));
+        for some in visits.chunks(PREFETCHED_CELLS) {
+            self.visit_all(some);
+            let patches = some.iter().map(|visit| visit.patches.len()).sum::<usize>();
+            quantum.spend(COST_FUEL * (PATCH_COST * some.len() as u64 + patches as u64)).await;
+        }
+    }
+
+    fn visit_all(self: &Arc<Self>, visits: &[Visit]) {
+        let hashes =
+            SmallVec::<[_; PREFETCHED_CELLS]>::from_iter(visits.iter().map(|it| hash_of(&it.id)));
+        self.cache.prefetch(&hashes);
+        let pinned = self.pinned();
+        for (visit, &hash) in visits.iter().zip(&hashes).filter(|(it, _)| !it.patches.is_empty()) {
+            visit.followed.shape.prefetch();
+            self.cache.section_of(hash).peek(&visit.id).inspect(|cell| cell.head.prefetch());
+        }
+        let mut patched = 0;
+        for visit in visits {
+            if let Some(rows) = self.visit(visit, &pinned, &mut patched) {
+                tokio::spawn(self.clone().refill(visit.id.range(rows)));
+            }
+        }
+        self.metrics.cells_patched.inc_by(patched);
+    }
+
+    /// Gives how many rows its readers want, if the cell should be computed again before it becomes too short.
+    fn visit(&self, visit: &Visit, pinned: &[Position], patched: &mut u64) -> Option<usize> {
+        let &Visit { followed, ref id, patches, cost } = visit;
+        let mut holes = followed.holes.lock().filter(|_| !patches.is_empty());
+        if let Some(holes) = holes.as_mut().filter(|_| !Bug::GatherNothing.is_planted()) {
+            holes.gather(patches);
+        }
+        let mut section = self.cache.section(id);
+        {
+            let mut cell = section.peek_mut(id)?;
+            // It may be of an operator that has replaced this one, or that this has replaced.
+            Arc::ptr_eq(&cell.interest.followed, followed).then_some(())?;
+            *patched += u64::from(!patches.is_empty());
+            let churns =
+                patches.first().is_some_and(|it| self.churns(it.at, cell.interest.digest.0, 8));
+            if cell.apply(patches, pinned) && cell.pays(cost) && !churns {
+                return cell.head.take_shortage().then(|| cell.head.wanted());
+            }
+        }
+        section.remove(id);
+        None
+    }
+
+    /// Computes a cell again, while its readers go on with the old one.
+    async fn refill(self: Arc<Self>, range: Range) -> Option<()> {
+        let hole = self.open_ahead(&range)?;
+        let step = self.reach_unhurried(hole.start()).await;
+        let _pin = step.state.catalog.index(range.index).map(|_| self.pin(step.position))?;
+        let least_rows = self.latest(&range).map_or(0, |(_, prefix, _)| prefix.rows.len()) + 1;
+        let computed = self.compute(&step, &[(range, least_rows)]).await.ok()?.pop()?;
+        let Had::Upquery(prefix, cost) = computed else { return None };
+        hole.fill(prefix, step.position, cost).map(drop)
+    }
+}

@@ -1,0 +1,171 @@
+//! State pays for itself: an operator is followed only while that is cheaper than its upqueries would be.
+//!
+//! This is ski rental, both ways. An operator's *credit* is what its cells have saved their readers, less what
+//! following has cost it. It is evicted once it has lost more than computing those cells again would cost, and its upqueries
+//! must then cost as much as it had lost before it is tried again. So neither mistake costs more than about as much as
+//! the right choice would have. That *debt* doubles each time that it has been tried in vain.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tokio::time::{Instant, sleep};
+use weir_exec::Sources;
+use weir_log::Step;
+use weir_plan::{Prefix, Range, unfit};
+use weir_types::{Result, TableId};
+
+use crate::cells::{CellId, Cells, Operator};
+use crate::limits::{
+    FIRST_CREDIT, LEAST_RENT_INTERVAL, MAX_CREDIT, MISS_COST, RENT_INTERVAL_PER_CELL,
+};
+use crate::upquery::Outcome;
+
+impl Cells {
+    /// For each range whose operator is in debt, or would not pay its [toll](crate::toll), its first rows, by an upquery of
+    /// the `snapshot` at `step`. Its key stays a hole, so it is for the snapshot to note what those rows depend on. Any other
+    /// should be [fetched](Self::fetch), as should one that is heavy, that would pay the whole debt, or that its home has.
+    pub async fn rent(
+        &self,
+        step: &Step,
+        Sources { snapshot, budget, .. }: Sources<'_>,
+        ranges: &[Range],
+    ) -> Result<Vec<Option<Prefix>>> {
+        let (catalog, mut owing) = (&step.state.catalog, BTreeMap::<_, Vec<usize>>::new());
+        for (nth, range) in ranges.iter().enumerate() {
+            if let Some(index) =
+                catalog.index(range.index).filter(|index| !catalog.is_on_disk(index))
+                && let Some(most) = self.most_rent((range, index.table), step)
+                && !self.is_kept_elsewhere(
+                    range,
+                    step,
+                    &self.upqueries.over(catalog, snapshot, budget),
+                )
+            {
+                owing.entry((index.table, most)).or_default().push(nth);
+            }
+        }
+        let mut prefixes = vec![None; ranges.len()];
+        for ((table, most), places) in owing {
+            let ranges = Vec::from_iter(places.iter().map(|&nth| ranges[nth].clone()));
+            let upquerier = self.upqueries.over(catalog, snapshot, budget);
+            let outcomes = Box::pin(upquerier.heads(&ranges, Some(most))).await?;
+            for ((nth, range), outcome) in places.into_iter().zip(&ranges).zip(outcomes) {
+                match outcome {
+                    Outcome::Done { value, cost } => {
+                        CellId::of(range)
+                            .inspect(|id| _ = self.pays_toll(id, step, cost + MISS_COST));
+                        self.pay(table, cost);
+                        prefixes[nth] = Some(value);
+                    }
+                    Outcome::Heavy if most < self.max_light_cost() => _ = self.pay(table, most),
+                    Outcome::Heavy => self.note_heavy(range),
+                    Outcome::Failed => return Err(unfit()),
+                }
+            }
+        }
+        Ok(prefixes)
+    }
+
+    /// The most that a range of a materialization may cost and yet stay a hole, unless it is to become a cell anyway.
+    fn most_rent(&self, (range, table): (&Range, TableId), step: &Step) -> Option<u64> {
+        let debt = {
+            let live = self.live.read();
+            (!live.operators.contains_key(&table)).then(|| live.debts.get(&table).copied())?
+        };
+        let is_unpaid = CellId::of(range).is_some_and(|id| !self.pays_toll(&id, step, 0));
+        let most = self.max_light_cost();
+        if is_unpaid { Some(most) } else { debt.map(|debt| debt.min(most)) }
+    }
+
+    /// Counts the `cost` of an upquery of `table` against its debt. Says whether that is now paid.
+    pub(crate) fn pay(&self, table: TableId, cost: u64) -> bool {
+        if !self.live.read().debts.contains_key(&table) {
+            return true;
+        }
+        let debts = &mut self.live.write().debts;
+        let Some(debt) = debts.get_mut(&table) else { return true };
+        *debt = debt.saturating_sub(cost);
+        *debt == 0 && debts.remove(&table).is_some()
+    }
+
+    /// Counts what following has cost an operator.
+    pub(crate) fn charge(&self, operator: &Arc<Operator>, cost: u64) {
+        if cost > 0 {
+            self.metrics.following_cost.inc_by(cost);
+            operator.credit.fetch_sub(cost as i64, Relaxed);
+            match operator.worth.load(Relaxed) {
+                _ if operator.balance() >= 0 || operator.is_awaited() => {}
+                // It has no cell that could have saved anything.
+                0 => self.evict(operator),
+                _ => self.rent_due.notify_one(),
+            }
+        }
+    }
+
+    /// Makes holes of all the keys of an operator.
+    pub(crate) fn evict(&self, operator: &Arc<Operator>) {
+        self.live.write().evict(operator);
+        self.metrics.operators_evicted.inc();
+        self.rent_due.notify_one();
+    }
+
+    /// Whenever some operators are out of credit, adds up what their cells have saved, and evicts those for which that
+    /// is not enough. The same pass frees the cells that are no longer followed.
+    pub(crate) async fn collect_rent(self: Arc<Self>) {
+        loop {
+            self.rent_due.notified().await;
+            let is_due =
+                |operator: &&Arc<Operator>| operator.balance() < 0 && !operator.is_awaited();
+            let due = Vec::from_iter(self.live.read().operators.values().filter(is_due).cloned());
+            let mut savings = BTreeMap::from_iter(due.iter().map(|operator| (operator.table, 0)));
+            let mut cells = 0;
+            for nth in 0..self.cache.sections().count() {
+                cells += self.visit_section(nth, &mut savings);
+                tokio::task::yield_now().await;
+            }
+            for operator in due {
+                let saved = savings[&operator.table] as i64;
+                let add =
+                    |credit: i64| Some((credit + saved).min(MAX_CREDIT.max(4 * i64::from(cells))));
+                let _ = operator.credit.fetch_update(Relaxed, Relaxed, add);
+                if operator.credit.load(Relaxed) > FIRST_CREDIT {
+                    self.live.write().vain_tries.remove(&operator.table);
+                } else if operator.balance() < 0 {
+                    self.evict(&operator);
+                }
+            }
+            self.rest_after(cells).await;
+        }
+    }
+
+    /// Waits after a pass over so many `cells`: for long, unless some operator is losing more than another would cost.
+    async fn rest_after(&self, cells: u32) {
+        let end = Instant::now() + RENT_INTERVAL_PER_CELL * cells;
+        loop {
+            sleep(LEAST_RENT_INTERVAL).await;
+            let is_urgent = |it: &Arc<Operator>| it.balance() < -4 * i64::from(cells);
+            if Instant::now() >= end || self.live.read().operators.values().any(is_urgent) {
+                return;
+            }
+        }
+    }
+
+    /// Adds to the `savings` of some operators those of their cells in one section. Says how many cells that has.
+    fn visit_section(&self, nth: usize, savings: &mut BTreeMap<TableId, u64>) -> u32 {
+        let (mut section, mut dropped) =
+            (self.cache.sections().nth(nth).expect("it was counted"), Vec::new());
+        for (id, cell) in section.iter() {
+            let followed = &cell.interest.followed;
+            if !followed.is_live() {
+                dropped.push(id.clone());
+            } else if let Some(saved) =
+                followed.operator.as_ref().and_then(|it| savings.get_mut(&it.table))
+            {
+                *saved += cell.take_savings();
+            }
+        }
+        dropped.iter().for_each(|id| _ = section.remove(id));
+        section.len() as u32
+    }
+}

@@ -1,0 +1,336 @@
+//! A keeper's side: gives the heads that it has, and gets each that it lacks in one *flight*, whoever else asks.
+//!
+//! A flight is a task of its own, so a few can go on when their askers have given up. It first looks for a copy: at the other
+//! keepers, and at those who took the key from here. So a worker that is new or has restarted computes nothing that another
+//! still has. A flight waits only for those that are computing, and those wait only for the keys beneath theirs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{sleep, timeout};
+use weir_log::Step;
+use weir_plan::Range;
+use weir_types::{Budget, HashMap, IndexId, Lease, Memory, Result};
+
+use super::limits::{
+    ASKER_PATIENCE, BACKUP_FACTOR, COMPUTED_AT_ONCE, CROWDED_ATTEMPTS, CROWDED_PAUSE, FLIGHT_BYTES,
+    FULL_HEAD_BYTES, MAX_FLIGHTS, MAX_UNASKED_FLIGHTS, OPERATOR_PATIENCE, POLL,
+};
+use super::messages::{Head, Purpose, Reply, Seek};
+use crate::asker::Asker;
+use crate::cells::{CellId, Cells};
+use crate::fill::Source;
+use crate::tasks::Semaphores;
+
+pub struct Flights {
+    budget: Budget,
+    by_key: Mutex<HashMap<CellId, Arc<Flight>>>,
+    /// Each length of key of each index has its own turns, so a cold ranking does not hold up the counts that it waits for.
+    /// Nor do computations for one reader hold up those that all share.
+    turns: Semaphores<(IndexId, usize, Audience)>,
+    /// The places of those that nobody asks for any more.
+    unasked: Semaphore,
+}
+
+/// Whom a key is computed for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Audience {
+    Cluster,
+    OneReader,
+}
+
+struct Flight {
+    /// How many rows it is for.
+    rows: usize,
+    /// Whether it has given up looking for a copy.
+    is_computing: AtomicBool,
+    /// Whether anybody has asked for it since that was last looked at.
+    is_asked: AtomicBool,
+    outcome: watch::Sender<Option<Reply>>,
+    _lease: Lease,
+}
+
+impl Flight {
+    async fn outcome(&self) -> Reply {
+        self.is_asked.store(true, Relaxed);
+        let mut outcome = self.outcome.subscribe();
+        let landed = outcome.wait_for(Option::is_some).await.expect("it has the sender");
+        landed.clone().expect("it has landed")
+    }
+
+    /// Ends when nobody asks for it, and its view `is_dropped` or other such flights have all the `places`.
+    async fn unwanted(&self, places: &Semaphore, is_dropped: impl Fn() -> bool) {
+        let mut place = None;
+        loop {
+            sleep(ASKER_PATIENCE).await;
+            if self.is_asked.swap(false, Relaxed) {
+                place = None;
+            } else if is_dropped() {
+                return;
+            } else if place.is_none() {
+                let Ok(free) = places.try_acquire() else { return };
+                place = Some(free);
+            }
+        }
+    }
+}
+
+impl Flights {
+    /// None yet. They may take so many `bytes` of a `pool`.
+    pub fn within(pool: &Memory, bytes: usize) -> Flights {
+        let (by_key, turns) = Default::default();
+        let unasked = Semaphore::new(MAX_UNASKED_FLIGHTS);
+        Flights { budget: pool.assured_budget(bytes, bytes / 8), by_key, turns, unasked }
+    }
+}
+
+impl Cells {
+    /// Whether `range` is a head of a materialization that can be read at `step`. Only a member may look at its key.
+    pub(crate) fn can_keep(&self, range: &Range, step: &Step) -> bool {
+        let catalog = &step.state.catalog;
+        self.me(&step.state.placement).is_some()
+            && range.bounds.is_none()
+            && catalog.index(range.index).is_some_and(|it| it.ready && !catalog.is_on_disk(it))
+    }
+
+    pub(crate) fn answer(self: Arc<Self>, seek: Seek) -> BoxFuture<'static, Reply> {
+        Box::pin(async move {
+            let step = timeout(POLL, self.reach(seek.at)).await;
+            if !step.is_ok_and(|step| self.can_keep(&seek.range, &step)) {
+                return Reply::Absent;
+            }
+            let reply = timeout(POLL, self.find_head(&seek)).await.unwrap_or(Reply::Working);
+            if let Reply::Head(head) = &reply {
+                self.note_cost(&seek.range, head.cost, seek.asker);
+            }
+            reply
+        })
+    }
+
+    async fn find_head(self: &Arc<Self>, seek: &Seek) -> Reply {
+        let id = CellId::of(&seek.range).expect("it can be kept");
+        let purpose = seek.purpose;
+        loop {
+            if let Some(head) = self.head_from(seek).await {
+                self.keeper.backed_up.inc_by((purpose == Purpose::BackUp).into());
+                return if purpose == Purpose::BackUp { Reply::Absent } else { Reply::Head(head) };
+            }
+            let flight = match purpose {
+                Purpose::Read => self.flight(&id, seek),
+                Purpose::BackUp => {
+                    return self.flight(&id, seek).map_or(Reply::Absent, |_| Reply::Working);
+                }
+                Purpose::Copy => {
+                    let flights = self.keeper.flights.by_key.lock();
+                    flights.get(&id).filter(|flight| flight.is_computing.load(Relaxed)).cloned()
+                }
+            };
+            let Some(flight) = flight else { return Reply::Absent };
+            match flight.outcome().await {
+                _ if flight.rows < seek.range.rows => {}
+                // It was only a backup.
+                Reply::Absent if purpose == Purpose::Read && !flight.is_computing.load(Relaxed) => {
+                }
+                Reply::Head(head) => {
+                    return Reply::Head(self.head_from(seek).await.unwrap_or(head));
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The head that a cell has for `seek`, once its operator has had a moment to reach the position.
+    async fn head_from(&self, Seek { range, at, least_rows, .. }: &Seek) -> Option<Head> {
+        let head = self.head_of(range, *least_rows)?;
+        if head.at >= *at {
+            return Some(head);
+        }
+        let operator = self.live.read().shape(CellId::of(range)?.shape())?.operator.clone()?;
+        let _ = timeout(OPERATOR_PATIENCE, operator.reach(*at)).await;
+        self.head_of(range, *least_rows)
+    }
+
+    /// All that a cell has of `range`, unless that is less than `least_rows` and computing it would give more.
+    pub(crate) fn head_of(&self, range: &Range, least_rows: usize) -> Option<Head> {
+        let (id, (at, prefix, cost)) = (CellId::of(range)?, self.latest(range)?);
+        let cost = cost.max(self.keeper.known(range).cost);
+        let is_full = || {
+            let wanted = self.cache.section(&id).peek(&id).map(|cell| cell.head.wanted());
+            prefix.rows.heap_size() >= FULL_HEAD_BYTES && wanted >= Some(range.rows)
+        };
+        (prefix.is_complete || prefix.rows.len() >= least_rows || is_full()).then_some(Head {
+            prefix,
+            at,
+            cost,
+        })
+    }
+
+    /// The flight for a key. It is started if there is none, and there is room.
+    fn flight(self: &Arc<Self>, id: &CellId, seek: &Seek) -> Option<Arc<Flight>> {
+        let mut flights = self.keeper.flights.by_key.lock();
+        if flights.contains_key(id) || flights.len() >= MAX_FLIGHTS {
+            return flights.get(id).cloned();
+        }
+        let _lease = self.keeper.flights.budget.charge(FLIGHT_BYTES).ok()?;
+        let (is_computing, is_asked, outcome) = Default::default();
+        let flight =
+            Arc::new(Flight { rows: seek.range.rows, is_computing, is_asked, outcome, _lease });
+        flights.insert(id.clone(), flight.clone());
+        let (cells, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
+        let fly = async move {
+            let is_dropped = || !cells.can_keep(&seek.range, &cells.stream.head());
+            let outcome = tokio::select! {
+                biased;
+                outcome = cells.copy_or_compute(&seek, &flown) => outcome,
+                () = flown.unwanted(&cells.keeper.flights.unasked, is_dropped) => None,
+            };
+            cells.keeper.flights.by_key.lock().remove(&id);
+            flown.outcome.send_replace(Some(outcome.unwrap_or(Reply::Absent)));
+        };
+        tokio::spawn(self.keeper.blocking.movable(None, Box::pin(fly)));
+        Some(flight)
+    }
+
+    async fn copy_or_compute(self: &Arc<Self>, seek: &Seek, flight: &Flight) -> Option<Reply> {
+        match self.copy(seek).await {
+            None if seek.purpose == Purpose::Read => {
+                flight.is_computing.store(true, Relaxed);
+                self.compute_and_keep(seek).await
+            }
+            copy => copy.map(Reply::Head),
+        }
+    }
+
+    /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it.
+    async fn copy(self: &Arc<Self>, seek: &Seek) -> Option<Head> {
+        let (range, hole) = (&seek.range, self.open_ahead(&seek.range)?);
+        let step = self.reach(hole.start()).await;
+        let (placement, at) = (&step.state.placement, hole.start());
+        let me = self.can_keep(range, &step).then(|| self.me(placement))?;
+        let mut peers = match seek.purpose {
+            Purpose::BackUp => BTreeSet::from_iter(seek.asker),
+            _ => self
+                .keepers_of(range, &step, placement)
+                .into_iter()
+                .chain(self.keeper.known(range).takers.into_iter().flatten())
+                .collect(),
+        };
+        peers.retain(|&peer| Some(peer) != me && placement.is_up(peer));
+        let head = loop {
+            let ask = async |peer| {
+                let seek = Seek { at, purpose: Purpose::Copy, asker: me, ..seek.clone() };
+                (peer, self.seek(peer, placement, seek).await)
+            };
+            let (asked, mut head) = (std::mem::take(&mut peers).into_iter().map(ask), None);
+            for (peer, reply) in join_all(Vec::from_iter(asked)).await {
+                match reply {
+                    Reply::Head(it) => head = Some(it),
+                    Reply::Working => _ = peers.insert(peer),
+                    Reply::Absent | Reply::Failed => {}
+                }
+            }
+            if head.is_some() || peers.is_empty() {
+                break head?;
+            }
+        };
+        let head = match head.at < at {
+            true => Head {
+                prefix: self.move_head(range, &head, at, None, Asker::Snapshot).await?,
+                at,
+                ..head
+            },
+            false => head,
+        };
+        hole.fill(head.prefix.clone(), head.at, head.cost);
+        self.keeper.backed_up.inc_by((seek.purpose == Purpose::BackUp).into());
+        Some(head)
+    }
+
+    /// Waits until few enough keys like that of `range` are being computed here.
+    pub(crate) async fn turn_to_compute(
+        &self,
+        range: &Range,
+        audience: Audience,
+    ) -> OwnedSemaphorePermit {
+        let reached = self.reached();
+        // A crew leads as many computations as all workers would, since all help with those.
+        let placement = &reached.state.placement;
+        let crew = CellId::of(range).and_then(|id| self.crew(&id, &reached, placement));
+        let share = crew.map_or(1, |crew| placement.up_workers().len() / crew.len().max(1));
+        let count = COMPUTED_AT_ONCE * share.clamp(1, self.shards.cores());
+        let kind = (range.index, range.key.columns().count(), audience);
+        self.keeper.flights.turns.acquire(kind, count).await
+    }
+
+    /// Computes a key in its turn, makes a cell of it, and has the next keeper copy that.
+    async fn compute_and_keep(self: &Arc<Self>, seek: &Seek) -> Option<Reply> {
+        let range = &seek.range;
+        let _turn = self.turn_to_compute(range, Audience::Cluster).await;
+        if let Some(head) = self.head_of(range, seek.least_rows) {
+            return Some(Reply::Head(head));
+        }
+        let hole = self.open_ahead(range)?;
+        let mut attempts = 1..CROWDED_ATTEMPTS;
+        let (step, head) = loop {
+            let step = self.reach(hole.start()).await;
+            let _pin = self.can_keep(range, &step).then(|| self.pin(step.position))?;
+            match self.compute_here(&step, range).await {
+                // If it gave up, each of its askers would compute the key.
+                Err(error) if error.is_crowded_out() && attempts.next().is_some() => {}
+                head => break (step, head.ok()?),
+            }
+            sleep(CROWDED_PAUSE).await;
+        };
+        let Some(head) = head else { return Some(Reply::Failed) };
+        hole.fill(head.prefix.clone(), head.at, head.cost);
+        if head.cost > BACKUP_FACTOR * self.max_light_cost() {
+            tokio::spawn(self.clone().back_up(seek.clone(), step.clone()));
+        }
+        Some(Reply::Head(head))
+    }
+
+    async fn back_up(self: Arc<Self>, seek: Seek, step: Arc<Step>) {
+        let (at, head) = (step.position, self.stream.head().outline());
+        let (placement, asker) = (&head.state.placement, self.me(&head.state.placement));
+        if let Some(next) =
+            self.keepers_of(&seek.range, &step, placement).into_iter().find(|&it| Some(it) != asker)
+        {
+            self.seek(next, placement, Seek { at, purpose: Purpose::BackUp, asker, ..seek }).await;
+        }
+    }
+
+    /// Computes a key at `step` on this worker, whatever it costs, unless an expression fails for it.
+    pub(crate) async fn compute_here(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        range: &Range,
+    ) -> Result<Option<Head>> {
+        let source = Source::heavy(self, step);
+        let upquerier = source.upquerier();
+        let outcome = Box::pin(upquerier.heads(std::slice::from_ref(range), None)).await?.remove(0);
+        self.keeper.computed.inc();
+        Ok(outcome.done().map(|(prefix, cost)| Head { prefix, at: step.position, cost }))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_few_flights_go_on_without_askers() {
+    let (budget, places) = (Budget::new(0), Semaphore::new(1));
+    let [asked, first, second] = [(); 3].map(|()| {
+        let (rows, is_computing, is_asked, outcome) = Default::default();
+        Flight { rows, is_computing, is_asked, outcome, _lease: budget.lease() }
+    });
+    let is_given_up = async |it: &Flight| {
+        timeout(10 * ASKER_PATIENCE, it.unwanted(&places, || false)).await.is_ok()
+    };
+    let ask = async { while timeout(POLL, asked.outcome()).await.is_err() {} };
+    tokio::select! {
+        given_up = join_all([&asked, &first, &second].map(is_given_up)) => assert_eq!(given_up, [false, false, true]),
+        () = ask => unreachable!("it never lands"),
+    }
+}

@@ -1,0 +1,3 @@
+//! Answers other workers.
+
+mod warming;

@@ -1,0 +1,175 @@
+//! A worker that has just started copies the cells of a warm one.
+//!
+//! Otherwise each of its reads would fetch its own, and it would serve a fraction of what its peers do for half a minute,
+//! though a pool of connections gives it as much. To copy a cell costs far less than any lookup.
+//!
+//! Cells travel with a position at which they are true, and are [kept](Cells::keep) as if they had been fetched there. So
+//! a donor that is slow, lost or out of room costs only the cells that it did not send. See `journal/warming-a-worker.md`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures::future::join_all;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use weir_log::Step;
+use weir_net::Address;
+use weir_plan::{Prefix, Range};
+
+use crate::cells::Cells;
+use crate::keys::Part;
+use crate::limits::ENTRY_BYTES;
+use crate::owners::{
+    CALL_PATIENCE, CATCH_UP_PATIENCE, COPY_COST, CountCells, DONORS_ASKED, Donate, Donation,
+    FEW_WORKERS_PER_REPLICA, LEAST_AWAITED_CELLS, MAX_DONATED_BYTES, MAX_DONATED_SLOTS,
+    MAX_WARMING, POSITION_PATIENCE, Stock, WARMING_POLL,
+};
+
+/// One worker's copying from another.
+struct Warming {
+    cells: Arc<Cells>,
+    donor: Address,
+    /// The donor's sections. Each is gone through for the cells that have been used again, and then perhaps for the others.
+    sections: usize,
+    passes: usize,
+    next_section: AtomicUsize,
+    /// How many more bytes may be copied.
+    room: AtomicUsize,
+}
+
+impl Cells {
+    /// Copies cells from the warmest of a few workers, up to the `room` that there is by then. While it copies many, this
+    /// worker says that it is warming.
+    pub async fn warm(self: Arc<Self>, room: impl FnOnce() -> usize) {
+        let began = Instant::now();
+        if let Some((donor, stock)) = self.find_donor().await {
+            self.stream.report_warming(stock.cells >= LEAST_AWAITED_CELLS);
+            self.copy_from(donor, stock, room).await;
+            self.stream.report_warming(false);
+        }
+        let (cells_copied, took) = (self.keeper.donated.get(), began.elapsed());
+        tracing::info!(cells_copied, ?took, "warming has ended");
+    }
+
+    async fn copy_from(
+        self: &Arc<Self>,
+        donor: Address,
+        stock: Stock,
+        room: impl FnOnce() -> usize,
+    ) {
+        if timeout(CATCH_UP_PATIENCE, self.reach_unhurried(stock.at)).await.is_ok() {
+            let placement = self.stream.head().state.placement.clone();
+            // Among many workers, most of a donor's cells are of keys that only it is asked for.
+            let most_workers = FEW_WORKERS_PER_REPLICA * placement.replication();
+            let warming = Arc::new(Warming {
+                cells: self.clone(),
+                donor,
+                sections: stock.sections.into(),
+                passes: if placement.up_workers().len() <= most_workers { 2 } else { 1 },
+                next_section: 0.into(),
+                room: room().into(),
+            });
+            let tasks =
+                JoinSet::from_iter((0..self.shards.cores()).map(|_| warming.clone().copy()));
+            let _ = timeout(MAX_WARMING, tasks.join_all()).await;
+        }
+    }
+
+    /// The one with most cells, of the next few workers. Those of its own zone come first.
+    async fn find_donor(&self) -> Option<(Address, Stock)> {
+        while !self.stream.head().state.placement.is_placed() {
+            sleep(WARMING_POLL).await;
+        }
+        let (placement, endpoint) =
+            (self.stream.head().state.placement.clone(), self.shards.endpoint());
+        let (me, mut others) = (self.me(&placement), placement.up_workers().to_vec());
+        let zone = me.map(|me| &placement.workers[&me].zone);
+        others.retain(|&other| Some(other) != me);
+        others
+            .sort_by_key(|other| (Some(&placement.workers[other].zone) != zone, Some(*other) < me));
+        let ask = async |&other| {
+            let address = placement.address(other);
+            Some((address.clone(), endpoint.call(address, CountCells, CALL_PATIENCE).await.ok()?))
+        };
+        let stocks =
+            join_all(others.iter().take(DONORS_ASKED).map(ask)).await.into_iter().flatten();
+        stocks.filter(|(_, stock)| stock.cells > 0).max_by_key(|(_, stock)| stock.cells)
+    }
+
+    pub(crate) fn stock(&self) -> Stock {
+        let counts = Vec::from_iter(self.cache.sections().map(|section| section.len() as u64));
+        Stock { at: self.now().0, sections: counts.len() as u16, cells: counts.iter().sum() }
+    }
+
+    /// Some of the cells of one section. It holds that section's lock for a fraction of a millisecond.
+    pub(crate) fn donate(&self, Donate { section, from, are_reused }: Donate) -> Option<Donation> {
+        self.me(&self.stream.head().state.placement)?;
+        let section = self.cache.nth_section(section.into())?;
+        let (at, mut cells, mut bytes, mut next) = (self.now().0, Vec::new(), 0, None);
+        for (number, slot) in (from..=u32::MAX).zip(section.shuffled(from as usize)) {
+            if number - from == MAX_DONATED_SLOTS || bytes >= MAX_DONATED_BYTES {
+                next = Some(number);
+                break;
+            }
+            let Some((id, cell, _)) = slot.filter(|it| it.2 == are_reused) else { continue };
+            let (head, is_live) = (&cell.head, cell.interest.followed.is_live());
+            if is_live
+                && id.part != Part::Any
+                && head.version.has_reached(at)
+                && head.lend(at, head.wanted()).is_some()
+                && let (prefix, since) = head.whole()
+                && since <= at
+            {
+                bytes += prefix.rows.heap_size();
+                cells.push((id.range(head.wanted()), prefix, cell.cost()));
+            }
+        }
+        drop(section);
+        for (range, _, cost) in cells.iter_mut().filter(|it| it.2 == COPY_COST) {
+            *cost = self.keeper.known(range).cost.max(*cost);
+        }
+        Some(Donation { at, cells, next })
+    }
+
+    fn accept(self: &Arc<Self>, cells: Vec<(Range, Prefix, u64)>, step: &Arc<Step>) {
+        let placement = &step.state.placement;
+        self.keeper.donated.inc_by(cells.len() as u64);
+        for (range, prefix, mut cost) in cells {
+            if cost > self.max_light_cost() && self.can_keep(&range, step) {
+                self.note_cost(&range, cost, None);
+                let keepers = self.keepers_of(&range, step, placement);
+                if !keepers.iter().take(2).any(|&it| Some(it) == self.me(placement)) {
+                    cost = COPY_COST;
+                }
+            }
+            self.keep(&range, prefix, step, cost);
+        }
+    }
+}
+
+impl Warming {
+    /// Copies one section after another, until there is none left, or no room, or the donor fails.
+    async fn copy(self: Arc<Self>) -> Option<()> {
+        let (cells, endpoint) = (&self.cells, self.cells.shards.endpoint());
+        loop {
+            let nth = self.next_section.fetch_add(1, Relaxed);
+            (nth < self.passes * self.sections).then_some(())?;
+            let (section, are_reused) = ((nth % self.sections) as u16, nth < self.sections);
+            let ask = |from| {
+                endpoint.send(&self.donor, &Donate { section, from, are_reused }, CALL_PATIENCE)
+            };
+            let mut next = Some(ask(0));
+            while let Some(call) = next {
+                let donation = call.await.ok()??;
+                let sizes = donation.cells.iter().map(|it| ENTRY_BYTES + it.1.rows.heap_size());
+                let bytes = sizes.sum();
+                self.room.fetch_update(Relaxed, Relaxed, |room| room.checked_sub(bytes)).ok()?;
+                next = donation.next.map(ask);
+                // A cell that was ahead of the cache would replace one that can be read.
+                timeout(POSITION_PATIENCE, cells.reach_unhurried(donation.at)).await.ok()?;
+                cells.accept(donation.cells, &cells.stream.at(donation.at)?.outline());
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+}
