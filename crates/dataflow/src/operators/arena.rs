@@ -8,8 +8,16 @@ use std::ops::{Index, IndexMut};
 use weir_expr::{Context, Expr};
 use weir_types::{Key, Value, fuel};
 
-use super::work::Stop;
 use crate::limits::MAX_FOLLOWED_ROW_FUEL;
+
+/// Why a row cannot be given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stop {
+    /// A question has yet to be answered.
+    Waiting,
+    /// An expression fails, or a lookup has.
+    Unknown,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Region {

@@ -9,13 +9,14 @@
 //! keys that the gate has refused. Those have no cell, and are [traced](crate::filter) as changed up to the flow's end.
 
 use smallvec::SmallVec;
-use weir_plan::ChangedRows;
+use weir_expr::Expr;
+use weir_plan::{ChangedRows, Derivation};
 use weir_planted::Bug;
 use weir_types::{Digest, Key, Position, Value};
 
-use super::flow::Kept;
-use super::nodes::Sketch;
-use super::work::{Stop, Work, distinct};
+use super::boundary::Kept;
+use super::columns::Sketch;
+use super::nodes::Nodes;
 use crate::keys::Probe;
 use crate::limits::{MAX_GATE_TESTS, MAX_NOTED_TESTS};
 
@@ -107,33 +108,57 @@ pub(super) fn digest_of(value: &Value) -> Digest {
 }
 
 #[inline]
-fn digest_in(key: &Key, column: usize) -> Digest {
+pub(super) fn digest_in(key: &Key, column: usize) -> Digest {
     Digest::of(key.columns().nth(column).expect("it is a primary key"))
 }
 
-impl Work<'_> {
-    /// Whether the row with `key`, as it is at either of two `positions`, may pass a `gate`, as far as can be told without
-    /// making that row.
-    #[inline]
-    pub(super) fn may_pass(
-        &mut self,
-        gate: Option<&Gate>,
-        (key, positions): (&Key, [Position; 2]),
-    ) -> Result<bool, Stop> {
-        let Some(Gate { tests, digesters: Some(digesters) }) = gate else { return Ok(true) };
-        for (&(probe, _), digester) in tests.iter().zip(digesters) {
-            let is_held = match digester {
-                Digester::Key(nth) => self.tester.admits(self.kept, probe, digest_in(key, *nth)),
-                Digester::Column(node, column, sketch) => {
-                    distinct(self.sketches(*node, (key, positions), sketch)?).any(|row| {
-                        self.tester.admits(self.kept, probe, digest_of(&self.arena[row][*column]))
-                    })
+impl Nodes {
+    /// The gate that makes some `tests` of the rows of a node.
+    pub(super) fn gate(&self, number: usize, tests: Tests) -> Gate {
+        let columns = || tests.iter().map(|&(_, column)| column);
+        let spares_lookup = match self.get(number).sketch(&Vec::from_iter(columns())) {
+            Sketch::Key => true,
+            Sketch::Parts(_, parts) => parts.contains(&false),
+            Sketch::Columns(_) | Sketch::Whole => false,
+        };
+        let digesters =
+            spares_lookup.then(|| columns().map(|it| self.digester(number, it)).collect());
+        Gate { tests, digesters }
+    }
+
+    /// The column of source `nth` that a `column` of a node's row is equal to, in any row that bears on that one.
+    pub(super) fn lower(&self, number: usize, nth: usize, column: usize) -> Option<usize> {
+        let node = self.get(number);
+        match node.derivation() {
+            Derivation::Groups(groups) => groups.key.get(column)?.as_column(),
+            Derivation::Join(join) if nth == 0 => join.parts[0].columns.get(column)?.as_column(),
+            Derivation::Join(join) => {
+                let place = join.parts[nth].key.iter().position(|&it| it == column);
+                let place = place.or(Bug::GatePartnerByAnyKey.is_planted().then_some(0));
+                Some(self.get(node.sources[nth]).primary[place?])
+            }
+            Derivation::Pairs(pairs) => {
+                let (side, carried) = pairs.carried(&Expr::Column(column))?;
+                if side == nth {
+                    return carried.as_column();
                 }
-            };
-            if is_held {
-                return Ok(true);
+                let [theirs, ours] = [side, nth].map(|it| pairs.sides[it].joined_columns());
+                Some(ours[theirs.iter().position(|&it| Some(it) == carried.as_column())?])
             }
         }
-        Ok(false)
+    }
+
+    fn digester(&self, number: usize, column: usize) -> Digester {
+        let node = self.get(number);
+        match node.table.derivation.as_deref() {
+            Some(_) if column < node.primary.len() => Digester::Key(column),
+            Some(Derivation::Join(join))
+                if let Some(column) =
+                    join.parts[0].columns.get(column).and_then(|it| it.as_column()) =>
+            {
+                self.digester(node.sources[0], column)
+            }
+            _ => Digester::Column(number, column, node.sketch(&[column])),
+        }
     }
 }

@@ -13,9 +13,9 @@ use weir_plan::Catalog;
 use weir_planted::Bug;
 use weir_types::{TableId, prefetch_all};
 
+use super::columns::Sketch;
 use super::gate::{Gate, Tests, union};
-use super::groups;
-use super::nodes::{Kind, Node, Nodes, Sketch};
+use super::nodes::{GroupsPlan, Kind, Node, Nodes};
 use crate::keys::{Probe, Shape};
 use crate::limits::{CHANGES_PER_COST, MAX_IDLE_REHEARSALS, ROW_COST, TESTS_PER_COST};
 
@@ -134,7 +134,7 @@ impl Graph {
             needs.extend((!is_table || !node.kind.is_groups()).then_some(source as u32));
             gates.push(tests.map(|tests| nodes.gate(source, tests)));
         }
-        if let Kind::Groups(groups::Plan { timelines: Some(timelines), .. }) = &node.kind {
+        if let Kind::Groups(GroupsPlan { timelines: Some(timelines), .. }) = &node.kind {
             let paths = timelines.iter().flat_map(|timeline| &timeline.path);
             needs.extend(paths.map(|&(above, nth)| nodes.get(above).sources[nth] as u32));
         }

@@ -7,49 +7,20 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use weir_expr::Aggregate;
-use weir_plan::{Derivation, Groups};
 use weir_planted::Bug;
 use weir_types::{Key, Position, Value};
 
-use super::arena::{Load, Region, RowRef, evaluated, passes};
-use super::flow::{Fact, Question};
+use super::arena::{Region, RowRef, Stop, evaluated, passes};
+use super::boundary::{Fact, Question};
+use super::columns::Sketch;
 use super::gate::digest_of;
-use super::nodes::{Kind, Node, Nodes, Sketch};
+use super::nodes::{GroupsPlan, Kind};
+use super::sides::around;
 use super::state::{History, State};
-use super::table::Picker;
-use super::window::Timeline;
-use super::work::{Stop, Work, around};
+use super::work::Work;
 use crate::keys::{Delta, Difference, Patch, Shape};
 
-pub(super) struct Plan {
-    pub groups: Groups,
-    key: SmallVec<[Load; 2]>,
-    pub linear: Vec<Aggregate>,
-    picker: Picker,
-    /// What tells the group of a source's row.
-    sketch: Sketch,
-    /// Where the rows are found that cross the edges of its window.
-    pub timelines: Option<Vec<Timeline>>,
-}
-
-impl Plan {
-    pub fn new(derivation: &Derivation, source: &Node, nodes: &Nodes) -> Plan {
-        let groups = derivation.as_groups().expect("it is of groups");
-        let of_key = Vec::from_iter(groups.key.iter().flat_map(|expr| expr.columns()));
-        // A key's values need not be spelled as its row has them, which an expression might tell.
-        let is_plain = groups.key.iter().all(|it| it.as_column().is_some() || it.is_constant());
-        let read = derivation.columns_of(groups.source);
-        Plan {
-            groups: groups.clone(),
-            key: groups.key.iter().map(Load::of).collect(),
-            linear: groups.accumulated().into_owned(),
-            sketch: if is_plain { source.sketch(&of_key) } else { Sketch::Whole },
-            timelines: Timeline::all(groups, &read, nodes),
-            picker: Picker::new(&source.table, read),
-        }
-    }
-
+impl GroupsPlan {
     /// The key of the group that a row of the source would count for.
     #[inline]
     pub fn key_of(&self, row: &[Value]) -> Result<SmallVec<[Value; 4]>, Stop> {
@@ -65,7 +36,7 @@ impl State {
     /// What the entry `at` a position adds to the group with `key`, so far. A new one adds to `bytes`.
     fn difference(
         &mut self,
-        plan: &Plan,
+        plan: &GroupsPlan,
         (key, at): (&[Value], Position),
         bytes: &mut usize,
     ) -> &mut Difference {
@@ -94,7 +65,7 @@ impl Work<'_> {
     pub(super) fn count_packed(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &GroupsPlan,
         (packed, sign): (&[u8], i64),
         (at, edges): (Position, &mut Option<Vec<Value>>),
     ) -> Result<(), Stop> {
@@ -118,7 +89,7 @@ impl Work<'_> {
     pub(super) fn count_change(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &GroupsPlan,
         at: Position,
         key: &Key,
     ) -> Result<(), Stop> {
@@ -154,7 +125,7 @@ impl Work<'_> {
     pub(super) fn count(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &GroupsPlan,
         (row, sign): (RowRef, i64),
         at: Position,
     ) -> Result<(), Stop> {
@@ -175,7 +146,7 @@ impl Work<'_> {
     pub(super) fn group_history(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &GroupsPlan,
         key: &Key,
         to: Position,
     ) -> Result<&History, Stop> {

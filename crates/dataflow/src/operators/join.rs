@@ -5,85 +5,12 @@
 //! positions. So it does not matter which sides change together, or whether a partner comes before its root.
 
 use smallvec::SmallVec;
-use weir_expr::Expr;
-use weir_plan::{Part, StoredJoin};
-use weir_planted::Bug;
-use weir_types::{Key, Position, TableId};
+use weir_types::{Key, Position};
 
-use super::arena::{Arena, Load, RowRef, passes};
-use super::nodes::{Kind, Nodes, Sketch};
-use super::referrers::Link;
-use super::visible::visible;
-use super::work::{Sides, Stop, Work, both};
-
-pub(super) struct Plan {
-    pub parts: Vec<PartPlan>,
-    computed: SmallVec<[Load; 1]>,
-    width: usize,
-}
-
-/// A [`Part`], in one piece of memory.
-pub(super) struct PartPlan {
-    /// The number of its node, and what it reads of that.
-    pub source: usize,
-    sketch: Sketch,
-    key: SmallVec<[usize; 2]>,
-    pub null_safe: bool,
-    filter: Option<Box<Expr>>,
-    columns: SmallVec<[Load; 4]>,
-    /// Where those start.
-    start: usize,
-    /// The parts whose rows give its key. The join's own primary key needs none.
-    after: Box<[usize]>,
-    /// How the rows that refer to it are found, unless that takes an upquery.
-    pub link: Option<Link>,
-    /// Whether it is worth comparing its old row with its new one, before those rows are looked for.
-    is_compared: bool,
-    /// All that matters of its columns while the join has no cells of its own, if that is less than they are.
-    visible: Option<Box<[Load]>>,
-}
-
-impl Plan {
-    /// That for a `join` of these `sources`, which is a `table` whose primary key has so many columns.
-    pub fn new(
-        join: &StoredJoin,
-        (table, primary): (TableId, usize),
-        sources: &[usize],
-        nodes: &Nodes,
-    ) -> Plan {
-        let plan = |(nth, part): (usize, &Part)| {
-            let given = part.key.iter().filter(|&&column| column >= primary);
-            let (source, link) = (nodes.get(sources[nth]), Link::of(join, nth, sources, nodes));
-            // A count changes with each of its rows, but whether it is there seldom does.
-            let read =
-                Vec::from_iter(part.filter.iter().chain(&part.columns).flat_map(Expr::columns));
-            let is_steady = read.iter().all(|&column| column < source.primary.len());
-            let (is_table, has_list) =
-                (matches!(source.kind, Kind::Table), link.as_ref().is_none_or(Link::is_list));
-            let is_seen =
-                |it: &&Expr| !(it.is_boolean() && Bug::OverlookTestOfPartner.is_planted());
-            let visible = visible(join, nth, table, &nodes.catalog);
-            PartPlan {
-                source: sources[nth],
-                sketch: if is_table { source.sketch(&read) } else { Sketch::Whole },
-                key: part.key[..].into(),
-                null_safe: part.null_safe,
-                filter: part.filter.clone().map(Box::new),
-                columns: part.columns.iter().map(Load::of).collect(),
-                start: join.start_of(nth),
-                after: given.map(|&column| part_with(join, column)).collect(),
-                link,
-                visible: visible.map(|all| all.iter().filter(is_seen).map(Load::of).collect()),
-                is_compared: is_table || nth > 0 && is_steady && has_list,
-            }
-        };
-        Plan {
-            parts: join.parts.iter().enumerate().map(plan).collect(),
-            computed: join.computed.iter().map(Load::of).collect(),
-            width: join.start_of(join.parts.len()) + join.computed.len(),
-        }
-    }
-}
+use super::arena::{Arena, Load, RowRef, Stop, passes};
+use super::nodes::{JoinPlan, PartPlan};
+use super::sides::{Sides, both};
+use super::work::Work;
 
 impl PartPlan {
     /// Those of two rows of its source that count. With `is_lenient`, one whose filter fails does.
@@ -147,39 +74,12 @@ fn write(
     Ok(())
 }
 
-/// The number of the part that has a `column` of the join's row.
-pub(super) fn part_with(join: &StoredJoin, column: usize) -> usize {
-    (0..join.parts.len()).rfind(|&nth| join.start_of(nth) <= column).expect("the root starts at 0")
-}
-
-/// What it takes to work out these `columns` of a join's row.
-pub(super) fn sketch(join: &StoredJoin, columns: &[usize]) -> Sketch {
-    let computed = join.start_of(join.parts.len());
-    let mut needed = vec![false; computed + join.computed.len()];
-    let (mut parts, mut unvisited) = (vec![false; join.parts.len()], columns.to_vec());
-    parts[0] = true;
-    while let Some(column) = unvisited.pop() {
-        if std::mem::replace(&mut needed[column], true) {
-            continue;
-        }
-        match column.checked_sub(computed) {
-            Some(nth) => unvisited.extend(join.computed[nth].columns()),
-            None => {
-                let nth = part_with(join, column);
-                parts[nth] = true;
-                unvisited.extend(&join.parts[nth].key);
-            }
-        }
-    }
-    Sketch::Parts(needed, parts)
-}
-
 impl Work<'_> {
     /// Takes in a change to the row of part `nth` that has `key`.
     pub(super) fn join_change(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &JoinPlan,
         (nth, at, key): (usize, Position, &Key),
     ) -> Result<(), Stop> {
         let part = &plan.parts[nth];
@@ -200,7 +100,7 @@ impl Work<'_> {
     /// second is made only from where the two differ, so that a part which has not changed is looked at once.
     pub(super) fn join_rows(
         &mut self,
-        plan: &Plan,
+        plan: &JoinPlan,
         (key, mut positions): (&Key, [Position; 2]),
         only: Option<(&[bool], &[bool])>,
     ) -> Result<Sides, Stop> {

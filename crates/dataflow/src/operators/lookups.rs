@@ -4,30 +4,17 @@
 
 use smallvec::SmallVec;
 use weir_plan::Range;
-use weir_types::{HashMap, Key, PackedRows, Position};
+use weir_types::{Key, PackedRows, Position};
 
-use super::arena::Region;
-use super::flow::{Fact, Question};
-use super::nodes::{Kind, Sketch};
-use super::state::History;
-use super::table::Columns;
-use super::work::{Sides, Stop, Work, around, both};
+use super::arena::{Region, Stop};
+use super::boundary::{Fact, Question};
+use super::columns::{Columns, Sketch};
+use super::gate::{Digester, Gate, digest_in, digest_of};
+use super::nodes::Kind;
+use super::sides::{Sides, around, both, distinct};
+use super::state::{History, Pages};
+use super::work::Work;
 use crate::limits::{CHANGES_PER_TASK, LOOKUP_COST, ROW_COST};
-
-pub(super) type Pages = SmallVec<[PackedRows; 1]>;
-
-#[derive(Default)]
-pub(super) struct Facts {
-    pub known: HashMap<Question, Option<Fact>>,
-    /// What some of them have cost, until an operator has paid that.
-    pub bills: HashMap<Question, u64>,
-    /// What the task at hand has paid of that.
-    pub paid: u64,
-    /// Whether that task has looked anything up.
-    pub has_looked_up: bool,
-    pub unasked: Vec<Question>,
-    pub is_any_new: bool,
-}
 
 impl Work<'_> {
     /// The row of a node that has a primary `key`, as it is at two positions, the earlier first.
@@ -176,5 +163,30 @@ impl Work<'_> {
         self.facts.known.insert(question.clone(), None);
         self.facts.unasked.push(question);
         Err(Stop::Waiting)
+    }
+
+    /// Whether the row with `key`, as it is at either of two `positions`, may pass a `gate`, as far as can be told without
+    /// making that row.
+    #[inline]
+    pub(super) fn may_pass(
+        &mut self,
+        gate: Option<&Gate>,
+        (key, positions): (&Key, [Position; 2]),
+    ) -> Result<bool, Stop> {
+        let Some(Gate { tests, digesters: Some(digesters) }) = gate else { return Ok(true) };
+        for (&(probe, _), digester) in tests.iter().zip(digesters) {
+            let is_held = match digester {
+                Digester::Key(nth) => self.tester.admits(self.kept, probe, digest_in(key, *nth)),
+                Digester::Column(node, column, sketch) => {
+                    distinct(self.sketches(*node, (key, positions), sketch)?).any(|row| {
+                        self.tester.admits(self.kept, probe, digest_of(&self.arena[row][*column]))
+                    })
+                }
+            };
+            if is_held {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -11,6 +11,8 @@
 //! So rows are worked out only on demand, and a change to a hole is dropped at a [gate], before it has cost a lookup.
 
 mod arena;
+mod boundary;
+mod columns;
 mod flow;
 mod gate;
 mod graph;
@@ -21,6 +23,7 @@ mod nodes;
 mod output;
 mod pairs;
 mod referrers;
+mod sides;
 mod state;
 mod table;
 #[cfg(test)]
@@ -29,8 +32,8 @@ mod visible;
 mod window;
 mod work;
 
-pub use self::flow::{Fact, Finished, Flow, Kept, Patches, Question};
+pub use self::boundary::{Allowance, Fact, Finished, Kept, Patches, Question};
+pub use self::flow::Flow;
 pub use self::graph::{Graph, Output};
 pub use self::nodes::Nodes;
 pub use self::table::patches_of;
-pub use self::work::Allowance;

@@ -1,18 +1,21 @@
-//! What each operator does. That depends only on the catalog, and is worked out once, when it is first needed.
+//! The plan of each operator. That depends only on the catalog, and is worked out once, when it is first needed.
+//!
+//! A plan is made from the plans of its sources, so all kinds are here together. The operators' own files run them.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU8;
 use std::sync::{Arc, OnceLock};
 
 use smallvec::SmallVec;
-use weir_expr::Expr;
-use weir_plan::{Catalog, Derivation, Table};
+use weir_expr::{Aggregate, Expr, SortKey};
+use weir_plan::{Catalog, Derivation, Groups, Index, Origin, Pairs, Part, StoredJoin, Table};
 use weir_planted::Bug;
-use weir_types::{IndexId, PackedRows, Packer, TableId};
+use weir_types::{IndexId, Key, PackedRows, Packer, TableId};
 
-use super::gate::{Digester, Gate, Tests};
-use super::table::{Columns, Picker};
-use super::{groups, join, pairs};
+use super::arena::Load;
+use super::columns::{Columns, Picker, Sketch};
+use super::visible::visible;
+use crate::planted;
 
 /// The operators of one catalog, and their tables. A materialization is younger than its sources, so changes flow
 /// in the order of their numbers.
@@ -41,27 +44,15 @@ pub(super) struct Node {
 #[expect(clippy::large_enum_variant, reason = "a box would cost each change a miss of the cache")]
 pub(super) enum Kind {
     Table,
-    Groups(groups::Plan),
-    Join(join::Plan),
-    Pairs(pairs::Plan),
+    Groups(GroupsPlan),
+    Join(JoinPlan),
+    Pairs(PairsPlan),
 }
 
 impl Kind {
     pub fn is_groups(&self) -> bool {
         matches!(self, Kind::Groups(_))
     }
-}
-
-/// How to get some columns of an operator's row, with fewer lookups than all would take. A sketch may be given
-/// for a row that is not there.
-pub(super) enum Sketch {
-    /// They are all in its primary key.
-    Key,
-    /// These columns of a table.
-    Columns(Columns),
-    /// These columns of a join, and these parts.
-    Parts(Vec<bool>, Vec<bool>),
-    Whole,
 }
 
 impl Nodes {
@@ -114,12 +105,12 @@ impl Nodes {
         let kind = match derivation {
             None => Kind::Table,
             Some(of @ Derivation::Groups(_)) => {
-                Kind::Groups(groups::Plan::new(of, self.get(sources[0]), self))
+                Kind::Groups(GroupsPlan::new(of, self.get(sources[0]), self))
             }
             Some(Derivation::Join(join)) => {
-                Kind::Join(join::Plan::new(join, (id, primary.len()), &sources, self))
+                Kind::Join(JoinPlan::new(join, (id, primary.len()), &sources, self))
             }
-            Some(Derivation::Pairs(pairs)) => Kind::Pairs(pairs::Plan::new(pairs, &sources, self)),
+            Some(Derivation::Pairs(pairs)) => Kind::Pairs(PairsPlan::new(pairs, &sources, self)),
         };
         let beneath = sources.iter().flat_map(|&source| self.get(source).tables.iter().copied());
         let own = self.number_of(id).filter(|_| sources.is_empty());
@@ -149,55 +140,6 @@ impl Nodes {
         }
         packer.finish()
     }
-
-    /// The gate that makes some `tests` of the rows of a node.
-    pub(super) fn gate(&self, number: usize, tests: Tests) -> Gate {
-        let columns = || tests.iter().map(|&(_, column)| column);
-        let spares_lookup = match self.get(number).sketch(&Vec::from_iter(columns())) {
-            Sketch::Key => true,
-            Sketch::Parts(_, parts) => parts.contains(&false),
-            Sketch::Columns(_) | Sketch::Whole => false,
-        };
-        let digesters =
-            spares_lookup.then(|| columns().map(|it| self.digester(number, it)).collect());
-        Gate { tests, digesters }
-    }
-
-    /// The column of source `nth` that a `column` of a node's row is equal to, in any row that bears on that one.
-    pub(super) fn lower(&self, number: usize, nth: usize, column: usize) -> Option<usize> {
-        let node = self.get(number);
-        match node.derivation() {
-            Derivation::Groups(groups) => groups.key.get(column)?.as_column(),
-            Derivation::Join(join) if nth == 0 => join.parts[0].columns.get(column)?.as_column(),
-            Derivation::Join(join) => {
-                let place = join.parts[nth].key.iter().position(|&it| it == column);
-                let place = place.or(Bug::GatePartnerByAnyKey.is_planted().then_some(0));
-                Some(self.get(node.sources[nth]).primary[place?])
-            }
-            Derivation::Pairs(pairs) => {
-                let (side, carried) = pairs.carried(&Expr::Column(column))?;
-                if side == nth {
-                    return carried.as_column();
-                }
-                let [theirs, ours] = [side, nth].map(|it| pairs.sides[it].joined_columns());
-                Some(ours[theirs.iter().position(|&it| Some(it) == carried.as_column())?])
-            }
-        }
-    }
-
-    fn digester(&self, number: usize, column: usize) -> Digester {
-        let node = self.get(number);
-        match node.table.derivation.as_deref() {
-            Some(_) if column < node.primary.len() => Digester::Key(column),
-            Some(Derivation::Join(join))
-                if let Some(column) =
-                    join.parts[0].columns.get(column).and_then(|it| it.as_column()) =>
-            {
-                self.digester(node.sources[0], column)
-            }
-            _ => Digester::Column(number, column, node.sketch(&[column])),
-        }
-    }
 }
 
 impl Node {
@@ -211,7 +153,281 @@ impl Node {
             None => Sketch::Columns(Columns::of(columns.iter().copied())),
             Some(_) if columns.iter().all(|&column| column < self.primary.len()) => Sketch::Key,
             Some(Derivation::Groups(_) | Derivation::Pairs(_)) => Sketch::Whole,
-            Some(Derivation::Join(join)) => join::sketch(join, columns),
+            Some(Derivation::Join(join)) => sketch_of_join(join, columns),
         }
+    }
+}
+
+pub(super) struct GroupsPlan {
+    pub groups: Groups,
+    pub key: SmallVec<[Load; 2]>,
+    pub linear: Vec<Aggregate>,
+    pub picker: Picker,
+    /// What tells the group of a source's row.
+    pub sketch: Sketch,
+    /// Where the rows are found that cross the edges of its window.
+    pub timelines: Option<Vec<Timeline>>,
+}
+
+impl GroupsPlan {
+    pub fn new(derivation: &Derivation, source: &Node, nodes: &Nodes) -> GroupsPlan {
+        let groups = derivation.as_groups().expect("it is of groups");
+        let of_key = Vec::from_iter(groups.key.iter().flat_map(|expr| expr.columns()));
+        // A key's values need not be spelled as its row has them, which an expression might tell.
+        let is_plain = groups.key.iter().all(|it| it.as_column().is_some() || it.is_constant());
+        let read = derivation.columns_of(groups.source);
+        GroupsPlan {
+            groups: groups.clone(),
+            key: groups.key.iter().map(Load::of).collect(),
+            linear: groups.accumulated().into_owned(),
+            sketch: if is_plain { source.sketch(&of_key) } else { Sketch::Whole },
+            timelines: Timeline::all(groups, &read, nodes),
+            picker: Picker::new(&source.table, read),
+        }
+    }
+}
+
+/// An index in which to find the rows that cross an edge.
+pub(super) struct Timeline {
+    pub index: IndexId,
+    /// The way from the source down to its table: each node, and which of its sources comes next. It is empty if the
+    /// index has the source's own rows.
+    pub path: Vec<(usize, usize)>,
+    pub primary: Vec<usize>,
+    pub picker: Picker,
+}
+
+impl Timeline {
+    /// Those that together have all such rows for `groups`, of whose source some columns are `read`.
+    pub fn all(groups: &Groups, read: &[usize], nodes: &Nodes) -> Option<Vec<Timeline>> {
+        let (catalog, column) = (&*nodes.catalog, groups.window.as_ref()?.column);
+        let of_origin = |origin: Origin| {
+            let (need, mut number) = (origin.need(catalog)?, nodes.number_of(groups.source)?);
+            let down = |&nth: &usize| {
+                let source = nodes.get(number).sources[nth];
+                (std::mem::replace(&mut number, source), nth)
+            };
+            let path = origin.path.iter().map(down).collect();
+            Some(Timeline { path, ..Timeline::of((need.table, need.next?), &[], catalog)? })
+        };
+        let origins =
+            groups.origins_of_window(catalog).filter(|_| catalog.is_virtual(groups.source));
+        origins
+            .and_then(|origins| origins.into_iter().map(of_origin).collect())
+            .or_else(|| Some(vec![Timeline::of((groups.source, column), read, catalog)?]))
+    }
+
+    fn of(
+        (table, column): (TableId, usize),
+        read: &[usize],
+        catalog: &Catalog,
+    ) -> Option<Timeline> {
+        let fits = |index: &Index| {
+            index.ready
+                && index.sort_key(index.columns[0]) == SortKey::ascending(column)
+                && read.iter().all(|&column| catalog.holds(index, column))
+        };
+        let index = catalog.indexes_of(table).iter().find(|index| fits(index))?.id;
+        let table = catalog.table(table)?;
+        let primary = catalog.primary_key(table).columns.clone();
+        let picker = Picker::new(table, read.iter().chain(&primary).copied());
+        Some(Timeline { index, path: Vec::new(), primary, picker })
+    }
+}
+
+pub(super) struct JoinPlan {
+    pub parts: Vec<PartPlan>,
+    pub computed: SmallVec<[Load; 1]>,
+    pub width: usize,
+}
+
+/// A [`Part`], in one piece of memory.
+pub(super) struct PartPlan {
+    /// The number of its node, and what it reads of that.
+    pub source: usize,
+    pub sketch: Sketch,
+    pub key: SmallVec<[usize; 2]>,
+    pub null_safe: bool,
+    pub filter: Option<Box<Expr>>,
+    pub columns: SmallVec<[Load; 4]>,
+    /// Where those start.
+    pub start: usize,
+    /// The parts whose rows give its key. The join's own primary key needs none.
+    pub after: Box<[usize]>,
+    /// How the rows that refer to it are found, unless that takes an upquery.
+    pub link: Option<Link>,
+    /// Whether it is worth comparing its old row with its new one, before those rows are looked for.
+    pub is_compared: bool,
+    /// All that matters of its columns while the join has no cells of its own, if that is less than they are.
+    pub visible: Option<Box<[Load]>>,
+}
+
+impl JoinPlan {
+    /// That for a `join` of these `sources`, which is a `table` whose primary key has so many columns.
+    pub fn new(
+        join: &StoredJoin,
+        (table, primary): (TableId, usize),
+        sources: &[usize],
+        nodes: &Nodes,
+    ) -> JoinPlan {
+        let plan = |(nth, part): (usize, &Part)| {
+            let given = part.key.iter().filter(|&&column| column >= primary);
+            let (source, link) = (nodes.get(sources[nth]), Link::of(join, nth, sources, nodes));
+            // A count changes with each of its rows, but whether it is there seldom does.
+            let read =
+                Vec::from_iter(part.filter.iter().chain(&part.columns).flat_map(Expr::columns));
+            let is_steady = read.iter().all(|&column| column < source.primary.len());
+            let (is_table, has_list) =
+                (matches!(source.kind, Kind::Table), link.as_ref().is_none_or(Link::is_list));
+            let is_seen =
+                |it: &&Expr| !(it.is_boolean() && Bug::OverlookTestOfPartner.is_planted());
+            let visible = visible(join, nth, table, &nodes.catalog);
+            PartPlan {
+                source: sources[nth],
+                sketch: if is_table { source.sketch(&read) } else { Sketch::Whole },
+                key: part.key[..].into(),
+                null_safe: part.null_safe,
+                filter: part.filter.clone().map(Box::new),
+                columns: part.columns.iter().map(Load::of).collect(),
+                start: join.start_of(nth),
+                after: given.map(|&column| part_with(join, column)).collect(),
+                link,
+                visible: visible.map(|all| all.iter().filter(is_seen).map(Load::of).collect()),
+                is_compared: is_table || nth > 0 && is_steady && has_list,
+            }
+        };
+        JoinPlan {
+            parts: join.parts.iter().enumerate().map(plan).collect(),
+            computed: join.computed.iter().map(Load::of).collect(),
+            width: join.start_of(join.parts.len()) + join.computed.len(),
+        }
+    }
+}
+
+/// The number of the part that has a `column` of the join's row.
+fn part_with(join: &StoredJoin, column: usize) -> usize {
+    (0..join.parts.len()).rfind(|&nth| join.start_of(nth) <= column).expect("the root starts at 0")
+}
+
+/// What it takes to work out these `columns` of a join's row.
+fn sketch_of_join(join: &StoredJoin, columns: &[usize]) -> Sketch {
+    let computed = join.start_of(join.parts.len());
+    let mut needed = vec![false; computed + join.computed.len()];
+    let (mut parts, mut unvisited) = (vec![false; join.parts.len()], columns.to_vec());
+    parts[0] = true;
+    while let Some(column) = unvisited.pop() {
+        if std::mem::replace(&mut needed[column], true) {
+            continue;
+        }
+        match column.checked_sub(computed) {
+            Some(nth) => unvisited.extend(join.computed[nth].columns()),
+            None => {
+                let nth = part_with(join, column);
+                parts[nth] = true;
+                unvisited.extend(&join.parts[nth].key);
+            }
+        }
+    }
+    Sketch::Parts(needed, parts)
+}
+
+/// The way from a partner's row to those of an earlier part.
+pub(super) struct Link {
+    /// The number of that part.
+    pub part: usize,
+    /// The columns of the partner's key by which its rows are found.
+    pub key: SmallVec<[usize; 2]>,
+    /// Whether those are all its columns, in order.
+    pub is_whole: bool,
+    /// Absent if those are its primary key.
+    pub list: Option<Box<LinkList>>,
+    /// The columns of the partner's key that are the same for all referrers, and their values.
+    pub fixed: Vec<(usize, Key)>,
+}
+
+pub(super) struct LinkList {
+    pub index: IndexId,
+    /// The earlier part's columns that the index starts with, and how to get them.
+    pub columns: Vec<usize>,
+    pub sketch: Sketch,
+    /// The columns that its rows have, if they are a table's.
+    pub held: Option<Columns>,
+}
+
+impl Link {
+    /// The link of part `nth`, unless no index leads from it.
+    pub fn of(join: &StoredJoin, nth: usize, sources: &[usize], nodes: &Nodes) -> Option<Link> {
+        let key = &join.parts[nth].key;
+        let given = |&column: &usize| {
+            let part = part_with(join, column);
+            (part, &join.parts[part].columns[column - join.start_of(part)])
+        };
+        let given = Vec::from_iter(key.iter().map(given));
+        let fixed = given.iter().enumerate().filter(|(_, (part, _))| *part == 0);
+        let fixed = fixed.filter_map(|(at, (_, expr))| Some((at, Key::of([expr.as_literal()?]))));
+        // A part of the key may be that of very many rows.
+        let is_enough = |places: &Vec<usize>| {
+            let is_given = |at| places.contains(&at) || fixed.clone().any(|(it, _)| it == at);
+            !places.is_empty() && (0..key.len()).all(is_given)
+        };
+        let link = |part, places: Vec<usize>, list| Link {
+            part,
+            is_whole: places.iter().copied().eq(0..key.len()),
+            key: places.into(),
+            list,
+            fixed: fixed.clone().collect(),
+        };
+        let through = |part: usize| {
+            let node = nodes.get(sources[part]);
+            let place = |&column: &usize| {
+                given.iter().position(|(of, expr)| *of == part && expr.as_column() == Some(column))
+            };
+            if let Some(key) = node.primary.iter().map(place).collect::<Option<Vec<_>>>() {
+                return Some(link(part, key, None));
+            }
+            let lead = |index: &Index| Vec::from_iter(index.key_columns().iter().map_while(place));
+            let indexes =
+                nodes.catalog.indexes_of(node.table.id).iter().filter(|index| index.ready);
+            let index = indexes.rev().max_by_key(|index| lead(index).len())?;
+            let key = Some(lead(index)).filter(is_enough)?;
+            let columns = index.columns[..key.len()].to_vec();
+            let lacks = |it: &usize| {
+                !nodes.catalog.holds(index, *it) && !planted::has(Bug::TakeNarrowRowAsWhole)
+            };
+            let held = matches!(node.kind, Kind::Table)
+                .then(|| Columns::without(node.picker.columns.iter().copied().filter(lacks)));
+            let list = LinkList { index: index.id, sketch: node.sketch(&columns), columns, held };
+            Some(link(part, key, Some(list.into())))
+        };
+        (0..nth).rev().filter_map(through).max_by_key(|link| (link.list.is_none(), link.key.len()))
+    }
+
+    /// Whether following it takes a lookup.
+    pub fn is_list(&self) -> bool {
+        self.list.is_some()
+    }
+}
+
+/// For each side, how its rows are listed, unless no index can.
+pub(super) struct PairsPlan(pub [Option<SideList>; 2]);
+
+pub(super) struct SideList {
+    pub index: IndexId,
+    /// Which of the columns that the side is joined on the index starts with.
+    pub key: Vec<usize>,
+}
+
+impl PairsPlan {
+    pub fn new(pairs: &Pairs, sources: &[usize], nodes: &Nodes) -> PairsPlan {
+        PairsPlan([0, 1].map(|nth| {
+            let (node, joined) = (nodes.get(sources[nth]), pairs.sides[nth].joined_columns());
+            let place = |column: &usize| joined.iter().position(|it| it == column);
+            let lead = |index: &Index| Vec::from_iter(index.key_columns().iter().map_while(place));
+            let indexes = nodes.catalog.indexes_of(node.table.id).iter().filter(|it| it.ready);
+            let index = indexes.rev().max_by_key(|index| lead(index).len())?;
+            let key = Some(lead(index)).filter(|key| !key.is_empty())?;
+
+            Some(SideList { index: index.id, key })
+        }))
     }
 }

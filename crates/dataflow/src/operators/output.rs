@@ -7,8 +7,10 @@
 use weir_planted::Bug;
 use weir_types::{Key, PackedRow, Position};
 
-use super::nodes::Sketch;
-use super::work::{Sides, Stop, Work, around};
+use super::arena::Stop;
+use super::columns::Sketch;
+use super::sides::{Sides, around};
+use super::work::Work;
 use crate::keys::{Delta, Patch, Shape};
 use crate::limits::ROW_COST;
 

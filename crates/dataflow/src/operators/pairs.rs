@@ -6,37 +6,16 @@
 //!
 //! A pair too many costs a needless comparison. A pair too few is a wrong answer.
 
-use weir_plan::{Derivation, Index, PairSide, Pairs, Range};
-use weir_types::{IndexId, Key, Position, Row, Value};
+use weir_plan::{Derivation, PairSide, Pairs, Range};
+use weir_types::{Key, Position, Row, Value};
 
-use super::arena::{Region, passes};
-use super::nodes::{Nodes, Sketch};
-use super::work::{Action, Sides, Stop, Task, Work};
+use super::arena::{Region, Stop, passes};
+use super::columns::Sketch;
+use super::nodes::{PairsPlan, SideList};
+use super::sides::Sides;
+use super::state::{Action, Task};
+use super::work::Work;
 use crate::limits::FIRST_LIST_ROWS;
-
-/// For each side, how its rows are listed, unless no index can.
-pub(super) struct Plan([Option<List>; 2]);
-
-struct List {
-    index: IndexId,
-    /// Which of the columns that the side is joined on the index starts with.
-    key: Vec<usize>,
-}
-
-impl Plan {
-    pub fn new(pairs: &Pairs, sources: &[usize], nodes: &Nodes) -> Plan {
-        Plan([0, 1].map(|nth| {
-            let (node, joined) = (nodes.get(sources[nth]), pairs.sides[nth].joined_columns());
-            let place = |column: &usize| joined.iter().position(|it| it == column);
-            let lead = |index: &Index| Vec::from_iter(index.key_columns().iter().map_while(place));
-            let indexes = nodes.catalog.indexes_of(node.table.id).iter().filter(|it| it.ready);
-            let index = indexes.rev().max_by_key(|index| lead(index).len())?;
-            let key = Some(lead(index)).filter(|key| !key.is_empty())?;
-
-            Some(List { index: index.id, key })
-        }))
-    }
-}
 
 /// What is kept of a `row` of a side, if it can be in any pair.
 fn kept(side: &PairSide, row: Option<&[Value]>) -> Result<Option<Row>, Stop> {
@@ -90,14 +69,14 @@ impl<'a> Work<'a> {
     pub(super) fn pair_change(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &PairsPlan,
         change @ (nth, at, key): (usize, Position, &Key),
     ) -> Result<(), Stop> {
         let (sides, on) = (self.kept_sides(number, change)?, &self.pairs(number).sides[nth].on);
         if sides[0] == sides[1] {
             return Ok(());
         }
-        let List { index, key: listed } = plan.0[1 - nth].as_ref().ok_or(Stop::Unknown)?;
+        let SideList { index, key: listed } = plan.0[1 - nth].as_ref().ok_or(Stop::Unknown)?;
         let (other, mut others) =
             (self.graph.node(self.graph.node(number).sources[1 - nth]), Vec::new());
         for row in sides.iter().flatten() {

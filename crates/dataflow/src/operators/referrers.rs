@@ -11,96 +11,18 @@
 //! A row too many costs a needless comparison. A row too few is a wrong answer.
 
 use smallvec::SmallVec;
-use weir_plan::{Index, Range, StoredJoin};
+use weir_plan::Range;
 use weir_planted::Bug;
-use weir_types::{IndexId, Key, PackedRow, Position};
+use weir_types::{Key, PackedRow, Position};
 
-use super::arena::Region;
-use super::flow::{Fact, Question};
-use super::join::{Plan, part_with};
-use super::nodes::{Kind, Nodes, Sketch};
-use super::state::History;
-use super::table::Columns;
-use super::work::{Action, Stop, Task, Work};
+use super::arena::{Region, Stop};
+use super::boundary::{Fact, Question};
+use super::nodes::{JoinPlan, Kind, Link, LinkList};
+use super::state::{Action, History, Task};
+use super::work::Work;
 use crate::limits::{CHANGES_PER_COST, CHANGES_PER_TASK, FIRST_LIST_ROWS, LOOKUP_COST};
-use crate::planted;
-
-/// The way from a partner's row to those of an earlier part.
-pub(super) struct Link {
-    /// The number of that part.
-    part: usize,
-    /// The columns of the partner's key by which its rows are found.
-    key: SmallVec<[usize; 2]>,
-    /// Whether those are all its columns, in order.
-    is_whole: bool,
-    /// Absent if those are its primary key.
-    list: Option<Box<List>>,
-    /// The columns of the partner's key that are the same for all referrers, and their values.
-    fixed: Vec<(usize, Key)>,
-}
-
-struct List {
-    index: IndexId,
-    /// The earlier part's columns that the index starts with, and how to get them.
-    columns: Vec<usize>,
-    sketch: Sketch,
-    /// The columns that its rows have, if they are a table's.
-    held: Option<Columns>,
-}
 
 impl Link {
-    /// The link of part `nth`, unless no index leads from it.
-    pub fn of(join: &StoredJoin, nth: usize, sources: &[usize], nodes: &Nodes) -> Option<Link> {
-        let key = &join.parts[nth].key;
-        let given = |&column: &usize| {
-            let part = part_with(join, column);
-            (part, &join.parts[part].columns[column - join.start_of(part)])
-        };
-        let given = Vec::from_iter(key.iter().map(given));
-        let fixed = given.iter().enumerate().filter(|(_, (part, _))| *part == 0);
-        let fixed = fixed.filter_map(|(at, (_, expr))| Some((at, Key::of([expr.as_literal()?]))));
-        // A part of the key may be that of very many rows.
-        let is_enough = |places: &Vec<usize>| {
-            let is_given = |at| places.contains(&at) || fixed.clone().any(|(it, _)| it == at);
-            !places.is_empty() && (0..key.len()).all(is_given)
-        };
-        let link = |part, places: Vec<usize>, list| Link {
-            part,
-            is_whole: places.iter().copied().eq(0..key.len()),
-            key: places.into(),
-            list,
-            fixed: fixed.clone().collect(),
-        };
-        let through = |part: usize| {
-            let node = nodes.get(sources[part]);
-            let place = |&column: &usize| {
-                given.iter().position(|(of, expr)| *of == part && expr.as_column() == Some(column))
-            };
-            if let Some(key) = node.primary.iter().map(place).collect::<Option<Vec<_>>>() {
-                return Some(link(part, key, None));
-            }
-            let lead = |index: &Index| Vec::from_iter(index.key_columns().iter().map_while(place));
-            let indexes =
-                nodes.catalog.indexes_of(node.table.id).iter().filter(|index| index.ready);
-            let index = indexes.rev().max_by_key(|index| lead(index).len())?;
-            let key = Some(lead(index)).filter(is_enough)?;
-            let columns = index.columns[..key.len()].to_vec();
-            let lacks = |it: &usize| {
-                !nodes.catalog.holds(index, *it) && !planted::has(Bug::TakeNarrowRowAsWhole)
-            };
-            let held = matches!(node.kind, Kind::Table)
-                .then(|| Columns::without(node.picker.columns.iter().copied().filter(lacks)));
-            let list = List { index: index.id, sketch: node.sketch(&columns), columns, held };
-            Some(link(part, key, Some(list.into())))
-        };
-        (0..nth).rev().filter_map(through).max_by_key(|link| (link.list.is_none(), link.key.len()))
-    }
-
-    /// Whether following it takes a lookup.
-    pub fn is_list(&self) -> bool {
-        self.list.is_some()
-    }
-
     /// What the earlier part's rows have if they refer to the partner with `key`, unless none can.
     fn key_for(&self, key: Key) -> Option<Key> {
         if self.is_whole && self.fixed.is_empty() {
@@ -117,7 +39,7 @@ impl Link {
 
 impl Work<'_> {
     /// Gives a join a task for each changed row that a later change may have to be followed to.
-    pub(super) fn list_newcomers(&mut self, number: usize, plan: &Plan) {
+    pub(super) fn list_newcomers(&mut self, number: usize, plan: &JoinPlan) {
         let mut latest = Position(0);
         for (nth, part) in plan.parts.iter().enumerate().skip(1).rev() {
             // A change to a later part may reach this one.
@@ -137,11 +59,11 @@ impl Work<'_> {
     pub(super) fn note_newcomer(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &JoinPlan,
         (nth, at, key): (usize, Position, &Key),
     ) -> Result<(), Stop> {
         let link = plan.parts[nth].link.as_ref().expect("it has a task");
-        let List { columns, sketch, .. } = link.list.as_deref().expect("for a list");
+        let LinkList { columns, sketch, .. } = link.list.as_deref().expect("for a list");
         let source = self.graph.node(number).sources[link.part];
         if let [Some(row), _] = self.sketches(source, (key, [at; 2]), sketch)? {
             self.hold(key, None);
@@ -158,7 +80,7 @@ impl Work<'_> {
     pub(super) fn reach(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &JoinPlan,
         (nth, at, key): (usize, Position, Key),
     ) {
         if nth == 0 {
@@ -205,7 +127,7 @@ impl Work<'_> {
     pub(super) fn reach_referrers(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &JoinPlan,
         (nth, at, key): (usize, Position, &Key),
     ) -> Result<(), Stop> {
         // A NULL may also be that of a partner which is missing, and no index has those.
@@ -243,7 +165,7 @@ impl Work<'_> {
     fn reach_by_upquery(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &JoinPlan,
         (nth, at, key): (usize, Position, &Key),
     ) -> Result<(), Stop> {
         let (node, most) = (self.graph.node(number), self.most_rows(number));

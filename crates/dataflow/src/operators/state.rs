@@ -5,12 +5,53 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use weir_types::{HashMap, HashSet, Key, Position};
+use weir_types::{HashMap, HashSet, Key, PackedRows, Position};
 
-use super::flow::Patches;
-use super::table::Columns;
-use super::work::{Known, Task};
+use super::boundary::{Fact, Patches, Question};
+use super::columns::Columns;
+use super::sides::Known;
 use crate::keys::Difference;
+
+/// What an operator does about one row that may have changed.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Action {
+    /// It takes in the row, which is of the source with this number.
+    Change(usize),
+    /// It notes which row of the part with this number the row now refers to.
+    Newcomer(usize),
+    /// It finds those that refer to the row, which is of the part with this number.
+    Referrers(usize),
+    /// It tells its cells of the row, which is its own.
+    Output,
+}
+
+#[derive(Debug)]
+pub(super) enum Task {
+    /// Some changed rows of a table: the numbers of that source, of a step, and of the first row.
+    Rows(usize, usize, usize),
+    /// An action for each row that a node has touched: the node's number, and that of the first row.
+    Each(Action, usize, usize),
+    One(Action, Position, Key),
+    /// The move of the window time at the step with this number.
+    Tick(usize),
+    /// A row that may cross the edge of a window: the numbers of a step and a timeline, and its depth in that.
+    Crossing((usize, usize, usize), Key),
+}
+
+pub(super) type Pages = SmallVec<[PackedRows; 1]>;
+
+#[derive(Default)]
+pub(super) struct Facts {
+    pub known: HashMap<Question, Option<Fact>>,
+    /// What some of them have cost, until an operator has paid that.
+    pub bills: HashMap<Question, u64>,
+    /// What the task at hand has paid of that.
+    pub paid: u64,
+    /// Whether that task has looked anything up.
+    pub has_looked_up: bool,
+    pub unasked: Vec<Question>,
+    pub is_any_new: bool,
+}
 
 /// One row, before the entries and after each of its changes that is known so far.
 pub(super) struct History {

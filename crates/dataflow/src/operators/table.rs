@@ -3,86 +3,18 @@
 //! An entry has each changed row before and after, so a table's cells are patched with no lookup. A row is tested
 //! by the digest of a key's first column, and one that no cell wants is never decoded.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use smallvec::SmallVec;
-use weir_plan::{ChangedRows, Table};
-use weir_types::{Key, PackedRow, Position, Value, fuel};
+use weir_plan::ChangedRows;
+use weir_types::{Key, Position, fuel};
 
-use super::arena::{Arena, Region, RowRef};
-use super::flow::Kept;
+use super::arena::{Region, Stop};
+use super::boundary::Kept;
 use super::nodes::Kind;
-use super::state::History;
-use super::work::{Action, Stop, Task, Work};
+use super::state::{Action, History, Task};
+use super::work::Work;
 use crate::keys::{Delta, Patch, Shape};
 use crate::limits::{CHANGES_PER_COST, CHANGES_PER_TASK, ROWS_PER_TASK, TESTS_PER_COST};
-
-/// A set of a table's columns. The last bit stands for all from the 64th on.
-#[derive(Clone, Copy)]
-pub(super) struct Columns(u64);
-
-impl Columns {
-    pub const ALL: Columns = Columns(u64::MAX);
-
-    /// At least these.
-    pub fn of(columns: impl Iterator<Item = usize>) -> Columns {
-        Columns(columns.fold(0, |all, column| all | 1 << column.min(63)))
-    }
-
-    /// At most all but these.
-    pub fn without(columns: impl Iterator<Item = usize>) -> Columns {
-        Columns(!Columns::of(columns).0)
-    }
-
-    #[inline]
-    pub fn cover(self, wanted: Columns) -> bool {
-        wanted.0 & !self.0 == 0
-    }
-}
-
-/// Unpacks some columns of a table's rows, and leaves the others NULL.
-pub(super) struct Picker {
-    pub columns: SmallVec<[usize; 4]>,
-    missing: Vec<Value>,
-}
-
-impl Picker {
-    pub fn new(table: &Table, columns: impl IntoIterator<Item = usize>) -> Picker {
-        Picker {
-            columns: SmallVec::from_iter(BTreeSet::from_iter(columns)),
-            missing: table.columns.iter().map(|column| column.missing.clone()).collect(),
-        }
-    }
-
-    pub fn append(&self, packed: &[u8], values: &mut Vec<Value>) {
-        let start = values.len();
-        values.resize_with(start + self.columns.last().map_or(0, |last| last + 1), || Value::Null);
-        let row = &mut values[start..];
-        PackedRow::locate(packed, &self.columns, |column, value| match value {
-            Some((value, _)) => value.unpack_into(&mut row[column]),
-            None => row[column] = self.missing[column].clone(),
-        });
-    }
-
-    #[inline]
-    pub fn unpack(&self, packed: &[u8], arena: &mut Arena, region: Region) -> RowRef {
-        arena.add(region, |values| self.append(packed, values))
-    }
-
-    /// The key made of any `columns` of a row.
-    #[inline]
-    pub fn key(&self, packed: &[u8], columns: &[usize]) -> Key {
-        let mut key = Key::EMPTY;
-        for &column in columns {
-            match PackedRow::column_of(packed, column) {
-                Some(value) => key.push_packed(value),
-                None => key.push(&self.missing[column]),
-            }
-        }
-        key
-    }
-}
 
 /// Adds the patches that some of the `rows` which changed `at` a position make for the cells of `shape`.
 pub fn patches_of(

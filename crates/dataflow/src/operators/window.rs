@@ -6,68 +6,18 @@
 //!
 //! A value that has no origin, such as a time plus a partner's interval, is found by scanning the source.
 
-use weir_expr::{Comparison, SortKey};
-use weir_plan::{Catalog, Edge, Groups, Index, Origin, Range};
+use weir_expr::Comparison;
+use weir_plan::{Edge, Groups, Range};
 use weir_planted::Bug;
-use weir_types::{HashSet, IndexId, Key, PackedRow, Position, TableId, Value};
+use weir_types::{HashSet, IndexId, Key, PackedRow, Position, Value};
 
-use super::arena::{Region, RowRef};
-use super::flow::{Fact, Question};
-use super::groups::Plan;
-use super::lookups::Pages;
-use super::nodes::{Kind, Nodes};
-use super::table::Picker;
-use super::work::{Stop, Task, Work};
+use super::arena::{Region, RowRef, Stop};
+use super::boundary::{Fact, Question};
+use super::nodes::{GroupsPlan, Kind, Timeline};
+use super::state::{Pages, Task};
+use super::work::Work;
 use crate::limits::{LIST_PAGE_ROWS, LOOKAHEAD_MICROS, STRETCH_ROWS};
 use crate::planted;
-
-/// An index in which to find the rows that cross an edge.
-pub(super) struct Timeline {
-    index: IndexId,
-    /// The way from the source down to its table: each node, and which of its sources comes next. It is empty if the
-    /// index has the source's own rows.
-    pub path: Vec<(usize, usize)>,
-    primary: Vec<usize>,
-    picker: Picker,
-}
-
-impl Timeline {
-    /// Those that together have all such rows for `groups`, of whose source some columns are `read`.
-    pub fn all(groups: &Groups, read: &[usize], nodes: &Nodes) -> Option<Vec<Timeline>> {
-        let (catalog, column) = (&*nodes.catalog, groups.window.as_ref()?.column);
-        let of_origin = |origin: Origin| {
-            let (need, mut number) = (origin.need(catalog)?, nodes.number_of(groups.source)?);
-            let down = |&nth: &usize| {
-                let source = nodes.get(number).sources[nth];
-                (std::mem::replace(&mut number, source), nth)
-            };
-            let path = origin.path.iter().map(down).collect();
-            Some(Timeline { path, ..Timeline::of((need.table, need.next?), &[], catalog)? })
-        };
-        let origins =
-            groups.origins_of_window(catalog).filter(|_| catalog.is_virtual(groups.source));
-        origins
-            .and_then(|origins| origins.into_iter().map(of_origin).collect())
-            .or_else(|| Some(vec![Timeline::of((groups.source, column), read, catalog)?]))
-    }
-
-    fn of(
-        (table, column): (TableId, usize),
-        read: &[usize],
-        catalog: &Catalog,
-    ) -> Option<Timeline> {
-        let fits = |index: &Index| {
-            index.ready
-                && index.sort_key(index.columns[0]) == SortKey::ascending(column)
-                && read.iter().all(|&column| catalog.holds(index, column))
-        };
-        let index = catalog.indexes_of(table).iter().find(|index| fits(index))?.id;
-        let table = catalog.table(table)?;
-        let primary = catalog.primary_key(table).columns.clone();
-        let picker = Picker::new(table, read.iter().chain(&primary).copied());
-        Some(Timeline { index, path: Vec::new(), primary, picker })
-    }
-}
 
 /// The least sort key of a row that is on the upper side of an `edge`, when that is at `place`.
 fn start_of(edge: &Edge, place: &Value) -> Result<Key, Stop> {
@@ -102,7 +52,7 @@ impl Work<'_> {
     pub(super) fn count_crossing(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &GroupsPlan,
         step: usize,
     ) -> Result<(), Stop> {
         let window = plan.groups.window.as_ref().expect("it has a tick");
@@ -176,7 +126,7 @@ impl Work<'_> {
     pub(super) fn follow_crossing(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &GroupsPlan,
         (step, line, depth): (usize, usize, usize),
         key: &Key,
     ) -> Result<(), Stop> {
@@ -225,7 +175,7 @@ impl Work<'_> {
     fn count_move(
         &mut self,
         number: usize,
-        plan: &Plan,
+        plan: &GroupsPlan,
         row: RowRef,
         edges: [&[Value]; 2],
         at: Position,

@@ -6,84 +6,13 @@
 use weir_log::Step;
 use weir_types::{Key, Position, fuel};
 
-use super::arena::{Arena, RowRef};
-use super::flow::Kept;
+use super::arena::{Arena, RowRef, Stop};
+use super::boundary::{Allowance, Kept};
 use super::gate::Tester;
 use super::graph::Graph;
-use super::lookups::Facts;
 use super::nodes::Kind;
-use super::state::{History, Phase, State, States};
+use super::state::{Action, Facts, History, Phase, State, States, Task};
 use crate::limits::{CHANGES_PER_COST, CHANGES_PER_TASK, COST_FUEL, SPARED_FLOW_SHARE};
-
-/// Why a row cannot be given.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Stop {
-    /// A question has yet to be answered.
-    Waiting,
-    /// An expression fails, or a lookup has.
-    Unknown,
-}
-
-pub(super) type Known = Result<Option<RowRef>, Stop>;
-
-/// A row at two positions.
-pub(super) type Sides = [Option<RowRef>; 2];
-
-/// Those, if both are known. What either lacks has been asked for.
-#[inline]
-pub(super) fn both(sides: [Known; 2]) -> Result<Sides, Stop> {
-    match sides {
-        [Ok(old), Ok(new)] => Ok([old, new]),
-        [Err(Stop::Unknown), _] | [_, Err(Stop::Unknown)] => Err(Stop::Unknown),
-        _ => Err(Stop::Waiting),
-    }
-}
-
-/// The rows that there are at either position, each once.
-#[inline]
-pub(super) fn distinct([old, new]: Sides) -> impl Iterator<Item = RowRef> {
-    old.into_iter().chain(new.filter(|_| new != old))
-}
-
-/// The positions before a change and after it.
-#[inline]
-pub(super) fn around(at: Position) -> [Position; 2] {
-    [Position(at.0 - 1), at]
-}
-
-/// What an operator does about one row that may have changed.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Action {
-    /// It takes in the row, which is of the source with this number.
-    Change(usize),
-    /// It notes which row of the part with this number the row now refers to.
-    Newcomer(usize),
-    /// It finds those that refer to the row, which is of the part with this number.
-    Referrers(usize),
-    /// It tells its cells of the row, which is its own.
-    Output,
-}
-
-#[derive(Debug)]
-pub(super) enum Task {
-    /// Some changed rows of a table: the numbers of that source, of a step, and of the first row.
-    Rows(usize, usize, usize),
-    /// An action for each row that a node has touched: the node's number, and that of the first row.
-    Each(Action, usize, usize),
-    One(Action, Position, Key),
-    /// The move of the window time at the step with this number.
-    Tick(usize),
-    /// A row that may cross the edge of a window: the numbers of a step and a timeline, and its depth in that.
-    Crossing((usize, usize, usize), Key),
-}
-
-/// What following some entries may cost each operator, beyond the [worth](Kept::worth) of its cells, and the memory that all
-/// may hold.
-#[derive(Clone, Copy)]
-pub struct Allowance {
-    pub cost: u64,
-    pub bytes: usize,
-}
 
 /// A flow, while it works for one operator.
 pub(super) struct Work<'a> {

@@ -19,9 +19,9 @@ use weir_types::{
 };
 
 use self::model::{BADGES, Database, KARMA, POISON, RANKING, STORIES, TABLES, TALLIES, VOTES};
-use super::flow::{Fact, Finished, Flow, Kept, Question};
+use super::boundary::{Allowance, Fact, Finished, Kept, Question};
+use super::flow::Flow;
 use super::graph::Graph;
-use super::work::Allowance;
 use crate::cells::{Effect, Head, Live, Retention};
 use crate::hints::Hints;
 use crate::keys::{Filter, Part, Patch, Probe, Shape};

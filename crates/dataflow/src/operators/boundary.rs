@@ -1,0 +1,100 @@
+//! What passes between a flow and its caller: what it reads of the cells, the lookups that it asks for, and its patches.
+
+use smallvec::SmallVec;
+use weir_plan::{Prefix, Range};
+use weir_types::{Digest, IndexId, Key, PackedRows, Position, TableId, Value};
+
+use crate::keys::{Patch, Probe, Shape};
+
+/// What a flow needs to know of the cells.
+pub trait Kept {
+    /// Whether a key with this digest may have a cell, in the shape with this `probe`. It may have changed up to `at`.
+    fn may_have(&self, probe: Probe, digest: Digest, at: Position) -> bool;
+
+    /// The last place in the order of `shape` at which anything wants the rows of a key that it [may have](Self::may_have).
+    fn floor(&self, shape: &Shape, key: &Key) -> Option<Key>;
+
+    /// The group with a primary `key` `at` a position, or that there is none, if a cell of `shape` has all the groups that it
+    /// could be among.
+    fn listed_group(&self, shape: &Shape, key: &Key, at: Position) -> Option<PackedRows>;
+
+    /// What computing the cells of a materialization again would cost.
+    fn worth(&self, _: TableId) -> u64 {
+        0
+    }
+
+    /// Says that some keys of an index will soon be asked for.
+    fn prefetch(&self, _: IndexId, _: &[&Key]) {}
+
+    /// Whether it is one key that is being moved to another position. Its own groups are then not looked up for
+    /// their extremes, which would take moving it.
+    fn is_private(&self) -> bool {
+        false
+    }
+
+    /// Whether only the lookups are wanted, and no patch.
+    fn is_rehearsal(&self) -> bool {
+        false
+    }
+
+    /// The first rows of a range `at` a position, if they can be had without waiting.
+    fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix>;
+}
+
+/// Something that must be looked up.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Question {
+    /// The row that has a primary key, before the flow's entries.
+    Row(Range),
+    /// All the rows of a range at a position, unless they are more than so many.
+    List(Range, Position, usize),
+    /// That the first rows of a span be at hand, from before the flow's entries on. It has no answer.
+    Ahead(Range),
+    /// The primary keys of the rows of a join that have a key for the part with this number, at a position, unless
+    /// they are more than so many.
+    Referrers(TableId, usize, Key, Position, usize),
+    /// The value of the `min` or `max` with this number, for a group at a position.
+    Extreme(TableId, usize, Key, Position),
+}
+
+/// The answer to a [`Question`].
+#[derive(Clone, Debug)]
+pub enum Fact {
+    /// The rows, in pages.
+    Rows(SmallVec<[PackedRows; 1]>),
+    Extreme(Value),
+    /// There is none to be had.
+    Unknown,
+}
+
+/// What the entries mean for the cells of one shape.
+#[derive(Default)]
+pub struct Patches {
+    pub all: Vec<Patch>,
+    /// Some keys, and how many changes to each were worked out only to be below its floor.
+    pub below_floor: Vec<(Key, usize)>,
+}
+
+impl Patches {
+    /// How many rows have been worked out.
+    pub fn rows(&self) -> usize {
+        self.all.len() + self.below_floor.iter().map(|(_, rows)| rows).sum::<usize>()
+    }
+}
+
+/// All that the entries mean for the cells of one table.
+pub struct Finished {
+    pub table: TableId,
+    /// The patches of each shape. They are absent if it cannot be told which keys have changed.
+    pub patches: Option<Vec<Patches>>,
+    /// What following the entries has cost.
+    pub cost: u64,
+}
+
+/// What following some entries may cost each operator, beyond the [worth](Kept::worth) of its cells, and the memory that all
+/// may hold.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    pub cost: u64,
+    pub bytes: usize,
+}
