@@ -10,8 +10,9 @@ use async_trait::async_trait;
 use weir_plan::{Range, Route, RowOrder};
 use weir_types::Result;
 
+use super::helpers::Portion;
 use super::limits::{FIRST_RACED_ROWS, LOOKUP_COST, MAX_RACED_ROWS, RACED_ROWS_PER_ROUND};
-use super::replay::{Piece, Pieces, Portion, Probe, Replay};
+use super::replay::{Piece, Pieces, Probe, Replay};
 
 pub(super) fn open(routes: &[Arc<Route>; 2], probes: Vec<Probe>) -> Box<dyn Pieces> {
     Box::new(Either { routes: routes.clone(), undecided: probes, chosen: Vec::new() })

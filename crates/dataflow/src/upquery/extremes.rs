@@ -8,8 +8,9 @@ use weir_plan::{Derivation, Groups, Prefix, Range, RowOrder};
 use weir_planted::Bug;
 use weir_types::{Key, Result, Row, SqlState, TableId, Value};
 
+use super::Upquerier;
 use super::limits::{EXTREME_ROWS, LOOKUP_COST};
-use super::{Outcome, Upquerier};
+use super::outcome::Outcome;
 use crate::planted;
 
 impl Upquerier<'_> {

@@ -11,12 +11,12 @@ use weir_expr::Expr;
 use weir_plan::{Carried, Derivation, Found, Reduce, Route, Selection, Way};
 use weir_types::{Key, Lease, PackedRow, PackedRows, Packer, Result, ShardId};
 
+use super::helpers::{Helpers, Portion};
 use super::limits::{
     LEAST_PORTION_BYTES, LEAST_SCATTERED_ROWS, MAX_PORTION_BYTES, PORTION_ROWS, SCATTER_SHARE,
     SCATTERED_ROWS_PER_WORKER,
 };
-use super::replay::{Piece, Pieces, Portion, Probe, Replay};
-use super::scatter::Helpers;
+use super::replay::{Piece, Pieces, Probe, Replay};
 
 /// The number of no worker.
 const HERE: usize = usize::MAX;

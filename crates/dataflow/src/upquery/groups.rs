@@ -14,8 +14,9 @@ use async_trait::async_trait;
 use weir_plan::{Derivation, Found, Group, Route, Way};
 use weir_types::{Key, Lease, Result, Row, ShardId};
 
+use super::helpers::Portion;
 use super::limits::{BATCH_ROWS, LEAST_GROUPS_SHARE};
-use super::replay::{Lane, Piece, Pieces, Portion, Probe, Replay, Rows};
+use super::replay::{Lane, Piece, Pieces, Probe, Replay, Rows};
 
 const ALL_HASHES: RangeInclusive<u64> = 0..=u64::MAX;
 

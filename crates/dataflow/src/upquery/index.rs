@@ -12,8 +12,9 @@ use weir_exec::Uncommitted;
 use weir_plan::{Access, Derivation, Found, Lookup, Range, Route, Selection, Target, Way};
 use weir_types::{Key, Lease, Result, Row, ShardId, blocking};
 
+use super::helpers::Portion;
 use super::limits::{FIRST_SHARDS, LEAST_SORTED_LOOKUPS, LOOKUP_COST, MAX_LOOKUPS, ROUND_BYTES};
-use super::replay::{Lane, Piece, Pieces, Portion, Probe, Replay, pinned, select, selection_of};
+use super::replay::{Lane, Piece, Pieces, Probe, Replay, pinned, select, selection_of};
 
 pub(super) struct Lookups {
     route: Arc<Route>,

@@ -8,15 +8,19 @@
 //! expression fails has [`Failed`](Outcome::Failed), and the rest of the batch goes on.
 
 mod allowance;
+mod best;
 mod either;
 mod extremes;
 mod fan_out;
 mod feed;
 mod groups;
 mod head;
+mod helpers;
 mod index;
 mod join;
 mod limits;
+mod open;
+mod outcome;
 mod pairs;
 mod replay;
 mod routes;
@@ -32,56 +36,15 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
 use weir_exec::{Materializations, Page, Snapshot, Sources, Uncommitted};
-use weir_plan::{Catalog, Derivation, Lookup, Prefix, Range, unfit};
+use weir_plan::{Catalog, Derivation, Lookup, Prefix, Range};
 use weir_types::{Budget, Key, Result, Row, TableId, Value};
 
+pub use self::helpers::{Helpers, Reduced, Task};
 use self::limits::MAX_CATALOGS;
+pub use self::outcome::Outcome;
 use self::replay::{Probe, Replay, Reuse};
 use self::routes::Routes;
-pub use self::scatter::{Helpers, Reduced, Task};
-
-/// What became of one key.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome<T> {
-    /// It was computed.
-    Done {
-        /// What was asked for.
-        value: T,
-        /// The rows that were read for it, with 16 more for each lookup.
-        cost: u64,
-    },
-    /// It would cost more than was allowed.
-    Heavy,
-    /// An expression failed, perhaps for a row that the key's reader is not to know of.
-    Failed,
-}
-
-impl<T> Outcome<T> {
-    /// The same, with another value.
-    pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Outcome<U> {
-        match self {
-            Outcome::Done { value, cost } => Outcome::Done { value: change(value), cost },
-            Outcome::Heavy => Outcome::Heavy,
-            Outcome::Failed => Outcome::Failed,
-        }
-    }
-
-    /// The value and its cost, if it was computed.
-    pub fn done(self) -> Option<(T, u64)> {
-        let Outcome::Done { value, cost } = self else { return None };
-        Some((value, cost))
-    }
-
-    /// The value, or the error on which a statement does without its materializations.
-    pub fn into_result(self) -> Result<T> {
-        match self {
-            Outcome::Done { value, .. } => Ok(value),
-            Outcome::Heavy | Outcome::Failed => Err(unfit()),
-        }
-    }
-}
 
 /// A worker's routes, for the latest few versions of the catalog that it has used.
 #[derive(Default)]
@@ -130,7 +93,7 @@ struct Upquery<'a> {
 
 impl<'a> Upquery<'a> {
     fn replay(self, keys: usize, max_cost: Option<u64>) -> Replay<'a> {
-        Replay::new(self, keys, max_cost)
+        Replay::new(self.sources, self.transaction, self.helpers, keys, max_cost)
     }
 
     async fn heads(self, ranges: &[Range], max_cost: Option<u64>) -> Result<Vec<Outcome<Prefix>>> {

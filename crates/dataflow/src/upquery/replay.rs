@@ -12,15 +12,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use async_trait::async_trait;
-use serde::{Deserialize, Serialize};
 use weir_exec::{Sources, Uncommitted};
 use weir_expr::{Context, Expr};
-use weir_plan::{Carried, Found, Reduce, Route, Selection, Way, in_turn};
-use weir_types::{PackedRows, Result, Row, ShardId, Value, fuel};
+use weir_plan::{Carried, Found, Reduce, Route, Selection, in_turn};
+use weir_types::{Result, Row, Value, fuel};
 
+use super::helpers::{Helpers, Portion};
 use super::limits::{KEPT_ROW_FACTOR, LOOKUP_COST, ROW_FUEL, SLICE_ROWS};
-use super::scatter::{Helpers, Scatter};
-use super::{Outcome, Upquery, either, fan_out, feed, groups, index, join, pairs, select};
+use super::outcome::Outcome;
 
 /// What the operators of one batch share.
 pub(super) struct Replay<'a> {
@@ -50,23 +49,6 @@ pub(super) struct Probe {
     pub owner: usize,
     pub values: Vec<Value>,
     pub portion: Portion,
-}
-
-/// Which of a probe's rows are wanted.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Portion {
-    All,
-    /// The share of a shard. Those of all shards add up to all rows.
-    Shard(ShardId),
-    /// Those that come from these rows of its [feed]. It is the only probe.
-    Rows(PackedRows),
-}
-
-impl Portion {
-    /// Whether it has the rows that are the share of `shard`.
-    pub fn has(&self, shard: ShardId) -> bool {
-        !matches!(self, Portion::Shard(own) if *own != shard)
-    }
 }
 
 /// From where a row that is wanted by its primary key may be taken, rather than computed.
@@ -121,8 +103,13 @@ impl Probe {
 }
 
 impl<'a> Replay<'a> {
-    pub fn new(upquery: Upquery<'a>, owners: usize, max_cost: Option<u64>) -> Replay<'a> {
-        let Upquery { sources, transaction, helpers, .. } = upquery;
+    pub fn new(
+        sources: Sources<'a>,
+        transaction: Option<&'a Uncommitted>,
+        helpers: Option<&'a dyn Helpers>,
+        owners: usize,
+        max_cost: Option<u64>,
+    ) -> Replay<'a> {
         let helpers = helpers.filter(|_| transaction.is_none());
         let owners = (0..owners).map(|_| Owner::default()).collect();
         let max_cost = max_cost.unwrap_or(u64::MAX);
@@ -162,38 +149,6 @@ impl<'a> Replay<'a> {
     /// The replay that it is within, and the owner there that `owner` is within.
     pub fn outer_of(&self, owner: usize) -> Option<(&Replay<'a>, usize)> {
         Some((self.outer?, self.owners[owner].outer))
-    }
-
-    /// Begins to follow `route`. Rows of a materialization are taken from whoever has them.
-    pub fn open(&self, route: &Arc<Route>, probes: Vec<Probe>) -> Box<dyn Pieces> {
-        self.open_as(route, probes, Reuse::Keepers)
-    }
-
-    /// Likewise, for the rows that no cell has.
-    pub fn open_uncached(&self, route: &Arc<Route>, probes: Vec<Probe>) -> Box<dyn Pieces> {
-        self.open_as(route, probes, Reuse::Nothing)
-    }
-
-    pub fn open_as(&self, route: &Arc<Route>, probes: Vec<Probe>, reuse: Reuse) -> Box<dyn Pieces> {
-        if let [Probe { portion: Portion::Rows(rows), .. }] = &probes[..]
-            && feed::first_input(route).is_none()
-        {
-            return Box::new(feed::Dealt(Some(rows.clone())));
-        }
-        if matches!(route.selection.reduce, Reduce::Aggregate { .. })
-            && let Some(scatter) = Scatter::new(route, &probes, self)
-        {
-            return Box::new(scatter);
-        }
-        let operator: select::Open = match &route.way {
-            Way::Index(_) => return Box::new(index::Lookups::new(route.clone(), probes, self)),
-            Way::Referrers(_) | Way::Each(_) => return fan_out::open(route.clone(), probes, self),
-            Way::Groups(_) => groups::open,
-            Way::Join(_) => join::open,
-            Way::Pairs(_) => pairs::open,
-            Way::Either(routes) => return either::open(routes, probes),
-        };
-        Box::new(select::Selecting::new((route.clone(), operator), probes, reuse, self))
     }
 
     pub fn charge(&self, owner: usize, cost: u64) {

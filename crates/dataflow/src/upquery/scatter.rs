@@ -11,84 +11,22 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::future::BoxFuture;
-use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use weir_cluster::WorkerId;
-use weir_plan::{Found, Group, Range, Route, Way};
+use weir_plan::{Found, Group, Route, Way};
 use weir_planted::Bug;
-use weir_types::{HashMap, Key, PackedRows, Result, ShardId, Value};
+use weir_types::{HashMap, Key, Result};
 
+use super::Upquerier;
+use super::best::Best;
 use super::feed::Feed;
-use super::head::Best;
+use super::helpers::{Portion, Reduced, Task};
 use super::limits::{
     LEAST_HALVED_ROWS, LEAST_REDUCED_BYTES, MAX_REDUCED_BYTES, PORTIONS_PER_WORKER, REDUCED_SHARE,
-    ROUTE_BYTES, SCATTER_SHARE,
+    SCATTER_SHARE,
 };
-use super::replay::{Piece, Pieces, Portion, Probe, Replay};
-use super::{Outcome, Upquerier};
-
-/// The workers that an upquery can be scattered over.
-pub trait Helpers: Send + Sync {
-    /// Deals each shard to one of its replicas, or to none if all are down.
-    fn deal(&self) -> Vec<(Option<WorkerId>, Vec<ShardId>)>;
-
-    /// Has a worker, which may be this one, do a task. Gives nothing if it has not, for whatever reason.
-    fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Outcome<Reduced>>>;
-
-    /// The most that a key may cost before it is better asked of its keepers.
-    fn max_light_cost(&self) -> u64;
-
-    /// If a test wants short lists scattered too: the rows in the first portions, and the most bytes that come back for one.
-    fn forced_sizes(&self) -> Option<(usize, usize)>;
-}
-
-/// One portion of an upquery.
-#[derive(Serialize, Deserialize)]
-pub struct Task {
-    route: Arc<Route>,
-    values: Vec<Value>,
-    portion: Portion,
-    /// Unless the route makes groups: the range whose first rows are wanted, and the sort key from which none is.
-    head: Option<(Range, Option<Key>)>,
-    max_bytes: usize,
-}
-
-/// What a portion comes to.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Reduced {
-    groups: Vec<Group>,
-    /// All its rows before the sort key `edge`, and how many it has in all.
-    pub(super) rows: PackedRows,
-    pub(super) edge: Option<Key>,
-    pub(super) seen: usize,
-}
-
-impl Task {
-    /// The table or the materialization whose rows it reduces.
-    pub fn table(&self) -> weir_types::TableId {
-        self.route.table.id
-    }
-
-    /// A number that the tasks of one materialization share, whatever their keys.
-    pub fn kind(&self) -> u64 {
-        let Route { table, pins, selection, .. } = &*self.route;
-        std::hash::BuildHasher::hash_one(
-            &weir_types::FixedState::default(),
-            (table.id, pins, selection),
-        )
-    }
-
-    /// Whether it is of a whole shard, and so may be long.
-    pub fn is_scan(&self) -> bool {
-        matches!(self.portion, Portion::Shard(_))
-    }
-
-    /// About the memory that it takes.
-    pub fn size(&self) -> usize {
-        ROUTE_BYTES + if let Portion::Rows(rows) = &self.portion { rows.heap_size() } else { 0 }
-    }
-}
+use super::outcome::Outcome;
+use super::replay::{Piece, Pieces, Probe, Replay};
 
 pub(super) enum Gathered {
     /// Some of a portion that is being computed here.

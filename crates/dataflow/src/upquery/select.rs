@@ -13,10 +13,11 @@ use weir_plan::{Found, Range, Route, Selection, Way};
 use weir_planted::Bug;
 use weir_types::{Key, PackedRow, Result, Row, SqlState, blocking};
 
-use super::Outcome;
 use super::allowance::Allowance;
+use super::helpers::Portion;
+use super::outcome::Outcome;
 use super::replay::{
-    Owner, Piece, Pieces, Portion, Probe, Replay, Reuse, Rows, pinned, select, selection_of,
+    Owner, Piece, Pieces, Probe, Replay, Reuse, Rows, pinned, select, selection_of,
 };
 
 /// Opens the operator that computes the rows.

@@ -10,8 +10,9 @@ use weir_exec::Uncommitted;
 use weir_plan::{Prefix, Range};
 use weir_types::Result;
 
+use super::Upquery;
 use super::limits::{FEW_WRITES, MAX_COST_IN_TRANSACTION};
-use super::{Outcome, Upquery};
+use super::outcome::Outcome;
 
 impl<'a> Upquery<'a> {
     /// The first rows of each range, as `transaction` sees them.
