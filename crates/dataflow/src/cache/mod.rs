@@ -4,43 +4,18 @@
 //! out of the processor's, so whoever has several keys to look up should [prefetch](Cache::prefetch) them together.
 
 mod section;
+mod weigh;
 
-use std::hash::{BuildHasher, Hash};
+use std::hash::Hash;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use weir_types::{CACHE_LINE, prefetch, prefetch_to_write};
 
 use self::section::Section;
+pub use self::section::hash_of;
+pub use self::weigh::Weigh;
 use crate::limits::{MAX_SECTIONS, MIN_SECTION_BYTES};
-
-/// Something that knows how many bytes it points to.
-pub trait Weigh {
-    /// Those bytes.
-    fn heap_size(&self) -> usize;
-
-    /// Where those of them start that a reader will want first.
-    fn address(&self) -> Option<usize> {
-        None
-    }
-
-    /// Whether it has lately been of use without being looked up. Asking uses that up.
-    fn take_use(&self) -> bool {
-        false
-    }
-}
-
-impl Weigh for Box<[u8]> {
-    fn heap_size(&self) -> usize {
-        self.len()
-    }
-}
-
-/// The hash by which a cache finds `key`. A section's own table goes by the lower half.
-#[inline]
-pub fn hash_of(key: &(impl Hash + ?Sized)) -> u64 {
-    foldhash::quality::FixedState::default().hash_one(key)
-}
 
 /// Aligned, so that no two locks share a cache line.
 #[repr(align(128))]

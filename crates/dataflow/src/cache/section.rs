@@ -10,12 +10,12 @@
 use std::borrow::Borrow;
 use std::cell::Cell;
 use std::collections::VecDeque;
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 use std::ops::{Deref, DerefMut};
 
 use weir_types::{CACHE_LINE, prefetch};
 
-use super::{Weigh, hash_of};
+use super::weigh::Weigh;
 
 /// The queue of probation is the first to give way while it has over one part in this many of the room.
 const PROBATION_SHARE: usize = 10;
@@ -79,6 +79,12 @@ impl<K: Weigh, V: Weigh> Slot<K, V> {
         let weight = weight_of(&entry.key, &entry.value).try_into().unwrap_or(u32::MAX);
         std::mem::replace(&mut entry.weight, weight) as usize
     }
+}
+
+/// The hash by which a cache finds `key`. A section's own table goes by the lower half.
+#[inline]
+pub fn hash_of(key: &(impl Hash + ?Sized)) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(key)
 }
 
 fn weight_of<K: Weigh, V: Weigh>(key: &K, value: &V) -> usize {

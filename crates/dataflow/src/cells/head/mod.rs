@@ -17,12 +17,12 @@ use std::ops::RangeInclusive;
 use smallvec::SmallVec;
 use weir_plan::{Prefix, RowOrder};
 use weir_planted::Bug;
-use weir_types::{Key, PackedRow, PackedRows, Packer, Position, prefetch_all};
+use weir_types::{Key, PackedRow, PackedRows, Position, prefetch_all};
 
 use self::edits::{Placed, Unknown};
 pub use self::pasts::Retention;
 use self::pasts::{Past, Pasts};
-use self::reserve::Reserve;
+use self::reserve::{Reserve, leading_key, pack};
 use super::version::{Current, Dependency};
 use crate::keys::{Delta, Part, Shape};
 use crate::limits::{MAX_HEAD_BYTES, PREFETCHED_HEAD_BYTES};
@@ -283,19 +283,6 @@ impl Head {
         let reserve = self.reserve.as_ref().map_or(0, |reserve| reserve.size());
         self.prefix.rows.heap_size() + pasts + reserve
     }
-}
-
-/// The key of so many of a row's first columns.
-fn leading_key(row: &[u8], length: usize) -> Key {
-    let mut key = Key::EMPTY;
-    (0..length).filter_map(|nth| PackedRow::column_of(row, nth)).for_each(|it| key.push_packed(it));
-    key
-}
-
-fn pack(rows: &[&[u8]]) -> Packer {
-    let mut packer = Packer::with_capacity(rows.iter().map(|row| row.len() + 2).sum());
-    rows.iter().for_each(|row| packer.push(row));
-    packer
 }
 
 #[cfg(test)]

@@ -7,10 +7,9 @@ use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
 use weir_plan::{Prefix, RowOrder};
-use weir_types::{HashMap, Key, Position};
+use weir_types::{HashMap, Key, PackedRow, Packer, Position};
 
 use super::edits::Edit;
-use super::{leading_key, pack};
 use crate::limits::MAX_HEAD_BYTES;
 
 /// What a row takes in the tree, apart from its bytes.
@@ -163,4 +162,17 @@ impl Reserve {
 
 fn bytes_of(place: &Key, row: &[u8]) -> usize {
     NODE_BYTES + place.as_bytes().len() + row.len()
+}
+
+/// The key of so many of a row's first columns.
+pub(super) fn leading_key(row: &[u8], length: usize) -> Key {
+    let mut key = Key::EMPTY;
+    (0..length).filter_map(|nth| PackedRow::column_of(row, nth)).for_each(|it| key.push_packed(it));
+    key
+}
+
+pub(super) fn pack(rows: &[&[u8]]) -> Packer {
+    let mut packer = Packer::with_capacity(rows.iter().map(|row| row.len() + 2).sum());
+    rows.iter().for_each(|row| packer.push(row));
+    packer
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use weir_plan::{Catalog, Column, Index, Table};
-use weir_types::{IndexId, TableId, Type, Value};
+use weir_types::{IndexId, Packer, TableId, Type, Value};
 
 use super::*;
 use crate::cells::version::Versions;
