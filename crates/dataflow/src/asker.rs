@@ -2,8 +2,10 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use weir_plan::unfit;
+use weir_plan::{Prefix, unfit};
 use weir_types::{Error, Result, SqlState};
+
+use crate::cells::Version;
 
 /// Who asks for some keys at a position.
 #[derive(Clone, Copy)]
@@ -29,4 +31,14 @@ impl Asker<'_> {
         let before = left.update(Relaxed, Relaxed, |left| left.saturating_sub(cost));
         if before > cost { Ok(()) } else { Err(unfit()) }
     }
+}
+
+/// How a key of a materialization has been had.
+pub enum Had {
+    /// From a cell, which it may have only just become.
+    Cell(Version),
+    /// By an upquery, at this cost.
+    Upquery(Prefix, u64),
+    /// An expression fails for it.
+    Failed,
 }

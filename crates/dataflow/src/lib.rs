@@ -24,11 +24,13 @@ mod owners;
 mod planted;
 mod serve;
 mod tasks;
+mod tuning;
 mod upquery;
 
 pub use crate::asker::Asker;
 pub use crate::cache::{Cache, Weigh};
-pub use crate::cells::{Cells, Current, Dependency, Hole, Pin, Tuning, Version, Versions};
+pub use crate::cells::{Cells, Current, Dependency, Hole, Pin, Version, Versions};
 pub use crate::limits::{ENTRY_BYTES, MAX_HEAD_BYTES};
 pub use crate::tasks::{BlockingPool, Movable};
+pub use crate::tuning::Tuning;
 pub use crate::upquery::{Outcome, Upquerier, Upqueries};

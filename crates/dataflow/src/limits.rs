@@ -211,5 +211,18 @@ pub const MAX_DOUBLED_DEBT: u64 = 1 << 20;
 pub const RENT_INTERVAL_PER_CELL: Duration = Duration::from_micros(50);
 pub const LEAST_RENT_INTERVAL: Duration = Duration::from_millis(100);
 
+/// A key that costs more is heavy. That is a few milliseconds, and many times what asking a keeper takes.
+pub const MAX_LIGHT_COST: u64 = 8 << 10;
+/// The same in tests that force the rarer ways on small tables.
+pub const CHURNED_LIGHT_COST: u64 = 40;
+/// A crew has the root of the number of workers, and at least so many. The second is for tests.
+pub const LEAST_CREW: usize = 3;
+pub const CHURNED_CREW: usize = 2;
+/// What a recall costs both workers, and what doing without a copy of a heavy key is taken to, since its keepers may lose it.
+pub const RECALL_COST: u64 = 192;
+pub const COPY_COST: u64 = 512;
+/// How long a worker waits to reach the position of a head or of a pass.
+pub const POSITION_PATIENCE: Duration = Duration::from_secs(2);
+
 const _: () = assert!(MAX_HEAD_BYTES <= MIN_SECTION_BYTES / 2);
 const _: () = assert!(MISS_COST < MERGED_MISS_COST);

@@ -8,7 +8,7 @@ use weir_log::Step;
 use weir_types::{Key, Value};
 
 use crate::cells::{CellId, Cells};
-use crate::owners::{CHURNED_CREW, COPY_COST, LEAST_CREW};
+use crate::limits::{CHURNED_CREW, COPY_COST, LEAST_CREW};
 
 impl Cells {
     /// The crew for cells like that with this `id`, among the workers that are up in `placement`, if they have one.

@@ -24,11 +24,10 @@ use super::pins::Pin;
 use super::version::{Current, Frontier, Versions};
 use crate::keys::{Family, Filter, Shape, ShapeId};
 use crate::limits::{
-    FIRST_CREDIT, LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DOUBLED_DEBT, MAX_DOUBLINGS, MAX_PAST_BYTES,
-    PAST_SHARE,
+    FIRST_CREDIT, LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DOUBLED_DEBT, MAX_DOUBLINGS, MAX_LIGHT_COST,
+    MAX_PAST_BYTES, PAST_SHARE,
 };
 use crate::operators::{Graph, Nodes, Output};
-use crate::owners::MAX_LIGHT_COST;
 use crate::planted;
 
 /// A shape whose changes the follower looks for.

@@ -6,9 +6,10 @@
 
 mod backlog;
 mod cell;
-mod head;
+pub mod head;
 mod hole;
 mod live;
+mod patch;
 mod pins;
 mod read;
 mod version;
@@ -27,11 +28,11 @@ use weir_plan::{Prefix, Range};
 use weir_store::Shards;
 use weir_types::{Budget, FixedState, Position, fuel};
 
-use self::cell::Cell;
-pub use self::cell::CellId;
-pub use self::head::{Effect, Head, Retention, Version};
+pub use self::cell::{Cell, CellId, Interest};
+pub use self::head::Version;
 pub use self::hole::Hole;
 pub use self::live::{Basis, Followed, Following, Live, Operator};
+pub use self::patch::Visit;
 pub use self::pins::Pin;
 use self::pins::Pins;
 pub use self::read::hashes_of;
@@ -43,21 +44,13 @@ use crate::hints::Hints;
 use crate::keys::{Filter, Tested};
 use crate::limits::{
     CELL_FUEL, CHURNED_DEAR_COST, FLOW_SHARE, FOLLOWED_FLOWS, LEAST_DEAR_COST, LEAST_FLOW_BYTES,
-    MAX_FLOW_BYTES, MISS_COST,
+    MAX_FLOW_BYTES,
 };
 use crate::metrics::Metrics;
 use crate::owners::Keeper;
 use crate::tasks::{BlockingPool, Patience};
+use crate::tuning::Tuning;
 use crate::upquery::Upqueries;
-
-/// What tests change, in order to force the rarer ways of keeping keys on all of them.
-#[derive(Clone, Copy, Debug)]
-pub struct Tuning {
-    /// A larger head is not cached.
-    pub max_head_bytes: usize,
-    /// Whether keys and operators are evicted, operators left behind and lookups failed, all at random.
-    pub is_churned: bool,
-}
 
 /// The cells of one worker.
 pub struct Cells {
@@ -215,23 +208,6 @@ impl Cells {
 
     pub(crate) fn pinned(&self) -> SmallVec<[Position; 8]> {
         self.pins.with(self.now().0)
-    }
-
-    /// The shape of a cell that has been fetched at `step`, at some `cost`, if that is to be kept. The follower
-    /// is then sure to look for it.
-    pub(crate) fn followed(&self, id: &CellId, step: &Step, cost: u64) -> Option<Arc<Followed>> {
-        let catalog = &step.state.catalog;
-        let index = catalog.index(id.index).filter(|index| index.ready)?;
-        let shape = id.shape();
-        let known = self.live.read().shape(shape);
-        let price = if cost == 0 { 0 } else { cost.saturating_add(MISS_COST) };
-        let pays_toll = || cost > self.max_light_cost() || self.pays_toll(id, step, price);
-        // No upquery could tell an answer when the rows of an index on disk change.
-        let is_worth_it = || catalog.is_on_disk(index) || pays_toll() & self.pay(index.table, cost);
-        known.or_else(|| {
-            let max_saving = is_worth_it().then(|| self.max_saving(id, step))?;
-            self.live.write().add(shape, max_saving)
-        })
     }
 
     /// Whether the follower looks for changes to cells like that with this `id`.

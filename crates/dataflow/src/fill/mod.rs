@@ -1,8 +1,13 @@
 //! Fills holes.
 
 mod fetch;
+mod keep;
+mod limits;
+mod lookups;
 mod portions;
+mod rent;
+mod source;
 mod turns;
 
-pub use self::fetch::{Had, Source};
+pub use self::source::Source;
 pub use self::turns::{Turn, Turns};

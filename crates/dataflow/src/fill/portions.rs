@@ -6,19 +6,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use weir_cluster::WorkerId;
 use weir_log::Step;
-use weir_net::NewestFormat;
+use weir_net::{NewestFormat, Request};
 use weir_types::{Position, ShardId};
 
-use super::fetch::Source;
-use crate::cells::Cells;
-use crate::owners::{
-    CHURNED_PORTION_ROWS, CHURNED_REDUCED_BYTES, Help, PING_INTERVAL, PING_PATIENCE,
-    PORTION_PATIENCE, POSITION_PATIENCE, on_own_task,
+use super::limits::{
+    CHURNED_PORTION_ROWS, CHURNED_REDUCED_BYTES, PING_INTERVAL, PING_PATIENCE, PORTION_PATIENCE,
 };
-use crate::tasks::Movable;
+use super::source::Source;
+use crate::cells::Cells;
+use crate::limits::POSITION_PATIENCE;
+use crate::tasks::{Movable, on_own_task};
 use crate::upquery::{Helpers, Outcome, Reduced, Task};
 
 impl Helpers for Source<'_> {
@@ -111,4 +112,17 @@ impl Cells {
         };
         self.keeper.blocking.movable(None, Box::pin(reduce))
     }
+}
+
+/// Asks for a portion of an upquery.
+#[derive(Serialize, Deserialize)]
+pub struct Help {
+    pub at: Position,
+    pub task: Task,
+}
+
+impl Request for Help {
+    const METHOD: &'static str = "keeper.help";
+    /// Absent if it could not be had there, for whatever reason.
+    type Reply = Option<Outcome<Reduced>>;
 }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_types::Budget;
 
-use crate::owners::{PORTIONS_PER_CORE, SLICES_PER_TURN, SUSPENDED_PORTION_BYTES};
+use super::limits::{PORTIONS_PER_CORE, SLICES_PER_TURN, SUSPENDED_PORTION_BYTES};
 use crate::tasks::Semaphores;
 
 /// A number for a materialization, and whether its portion is of a shard.

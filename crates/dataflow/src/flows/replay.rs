@@ -13,8 +13,9 @@ use weir_log::Step;
 use weir_plan::{Prefix, Range};
 use weir_types::{Key, Position};
 
-use super::run::{Demand, Run};
-use crate::cells::{Basis, Cells, Effect, Head, Retention};
+use super::demand::Demand;
+use super::run::Run;
+use crate::cells::{Basis, Cells, Hole, Interest};
 use crate::keys::{Delta, Part, Patch, Shape, Span};
 use crate::limits::{LEAST_ALLOWANCE, PRIVATE_FLOWS_AT_ONCE};
 use crate::operators::{Allowance, Flow, patches_of};
@@ -30,6 +31,35 @@ impl Effort {
     /// That for a heavy key, which would otherwise be computed again at this `cost`.
     pub fn for_heavy_key(cost: u64) -> Effort {
         Effort { cost: cost.saturating_add(LEAST_ALLOWANCE), may_look_up: true }
+    }
+}
+
+impl Hole {
+    /// Gets the changes after `position` that it lacks, if that can be done with this `effort`.
+    pub(crate) async fn bridge(&self, position: Position, effort: Effort) -> Option<()> {
+        let (Interest { followed, digest }, backlog) = (&self.interest, &self.backlog);
+        if self.start() <= position {
+            return Some(());
+        }
+        // To wait for a lock may yield even if that is free.
+        let mut failure = match backlog.flow_turn.try_lock() {
+            Ok(turn) => turn,
+            Err(_) => backlog.flow_turn.lock().await,
+        };
+        let start = self.start();
+        // Whatever the follower has yet to test, it will find this hole for.
+        let is_unchanged = || self.cells.is_unchanged(followed, *digest, position);
+        if start <= position || is_unchanged() && backlog.changes.lock().gather_from(position) {
+            return Some(());
+        }
+        failure.is_none_or(|(at, cost)| position > at || effort.cost > cost).then_some(())?;
+        let span = (position, start);
+        let patches = self.cells.changes_of(&followed.shape, &self.id.key, span, effort).await;
+        let bridged = patches.and_then(|it| backlog.changes.lock().bridge_from(position, it));
+        if bridged.is_none() {
+            *failure = Some((position, effort.cost));
+        }
+        bridged
     }
 }
 
@@ -157,23 +187,5 @@ impl Cells {
             );
         }
         self.patched(&shape, (prefix, range.rows), &patches)
-    }
-
-    /// A head of which so many rows are `wanted`, after some `patches`.
-    pub(crate) fn patched(
-        &self,
-        shape: &Shape,
-        (prefix, wanted): (Prefix, usize),
-        patches: &[Patch],
-    ) -> Option<Prefix> {
-        let at = Position(0);
-        let mut head =
-            Head::new(self.versions.begin(None), prefix, at, wanted).with_reserve(&shape.rank);
-        for together in patches.chunk_by(|a, b| a.at == b.at) {
-            let deltas = together.iter().map(|patch| &patch.delta);
-            (head.apply(shape, deltas, (at..=at, Retention::default())) != Effect::Lost)
-                .then_some(())?;
-        }
-        Some(head.whole().0)
     }
 }

@@ -8,23 +8,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::time::Duration;
+use std::sync::atomic::Ordering::Acquire;
 
-use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 use weir_log::Step;
-use weir_planted::Bug;
-use weir_types::{Position, TableId, prefetch_all};
+use weir_types::{Position, TableId};
 
 use super::lanes::Lanes;
-use super::patcher::Delivery;
-use crate::cells::{Cells, Following, Operator, Pin};
+use crate::cells::{Cells, Following, Operator};
 use crate::flows::{Demand, Run};
-use crate::limits::{
-    CHURNED_LANE_COST, CHURNED_LANES, FINE, LANE_COST, LEAST_ALLOWANCE, PATCH_COST, PATCHED_ROWS,
-};
-use crate::operators::{Allowance, Finished, Flow, Patches};
+use crate::limits::{CHURNED_LANE_COST, CHURNED_LANES, LANE_COST, LEAST_ALLOWANCE, PATCHED_ROWS};
+use crate::operators::{Allowance, Flow};
 use crate::tasks::{Patience, Quantum};
 
 impl Cells {
@@ -58,12 +52,6 @@ impl Cells {
                 }
             };
         }
-    }
-
-    /// Waits until someone is waiting for a later position than the cells have.
-    async fn until_awaited(&self) {
-        let reached = self.now().0;
-        let _ = self.awaited.subscribe().wait_for(|&position| position > reached).await;
     }
 
     /// Applies all `steps` but the first, which the cells have reached. Gives the last.
@@ -120,40 +108,6 @@ impl Cells {
             }
         }
         last
-    }
-
-    /// Patches the cells of those operators of some `runs` that reach the `end` in time. Gives each run back, with a pin
-    /// of its end if it has others.
-    async fn follow_lane(
-        self: &Arc<Self>,
-        following: &Following,
-        mut runs: Vec<Run>,
-        (end, patience): (Position, Patience),
-        quantum: &mut Quantum,
-    ) -> Vec<(Run, Option<Arc<Pin>>)> {
-        if runs.iter().any(|run| !run.flow.is_done()) && !self.churns(end, 0, 4) {
-            let patience = async {
-                let [least, most] = patience.waits();
-                sleep(least).await;
-                let _ = timeout(most - least, self.until_awaited()).await;
-            };
-            tokio::select! {
-                biased;
-                _ = join_all(runs.iter_mut().map(Run::finish)) => {}
-                () = patience => {}
-            }
-        }
-        // The positions of those that are left behind stay readable: the cells keep the one that is published.
-        let mut outcomes = Vec::new();
-        for mut run in runs {
-            let late = (!run.flow.is_done()).then(|| self.leave_behind(following, &mut run));
-            self.conclude(following, &mut run.flow, None, quantum).await;
-            if late.is_none() {
-                run.derive_hints();
-            }
-            outcomes.push((run, late));
-        }
-        outcomes
     }
 
     /// Starts to load the parts of the filter that the first changes of `steps` will be tested against.
@@ -243,104 +197,6 @@ impl Cells {
         match lanes.count() {
             1 => vec![runs.collect()],
             _ => runs.map(|run| vec![run]).chain([Vec::new()]).collect(),
-        }
-    }
-
-    /// Must be called before any operator of `flow` is taken to have reached its end.
-    fn note_tests(&self, flow: &mut Flow) {
-        flow.take_tests().into_iter().for_each(|tests| self.tested.write().add(tests));
-    }
-
-    /// Holds the operators that `run` has not finished where it began. Gives a pin of where it ends.
-    fn leave_behind(&self, following: &Following, run: &mut Run) -> Arc<Pin> {
-        run.flow.tell_all();
-        let [start, end] = [run.flow.steps().first(), run.flow.steps().last()]
-            .map(|step| step.expect("it has a step").position);
-        let pin = Arc::new(self.pin(start));
-        for table in run.flow.unfinished() {
-            let (operator, _) = &following.operators[&table];
-            operator.is_busy.store(true, Release);
-            *operator.pin.lock() = Some(pin.clone());
-            if !Bug::ReadOperatorThatIsBehind.is_planted() {
-                operator.frontier.hold(start);
-            }
-            self.metrics.left_behind.inc();
-        }
-        Arc::new(self.pin(end))
-    }
-
-    /// Finishes a run that has been left behind.
-    async fn catch_up(self: Arc<Self>, following: Arc<Following>, mut run: Run, end: Arc<Pin>) {
-        let mut quantum = Quantum::new();
-        if self.tuning.is_churned {
-            sleep(Duration::from_millis(end.position().0 % 8 * 3)).await;
-        }
-        while !run.flow.is_done() {
-            run.progress().await;
-            if run.flow.is_done() {
-                run.derive_hints();
-            }
-            self.conclude(&following, &mut run.flow, Some(&end), &mut quantum).await;
-        }
-        run.keep_learned();
-    }
-
-    /// Patches the cells of the operators that a `flow` has finished. They are then in step with the others, unless they are `late` and have reached
-    /// only that position.
-    async fn conclude(
-        self: &Arc<Self>,
-        following: &Following,
-        flow: &mut Flow,
-        late: Option<&Arc<Pin>>,
-        quantum: &mut Quantum,
-    ) {
-        self.note_tests(flow);
-        let all = Vec::from_iter(
-            flow.take_finished().into_iter().map(|it| (&following.operators[&it.table], it)),
-        );
-        for ((operator, shapes), _) in &all {
-            prefetch_all(std::slice::from_ref(&**operator));
-            prefetch_all(shapes);
-        }
-        let (mut deliveries, mut followed) = (Vec::new(), Vec::with_capacity(all.len()));
-        for ((operator, shapes), Finished { patches, cost, .. }) in all {
-            let count =
-                |of: fn(&Patches) -> usize| patches.iter().flatten().map(of).sum::<usize>() as u64;
-            let (row_cost, cost) =
-                (cost / count(Patches::rows).max(1), cost + PATCH_COST * count(|it| it.all.len()));
-            operator.recent_cost.fetch_add(cost, Relaxed);
-            // One that keeps giving up without having saved anything runs into debt, and so is seldom tried.
-            let is_fined = patches.is_none() && !self.tuning.is_churned;
-            self.charge(operator, cost + if is_fined { FINE } else { 0 });
-            let Some(patches) = patches else {
-                self.evict(operator);
-                continue;
-            };
-            let some = shapes.iter().zip(patches).filter(|(_, patches)| patches.rows() > 0);
-            deliveries.extend(some.map(|(followed, patches)| Delivery {
-                followed,
-                patches,
-                row_cost,
-            }));
-            followed.push(operator);
-        }
-        self.deliver(deliveries, quantum).await;
-        for operator in
-            followed.into_iter().filter(|it| late.is_some() || !it.frontier.is_in_step())
-        {
-            *operator.pin.lock() = late.cloned();
-            match late {
-                Some(end) => operator.frontier.hold(end.position()),
-                None => operator.frontier.release(),
-            }
-            if operator.frontier.get().is_none() {
-                operator.pin.lock().take();
-            }
-            operator.moved.notify_waiters();
-            if late.is_some() {
-                operator.is_busy.store(false, Release);
-                self.rested.notify_one();
-            }
         }
     }
 }

@@ -4,3 +4,4 @@ mod follower;
 mod lanes;
 mod patcher;
 mod rent;
+mod upkeep;

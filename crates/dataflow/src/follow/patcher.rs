@@ -8,14 +8,12 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use weir_log::Step;
 use weir_plan::Range;
-use weir_planted::Bug;
-use weir_types::{Key, Position};
+use weir_types::Key;
 
+use crate::asker::Had;
 use crate::cache::hash_of;
-use crate::cells::{CellId, Cells, Followed, Following};
-use crate::fill::Had;
+use crate::cells::{CellId, Cells, Followed, Following, Visit};
 use crate::flows::Demand;
-use crate::keys::Patch;
 use crate::limits::{COST_FUEL, FILTER_FUEL, PATCH_COST, PATCHED_ROWS, PREFETCHED_CELLS};
 use crate::operators::{Patches, patches_of};
 use crate::tasks::Quantum;
@@ -26,14 +24,6 @@ pub struct Delivery<'f> {
     pub patches: Patches,
     /// What working out each of its rows has cost.
     pub row_cost: u64,
-}
-
-/// The part of that which is for one cell: its patches, and what they and its other rows have cost.
-struct Visit<'d> {
-    followed: &'d Arc<Followed>,
-    id: CellId,
-    patches: &'d [Patch],
-    cost: u64,
 }
 
 impl Delivery<'_> {
@@ -119,29 +109,6 @@ impl Cells {
             }
         }
         self.metrics.cells_patched.inc_by(patched);
-    }
-
-    /// Gives how many rows its readers want, if the cell should be computed again before it becomes too short.
-    fn visit(&self, visit: &Visit, pinned: &[Position], patched: &mut u64) -> Option<usize> {
-        let &Visit { followed, ref id, patches, cost } = visit;
-        let mut holes = followed.holes.lock().filter(|_| !patches.is_empty());
-        if let Some(holes) = holes.as_mut().filter(|_| !Bug::GatherNothing.is_planted()) {
-            holes.gather(patches);
-        }
-        let mut section = self.cache.section(id);
-        {
-            let mut cell = section.peek_mut(id)?;
-            // It may be of an operator that has replaced this one, or that this has replaced.
-            Arc::ptr_eq(&cell.interest.followed, followed).then_some(())?;
-            *patched += u64::from(!patches.is_empty());
-            let churns =
-                patches.first().is_some_and(|it| self.churns(it.at, cell.interest.digest.0, 8));
-            if cell.apply(patches, pinned) && cell.pays(cost) && !churns {
-                return cell.head.take_shortage().then(|| cell.head.wanted());
-            }
-        }
-        section.remove(id);
-        None
     }
 
     /// Computes a cell again, while its readers go on with the old one.

@@ -10,85 +10,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::time::{Instant, sleep};
-use weir_exec::Sources;
-use weir_log::Step;
-use weir_plan::{Prefix, Range, unfit};
-use weir_types::{Result, TableId};
+use weir_types::TableId;
 
-use crate::cells::{CellId, Cells, Operator};
-use crate::limits::{
-    FIRST_CREDIT, LEAST_RENT_INTERVAL, MAX_CREDIT, MISS_COST, RENT_INTERVAL_PER_CELL,
-};
-use crate::upquery::Outcome;
+use crate::cells::{Cells, Operator};
+use crate::limits::{FIRST_CREDIT, LEAST_RENT_INTERVAL, MAX_CREDIT, RENT_INTERVAL_PER_CELL};
 
 impl Cells {
-    /// For each range whose operator is in debt, or would not pay its [toll](crate::toll), its first rows, by an upquery of
-    /// the `snapshot` at `step`. Its key stays a hole, so it is for the snapshot to note what those rows depend on. Any other
-    /// should be [fetched](Self::fetch), as should one that is heavy, that would pay the whole debt, or that its home has.
-    pub async fn rent(
-        &self,
-        step: &Step,
-        Sources { snapshot, budget, .. }: Sources<'_>,
-        ranges: &[Range],
-    ) -> Result<Vec<Option<Prefix>>> {
-        let (catalog, mut owing) = (&step.state.catalog, BTreeMap::<_, Vec<usize>>::new());
-        for (nth, range) in ranges.iter().enumerate() {
-            if let Some(index) =
-                catalog.index(range.index).filter(|index| !catalog.is_on_disk(index))
-                && let Some(most) = self.most_rent((range, index.table), step)
-                && !self.is_kept_elsewhere(
-                    range,
-                    step,
-                    &self.upqueries.over(catalog, snapshot, budget),
-                )
-            {
-                owing.entry((index.table, most)).or_default().push(nth);
-            }
-        }
-        let mut prefixes = vec![None; ranges.len()];
-        for ((table, most), places) in owing {
-            let ranges = Vec::from_iter(places.iter().map(|&nth| ranges[nth].clone()));
-            let upquerier = self.upqueries.over(catalog, snapshot, budget);
-            let outcomes = Box::pin(upquerier.heads(&ranges, Some(most))).await?;
-            for ((nth, range), outcome) in places.into_iter().zip(&ranges).zip(outcomes) {
-                match outcome {
-                    Outcome::Done { value, cost } => {
-                        CellId::of(range)
-                            .inspect(|id| _ = self.pays_toll(id, step, cost + MISS_COST));
-                        self.pay(table, cost);
-                        prefixes[nth] = Some(value);
-                    }
-                    Outcome::Heavy if most < self.max_light_cost() => _ = self.pay(table, most),
-                    Outcome::Heavy => self.note_heavy(range),
-                    Outcome::Failed => return Err(unfit()),
-                }
-            }
-        }
-        Ok(prefixes)
-    }
-
-    /// The most that a range of a materialization may cost and yet stay a hole, unless it is to become a cell anyway.
-    fn most_rent(&self, (range, table): (&Range, TableId), step: &Step) -> Option<u64> {
-        let debt = {
-            let live = self.live.read();
-            (!live.operators.contains_key(&table)).then(|| live.debts.get(&table).copied())?
-        };
-        let is_unpaid = CellId::of(range).is_some_and(|id| !self.pays_toll(&id, step, 0));
-        let most = self.max_light_cost();
-        if is_unpaid { Some(most) } else { debt.map(|debt| debt.min(most)) }
-    }
-
-    /// Counts the `cost` of an upquery of `table` against its debt. Says whether that is now paid.
-    pub(crate) fn pay(&self, table: TableId, cost: u64) -> bool {
-        if !self.live.read().debts.contains_key(&table) {
-            return true;
-        }
-        let debts = &mut self.live.write().debts;
-        let Some(debt) = debts.get_mut(&table) else { return true };
-        *debt = debt.saturating_sub(cost);
-        *debt == 0 && debts.remove(&table).is_some()
-    }
-
     /// Counts what following has cost an operator.
     pub(crate) fn charge(&self, operator: &Arc<Operator>, cost: u64) {
         if cost > 0 {

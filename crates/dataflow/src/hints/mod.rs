@@ -10,10 +10,5 @@ mod marks;
 mod rehearsal;
 mod table;
 
-pub use self::rehearsal::Rehearsal;
-pub use self::table::Hints;
-
-use weir_types::{IndexId, PackedRows, Position};
-
-/// All the rows that an index had for a key at a position. An entry's hints are these, one after another.
-type Hint<'a> = (Position, IndexId, &'a [u8], PackedRows);
+pub use self::rehearsal::{Rehearsal, can_be_hinted};
+pub use self::table::{Hint, Hints};

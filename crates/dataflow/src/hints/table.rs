@@ -11,12 +11,14 @@ use weir_plan::{Catalog, Range};
 use weir_planted::Bug;
 use weir_types::{HashMap, HashSet, IndexId, Key, PackedRows, Position, TableId};
 
-use super::Hint;
 use super::marks::{Marks, Scope, Spot};
 use crate::limits::{
     DERIVED_HINT_BYTES, HINT_SHARE, LEAST_HINT_TABLE_BYTES, MAX_HINT_TABLE_BYTES,
     MAX_HINT_VERSIONS, MAX_MARKED_ROWS,
 };
+
+/// All the rows that an index had for a key at a position. An entry's hints are these, one after another.
+pub type Hint<'a> = (Position, IndexId, &'a [u8], PackedRows);
 
 #[derive(Default)]
 pub struct Hints {

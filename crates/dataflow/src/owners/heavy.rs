@@ -9,22 +9,20 @@
 
 use std::sync::Arc;
 
-use futures::future::{OptionFuture, join};
+use futures::future::join;
 use tokio::sync::Mutex;
-use tokio::time::timeout;
 use weir_cluster::WorkerId;
 use weir_log::Step;
-use weir_plan::{Prefix, Range};
-use weir_planted::Bug;
+use weir_plan::Range;
 use weir_types::{Position, Result};
 
 use super::flight::Audience;
-use super::limits::{COPY_COST, FILL_BRIDGE_ALLOWANCE, POSITION_PATIENCE};
+use super::limits::FILL_BRIDGE_ALLOWANCE;
 use super::messages::{Head, Purpose, Reply, Seek};
-use crate::asker::Asker;
-use crate::cells::{Cells, Hole, Version};
-use crate::fill::Had;
+use crate::asker::{Asker, Had};
+use crate::cells::{Cells, Version};
 use crate::flows::Effort;
+use crate::limits::COPY_COST;
 use crate::upquery::Outcome;
 
 /// The last head that a keeper has sent for one key, with the rows that were wanted and the fewest that would have done.
@@ -170,41 +168,6 @@ impl Cells {
                 Reply::Absent => tried.push(keeper),
                 reply => return reply,
             }
-        }
-    }
-
-    /// The rows of `head` as they are at another position, if that can be told.
-    pub(crate) async fn move_head(
-        self: &Arc<Self>,
-        range: &Range,
-        head: &Head,
-        to: Position,
-        hole: Option<&Hole>,
-        asker: Asker<'_>,
-    ) -> Option<Prefix> {
-        if head.at == to || Bug::TakeHeadAsItComes.is_planted() {
-            return Some(head.prefix.clone());
-        }
-        timeout(POSITION_PATIENCE, self.stream.wait_for(head.at)).await.ok()?;
-        let carry = async || {
-            let _turn = self
-                .shards
-                .keep_during(to, OptionFuture::from(hole.map(|it| it.backlog().flow_turn.lock())))
-                .await;
-            let allowance = Effort::for_heavy_key(head.cost).cost;
-            Box::pin(self.carry((range, head.prefix.clone()), (head.at, to), allowance)).await
-        };
-        let Some(hole) = hole.filter(|_| to < head.at) else { return carry().await };
-        let rewind = async || {
-            timeout(POSITION_PATIENCE, hole.rewind(&head.prefix, head.at, to)).await.ok()?
-        };
-        // The operator of groups may itself be the asker, and then nothing is gathered meanwhile.
-        let is_carried_first = matches!(asker, Asker::Flow(_)) && hole.is_of_groups();
-        let moved = if is_carried_first { carry().await } else { rewind().await };
-        match moved {
-            None if is_carried_first => rewind().await,
-            None if !matches!(asker, Asker::Fill) => carry().await,
-            moved => moved,
         }
     }
 }

@@ -6,7 +6,7 @@ use weir_net::Request;
 use weir_plan::{Prefix, Range};
 use weir_types::Position;
 
-use crate::upquery::{Outcome, Reduced, Task};
+use crate::upquery::Outcome;
 
 /// Asks for the head of a key.
 #[derive(Clone, Serialize, Deserialize)]
@@ -81,56 +81,4 @@ impl Request for Recall {
     fn is_quick(&self) -> bool {
         true
     }
-}
-
-/// Asks for a portion of an upquery.
-#[derive(Serialize, Deserialize)]
-pub struct Help {
-    pub at: Position,
-    pub task: Task,
-}
-
-impl Request for Help {
-    const METHOD: &'static str = "keeper.help";
-    /// Absent if it could not be had there, for whatever reason.
-    type Reply = Option<Outcome<Reduced>>;
-}
-
-/// Asks a worker how many cells it has.
-#[derive(Serialize, Deserialize)]
-pub struct CountCells;
-
-/// Its cells, the sections of its cache that they are in, and the position that they have reached.
-#[derive(Serialize, Deserialize)]
-pub struct Stock {
-    pub cells: u64,
-    pub sections: u16,
-    pub at: Position,
-}
-
-impl Request for CountCells {
-    const METHOD: &'static str = "keeper.count_cells";
-    type Reply = Stock;
-}
-
-/// Asks for the cells of one section that have been read again since they were fetched, or for the others.
-#[derive(Serialize, Deserialize)]
-pub struct Donate {
-    pub section: u16,
-    /// Zero, or the last reply's `next`.
-    pub from: u32,
-    pub are_reused: bool,
-}
-
-/// Some heads as they are at a position, each with what it has cost.
-#[derive(Serialize, Deserialize)]
-pub struct Donation {
-    pub at: Position,
-    pub cells: Vec<(Range, Prefix, u64)>,
-    pub next: Option<u32>,
-}
-
-impl Request for Donate {
-    const METHOD: &'static str = "keeper.donate";
-    type Reply = Option<Donation>;
 }

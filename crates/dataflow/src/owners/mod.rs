@@ -13,6 +13,7 @@ mod flight;
 mod heavy;
 mod limits;
 mod messages;
+mod moving;
 mod recall;
 
 use std::hash::BuildHasher;
@@ -20,7 +21,6 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tokio::task::JoinSet;
 use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
 use weir_net::Host;
@@ -29,19 +29,14 @@ use weir_types::{Budget, FixedState, HashMap, Memory};
 
 use self::flight::Flights;
 pub use self::heavy::SharedReply;
-pub use self::limits::{
-    CALL_PATIENCE, CATCH_UP_PATIENCE, CHURNED_CREW, CHURNED_PORTION_ROWS, CHURNED_REDUCED_BYTES,
-    COPY_COST, DONORS_ASKED, FEW_WORKERS_PER_REPLICA, LEAST_AWAITED_CELLS, LEAST_CREW,
-    MAX_DONATED_BYTES, MAX_DONATED_SLOTS, MAX_LIGHT_COST, MAX_WARMING, PING_INTERVAL,
-    PING_PATIENCE, PORTION_PATIENCE, PORTIONS_PER_CORE, POSITION_PATIENCE, SLICES_PER_TURN,
-    SUSPENDED_PORTION_BYTES, WARMING_POLL,
-};
-use self::limits::{CHURNED_LIGHT_COST, MAX_KNOWN_KEYS};
-pub use self::messages::{CountCells, Donate, Donation, Help, Stock};
+use self::limits::MAX_KNOWN_KEYS;
+pub use self::limits::{CALL_PATIENCE, LEAST_MEDIUM_COST};
+pub use self::messages::{Recall, Recalled};
 use self::messages::{Reply, Seek};
 use self::recall::Recalls;
 use crate::cells::{CellId, Cells};
 use crate::fill::{Source, Turn, Turns};
+use crate::limits::{CHURNED_LIGHT_COST, MAX_LIGHT_COST};
 use crate::tasks::BlockingPool;
 use crate::upquery::Upquerier;
 
@@ -50,7 +45,7 @@ pub struct Keeper {
     /// The keys that have proved heavy, by their hashes.
     known: Mutex<HashMap<u64, Known>>,
     flights: Flights,
-    recalls: Recalls,
+    pub recalls: Recalls,
     pub helping: Turns,
     /// For the costly rows of heavy keys.
     pub blocking: Arc<BlockingPool>,
@@ -131,32 +126,11 @@ impl Keeper {
     }
 }
 
-/// Does the `work` of a request where it holds up no other. Those from one worker share a task, and so a thread.
-pub async fn on_own_task<T: Send + 'static>(
-    work: impl Future<Output = Option<T>> + Send + 'static,
-) -> Option<T> {
-    JoinSet::from_iter([work]).join_next().await?.ok()?
-}
-
 fn hash_of(range: &Range) -> u64 {
     FixedState::default().hash_one((range.index, &range.key, range.reverse))
 }
 
 impl Cells {
-    /// Answers other workers, for the life of the node.
-    pub(crate) fn serve_as_keeper(self: &Arc<Self>) {
-        let (keeper, home, helper) = (self.clone(), self.clone(), self.clone());
-        self.shards.endpoint().serve(move |seek| keeper.clone().answer(seek));
-        self.shards.endpoint().serve(move |recall| home.clone().answer_recall(recall));
-        self.shards.endpoint().serve(move |help| helper.clone().help(help));
-        let (counter, donor) = (self.clone(), self.clone());
-        self.shards.endpoint().serve(move |CountCells| std::future::ready(counter.stock()));
-        self.shards.endpoint().serve(move |donate| {
-            let donor = donor.clone();
-            on_own_task(async move { donor.donate(donate) })
-        });
-    }
-
     /// The keepers of a key at `step` that are up in `placement`, the first of them first. One value may be heavy
     /// in many indexes, so each index has them in an order of its own.
     pub(crate) fn keepers_of(

@@ -1,3 +1,29 @@
 //! Answers other workers.
 
+mod limits;
+mod recall;
 mod warming;
+
+use self::warming::CountCells;
+
+use std::sync::Arc;
+
+pub use self::limits::MAX_RECALLS;
+use crate::cells::Cells;
+use crate::tasks::on_own_task;
+
+impl Cells {
+    /// Answers other workers, for the life of the node.
+    pub(crate) fn serve_as_keeper(self: &Arc<Self>) {
+        let (keeper, home, helper) = (self.clone(), self.clone(), self.clone());
+        self.shards.endpoint().serve(move |seek| keeper.clone().answer(seek));
+        self.shards.endpoint().serve(move |recall| home.clone().answer_recall(recall));
+        self.shards.endpoint().serve(move |help| helper.clone().help(help));
+        let (counter, donor) = (self.clone(), self.clone());
+        self.shards.endpoint().serve(move |CountCells| std::future::ready(counter.stock()));
+        self.shards.endpoint().serve(move |donate| {
+            let donor = donor.clone();
+            on_own_task(async move { donor.donate(donate) })
+        });
+    }
+}

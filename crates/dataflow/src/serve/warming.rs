@@ -10,20 +10,61 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use weir_log::Step;
-use weir_net::Address;
+use weir_net::{Address, Request};
 use weir_plan::{Prefix, Range};
+use weir_types::Position;
 
+use super::limits::{
+    CATCH_UP_PATIENCE, DONORS_ASKED, FEW_WORKERS_PER_REPLICA, LEAST_AWAITED_CELLS,
+    MAX_DONATED_BYTES, MAX_DONATED_SLOTS, MAX_WARMING, WARMING_POLL,
+};
 use crate::cells::Cells;
 use crate::keys::Part;
-use crate::limits::ENTRY_BYTES;
-use crate::owners::{
-    CALL_PATIENCE, CATCH_UP_PATIENCE, COPY_COST, CountCells, DONORS_ASKED, Donate, Donation,
-    FEW_WORKERS_PER_REPLICA, LEAST_AWAITED_CELLS, MAX_DONATED_BYTES, MAX_DONATED_SLOTS,
-    MAX_WARMING, POSITION_PATIENCE, Stock, WARMING_POLL,
-};
+use crate::limits::{COPY_COST, ENTRY_BYTES, POSITION_PATIENCE};
+use crate::owners::CALL_PATIENCE;
+
+/// Asks a worker how many cells it has.
+#[derive(Serialize, Deserialize)]
+pub struct CountCells;
+
+/// Its cells, the sections of its cache that they are in, and the position that they have reached.
+#[derive(Serialize, Deserialize)]
+pub struct Stock {
+    pub cells: u64,
+    pub sections: u16,
+    pub at: Position,
+}
+
+impl Request for CountCells {
+    const METHOD: &'static str = "keeper.count_cells";
+    type Reply = Stock;
+}
+
+/// Asks for the cells of one section that have been read again since they were fetched, or for the others.
+#[derive(Serialize, Deserialize)]
+pub struct Donate {
+    pub section: u16,
+    /// Zero, or the last reply's `next`.
+    pub from: u32,
+    pub are_reused: bool,
+}
+
+/// Some heads as they are at a position, each with what it has cost.
+#[derive(Serialize, Deserialize)]
+pub struct Donation {
+    pub at: Position,
+    pub cells: Vec<(Range, Prefix, u64)>,
+    pub next: Option<u32>,
+}
+
+impl Request for Donate {
+    const METHOD: &'static str = "keeper.donate";
+    type Reply = Option<Donation>;
+}
 
 /// One worker's copying from another.
 struct Warming {

@@ -22,7 +22,8 @@ use self::model::{BADGES, Database, KARMA, POISON, RANKING, STORIES, TABLES, TAL
 use super::boundary::{Allowance, Fact, Finished, Kept, Question};
 use super::flow::Flow;
 use super::graph::Graph;
-use crate::cells::{Effect, Head, Live, Retention};
+use crate::cells::Live;
+use crate::cells::head::{Effect, Head, Retention};
 use crate::hints::Hints;
 use crate::keys::{Filter, Part, Patch, Probe, Shape};
 use crate::planted;

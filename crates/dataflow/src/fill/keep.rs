@@ -1,0 +1,134 @@
+//! Makes cells of what has been fetched.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use weir_log::Step;
+use weir_plan::{Prefix, Range};
+use weir_planted::Bug;
+use weir_types::{Digest, Key, Position};
+
+use crate::asker::Had;
+use crate::cache::hash_of;
+use crate::cells::{Cell, CellId, Cells, Dependency, Followed, Hole, Interest, Version};
+use crate::flows::Effort;
+use crate::keys::Part;
+use crate::limits::{
+    LEAST_ALLOWANCE, LEAST_BRIDGE_ALLOWANCE, LEAST_SPARED_COST, MAX_BRIDGED_STEPS,
+    ONLY_BRIDGE_ALLOWANCE,
+};
+
+impl Hole {
+    /// Whether its key is dear, or is asked for time and again.
+    fn is_worth_computing_again(&self, cost: u64) -> bool {
+        let digest = Digest(hash_of(&self.id));
+        cost >= LEAST_SPARED_COST || self.interest.followed.holes.has_missed_again(digest)
+    }
+
+    /// Computes its key where it needs no bridge, and makes a cell of that.
+    async fn fill_afresh(self) -> Option<Dependency> {
+        let (cells, range) = (self.cells.clone(), self.id.range(self.wanted));
+        let step = cells.reach_unhurried(self.start()).await;
+        self.interest.followed.is_live().then_some(())?;
+        let least_rows = range.rows / 2 + 1;
+        match cells.compute(&step, &[(range, least_rows)]).await.ok()?.pop()? {
+            Had::Upquery(prefix, cost) => self.fill(prefix, step.position, cost),
+            _ => None,
+        }
+    }
+}
+
+impl Cells {
+    /// Makes a cell of the first rows of `range`, as they are at `step`. Computing them has had this `cost`.
+    pub fn keep(
+        self: &Arc<Self>,
+        range: &Range,
+        prefix: Prefix,
+        step: &Step,
+        cost: u64,
+    ) -> Version {
+        let kept = CellId::of(range).and_then(|id| {
+            let followed = self.followed(&id, step, cost)?;
+            let fitting = self.fitting(prefix.clone(), range.rows, &followed)?;
+            Some(self.install((followed, id), (fitting, range.rows), step.position, cost))
+        });
+        // The rows that went into the reserve may change within the version.
+        let (prefix, dependency) = match kept {
+            Some(Version { prefix, dependency, .. }) => (prefix, dependency),
+            None => (prefix, self.watch(range.index, &range.key, step).dependency),
+        };
+        Version { prefix, since: step.position, dependency }
+    }
+
+    /// A version with no rows that lasts from `step` until any row with `key` changes.
+    pub fn watch(self: &Arc<Self>, index: weir_types::IndexId, key: &Key, step: &Step) -> Version {
+        let (id, at) = (CellId { index, key: key.clone(), part: Part::Any }, step.position);
+        let nothing = || Prefix { is_complete: true, ..Prefix::default() };
+        let known = self
+            .cache
+            .section(&id)
+            .get(&id)
+            .and_then(|cell| cell.interest.followed.is_live().then(|| cell.read(at, 0)));
+        let version = known.unwrap_or_else(|| {
+            Some(self.install((self.followed(&id, step, 0)?, id), (nothing(), 0), at, 0))
+        });
+        version.unwrap_or_else(|| Version { prefix: nothing(), since: at, dependency: None })
+    }
+
+    /// Caches a head that was true `at` a position. Gives the version that it had.
+    fn install(
+        self: &Arc<Self>,
+        (followed, id): (Arc<Followed>, CellId),
+        (prefix, wanted): (Prefix, usize),
+        at: Position,
+        cost: u64,
+    ) -> Version {
+        let mut cell = Cell::new(Interest::new(followed, &id.key), (prefix, wanted), at, cost);
+        let fetched = cell.head.first();
+        if Bug::SkipChangeAfterFill.is_planted() {
+            cell.through = at.next();
+        }
+        // Any later change will find it in its section, whose lock is held meanwhile.
+        let is_unchanged = |Interest { followed, digest }: &Interest| {
+            self.is_unchanged(followed, *digest, at) && !self.churns(at, digest.0, 2)
+        };
+        let (id, cell) = match self.insert(id, cell, &fetched, is_unchanged) {
+            Ok(dependency) => return Version { dependency, ..fetched },
+            Err(refused) => *refused,
+        };
+        let (followed, prefix) = (&cell.interest.followed, cell.head.whole().0);
+        let is_near =
+            self.now().0.0.saturating_sub(at.0) <= MAX_BRIDGED_STEPS || id.part == Part::Any;
+        let permit = followed.operator.as_ref().map(|it| it.bridges.clone().try_acquire_owned());
+        let is_open = || followed.holes.is_open(&id.key);
+        let is_computed = followed.operator.is_some() && id.part != Part::Any;
+        // It may have been fetched only because its cell has no version so old.
+        let has_rival = || self.cache.section(&id).peek(&id).is_some_and(|it| it.does_for(&cell));
+        if !is_near && cost < LEAST_ALLOWANCE
+            || matches!(permit, Some(Err(_)))
+            || is_computed && (is_open() || has_rival())
+        {
+            return Version { dependency: None, ..fetched };
+        }
+        let hole = Hole::open(self, followed.clone(), id, wanted);
+        let mut filling: BoxFuture<_> = Box::pin(async move {
+            let _permit = permit;
+            let least = if is_computed { LEAST_BRIDGE_ALLOWANCE } else { ONLY_BRIDGE_ALLOWANCE };
+            let may_look_up = !is_computed || hole.cells.is_dear(cost);
+            match hole.bridge(at, Effort { cost: least + cost, may_look_up }).await {
+                Some(()) => hole.fill(prefix, at, cost),
+                // That version is not the one that was fetched.
+                None if is_computed && hole.is_worth_computing_again(cost) => {
+                    Box::pin(hole.fill_afresh()).await.and(None)
+                }
+                None => None,
+            }
+        });
+        let dependency = (&mut filling).now_or_never().unwrap_or_else(|| {
+            tokio::spawn(filling);
+            None
+        });
+        Version { dependency, ..fetched }
+    }
+}

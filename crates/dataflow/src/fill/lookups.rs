@@ -1,0 +1,196 @@
+//! Answers the lookups of flows.
+
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::Poll;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+use weir_log::Step;
+use weir_plan::{Prefix, Range, RowOrder};
+use weir_types::{Key, Lease, Packer, Result, Row, SqlState};
+
+use super::source::Source;
+use crate::asker::Asker;
+use crate::cells::Cells;
+use crate::flows::{Answer, Kind, LookupLimits};
+use crate::limits::{KEPT_LIST_ROWS, LIST_PAGE_ROWS, LOOKUP_BATCH, LOOKUP_COST, LOOKUP_PAUSE};
+use crate::operators::{Fact, Question};
+use crate::upquery::Outcome;
+
+impl Cells {
+    /// Answers some `questions` of one `kind`, at `step`.
+    pub(crate) async fn look_up(
+        self: Arc<Self>,
+        step: Arc<Step>,
+        kind: Kind,
+        questions: Vec<Question>,
+        LookupLimits { attempts: max_attempts, allowance, budget }: LookupLimits,
+    ) -> Vec<Answer> {
+        let lease = Mutex::new(budget.lease());
+        let (mut answers, mut attempts) = (Vec::with_capacity(questions.len()), 1);
+        while answers.len() < questions.len() {
+            let batch =
+                &questions[answers.len()..questions.len().min(answers.len() + LOOKUP_BATCH)];
+            if !answers.is_empty() {
+                tokio::task::yield_now().await;
+            }
+            match self
+                .timed(pin!(self.facts(&step, kind, batch, (Asker::Flow(&allowance), &lease))))
+                .await
+            {
+                Ok(facts) => answers.extend(facts),
+                Err(error) if attempts < max_attempts && is_passing(error.code) => {
+                    attempts += 1;
+                    tokio::time::sleep(LOOKUP_PAUSE * (attempts - 1)).await;
+                }
+                Err(_) => answers.resize(questions.len(), (Fact::Unknown, None)),
+            }
+        }
+        questions.into_iter().zip(answers).map(|(it, (fact, cost))| (it, fact, cost)).collect()
+    }
+
+    /// Notes how long a `lookup` takes, if it must wait.
+    async fn timed<T>(&self, mut lookup: Pin<&mut impl Future<Output = T>>) -> T {
+        if let Poll::Ready(outcome) = poll_fn(|it| Poll::Ready(lookup.as_mut().poll(it))).await {
+            return outcome;
+        }
+        let (began, outcome) = (Instant::now(), lookup.await);
+        self.lookup_patience.lock().note(began.elapsed());
+        outcome
+    }
+
+    async fn facts(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        kind: Kind,
+        questions: &[Question],
+        (asker, lease): (Asker<'_>, &Mutex<Lease>),
+    ) -> Result<Vec<(Fact, Option<u64>)>> {
+        let (mut ranges, mut keys) = (Vec::new(), Vec::<Key>::new());
+        for question in questions {
+            match question {
+                Question::Row(range) | Question::List(range, ..) | Question::Ahead(range) => {
+                    ranges.push(range.clone())
+                }
+                Question::Extreme(_, _, key, _) | Question::Referrers(_, _, key, ..) => {
+                    keys.push(key.clone())
+                }
+            }
+        }
+        let catalog = &step.state.catalog;
+        let is_dropped = matches!(kind, Kind::Extremes(table, ..) | Kind::Referrers(table, ..) if catalog.table(table).is_none());
+        let is_failing = self.churns(step.position, questions.len() as u64, 16);
+        if is_dropped
+            || is_failing
+            || ranges.iter().any(|range| catalog.index(range.index).is_none())
+        {
+            return Err(weir_plan::unfit());
+        }
+        let known = |outcome| match outcome {
+            Outcome::Done { value, cost } => (value, Some(cost)),
+            Outcome::Heavy | Outcome::Failed => (Fact::Unknown, None),
+        };
+        Ok(match kind {
+            Kind::Extremes(table, nth, _) => {
+                let values = self.extremes(step, table, nth, &keys).await?.into_iter();
+                values.map(|outcome| known(outcome.map(Fact::Extreme))).collect()
+            }
+            Kind::Referrers(table, nth, _, most) => {
+                let primary =
+                    catalog.primary_key(catalog.table(table).expect("it is there")).columns.len();
+                let fact = |rows: Vec<Row>| {
+                    let mut packer = Packer::default();
+                    rows.iter().for_each(|row| packer.pack(&row[..primary]));
+                    Fact::Rows([packer.finish()].into())
+                };
+                let (source, cost) =
+                    (Source::light(self, step), (most as u64).saturating_mul(LOOKUP_COST));
+                let found = source.upquerier().referrers(table, nth, &keys, Some(cost)).await?;
+                found.into_iter().map(|rows| known(rows.map(fact))).collect()
+            }
+            Kind::Rows(_) => {
+                let rows = self.recall_or_compute(step, &ranges, asker).await?.into_iter();
+                rows.map(|it| known(it.map(|prefix| Fact::Rows([prefix.rows].into())))).collect()
+            }
+            Kind::Stretches => {
+                let prefixes = self.read_through(step, &ranges).await?;
+                ranges
+                    .iter()
+                    .zip(prefixes)
+                    .for_each(|(it, rows)| self.upcoming.keep(it, step, &rows));
+                vec![(Fact::Unknown, None); ranges.len()]
+            }
+            // No index may lead to a span, which then costs a scan however few rows it has.
+            Kind::Spans(.., most) => {
+                let (source, limit) =
+                    (Source::light(self, step), (most as u64).saturating_mul(LOOKUP_COST));
+                let heads = source.upquerier().heads(&ranges, Some(limit)).await?;
+                let mut facts = Vec::new();
+                for (head, question) in heads.into_iter().zip(questions) {
+                    facts.push(match head {
+                        Outcome::Done { value, cost } => {
+                            (self.rest_of(step, question, value, lease).await?, Some(cost))
+                        }
+                        Outcome::Heavy | Outcome::Failed => (Fact::Unknown, None),
+                    });
+                }
+                facts
+            }
+            Kind::OnDisk(_) | Kind::Lists(..) => {
+                let heads = self.fetch_for(step, &ranges, asker).await?.into_iter().zip(questions);
+                let lists =
+                    heads.map(|(head, question)| self.rest_of(step, question, head.prefix, lease));
+                let lists = join_all(Vec::from_iter(lists)).await.into_iter();
+                lists.map(|fact| Ok((fact?, None))).collect::<Result<_>>()?
+            }
+        })
+    }
+
+    /// The answer to a `question` whose first rows are `prefix`.
+    async fn rest_of(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        question: &Question,
+        mut prefix: Prefix,
+        lease: &Mutex<Lease>,
+    ) -> Result<Fact> {
+        let has_room = |prefix: &Prefix| lease.lock().grow(prefix.rows.heap_size()).is_ok();
+        if !has_room(&prefix) {
+            return Ok(Fact::Unknown);
+        }
+        let (Question::List(range, _, most), false) = (question, prefix.is_complete) else {
+            return Ok(Fact::Rows([prefix.rows].into()));
+        };
+        if range.bounds.is_none() {
+            let longer = [Range { rows: KEPT_LIST_ROWS, ..range.clone() }];
+            prefix = Box::pin(self.fetch(step, &longer)).await?.remove(0).prefix;
+        }
+        let catalog = &step.state.catalog;
+        let order = RowOrder::of(catalog.index(range.index).expect("it has been read"), catalog);
+        let (mut pages, mut rows, mut bytes) = (SmallVec::new(), 0, 0);
+        loop {
+            if !has_room(&prefix) {
+                return Ok(Fact::Unknown);
+            }
+            (rows, bytes) = (rows + prefix.rows.len(), bytes + prefix.rows.heap_size());
+            let last =
+                prefix.rows.iter().last().filter(|_| !prefix.is_complete).map(|it| order.key(it));
+            pages.push(prefix.rows);
+            let Some(last) = last else { return Ok(Fact::Rows(pages)) };
+            if rows > *most || bytes > self.flow_bytes / 4 {
+                return Ok(Fact::Unknown);
+            }
+            let rest = [Range { rows: LIST_PAGE_ROWS, ..range.after(&last) }];
+            prefix = Box::pin(self.read_through(step, &rest)).await?.remove(0);
+        }
+    }
+}
+
+/// Whether a lookup that has failed in this way may soon succeed.
+fn is_passing(code: SqlState) -> bool {
+    [SqlState::CANNOT_CONNECT_NOW, SqlState::OUT_OF_MEMORY].contains(&code)
+}

@@ -1,0 +1,70 @@
+//! Computes keys that are not to become cells.
+
+use std::collections::BTreeMap;
+
+use weir_exec::Sources;
+use weir_log::Step;
+use weir_plan::{Prefix, Range, unfit};
+use weir_types::{Result, TableId};
+
+use crate::cells::{CellId, Cells};
+use crate::limits::MISS_COST;
+use crate::upquery::Outcome;
+
+impl Cells {
+    /// For each range whose operator is in debt, or would not pay its [toll](crate::toll), its first rows, by an upquery of
+    /// the `snapshot` at `step`. Its key stays a hole, so it is for the snapshot to note what those rows depend on. Any other
+    /// should be [fetched](Self::fetch), as should one that is heavy, that would pay the whole debt, or that its home has.
+    pub async fn rent(
+        &self,
+        step: &Step,
+        Sources { snapshot, budget, .. }: Sources<'_>,
+        ranges: &[Range],
+    ) -> Result<Vec<Option<Prefix>>> {
+        let (catalog, mut owing) = (&step.state.catalog, BTreeMap::<_, Vec<usize>>::new());
+        for (nth, range) in ranges.iter().enumerate() {
+            if let Some(index) =
+                catalog.index(range.index).filter(|index| !catalog.is_on_disk(index))
+                && let Some(most) = self.most_rent((range, index.table), step)
+                && !self.is_kept_elsewhere(
+                    range,
+                    step,
+                    &self.upqueries.over(catalog, snapshot, budget),
+                )
+            {
+                owing.entry((index.table, most)).or_default().push(nth);
+            }
+        }
+        let mut prefixes = vec![None; ranges.len()];
+        for ((table, most), places) in owing {
+            let ranges = Vec::from_iter(places.iter().map(|&nth| ranges[nth].clone()));
+            let upquerier = self.upqueries.over(catalog, snapshot, budget);
+            let outcomes = Box::pin(upquerier.heads(&ranges, Some(most))).await?;
+            for ((nth, range), outcome) in places.into_iter().zip(&ranges).zip(outcomes) {
+                match outcome {
+                    Outcome::Done { value, cost } => {
+                        CellId::of(range)
+                            .inspect(|id| _ = self.pays_toll(id, step, cost + MISS_COST));
+                        self.pay(table, cost);
+                        prefixes[nth] = Some(value);
+                    }
+                    Outcome::Heavy if most < self.max_light_cost() => _ = self.pay(table, most),
+                    Outcome::Heavy => self.note_heavy(range),
+                    Outcome::Failed => return Err(unfit()),
+                }
+            }
+        }
+        Ok(prefixes)
+    }
+
+    /// The most that a range of a materialization may cost and yet stay a hole, unless it is to become a cell anyway.
+    fn most_rent(&self, (range, table): (&Range, TableId), step: &Step) -> Option<u64> {
+        let debt = {
+            let live = self.live.read();
+            (!live.operators.contains_key(&table)).then(|| live.debts.get(&table).copied())?
+        };
+        let is_unpaid = CellId::of(range).is_some_and(|id| !self.pays_toll(&id, step, 0));
+        let most = self.max_light_cost();
+        if is_unpaid { Some(most) } else { debt.map(|debt| debt.min(most)) }
+    }
+}

@@ -1,0 +1,141 @@
+//! The database at one position, as an upquery reads it.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use weir_exec::{Page, Snapshot};
+use weir_log::Step;
+use weir_plan::{Heads, Lookup, Prefix, Range, Target};
+use weir_store::Priority;
+use weir_types::{Account, Result};
+
+use super::turns::Turn;
+use crate::cells::Cells;
+use crate::upquery::Upquerier;
+
+/// The database at one step, as an upquery reads it. The rows behind a materialization's are not cached.
+pub struct Source<'a> {
+    pub cells: &'a Arc<Cells>,
+    pub step: &'a Arc<Step>,
+    /// Whether it is for a heavy key, which gives way to other reads.
+    is_heavy: bool,
+    /// Its turn, if it is for a portion of another upquery.
+    pub turn: Mutex<Option<Turn>>,
+    pub memory: Account,
+}
+
+impl<'a> Source<'a> {
+    pub fn light(cells: &'a Arc<Cells>, step: &'a Arc<Step>) -> Self {
+        let memory = Account::unattended(&cells.budget);
+        Source { cells, step, is_heavy: false, turn: Mutex::default(), memory }
+    }
+
+    pub fn heavy(cells: &'a Arc<Cells>, step: &'a Arc<Step>) -> Self {
+        Source { is_heavy: true, ..Source::light(cells, step) }
+    }
+
+    /// To be called before it waits for other portions, which could otherwise be waiting for its turn.
+    pub fn end_turn(&self) {
+        self.turn.lock().take();
+    }
+
+    pub fn upquerier(&self) -> Upquerier<'_> {
+        self.cells.upqueries.over(&self.step.state.catalog, self, self.memory.budget()).with(self)
+    }
+}
+
+#[async_trait]
+impl Snapshot for Source<'_> {
+    fn shard_count(&self) -> u16 {
+        self.step.state.placement.shard_count()
+    }
+
+    fn window_time(&self) -> i64 {
+        self.step.window_time()
+    }
+
+    fn at_hand(&self, range: &Range) -> Option<Prefix> {
+        self.cells.get(range, self.step.position).map(|version| version.prefix)
+    }
+
+    fn prefetch(&self, heads: Heads) {
+        self.cells.prefetch(heads);
+    }
+
+    fn lend(&self, heads: Heads, take: &mut dyn FnMut(usize, &Prefix)) {
+        self.cells.lend(heads, self.step.position, |nth, version| take(nth, version.prefix));
+    }
+
+    async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
+        let (cells, step) = (self.cells, self.step);
+        in_two_kinds(
+            step,
+            &ranges,
+            async |ranges| cells.read_store(step, step.position, ranges).await,
+            async |ranges| {
+                self.end_turn();
+                Ok(cells.fetch(step, ranges).await?.into_iter().map(|it| it.prefix).collect())
+            },
+        )
+        .await
+    }
+
+    async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
+        let is_scan = lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_)));
+        let priority = if is_scan || self.is_heavy { Priority::Scan } else { Priority::Miss };
+        self.cells.metrics.upqueries.inc_by(lookups.len() as u64);
+        let pages = self.cells.shards.pages(self.step.position, lookups, priority).await?;
+        Ok(pages
+            .into_iter()
+            .map(|it| Page { found: it.found, resume: it.resume, scanned: it.scanned })
+            .collect())
+    }
+
+    async fn pause(&self) -> Result<()> {
+        self.cells.shards.keep(self.step.position);
+        match self.is_heavy {
+            true => self.cells.keeper.pause(&self.turn, &self.cells.budget).await,
+            false => tokio::task::yield_now().await,
+        }
+        Ok(())
+    }
+
+    fn random(&self) -> u64 {
+        unreachable!("no expression of a materialization is volatile")
+    }
+
+    fn clock(&self) -> i64 {
+        unreachable!("no expression of a materialization is volatile")
+    }
+}
+
+/// Answers the ranges that are on disk in one way, and those of materializations in another, both at once.
+pub(super) async fn in_two_kinds<T>(
+    step: &Step,
+    ranges: &[Range],
+    on_disk: impl AsyncFnOnce(&[Range]) -> Result<Vec<T>>,
+    computed: impl AsyncFnOnce(&[Range]) -> Result<Vec<T>>,
+) -> Result<Vec<T>> {
+    let catalog = &step.state.catalog;
+    let kinds = ranges.chunk_by(|a, b| a.index == b.index).flat_map(|alike| {
+        let is_on_disk = catalog.index(alike[0].index).is_none_or(|it| catalog.is_on_disk(it));
+        std::iter::repeat_n(is_on_disk, alike.len())
+    });
+    let are_on_disk = SmallVec::<[bool; 32]>::from_iter(kinds);
+    if !are_on_disk.contains(&false) {
+        return on_disk(ranges).await;
+    } else if !are_on_disk.contains(&true) {
+        return Box::pin(computed(ranges)).await;
+    }
+    let mut kinds = [Vec::new(), Vec::new()];
+    for (range, &is_on_disk) in ranges.iter().zip(&are_on_disk) {
+        kinds[usize::from(is_on_disk)].push(range.clone());
+    }
+    let (stored, others) = Box::pin(try_join(on_disk(&kinds[1]), computed(&kinds[0]))).await?;
+    let mut kinds = [others.into_iter(), stored.into_iter()];
+    Ok(are_on_disk.iter().filter_map(|&is_on_disk| kinds[usize::from(is_on_disk)].next()).collect())
+}

@@ -1,0 +1,23 @@
+//! The bounds on answering recalls, and on copying cells to a worker that starts.
+
+use std::time::Duration;
+
+/// The most recalls that a home answers at once, and the most rows that it sends for one, in bytes.
+pub const MAX_RECALLS: usize = 1024;
+pub const MAX_RECALLED_BYTES: usize = 256 << 10;
+/// How long a home waits for its cells to reach the asker's position, before it does without: if it has none of the keys, and if it has.
+pub const CELLS_PATIENCE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(150)];
+
+/// A worker that starts asks so many others for their count of cells, once it knows them, which it looks for so often.
+pub const DONORS_ASKED: usize = 3;
+pub const WARMING_POLL: Duration = Duration::from_millis(50);
+/// With up to so many workers for each replica of a shard, it also copies the cells that have been read only once.
+pub const FEW_WORKERS_PER_REPLICA: usize = 2;
+/// Fewer cells than this take no time that a client or an operator should wait for.
+pub const LEAST_AWAITED_CELLS: u64 = 32 << 10;
+/// How long it waits to reach its donor's position, and for how long it then copies at most.
+pub const CATCH_UP_PATIENCE: Duration = Duration::from_secs(60);
+pub const MAX_WARMING: Duration = Duration::from_secs(10);
+/// One reply has the cells of at most so many slots of the donor's cache, and about so many bytes of rows.
+pub const MAX_DONATED_SLOTS: u32 = 1024;
+pub const MAX_DONATED_BYTES: usize = 128 << 10;
