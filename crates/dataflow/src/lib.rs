@@ -29,7 +29,8 @@ mod upquery;
 
 pub use crate::asker::Asker;
 pub use crate::cache::{Cache, Weigh};
-pub use crate::cells::{Cells, Current, Dependency, Hole, Pin, Version, Versions};
+pub use crate::cells::{Cells, Current, Dependency, Pin, Version, Versions};
+pub use crate::fill::Filler;
 pub use crate::limits::{ENTRY_BYTES, MAX_HEAD_BYTES};
 pub use crate::tasks::{BlockingPool, Movable};
 pub use crate::tuning::Tuning;

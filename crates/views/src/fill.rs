@@ -57,7 +57,7 @@ impl Recorder {
             let used = &mut *self.used.lock();
             match &lookup.target {
                 Target::Key(key) => {
-                    _ = used.add(lookup.index, parts.cells.watch(lookup.index, key, &self.step))
+                    _ = used.add(lookup.index, parts.filler.watch(lookup.index, key, &self.step))
                 }
                 _ => _ = used.whole.insert(lookup.index),
             }
@@ -65,7 +65,7 @@ impl Recorder {
         if lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_))) {
             priority = Priority::Scan;
         }
-        parts.cells.metrics.upqueries.inc_by(lookups.len() as u64);
+        parts.filler.metrics.upqueries.inc_by(lookups.len() as u64);
         let pages = parts.shards.pages(self.step.position, lookups, priority).await?;
         let used = &mut *self.used.lock();
         (used.fetched, used.has_scanned) =
@@ -222,18 +222,18 @@ impl Snapshot for Recorder {
     }
 
     async fn ranges(&self, mut ranges: Vec<Range>) -> Result<Vec<Prefix>> {
-        let cells = &self.views.0.cells;
+        let filler = &self.views.0.filler;
         let catalog = &self.step.state.catalog;
         let mut paged =
             ranges.iter().filter(|it| it.bounds.is_some()).filter_map(|it| catalog.index(it.index));
         if paged.any(|index| !catalog.is_on_disk(index)) {
             self.used.lock().has_paged = true;
         }
-        let rented = cells.rent(&self.step, self.sources(), &ranges).await?;
+        let rented = filler.rent(&self.step, self.sources(), &ranges).await?;
         let mut is_rented = rented.iter().map(Option::is_some);
         ranges.retain(|_| is_rented.next() == Some(false));
         let mut fetched =
-            ranges.iter().zip(cells.fetch_for(&self.step, &ranges, self.asker).await?);
+            ranges.iter().zip(filler.fetch_for(&self.step, &ranges, self.asker).await?);
         let used = &mut *self.used.lock();
         // A range with no key is merged from all shards.
         let shards =
@@ -320,7 +320,7 @@ impl Views {
         let (fuel, usual) = (FILL_FUEL + used.fuel, query.usual_fuel.load(Relaxed));
         query.usual_fuel.store((7 * usual + fuel.min(fuel::SLICE)) / 8, Relaxed);
         for index in std::mem::take(&mut used.whole) {
-            let Version { since, dependency, .. } = parts.cells.watch(index, &Key::EMPTY, step);
+            let Version { since, dependency, .. } = parts.filler.watch(index, &Key::EMPTY, step);
             (used.since, used.is_outdated) =
                 (used.since.max(since), used.is_outdated || dependency.is_none());
             used.dependencies.extend(dependency);

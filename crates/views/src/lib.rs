@@ -39,7 +39,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 pub use weir_dataflow::{BlockingPool, Movable};
-use weir_dataflow::{Cache, Cells, ENTRY_BYTES, Weigh};
+use weir_dataflow::{Cache, Cells, ENTRY_BYTES, Filler, Weigh};
 use weir_log::{Step, Stream};
 use weir_net::Host;
 use weir_plan::{Prefix, Range};
@@ -132,6 +132,7 @@ pub struct Views(Arc<Parts>);
 
 struct Parts {
     cells: Arc<Cells>,
+    filler: Arc<Filler>,
     answers: Cache<Name, Cached>,
     homes: Homes,
     /// The fills that have had to wait.
@@ -150,15 +151,18 @@ impl Views {
     /// Starts following `stream`.
     pub fn start(host: &Host, stream: Stream, shards: Shards, config: Config) -> Views {
         let metrics = Arc::new(Metrics::register(host));
+        let homes = Homes::new(host, stream.clone(), &config);
+        let filler = Arc::new(Filler::new(
+            host,
+            (stream, shards.clone()),
+            (config.cell_bytes + config.view_memory, config.fills.clone()),
+            config.blocking.clone(),
+            config.keeping.tuning(),
+        ));
         let views = Views(Arc::new(Parts {
-            homes: Homes::new(host, stream.clone(), &config),
-            cells: Arc::new(Cells::new(
-                host,
-                (stream, shards.clone()),
-                (config.cell_bytes + config.view_memory, config.fills.clone()),
-                config.blocking.clone(),
-                config.keeping.tuning(),
-            )),
+            homes,
+            cells: filler.cells.clone(),
+            filler,
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),
             flights: Mutex::default(),
             scheduler: Scheduler::start(config.threads),
@@ -170,12 +174,12 @@ impl Views {
             metrics,
             config,
         }));
-        tokio::spawn(views.0.cells.clone().follow());
+        tokio::spawn(views.0.filler.clone().follow());
         tokio::spawn(views.clone().serve_as_home());
         let cell_room = Arc::new(AtomicUsize::new(views.0.config.cell_bytes));
         tokio::spawn(views.clone().keep_within_room(cell_room.clone()));
         let for_copies = move || cell_room.load(Relaxed) / COPIED_CELLS_SHARE;
-        tokio::spawn(views.0.cells.clone().warm(for_copies));
+        tokio::spawn(views.0.filler.clone().warm(for_copies));
         views
     }
 
@@ -196,7 +200,7 @@ impl Views {
         head: (&Range, Prefix),
         changes: weir_plan::Changes,
     ) -> Option<Prefix> {
-        self.0.cells.amend(step, head, changes).await
+        self.0.filler.amend(step, head, changes).await
     }
 
     /// A way of reading a view whose reads keep failing here, if there is any.
@@ -210,21 +214,21 @@ impl Views {
         changes: &[weir_types::Change],
         snapshot: weir_types::Position,
     ) -> bytes::Bytes {
-        self.0.cells.hints_for(changes, snapshot).await
+        self.0.filler.hints_for(changes, snapshot).await
     }
 
     /// What computes the holes of materializations.
     pub fn upqueries(&self) -> &weir_dataflow::Upqueries {
-        &self.0.cells.upqueries
+        &self.0.filler.upqueries
     }
 
     /// The first rows of each range at `step`, from the store or by upqueries. Those that can be become cells.
     pub async fn fetch_cells(&self, step: &Arc<Step>, ranges: &[Range]) -> Result<Vec<Prefix>> {
         // A cell that was ahead of the cache would replace one that can be read.
         if step.position > self.0.cells.now().0 {
-            return self.0.cells.read_through(step, ranges).await;
+            return self.0.filler.read_through(step, ranges).await;
         }
-        let versions = self.0.cells.fetch(step, ranges).await?;
+        let versions = self.0.filler.fetch(step, ranges).await?;
         Ok(versions.into_iter().map(|version| version.prefix).collect())
     }
 

@@ -7,10 +7,11 @@ use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
 use weir_types::{Key, Value};
 
-use crate::cells::{CellId, Cells};
+use crate::cells::CellId;
+use crate::fill::Filler;
 use crate::limits::{CHURNED_CREW, COPY_COST, LEAST_CREW};
 
-impl Cells {
+impl Filler {
     /// The crew for cells like that with this `id`, among the workers that are up in `placement`, if they have one.
     pub(crate) fn crew(
         &self,
@@ -46,7 +47,7 @@ impl Cells {
 
     /// The members from which a key is to be recalled, best first, if it has been had here before and cannot be held.
     pub(crate) fn crew_for_recall(&self, id: &CellId, step: &Step) -> Option<Vec<WorkerId>> {
-        (!self.is_followed(id) && self.tolls.lock().has_seen(id)).then_some(())?;
+        (!self.cells.is_followed(id) && self.tolls.lock().has_seen(id)).then_some(())?;
         let mut crew = self.crew(id, step, &step.state.placement)?;
         crew.sort_by_cached_key(|member| member.affinity(&id.key));
         Some(crew)

@@ -15,7 +15,8 @@ use weir_plan::{Catalog, Index};
 use weir_types::{HashMap, IndexId, TableId};
 
 use crate::cache::hash_of;
-use crate::cells::{CellId, Cells};
+use crate::cells::CellId;
+use crate::fill::Filler;
 use crate::keys::{Part, Shape};
 use crate::limits::{
     CACHE_BYTES_PER_SEEN_KEY, FREE_TOLL, LEAST_SEEN_KEYS, ROW_COST, TOLL_MEMORY_SECONDS,
@@ -92,7 +93,7 @@ impl Tolls {
     }
 }
 
-impl Cells {
+impl Filler {
     /// The tables whose every change costs something, if some keys of `index` are held. They may be its one `is_empty` key.
     pub(crate) fn ungated(
         &self,
@@ -123,7 +124,7 @@ impl Cells {
             tolls.note(index.table, hash_of(id), cost);
         }
         match self.tuning.is_churned {
-            true => !self.churns(step.position, hash_of(id), 4),
+            true => !self.tuning.churns(step.position, hash_of(id), 4),
             false => tolls.is_paid(index.table, &ungated),
         }
     }

@@ -23,7 +23,6 @@ use crate::limits::MAX_HEAD_BYTES;
 
 /// A key that has no cell yet, but whose changes are being gathered.
 pub struct Hole {
-    pub(crate) cells: Arc<Cells>,
     pub(crate) interest: Interest,
     pub(crate) id: CellId,
     pub(crate) wanted: usize,
@@ -32,16 +31,11 @@ pub struct Hole {
 }
 
 impl Hole {
-    pub(crate) fn open(
-        cells: &Arc<Cells>,
-        followed: Arc<Followed>,
-        id: CellId,
-        wanted: usize,
-    ) -> Hole {
+    pub(crate) fn open(cells: &Cells, followed: Arc<Followed>, id: CellId, wanted: usize) -> Hole {
         let interest = Interest::new(followed, &id.key);
         let begin = || (cells.live.read().begun.position, cells.backlog_budget.lease());
         let backlog = interest.followed.holes.open(&id.key, begin);
-        Hole { cells: cells.clone(), interest, id, wanted, backlog, awaited: None }
+        Hole { interest, id, wanted, backlog, awaited: None }
     }
 
     /// The position after which it has all the changes.
@@ -68,13 +62,14 @@ impl Hole {
     /// Takes its key's first rows back `from` one position `to` an earlier, once it has the changes in between.
     pub(crate) async fn rewind(
         &self,
+        cells: &Cells,
         prefix: &Prefix,
         from: Position,
         to: Position,
     ) -> Option<Prefix> {
         (self.start() <= to).then_some(())?;
         let followed = &self.interest.followed;
-        self.cells.reach(from).await;
+        cells.reach(from).await;
         followed.operator.as_ref()?.reach(from).await;
         followed.is_live().then_some(())?;
         let undone = {
@@ -83,25 +78,31 @@ impl Hole {
             let undone = undone.filter(|it| to < it.at && it.at <= from).cloned();
             Vec::from_iter(undone.map(|it| Patch { delta: it.delta.inverse(), ..it }))
         };
-        self.cells.patched(&followed.shape, (prefix.clone(), self.wanted), &undone)
+        cells.patched(&followed.shape, (prefix.clone(), self.wanted), &undone)
     }
 
     /// Makes a cell of its key's first rows, as they are `at` a position from the one on that it was opened for.
     /// Computing them has had this `cost`. Gives the version that they are, unless that has ended.
-    pub fn fill(self, prefix: Prefix, at: Position, cost: u64) -> Option<Dependency> {
+    pub fn fill(
+        self,
+        cells: &Cells,
+        prefix: Prefix,
+        at: Position,
+        cost: u64,
+    ) -> Option<Dependency> {
         assert!(at >= self.start(), "it has the changes since");
         let followed = &self.interest.followed;
         let interest = Interest::new(followed.clone(), &self.id.key);
-        let prefix = self.cells.fitting(prefix, self.wanted, followed)?;
+        let prefix = cells.fitting(prefix, self.wanted, followed)?;
         let mut cell = Cell::new(interest, (prefix, self.wanted), at, cost);
-        let (fetched, pinned) = (cell.head.first(), self.cells.pinned());
+        let (fetched, pinned) = (cell.head.first(), cells.pinned());
         let _open = followed.holes.lock();
         let changes = self.backlog.changes.lock();
         let [bridged, gathered] = changes.parts()?;
         let is_bridged = Bug::SkipBridge.is_planted() || cell.apply(bridged, &pinned);
         cell.through = at.max(changes.seam());
         (is_bridged && cell.apply(gathered, &pinned)).then_some(())?;
-        self.cells.insert(self.id.clone(), cell, &fetched, |_| true).ok()?
+        cells.insert(self.id.clone(), cell, &fetched, |_| true).ok()?
     }
 }
 

@@ -14,19 +14,16 @@ mod pins;
 mod read;
 mod version;
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use smallvec::SmallVec;
-use tokio::sync::{Notify, watch};
-use weir_log::{Step, Stream};
-use weir_net::Host;
+use tokio::sync::watch;
+use weir_log::Step;
 use weir_plan::{Prefix, Range};
-use weir_store::Shards;
-use weir_types::{Budget, FixedState, Position, fuel};
+use weir_types::{Budget, Position, fuel};
 
 pub use self::cell::{Cell, CellId, Interest};
 pub use self::head::Version;
@@ -37,106 +34,52 @@ pub use self::pins::Pin;
 use self::pins::Pins;
 pub use self::read::hashes_of;
 pub use self::version::{Current, Dependency, Versions};
-use crate::admission::Tolls;
 use crate::cache::Cache;
-use crate::flows::Upcoming;
-use crate::hints::Hints;
-use crate::keys::{Filter, Tested};
-use crate::limits::{
-    CELL_FUEL, CHURNED_DEAR_COST, FLOW_SHARE, FOLLOWED_FLOWS, LEAST_DEAR_COST, LEAST_FLOW_BYTES,
-    MAX_FLOW_BYTES,
-};
-use crate::metrics::Metrics;
-use crate::owners::Keeper;
-use crate::tasks::{BlockingPool, Patience};
+use crate::keys::Filter;
+use crate::limits::CELL_FUEL;
 use crate::tuning::Tuning;
-use crate::upquery::Upqueries;
 
-/// The cells of one worker.
+/// The cells of one worker, and the position that they have reached.
 pub struct Cells {
     /// The cells themselves.
     pub cache: Cache<CellId, Cell>,
     /// Their versions.
     pub versions: Arc<Versions>,
-    /// What it counts.
-    pub metrics: Metrics,
-    /// The routes of upqueries.
-    pub upqueries: Upqueries,
-    pub(crate) keeper: Keeper,
     pub(crate) filter: Arc<Filter>,
     pub(crate) live: RwLock<Live>,
-    pub(crate) upcoming: Upcoming,
-    pub(crate) hints: RwLock<Hints>,
-    /// How long the lookups of flows take, when they take any time.
-    pub(crate) lookup_patience: Mutex<Patience>,
-    pub(crate) tested: RwLock<Tested>,
-    pub(crate) tolls: Mutex<Tolls>,
     pins: Arc<Pins>,
     /// The last step that has been applied in full. Its position and its time can be had without a lock.
     applied: watch::Sender<Arc<Step>>,
     position: AtomicU64,
     time: AtomicI64,
     /// The latest position that anyone has had to wait for.
-    pub(crate) awaited: watch::Sender<Position>,
-    /// Tells the follower that an operator which was left behind can go on.
-    pub(crate) rested: Notify,
-    /// Tells that some operator is out of credit, or has been evicted.
-    pub(crate) rent_due: Notify,
-    /// The most that one flow may hold.
-    pub(crate) flow_bytes: usize,
-    /// For the follower's flows.
-    pub(crate) following_budget: Budget,
-    /// For all other flows.
-    pub(crate) bridging_budget: Budget,
+    awaited: watch::Sender<Position>,
     /// For the changes that open holes gather.
-    pub(crate) backlog_budget: Budget,
-    /// For the rows of upqueries.
-    pub(crate) budget: Budget,
-    pub(crate) tuning: Tuning,
-    pub(crate) stream: Stream,
-    pub(crate) shards: Shards,
+    backlog_budget: Budget,
+    tuning: Tuning,
 }
 
 impl Cells {
-    /// A cache that is never given more than `bytes`. It stands still until it is told to [`follow`](Self::follow).
-    pub fn new(
-        host: &Host,
-        (stream, shards): (Stream, Shards),
-        (bytes, budget): (usize, Budget),
-        blocking: Arc<BlockingPool>,
+    /// An empty cache at `head`, which is never given more than `bytes`.
+    pub(crate) fn new(
+        head: Arc<Step>,
+        bytes: usize,
+        backlog_budget: Budget,
         tuning: Tuning,
     ) -> Cells {
-        let (head, filter) = (stream.head().outline(), Arc::new(Filter::new(bytes)));
-        let versions = Arc::<Versions>::default();
-        let flow_bytes = (bytes / FLOW_SHARE).clamp(LEAST_FLOW_BYTES, MAX_FLOW_BYTES);
+        let (filter, versions) = (Arc::new(Filter::new(bytes)), Arc::<Versions>::default());
         Cells {
             cache: Cache::new(bytes),
             live: RwLock::new(Live::new(head.clone(), filter.clone(), versions.clone(), bytes)),
             versions,
-            metrics: Metrics::register(host),
-            upqueries: Upqueries::default(),
-            keeper: Keeper::new(host, shards.cores(), blocking, (budget.pool(), flow_bytes / 2)),
             filter,
-            upcoming: Upcoming::default(),
-            hints: RwLock::new(Hints::new(bytes)),
-            lookup_patience: Mutex::default(),
-            tested: RwLock::new(Tested::new(bytes)),
-            tolls: Mutex::new(Tolls::new(bytes)),
             pins: Arc::default(),
             position: head.position.0.into(),
             time: head.entry.time.into(),
             applied: watch::Sender::new(head),
             awaited: watch::Sender::default(),
-            rested: Notify::new(),
-            rent_due: Notify::new(),
-            flow_bytes,
-            following_budget: budget.pool().assured_budget(FOLLOWED_FLOWS * flow_bytes, flow_bytes),
-            backlog_budget: budget.pool().assured_budget(flow_bytes, LEAST_FLOW_BYTES),
-            bridging_budget: budget.pool().assured_budget(flow_bytes, LEAST_FLOW_BYTES),
-            budget,
+            backlog_budget,
             tuning,
-            stream,
-            shards,
         }
     }
 
@@ -165,6 +108,12 @@ impl Cells {
     /// Tells the follower that someone needs the cells to reach a position.
     pub(crate) fn hasten(&self, position: Position) {
         self.awaited.send_if_modified(|it| std::mem::replace(it, position.max(*it)) < position);
+    }
+
+    /// Waits until someone is waiting for a later position than the cells have.
+    pub(crate) async fn until_awaited(&self) {
+        let reached = self.now().0;
+        let _ = self.awaited.subscribe().wait_for(|&position| position > reached).await;
     }
 
     pub(crate) fn reached(&self) -> Arc<Step> {
@@ -215,29 +164,8 @@ impl Cells {
         self.live.read().shape(id.shape()).is_some()
     }
 
-    /// The steps `from` one position `to` another, if the stream's window still has the entries in between.
-    pub(crate) fn steps(&self, from: Position, to: Position) -> Option<Vec<Arc<Step>>> {
-        // The oldest step in the window may have lost its changes. So the first is taken last.
-        let steps = (from.0..=to.0).rev().map(|position| self.stream.at(Position(position)));
-        let mut steps = steps.collect::<Option<Vec<_>>>()?;
-        steps.reverse();
-        Some(steps)
-    }
-
-    /// Whether a test wants something to go wrong `at` a position, which it does about once in `odds` times.
-    #[inline]
-    pub(crate) fn churns(&self, at: Position, what: u64, odds: u64) -> bool {
-        self.tuning.is_churned
-            && (FixedState::default().hash_one((at, what, odds)) >> 20).is_multiple_of(odds)
-    }
-
-    /// Whether a key that has cost so much is worth lookups, in order to move it to another position.
-    pub(crate) fn is_dear(&self, cost: u64) -> bool {
-        cost >= if self.tuning.is_churned { CHURNED_DEAR_COST } else { LEAST_DEAR_COST }
-    }
-
+    /// Lets readers see the cells at `step`. All of them must have been patched up to it, or be held behind it by a frontier.
     pub(crate) fn publish(&self, step: Arc<Step>) {
-        self.stream.report_views(step.position);
         // A position that can be seen without the lock has its step under it.
         self.applied.send_modify(|applied| {
             self.time.store(step.entry.time, Release);

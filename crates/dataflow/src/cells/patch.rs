@@ -37,8 +37,9 @@ impl Cells {
             // It may be of an operator that has replaced this one, or that this has replaced.
             Arc::ptr_eq(&cell.interest.followed, followed).then_some(())?;
             *patched += u64::from(!patches.is_empty());
-            let churns =
-                patches.first().is_some_and(|it| self.churns(it.at, cell.interest.digest.0, 8));
+            let churns = patches
+                .first()
+                .is_some_and(|it| self.tuning.churns(it.at, cell.interest.digest.0, 8));
             if cell.apply(patches, pinned) && cell.pays(cost) && !churns {
                 return cell.head.take_shortage().then(|| cell.head.wanted());
             }

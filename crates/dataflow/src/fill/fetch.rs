@@ -13,9 +13,10 @@ use weir_planted::Bug;
 use weir_store::Priority;
 use weir_types::{Key, Position, Result, TableId, Value};
 
+use super::Filler;
 use super::source::{Source, in_two_kinds};
 use crate::asker::{Asker, Had};
-use crate::cells::{CellId, Cells, Version};
+use crate::cells::{CellId, Version};
 use crate::limits::{COST_FUEL, HEAVY_KEY_BYTES, HEAVY_KEYS_AT_ONCE, LOOKUP_COST, LOOKUP_WAIT};
 use crate::upquery::{Outcome, by_kind};
 
@@ -28,7 +29,7 @@ enum Place {
     Keepers,
 }
 
-impl Cells {
+impl Filler {
     /// The first rows of each range at `step`. Those that can be are cached. Fails with [`unfit`] if an expression
     /// of a materialization does.
     pub async fn fetch(
@@ -149,14 +150,14 @@ impl Cells {
             if range.bounds.is_some() {
                 return Place::Here(None);
             } else if self.is_known_heavy(range)
-                || self.churns(step.position, range.key.digest().0, 8)
+                || self.tuning.churns(step.position, range.key.digest().0, 8)
             {
                 return Place::Keepers;
             }
             // A home sends no reserve.
             let home =
                 (*least_rows <= range.rows / 2 + 1).then(|| self.home_of(range, step, upquerier));
-            home.flatten().map_or(Place::Here(Some(self.max_light_cost())), Place::Home)
+            home.flatten().map_or(Place::Here(Some(self.tuning.max_light_cost())), Place::Home)
         };
         let placed = Vec::from_iter(ranges.iter().map(|it| (place(it), it.0.clone())));
         let outcomes = by_kind(
@@ -181,7 +182,7 @@ impl Cells {
                 Outcome::Failed => {}
             }
         }
-        heavy.iter().try_for_each(|_| asker.spend(self.max_light_cost()))?;
+        heavy.iter().try_for_each(|_| asker.spend(self.tuning.max_light_cost()))?;
         let mut lease = source.memory.budget().lease();
         lease.grow(HEAVY_KEY_BYTES * heavy.len().min(HEAVY_KEYS_AT_ONCE))?;
         let fetch =
@@ -231,7 +232,7 @@ impl Cells {
         ranges: &[Range],
     ) -> Vec<Option<Version>> {
         let is_kept = |range: &Range| {
-            CellId::of(range).is_some_and(|id| self.cache.section(&id).peek(&id).is_some())
+            CellId::of(range).is_some_and(|id| self.cells.cache.section(&id).peek(&id).is_some())
         };
         if !ranges.iter().any(is_kept) {
             return ranges.iter().map(|_| None).collect();
@@ -244,28 +245,28 @@ impl Cells {
     async fn recall(self: &Arc<Self>, range: &Range, at: Position) -> Option<Version> {
         let id = CellId::of(range)?;
         let (operator, cost) = {
-            let section = self.cache.section(&id);
+            let section = self.cells.cache.section(&id);
             let cell = section.peek(&id).filter(|cell| cell.head.depth() > range.rows / 2)?;
             (cell.interest.followed.operator.clone()?, cell.cost())
         };
         // The follower itself looks ahead of the cache, and must not wait for that.
-        let reached = self.now().0;
+        let reached = self.cells.now().0;
         if at > reached {
-            self.hasten(at);
+            self.cells.hasten(at);
         } else {
             if operator.frontier.get()? < at {
-                let _pin = self.pin(at);
+                let _pin = self.cells.pin(at);
                 timeout(self.patience_for(cost), operator.reach(at)).await.ok()?;
             }
-            let mut section = self.cache.section(&id);
+            let mut section = self.cells.cache.section(&id);
             let mut cell = section.get_mut(&id)?;
             cell.head.widen(range.rows);
             if let Some(version) = cell.read(at, range.rows) {
                 return Some(version);
             }
         }
-        self.is_dear(cost).then_some(())?;
-        let (latest, prefix, _) = self.latest(range)?;
+        self.tuning.is_dear(cost).then_some(())?;
+        let (latest, prefix, _) = self.cells.latest(range)?;
         let prefix = Box::pin(self.carry((range, prefix), (latest, at), cost)).await?;
         let is_long = prefix.is_complete || prefix.rows.len() > range.rows / 2;
         is_long.then_some(Version { prefix, since: at, dependency: None })
@@ -273,7 +274,7 @@ impl Cells {
 
     /// How long to wait for an operator that is behind, rather than do its work again for a key that has had this `cost`.
     fn patience_for(&self, cost: u64) -> Duration {
-        match cost > self.max_light_cost() {
+        match cost > self.tuning.max_light_cost() {
             true => Duration::from_nanos(cost * COST_FUEL).max(LOOKUP_WAIT[1]),
             false => self.lookup_patience.lock().rather_than_look_up(),
         }

@@ -9,9 +9,10 @@ use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
 use weir_types::{Digest, Key, Position};
 
+use super::Filler;
 use crate::asker::Had;
 use crate::cache::hash_of;
-use crate::cells::{Cell, CellId, Cells, Dependency, Followed, Hole, Interest, Version};
+use crate::cells::{Cell, CellId, Dependency, Followed, Hole, Interest, Version};
 use crate::flows::Effort;
 use crate::keys::Part;
 use crate::limits::{
@@ -27,19 +28,19 @@ impl Hole {
     }
 
     /// Computes its key where it needs no bridge, and makes a cell of that.
-    async fn fill_afresh(self) -> Option<Dependency> {
-        let (cells, range) = (self.cells.clone(), self.id.range(self.wanted));
-        let step = cells.reach_unhurried(self.start()).await;
+    async fn fill_afresh(self, filler: &Arc<Filler>) -> Option<Dependency> {
+        let range = self.id.range(self.wanted);
+        let step = filler.cells.reach_unhurried(self.start()).await;
         self.interest.followed.is_live().then_some(())?;
         let least_rows = range.rows / 2 + 1;
-        match cells.compute(&step, &[(range, least_rows)]).await.ok()?.pop()? {
-            Had::Upquery(prefix, cost) => self.fill(prefix, step.position, cost),
+        match filler.compute(&step, &[(range, least_rows)]).await.ok()?.pop()? {
+            Had::Upquery(prefix, cost) => self.fill(&filler.cells, prefix, step.position, cost),
             _ => None,
         }
     }
 }
 
-impl Cells {
+impl Filler {
     /// Makes a cell of the first rows of `range`, as they are at `step`. Computing them has had this `cost`.
     pub fn keep(
         self: &Arc<Self>,
@@ -50,7 +51,7 @@ impl Cells {
     ) -> Version {
         let kept = CellId::of(range).and_then(|id| {
             let followed = self.followed(&id, step, cost)?;
-            let fitting = self.fitting(prefix.clone(), range.rows, &followed)?;
+            let fitting = self.cells.fitting(prefix.clone(), range.rows, &followed)?;
             Some(self.install((followed, id), (fitting, range.rows), step.position, cost))
         });
         // The rows that went into the reserve may change within the version.
@@ -66,6 +67,7 @@ impl Cells {
         let (id, at) = (CellId { index, key: key.clone(), part: Part::Any }, step.position);
         let nothing = || Prefix { is_complete: true, ..Prefix::default() };
         let known = self
+            .cells
             .cache
             .section(&id)
             .get(&id)
@@ -91,36 +93,37 @@ impl Cells {
         }
         // Any later change will find it in its section, whose lock is held meanwhile.
         let is_unchanged = |Interest { followed, digest }: &Interest| {
-            self.is_unchanged(followed, *digest, at) && !self.churns(at, digest.0, 2)
+            self.cells.is_unchanged(followed, *digest, at) && !self.tuning.churns(at, digest.0, 2)
         };
-        let (id, cell) = match self.insert(id, cell, &fetched, is_unchanged) {
+        let (id, cell) = match self.cells.insert(id, cell, &fetched, is_unchanged) {
             Ok(dependency) => return Version { dependency, ..fetched },
             Err(refused) => *refused,
         };
         let (followed, prefix) = (&cell.interest.followed, cell.head.whole().0);
         let is_near =
-            self.now().0.0.saturating_sub(at.0) <= MAX_BRIDGED_STEPS || id.part == Part::Any;
+            self.cells.now().0.0.saturating_sub(at.0) <= MAX_BRIDGED_STEPS || id.part == Part::Any;
         let permit = followed.operator.as_ref().map(|it| it.bridges.clone().try_acquire_owned());
         let is_open = || followed.holes.is_open(&id.key);
         let is_computed = followed.operator.is_some() && id.part != Part::Any;
         // It may have been fetched only because its cell has no version so old.
-        let has_rival = || self.cache.section(&id).peek(&id).is_some_and(|it| it.does_for(&cell));
+        let has_rival =
+            || self.cells.cache.section(&id).peek(&id).is_some_and(|it| it.does_for(&cell));
         if !is_near && cost < LEAST_ALLOWANCE
             || matches!(permit, Some(Err(_)))
             || is_computed && (is_open() || has_rival())
         {
             return Version { dependency: None, ..fetched };
         }
-        let hole = Hole::open(self, followed.clone(), id, wanted);
+        let (filler, hole) = (self.clone(), Hole::open(&self.cells, followed.clone(), id, wanted));
         let mut filling: BoxFuture<_> = Box::pin(async move {
             let _permit = permit;
             let least = if is_computed { LEAST_BRIDGE_ALLOWANCE } else { ONLY_BRIDGE_ALLOWANCE };
-            let may_look_up = !is_computed || hole.cells.is_dear(cost);
-            match hole.bridge(at, Effort { cost: least + cost, may_look_up }).await {
-                Some(()) => hole.fill(prefix, at, cost),
+            let may_look_up = !is_computed || filler.tuning.is_dear(cost);
+            match hole.bridge(&filler, at, Effort { cost: least + cost, may_look_up }).await {
+                Some(()) => hole.fill(&filler.cells, prefix, at, cost),
                 // That version is not the one that was fetched.
                 None if is_computed && hole.is_worth_computing_again(cost) => {
-                    Box::pin(hole.fill_afresh()).await.and(None)
+                    Box::pin(hole.fill_afresh(&filler)).await.and(None)
                 }
                 None => None,
             }

@@ -13,15 +13,15 @@ use weir_log::Step;
 use weir_plan::{Prefix, Range, RowOrder};
 use weir_types::{Key, Lease, Packer, Result, Row, SqlState};
 
+use super::Filler;
 use super::source::Source;
 use crate::asker::Asker;
-use crate::cells::Cells;
 use crate::flows::{Answer, Kind, LookupLimits};
 use crate::limits::{KEPT_LIST_ROWS, LIST_PAGE_ROWS, LOOKUP_BATCH, LOOKUP_COST, LOOKUP_PAUSE};
 use crate::operators::{Fact, Question};
 use crate::upquery::Outcome;
 
-impl Cells {
+impl Filler {
     /// Answers some `questions` of one `kind`, at `step`.
     pub(crate) async fn look_up(
         self: Arc<Self>,
@@ -83,7 +83,7 @@ impl Cells {
         }
         let catalog = &step.state.catalog;
         let is_dropped = matches!(kind, Kind::Extremes(table, ..) | Kind::Referrers(table, ..) if catalog.table(table).is_none());
-        let is_failing = self.churns(step.position, questions.len() as u64, 16);
+        let is_failing = self.tuning.churns(step.position, questions.len() as u64, 16);
         if is_dropped
             || is_failing
             || ranges.iter().any(|range| catalog.index(range.index).is_none())

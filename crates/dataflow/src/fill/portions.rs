@@ -13,11 +13,11 @@ use weir_log::Step;
 use weir_net::{NewestFormat, Request};
 use weir_types::{Position, ShardId};
 
+use super::Filler;
 use super::limits::{
     CHURNED_PORTION_ROWS, CHURNED_REDUCED_BYTES, PING_INTERVAL, PING_PATIENCE, PORTION_PATIENCE,
 };
 use super::source::Source;
-use crate::cells::Cells;
 use crate::limits::POSITION_PATIENCE;
 use crate::tasks::{Movable, on_own_task};
 use crate::upquery::{Helpers, Outcome, Reduced, Task};
@@ -25,7 +25,7 @@ use crate::upquery::{Helpers, Outcome, Reduced, Task};
 impl Helpers for Source<'_> {
     fn deal(&self) -> Vec<(Option<WorkerId>, Vec<ShardId>)> {
         self.end_turn();
-        let (head, mut dealt) = (self.cells.stream.head(), BTreeMap::<_, Vec<_>>::new());
+        let (head, mut dealt) = (self.filler.stream.head(), BTreeMap::<_, Vec<_>>::new());
         let is_same = head.state.placement.shard_count() == self.step.state.placement.shard_count();
         let placement = if is_same { &head.state.placement } else { &self.step.state.placement };
         for shard in (0..placement.shard_count()).map(ShardId) {
@@ -36,18 +36,19 @@ impl Helpers for Source<'_> {
     }
 
     fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Outcome<Reduced>>> {
-        let (cells, step) = (self.cells.clone(), self.step.clone());
+        let (filler, step) = (self.filler.clone(), self.step.clone());
         Box::pin(async move {
-            let (endpoint, at) = (cells.shards.endpoint(), step.position);
-            let address = cells.stream.head().state.placement.workers.get(&worker)?.address.clone();
+            let (endpoint, at) = (filler.shards.endpoint(), step.position);
+            let address =
+                filler.stream.head().state.placement.workers.get(&worker)?.address.clone();
             if address == *endpoint.address() {
-                return cells.reduce(step, task).await;
+                return filler.reduce(step, task).await;
             }
             let is_lost = async {
                 loop {
                     sleep(PING_INTERVAL).await;
-                    cells.shards.keep(at);
-                    let is_up = cells.stream.head().state.placement.is_up(worker);
+                    filler.shards.keep(at);
+                    let is_up = filler.stream.head().state.placement.is_up(worker);
                     if !is_up || endpoint.call(&address, NewestFormat, PING_PATIENCE).await.is_err()
                     {
                         return;
@@ -63,17 +64,17 @@ impl Helpers for Source<'_> {
     }
 
     fn max_light_cost(&self) -> u64 {
-        self.cells.max_light_cost()
+        self.filler.tuning.max_light_cost()
     }
 
     fn forced_sizes(&self) -> Option<(usize, usize)> {
-        let is_cramped = self.cells.churns(self.step.position, 0, 3);
+        let is_cramped = self.filler.tuning.churns(self.step.position, 0, 3);
         let bytes = CHURNED_REDUCED_BYTES[usize::from(is_cramped)];
-        self.cells.tuning.is_churned.then_some((CHURNED_PORTION_ROWS, bytes))
+        self.filler.tuning.is_churned.then_some((CHURNED_PORTION_ROWS, bytes))
     }
 }
 
-impl Cells {
+impl Filler {
     pub(crate) async fn help(self: Arc<Self>, Help { at, task }: Help) -> Option<Outcome<Reduced>> {
         on_own_task(async move {
             let (step, table) = (self.step_for_peer(at).await?, task.table());
@@ -101,13 +102,13 @@ impl Cells {
     }
 
     fn reduce(self: &Arc<Self>, step: Arc<Step>, task: Task) -> Movable<Option<Outcome<Reduced>>> {
-        let cells = self.clone();
+        let filler = self.clone();
         let reduce = async move {
-            let (source, mut lease) = (Source::heavy(&cells, &step), cells.budget.lease());
+            let (source, mut lease) = (Source::heavy(&filler, &step), filler.budget.lease());
             lease.grow(task.size()).ok()?;
-            let turn = cells.keeper.helping.take((task.kind(), task.is_scan())).await;
+            let turn = filler.keeper.helping.take((task.kind(), task.is_scan())).await;
             *source.turn.lock() = Some(turn);
-            cells.keeper.portions.inc();
+            filler.keeper.portions.inc();
             source.upquerier().reduce(task).await.ok()
         };
         self.keeper.blocking.movable(None, Box::pin(reduce))

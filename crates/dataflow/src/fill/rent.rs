@@ -7,11 +7,12 @@ use weir_log::Step;
 use weir_plan::{Prefix, Range, unfit};
 use weir_types::{Result, TableId};
 
-use crate::cells::{CellId, Cells};
+use super::Filler;
+use crate::cells::CellId;
 use crate::limits::MISS_COST;
 use crate::upquery::Outcome;
 
-impl Cells {
+impl Filler {
     /// For each range whose operator is in debt, or would not pay its [toll](crate::toll), its first rows, by an upquery of
     /// the `snapshot` at `step`. Its key stays a hole, so it is for the snapshot to note what those rows depend on. Any other
     /// should be [fetched](Self::fetch), as should one that is heavy, that would pay the whole debt, or that its home has.
@@ -48,7 +49,9 @@ impl Cells {
                         self.pay(table, cost);
                         prefixes[nth] = Some(value);
                     }
-                    Outcome::Heavy if most < self.max_light_cost() => _ = self.pay(table, most),
+                    Outcome::Heavy if most < self.tuning.max_light_cost() => {
+                        _ = self.pay(table, most)
+                    }
                     Outcome::Heavy => self.note_heavy(range),
                     Outcome::Failed => return Err(unfit()),
                 }
@@ -60,11 +63,11 @@ impl Cells {
     /// The most that a range of a materialization may cost and yet stay a hole, unless it is to become a cell anyway.
     fn most_rent(&self, (range, table): (&Range, TableId), step: &Step) -> Option<u64> {
         let debt = {
-            let live = self.live.read();
+            let live = self.cells.live.read();
             (!live.operators.contains_key(&table)).then(|| live.debts.get(&table).copied())?
         };
         let is_unpaid = CellId::of(range).is_some_and(|id| !self.pays_toll(&id, step, 0));
-        let most = self.max_light_cost();
+        let most = self.tuning.max_light_cost();
         if is_unpaid { Some(most) } else { debt.map(|debt| debt.min(most)) }
     }
 }

@@ -13,13 +13,13 @@ use weir_plan::{Heads, Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_types::{Account, Result};
 
+use super::Filler;
 use super::turns::Turn;
-use crate::cells::Cells;
 use crate::upquery::Upquerier;
 
 /// The database at one step, as an upquery reads it. The rows behind a materialization's are not cached.
 pub struct Source<'a> {
-    pub cells: &'a Arc<Cells>,
+    pub filler: &'a Arc<Filler>,
     pub step: &'a Arc<Step>,
     /// Whether it is for a heavy key, which gives way to other reads.
     is_heavy: bool,
@@ -29,13 +29,13 @@ pub struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    pub fn light(cells: &'a Arc<Cells>, step: &'a Arc<Step>) -> Self {
-        let memory = Account::unattended(&cells.budget);
-        Source { cells, step, is_heavy: false, turn: Mutex::default(), memory }
+    pub fn light(filler: &'a Arc<Filler>, step: &'a Arc<Step>) -> Self {
+        let memory = Account::unattended(&filler.budget);
+        Source { filler, step, is_heavy: false, turn: Mutex::default(), memory }
     }
 
-    pub fn heavy(cells: &'a Arc<Cells>, step: &'a Arc<Step>) -> Self {
-        Source { is_heavy: true, ..Source::light(cells, step) }
+    pub fn heavy(filler: &'a Arc<Filler>, step: &'a Arc<Step>) -> Self {
+        Source { is_heavy: true, ..Source::light(filler, step) }
     }
 
     /// To be called before it waits for other portions, which could otherwise be waiting for its turn.
@@ -44,7 +44,7 @@ impl<'a> Source<'a> {
     }
 
     pub fn upquerier(&self) -> Upquerier<'_> {
-        self.cells.upqueries.over(&self.step.state.catalog, self, self.memory.budget()).with(self)
+        self.filler.upqueries.over(&self.step.state.catalog, self, self.memory.budget()).with(self)
     }
 }
 
@@ -59,26 +59,26 @@ impl Snapshot for Source<'_> {
     }
 
     fn at_hand(&self, range: &Range) -> Option<Prefix> {
-        self.cells.get(range, self.step.position).map(|version| version.prefix)
+        self.filler.cells.get(range, self.step.position).map(|version| version.prefix)
     }
 
     fn prefetch(&self, heads: Heads) {
-        self.cells.prefetch(heads);
+        self.filler.cells.prefetch(heads);
     }
 
     fn lend(&self, heads: Heads, take: &mut dyn FnMut(usize, &Prefix)) {
-        self.cells.lend(heads, self.step.position, |nth, version| take(nth, version.prefix));
+        self.filler.cells.lend(heads, self.step.position, |nth, version| take(nth, version.prefix));
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {
-        let (cells, step) = (self.cells, self.step);
+        let (filler, step) = (self.filler, self.step);
         in_two_kinds(
             step,
             &ranges,
-            async |ranges| cells.read_store(step, step.position, ranges).await,
+            async |ranges| filler.read_store(step, step.position, ranges).await,
             async |ranges| {
                 self.end_turn();
-                Ok(cells.fetch(step, ranges).await?.into_iter().map(|it| it.prefix).collect())
+                Ok(filler.fetch(step, ranges).await?.into_iter().map(|it| it.prefix).collect())
             },
         )
         .await
@@ -87,8 +87,8 @@ impl Snapshot for Source<'_> {
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         let is_scan = lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_)));
         let priority = if is_scan || self.is_heavy { Priority::Scan } else { Priority::Miss };
-        self.cells.metrics.upqueries.inc_by(lookups.len() as u64);
-        let pages = self.cells.shards.pages(self.step.position, lookups, priority).await?;
+        self.filler.metrics.upqueries.inc_by(lookups.len() as u64);
+        let pages = self.filler.shards.pages(self.step.position, lookups, priority).await?;
         Ok(pages
             .into_iter()
             .map(|it| Page { found: it.found, resume: it.resume, scanned: it.scanned })
@@ -96,9 +96,9 @@ impl Snapshot for Source<'_> {
     }
 
     async fn pause(&self) -> Result<()> {
-        self.cells.shards.keep(self.step.position);
+        self.filler.shards.keep(self.step.position);
         match self.is_heavy {
-            true => self.cells.keeper.pause(&self.turn, &self.cells.budget).await,
+            true => self.filler.keeper.pause(&self.turn, &self.filler.budget).await,
             false => tokio::task::yield_now().await,
         }
         Ok(())

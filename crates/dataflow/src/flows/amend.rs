@@ -9,11 +9,11 @@ use weir_log::Step;
 use weir_plan::{Changes, Prefix, Range};
 
 use super::run::Run;
-use crate::cells::Cells;
+use crate::fill::Filler;
 use crate::keys::{Part, Shape};
 use crate::operators::{Allowance, Flow};
 
-impl Cells {
+impl Filler {
     /// What `changes` would make of the first rows of `range`, which are `prefix` at `step`. It may give fewer rows,
     /// or fail to tell.
     pub async fn amend(
@@ -25,7 +25,7 @@ impl Cells {
         let catalog = &step.state.catalog;
         let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
         let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, catalog));
-        let graph = self.live.read().private_graph(&shape, catalog);
+        let graph = self.cells.live.read().private_graph(&shape, catalog);
         let steps = vec![step.clone(), step_after(step, changes)];
         let flow = Flow::new(
             graph,
@@ -38,7 +38,7 @@ impl Cells {
         let mut patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default().all;
         patches.retain(|patch| patch.key == range.key);
         let wanted = range.rows.max(prefix.rows.len());
-        self.patched(&shape, (prefix, wanted), &patches)
+        self.cells.patched(&shape, (prefix, wanted), &patches)
     }
 }
 

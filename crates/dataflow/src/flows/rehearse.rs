@@ -16,7 +16,7 @@ use weir_types::{Change, Position};
 use super::amend::step_after;
 use super::demand::Demand;
 use super::run::Run;
-use crate::cells::Cells;
+use crate::fill::Filler;
 use crate::hints::{Hint, can_be_hinted};
 use crate::limits::{
     FULL_REHEARSAL_ODDS, HINT_BYTES_PER_ROW, LEAST_HINTED_WORKERS, MAX_HINT_BYTES,
@@ -24,7 +24,7 @@ use crate::limits::{
 };
 use crate::operators::{Allowance, Flow};
 
-impl Cells {
+impl Filler {
     /// The hints for some `changes`, which were made at `snapshot`.
     pub async fn hints_for(self: &Arc<Self>, changes: &[Change], snapshot: Position) -> Bytes {
         match self.begin_rehearsal(changes, snapshot) {
@@ -39,9 +39,9 @@ impl Cells {
         snapshot: Position,
     ) -> Option<Box<Run>> {
         (1..=MAX_REHEARSED_ROWS).contains(&changes.len()).then_some(())?;
-        let graph = self.live.read().graph.clone()?;
+        let graph = self.cells.live.read().graph.clone()?;
         changes.iter().any(|change| graph.takes_lookups(change.table)).then_some(())?;
-        let step = self.reached();
+        let step = self.cells.reached();
         let (catalog, placement) = (&step.state.catalog, &step.state.placement);
         let rows = changes.iter().flat_map(|change| change.before.iter().chain(&change.after));
         let is_worth_it = (placement.workers.len() >= LEAST_HINTED_WORKERS

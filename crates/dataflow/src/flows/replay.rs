@@ -15,7 +15,8 @@ use weir_types::{Key, Position};
 
 use super::demand::Demand;
 use super::run::Run;
-use crate::cells::{Basis, Cells, Hole, Interest};
+use crate::cells::{Basis, Hole, Interest};
+use crate::fill::Filler;
 use crate::keys::{Delta, Part, Patch, Shape, Span};
 use crate::limits::{LEAST_ALLOWANCE, PRIVATE_FLOWS_AT_ONCE};
 use crate::operators::{Allowance, Flow, patches_of};
@@ -36,7 +37,12 @@ impl Effort {
 
 impl Hole {
     /// Gets the changes after `position` that it lacks, if that can be done with this `effort`.
-    pub(crate) async fn bridge(&self, position: Position, effort: Effort) -> Option<()> {
+    pub(crate) async fn bridge(
+        &self,
+        filler: &Arc<Filler>,
+        position: Position,
+        effort: Effort,
+    ) -> Option<()> {
         let (Interest { followed, digest }, backlog) = (&self.interest, &self.backlog);
         if self.start() <= position {
             return Some(());
@@ -48,13 +54,13 @@ impl Hole {
         };
         let start = self.start();
         // Whatever the follower has yet to test, it will find this hole for.
-        let is_unchanged = || self.cells.is_unchanged(followed, *digest, position);
+        let is_unchanged = || filler.cells.is_unchanged(followed, *digest, position);
         if start <= position || is_unchanged() && backlog.changes.lock().gather_from(position) {
             return Some(());
         }
         failure.is_none_or(|(at, cost)| position > at || effort.cost > cost).then_some(())?;
         let span = (position, start);
-        let patches = self.cells.changes_of(&followed.shape, &self.id.key, span, effort).await;
+        let patches = filler.changes_of(&followed.shape, &self.id.key, span, effort).await;
         let bridged = patches.and_then(|it| backlog.changes.lock().bridge_from(position, it));
         if bridged.is_none() {
             *failure = Some((position, effort.cost));
@@ -63,7 +69,7 @@ impl Hole {
     }
 }
 
-impl Cells {
+impl Filler {
     /// The changes to one key between two positions, unless they cannot be had with this `effort`.
     pub(crate) async fn changes_of(
         self: &Arc<Self>,
@@ -115,9 +121,9 @@ impl Cells {
     /// The parts of a `span` in which a key of a materialization may have changed.
     fn spans_that_may_change(&self, shape: &Shape, key: &Key, span: Span) -> Vec<Span> {
         let covered = || {
-            let followed = self.live.read().shape(shape.id())?;
+            let followed = self.cells.live.read().shape(shape.id())?;
             // An operator that is left behind has its frontier before the others' position is published.
-            let reached = self.now().0;
+            let reached = self.cells.now().0;
             let reached = reached.min(followed.operator.as_ref()?.frontier.get()?);
             followed.is_live().then_some((followed.since, reached))
         };
@@ -133,7 +139,7 @@ impl Cells {
         Effort { cost: allowance, may_look_up }: Effort,
     ) -> Option<Vec<Patch>> {
         let Some([first, ..]) = parts.first() else { return Some(Vec::new()) };
-        let graph = self.live.read().private_graph(shape, &first.state.catalog);
+        let graph = self.cells.live.read().private_graph(shape, &first.state.catalog);
         let least_cost = parts.iter().map(|steps| graph.least_cost(&steps[1..])).sum::<u64>();
         (least_cost <= allowance).then_some(())?;
         let start = |steps: &&[Arc<Step>]| {
@@ -186,6 +192,6 @@ impl Cells {
                 patches.into_iter().map(|it| Patch { delta: it.delta.inverse(), ..it }),
             );
         }
-        self.patched(&shape, (prefix, range.rows), &patches)
+        self.cells.patched(&shape, (prefix, range.rows), &patches)
     }
 }

@@ -15,7 +15,7 @@ use weir_types::{Digest, Lease, PackedRows, Position};
 
 use super::demand::Demand;
 use super::lookups::{Answer, Kind, LookupLimits};
-use crate::cells::Cells;
+use crate::fill::Filler;
 use crate::hints::Rehearsal;
 use crate::limits::{
     FOLLOWING_FUEL, LEAST_LEARNED_COST, LEAST_REHEARSED_CELL_COST, LOOKUP_ALLOWANCE_FACTOR,
@@ -39,8 +39,8 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(cells: Arc<Cells>, flow: Flow, only: Option<Digest>) -> Run {
-        Run::with(flow, Demand::new(cells, only))
+    pub fn new(filler: Arc<Filler>, flow: Flow, only: Option<Digest>) -> Run {
+        Run::with(flow, Demand::new(filler, only))
     }
 
     pub fn with(flow: Flow, demand: Demand) -> Run {
@@ -107,21 +107,21 @@ impl Run {
         }
         let cost = self.flow.advance(&self.demand, SLICE_COST);
         if self.demand.is_private() {
-            self.demand.cells.metrics.private_cost.inc_by(cost);
+            self.demand.filler.metrics.private_cost.inc_by(cost);
         }
         cost
     }
 
     fn ask(&mut self) {
         let (mut questions, mut kinds) = (self.flow.take_questions(), BTreeMap::<_, Vec<_>>::new());
-        let (first, cells) = (&self.flow.steps()[0], &self.demand.cells);
+        let (first, filler) = (&self.flow.steps()[0], &self.demand.filler);
         if self.demand.rehearsal.is_some() {
             let is_useless = |it: &mut Question| !Rehearsal::has_use_for(it, &first.state.catalog);
             let useless = Vec::from_iter(questions.extract_if(.., is_useless));
             self.lookups.extend((!useless.is_empty()).then(|| unanswered(useless)));
-            cells.metrics.hint_lookups.inc_by(questions.len() as u64);
+            filler.metrics.hint_lookups.inc_by(questions.len() as u64);
         } else {
-            cells.metrics.lookups.inc_by(questions.len() as u64);
+            filler.metrics.lookups.inc_by(questions.len() as u64);
         }
         let materialization = |range: &Range| {
             let index = first.state.catalog.index(range.index);
@@ -173,8 +173,9 @@ impl Run {
                 self.lookups.push(unanswered(questions));
                 continue;
             }
-            self.lookups
-                .push(cells.clone().look_up(step.clone(), kind, questions, limits.clone()).boxed());
+            self.lookups.push(
+                filler.clone().look_up(step.clone(), kind, questions, limits.clone()).boxed(),
+            );
         }
     }
 
@@ -188,7 +189,7 @@ impl Run {
                     rehearsal.note(range, rows);
                     if let Some(cost @ LEAST_REHEARSED_CELL_COST..) = cost {
                         let prefix = Prefix { rows: rows.clone(), is_complete: true };
-                        self.demand.cells.keep(range, prefix, &self.flow.steps()[0], cost);
+                        self.demand.filler.keep(range, prefix, &self.flow.steps()[0], cost);
                     }
                 }
             } else if let (Question::Row(range), Fact::Rows(pages), Some(cost)) =
@@ -206,14 +207,14 @@ impl Run {
 
     /// Keeps the groups that it has worked out as hints, as they are after its entries.
     pub fn derive_hints(&self) {
-        let (cells, [first, .., last]) = (&self.demand.cells, self.flow.steps()) else { return };
-        if cells.hints.read().is_empty() || !Arc::ptr_eq(&first.state.catalog, &last.state.catalog)
+        let (filler, [first, .., last]) = (&self.demand.filler, self.flow.steps()) else { return };
+        if filler.hints.read().is_empty() || !Arc::ptr_eq(&first.state.catalog, &last.state.catalog)
         {
             return;
         }
         let changed =
-            self.flow.last_rows(|index, length| cells.hints.read().are_sent_for(index, length));
-        let (oldest, mut hints) = (cells.pinned()[0], cells.hints.write());
+            self.flow.last_rows(|index, length| filler.hints.read().are_sent_for(index, length));
+        let (oldest, mut hints) = (filler.cells.pinned()[0], filler.hints.write());
         for (index, key, rows) in changed {
             hints.derive((last.position, index, key, rows), oldest);
         }
@@ -222,18 +223,19 @@ impl Run {
     /// Makes cells of the groups that it has had to compute, as they are after its entries. The next change to a
     /// busy one then needs no lookup.
     pub fn keep_learned(self) {
-        let (cells, last) = (&self.demand.cells, self.flow.steps().last().expect("it has a step"));
+        let (filler, last) =
+            (&self.demand.filler, self.flow.steps().last().expect("it has a step"));
         for (range, first_rows, cost) in &self.learned {
             let table = last.state.catalog.index(range.index).map(|index| index.table);
             let is_same = Arc::ptr_eq(&self.flow.steps()[0].state.catalog, &last.state.catalog);
             if let Some(rows) =
                 table.filter(|_| is_same).and_then(|it| self.flow.last_row(it, &range.key))
             {
-                cells.keep(range, Prefix { rows, is_complete: true }, last, *cost);
+                filler.keep(range, Prefix { rows, is_complete: true }, last, *cost);
             } else if is_same && *cost >= LEAST_LEARNED_COST {
                 // Some of its changes may have been dropped, so it has to catch up.
                 let prefix = Prefix { rows: first_rows.clone(), is_complete: true };
-                cells.keep(range, prefix, &self.flow.steps()[0], *cost);
+                filler.keep(range, prefix, &self.flow.steps()[0], *cost);
             }
         }
     }

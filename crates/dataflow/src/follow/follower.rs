@@ -15,18 +15,19 @@ use weir_log::Step;
 use weir_types::{Position, TableId};
 
 use super::lanes::Lanes;
-use crate::cells::{Cells, Following, Operator};
+use crate::cells::{Following, Operator};
+use crate::fill::Filler;
 use crate::flows::{Demand, Run};
 use crate::limits::{CHURNED_LANE_COST, CHURNED_LANES, LANE_COST, LEAST_ALLOWANCE, PATCHED_ROWS};
 use crate::operators::{Allowance, Flow};
 use crate::tasks::{Patience, Quantum};
 
-impl Cells {
+impl Filler {
     /// Applies the stream, for ever.
     pub async fn follow(self: Arc<Self>) {
         self.serve_as_keeper();
         tokio::spawn(self.clone().collect_rent());
-        let (mut quantum, mut reached) = (Quantum::new(), self.reach(Position(0)).await);
+        let (mut quantum, mut reached) = (Quantum::new(), self.cells.reach(Position(0)).await);
         // The operators that have been left behind, and may still be.
         let (mut behind, mut patience) = (BTreeSet::new(), Patience::default());
         let mut lanes = match self.tuning.is_churned {
@@ -45,9 +46,10 @@ impl Cells {
                     self.apply(steps, (&mut behind, &mut lanes, &mut patience), &mut quantum).await
                 }
                 Err(gap) => {
-                    self.live.write().restart(gap.restart.clone());
-                    self.cache.sections().for_each(|mut section| section.clear());
-                    self.publish(gap.restart.clone());
+                    self.cells.live.write().restart(gap.restart.clone());
+                    self.cells.cache.sections().for_each(|mut section| section.clear());
+                    self.stream.report_views(gap.restart.position);
+                    self.cells.publish(gap.restart.clone());
                     gap.restart
                 }
             };
@@ -62,7 +64,7 @@ impl Cells {
         quantum: &mut Quantum,
     ) -> Arc<Step> {
         let last = steps.last().expect("there is the first").outline();
-        let (following, has_dropped) = self.live.write().begin(&last);
+        let (following, has_dropped) = self.cells.live.write().begin(&last);
         if has_dropped {
             self.rent_due.notify_one();
         }
@@ -75,9 +77,9 @@ impl Cells {
             (self.start_runs(&following, &steps, behind, lanes), Vec::new());
         let own = tasks.pop().unwrap_or_default();
         let start = |runs| {
-            let (cells, following) = (self.clone(), following.clone());
+            let (filler, following) = (self.clone(), following.clone());
             tokio::spawn(async move {
-                cells.follow_lane(&following, runs, end, &mut Quantum::new()).await
+                filler.follow_lane(&following, runs, end, &mut Quantum::new()).await
             })
         };
         let others = Vec::from_iter(tasks.into_iter().map(start));
@@ -96,7 +98,8 @@ impl Cells {
             patience.note(began.elapsed());
         }
         if steps.len() > 1 {
-            self.publish(last.clone());
+            self.stream.report_views(last.position);
+            self.cells.publish(last.clone());
         }
         for (run, end) in outcomes.into_iter().flatten() {
             behind.extend(run.flow.unfinished());
@@ -122,7 +125,7 @@ impl Cells {
                 .by_table(&step.state.catalog, |it| following.tested.contains_key(&it))
             {
                 for &(column, family) in &following.tested[&rows.table.id] {
-                    self.filter.prefetch(family, rows.digests(column));
+                    self.cells.filter.prefetch(family, rows.digests(column));
                 }
             }
         }
@@ -130,12 +133,15 @@ impl Cells {
 
     /// Takes in the hints of all `steps` but the first, if there is an operator to use them.
     fn take_in_hints(&self, following: &Following, steps: &[Arc<Step>]) {
-        let (oldest, mut hints) = (self.pinned()[0].min(steps[0].position), self.hints.write());
+        let (oldest, mut hints) =
+            (self.cells.pinned()[0].min(steps[0].position), self.hints.write());
         let [first, last] = [0, steps.len() - 1].map(|nth| &steps[nth].state.unverified_tables);
         if following.graph().is_none() || first != last {
             return hints.clear();
         }
-        steps[1..].iter().for_each(|it| hints.take_in(it, oldest, self.churns(it.position, 1, 8)));
+        steps[1..]
+            .iter()
+            .for_each(|it| hints.take_in(it, oldest, self.tuning.churns(it.position, 1, 8)));
     }
 
     /// Runs up to the last of `steps`, for the operators that are not at work already, by task. The last is the follower's own.
@@ -151,7 +157,7 @@ impl Cells {
         if self.tuning.is_churned {
             let operators = following.operators.values().map(|(operator, _)| operator);
             operators
-                .filter(|it| self.churns(end, it.table.0.into(), 32))
+                .filter(|it| self.tuning.churns(end, it.table.0.into(), 32))
                 .for_each(|it| self.evict(it));
         }
         let mut starts = BTreeMap::<Position, Vec<Arc<Operator>>>::new();

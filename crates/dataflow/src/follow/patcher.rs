@@ -12,7 +12,8 @@ use weir_types::Key;
 
 use crate::asker::Had;
 use crate::cache::hash_of;
-use crate::cells::{CellId, Cells, Followed, Following, Visit};
+use crate::cells::{CellId, Followed, Following, Visit};
+use crate::fill::Filler;
 use crate::flows::Demand;
 use crate::limits::{COST_FUEL, FILTER_FUEL, PATCH_COST, PATCHED_ROWS, PREFETCHED_CELLS};
 use crate::operators::{Patches, patches_of};
@@ -39,7 +40,7 @@ impl Delivery<'_> {
     }
 }
 
-impl Cells {
+impl Filler {
     /// Patches the cells of the tables that some `steps` change.
     pub(crate) async fn patch_tables(
         self: &Arc<Self>,
@@ -96,15 +97,15 @@ impl Cells {
     fn visit_all(self: &Arc<Self>, visits: &[Visit]) {
         let hashes =
             SmallVec::<[_; PREFETCHED_CELLS]>::from_iter(visits.iter().map(|it| hash_of(&it.id)));
-        self.cache.prefetch(&hashes);
-        let pinned = self.pinned();
+        self.cells.cache.prefetch(&hashes);
+        let pinned = self.cells.pinned();
         for (visit, &hash) in visits.iter().zip(&hashes).filter(|(it, _)| !it.patches.is_empty()) {
             visit.followed.shape.prefetch();
-            self.cache.section_of(hash).peek(&visit.id).inspect(|cell| cell.head.prefetch());
+            self.cells.cache.section_of(hash).peek(&visit.id).inspect(|cell| cell.head.prefetch());
         }
         let mut patched = 0;
         for visit in visits {
-            if let Some(rows) = self.visit(visit, &pinned, &mut patched) {
+            if let Some(rows) = self.cells.visit(visit, &pinned, &mut patched) {
                 tokio::spawn(self.clone().refill(visit.id.range(rows)));
             }
         }
@@ -114,11 +115,12 @@ impl Cells {
     /// Computes a cell again, while its readers go on with the old one.
     async fn refill(self: Arc<Self>, range: Range) -> Option<()> {
         let hole = self.open_ahead(&range)?;
-        let step = self.reach_unhurried(hole.start()).await;
-        let _pin = step.state.catalog.index(range.index).map(|_| self.pin(step.position))?;
-        let least_rows = self.latest(&range).map_or(0, |(_, prefix, _)| prefix.rows.len()) + 1;
+        let step = self.cells.reach_unhurried(hole.start()).await;
+        let _pin = step.state.catalog.index(range.index).map(|_| self.cells.pin(step.position))?;
+        let least_rows =
+            self.cells.latest(&range).map_or(0, |(_, prefix, _)| prefix.rows.len()) + 1;
         let computed = self.compute(&step, &[(range, least_rows)]).await.ok()?.pop()?;
         let Had::Upquery(prefix, cost) = computed else { return None };
-        hole.fill(prefix, step.position, cost).map(drop)
+        hole.fill(&self.cells, prefix, step.position, cost).map(drop)
     }
 }

@@ -12,10 +12,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use tokio::time::{Instant, sleep};
 use weir_types::TableId;
 
-use crate::cells::{Cells, Operator};
+use crate::cells::Operator;
+use crate::fill::Filler;
 use crate::limits::{FIRST_CREDIT, LEAST_RENT_INTERVAL, MAX_CREDIT, RENT_INTERVAL_PER_CELL};
 
-impl Cells {
+impl Filler {
     /// Counts what following has cost an operator.
     pub(crate) fn charge(&self, operator: &Arc<Operator>, cost: u64) {
         if cost > 0 {
@@ -32,7 +33,7 @@ impl Cells {
 
     /// Makes holes of all the keys of an operator.
     pub(crate) fn evict(&self, operator: &Arc<Operator>) {
-        self.live.write().evict(operator);
+        self.cells.live.write().evict(operator);
         self.metrics.operators_evicted.inc();
         self.rent_due.notify_one();
     }
@@ -44,10 +45,11 @@ impl Cells {
             self.rent_due.notified().await;
             let is_due =
                 |operator: &&Arc<Operator>| operator.balance() < 0 && !operator.is_awaited();
-            let due = Vec::from_iter(self.live.read().operators.values().filter(is_due).cloned());
+            let due =
+                Vec::from_iter(self.cells.live.read().operators.values().filter(is_due).cloned());
             let mut savings = BTreeMap::from_iter(due.iter().map(|operator| (operator.table, 0)));
             let mut cells = 0;
-            for nth in 0..self.cache.sections().count() {
+            for nth in 0..self.cells.cache.sections().count() {
                 cells += self.visit_section(nth, &mut savings);
                 tokio::task::yield_now().await;
             }
@@ -57,7 +59,7 @@ impl Cells {
                     |credit: i64| Some((credit + saved).min(MAX_CREDIT.max(4 * i64::from(cells))));
                 let _ = operator.credit.fetch_update(Relaxed, Relaxed, add);
                 if operator.credit.load(Relaxed) > FIRST_CREDIT {
-                    self.live.write().vain_tries.remove(&operator.table);
+                    self.cells.live.write().vain_tries.remove(&operator.table);
                 } else if operator.balance() < 0 {
                     self.evict(&operator);
                 }
@@ -72,7 +74,7 @@ impl Cells {
         loop {
             sleep(LEAST_RENT_INTERVAL).await;
             let is_urgent = |it: &Arc<Operator>| it.balance() < -4 * i64::from(cells);
-            if Instant::now() >= end || self.live.read().operators.values().any(is_urgent) {
+            if Instant::now() >= end || self.cells.live.read().operators.values().any(is_urgent) {
                 return;
             }
         }
@@ -81,7 +83,7 @@ impl Cells {
     /// Adds to the `savings` of some operators those of their cells in one section. Says how many cells that has.
     fn visit_section(&self, nth: usize, savings: &mut BTreeMap<TableId, u64>) -> u32 {
         let (mut section, mut dropped) =
-            (self.cache.sections().nth(nth).expect("it was counted"), Vec::new());
+            (self.cells.cache.sections().nth(nth).expect("it was counted"), Vec::new());
         for (id, cell) in section.iter() {
             let followed = &cell.interest.followed;
             if !followed.is_live() {

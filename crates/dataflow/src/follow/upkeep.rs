@@ -10,19 +10,14 @@ use weir_planted::Bug;
 use weir_types::{Position, prefetch_all};
 
 use super::patcher::Delivery;
-use crate::cells::{Cells, Following, Pin};
+use crate::cells::{Following, Pin};
+use crate::fill::Filler;
 use crate::flows::Run;
 use crate::limits::{FINE, PATCH_COST};
 use crate::operators::{Finished, Flow, Patches};
 use crate::tasks::{Patience, Quantum};
 
-impl Cells {
-    /// Waits until someone is waiting for a later position than the cells have.
-    async fn until_awaited(&self) {
-        let reached = self.now().0;
-        let _ = self.awaited.subscribe().wait_for(|&position| position > reached).await;
-    }
-
+impl Filler {
     /// Patches the cells of those operators of some `runs` that reach the `end` in time. Gives each run back, with a pin
     /// of its end if it has others.
     pub(super) async fn follow_lane(
@@ -32,11 +27,11 @@ impl Cells {
         (end, patience): (Position, Patience),
         quantum: &mut Quantum,
     ) -> Vec<(Run, Option<Arc<Pin>>)> {
-        if runs.iter().any(|run| !run.flow.is_done()) && !self.churns(end, 0, 4) {
+        if runs.iter().any(|run| !run.flow.is_done()) && !self.tuning.churns(end, 0, 4) {
             let patience = async {
                 let [least, most] = patience.waits();
                 sleep(least).await;
-                let _ = timeout(most - least, self.until_awaited()).await;
+                let _ = timeout(most - least, self.cells.until_awaited()).await;
             };
             tokio::select! {
                 biased;
@@ -67,7 +62,7 @@ impl Cells {
         run.flow.tell_all();
         let [start, end] = [run.flow.steps().first(), run.flow.steps().last()]
             .map(|step| step.expect("it has a step").position);
-        let pin = Arc::new(self.pin(start));
+        let pin = Arc::new(self.cells.pin(start));
         for table in run.flow.unfinished() {
             let (operator, _) = &following.operators[&table];
             operator.is_busy.store(true, Release);
@@ -77,7 +72,7 @@ impl Cells {
             }
             self.metrics.left_behind.inc();
         }
-        Arc::new(self.pin(end))
+        Arc::new(self.cells.pin(end))
     }
 
     /// Finishes a run that has been left behind.

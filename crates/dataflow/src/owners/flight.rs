@@ -23,8 +23,8 @@ use super::limits::{
 };
 use super::messages::{Head, Purpose, Reply, Seek};
 use crate::asker::Asker;
-use crate::cells::{CellId, Cells};
-use crate::fill::Source;
+use crate::cells::CellId;
+use crate::fill::{Filler, Source};
 use crate::tasks::Semaphores;
 
 pub struct Flights {
@@ -89,7 +89,7 @@ impl Flights {
     }
 }
 
-impl Cells {
+impl Filler {
     /// Whether `range` is a head of a materialization that can be read at `step`. Only a member may look at its key.
     pub(crate) fn can_keep(&self, range: &Range, step: &Step) -> bool {
         let catalog = &step.state.catalog;
@@ -100,7 +100,7 @@ impl Cells {
 
     pub(crate) fn answer(self: Arc<Self>, seek: Seek) -> BoxFuture<'static, Reply> {
         Box::pin(async move {
-            let step = timeout(POLL, self.reach(seek.at)).await;
+            let step = timeout(POLL, self.cells.reach(seek.at)).await;
             if !step.is_ok_and(|step| self.can_keep(&seek.range, &step)) {
                 return Reply::Absent;
             }
@@ -150,17 +150,18 @@ impl Cells {
         if head.at >= *at {
             return Some(head);
         }
-        let operator = self.live.read().shape(CellId::of(range)?.shape())?.operator.clone()?;
+        let operator =
+            self.cells.live.read().shape(CellId::of(range)?.shape())?.operator.clone()?;
         let _ = timeout(OPERATOR_PATIENCE, operator.reach(*at)).await;
         self.head_of(range, *least_rows)
     }
 
     /// All that a cell has of `range`, unless that is less than `least_rows` and computing it would give more.
     pub(crate) fn head_of(&self, range: &Range, least_rows: usize) -> Option<Head> {
-        let (id, (at, prefix, cost)) = (CellId::of(range)?, self.latest(range)?);
+        let (id, (at, prefix, cost)) = (CellId::of(range)?, self.cells.latest(range)?);
         let cost = cost.max(self.keeper.known(range).cost);
         let is_full = || {
-            let wanted = self.cache.section(&id).peek(&id).map(|cell| cell.head.wanted());
+            let wanted = self.cells.cache.section(&id).peek(&id).map(|cell| cell.head.wanted());
             prefix.rows.heap_size() >= FULL_HEAD_BYTES && wanted >= Some(range.rows)
         };
         (prefix.is_complete || prefix.rows.len() >= least_rows || is_full()).then_some(Head {
@@ -181,15 +182,15 @@ impl Cells {
         let flight =
             Arc::new(Flight { rows: seek.range.rows, is_computing, is_asked, outcome, _lease });
         flights.insert(id.clone(), flight.clone());
-        let (cells, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
+        let (filler, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
         let fly = async move {
-            let is_dropped = || !cells.can_keep(&seek.range, &cells.stream.head());
+            let is_dropped = || !filler.can_keep(&seek.range, &filler.stream.head());
             let outcome = tokio::select! {
                 biased;
-                outcome = cells.copy_or_compute(&seek, &flown) => outcome,
-                () = flown.unwanted(&cells.keeper.flights.unasked, is_dropped) => None,
+                outcome = filler.copy_or_compute(&seek, &flown) => outcome,
+                () = flown.unwanted(&filler.keeper.flights.unasked, is_dropped) => None,
             };
-            cells.keeper.flights.by_key.lock().remove(&id);
+            filler.keeper.flights.by_key.lock().remove(&id);
             flown.outcome.send_replace(Some(outcome.unwrap_or(Reply::Absent)));
         };
         tokio::spawn(self.keeper.blocking.movable(None, Box::pin(fly)));
@@ -209,7 +210,7 @@ impl Cells {
     /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it.
     async fn copy(self: &Arc<Self>, seek: &Seek) -> Option<Head> {
         let (range, hole) = (&seek.range, self.open_ahead(&seek.range)?);
-        let step = self.reach(hole.start()).await;
+        let step = self.cells.reach(hole.start()).await;
         let (placement, at) = (&step.state.placement, hole.start());
         let me = self.can_keep(range, &step).then(|| self.me(placement))?;
         let mut peers = match seek.purpose {
@@ -246,7 +247,7 @@ impl Cells {
             },
             false => head,
         };
-        hole.fill(head.prefix.clone(), head.at, head.cost);
+        hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
         self.keeper.backed_up.inc_by((seek.purpose == Purpose::BackUp).into());
         Some(head)
     }
@@ -257,7 +258,7 @@ impl Cells {
         range: &Range,
         audience: Audience,
     ) -> OwnedSemaphorePermit {
-        let reached = self.reached();
+        let reached = self.cells.reached();
         // A crew leads as many computations as all workers would, since all help with those.
         let placement = &reached.state.placement;
         let crew = CellId::of(range).and_then(|id| self.crew(&id, &reached, placement));
@@ -277,8 +278,8 @@ impl Cells {
         let hole = self.open_ahead(range)?;
         let mut attempts = 1..CROWDED_ATTEMPTS;
         let (step, head) = loop {
-            let step = self.reach(hole.start()).await;
-            let _pin = self.can_keep(range, &step).then(|| self.pin(step.position))?;
+            let step = self.cells.reach(hole.start()).await;
+            let _pin = self.can_keep(range, &step).then(|| self.cells.pin(step.position))?;
             match self.compute_here(&step, range).await {
                 // If it gave up, each of its askers would compute the key.
                 Err(error) if error.is_crowded_out() && attempts.next().is_some() => {}
@@ -287,8 +288,8 @@ impl Cells {
             sleep(CROWDED_PAUSE).await;
         };
         let Some(head) = head else { return Some(Reply::Failed) };
-        hole.fill(head.prefix.clone(), head.at, head.cost);
-        if head.cost > BACKUP_FACTOR * self.max_light_cost() {
+        hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
+        if head.cost > BACKUP_FACTOR * self.tuning.max_light_cost() {
             tokio::spawn(self.clone().back_up(seek.clone(), step.clone()));
         }
         Some(Reply::Head(head))

@@ -20,7 +20,8 @@ use super::flight::Audience;
 use super::limits::FILL_BRIDGE_ALLOWANCE;
 use super::messages::{Head, Purpose, Reply, Seek};
 use crate::asker::{Asker, Had};
-use crate::cells::{Cells, Version};
+use crate::cells::Version;
+use crate::fill::Filler;
 use crate::flows::Effort;
 use crate::limits::COPY_COST;
 use crate::upquery::Outcome;
@@ -51,7 +52,7 @@ impl SharedReply {
     }
 }
 
-impl Cells {
+impl Filler {
     /// The first rows of a heavy key at `step`, unless an expression fails for it. A cell that has fewer than
     /// `least_rows` is computed afresh.
     pub(crate) async fn fetch_heavy(
@@ -79,7 +80,7 @@ impl Cells {
                 None => silent.push(keeper),
             }
         }
-        let (_pin, mut hole) = (self.pin(at), self.open_ahead(range));
+        let (_pin, mut hole) = (self.cells.pin(at), self.open_ahead(range));
         let ask = Box::pin(self.ask_keepers(range, step, least_rows, silent, asker));
         let reply = match &hole {
             Some(hole) => {
@@ -87,7 +88,7 @@ impl Cells {
                     Asker::Fill => Effort { cost: FILL_BRIDGE_ALLOWANCE, may_look_up: true },
                     _ => Effort::for_heavy_key(self.keeper.known(range).cost),
                 };
-                let bridge = hole.bridge(at, effort);
+                let bridge = hole.bridge(self, at, effort);
                 let reply = hole.backlog().reply.get_or_ask((range.rows, least_rows), at, ask);
                 self.shards.keep_during(at, join(Box::pin(bridge), reply)).await.1
             }
@@ -106,7 +107,7 @@ impl Cells {
             self.note_cost(range, head.cost, None);
             let hole = hole.take_if(|hole| hole.start() <= head.at);
             if let Some(hole) = hole.filter(|_| self.head_of(range, least_rows).is_none()) {
-                hole.fill(head.prefix, head.at, head.cost.min(max_price));
+                hole.fill(&self.cells, head.prefix, head.at, head.cost.min(max_price));
             }
         };
         let has_come = head.is_some();
@@ -136,7 +137,7 @@ impl Cells {
                 head.prefix
             }
         };
-        Ok(Had::Cell(self.get(range, at).unwrap_or(Version {
+        Ok(Had::Cell(self.cells.get(range, at).unwrap_or(Version {
             prefix,
             since: at,
             dependency: None,

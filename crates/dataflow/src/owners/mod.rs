@@ -34,9 +34,8 @@ pub use self::limits::{CALL_PATIENCE, LEAST_MEDIUM_COST};
 pub use self::messages::{Recall, Recalled};
 use self::messages::{Reply, Seek};
 use self::recall::Recalls;
-use crate::cells::{CellId, Cells};
-use crate::fill::{Source, Turn, Turns};
-use crate::limits::{CHURNED_LIGHT_COST, MAX_LIGHT_COST};
+use crate::cells::CellId;
+use crate::fill::{Filler, Source, Turn, Turns};
 use crate::tasks::BlockingPool;
 use crate::upquery::Upquerier;
 
@@ -88,7 +87,7 @@ impl Keeper {
             ),
             recalled: counter("keys_recalled", "Keys that it has had from their homes"),
             recalls_hedged: counter("recalls_hedged", "Times that a home was slow, or passed over"),
-            donated: counter("view_cells_copied", "Cells that it had from another as it started"),
+            donated: counter("view_cells_copied", "Filler that it had from another as it started"),
             turn: tokio::sync::Mutex::default(),
             computed: counter("heavy_keys_computed", "Heavy keys that this worker has computed"),
             copied: counter("heavy_keys_copied", "Heavy keys that it has had from another worker"),
@@ -130,7 +129,7 @@ fn hash_of(range: &Range) -> u64 {
     FixedState::default().hash_one((range.index, &range.key, range.reverse))
 }
 
-impl Cells {
+impl Filler {
     /// The keepers of a key at `step` that are up in `placement`, the first of them first. One value may be heavy
     /// in many indexes, so each index has them in an order of its own.
     pub(crate) fn keepers_of(
@@ -155,14 +154,9 @@ impl Cells {
         }
     }
 
-    /// The most that a key may cost before it is left to its keepers.
-    pub(crate) fn max_light_cost(&self) -> u64 {
-        if self.tuning.is_churned { CHURNED_LIGHT_COST } else { MAX_LIGHT_COST }
-    }
-
     /// Notes what a key has cost, and who is taking a copy of it.
     pub(crate) fn note_cost(&self, range: &Range, cost: u64, taker: Option<WorkerId>) {
-        match cost > self.max_light_cost() {
+        match cost > self.tuning.max_light_cost() {
             true => self.keeper.note(range, Some(cost), taker),
             false => _ = self.keeper.known.lock().remove(&hash_of(range)),
         }

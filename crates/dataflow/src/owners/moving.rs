@@ -10,11 +10,12 @@ use weir_types::Position;
 
 use super::messages::Head;
 use crate::asker::Asker;
-use crate::cells::{Cells, Hole};
+use crate::cells::Hole;
+use crate::fill::Filler;
 use crate::flows::Effort;
 use crate::limits::POSITION_PATIENCE;
 
-impl Cells {
+impl Filler {
     /// The rows of `head` as they are at another position, if that can be told.
     pub(crate) async fn move_head(
         self: &Arc<Self>,
@@ -38,7 +39,9 @@ impl Cells {
         };
         let Some(hole) = hole.filter(|_| to < head.at) else { return carry().await };
         let rewind = async || {
-            timeout(POSITION_PATIENCE, hole.rewind(&head.prefix, head.at, to)).await.ok()?
+            timeout(POSITION_PATIENCE, hole.rewind(&self.cells, &head.prefix, head.at, to))
+                .await
+                .ok()?
         };
         // The operator of groups may itself be the asker, and then nothing is gathered meanwhile.
         let is_carried_first = matches!(asker, Asker::Flow(_)) && hole.is_of_groups();

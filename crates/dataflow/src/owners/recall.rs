@@ -23,8 +23,8 @@ use super::limits::{
     BACKUP_FACTOR, CALL_PATIENCE, LEAST_HEDGE_DELAY, LEAST_MEDIUM_COST, SUSPICION,
 };
 use super::messages::{Recall, Recalled};
-use crate::cells::{CellId, Cells};
-use crate::fill::Source;
+use crate::cells::CellId;
+use crate::fill::{Filler, Source};
 use crate::limits::RECALL_COST;
 use crate::serve::MAX_RECALLS;
 use crate::upquery::{Outcome, Upquerier};
@@ -44,7 +44,7 @@ impl Default for Recalls {
     }
 }
 
-impl Cells {
+impl Filler {
     /// The other worker from which the key of `range` is to be recalled, if keys like it are dear enough for that.
     pub(crate) fn home_of(
         &self,
@@ -55,7 +55,7 @@ impl Cells {
         let placement = &step.state.placement;
         let id = CellId::of(range)?;
         let is_worth_it = match self.tuning.is_churned {
-            true => self.churns(step.position, range.key.digest().0, 2),
+            true => self.tuning.churns(step.position, range.key.digest().0, 2),
             false => {
                 // This is the chance that a lookup is remote, and also that the home is better placed.
                 let workers = placement.up_workers().len().max(1) as u64;
@@ -83,7 +83,7 @@ impl Cells {
     ) -> Result<Vec<Outcome<Prefix>>> {
         let (Recalls { hedging, suspects, .. }, sent) = (&self.keeper.recalls, Instant::now());
         let (source, address) = (Source::light(self, step), step.state.placement.address(home));
-        let (upquerier, most) = (source.upquerier(), Some(self.max_light_cost()));
+        let (upquerier, most) = (source.upquerier(), Some(self.tuning.max_light_cost()));
         let suspect = || suspects.lock().insert(home, Instant::now() + SUSPICION);
         let recall = Recall { at: step.position, ranges: ranges.to_vec(), taker: None };
         let mut call = pin!(self.shards.endpoint().call(address, recall, CALL_PATIENCE));
@@ -117,7 +117,9 @@ impl Cells {
             upquerier.note_cost(range, &outcome);
             match outcome {
                 // This worker may be one of its keepers, who need its reserve.
-                Outcome::Done { cost, .. } if cost > BACKUP_FACTOR * self.max_light_cost() => {
+                Outcome::Done { cost, .. }
+                    if cost > BACKUP_FACTOR * self.tuning.max_light_cost() =>
+                {
                     Outcome::Heavy
                 }
                 // A copy saves no more than another recall.

@@ -4,15 +4,14 @@ mod limits;
 mod recall;
 mod warming;
 
-use self::warming::CountCells;
-
 use std::sync::Arc;
 
 pub use self::limits::MAX_RECALLS;
-use crate::cells::Cells;
+use self::warming::CountCells;
+use crate::fill::Filler;
 use crate::tasks::on_own_task;
 
-impl Cells {
+impl Filler {
     /// Answers other workers, for the life of the node.
     pub(crate) fn serve_as_keeper(self: &Arc<Self>) {
         let (keeper, home, helper) = (self.clone(), self.clone(), self.clone());

@@ -11,13 +11,13 @@ use weir_planted::Bug;
 use weir_types::blocking;
 
 use super::limits::{CELLS_PATIENCE, MAX_RECALLED_BYTES};
-use crate::cells::{CellId, Cells, Version};
-use crate::fill::Source;
+use crate::cells::{CellId, Version};
+use crate::fill::{Filler, Source};
 use crate::owners::{LEAST_MEDIUM_COST, Recall, Recalled};
 use crate::tasks::on_own_task;
 use crate::upquery::Outcome;
 
-impl Cells {
+impl Filler {
     pub(crate) async fn answer_recall(self: Arc<Self>, recall: Recall) -> Vec<Outcome<Recalled>> {
         let Ok(_place) = self.keeper.recalls.places.try_acquire() else { return Vec::new() };
         let (mut outcomes, mut bytes) = (self.hold(recall).await.unwrap_or_default(), 0);
@@ -40,13 +40,13 @@ impl Cells {
         ranges.iter().all(|range| self.can_keep(range, &step)).then_some(())?;
         let cost_of = |range| {
             let id = CellId::of(range).expect("it can be kept");
-            self.cache.section(&id).peek(&id).map(|cell| cell.cost())
+            self.cells.cache.section(&id).peek(&id).map(|cell| cell.cost())
         };
         let costs = Vec::from_iter(ranges.iter().map(cost_of));
         // The asker may be an operator for which this worker's own are waiting.
         let patience = CELLS_PATIENCE[usize::from(costs.iter().any(Option::is_some))];
-        let _ = timeout(patience, self.reach(at)).await;
-        let at = if Bug::RecallAtAnyPosition.is_planted() { self.now().0 } else { at };
+        let _ = timeout(patience, self.cells.reach(at)).await;
+        let at = if Bug::RecallAtAnyPosition.is_planted() { self.cells.now().0 } else { at };
         let versions = self.recall_all(at, &ranges).await;
         let (mut outcomes, mut missing) = (Vec::with_capacity(ranges.len()), Vec::new());
         for ((range, version), cost) in ranges.iter().zip(versions).zip(costs) {
@@ -82,14 +82,15 @@ impl Cells {
         ranges: Vec<Range>,
     ) -> Option<Vec<Outcome<Recalled>>> {
         let source = Source::light(&self, &step);
-        let outcomes = source.upquerier().heads(&ranges, Some(self.max_light_cost())).await.ok()?;
+        let outcomes =
+            source.upquerier().heads(&ranges, Some(self.tuning.max_light_cost())).await.ok()?;
         let hold = |(range, outcome)| match outcome {
             Outcome::Done { value, cost } => {
                 let is_worth_it = self.is_worth_holding(range, &step, cost);
                 let prefix =
                     if is_worth_it { self.keep(range, value, &step, cost).prefix } else { value };
                 let is_held =
-                    is_worth_it && CellId::of(range).is_some_and(|id| self.is_followed(&id));
+                    is_worth_it && CellId::of(range).is_some_and(|id| self.cells.is_followed(&id));
                 Outcome::Done { value: Recalled { prefix, was_held: false, is_held }, cost }
             }
             Outcome::Heavy => {
@@ -105,7 +106,7 @@ impl Cells {
     fn is_worth_holding(&self, range: &Range, step: &Step, cost: u64) -> bool {
         let pays = |id: CellId| {
             self.pays_toll(&id, step, cost)
-                || self.is_followed(&id) && self.is_in_crew(&id, step) == Some(true)
+                || self.cells.is_followed(&id) && self.is_in_crew(&id, step) == Some(true)
         };
         (cost >= LEAST_MEDIUM_COST || self.tuning.is_churned) && CellId::of(range).is_some_and(pays)
     }

@@ -22,7 +22,7 @@ use super::limits::{
     CATCH_UP_PATIENCE, DONORS_ASKED, FEW_WORKERS_PER_REPLICA, LEAST_AWAITED_CELLS,
     MAX_DONATED_BYTES, MAX_DONATED_SLOTS, MAX_WARMING, WARMING_POLL,
 };
-use crate::cells::Cells;
+use crate::fill::Filler;
 use crate::keys::Part;
 use crate::limits::{COPY_COST, ENTRY_BYTES, POSITION_PATIENCE};
 use crate::owners::CALL_PATIENCE;
@@ -68,7 +68,7 @@ impl Request for Donate {
 
 /// One worker's copying from another.
 struct Warming {
-    cells: Arc<Cells>,
+    filler: Arc<Filler>,
     donor: Address,
     /// The donor's sections. Each is gone through for the cells that have been used again, and then perhaps for the others.
     sections: usize,
@@ -78,7 +78,7 @@ struct Warming {
     room: AtomicUsize,
 }
 
-impl Cells {
+impl Filler {
     /// Copies cells from the warmest of a few workers, up to the `room` that there is by then. While it copies many, this
     /// worker says that it is warming.
     pub async fn warm(self: Arc<Self>, room: impl FnOnce() -> usize) {
@@ -98,12 +98,12 @@ impl Cells {
         stock: Stock,
         room: impl FnOnce() -> usize,
     ) {
-        if timeout(CATCH_UP_PATIENCE, self.reach_unhurried(stock.at)).await.is_ok() {
+        if timeout(CATCH_UP_PATIENCE, self.cells.reach_unhurried(stock.at)).await.is_ok() {
             let placement = self.stream.head().state.placement.clone();
             // Among many workers, most of a donor's cells are of keys that only it is asked for.
             let most_workers = FEW_WORKERS_PER_REPLICA * placement.replication();
             let warming = Arc::new(Warming {
-                cells: self.clone(),
+                filler: self.clone(),
                 donor,
                 sections: stock.sections.into(),
                 passes: if placement.up_workers().len() <= most_workers { 2 } else { 1 },
@@ -138,15 +138,16 @@ impl Cells {
     }
 
     pub(crate) fn stock(&self) -> Stock {
-        let counts = Vec::from_iter(self.cache.sections().map(|section| section.len() as u64));
-        Stock { at: self.now().0, sections: counts.len() as u16, cells: counts.iter().sum() }
+        let counts =
+            Vec::from_iter(self.cells.cache.sections().map(|section| section.len() as u64));
+        Stock { at: self.cells.now().0, sections: counts.len() as u16, cells: counts.iter().sum() }
     }
 
     /// Some of the cells of one section. It holds that section's lock for a fraction of a millisecond.
     pub(crate) fn donate(&self, Donate { section, from, are_reused }: Donate) -> Option<Donation> {
         self.me(&self.stream.head().state.placement)?;
-        let section = self.cache.nth_section(section.into())?;
-        let (at, mut cells, mut bytes, mut next) = (self.now().0, Vec::new(), 0, None);
+        let section = self.cells.cache.nth_section(section.into())?;
+        let (at, mut cells, mut bytes, mut next) = (self.cells.now().0, Vec::new(), 0, None);
         for (number, slot) in (from..=u32::MAX).zip(section.shuffled(from as usize)) {
             if number - from == MAX_DONATED_SLOTS || bytes >= MAX_DONATED_BYTES {
                 next = Some(number);
@@ -176,7 +177,7 @@ impl Cells {
         let placement = &step.state.placement;
         self.keeper.donated.inc_by(cells.len() as u64);
         for (range, prefix, mut cost) in cells {
-            if cost > self.max_light_cost() && self.can_keep(&range, step) {
+            if cost > self.tuning.max_light_cost() && self.can_keep(&range, step) {
                 self.note_cost(&range, cost, None);
                 let keepers = self.keepers_of(&range, step, placement);
                 if !keepers.iter().take(2).any(|&it| Some(it) == self.me(placement)) {
@@ -191,7 +192,7 @@ impl Cells {
 impl Warming {
     /// Copies one section after another, until there is none left, or no room, or the donor fails.
     async fn copy(self: Arc<Self>) -> Option<()> {
-        let (cells, endpoint) = (&self.cells, self.cells.shards.endpoint());
+        let (filler, endpoint) = (&self.filler, self.filler.shards.endpoint());
         loop {
             let nth = self.next_section.fetch_add(1, Relaxed);
             (nth < self.passes * self.sections).then_some(())?;
@@ -207,8 +208,8 @@ impl Warming {
                 self.room.fetch_update(Relaxed, Relaxed, |room| room.checked_sub(bytes)).ok()?;
                 next = donation.next.map(ask);
                 // A cell that was ahead of the cache would replace one that can be read.
-                timeout(POSITION_PATIENCE, cells.reach_unhurried(donation.at)).await.ok()?;
-                cells.accept(donation.cells, &cells.stream.at(donation.at)?.outline());
+                timeout(POSITION_PATIENCE, filler.cells.reach_unhurried(donation.at)).await.ok()?;
+                filler.accept(donation.cells, &filler.stream.at(donation.at)?.outline());
                 tokio::task::yield_now().await;
             }
         }
