@@ -21,6 +21,7 @@ mod limits;
 mod metrics;
 mod operators;
 mod owners;
+mod peers;
 mod planted;
 mod serve;
 mod tasks;

@@ -3,29 +3,35 @@
 //!
 //! Any other worker follows it only while that is cheaper than recalling those keys. Workers need not agree on a crew.
 
+use std::sync::Arc;
+
 use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
 use weir_types::{Key, Value};
 
-use crate::cells::CellId;
-use crate::fill::Filler;
+use super::toll::Tolls;
+use crate::cells::{CellId, Cells};
 use crate::limits::{CHURNED_CREW, COPY_COST, LEAST_CREW};
+use crate::peers::Peers;
+use crate::tuning::Tuning;
 
-impl Filler {
+pub struct Crews {
+    pub(super) cells: Arc<Cells>,
+    pub(super) tolls: Arc<Tolls>,
+    pub(super) peers: Peers,
+    pub(super) tuning: Tuning,
+}
+
+impl Crews {
     /// The crew for cells like that with this `id`, among the workers that are up in `placement`, if they have one.
-    pub(crate) fn crew(
-        &self,
-        id: &CellId,
-        step: &Step,
-        placement: &Placement,
-    ) -> Option<Vec<WorkerId>> {
+    pub fn crew(&self, id: &CellId, step: &Step, placement: &Placement) -> Option<Vec<WorkerId>> {
         let (catalog, workers) = (&step.state.catalog, placement.workers.len());
         // Following costs in proportion to its size, and each member's share of the recalls falls with that.
         let size =
             if self.tuning.is_churned { CHURNED_CREW } else { workers.isqrt().max(LEAST_CREW) };
         let index =
             catalog.index(id.index).filter(|it| workers >= 2 * size && !catalog.is_on_disk(it))?;
-        (!self.ungated(index, id.key.is_empty(), catalog).is_empty()).then_some(())?;
+        (!self.tolls.ungated(index, id.key.is_empty(), catalog).is_empty()).then_some(())?;
         let (mut crew, name) =
             (placement.up_workers().to_vec(), Key::of([Value::Int(index.table.0.into())]));
         crew.sort_by_cached_key(|worker| worker.affinity(&name));
@@ -34,20 +40,20 @@ impl Filler {
     }
 
     /// Whether this worker is in that crew, if there is one.
-    pub(crate) fn is_in_crew(&self, id: &CellId, step: &Step) -> Option<bool> {
+    pub fn is_in_crew(&self, id: &CellId, step: &Step) -> Option<bool> {
         let placement = &step.state.placement;
-        let (crew, me) = (self.crew(id, step, placement)?, self.me(placement));
+        let (crew, me) = (self.crew(id, step, placement)?, self.peers.me(placement));
         Some(me.is_some_and(|me| crew.contains(&me)))
     }
 
     /// The most that a light cell like that can save a read, once its key has been computed for the cluster.
-    pub(crate) fn max_saving(&self, id: &CellId, step: &Step) -> u64 {
+    pub fn max_saving(&self, id: &CellId, step: &Step) -> u64 {
         if self.is_in_crew(id, step) == Some(false) { COPY_COST } else { u64::MAX }
     }
 
     /// The members from which a key is to be recalled, best first, if it has been had here before and cannot be held.
-    pub(crate) fn crew_for_recall(&self, id: &CellId, step: &Step) -> Option<Vec<WorkerId>> {
-        (!self.cells.is_followed(id) && self.tolls.lock().has_seen(id)).then_some(())?;
+    pub fn crew_for_recall(&self, id: &CellId, step: &Step) -> Option<Vec<WorkerId>> {
+        (!self.cells.is_followed(id) && self.tolls.has_seen(id)).then_some(())?;
         let mut crew = self.crew(id, step, &step.state.placement)?;
         crew.sort_by_cached_key(|member| member.affinity(&id.key));
         Some(crew)

@@ -9,41 +9,55 @@ use weir_log::Step;
 use weir_plan::Range;
 use weir_types::TableId;
 
-pub use self::toll::Tolls;
-use crate::cells::{CellId, Followed, Hole};
-use crate::fill::Filler;
+use self::crew::Crews;
+use self::toll::Tolls;
+use crate::cells::{CellId, Cells, Followed, Hole};
 use crate::limits::MISS_COST;
+use crate::peers::Peers;
+use crate::tuning::Tuning;
 
-impl Filler {
+pub struct Admission {
+    cells: Arc<Cells>,
+    pub tolls: Arc<Tolls>,
+    pub crews: Crews,
+    tuning: Tuning,
+}
+
+impl Admission {
+    /// For some `cells`, whose cache has so many `bytes`.
+    pub fn new(cells: Arc<Cells>, bytes: usize, peers: Peers, tuning: Tuning) -> Admission {
+        let tolls = Arc::new(Tolls::new(bytes, tuning));
+        let crews = Crews { cells: cells.clone(), tolls: tolls.clone(), peers, tuning };
+        Admission { cells, tolls, crews, tuning }
+    }
+
     /// The shape of a cell that has been fetched at `step`, at some `cost`, if that is to be kept. The follower
     /// is then sure to look for it.
-    pub(crate) fn followed(&self, id: &CellId, step: &Step, cost: u64) -> Option<Arc<Followed>> {
+    pub fn admit(&self, id: &CellId, step: &Step, cost: u64) -> Option<Arc<Followed>> {
         let catalog = &step.state.catalog;
         let index = catalog.index(id.index).filter(|index| index.ready)?;
         let shape = id.shape();
         let known = self.cells.live.read().shape(shape);
         let price = if cost == 0 { 0 } else { cost.saturating_add(MISS_COST) };
-        let pays_toll = || cost > self.tuning.max_light_cost() || self.pays_toll(id, step, price);
+        let pays_toll =
+            || cost > self.tuning.max_light_cost() || self.tolls.pays_toll(id, step, price);
         // No upquery could tell an answer when the rows of an index on disk change.
         let is_worth_it = || catalog.is_on_disk(index) || pays_toll() & self.pay(index.table, cost);
         known.or_else(|| {
-            let max_saving = is_worth_it().then(|| self.max_saving(id, step))?;
+            let max_saving = is_worth_it().then(|| self.crews.max_saving(id, step))?;
             self.cells.live.write().add(shape, max_saving)
         })
     }
 
     /// Begins to gather the changes to the key of `range`, which is about to be computed. If that is to be before the hole's
     /// [start](Hole::start), it needs a [bridge](Hole::bridge).
-    pub(crate) fn open_ahead(self: &Arc<Self>, range: &Range) -> Option<Hole> {
+    pub fn open_ahead(&self, range: &Range) -> Option<Hole> {
         let (id, begun) = (CellId::of(range)?, self.cells.live.read().begun.clone());
-        Some(
-            Hole::open(&self.cells, self.followed(&id, &begun, u64::MAX)?, id, range.rows)
-                .awaited(),
-        )
+        Some(Hole::open(&self.cells, self.admit(&id, &begun, u64::MAX)?, id, range.rows).awaited())
     }
 
     /// Counts the `cost` of an upquery of `table` against its debt. Says whether that is now paid.
-    pub(crate) fn pay(&self, table: TableId, cost: u64) -> bool {
+    pub fn pay(&self, table: TableId, cost: u64) -> bool {
         if !self.cells.live.read().debts.contains_key(&table) {
             return true;
         }

@@ -10,20 +10,26 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use weir_log::Step;
 use weir_plan::{Catalog, Index};
 use weir_types::{HashMap, IndexId, TableId};
 
 use crate::cache::hash_of;
 use crate::cells::CellId;
-use crate::fill::Filler;
 use crate::keys::{Part, Shape};
 use crate::limits::{
     CACHE_BYTES_PER_SEEN_KEY, FREE_TOLL, LEAST_SEEN_KEYS, ROW_COST, TOLL_MEMORY_SECONDS,
 };
 use crate::operators::Graph;
+use crate::tuning::Tuning;
 
 pub struct Tolls {
+    ledger: Mutex<Ledger>,
+    tuning: Tuning,
+}
+
+struct Ledger {
     /// By index, and by whether its keys are empty: the tables whose changes pass no gate on their way there.
     ungated: HashMap<(IndexId, bool), Arc<[TableId]>>,
     /// The recent writes to each table, and what holding the keys of each materialization would have saved. Both fade.
@@ -35,16 +41,16 @@ pub struct Tolls {
     seen: Box<[u16]>,
 }
 
-impl Tolls {
+impl Ledger {
     /// For a cache of so many `bytes`.
-    pub fn new(bytes: usize) -> Tolls {
+    fn new(bytes: usize) -> Ledger {
         let (ungated, written, savings, second) = Default::default();
         let seen = vec![0; (bytes / CACHE_BYTES_PER_SEEN_KEY).max(LEAST_SEEN_KEYS)].into();
-        Tolls { ungated, written, savings, second, seen }
+        Ledger { ungated, written, savings, second, seen }
     }
 
     /// Counts the writes of a `step`. One large commit says little of those to come, so it counts as one row.
-    pub fn take_in(&mut self, step: &Step) {
+    fn take_in(&mut self, step: &Step) {
         let second = step.entry.time / 1_000_000;
         if second != self.second {
             self.fade(second.abs_diff(self.second));
@@ -77,7 +83,7 @@ impl Tolls {
     }
 
     /// Whether the key of a cell has been had lately.
-    pub fn has_seen(&self, id: &CellId) -> bool {
+    fn has_seen(&self, id: &CellId) -> bool {
         let hash = hash_of(id);
         self.seen[self.place_of(hash)] == hash as u16
     }
@@ -93,33 +99,43 @@ impl Tolls {
     }
 }
 
-impl Filler {
+impl Tolls {
+    /// For a cache of so many `bytes`.
+    pub fn new(bytes: usize, tuning: Tuning) -> Tolls {
+        Tolls { ledger: Mutex::new(Ledger::new(bytes)), tuning }
+    }
+
+    /// Counts the writes of a `step`.
+    pub fn take_in(&self, step: &Step) {
+        self.ledger.lock().take_in(step);
+    }
+
+    /// Whether the key of a cell has been had lately.
+    pub fn has_seen(&self, id: &CellId) -> bool {
+        self.ledger.lock().has_seen(id)
+    }
+
     /// The tables whose every change costs something, if some keys of `index` are held. They may be its one `is_empty` key.
-    pub(crate) fn ungated(
-        &self,
-        index: &Index,
-        is_empty: bool,
-        catalog: &Arc<Catalog>,
-    ) -> Arc<[TableId]> {
-        let known = self.tolls.lock().ungated.get(&(index.id, is_empty)).cloned();
+    pub fn ungated(&self, index: &Index, is_empty: bool, catalog: &Arc<Catalog>) -> Arc<[TableId]> {
+        let known = self.ledger.lock().ungated.get(&(index.id, is_empty)).cloned();
         known.unwrap_or_else(|| {
             let shape = Shape::new(index, (!is_empty).into(), Part::First, catalog);
             let tables: Arc<[_]> = Graph::new(catalog, [Arc::new(shape)]).ungated().collect();
-            self.tolls.lock().ungated.insert((index.id, is_empty), tables.clone());
+            self.ledger.lock().ungated.insert((index.id, is_empty), tables.clone());
             tables
         })
     }
 
     /// Whether holding keys like that of a materialization's cell would have paid their toll. If it has just been had, that is
     /// worth this `cost`.
-    pub(crate) fn pays_toll(&self, id: &CellId, step: &Step, cost: u64) -> bool {
+    pub fn pays_toll(&self, id: &CellId, step: &Step, cost: u64) -> bool {
         let catalog = &step.state.catalog;
         let Some(index) = catalog.index(id.index) else { return false };
         let ungated = self.ungated(index, id.key.is_empty(), catalog);
         if ungated.is_empty() {
             return true;
         }
-        let mut tolls = self.tolls.lock();
+        let mut tolls = self.ledger.lock();
         if cost > 0 {
             tolls.note(index.table, hash_of(id), cost);
         }
@@ -130,8 +146,8 @@ impl Filler {
     }
 
     /// Notes that another worker has had to compute a key at this `cost`, which a cell here may have spared it.
-    pub(crate) fn note_computed_elsewhere(&self, id: &CellId, step: &Step, cost: u64) {
-        let mut tolls = self.tolls.lock();
+    pub fn note_computed_elsewhere(&self, id: &CellId, step: &Step, cost: u64) {
+        let mut tolls = self.ledger.lock();
         if let Some(index) = step.state.catalog.index(id.index).filter(|_| tolls.has_seen(id)) {
             tolls.save(index.table, cost);
         }
@@ -140,9 +156,10 @@ impl Filler {
 
 #[test]
 fn only_keys_that_come_again_pay_a_toll_and_it_goes_by_recent_writes() {
-    let (mut tolls, votes, ranking) = (Tolls::new(0), TableId(1), TableId(2));
-    let is_paid = |tolls: &Tolls| tolls.is_paid(ranking, &[votes]);
-    let read = |tolls: &mut Tolls| (0..100).for_each(|key| tolls.note(ranking, hash_of(&key), 500));
+    let (mut tolls, votes, ranking) = (Ledger::new(0), TableId(1), TableId(2));
+    let is_paid = |tolls: &Ledger| tolls.is_paid(ranking, &[votes]);
+    let read =
+        |tolls: &mut Ledger| (0..100).for_each(|key| tolls.note(ranking, hash_of(&key), 500));
     assert!(is_paid(&tolls));
     tolls.written.insert(votes, 10_000);
     read(&mut tolls);

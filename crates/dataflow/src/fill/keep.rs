@@ -50,7 +50,7 @@ impl Filler {
         cost: u64,
     ) -> Version {
         let kept = CellId::of(range).and_then(|id| {
-            let followed = self.followed(&id, step, cost)?;
+            let followed = self.admission.admit(&id, step, cost)?;
             let fitting = self.cells.fitting(prefix.clone(), range.rows, &followed)?;
             Some(self.install((followed, id), (fitting, range.rows), step.position, cost))
         });
@@ -73,7 +73,7 @@ impl Filler {
             .get(&id)
             .and_then(|cell| cell.interest.followed.is_live().then(|| cell.read(at, 0)));
         let version = known.unwrap_or_else(|| {
-            Some(self.install((self.followed(&id, step, 0)?, id), (nothing(), 0), at, 0))
+            Some(self.install((self.admission.admit(&id, step, 0)?, id), (nothing(), 0), at, 0))
         });
         version.unwrap_or_else(|| Version { prefix: nothing(), since: at, dependency: None })
     }

@@ -20,7 +20,7 @@ use weir_types::{Budget, Position};
 
 pub use self::source::Source;
 pub use self::turns::{Turn, Turns};
-use crate::admission::Tolls;
+use crate::admission::Admission;
 use crate::cells::Cells;
 use crate::flows::Upcoming;
 use crate::hints::Hints;
@@ -28,6 +28,7 @@ use crate::keys::Tested;
 use crate::limits::{FLOW_SHARE, FOLLOWED_FLOWS, LEAST_FLOW_BYTES, MAX_FLOW_BYTES};
 use crate::metrics::Metrics;
 use crate::owners::Keeper;
+use crate::peers::Peers;
 use crate::tasks::{BlockingPool, Patience};
 use crate::tuning::Tuning;
 use crate::upquery::Upqueries;
@@ -46,7 +47,8 @@ pub struct Filler {
     /// How long the lookups of flows take, when they take any time.
     pub(crate) lookup_patience: Mutex<Patience>,
     pub(crate) tested: RwLock<Tested>,
-    pub(crate) tolls: Mutex<Tolls>,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) peers: Peers,
     /// Tells the follower that an operator which was left behind can go on.
     pub(crate) rested: Notify,
     /// Tells that some operator is out of credit, or has been evicted.
@@ -75,8 +77,11 @@ impl Filler {
     ) -> Filler {
         let flow_bytes = (bytes / FLOW_SHARE).clamp(LEAST_FLOW_BYTES, MAX_FLOW_BYTES);
         let backlog_budget = budget.pool().assured_budget(flow_bytes, LEAST_FLOW_BYTES);
+        let cells = Arc::new(Cells::new(stream.head().outline(), bytes, backlog_budget, tuning));
+        let peers = Peers { endpoint: shards.endpoint().clone(), stream: stream.clone() };
+        let admission = Arc::new(Admission::new(cells.clone(), bytes, peers.clone(), tuning));
         Filler {
-            cells: Arc::new(Cells::new(stream.head().outline(), bytes, backlog_budget, tuning)),
+            cells,
             metrics: Metrics::register(host),
             upqueries: Upqueries::default(),
             keeper: Keeper::new(host, shards.cores(), blocking, (budget.pool(), flow_bytes / 2)),
@@ -84,7 +89,8 @@ impl Filler {
             hints: RwLock::new(Hints::new(bytes)),
             lookup_patience: Mutex::default(),
             tested: RwLock::new(Tested::new(bytes)),
-            tolls: Mutex::new(Tolls::new(bytes)),
+            admission,
+            peers,
             rested: Notify::new(),
             rent_due: Notify::new(),
             flow_bytes,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use weir_cluster::WorkerId;
 use weir_log::Step;
 use weir_net::{NewestFormat, Request};
@@ -18,7 +18,6 @@ use super::limits::{
     CHURNED_PORTION_ROWS, CHURNED_REDUCED_BYTES, PING_INTERVAL, PING_PATIENCE, PORTION_PATIENCE,
 };
 use super::source::Source;
-use crate::limits::POSITION_PATIENCE;
 use crate::tasks::{Movable, on_own_task};
 use crate::upquery::{Helpers, Outcome, Reduced, Task};
 
@@ -38,7 +37,7 @@ impl Helpers for Source<'_> {
     fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Outcome<Reduced>>> {
         let (filler, step) = (self.filler.clone(), self.step.clone());
         Box::pin(async move {
-            let (endpoint, at) = (filler.shards.endpoint(), step.position);
+            let (endpoint, at) = (&filler.peers.endpoint, step.position);
             let address =
                 filler.stream.head().state.placement.workers.get(&worker)?.address.clone();
             if address == *endpoint.address() {
@@ -77,7 +76,7 @@ impl Helpers for Source<'_> {
 impl Filler {
     pub(crate) async fn help(self: Arc<Self>, Help { at, task }: Help) -> Option<Outcome<Reduced>> {
         on_own_task(async move {
-            let (step, table) = (self.step_for_peer(at).await?, task.table());
+            let (step, table) = (self.peers.step_for_peer(at).await?, task.table());
             // Nothing says that its sender has given it up. One that still wants it, at an old snapshot, computes it itself.
             let is_dropped = async {
                 sleep(PING_INTERVAL).await;
@@ -92,13 +91,6 @@ impl Filler {
             }
         })
         .await
-    }
-
-    /// The step at which another worker asks for something, unless that is too far from this one's.
-    pub(crate) async fn step_for_peer(&self, at: Position) -> Option<Arc<Step>> {
-        timeout(POSITION_PATIENCE, self.stream.wait_for(at)).await.ok()?;
-        let step = self.stream.at(at)?.outline();
-        self.me(&step.state.placement).map(|_| step)
     }
 
     fn reduce(self: &Arc<Self>, step: Arc<Step>, task: Task) -> Movable<Option<Outcome<Reduced>>> {

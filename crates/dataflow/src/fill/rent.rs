@@ -44,13 +44,14 @@ impl Filler {
             for ((nth, range), outcome) in places.into_iter().zip(&ranges).zip(outcomes) {
                 match outcome {
                     Outcome::Done { value, cost } => {
-                        CellId::of(range)
-                            .inspect(|id| _ = self.pays_toll(id, step, cost + MISS_COST));
-                        self.pay(table, cost);
+                        CellId::of(range).inspect(|id| {
+                            _ = self.admission.tolls.pays_toll(id, step, cost + MISS_COST)
+                        });
+                        self.admission.pay(table, cost);
                         prefixes[nth] = Some(value);
                     }
                     Outcome::Heavy if most < self.tuning.max_light_cost() => {
-                        _ = self.pay(table, most)
+                        _ = self.admission.pay(table, most)
                     }
                     Outcome::Heavy => self.note_heavy(range),
                     Outcome::Failed => return Err(unfit()),
@@ -66,7 +67,8 @@ impl Filler {
             let live = self.cells.live.read();
             (!live.operators.contains_key(&table)).then(|| live.debts.get(&table).copied())?
         };
-        let is_unpaid = CellId::of(range).is_some_and(|id| !self.pays_toll(&id, step, 0));
+        let is_unpaid =
+            CellId::of(range).is_some_and(|id| !self.admission.tolls.pays_toll(&id, step, 0));
         let most = self.tuning.max_light_cost();
         if is_unpaid { Some(most) } else { debt.map(|debt| debt.min(most)) }
     }

@@ -70,7 +70,7 @@ impl Filler {
         }
         self.prefetch_filter(&following, &steps[1..]);
         self.take_in_hints(&following, &steps);
-        steps[1..].iter().for_each(|step| self.tolls.lock().take_in(step));
+        steps[1..].iter().for_each(|step| self.admission.tolls.take_in(step));
         lanes.review(&following, self.metrics.following_cost.get(), last.entry.time);
         let (began, end) = (Instant::now(), (last.position, *patience));
         let (mut tasks, mut outcomes) =

@@ -114,7 +114,7 @@ impl Filler {
 
     /// Computes a cell again, while its readers go on with the old one.
     async fn refill(self: Arc<Self>, range: Range) -> Option<()> {
-        let hole = self.open_ahead(&range)?;
+        let hole = self.admission.open_ahead(&range)?;
         let step = self.cells.reach_unhurried(hole.start()).await;
         let _pin = step.state.catalog.index(range.index).map(|_| self.cells.pin(step.position))?;
         let least_rows =

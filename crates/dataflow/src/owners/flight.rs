@@ -93,7 +93,7 @@ impl Filler {
     /// Whether `range` is a head of a materialization that can be read at `step`. Only a member may look at its key.
     pub(crate) fn can_keep(&self, range: &Range, step: &Step) -> bool {
         let catalog = &step.state.catalog;
-        self.me(&step.state.placement).is_some()
+        self.peers.me(&step.state.placement).is_some()
             && range.bounds.is_none()
             && catalog.index(range.index).is_some_and(|it| it.ready && !catalog.is_on_disk(it))
     }
@@ -209,10 +209,10 @@ impl Filler {
 
     /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it.
     async fn copy(self: &Arc<Self>, seek: &Seek) -> Option<Head> {
-        let (range, hole) = (&seek.range, self.open_ahead(&seek.range)?);
+        let (range, hole) = (&seek.range, self.admission.open_ahead(&seek.range)?);
         let step = self.cells.reach(hole.start()).await;
         let (placement, at) = (&step.state.placement, hole.start());
-        let me = self.can_keep(range, &step).then(|| self.me(placement))?;
+        let me = self.can_keep(range, &step).then(|| self.peers.me(placement))?;
         let mut peers = match seek.purpose {
             Purpose::BackUp => BTreeSet::from_iter(seek.asker),
             _ => self
@@ -261,7 +261,8 @@ impl Filler {
         let reached = self.cells.reached();
         // A crew leads as many computations as all workers would, since all help with those.
         let placement = &reached.state.placement;
-        let crew = CellId::of(range).and_then(|id| self.crew(&id, &reached, placement));
+        let crew =
+            CellId::of(range).and_then(|id| self.admission.crews.crew(&id, &reached, placement));
         let share = crew.map_or(1, |crew| placement.up_workers().len() / crew.len().max(1));
         let count = COMPUTED_AT_ONCE * share.clamp(1, self.shards.cores());
         let kind = (range.index, range.key.columns().count(), audience);
@@ -275,7 +276,7 @@ impl Filler {
         if let Some(head) = self.head_of(range, seek.least_rows) {
             return Some(Reply::Head(head));
         }
-        let hole = self.open_ahead(range)?;
+        let hole = self.admission.open_ahead(range)?;
         let mut attempts = 1..CROWDED_ATTEMPTS;
         let (step, head) = loop {
             let step = self.cells.reach(hole.start()).await;
@@ -297,7 +298,7 @@ impl Filler {
 
     async fn back_up(self: Arc<Self>, seek: Seek, step: Arc<Step>) {
         let (at, head) = (step.position, self.stream.head().outline());
-        let (placement, asker) = (&head.state.placement, self.me(&head.state.placement));
+        let (placement, asker) = (&head.state.placement, self.peers.me(&head.state.placement));
         if let Some(next) =
             self.keepers_of(&seek.range, &step, placement).into_iter().find(|&it| Some(it) != asker)
         {

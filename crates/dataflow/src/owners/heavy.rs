@@ -65,7 +65,7 @@ impl Filler {
         let (at, latest) = (step.position, self.stream.head().outline());
         let placement = &latest.state.placement;
         let keepers = self.keepers_of(range, step, placement);
-        let is_keeper = keepers.iter().take(2).any(|&it| Some(it) == self.me(placement));
+        let is_keeper = keepers.iter().take(2).any(|&it| Some(it) == self.peers.me(placement));
         let mut silent = Vec::new();
         if let Some(&keeper) =
             keepers.first().filter(|_| !is_keeper && least_rows <= range.rows / 2 + 1)
@@ -80,7 +80,7 @@ impl Filler {
                 None => silent.push(keeper),
             }
         }
-        let (_pin, mut hole) = (self.cells.pin(at), self.open_ahead(range));
+        let (_pin, mut hole) = (self.cells.pin(at), self.admission.open_ahead(range));
         let ask = Box::pin(self.ask_keepers(range, step, least_rows, silent, asker));
         let reply = match &hole {
             Some(hole) => {
@@ -158,11 +158,11 @@ impl Filler {
             let head = self.stream.head().outline();
             let placement = &head.state.placement;
             // Fills come in crowds, so if no keeper answers they still share one flight, here.
-            let last_resort = self.me(placement).filter(|_| matches!(asker, Asker::Fill));
+            let last_resort = self.peers.me(placement).filter(|_| matches!(asker, Asker::Fill));
             let mut keepers =
                 self.keepers_of(range, step, placement).into_iter().chain(last_resort);
             let Some(keeper) = keepers.find(|it| !tried.contains(it)) else { return Reply::Absent };
-            let (purpose, asker) = (Purpose::Read, self.me(placement));
+            let (purpose, asker) = (Purpose::Read, self.peers.me(placement));
             let seek = Seek { range: range.clone(), at, least_rows, purpose, asker };
             match self.seek(keeper, placement, seek).await {
                 Reply::Working => self.keeper.note(range, None, None),

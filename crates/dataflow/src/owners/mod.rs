@@ -139,7 +139,7 @@ impl Filler {
         placement: &Placement,
     ) -> Vec<WorkerId> {
         let replicas = placement.homes(&Source::light(self, step).upquerier().first_key(range));
-        let crew = CellId::of(range).and_then(|id| self.crew(&id, step, placement));
+        let crew = CellId::of(range).and_then(|id| self.admission.crews.crew(&id, step, placement));
         let mut keepers = crew.unwrap_or_else(|| replicas.clone());
         let rank = |keeper: &WorkerId| FixedState::default().hash_one((hash_of(range), keeper));
         keepers.sort_by_key(|keeper| (!replicas.contains(keeper), rank(keeper)));
@@ -179,13 +179,9 @@ impl Filler {
         !known.is_empty() && known.contains_key(&hash_of(range))
     }
 
-    pub(crate) fn me(&self, placement: &Placement) -> Option<WorkerId> {
-        placement.worker_at(self.shards.endpoint().address())
-    }
-
     /// Asks a worker, which may be this one. One that cannot be reached has nothing.
     async fn seek(self: &Arc<Self>, worker: WorkerId, placement: &Placement, seek: Seek) -> Reply {
-        let (endpoint, address) = (self.shards.endpoint(), placement.address(worker));
+        let (endpoint, address) = (&self.peers.endpoint, placement.address(worker));
         if address == endpoint.address() {
             return self.clone().answer(seek).await;
         }

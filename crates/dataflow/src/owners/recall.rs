@@ -63,9 +63,9 @@ impl Filler {
                 upquerier.usual_cost(range) * remote.pow(2) >= LEAST_MEDIUM_COST * workers.pow(2)
             }
         };
-        let me = is_worth_it.then(|| self.me(placement))??;
+        let me = is_worth_it.then(|| self.peers.me(placement))??;
         let replicas = || replicas_for(me, &upquerier.first_key(range), placement);
-        let homes = self.crew_for_recall(&id, step).unwrap_or_else(replicas);
+        let homes = self.admission.crews.crew_for_recall(&id, step).unwrap_or_else(replicas);
         let suspects = &mut *self.keeper.recalls.suspects.lock();
         suspects.retain(|_, until| Instant::now() < *until);
         if homes.first().is_some_and(|home| suspects.contains_key(home)) {
@@ -86,7 +86,7 @@ impl Filler {
         let (upquerier, most) = (source.upquerier(), Some(self.tuning.max_light_cost()));
         let suspect = || suspects.lock().insert(home, Instant::now() + SUSPICION);
         let recall = Recall { at: step.position, ranges: ranges.to_vec(), taker: None };
-        let mut call = pin!(self.shards.endpoint().call(address, recall, CALL_PATIENCE));
+        let mut call = pin!(self.peers.endpoint.call(address, recall, CALL_PATIENCE));
         let reply = loop {
             let delay = hedging.lock().delay();
             if let Ok(reply) = timeout(delay, &mut call).await {
@@ -111,7 +111,8 @@ impl Filler {
             if let Outcome::Done { value: Recalled { was_held: false, is_held: true, .. }, cost } =
                 reply
             {
-                CellId::of(range).inspect(|id| self.note_computed_elsewhere(id, step, cost));
+                CellId::of(range)
+                    .inspect(|id| self.admission.tolls.note_computed_elsewhere(id, step, cost));
             }
             let outcome = reply.map(|it| it.prefix);
             upquerier.note_cost(range, &outcome);
@@ -144,9 +145,9 @@ impl Filler {
         at: Position,
         range: &Range,
     ) -> Option<Outcome<Prefix>> {
-        let Some(me) = self.me(placement) else { return Some(Outcome::Heavy) };
+        let Some(me) = self.peers.me(placement) else { return Some(Outcome::Heavy) };
         let recall = Recall { at, ranges: vec![range.clone()], taker: Some(me) };
-        let reply = self.shards.endpoint().call(placement.address(keeper), recall, CALL_PATIENCE);
+        let reply = self.peers.endpoint.call(placement.address(keeper), recall, CALL_PATIENCE);
         Some(reply.await.ok()?.pop().unwrap_or(Outcome::Heavy).map(|it| it.prefix))
     }
 }

@@ -15,12 +15,12 @@ impl Filler {
     /// Answers other workers, for the life of the node.
     pub(crate) fn serve_as_keeper(self: &Arc<Self>) {
         let (keeper, home, helper) = (self.clone(), self.clone(), self.clone());
-        self.shards.endpoint().serve(move |seek| keeper.clone().answer(seek));
-        self.shards.endpoint().serve(move |recall| home.clone().answer_recall(recall));
-        self.shards.endpoint().serve(move |help| helper.clone().help(help));
+        self.peers.endpoint.serve(move |seek| keeper.clone().answer(seek));
+        self.peers.endpoint.serve(move |recall| home.clone().answer_recall(recall));
+        self.peers.endpoint.serve(move |help| helper.clone().help(help));
         let (counter, donor) = (self.clone(), self.clone());
-        self.shards.endpoint().serve(move |CountCells| std::future::ready(counter.stock()));
-        self.shards.endpoint().serve(move |donate| {
+        self.peers.endpoint.serve(move |CountCells| std::future::ready(counter.stock()));
+        self.peers.endpoint.serve(move |donate| {
             let donor = donor.clone();
             on_own_task(async move { donor.donate(donate) })
         });

@@ -36,7 +36,7 @@ impl Filler {
         self: &Arc<Self>,
         Recall { at, ranges, taker }: Recall,
     ) -> Option<Vec<Outcome<Recalled>>> {
-        let step = self.step_for_peer(at).await?;
+        let step = self.peers.step_for_peer(at).await?;
         ranges.iter().all(|range| self.can_keep(range, &step)).then_some(())?;
         let cost_of = |range| {
             let id = CellId::of(range).expect("it can be kept");
@@ -105,8 +105,9 @@ impl Filler {
     /// Notes that a key with this `cost` has been recalled, and says whether its home should hold it.
     fn is_worth_holding(&self, range: &Range, step: &Step, cost: u64) -> bool {
         let pays = |id: CellId| {
-            self.pays_toll(&id, step, cost)
-                || self.cells.is_followed(&id) && self.is_in_crew(&id, step) == Some(true)
+            self.admission.tolls.pays_toll(&id, step, cost)
+                || self.cells.is_followed(&id)
+                    && self.admission.crews.is_in_crew(&id, step) == Some(true)
         };
         (cost >= LEAST_MEDIUM_COST || self.tuning.is_churned) && CellId::of(range).is_some_and(pays)
     }

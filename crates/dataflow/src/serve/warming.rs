@@ -122,8 +122,8 @@ impl Filler {
             sleep(WARMING_POLL).await;
         }
         let (placement, endpoint) =
-            (self.stream.head().state.placement.clone(), self.shards.endpoint());
-        let (me, mut others) = (self.me(&placement), placement.up_workers().to_vec());
+            (self.stream.head().state.placement.clone(), &self.peers.endpoint);
+        let (me, mut others) = (self.peers.me(&placement), placement.up_workers().to_vec());
         let zone = me.map(|me| &placement.workers[&me].zone);
         others.retain(|&other| Some(other) != me);
         others
@@ -145,7 +145,7 @@ impl Filler {
 
     /// Some of the cells of one section. It holds that section's lock for a fraction of a millisecond.
     pub(crate) fn donate(&self, Donate { section, from, are_reused }: Donate) -> Option<Donation> {
-        self.me(&self.stream.head().state.placement)?;
+        self.peers.me(&self.stream.head().state.placement)?;
         let section = self.cells.cache.nth_section(section.into())?;
         let (at, mut cells, mut bytes, mut next) = (self.cells.now().0, Vec::new(), 0, None);
         for (number, slot) in (from..=u32::MAX).zip(section.shuffled(from as usize)) {
@@ -180,7 +180,7 @@ impl Filler {
             if cost > self.tuning.max_light_cost() && self.can_keep(&range, step) {
                 self.note_cost(&range, cost, None);
                 let keepers = self.keepers_of(&range, step, placement);
-                if !keepers.iter().take(2).any(|&it| Some(it) == self.me(placement)) {
+                if !keepers.iter().take(2).any(|&it| Some(it) == self.peers.me(placement)) {
                     cost = COPY_COST;
                 }
             }
@@ -192,7 +192,7 @@ impl Filler {
 impl Warming {
     /// Copies one section after another, until there is none left, or no room, or the donor fails.
     async fn copy(self: Arc<Self>) -> Option<()> {
-        let (filler, endpoint) = (&self.filler, self.filler.shards.endpoint());
+        let (filler, endpoint) = (&self.filler, &self.filler.peers.endpoint);
         loop {
             let nth = self.next_section.fetch_add(1, Relaxed);
             (nth < self.passes * self.sections).then_some(())?;
