@@ -32,6 +32,7 @@ pub use crate::asker::Asker;
 pub use crate::cache::{Cache, Weigh};
 pub use crate::cells::{Cells, Current, Dependency, Pin, Version, Versions};
 pub use crate::fill::Filler;
+pub use crate::flows::{amend_head, hints_for};
 pub use crate::limits::{ENTRY_BYTES, MAX_HEAD_BYTES};
 pub use crate::tasks::{BlockingPool, Movable};
 pub use crate::tuning::Tuning;

@@ -9,11 +9,6 @@ pub struct Metrics {
     pub cells_sought: Counter,
     pub cells_patched: Counter,
     pub following_cost: Counter,
-    pub private_cost: Counter,
-    pub lookups: Counter,
-    pub hints: Counter,
-    pub hint_lookups: Counter,
-    pub late_hints: Counter,
     pub left_behind: Counter,
     pub operators_evicted: Counter,
 }
@@ -35,20 +30,6 @@ impl Metrics {
             following_cost: counter(
                 "operator_cost",
                 "What following changes has cost operators, in rows",
-            ),
-            private_cost: counter(
-                "operator_private_cost",
-                "What moving single keys to other positions has cost, in rows",
-            ),
-            lookups: counter(
-                "operator_lookups",
-                "What operators needed for either, and no cell had",
-            ),
-            hints: counter("hints", "Lookups that this worker's writes have carried to all"),
-            hint_lookups: counter("hint_lookups", "What it needed for those, and no cell had"),
-            late_hints: counter(
-                "hints_late",
-                "Writes that went without waiting for all their hints",
             ),
             left_behind: counter(
                 "operators_left_behind",

@@ -200,7 +200,7 @@ impl Views {
         head: (&Range, Prefix),
         changes: weir_plan::Changes,
     ) -> Option<Prefix> {
-        self.0.filler.amend(step, head, changes).await
+        weir_dataflow::amend_head(&self.0.filler, step, head, changes).await
     }
 
     /// A way of reading a view whose reads keep failing here, if there is any.
@@ -214,7 +214,7 @@ impl Views {
         changes: &[weir_types::Change],
         snapshot: weir_types::Position,
     ) -> bytes::Bytes {
-        self.0.filler.hints_for(changes, snapshot).await
+        weir_dataflow::hints_for(&self.0.filler, changes, snapshot).await
     }
 
     /// What computes the holes of materializations.

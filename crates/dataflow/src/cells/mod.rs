@@ -56,7 +56,7 @@ pub struct Cells {
     awaited: watch::Sender<Position>,
     /// For the changes that open holes gather.
     backlog_budget: Budget,
-    tuning: Tuning,
+    pub(crate) tuning: Tuning,
 }
 
 impl Cells {

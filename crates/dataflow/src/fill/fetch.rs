@@ -17,6 +17,7 @@ use super::Filler;
 use super::source::{Source, in_two_kinds};
 use crate::asker::{Asker, Had};
 use crate::cells::{CellId, Version};
+use crate::flows::Replayer;
 use crate::limits::{COST_FUEL, HEAVY_KEY_BYTES, HEAVY_KEYS_AT_ONCE, LOOKUP_COST, LOOKUP_WAIT};
 use crate::upquery::{Outcome, by_kind};
 
@@ -267,7 +268,8 @@ impl Filler {
         }
         self.tuning.is_dear(cost).then_some(())?;
         let (latest, prefix, _) = self.cells.latest(range)?;
-        let prefix = Box::pin(self.carry((range, prefix), (latest, at), cost)).await?;
+        let replayer = Replayer::new(self);
+        let prefix = Box::pin(replayer.replay_to((range, prefix), (latest, at), cost)).await?;
         let is_long = prefix.is_complete || prefix.rows.len() > range.rows / 2;
         is_long.then_some(Version { prefix, since: at, dependency: None })
     }
@@ -276,7 +278,7 @@ impl Filler {
     fn patience_for(&self, cost: u64) -> Duration {
         match cost > self.tuning.max_light_cost() {
             true => Duration::from_nanos(cost * COST_FUEL).max(LOOKUP_WAIT[1]),
-            false => self.lookup_patience.lock().rather_than_look_up(),
+            false => self.flows.lookup_patience.lock().rather_than_look_up(),
         }
     }
 }

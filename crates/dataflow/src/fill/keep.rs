@@ -13,7 +13,7 @@ use super::Filler;
 use crate::asker::Had;
 use crate::cache::hash_of;
 use crate::cells::{Cell, CellId, Dependency, Followed, Hole, Interest, Version};
-use crate::flows::Effort;
+use crate::flows::{Effort, Replayer};
 use crate::keys::Part;
 use crate::limits::{
     LEAST_ALLOWANCE, LEAST_BRIDGE_ALLOWANCE, LEAST_SPARED_COST, MAX_BRIDGED_STEPS,
@@ -119,7 +119,8 @@ impl Filler {
             let _permit = permit;
             let least = if is_computed { LEAST_BRIDGE_ALLOWANCE } else { ONLY_BRIDGE_ALLOWANCE };
             let may_look_up = !is_computed || filler.tuning.is_dear(cost);
-            match hole.bridge(&filler, at, Effort { cost: least + cost, may_look_up }).await {
+            let effort = Effort { cost: least + cost, may_look_up };
+            match Replayer::new(&filler).replay_into(&hole, at, effort).await {
                 Some(()) => hole.fill(&filler.cells, prefix, at, cost),
                 // That version is not the one that was fetched.
                 None if is_computed && hole.is_worth_computing_again(cost) => {

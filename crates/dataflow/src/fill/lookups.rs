@@ -5,7 +5,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Poll;
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -16,14 +16,35 @@ use weir_types::{Key, Lease, Packer, Result, Row, SqlState};
 use super::Filler;
 use super::source::Source;
 use crate::asker::Asker;
-use crate::flows::{Answer, Kind, LookupLimits};
+use crate::flows::{Answer, Flows, Kind, LookupLimits, Lookups};
 use crate::limits::{KEPT_LIST_ROWS, LIST_PAGE_ROWS, LOOKUP_BATCH, LOOKUP_COST, LOOKUP_PAUSE};
 use crate::operators::{Fact, Question};
 use crate::upquery::Outcome;
 
+impl Lookups for Filler {
+    #[inline]
+    fn flows(&self) -> &Flows {
+        &self.flows
+    }
+
+    fn look_up(
+        self: Arc<Self>,
+        step: Arc<Step>,
+        kind: Kind,
+        questions: Vec<Question>,
+        limits: LookupLimits,
+    ) -> BoxFuture<'static, Vec<Answer>> {
+        Box::pin(self.answer_questions(step, kind, questions, limits))
+    }
+
+    fn offer(self: &Arc<Self>, range: &Range, prefix: Prefix, step: &Step, cost: u64) {
+        self.keep(range, prefix, step, cost);
+    }
+}
+
 impl Filler {
     /// Answers some `questions` of one `kind`, at `step`.
-    pub(crate) async fn look_up(
+    async fn answer_questions(
         self: Arc<Self>,
         step: Arc<Step>,
         kind: Kind,
@@ -59,7 +80,7 @@ impl Filler {
             return outcome;
         }
         let (began, outcome) = (Instant::now(), lookup.await);
-        self.lookup_patience.lock().note(began.elapsed());
+        self.flows.lookup_patience.lock().note(began.elapsed());
         outcome
     }
 
@@ -121,7 +142,7 @@ impl Filler {
                 ranges
                     .iter()
                     .zip(prefixes)
-                    .for_each(|(it, rows)| self.upcoming.keep(it, step, &rows));
+                    .for_each(|(it, rows)| self.flows.upcoming.keep(it, step, &rows));
                 vec![(Fact::Unknown, None); ranges.len()]
             }
             // No index may lead to a span, which then costs a scan however few rows it has.
@@ -181,7 +202,7 @@ impl Filler {
                 prefix.rows.iter().last().filter(|_| !prefix.is_complete).map(|it| order.key(it));
             pages.push(prefix.rows);
             let Some(last) = last else { return Ok(Fact::Rows(pages)) };
-            if rows > *most || bytes > self.flow_bytes / 4 {
+            if rows > *most || bytes > self.flows.max_bytes / 4 {
                 return Ok(Fact::Unknown);
             }
             let rest = [Range { rows: LIST_PAGE_ROWS, ..range.after(&last) }];

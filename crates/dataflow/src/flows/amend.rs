@@ -8,38 +8,36 @@ use std::sync::Arc;
 use weir_log::Step;
 use weir_plan::{Changes, Prefix, Range};
 
+use super::lookups::Lookups;
 use super::run::Run;
-use crate::fill::Filler;
 use crate::keys::{Part, Shape};
 use crate::operators::{Allowance, Flow};
 
-impl Filler {
-    /// What `changes` would make of the first rows of `range`, which are `prefix` at `step`. It may give fewer rows,
-    /// or fail to tell.
-    pub async fn amend(
-        self: &Arc<Self>,
-        step: &Arc<Step>,
-        (range, prefix): (&Range, Prefix),
-        changes: Changes,
-    ) -> Option<Prefix> {
-        let catalog = &step.state.catalog;
-        let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
-        let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, catalog));
-        let graph = self.cells.live.read().private_graph(&shape, catalog);
-        let steps = vec![step.clone(), step_after(step, changes)];
-        let flow = Flow::new(
-            graph,
-            steps,
-            &[shape.table],
-            Allowance { cost: u64::MAX, bytes: self.flow_bytes },
-        );
-        let mut run = Run::new(self.clone(), flow, Some(range.key.digest())).up_to(step.position);
-        run.finish().await;
-        let mut patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default().all;
-        patches.retain(|patch| patch.key == range.key);
-        let wanted = range.rows.max(prefix.rows.len());
-        self.cells.patched(&shape, (prefix, wanted), &patches)
-    }
+/// What `changes` would make of the first rows of `range`, which are `prefix` at `step`. It may give fewer rows,
+/// or fail to tell.
+pub async fn amend_head(
+    source: &Arc<impl Lookups>,
+    step: &Arc<Step>,
+    (range, prefix): (&Range, Prefix),
+    changes: Changes,
+) -> Option<Prefix> {
+    let (flows, catalog) = (source.flows(), &step.state.catalog);
+    let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
+    let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, catalog));
+    let graph = flows.cells.live.read().private_graph(&shape, catalog);
+    let steps = vec![step.clone(), step_after(step, changes)];
+    let flow = Flow::new(
+        graph,
+        steps,
+        &[shape.table],
+        Allowance { cost: u64::MAX, bytes: flows.max_bytes },
+    );
+    let mut run = Run::new(source.clone(), flow, Some(range.key.digest())).up_to(step.position);
+    run.finish().await;
+    let mut patches = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default().all;
+    patches.retain(|patch| patch.key == range.key);
+    let wanted = range.rows.max(prefix.rows.len());
+    flows.cells.patched(&shape, (prefix, wanted), &patches)
 }
 
 /// What the next step would be if it had these `changes`, and no time had passed.

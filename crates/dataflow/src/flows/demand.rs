@@ -1,20 +1,19 @@
 //! What the operators of a flow may read.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::RwLock;
 use weir_plan::{Prefix, Range};
-use weir_types::{Budget, Digest, IndexId, Key, PackedRows, Position, TableId};
+use weir_types::{Digest, IndexId, Key, PackedRows, Position, TableId};
 
-use crate::cells::{CellId, hashes_of};
-use crate::fill::Filler;
-use crate::hints::Rehearsal;
+use super::upcoming::Upcoming;
+use crate::cells::{CellId, Cells, hashes_of};
+use crate::hints::{Hints, Rehearsal};
 use crate::keys::{Part, Probe, Shape};
 use crate::operators::Kept;
 
 /// The keys whose changes are wanted: those of the cells, or `only` those with one digest.
-pub struct Demand {
-    pub filler: Arc<Filler>,
+pub struct Mode {
     pub only: Option<Digest>,
     /// The flow's entries after this are not the log's, so nothing can be looked up there.
     pub last_real: Position,
@@ -22,40 +21,44 @@ pub struct Demand {
     pub rehearsal: Option<Rehearsal>,
 }
 
-impl Demand {
-    pub fn new(filler: Arc<Filler>, only: Option<Digest>) -> Demand {
-        Demand { filler, only, last_real: Position(u64::MAX), rehearsal: None }
+/// All that the operators of one flow can read without waiting.
+pub struct Demand<'a> {
+    pub(super) cells: &'a Cells,
+    pub(super) hints: &'a RwLock<Hints>,
+    pub(super) upcoming: &'a Upcoming,
+    pub(super) mode: &'a Mode,
+}
+
+impl Mode {
+    pub fn new(only: Option<Digest>) -> Mode {
+        Mode { only, last_real: Position(u64::MAX), rehearsal: None }
     }
 
     /// That of a write which is rehearsed `at` a position.
-    pub fn rehearsing(filler: Arc<Filler>, at: Position) -> Demand {
-        Demand { filler, only: None, last_real: at, rehearsal: Some(Rehearsal::default()) }
+    pub fn rehearsing(at: Position) -> Mode {
+        Mode { only: None, last_real: at, rehearsal: Some(Rehearsal::default()) }
     }
 
     /// Whether it is the follower's.
     pub fn is_shared(&self) -> bool {
-        !self.is_private() && !self.is_rehearsal()
-    }
-
-    pub fn budget(&self) -> &Budget {
-        if self.is_shared() { &self.filler.following_budget } else { &self.filler.bridging_budget }
+        self.only.is_none() && self.rehearsal.is_none()
     }
 }
 
-impl Kept for Demand {
+impl Kept for Demand<'_> {
     #[inline]
     fn may_have(&self, probe: Probe, digest: Digest, at: Position) -> bool {
-        match self.only {
+        match self.mode.only {
             Some(only) => only == digest,
             // A key that is not held here is held by few, whose own lookups cost no more than a hint.
-            None if self.rehearsal.is_some() => self.filler.cells.filter.has(probe, digest),
-            None => self.filler.cells.filter.test(probe, digest, at),
+            None if self.mode.rehearsal.is_some() => self.cells.filter.has(probe, digest),
+            None => self.cells.filter.test(probe, digest, at),
         }
     }
 
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key> {
         let id = CellId::in_shape(shape, key);
-        let section = self.only.is_none().then(|| self.filler.cells.cache.section(&id))?;
+        let section = self.mode.only.is_none().then(|| self.cells.cache.section(&id))?;
         let cell = section.peek(&id)?;
         // An open hole may become a deeper cell. One that opens from now on will find the key's trace.
         let followed = &cell.interest.followed;
@@ -64,39 +67,39 @@ impl Kept for Demand {
 
     fn listed_group(&self, shape: &Shape, key: &Key, at: Position) -> Option<PackedRows> {
         let id = CellId::in_shape(shape, &shape.key_within(key));
-        (shape.part != Part::Any && at <= self.filler.cells.now().0).then_some(())?;
-        let mut section = self.filler.cells.cache.section(&id);
+        (shape.part != Part::Any && at <= self.cells.now().0).then_some(())?;
+        let mut section = self.cells.cache.section(&id);
         let mut cell = section.peek_mut(&id)?;
         cell.head.version.has_reached(at).then(|| cell.head.find(key, at))?
     }
 
     fn worth(&self, table: TableId) -> u64 {
-        let live = self.is_shared().then(|| self.filler.cells.live.read());
+        let live = self.mode.is_shared().then(|| self.cells.live.read());
         live.and_then(|it| Some(it.operators.get(&table)?.worth.load(Relaxed))).unwrap_or(0)
     }
 
     fn prefetch(&self, index: IndexId, keys: &[&Key]) {
-        self.filler.cells.cache.prefetch(&hashes_of(index, keys.iter().copied(), Part::First));
+        self.cells.cache.prefetch(&hashes_of(index, keys.iter().copied(), Part::First));
     }
 
     fn is_rehearsal(&self) -> bool {
-        self.rehearsal.is_some()
+        self.mode.rehearsal.is_some()
     }
 
     fn is_private(&self) -> bool {
-        self.only.is_some()
+        self.mode.only.is_some()
     }
 
     fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix> {
-        if at > self.last_real {
+        if at > self.mode.last_real {
             return None;
         }
-        let hinted = self.filler.hints.read().get(range, at);
+        let hinted = self.hints.read().get(range, at);
         let prefix = hinted
             .map(|rows| Prefix { rows, is_complete: true })
-            .or_else(|| self.filler.cells.get(range, at).map(|version| version.prefix))
-            .or_else(|| self.filler.upcoming.get(range, at, &self.filler.stream))?;
-        if let Some(rehearsal) = self.rehearsal.as_ref().filter(|_| prefix.is_complete) {
+            .or_else(|| self.cells.get(range, at).map(|version| version.prefix))
+            .or_else(|| self.upcoming.get(range, at))?;
+        if let Some(rehearsal) = self.mode.rehearsal.as_ref().filter(|_| prefix.is_complete) {
             rehearsal.note(range, &prefix.rows);
         }
         Some(prefix)

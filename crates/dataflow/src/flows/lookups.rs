@@ -3,8 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use futures::future::BoxFuture;
+use weir_log::Step;
+use weir_plan::{Prefix, Range};
 use weir_types::{Budget, Position, TableId};
 
+use super::Flows;
 use crate::operators::{Fact, Question};
 
 /// A question, its answer, and what computing that has cost if it is a materialization's row or span.
@@ -30,4 +34,25 @@ pub enum Kind {
     Spans(TableId, Position, usize),
     Referrers(TableId, usize, Position, usize),
     Extremes(TableId, usize, Position),
+}
+
+/// Gets what a flow does not have at hand.
+///
+/// That is the filler's work, and the filler in turn runs flows to replay changes. This trait is what lets flows be the lower
+/// layer. It is always a type parameter, so no call is dynamic.
+pub trait Lookups: Send + Sync + 'static {
+    /// The flows that it looks rows up for.
+    fn flows(&self) -> &Flows;
+
+    /// Answers some `questions` of one `kind`, at `step`. Each gets an answer, which may be that it is unknown.
+    fn look_up(
+        self: Arc<Self>,
+        step: Arc<Step>,
+        kind: Kind,
+        questions: Vec<Question>,
+        limits: LookupLimits,
+    ) -> BoxFuture<'static, Vec<Answer>>;
+
+    /// Offers the cache the rows that `range` has at `step`. Computing them has had this `cost`.
+    fn offer(self: &Arc<Self>, range: &Range, prefix: Prefix, step: &Step, cost: u64);
 }

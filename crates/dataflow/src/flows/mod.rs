@@ -8,8 +8,131 @@ mod replay;
 mod run;
 mod upcoming;
 
-pub use self::demand::Demand;
-pub use self::lookups::{Answer, Kind, LookupLimits};
-pub use self::replay::Effort;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use prometheus_client::metrics::counter::Counter;
+use weir_log::{Step, Stream};
+use weir_net::Host;
+use weir_types::{Budget, Memory, Position};
+
+pub use self::amend::amend_head;
+use self::demand::Demand;
+pub use self::demand::Mode;
+pub use self::lookups::{Answer, Kind, LookupLimits, Lookups};
+pub use self::rehearse::hints_for;
+pub use self::replay::{Effort, Replayer};
 pub use self::run::Run;
-pub use self::upcoming::Upcoming;
+use self::upcoming::Upcoming;
+use crate::cells::{Cells, Following};
+use crate::hints::Hints;
+use crate::keys::Tested;
+use crate::limits::{FLOW_SHARE, FOLLOWED_FLOWS, LEAST_FLOW_BYTES, MAX_FLOW_BYTES};
+use crate::operators::Flow;
+use crate::tasks::Patience;
+
+/// What all the flows of one worker share.
+pub struct Flows {
+    pub cells: Arc<Cells>,
+    pub stream: Stream,
+    pub upcoming: Upcoming,
+    hints: RwLock<Hints>,
+    tested: RwLock<Tested>,
+    /// How long their lookups take, when they take any time.
+    pub lookup_patience: Mutex<Patience>,
+    /// The most that one flow may hold.
+    pub max_bytes: usize,
+    /// For the follower's flows.
+    following_budget: Budget,
+    /// For all other flows.
+    private_budget: Budget,
+
+    metrics: Metrics,
+}
+
+struct Metrics {
+    private_cost: Counter,
+    lookups: Counter,
+    hints: Counter,
+    hint_lookups: Counter,
+    late_hints: Counter,
+}
+
+impl Flows {
+    /// For some `cells`, whose cache has so many `bytes`. The flows take their memory from `pool`.
+    pub fn new(
+        host: &Host,
+        cells: Arc<Cells>,
+        stream: Stream,
+        bytes: usize,
+        pool: &Memory,
+    ) -> Flows {
+        let max_bytes = Flows::max_bytes_for(bytes);
+        let metrics = Metrics {
+            private_cost: host.metric(
+                "operator_private_cost",
+                "What moving single keys to other positions has cost, in rows",
+            ),
+            lookups: host
+                .metric("operator_lookups", "What operators needed for either, and no cell had"),
+            hints: host.metric("hints", "Lookups that this worker's writes have carried to all"),
+            hint_lookups: host.metric("hint_lookups", "What it needed for those, and no cell had"),
+            late_hints: host
+                .metric("hints_late", "Writes that went without waiting for all their hints"),
+        };
+        Flows {
+            cells,
+            upcoming: Upcoming::new(stream.clone()),
+            stream,
+            hints: RwLock::new(Hints::new(bytes)),
+            tested: RwLock::new(Tested::new(bytes)),
+            lookup_patience: Mutex::default(),
+            max_bytes,
+            following_budget: pool.assured_budget(FOLLOWED_FLOWS * max_bytes, max_bytes),
+            private_budget: pool.assured_budget(max_bytes, LEAST_FLOW_BYTES),
+            metrics,
+        }
+    }
+
+    /// The most that one flow may hold, beside a cache of so many `bytes`.
+    pub fn max_bytes_for(bytes: usize) -> usize {
+        (bytes / FLOW_SHARE).clamp(LEAST_FLOW_BYTES, MAX_FLOW_BYTES)
+    }
+
+    /// What the operators of a flow in this `mode` may read.
+    #[inline]
+    pub fn demand<'a>(&'a self, mode: &'a Mode) -> Demand<'a> {
+        Demand { cells: &self.cells, hints: &self.hints, upcoming: &self.upcoming, mode }
+    }
+
+    fn budget(&self, mode: &Mode) -> &Budget {
+        if mode.is_shared() { &self.following_budget } else { &self.private_budget }
+    }
+
+    /// The steps `from` one position `to` another, if the stream's window still has the entries in between.
+    pub fn steps(&self, from: Position, to: Position) -> Option<Vec<Arc<Step>>> {
+        // The oldest step in the window may have lost its changes. So the first is taken last.
+        let steps = (from.0..=to.0).rev().map(|position| self.stream.at(Position(position)));
+        let mut steps = steps.collect::<Option<Vec<_>>>()?;
+        steps.reverse();
+        Some(steps)
+    }
+
+    /// Must be called before any operator of `flow` is taken to have reached its end.
+    pub fn note_tests(&self, flow: &mut Flow) {
+        flow.take_tests().into_iter().for_each(|tests| self.tested.write().add(tests));
+    }
+
+    /// Takes in the hints of all `steps` but the first, if there is an operator to use them.
+    pub fn take_in_hints(&self, following: &Following, steps: &[Arc<Step>]) {
+        let (oldest, mut hints) =
+            (self.cells.pinned()[0].min(steps[0].position), self.hints.write());
+        let [first, last] = [0, steps.len() - 1].map(|nth| &steps[nth].state.unverified_tables);
+        if following.graph().is_none() || first != last {
+            return hints.clear();
+        }
+        steps[1..]
+            .iter()
+            .for_each(|it| hints.take_in(it, oldest, self.cells.tuning.churns(it.position, 1, 8)));
+    }
+}

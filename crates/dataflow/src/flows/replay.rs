@@ -13,10 +13,11 @@ use weir_log::Step;
 use weir_plan::{Prefix, Range};
 use weir_types::{Key, Position};
 
-use super::demand::Demand;
+use super::Flows;
+use super::demand::Mode;
+use super::lookups::Lookups;
 use super::run::Run;
 use crate::cells::{Basis, Hole, Interest};
-use crate::fill::Filler;
 use crate::keys::{Delta, Part, Patch, Shape, Span};
 use crate::limits::{LEAST_ALLOWANCE, PRIVATE_FLOWS_AT_ONCE};
 use crate::operators::{Allowance, Flow, patches_of};
@@ -35,16 +36,21 @@ impl Effort {
     }
 }
 
-impl Hole {
-    /// Gets the changes after `position` that it lacks, if that can be done with this `effort`.
-    pub(crate) async fn bridge(
-        &self,
-        filler: &Arc<Filler>,
-        position: Position,
-        effort: Effort,
-    ) -> Option<()> {
-        let (Interest { followed, digest }, backlog) = (&self.interest, &self.backlog);
-        if self.start() <= position {
+/// Replays past changes, with lookups by an `L`.
+pub struct Replayer<'a, L> {
+    source: &'a Arc<L>,
+    flows: &'a Flows,
+}
+
+impl<'a, L: Lookups> Replayer<'a, L> {
+    pub fn new(source: &'a Arc<L>) -> Self {
+        Replayer { source, flows: source.flows() }
+    }
+
+    /// Gives a `hole` the changes after `position` that it lacks, if that can be done with this `effort`.
+    pub async fn replay_into(&self, hole: &Hole, position: Position, effort: Effort) -> Option<()> {
+        let (Interest { followed, digest }, backlog) = (&hole.interest, &hole.backlog);
+        if hole.start() <= position {
             return Some(());
         }
         // To wait for a lock may yield even if that is free.
@@ -52,34 +58,32 @@ impl Hole {
             Ok(turn) => turn,
             Err(_) => backlog.flow_turn.lock().await,
         };
-        let start = self.start();
+        let start = hole.start();
         // Whatever the follower has yet to test, it will find this hole for.
-        let is_unchanged = || filler.cells.is_unchanged(followed, *digest, position);
+        let is_unchanged = || self.flows.cells.is_unchanged(followed, *digest, position);
         if start <= position || is_unchanged() && backlog.changes.lock().gather_from(position) {
             return Some(());
         }
         failure.is_none_or(|(at, cost)| position > at || effort.cost > cost).then_some(())?;
         let span = (position, start);
-        let patches = filler.changes_of(&followed.shape, &self.id.key, span, effort).await;
+        let patches = self.changes_of(&followed.shape, &hole.id.key, span, effort).await;
         let bridged = patches.and_then(|it| backlog.changes.lock().bridge_from(position, it));
         if bridged.is_none() {
             *failure = Some((position, effort.cost));
         }
         bridged
     }
-}
 
-impl Filler {
     /// The changes to one key between two positions, unless they cannot be had with this `effort`.
-    pub(crate) async fn changes_of(
-        self: &Arc<Self>,
+    async fn changes_of(
+        &self,
         shape: &Arc<Shape>,
         key: &Key,
         (from, to): (Position, Position),
         effort: Effort,
     ) -> Option<Vec<Patch>> {
         (to.0 - from.0 <= effort.cost).then_some(())?;
-        let steps = self.steps(from, to)?;
+        let steps = self.flows.steps(from, to)?;
         let [first, last] = [steps.first()?, steps.last()?].map(|step| &step.state);
         let is_same = !Basis::may_differ(first, last)
             || Basis::of(shape.table, first) == Basis::of(shape.table, last);
@@ -103,7 +107,8 @@ impl Filler {
             patches = found?;
         } else {
             // A table's changes are in the entries, and take no operator.
-            let demand = Demand::new(self.clone(), Some(key.digest()));
+            let mode = Mode::new(Some(key.digest()));
+            let demand = self.flows.demand(&mode);
             for step in &steps[1..] {
                 for rows in step.entry.changes.by_table(&step.state.catalog, |it| it == shape.table)
                 {
@@ -121,35 +126,39 @@ impl Filler {
     /// The parts of a `span` in which a key of a materialization may have changed.
     fn spans_that_may_change(&self, shape: &Shape, key: &Key, span: Span) -> Vec<Span> {
         let covered = || {
-            let followed = self.cells.live.read().shape(shape.id())?;
+            let followed = self.flows.cells.live.read().shape(shape.id())?;
             // An operator that is left behind has its frontier before the others' position is published.
-            let reached = self.cells.now().0;
+            let reached = self.flows.cells.now().0;
             let reached = reached.min(followed.operator.as_ref()?.frontier.get()?);
             followed.is_live().then_some((followed.since, reached))
         };
         let Some(covered) = covered() else { return vec![span] };
-        self.tested.read().changes_within(span, covered, shape.probe.fingerprint(key.digest()))
+        self.flows.tested.read().changes_within(
+            span,
+            covered,
+            shape.probe.fingerprint(key.digest()),
+        )
     }
 
     /// The patches for the keys with the digest of one, from a flow for each of some `parts` of the stream.
     async fn flow_privately(
-        self: &Arc<Self>,
+        &self,
         (shape, key): (&Arc<Shape>, &Key),
         parts: &[&[Arc<Step>]],
         Effort { cost: allowance, may_look_up }: Effort,
     ) -> Option<Vec<Patch>> {
         let Some([first, ..]) = parts.first() else { return Some(Vec::new()) };
-        let graph = self.cells.live.read().private_graph(shape, &first.state.catalog);
+        let graph = self.flows.cells.live.read().private_graph(shape, &first.state.catalog);
         let least_cost = parts.iter().map(|steps| graph.least_cost(&steps[1..])).sum::<u64>();
         (least_cost <= allowance).then_some(())?;
         let start = |steps: &&[Arc<Step>]| {
             let cost =
                 (allowance / least_cost.max(1)).saturating_mul(4 * graph.least_cost(&steps[1..]));
-            let allowance = Allowance { cost, bytes: self.flow_bytes };
+            let allowance = Allowance { cost, bytes: self.flows.max_bytes };
             let flow = Flow::new(graph.clone(), steps.to_vec(), &[shape.table], allowance);
-            Run::new(self.clone(), flow, Some(key.digest()))
+            Run::new(self.source.clone(), flow, Some(key.digest()))
         };
-        let (mut patches, mut lease) = (Vec::new(), self.bridging_budget.lease());
+        let (mut patches, mut lease) = (Vec::new(), self.flows.private_budget.lease());
         for (nth, some) in parts.chunks(PRIVATE_FLOWS_AT_ONCE).enumerate() {
             if nth > 0 {
                 tokio::task::yield_now().await;
@@ -171,8 +180,8 @@ impl Filler {
     /// Takes the first rows of `range` from how they were at one position to how they are at another, which may be
     /// the earlier. Both must be in the stream's window. It may give fewer rows, or fail to tell.
     /// It gives up if that would cost more than `allowance`.
-    pub(crate) async fn carry(
-        self: &Arc<Self>,
+    pub async fn replay_to(
+        &self,
         (range, prefix): (&Range, Prefix),
         (from, to): (Position, Position),
         allowance: u64,
@@ -180,7 +189,7 @@ impl Filler {
         if from == to {
             return Some(prefix);
         }
-        let catalog = self.stream.at(from.min(to))?.state.catalog.clone();
+        let catalog = self.flows.stream.at(from.min(to))?.state.catalog.clone();
         let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
         let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, &catalog));
         let effort = Effort { cost: allowance, may_look_up: true };
@@ -192,6 +201,6 @@ impl Filler {
                 patches.into_iter().map(|it| Patch { delta: it.delta.inverse(), ..it }),
             );
         }
-        self.cells.patched(&shape, (prefix, range.rows), &patches)
+        self.flows.cells.patched(&shape, (prefix, range.rows), &patches)
     }
 }

@@ -13,9 +13,8 @@ use futures::{FutureExt, StreamExt};
 use weir_plan::{Prefix, Range};
 use weir_types::{Digest, Lease, PackedRows, Position};
 
-use super::demand::Demand;
-use super::lookups::{Answer, Kind, LookupLimits};
-use crate::fill::Filler;
+use super::demand::Mode;
+use super::lookups::{Answer, Kind, LookupLimits, Lookups};
 use crate::hints::Rehearsal;
 use crate::limits::{
     FOLLOWING_FUEL, LEAST_LEARNED_COST, LEAST_REHEARSED_CELL_COST, LOOKUP_ALLOWANCE_FACTOR,
@@ -25,9 +24,10 @@ use crate::limits::{
 use crate::operators::{Fact, Flow, Kept, Question};
 use crate::tasks::Quantum;
 
-pub struct Run {
+pub struct Run<L> {
     pub flow: Flow,
-    demand: Demand,
+    mode: Mode,
+    source: Arc<L>,
     lookups: FuturesUnordered<BoxFuture<'static, Vec<Answer>>>,
     /// The rows of materializations that have been computed for it, with their costs.
     learned: Vec<(Range, PackedRows, u64)>,
@@ -38,25 +38,35 @@ pub struct Run {
     quantum: Quantum,
 }
 
-impl Run {
-    pub fn new(filler: Arc<Filler>, flow: Flow, only: Option<Digest>) -> Run {
-        Run::with(flow, Demand::new(filler, only))
+impl<L: Lookups> Run<L> {
+    pub fn new(source: Arc<L>, flow: Flow, only: Option<Digest>) -> Self {
+        Run::with(source, flow, Mode::new(only))
     }
 
-    pub fn with(flow: Flow, demand: Demand) -> Run {
+    pub fn with(source: Arc<L>, flow: Flow, mode: Mode) -> Self {
         let (lookups, learned, allowance, slices) = Default::default();
-        let lease = demand.budget().lease();
-        Run { flow, demand, lookups, learned, lease, allowance, slices, quantum: Quantum::new() }
+        let lease = source.flows().budget(&mode).lease();
+        Run {
+            flow,
+            mode,
+            source,
+            lookups,
+            learned,
+            lease,
+            allowance,
+            slices,
+            quantum: Quantum::new(),
+        }
     }
 
     /// What it has gone by, if it is a rehearsal.
     pub fn take_rehearsal(&mut self) -> Rehearsal {
-        self.demand.rehearsal.take().unwrap_or_default()
+        self.mode.rehearsal.take().unwrap_or_default()
     }
 
     /// The same, if the entries after `position` are a transaction's own.
-    pub fn up_to(mut self, position: Position) -> Run {
-        self.demand.last_real = position;
+    pub fn up_to(mut self, position: Position) -> Self {
+        self.mode.last_real = position;
         self
     }
 
@@ -97,31 +107,32 @@ impl Run {
     }
 
     fn advance(&mut self) -> u64 {
-        let has_room = match self.demand.is_shared() {
+        let flows = self.source.flows();
+        let has_room = match self.mode.is_shared() {
             true => self.lease.resize(self.flow.size()).is_ok(),
-            false if self.demand.budget().pool().is_overdrawn() => false,
+            false if flows.budget(&self.mode).pool().is_overdrawn() => false,
             false => self.lease.resize(PRIVATE_FLOW_BYTES + self.flow.size()).is_ok(),
         };
         if !has_room {
             self.flow.mark_full();
         }
-        let cost = self.flow.advance(&self.demand, SLICE_COST);
-        if self.demand.is_private() {
-            self.demand.filler.metrics.private_cost.inc_by(cost);
+        let cost = self.flow.advance(&flows.demand(&self.mode), SLICE_COST);
+        if self.mode.only.is_some() {
+            flows.metrics.private_cost.inc_by(cost);
         }
         cost
     }
 
     fn ask(&mut self) {
         let (mut questions, mut kinds) = (self.flow.take_questions(), BTreeMap::<_, Vec<_>>::new());
-        let (first, filler) = (&self.flow.steps()[0], &self.demand.filler);
-        if self.demand.rehearsal.is_some() {
+        let (first, flows) = (&self.flow.steps()[0], self.source.flows());
+        if self.mode.rehearsal.is_some() {
             let is_useless = |it: &mut Question| !Rehearsal::has_use_for(it, &first.state.catalog);
             let useless = Vec::from_iter(questions.extract_if(.., is_useless));
             self.lookups.extend((!useless.is_empty()).then(|| unanswered(useless)));
-            filler.metrics.hint_lookups.inc_by(questions.len() as u64);
+            flows.metrics.hint_lookups.inc_by(questions.len() as u64);
         } else {
-            filler.metrics.lookups.inc_by(questions.len() as u64);
+            flows.metrics.lookups.inc_by(questions.len() as u64);
         }
         let materialization = |range: &Range| {
             let index = first.state.catalog.index(range.index);
@@ -146,19 +157,15 @@ impl Run {
             kinds.entry(kind).or_default().push(question);
         }
         let allowance = self.allowance.get_or_insert_with(|| {
-            let worth = self.flow.unfinished().map(|table| self.demand.worth(table));
+            let worth = self.flow.unfinished().map(|table| flows.demand(&self.mode).worth(table));
             let costs = worth.map(|worth| worth.saturating_add(self.flow.allowed_cost()));
             let cost = costs.fold(0, u64::saturating_add).saturating_mul(LOOKUP_ALLOWANCE_FACTOR);
             Arc::new(AtomicU64::new(cost))
         });
         let limits = LookupLimits {
-            attempts: if self.demand.is_shared() {
-                LOOKUP_ATTEMPTS
-            } else {
-                PRIVATE_LOOKUP_ATTEMPTS
-            },
+            attempts: if self.mode.is_shared() { LOOKUP_ATTEMPTS } else { PRIVATE_LOOKUP_ATTEMPTS },
             allowance: allowance.clone(),
-            budget: self.demand.budget().clone(),
+            budget: flows.budget(&self.mode).clone(),
         };
         for (kind, questions) in kinds {
             let step = match kind {
@@ -169,19 +176,22 @@ impl Run {
                 | Kind::Referrers(.., at, _)
                 | Kind::Extremes(.., at) => &self.flow.steps()[(at.0 - first.position.0) as usize],
             };
-            if step.position > self.demand.last_real {
+            if step.position > self.mode.last_real {
                 self.lookups.push(unanswered(questions));
                 continue;
             }
-            self.lookups.push(
-                filler.clone().look_up(step.clone(), kind, questions, limits.clone()).boxed(),
-            );
+            self.lookups.push(self.source.clone().look_up(
+                step.clone(),
+                kind,
+                questions,
+                limits.clone(),
+            ));
         }
     }
 
     fn take(&mut self, answers: Vec<Answer>) {
         for (question, fact, cost) in answers {
-            if let Some(rehearsal) = &self.demand.rehearsal {
+            if let Some(rehearsal) = &self.mode.rehearsal {
                 if let (Question::Row(range) | Question::List(range, ..), Fact::Rows(pages)) =
                     (&question, &fact)
                     && let [rows] = &pages[..]
@@ -189,7 +199,7 @@ impl Run {
                     rehearsal.note(range, rows);
                     if let Some(cost @ LEAST_REHEARSED_CELL_COST..) = cost {
                         let prefix = Prefix { rows: rows.clone(), is_complete: true };
-                        self.demand.filler.keep(range, prefix, &self.flow.steps()[0], cost);
+                        self.source.offer(range, prefix, &self.flow.steps()[0], cost);
                     }
                 }
             } else if let (Question::Row(range), Fact::Rows(pages), Some(cost)) =
@@ -198,7 +208,7 @@ impl Run {
             {
                 self.learned.push((range.clone(), pages[0].clone(), cost));
             }
-            if let Some(cost @ 1..) = cost.filter(|_| self.demand.rehearsal.is_none()) {
+            if let Some(cost @ 1..) = cost.filter(|_| self.mode.rehearsal.is_none()) {
                 self.flow.bill(question.clone(), cost);
             }
             self.flow.answer(question, fact);
@@ -207,14 +217,14 @@ impl Run {
 
     /// Keeps the groups that it has worked out as hints, as they are after its entries.
     pub fn derive_hints(&self) {
-        let (filler, [first, .., last]) = (&self.demand.filler, self.flow.steps()) else { return };
-        if filler.hints.read().is_empty() || !Arc::ptr_eq(&first.state.catalog, &last.state.catalog)
+        let (flows, [first, .., last]) = (self.source.flows(), self.flow.steps()) else { return };
+        if flows.hints.read().is_empty() || !Arc::ptr_eq(&first.state.catalog, &last.state.catalog)
         {
             return;
         }
         let changed =
-            self.flow.last_rows(|index, length| filler.hints.read().are_sent_for(index, length));
-        let (oldest, mut hints) = (filler.cells.pinned()[0], filler.hints.write());
+            self.flow.last_rows(|index, length| flows.hints.read().are_sent_for(index, length));
+        let (oldest, mut hints) = (flows.cells.pinned()[0], flows.hints.write());
         for (index, key, rows) in changed {
             hints.derive((last.position, index, key, rows), oldest);
         }
@@ -223,19 +233,18 @@ impl Run {
     /// Makes cells of the groups that it has had to compute, as they are after its entries. The next change to a
     /// busy one then needs no lookup.
     pub fn keep_learned(self) {
-        let (filler, last) =
-            (&self.demand.filler, self.flow.steps().last().expect("it has a step"));
+        let last = self.flow.steps().last().expect("it has a step");
         for (range, first_rows, cost) in &self.learned {
             let table = last.state.catalog.index(range.index).map(|index| index.table);
             let is_same = Arc::ptr_eq(&self.flow.steps()[0].state.catalog, &last.state.catalog);
             if let Some(rows) =
                 table.filter(|_| is_same).and_then(|it| self.flow.last_row(it, &range.key))
             {
-                filler.keep(range, Prefix { rows, is_complete: true }, last, *cost);
+                self.source.offer(range, Prefix { rows, is_complete: true }, last, *cost);
             } else if is_same && *cost >= LEAST_LEARNED_COST {
                 // Some of its changes may have been dropped, so it has to catch up.
                 let prefix = Prefix { rows: first_rows.clone(), is_complete: true };
-                filler.keep(range, prefix, &self.flow.steps()[0], *cost);
+                self.source.offer(range, prefix, &self.flow.steps()[0], *cost);
             }
         }
     }

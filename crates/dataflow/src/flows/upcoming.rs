@@ -15,9 +15,11 @@ use crate::limits::{
     MAX_UPCOMING_BYTES, STRETCH_ROWS,
 };
 
-/// The latest first.
-#[derive(Default)]
-pub struct Upcoming(Mutex<VecDeque<Stretch>>);
+pub struct Upcoming {
+    /// The latest first.
+    stretches: Mutex<VecDeque<Stretch>>,
+    stream: Stream,
+}
 
 /// The rows of an index within a span, at each of some positions.
 struct Stretch {
@@ -34,6 +36,10 @@ struct Stretch {
 }
 
 impl Upcoming {
+    pub fn new(stream: Stream) -> Upcoming {
+        Upcoming { stretches: Mutex::default(), stream }
+    }
+
     /// Keeps the first rows that a span of an index on disk has at `step`.
     pub fn keep(&self, range: &Range, step: &Step, prefix: &Prefix) {
         let (catalog, at) = (&step.state.catalog, step.position);
@@ -53,15 +59,15 @@ impl Upcoming {
             bytes: 0,
         };
         prefix.rows.iter().for_each(|row| stretch.put(row, at, true));
-        let mut all = self.0.lock();
+        let mut all = self.stretches.lock();
         all.retain(|old| old.positions.end().0 + MAX_BRIDGED_STEPS > at.0);
         all.push_front(stretch);
         trim(&mut all);
     }
 
     /// All the rows of `range` `at` a position, if a stretch has them.
-    pub fn get(&self, range: &Range, at: Position, stream: &Stream) -> Option<Prefix> {
-        let ((start, end), mut all) = (range.bounds.as_deref()?, self.0.lock());
+    pub fn get(&self, range: &Range, at: Position) -> Option<Prefix> {
+        let ((start, end), mut all) = (range.bounds.as_deref()?, self.stretches.lock());
         let nth = all.iter().position(|Stretch { index, span, positions, .. }| {
             *index == range.index
                 && span.start <= *start
@@ -69,7 +75,7 @@ impl Upcoming {
                 && *positions.start() <= at
         })?;
         let mut stretch = all.remove(nth)?;
-        stretch.advance(at, stream).filter(|()| *end <= stretch.span.end)?;
+        stretch.advance(at, &self.stream).filter(|()| *end <= stretch.span.end)?;
         let versions = stretch.rows.range((start.clone(), Position(0))..(end.clone(), Position(0)));
         let versions = Vec::from_iter(versions.filter(|((_, since), _)| *since <= at));
         let latest =

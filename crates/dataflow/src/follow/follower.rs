@@ -17,7 +17,7 @@ use weir_types::{Position, TableId};
 use super::lanes::Lanes;
 use crate::cells::{Following, Operator};
 use crate::fill::Filler;
-use crate::flows::{Demand, Run};
+use crate::flows::{Mode, Run};
 use crate::limits::{CHURNED_LANE_COST, CHURNED_LANES, LANE_COST, LEAST_ALLOWANCE, PATCHED_ROWS};
 use crate::operators::{Allowance, Flow};
 use crate::tasks::{Patience, Quantum};
@@ -69,7 +69,7 @@ impl Filler {
             self.rent_due.notify_one();
         }
         self.prefetch_filter(&following, &steps[1..]);
-        self.take_in_hints(&following, &steps);
+        self.flows.take_in_hints(&following, &steps);
         steps[1..].iter().for_each(|step| self.admission.tolls.take_in(step));
         lanes.review(&following, self.metrics.following_cost.get(), last.entry.time);
         let (began, end) = (Instant::now(), (last.position, *patience));
@@ -131,19 +131,6 @@ impl Filler {
         }
     }
 
-    /// Takes in the hints of all `steps` but the first, if there is an operator to use them.
-    fn take_in_hints(&self, following: &Following, steps: &[Arc<Step>]) {
-        let (oldest, mut hints) =
-            (self.cells.pinned()[0].min(steps[0].position), self.hints.write());
-        let [first, last] = [0, steps.len() - 1].map(|nth| &steps[nth].state.unverified_tables);
-        if following.graph().is_none() || first != last {
-            return hints.clear();
-        }
-        steps[1..]
-            .iter()
-            .for_each(|it| hints.take_in(it, oldest, self.tuning.churns(it.position, 1, 8)));
-    }
-
     /// Runs up to the last of `steps`, for the operators that are not at work already, by task. The last is the follower's own.
     fn start_runs(
         self: &Arc<Self>,
@@ -151,7 +138,7 @@ impl Filler {
         steps: &[Arc<Step>],
         behind: &mut BTreeSet<TableId>,
         lanes: &Lanes,
-    ) -> Vec<Vec<Run>> {
+    ) -> Vec<Vec<Run<Filler>>> {
         let (reached, end) = (steps[0].position, steps[steps.len() - 1].position);
         let Some(graph) = following.graph() else { return Vec::new() };
         if self.tuning.is_churned {
@@ -170,21 +157,22 @@ impl Filler {
             }
             is_busy || start.is_some()
         });
-        let allowance = Allowance { cost: LEAST_ALLOWANCE, bytes: self.flow_bytes };
-        let demand = Demand::new(self.clone(), None);
+        let allowance = Allowance { cost: LEAST_ALLOWANCE, bytes: self.flows.max_bytes };
+        let mode = Mode::new(None);
+        let demand = self.flows.demand(&mode);
         let in_step = |lane: usize| {
             let is_ours = |table| !behind.contains(&table) && lanes.of(table) == lane;
             let allowance = Allowance { bytes: allowance.bytes / lanes.count(), ..allowance };
             let mut flow =
                 Flow::of_affected(graph.clone(), steps.to_vec(), is_ours, Some(&demand), allowance);
             if flow.is_done() {
-                self.note_tests(&mut flow);
+                self.flows.note_tests(&mut flow);
             }
             (!flow.is_done()).then(|| Run::new(self.clone(), flow, None))
         };
         let start = |(start, operators): (Position, Vec<Arc<Operator>>)| {
             let missed = if start < reached {
-                self.steps(start, reached)
+                self.flows.steps(start, reached)
             } else {
                 Some(steps[..1].to_vec())
             };

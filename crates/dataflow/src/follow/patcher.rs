@@ -14,7 +14,7 @@ use crate::asker::Had;
 use crate::cache::hash_of;
 use crate::cells::{CellId, Followed, Following, Visit};
 use crate::fill::Filler;
-use crate::flows::Demand;
+use crate::flows::Mode;
 use crate::limits::{COST_FUEL, FILTER_FUEL, PATCH_COST, PATCHED_ROWS, PREFETCHED_CELLS};
 use crate::operators::{Patches, patches_of};
 use crate::tasks::Quantum;
@@ -48,7 +48,8 @@ impl Filler {
         steps: &[Arc<Step>],
         quantum: &mut Quantum,
     ) {
-        let (demand, mut deliveries, mut held) = (Demand::new(self.clone(), None), Vec::new(), 0);
+        let (mode, mut deliveries, mut held) = (Mode::new(None), Vec::new(), 0);
+        let demand = self.flows.demand(&mode);
         let is_followed = |table| following.tables.contains_key(&table);
         for step in steps {
             for rows in

@@ -23,10 +23,10 @@ impl Filler {
     pub(super) async fn follow_lane(
         self: &Arc<Self>,
         following: &Following,
-        mut runs: Vec<Run>,
+        mut runs: Vec<Run<Filler>>,
         (end, patience): (Position, Patience),
         quantum: &mut Quantum,
-    ) -> Vec<(Run, Option<Arc<Pin>>)> {
+    ) -> Vec<(Run<Filler>, Option<Arc<Pin>>)> {
         if runs.iter().any(|run| !run.flow.is_done()) && !self.tuning.churns(end, 0, 4) {
             let patience = async {
                 let [least, most] = patience.waits();
@@ -52,13 +52,8 @@ impl Filler {
         outcomes
     }
 
-    /// Must be called before any operator of `flow` is taken to have reached its end.
-    pub(super) fn note_tests(&self, flow: &mut Flow) {
-        flow.take_tests().into_iter().for_each(|tests| self.tested.write().add(tests));
-    }
-
     /// Holds the operators that `run` has not finished where it began. Gives a pin of where it ends.
-    fn leave_behind(&self, following: &Following, run: &mut Run) -> Arc<Pin> {
+    fn leave_behind(&self, following: &Following, run: &mut Run<Filler>) -> Arc<Pin> {
         run.flow.tell_all();
         let [start, end] = [run.flow.steps().first(), run.flow.steps().last()]
             .map(|step| step.expect("it has a step").position);
@@ -79,7 +74,7 @@ impl Filler {
     pub(super) async fn catch_up(
         self: Arc<Self>,
         following: Arc<Following>,
-        mut run: Run,
+        mut run: Run<Filler>,
         end: Arc<Pin>,
     ) {
         let mut quantum = Quantum::new();
@@ -105,7 +100,7 @@ impl Filler {
         late: Option<&Arc<Pin>>,
         quantum: &mut Quantum,
     ) {
-        self.note_tests(flow);
+        self.flows.note_tests(flow);
         let all = Vec::from_iter(
             flow.take_finished().into_iter().map(|it| (&following.operators[&it.table], it)),
         );

@@ -22,7 +22,7 @@ use super::messages::{Head, Purpose, Reply, Seek};
 use crate::asker::{Asker, Had};
 use crate::cells::Version;
 use crate::fill::Filler;
-use crate::flows::Effort;
+use crate::flows::{Effort, Replayer};
 use crate::limits::COPY_COST;
 use crate::upquery::Outcome;
 
@@ -88,7 +88,8 @@ impl Filler {
                     Asker::Fill => Effort { cost: FILL_BRIDGE_ALLOWANCE, may_look_up: true },
                     _ => Effort::for_heavy_key(self.keeper.known(range).cost),
                 };
-                let bridge = hole.bridge(self, at, effort);
+                let replayer = Replayer::new(self);
+                let bridge = replayer.replay_into(hole, at, effort);
                 let reply = hole.backlog().reply.get_or_ask((range.rows, least_rows), at, ask);
                 self.shards.keep_during(at, join(Box::pin(bridge), reply)).await.1
             }

@@ -12,7 +12,7 @@ use super::messages::Head;
 use crate::asker::Asker;
 use crate::cells::Hole;
 use crate::fill::Filler;
-use crate::flows::Effort;
+use crate::flows::{Effort, Replayer};
 use crate::limits::POSITION_PATIENCE;
 
 impl Filler {
@@ -35,7 +35,9 @@ impl Filler {
                 .keep_during(to, OptionFuture::from(hole.map(|it| it.backlog().flow_turn.lock())))
                 .await;
             let allowance = Effort::for_heavy_key(head.cost).cost;
-            Box::pin(self.carry((range, head.prefix.clone()), (head.at, to), allowance)).await
+            let replayer = Replayer::new(self);
+            Box::pin(replayer.replay_to((range, head.prefix.clone()), (head.at, to), allowance))
+                .await
         };
         let Some(hole) = hole.filter(|_| to < head.at) else { return carry().await };
         let rewind = async || {
