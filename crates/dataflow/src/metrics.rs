@@ -6,6 +6,8 @@ use weir_net::Host;
 pub struct Metrics {
     pub upqueries: Counter,
     pub keys_computed: Counter,
+    pub portions: Counter,
+    pub donated: Counter,
     pub cells_sought: Counter,
     pub cells_patched: Counter,
     pub following_cost: Counter,
@@ -22,6 +24,11 @@ impl Metrics {
                 "view_keys_computed",
                 "Holes of materializations that were filled",
             ),
+            portions: counter(
+                "upquery_portions",
+                "Portions of long upqueries that it has computed",
+            ),
+            donated: counter("view_cells_copied", "Cells that it had from another as it started"),
             cells_sought: counter(
                 "view_cells_sought",
                 "Times that a changed row was tested for a table's cell",

@@ -8,11 +8,11 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::{Mutex, MutexGuard};
+use weir_plan::Prefix;
 use weir_types::{Digest, HashMap, Key, Lease, Position};
 
 use crate::keys::Patch;
 use crate::limits::MISSED_KEYS;
-use crate::owners::SharedReply;
 
 /// The open holes of one shape.
 #[derive(Default)]
@@ -31,7 +31,18 @@ pub struct Backlog {
     pub changes: Mutex<Changes>,
     /// Held by whoever runs a private flow for the key. It has the last position and allowance for which a bridge has failed.
     pub flow_turn: tokio::sync::Mutex<Option<(Position, u64)>>,
-    pub reply: SharedReply,
+    /// Held by whoever is fetching the key from another worker, so that one reply serves all its readers.
+    pub last_fetch: tokio::sync::Mutex<Option<Fetch>>,
+}
+
+/// The first rows of a key, as they were fetched `at` a position.
+pub struct Fetch {
+    /// The rows that were wanted, and the fewest that would have done.
+    pub rows: (usize, usize),
+    pub prefix: Prefix,
+    pub at: Position,
+    /// What computing them has cost.
+    pub cost: u64,
 }
 
 pub struct Changes {
@@ -70,9 +81,9 @@ impl Holes {
         let mut open = self.open.lock();
         let all = open.0.entry(key.clone()).or_default();
         if !all.last().is_some_and(|(last, _)| last.changes.lock().has_room_to_spare()) {
-            let ((start, lease), (flow_turn, reply)) = (begin(), Default::default());
+            let ((start, lease), (flow_turn, last_fetch)) = (begin(), Default::default());
             let changes = Changes { start, seam: start, patches: Some(Default::default()), lease };
-            all.push((Arc::new(Backlog { changes: changes.into(), flow_turn, reply }), 0));
+            all.push((Arc::new(Backlog { changes: changes.into(), flow_turn, last_fetch }), 0));
         }
         let (backlog, holes) = all.last_mut().expect("there is one");
         *holes += 1;

@@ -25,6 +25,7 @@ use weir_log::Step;
 use weir_plan::{Prefix, Range};
 use weir_types::{Budget, Position, fuel};
 
+pub use self::backlog::{Backlog, Fetch};
 pub use self::cell::{Cell, CellId, Interest};
 pub use self::head::Version;
 pub use self::hole::Hole;

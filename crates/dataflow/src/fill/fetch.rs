@@ -19,16 +19,8 @@ use crate::asker::{Asker, Had};
 use crate::cells::{CellId, Version};
 use crate::flows::Replayer;
 use crate::limits::{COST_FUEL, HEAVY_KEY_BYTES, HEAVY_KEYS_AT_ONCE, LOOKUP_COST, LOOKUP_WAIT};
+use crate::owners::{Computes, Place};
 use crate::upquery::{Outcome, by_kind};
-
-/// Where a range that no cell has is to be computed.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Place {
-    /// Unless it costs more than this.
-    Here(Option<u64>),
-    Home(WorkerId),
-    Keepers,
-}
 
 impl Filler {
     /// The first rows of each range at `step`. Those that can be are cached. Fails with [`unfit`] if an expression
@@ -147,18 +139,7 @@ impl Filler {
         let source = Source::light(self, step);
         let upquerier = &source.upquerier();
         let place = |(range, least_rows): &(Range, usize)| {
-            // A range with bounds is no key that anyone could keep.
-            if range.bounds.is_some() {
-                return Place::Here(None);
-            } else if self.is_known_heavy(range)
-                || self.tuning.churns(step.position, range.key.digest().0, 8)
-            {
-                return Place::Keepers;
-            }
-            // A home sends no reserve.
-            let home =
-                (*least_rows <= range.rows / 2 + 1).then(|| self.home_of(range, step, upquerier));
-            home.flatten().map_or(Place::Here(Some(self.tuning.max_light_cost())), Place::Home)
+            self.owners.place(range, *least_rows, step, upquerier)
         };
         let placed = Vec::from_iter(ranges.iter().map(|it| (place(it), it.0.clone())));
         let outcomes = by_kind(
@@ -186,8 +167,9 @@ impl Filler {
         heavy.iter().try_for_each(|_| asker.spend(self.tuning.max_light_cost()))?;
         let mut lease = source.memory.budget().lease();
         lease.grow(HEAVY_KEY_BYTES * heavy.len().min(HEAVY_KEYS_AT_ONCE))?;
-        let fetch =
-            |nth: usize| Box::pin(self.fetch_heavy(step, &ranges[nth].0, ranges[nth].1, asker));
+        let fetch = |nth: usize| {
+            Box::pin(self.owners.fetch_heavy(self, step, &ranges[nth].0, ranges[nth].1, asker))
+        };
         let heavy = stream::iter(heavy).map(fetch).buffered(HEAVY_KEYS_AT_ONCE);
         // One that fails does not keep the others from becoming cells.
         let heavy = heavy.collect::<Vec<_>>().await;
@@ -198,6 +180,17 @@ impl Filler {
             Outcome::Failed => Had::Failed,
         };
         Ok(outcomes.into_iter().map(had).collect())
+    }
+
+    /// The outcomes of light upqueries of `ranges`, from their `home` if that answers in time.
+    async fn recall_from(
+        self: &Arc<Self>,
+        home: WorkerId,
+        step: &Arc<Step>,
+        ranges: &[Range],
+    ) -> Result<Vec<Outcome<Prefix>>> {
+        let source = Source::light(self, step);
+        self.owners.recalls.recall_from(home, step, ranges, &source.upquerier()).await
     }
 
     /// The value of a `min` or a `max` for some groups.
@@ -280,5 +273,17 @@ impl Filler {
             true => Duration::from_nanos(cost * COST_FUEL).max(LOOKUP_WAIT[1]),
             false => self.flows.lookup_patience.lock().rather_than_look_up(),
         }
+    }
+}
+
+impl Computes for Filler {
+    async fn compute_heavy(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        range: &Range,
+    ) -> Result<Outcome<Prefix>> {
+        let source = Source::heavy(self, step);
+        let upquerier = source.upquerier();
+        Ok(Box::pin(upquerier.heads(std::slice::from_ref(range), None)).await?.remove(0))
     }
 }

@@ -1,5 +1,6 @@
 //! Fills holes.
 
+mod background;
 mod fetch;
 mod keep;
 mod limits;
@@ -11,21 +12,22 @@ mod turns;
 
 use std::sync::Arc;
 
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use weir_log::Stream;
 use weir_net::Host;
 use weir_store::Shards;
 use weir_types::Budget;
 
+use self::background::Background;
 pub use self::source::Source;
-pub use self::turns::{Turn, Turns};
 use crate::admission::Admission;
 use crate::cells::Cells;
 use crate::flows::Flows;
 use crate::limits::LEAST_FLOW_BYTES;
 use crate::metrics::Metrics;
-use crate::owners::Keeper;
+use crate::owners::{Owners, Parts};
 use crate::peers::Peers;
+use crate::serve::MAX_RECALLS;
 use crate::tasks::BlockingPool;
 use crate::tuning::Tuning;
 use crate::upquery::Upqueries;
@@ -37,8 +39,10 @@ pub struct Filler {
     /// What it counts.
     pub metrics: Metrics,
     /// The routes of upqueries.
-    pub upqueries: Upqueries,
-    pub(crate) keeper: Keeper,
+    pub upqueries: Arc<Upqueries>,
+    pub(crate) owners: Owners,
+    pub(crate) background: Background,
+    pub(crate) recall_places: Semaphore,
     pub(crate) flows: Flows,
 
     pub(crate) admission: Arc<Admission>,
@@ -69,12 +73,23 @@ impl Filler {
         let cells = Arc::new(Cells::new(stream.head().outline(), bytes, backlog_budget, tuning));
         let peers = Peers { endpoint: shards.endpoint().clone(), stream: stream.clone() };
         let admission = Arc::new(Admission::new(cells.clone(), bytes, peers.clone(), tuning));
+        let upqueries = Arc::<Upqueries>::default();
+        let parts = Parts {
+            cells: cells.clone(),
+            admission: admission.clone(),
+            upqueries: upqueries.clone(),
+            peers: peers.clone(),
+            shards: shards.clone(),
+            blocking: blocking.clone(),
+        };
         Filler {
             flows: Flows::new(host, cells.clone(), stream.clone(), bytes, budget.pool()),
             cells,
             metrics: Metrics::register(host),
-            upqueries: Upqueries::default(),
-            keeper: Keeper::new(host, shards.cores(), blocking, (budget.pool(), flow_bytes / 2)),
+            upqueries,
+            owners: Owners::new(host, parts, budget.pool(), flow_bytes / 2),
+            background: Background::new(shards.cores(), blocking),
+            recall_places: Semaphore::new(MAX_RECALLS),
 
             admission,
             peers,

@@ -98,12 +98,12 @@ impl Filler {
         let reduce = async move {
             let (source, mut lease) = (Source::heavy(&filler, &step), filler.budget.lease());
             lease.grow(task.size()).ok()?;
-            let turn = filler.keeper.helping.take((task.kind(), task.is_scan())).await;
+            let turn = filler.background.turns.take((task.kind(), task.is_scan())).await;
             *source.turn.lock() = Some(turn);
-            filler.keeper.portions.inc();
+            filler.metrics.portions.inc();
             source.upquerier().reduce(task).await.ok()
         };
-        self.keeper.blocking.movable(None, Box::pin(reduce))
+        self.background.blocking.movable(None, Box::pin(reduce))
     }
 }
 

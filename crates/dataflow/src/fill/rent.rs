@@ -27,7 +27,7 @@ impl Filler {
             if let Some(index) =
                 catalog.index(range.index).filter(|index| !catalog.is_on_disk(index))
                 && let Some(most) = self.most_rent((range, index.table), step)
-                && !self.is_kept_elsewhere(
+                && !self.owners.is_kept_elsewhere(
                     range,
                     step,
                     &self.upqueries.over(catalog, snapshot, budget),
@@ -53,7 +53,7 @@ impl Filler {
                     Outcome::Heavy if most < self.tuning.max_light_cost() => {
                         _ = self.admission.pay(table, most)
                     }
-                    Outcome::Heavy => self.note_heavy(range),
+                    Outcome::Heavy => self.owners.directory.note_heavy(range),
                     Outcome::Failed => return Err(unfit()),
                 }
             }

@@ -98,7 +98,7 @@ impl Snapshot for Source<'_> {
     async fn pause(&self) -> Result<()> {
         self.filler.shards.keep(self.step.position);
         match self.is_heavy {
-            true => self.filler.keeper.pause(&self.turn, &self.filler.budget).await,
+            true => self.filler.background.pause(&self.turn, &self.filler.budget).await,
             false => tokio::task::yield_now().await,
         }
         Ok(())

@@ -11,21 +11,66 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
+use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
-use weir_plan::Range;
+use weir_net::Host;
+use weir_plan::{Prefix, Range};
+use weir_store::Shards;
 use weir_types::{Budget, HashMap, IndexId, Lease, Memory, Result};
 
+use super::directory::Directory;
 use super::limits::{
-    ASKER_PATIENCE, BACKUP_FACTOR, COMPUTED_AT_ONCE, CROWDED_ATTEMPTS, CROWDED_PAUSE, FLIGHT_BYTES,
-    FULL_HEAD_BYTES, MAX_FLIGHTS, MAX_UNASKED_FLIGHTS, OPERATOR_PATIENCE, POLL,
+    ASKER_PATIENCE, BACKUP_FACTOR, CALL_PATIENCE, COMPUTED_AT_ONCE, CROWDED_ATTEMPTS,
+    CROWDED_PAUSE, FLIGHT_BYTES, FULL_HEAD_BYTES, MAX_FLIGHTS, MAX_UNASKED_FLIGHTS,
+    OPERATOR_PATIENCE, POLL,
 };
 use super::messages::{Head, Purpose, Reply, Seek};
+use super::moving::move_head;
+use crate::admission::Admission;
 use crate::asker::Asker;
-use crate::cells::CellId;
-use crate::fill::{Filler, Source};
-use crate::tasks::Semaphores;
+use crate::cells::{CellId, Cells};
+use crate::flows::Lookups;
+use crate::peers::Peers;
+use crate::tasks::{BlockingPool, Semaphores};
+use crate::upquery::{Outcome, Upqueries};
+
+/// Computes heavy keys. Upqueries read through the filler, which asks for heavy keys itself, so it is given as a parameter.
+pub trait Computes: Lookups {
+    /// The first rows of `range` at `step`, whatever they cost.
+    fn compute_heavy(
+        self: &Arc<Self>,
+        step: &Arc<Step>,
+        range: &Range,
+    ) -> impl Future<Output = Result<Outcome<Prefix>>> + Send;
+}
+
+/// What a worker's keeper, and its requests for other workers' keys, are built from.
+pub struct Parts {
+    pub cells: Arc<Cells>,
+    pub admission: Arc<Admission>,
+    pub upqueries: Arc<Upqueries>,
+    pub peers: Peers,
+    pub shards: Shards,
+    pub blocking: Arc<BlockingPool>,
+}
+
+/// One worker, as the keeper of heavy keys.
+pub struct Keeper {
+    flights: Flights,
+    cells: Arc<Cells>,
+    admission: Arc<Admission>,
+    directory: Arc<Directory>,
+    peers: Peers,
+    shards: Shards,
+    /// For the costly rows of heavy keys.
+    blocking: Arc<BlockingPool>,
+    computed: Counter,
+    copied: Counter,
+    backed_up: Counter,
+}
 
 pub struct Flights {
     budget: Budget,
@@ -89,44 +134,79 @@ impl Flights {
     }
 }
 
-impl Filler {
-    /// Whether `range` is a head of a materialization that can be read at `step`. Only a member may look at its key.
-    pub(crate) fn can_keep(&self, range: &Range, step: &Step) -> bool {
-        let catalog = &step.state.catalog;
-        self.peers.me(&step.state.placement).is_some()
-            && range.bounds.is_none()
-            && catalog.index(range.index).is_some_and(|it| it.ready && !catalog.is_on_disk(it))
+impl Keeper {
+    pub fn new(host: &Host, parts: &Parts, directory: Arc<Directory>, flights: Flights) -> Keeper {
+        let counter = |name, help| host.metric(name, help);
+        Keeper {
+            flights,
+            cells: parts.cells.clone(),
+            admission: parts.admission.clone(),
+            directory,
+            peers: parts.peers.clone(),
+            shards: parts.shards.clone(),
+            blocking: parts.blocking.clone(),
+            computed: counter("heavy_keys_computed", "Heavy keys that this worker has computed"),
+            copied: counter("heavy_keys_copied", "Heavy keys that it has had from another worker"),
+            backed_up: counter(
+                "heavy_keys_backed_up",
+                "Heavy keys that it has copied as their second keeper",
+            ),
+        }
     }
 
-    pub(crate) fn answer(self: Arc<Self>, seek: Seek) -> BoxFuture<'static, Reply> {
+    /// Asks a worker, which may be this one. One that cannot be reached has nothing.
+    pub async fn seek(
+        self: &Arc<Self>,
+        filler: &Arc<impl Computes>,
+        worker: WorkerId,
+        placement: &Placement,
+        seek: Seek,
+    ) -> Reply {
+        let (endpoint, address) = (&self.peers.endpoint, placement.address(worker));
+        if address == endpoint.address() {
+            return self.clone().answer(filler.clone(), seek).await;
+        }
+        let reply = endpoint.call(address, seek, CALL_PATIENCE).await.unwrap_or(Reply::Absent);
+        self.copied.inc_by(matches!(reply, Reply::Head(_)).into());
+        reply
+    }
+
+    pub fn answer(
+        self: Arc<Self>,
+        filler: Arc<impl Computes>,
+        seek: Seek,
+    ) -> BoxFuture<'static, Reply> {
         Box::pin(async move {
             let step = timeout(POLL, self.cells.reach(seek.at)).await;
-            if !step.is_ok_and(|step| self.can_keep(&seek.range, &step)) {
+            if !step.is_ok_and(|step| self.directory.can_keep(&seek.range, &step)) {
                 return Reply::Absent;
             }
-            let reply = timeout(POLL, self.find_head(&seek)).await.unwrap_or(Reply::Working);
+            let reply =
+                timeout(POLL, self.find_head(&filler, &seek)).await.unwrap_or(Reply::Working);
             if let Reply::Head(head) = &reply {
-                self.note_cost(&seek.range, head.cost, seek.asker);
+                self.directory.note_cost(&seek.range, head.cost, seek.asker);
             }
             reply
         })
     }
 
-    async fn find_head(self: &Arc<Self>, seek: &Seek) -> Reply {
+    async fn find_head(self: &Arc<Self>, filler: &Arc<impl Computes>, seek: &Seek) -> Reply {
         let id = CellId::of(&seek.range).expect("it can be kept");
         let purpose = seek.purpose;
         loop {
             if let Some(head) = self.head_from(seek).await {
-                self.keeper.backed_up.inc_by((purpose == Purpose::BackUp).into());
+                self.backed_up.inc_by((purpose == Purpose::BackUp).into());
                 return if purpose == Purpose::BackUp { Reply::Absent } else { Reply::Head(head) };
             }
             let flight = match purpose {
-                Purpose::Read => self.flight(&id, seek),
+                Purpose::Read => self.flight(filler, &id, seek),
                 Purpose::BackUp => {
-                    return self.flight(&id, seek).map_or(Reply::Absent, |_| Reply::Working);
+                    return self
+                        .flight(filler, &id, seek)
+                        .map_or(Reply::Absent, |_| Reply::Working);
                 }
                 Purpose::Copy => {
-                    let flights = self.keeper.flights.by_key.lock();
+                    let flights = self.flights.by_key.lock();
                     flights.get(&id).filter(|flight| flight.is_computing.load(Relaxed)).cloned()
                 }
             };
@@ -157,9 +237,9 @@ impl Filler {
     }
 
     /// All that a cell has of `range`, unless that is less than `least_rows` and computing it would give more.
-    pub(crate) fn head_of(&self, range: &Range, least_rows: usize) -> Option<Head> {
+    pub fn head_of(&self, range: &Range, least_rows: usize) -> Option<Head> {
         let (id, (at, prefix, cost)) = (CellId::of(range)?, self.cells.latest(range)?);
-        let cost = cost.max(self.keeper.known(range).cost);
+        let cost = cost.max(self.directory.known(range).cost);
         let is_full = || {
             let wanted = self.cells.cache.section(&id).peek(&id).map(|cell| cell.head.wanted());
             prefix.rows.heap_size() >= FULL_HEAD_BYTES && wanted >= Some(range.rows)
@@ -172,60 +252,73 @@ impl Filler {
     }
 
     /// The flight for a key. It is started if there is none, and there is room.
-    fn flight(self: &Arc<Self>, id: &CellId, seek: &Seek) -> Option<Arc<Flight>> {
-        let mut flights = self.keeper.flights.by_key.lock();
+    fn flight(
+        self: &Arc<Self>,
+        filler: &Arc<impl Computes>,
+        id: &CellId,
+        seek: &Seek,
+    ) -> Option<Arc<Flight>> {
+        let mut flights = self.flights.by_key.lock();
         if flights.contains_key(id) || flights.len() >= MAX_FLIGHTS {
             return flights.get(id).cloned();
         }
-        let _lease = self.keeper.flights.budget.charge(FLIGHT_BYTES).ok()?;
+        let _lease = self.flights.budget.charge(FLIGHT_BYTES).ok()?;
         let (is_computing, is_asked, outcome) = Default::default();
         let flight =
             Arc::new(Flight { rows: seek.range.rows, is_computing, is_asked, outcome, _lease });
         flights.insert(id.clone(), flight.clone());
-        let (filler, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
+        let (keeper, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
+        let filler = filler.clone();
         let fly = async move {
-            let is_dropped = || !filler.can_keep(&seek.range, &filler.stream.head());
+            let is_dropped =
+                || !keeper.directory.can_keep(&seek.range, &keeper.peers.stream.head());
             let outcome = tokio::select! {
                 biased;
-                outcome = filler.copy_or_compute(&seek, &flown) => outcome,
-                () = flown.unwanted(&filler.keeper.flights.unasked, is_dropped) => None,
+                outcome = keeper.copy_or_compute(&filler,&seek, &flown) => outcome,
+                () = flown.unwanted(&keeper.flights.unasked, is_dropped) => None,
             };
-            filler.keeper.flights.by_key.lock().remove(&id);
+            keeper.flights.by_key.lock().remove(&id);
             flown.outcome.send_replace(Some(outcome.unwrap_or(Reply::Absent)));
         };
-        tokio::spawn(self.keeper.blocking.movable(None, Box::pin(fly)));
+        tokio::spawn(self.blocking.movable(None, Box::pin(fly)));
         Some(flight)
     }
 
-    async fn copy_or_compute(self: &Arc<Self>, seek: &Seek, flight: &Flight) -> Option<Reply> {
-        match self.copy(seek).await {
+    async fn copy_or_compute(
+        self: &Arc<Self>,
+        filler: &Arc<impl Computes>,
+        seek: &Seek,
+        flight: &Flight,
+    ) -> Option<Reply> {
+        match self.copy(filler, seek).await {
             None if seek.purpose == Purpose::Read => {
                 flight.is_computing.store(true, Relaxed);
-                self.compute_and_keep(seek).await
+                self.compute_and_keep(filler, seek).await
             }
             copy => copy.map(Reply::Head),
         }
     }
 
     /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it.
-    async fn copy(self: &Arc<Self>, seek: &Seek) -> Option<Head> {
+    async fn copy(self: &Arc<Self>, filler: &Arc<impl Computes>, seek: &Seek) -> Option<Head> {
         let (range, hole) = (&seek.range, self.admission.open_ahead(&seek.range)?);
         let step = self.cells.reach(hole.start()).await;
         let (placement, at) = (&step.state.placement, hole.start());
-        let me = self.can_keep(range, &step).then(|| self.peers.me(placement))?;
+        let me = self.directory.can_keep(range, &step).then(|| self.peers.me(placement))?;
         let mut peers = match seek.purpose {
             Purpose::BackUp => BTreeSet::from_iter(seek.asker),
             _ => self
+                .directory
                 .keepers_of(range, &step, placement)
                 .into_iter()
-                .chain(self.keeper.known(range).takers.into_iter().flatten())
+                .chain(self.directory.known(range).takers.into_iter().flatten())
                 .collect(),
         };
         peers.retain(|&peer| Some(peer) != me && placement.is_up(peer));
         let head = loop {
             let ask = async |peer| {
                 let seek = Seek { at, purpose: Purpose::Copy, asker: me, ..seek.clone() };
-                (peer, self.seek(peer, placement, seek).await)
+                (peer, self.seek(filler, peer, placement, seek).await)
             };
             let (asked, mut head) = (std::mem::take(&mut peers).into_iter().map(ask), None);
             for (peer, reply) in join_all(Vec::from_iter(asked)).await {
@@ -241,23 +334,20 @@ impl Filler {
         };
         let head = match head.at < at {
             true => Head {
-                prefix: self.move_head(range, &head, at, None, Asker::Snapshot).await?,
+                prefix: move_head(filler, &self.shards, range, &head, at, None, Asker::Snapshot)
+                    .await?,
                 at,
                 ..head
             },
             false => head,
         };
         hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
-        self.keeper.backed_up.inc_by((seek.purpose == Purpose::BackUp).into());
+        self.backed_up.inc_by((seek.purpose == Purpose::BackUp).into());
         Some(head)
     }
 
     /// Waits until few enough keys like that of `range` are being computed here.
-    pub(crate) async fn turn_to_compute(
-        &self,
-        range: &Range,
-        audience: Audience,
-    ) -> OwnedSemaphorePermit {
+    pub async fn turn_to_compute(&self, range: &Range, audience: Audience) -> OwnedSemaphorePermit {
         let reached = self.cells.reached();
         // A crew leads as many computations as all workers would, since all help with those.
         let placement = &reached.state.placement;
@@ -266,11 +356,15 @@ impl Filler {
         let share = crew.map_or(1, |crew| placement.up_workers().len() / crew.len().max(1));
         let count = COMPUTED_AT_ONCE * share.clamp(1, self.shards.cores());
         let kind = (range.index, range.key.columns().count(), audience);
-        self.keeper.flights.turns.acquire(kind, count).await
+        self.flights.turns.acquire(kind, count).await
     }
 
     /// Computes a key in its turn, makes a cell of it, and has the next keeper copy that.
-    async fn compute_and_keep(self: &Arc<Self>, seek: &Seek) -> Option<Reply> {
+    async fn compute_and_keep(
+        self: &Arc<Self>,
+        filler: &Arc<impl Computes>,
+        seek: &Seek,
+    ) -> Option<Reply> {
         let range = &seek.range;
         let _turn = self.turn_to_compute(range, Audience::Cluster).await;
         if let Some(head) = self.head_of(range, seek.least_rows) {
@@ -280,8 +374,9 @@ impl Filler {
         let mut attempts = 1..CROWDED_ATTEMPTS;
         let (step, head) = loop {
             let step = self.cells.reach(hole.start()).await;
-            let _pin = self.can_keep(range, &step).then(|| self.cells.pin(step.position))?;
-            match self.compute_here(&step, range).await {
+            let _pin =
+                self.directory.can_keep(range, &step).then(|| self.cells.pin(step.position))?;
+            match self.compute_here(filler, &step, range).await {
                 // If it gave up, each of its askers would compute the key.
                 Err(error) if error.is_crowded_out() && attempts.next().is_some() => {}
                 head => break (step, head.ok()?),
@@ -290,32 +385,40 @@ impl Filler {
         };
         let Some(head) = head else { return Some(Reply::Failed) };
         hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
-        if head.cost > BACKUP_FACTOR * self.tuning.max_light_cost() {
-            tokio::spawn(self.clone().back_up(seek.clone(), step.clone()));
+        if head.cost > BACKUP_FACTOR * self.cells.tuning.max_light_cost() {
+            tokio::spawn(self.clone().back_up(filler.clone(), seek.clone(), step.clone()));
         }
         Some(Reply::Head(head))
     }
 
-    async fn back_up(self: Arc<Self>, seek: Seek, step: Arc<Step>) {
-        let (at, head) = (step.position, self.stream.head().outline());
+    async fn back_up(self: Arc<Self>, filler: Arc<impl Computes>, seek: Seek, step: Arc<Step>) {
+        let (at, head) = (step.position, self.peers.stream.head().outline());
         let (placement, asker) = (&head.state.placement, self.peers.me(&head.state.placement));
-        if let Some(next) =
-            self.keepers_of(&seek.range, &step, placement).into_iter().find(|&it| Some(it) != asker)
+        if let Some(next) = self
+            .directory
+            .keepers_of(&seek.range, &step, placement)
+            .into_iter()
+            .find(|&it| Some(it) != asker)
         {
-            self.seek(next, placement, Seek { at, purpose: Purpose::BackUp, asker, ..seek }).await;
+            self.seek(
+                &filler,
+                next,
+                placement,
+                Seek { at, purpose: Purpose::BackUp, asker, ..seek },
+            )
+            .await;
         }
     }
 
     /// Computes a key at `step` on this worker, whatever it costs, unless an expression fails for it.
-    pub(crate) async fn compute_here(
-        self: &Arc<Self>,
+    pub async fn compute_here(
+        &self,
+        filler: &Arc<impl Computes>,
         step: &Arc<Step>,
         range: &Range,
     ) -> Result<Option<Head>> {
-        let source = Source::heavy(self, step);
-        let upquerier = source.upquerier();
-        let outcome = Box::pin(upquerier.heads(std::slice::from_ref(range), None)).await?.remove(0);
-        self.keeper.computed.inc();
+        let outcome = filler.compute_heavy(step, range).await?;
+        self.computed.inc();
         Ok(outcome.done().map(|(prefix, cost)| Head { prefix, at: step.position, cost }))
     }
 }

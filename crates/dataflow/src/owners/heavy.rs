@@ -10,70 +10,45 @@
 use std::sync::Arc;
 
 use futures::future::join;
-use tokio::sync::Mutex;
 use weir_cluster::WorkerId;
 use weir_log::Step;
 use weir_plan::Range;
 use weir_types::{Position, Result};
 
-use super::flight::Audience;
+use super::Owners;
+use super::flight::{Audience, Computes};
 use super::limits::FILL_BRIDGE_ALLOWANCE;
 use super::messages::{Head, Purpose, Reply, Seek};
+use super::moving::move_head;
 use crate::asker::{Asker, Had};
-use crate::cells::Version;
-use crate::fill::Filler;
+use crate::cells::{Backlog, Fetch, Version};
 use crate::flows::{Effort, Replayer};
 use crate::limits::COPY_COST;
 use crate::upquery::Outcome;
 
-/// The last head that a keeper has sent for one key, with the rows that were wanted and the fewest that would have done.
-#[derive(Default)]
-pub struct SharedReply(Mutex<Option<((usize, usize), Head)>>);
-
-impl SharedReply {
-    /// That head, if it will do for a reader `at` a position, and otherwise what `ask` gets.
-    async fn get_or_ask(
-        &self,
-        rows: (usize, usize),
-        at: Position,
-        ask: impl Future<Output = Reply>,
-    ) -> Reply {
-        let mut last = self.0.lock().await;
-        if let Some(((wanted, least), head)) = &*last
-            && (*wanted >= rows.0 && *least >= rows.1 && head.at >= at)
-        {
-            return Reply::Head(head.clone());
-        }
-        let reply = ask.await;
-        if let Reply::Head(head) = &reply {
-            *last = Some((rows, head.clone()));
-        }
-        reply
-    }
-}
-
-impl Filler {
+impl Owners {
     /// The first rows of a heavy key at `step`, unless an expression fails for it. A cell that has fewer than
     /// `least_rows` is computed afresh.
-    pub(crate) async fn fetch_heavy(
-        self: &Arc<Self>,
+    pub async fn fetch_heavy(
+        &self,
+        filler: &Arc<impl Computes>,
         step: &Arc<Step>,
         range: &Range,
         least_rows: usize,
         asker: Asker<'_>,
     ) -> Result<Had> {
-        let (at, latest) = (step.position, self.stream.head().outline());
+        let (at, latest) = (step.position, self.peers.stream.head().outline());
         let placement = &latest.state.placement;
-        let keepers = self.keepers_of(range, step, placement);
+        let keepers = self.directory.keepers_of(range, step, placement);
         let is_keeper = keepers.iter().take(2).any(|&it| Some(it) == self.peers.me(placement));
         let mut silent = Vec::new();
         if let Some(&keeper) =
             keepers.first().filter(|_| !is_keeper && least_rows <= range.rows / 2 + 1)
         {
-            match self.recall_heavy((keeper, placement), at, range).await {
+            match self.recalls.recall_heavy((keeper, placement), at, range).await {
                 Some(Outcome::Done { value, cost }) => {
-                    self.keeper.recalled.inc();
-                    self.note_cost(range, cost, None);
+                    self.recalls.recalled.inc();
+                    self.directory.note_cost(range, cost, None);
                     return Ok(Had::Upquery(value, cost.min(COPY_COST)));
                 }
                 Some(Outcome::Heavy | Outcome::Failed) => {}
@@ -81,16 +56,16 @@ impl Filler {
             }
         }
         let (_pin, mut hole) = (self.cells.pin(at), self.admission.open_ahead(range));
-        let ask = Box::pin(self.ask_keepers(range, step, least_rows, silent, asker));
+        let ask = Box::pin(self.ask_keepers(filler, range, step, least_rows, silent, asker));
         let reply = match &hole {
             Some(hole) => {
                 let effort = match asker {
                     Asker::Fill => Effort { cost: FILL_BRIDGE_ALLOWANCE, may_look_up: true },
-                    _ => Effort::for_heavy_key(self.keeper.known(range).cost),
+                    _ => Effort::for_heavy_key(self.directory.known(range).cost),
                 };
-                let replayer = Replayer::new(self);
+                let replayer = Replayer::new(filler);
                 let bridge = replayer.replay_into(hole, at, effort);
-                let reply = hole.backlog().reply.get_or_ask((range.rows, least_rows), at, ask);
+                let reply = shared_or_asked(hole.backlog(), (range.rows, least_rows), at, ask);
                 self.shards.keep_during(at, join(Box::pin(bridge), reply)).await.1
             }
             None => self.shards.keep_during(at, ask).await,
@@ -101,13 +76,16 @@ impl Filler {
             Reply::Working | Reply::Absent => None,
         };
         let moved = match &head {
-            Some(head) => Box::pin(self.move_head(range, head, at, hole.as_ref(), asker)).await,
+            Some(head) => {
+                Box::pin(move_head(filler, &self.shards, range, head, at, hole.as_ref(), asker))
+                    .await
+            }
             None => None,
         };
         let mut keep = |head: Head, max_price: u64| {
-            self.note_cost(range, head.cost, None);
+            self.directory.note_cost(range, head.cost, None);
             let hole = hole.take_if(|hole| hole.start() <= head.at);
-            if let Some(hole) = hole.filter(|_| self.head_of(range, least_rows).is_none()) {
+            if let Some(hole) = hole.filter(|_| self.keeper.head_of(range, least_rows).is_none()) {
                 hole.fill(&self.cells, head.prefix, head.at, head.cost.min(max_price));
             }
         };
@@ -129,9 +107,9 @@ impl Filler {
             None => {
                 let _turn = self
                     .shards
-                    .keep_during(at, self.turn_to_compute(range, Audience::OneReader))
+                    .keep_during(at, self.keeper.turn_to_compute(range, Audience::OneReader))
                     .await;
-                let Some(head) = self.compute_here(step, range).await? else {
+                let Some(head) = self.keeper.compute_here(filler, step, range).await? else {
                     return Ok(Had::Failed);
                 };
                 keep(head.clone(), u64::MAX);
@@ -147,7 +125,8 @@ impl Filler {
 
     /// Asks each keeper in turn that has not been `tried`, for as long as it is at work.
     async fn ask_keepers(
-        self: &Arc<Self>,
+        &self,
+        filler: &Arc<impl Computes>,
         range: &Range,
         step: &Arc<Step>,
         least_rows: usize,
@@ -156,20 +135,41 @@ impl Filler {
     ) -> Reply {
         let at = step.position;
         loop {
-            let head = self.stream.head().outline();
+            let head = self.peers.stream.head().outline();
             let placement = &head.state.placement;
             // Fills come in crowds, so if no keeper answers they still share one flight, here.
             let last_resort = self.peers.me(placement).filter(|_| matches!(asker, Asker::Fill));
             let mut keepers =
-                self.keepers_of(range, step, placement).into_iter().chain(last_resort);
+                self.directory.keepers_of(range, step, placement).into_iter().chain(last_resort);
             let Some(keeper) = keepers.find(|it| !tried.contains(it)) else { return Reply::Absent };
             let (purpose, asker) = (Purpose::Read, self.peers.me(placement));
             let seek = Seek { range: range.clone(), at, least_rows, purpose, asker };
-            match self.seek(keeper, placement, seek).await {
-                Reply::Working => self.keeper.note(range, None, None),
+            match self.keeper.seek(filler, keeper, placement, seek).await {
+                Reply::Working => self.directory.note(range, None, None),
                 Reply::Absent => tried.push(keeper),
                 reply => return reply,
             }
         }
     }
+}
+
+/// The head that was last fetched for the holes of a key, if it has these `rows` and will do for a reader `at` a position.
+/// Otherwise what `ask` gets. The rows are those that are wanted, and the fewest that would do.
+async fn shared_or_asked(
+    backlog: &Backlog,
+    rows: (usize, usize),
+    at: Position,
+    ask: impl Future<Output = Reply>,
+) -> Reply {
+    let mut last = backlog.last_fetch.lock().await;
+    if let Some(Fetch { rows: (wanted, least), prefix, at: fetched_at, cost }) = &*last
+        && (*wanted >= rows.0 && *least >= rows.1 && *fetched_at >= at)
+    {
+        return Reply::Head(Head { prefix: prefix.clone(), at: *fetched_at, cost: *cost });
+    }
+    let reply = ask.await;
+    if let Reply::Head(Head { prefix, at, cost }) = &reply {
+        *last = Some(Fetch { rows, prefix: prefix.clone(), at: *at, cost: *cost });
+    }
+    reply
 }

@@ -11,11 +11,11 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use prometheus_client::metrics::counter::Counter;
 use tokio::time::{Instant, timeout};
 use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
-use weir_net::Hedging;
+use weir_net::{Hedging, Host};
 use weir_plan::{Prefix, Range};
 use weir_types::{HashMap, Key, Position, Result};
 
@@ -23,35 +23,40 @@ use super::limits::{
     BACKUP_FACTOR, CALL_PATIENCE, LEAST_HEDGE_DELAY, LEAST_MEDIUM_COST, SUSPICION,
 };
 use super::messages::{Recall, Recalled};
+use crate::admission::Admission;
 use crate::cells::CellId;
-use crate::fill::{Filler, Source};
 use crate::limits::RECALL_COST;
-use crate::serve::MAX_RECALLS;
+use crate::peers::Peers;
+use crate::tuning::Tuning;
 use crate::upquery::{Outcome, Upquerier};
 
-/// What a worker has, in order to recall keys and to answer those who do.
+/// The asker's side of recalls.
 pub struct Recalls {
     hedging: Mutex<Hedging>,
     /// The workers that have lately failed to answer, each with when it is to be asked again.
     suspects: Mutex<HashMap<WorkerId, Instant>>,
-    pub places: Semaphore,
+    admission: Arc<Admission>,
+    peers: Peers,
+    tuning: Tuning,
+    pub(super) recalled: Counter,
+    hedged: Counter,
 }
 
-impl Default for Recalls {
-    fn default() -> Recalls {
-        let hedging = Hedging::new(LEAST_HEDGE_DELAY).into();
-        Recalls { hedging, suspects: Mutex::default(), places: Semaphore::new(MAX_RECALLS) }
+impl Recalls {
+    pub fn new(host: &Host, admission: Arc<Admission>, peers: Peers, tuning: Tuning) -> Recalls {
+        Recalls {
+            hedging: Hedging::new(LEAST_HEDGE_DELAY).into(),
+            suspects: Mutex::default(),
+            admission,
+            peers,
+            tuning,
+            recalled: host.metric("keys_recalled", "Keys that it has had from their homes"),
+            hedged: host.metric("recalls_hedged", "Times that a home was slow, or passed over"),
+        }
     }
-}
 
-impl Filler {
     /// The other worker from which the key of `range` is to be recalled, if keys like it are dear enough for that.
-    pub(crate) fn home_of(
-        &self,
-        range: &Range,
-        step: &Step,
-        upquerier: &Upquerier,
-    ) -> Option<WorkerId> {
+    pub fn home_of(&self, range: &Range, step: &Step, upquerier: &Upquerier) -> Option<WorkerId> {
         let placement = &step.state.placement;
         let id = CellId::of(range)?;
         let is_worth_it = match self.tuning.is_churned {
@@ -66,24 +71,25 @@ impl Filler {
         let me = is_worth_it.then(|| self.peers.me(placement))??;
         let replicas = || replicas_for(me, &upquerier.first_key(range), placement);
         let homes = self.admission.crews.crew_for_recall(&id, step).unwrap_or_else(replicas);
-        let suspects = &mut *self.keeper.recalls.suspects.lock();
+        let suspects = &mut *self.suspects.lock();
         suspects.retain(|_, until| Instant::now() < *until);
         if homes.first().is_some_and(|home| suspects.contains_key(home)) {
-            self.keeper.recalls_hedged.inc();
+            self.hedged.inc();
         }
         homes.into_iter().find(|home| !suspects.contains_key(home)).filter(|&home| home != me)
     }
 
-    /// The outcomes of light upqueries of `ranges` at `step`, from their `home` if that answers in time.
-    pub(crate) async fn recall_from(
-        self: &Arc<Self>,
+    /// The outcomes of light upqueries of `ranges` at `step`, from their `home` if that answers in time, and otherwise from `upquerier`.
+    pub async fn recall_from(
+        &self,
         home: WorkerId,
-        step: &Arc<Step>,
+        step: &Step,
         ranges: &[Range],
+        upquerier: &Upquerier<'_>,
     ) -> Result<Vec<Outcome<Prefix>>> {
-        let (Recalls { hedging, suspects, .. }, sent) = (&self.keeper.recalls, Instant::now());
-        let (source, address) = (Source::light(self, step), step.state.placement.address(home));
-        let (upquerier, most) = (source.upquerier(), Some(self.tuning.max_light_cost()));
+        let (Recalls { hedging, suspects, .. }, sent) = (self, Instant::now());
+        let (address, most) =
+            (step.state.placement.address(home), Some(self.tuning.max_light_cost()));
         let suspect = || suspects.lock().insert(home, Instant::now() + SUSPICION);
         let recall = Recall { at: step.position, ranges: ranges.to_vec(), taker: None };
         let mut call = pin!(self.peers.endpoint.call(address, recall, CALL_PATIENCE));
@@ -93,7 +99,7 @@ impl Filler {
                 break reply;
             }
             if hedging.lock().is_due(sent.elapsed()) {
-                self.keeper.recalls_hedged.inc();
+                self.hedged.inc();
                 tokio::select! {
                     biased;
                     reply = &mut call => break reply,
@@ -131,7 +137,7 @@ impl Filler {
             }
         };
         let mut outcomes = Vec::from_iter(ranges.iter().zip(replies).map(priced));
-        self.keeper.recalled.inc_by(outcomes.len() as u64);
+        self.recalled.inc_by(outcomes.len() as u64);
         if outcomes.len() < ranges.len() {
             outcomes.extend(Box::pin(upquerier.heads(&ranges[outcomes.len()..], most)).await?);
         }
@@ -139,7 +145,7 @@ impl Filler {
     }
 
     /// The outcome of a heavy key `at` a position, unless its `keeper` fails to answer. It is done only if that has a cell of it.
-    pub(crate) async fn recall_heavy(
+    pub async fn recall_heavy(
         &self,
         (keeper, placement): (WorkerId, &Placement),
         at: Position,

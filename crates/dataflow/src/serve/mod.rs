@@ -14,8 +14,10 @@ use crate::tasks::on_own_task;
 impl Filler {
     /// Answers other workers, for the life of the node.
     pub(crate) fn serve_as_keeper(self: &Arc<Self>) {
-        let (keeper, home, helper) = (self.clone(), self.clone(), self.clone());
-        self.peers.endpoint.serve(move |seek| keeper.clone().answer(seek));
+        let (filler, home, helper) = (self.clone(), self.clone(), self.clone());
+        self.peers
+            .endpoint
+            .serve(move |seek| filler.owners.keeper.clone().answer(filler.clone(), seek));
         self.peers.endpoint.serve(move |recall| home.clone().answer_recall(recall));
         self.peers.endpoint.serve(move |help| helper.clone().help(help));
         let (counter, donor) = (self.clone(), self.clone());

@@ -19,7 +19,7 @@ use crate::upquery::Outcome;
 
 impl Filler {
     pub(crate) async fn answer_recall(self: Arc<Self>, recall: Recall) -> Vec<Outcome<Recalled>> {
-        let Ok(_place) = self.keeper.recalls.places.try_acquire() else { return Vec::new() };
+        let Ok(_place) = self.recall_places.try_acquire() else { return Vec::new() };
         let (mut outcomes, mut bytes) = (self.hold(recall).await.unwrap_or_default(), 0);
         let fits = |outcome: &&Outcome<Recalled>| {
             if let Outcome::Done { value, .. } = outcome {
@@ -37,7 +37,7 @@ impl Filler {
         Recall { at, ranges, taker }: Recall,
     ) -> Option<Vec<Outcome<Recalled>>> {
         let step = self.peers.step_for_peer(at).await?;
-        ranges.iter().all(|range| self.can_keep(range, &step)).then_some(())?;
+        ranges.iter().all(|range| self.owners.directory.can_keep(range, &step)).then_some(())?;
         let cost_of = |range| {
             let id = CellId::of(range).expect("it can be kept");
             self.cells.cache.section(&id).peek(&id).map(|cell| cell.cost())
@@ -52,8 +52,8 @@ impl Filler {
         for ((range, version), cost) in ranges.iter().zip(versions).zip(costs) {
             outcomes.push(match version.zip(cost) {
                 Some((Version { prefix, .. }, cost)) => {
-                    let cost = cost.max(self.keeper.known(range).cost);
-                    self.note_cost(range, cost, taker);
+                    let cost = cost.max(self.owners.directory.known(range).cost);
+                    self.owners.directory.note_cost(range, cost, taker);
                     self.is_worth_holding(range, &step, cost);
                     Outcome::Done {
                         value: Recalled { prefix, was_held: true, is_held: true },
@@ -61,7 +61,8 @@ impl Filler {
                     }
                 }
                 None => {
-                    let may_be_light = taker.is_none() && !self.is_known_heavy(range);
+                    let may_be_light =
+                        taker.is_none() && !self.owners.directory.is_known_heavy(range);
                     missing.extend(may_be_light.then_some(outcomes.len()));
                     Outcome::Heavy
                 }
@@ -94,7 +95,7 @@ impl Filler {
                 Outcome::Done { value: Recalled { prefix, was_held: false, is_held }, cost }
             }
             Outcome::Heavy => {
-                self.note_heavy(range);
+                self.owners.directory.note_heavy(range);
                 Outcome::Heavy
             }
             Outcome::Failed => Outcome::Failed,

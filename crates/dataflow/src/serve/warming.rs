@@ -88,7 +88,7 @@ impl Filler {
             self.copy_from(donor, stock, room).await;
             self.stream.report_warming(false);
         }
-        let (cells_copied, took) = (self.keeper.donated.get(), began.elapsed());
+        let (cells_copied, took) = (self.metrics.donated.get(), began.elapsed());
         tracing::info!(cells_copied, ?took, "warming has ended");
     }
 
@@ -168,18 +168,18 @@ impl Filler {
         }
         drop(section);
         for (range, _, cost) in cells.iter_mut().filter(|it| it.2 == COPY_COST) {
-            *cost = self.keeper.known(range).cost.max(*cost);
+            *cost = self.owners.directory.known(range).cost.max(*cost);
         }
         Some(Donation { at, cells, next })
     }
 
     fn accept(self: &Arc<Self>, cells: Vec<(Range, Prefix, u64)>, step: &Arc<Step>) {
         let placement = &step.state.placement;
-        self.keeper.donated.inc_by(cells.len() as u64);
+        self.metrics.donated.inc_by(cells.len() as u64);
         for (range, prefix, mut cost) in cells {
-            if cost > self.tuning.max_light_cost() && self.can_keep(&range, step) {
-                self.note_cost(&range, cost, None);
-                let keepers = self.keepers_of(&range, step, placement);
+            if cost > self.tuning.max_light_cost() && self.owners.directory.can_keep(&range, step) {
+                self.owners.directory.note_cost(&range, cost, None);
+                let keepers = self.owners.directory.keepers_of(&range, step, placement);
                 if !keepers.iter().take(2).any(|&it| Some(it) == self.peers.me(placement)) {
                     cost = COPY_COST;
                 }

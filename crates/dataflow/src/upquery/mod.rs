@@ -38,7 +38,7 @@ use futures::future::try_join_all;
 use parking_lot::RwLock;
 use weir_exec::{Materializations, Page, Snapshot, Sources, Uncommitted};
 use weir_plan::{Catalog, Derivation, Lookup, Prefix, Range};
-use weir_types::{Budget, Key, Result, Row, TableId, Value};
+use weir_types::{Budget, Key, Result, Row, TableId};
 
 pub use self::helpers::{Helpers, Reduced, Task};
 use self::limits::MAX_CATALOGS;
@@ -58,19 +58,28 @@ impl Upqueries {
         snapshot: &'a dyn Snapshot,
         budget: &'a Budget,
     ) -> Upquerier<'a> {
+        let routes = self.routes(catalog);
+        Upquerier { routes, sources: Sources { catalog, snapshot, budget }, helpers: None }
+    }
+
+    /// The key that the upquery of `range` looks up first. If it reads every shard, one that stands for the range.
+    pub(crate) fn first_key(&self, catalog: &Arc<Catalog>, range: &Range) -> Key {
+        self.routes(catalog).first_key(range)
+    }
+
+    fn routes(&self, catalog: &Arc<Catalog>) -> Arc<Routes> {
         let find = |known: &VecDeque<Arc<Routes>>| {
             known.iter().find(|routes| Arc::ptr_eq(&routes.catalog, catalog)).cloned()
         };
         let known = find(&self.0.read());
-        let routes = known.unwrap_or_else(|| {
+        known.unwrap_or_else(|| {
             let mut known = self.0.write();
             find(&known).unwrap_or_else(|| {
                 known.truncate(MAX_CATALOGS - 1);
                 known.push_front(Arc::new(Routes::new(catalog.clone())));
                 known[0].clone()
             })
-        });
-        Upquerier { routes, sources: Sources { catalog, snapshot, budget }, helpers: None }
+        })
     }
 }
 
@@ -154,11 +163,9 @@ impl<'a> Upquerier<'a> {
         self.routes.heads(range).note_cost(outcome);
     }
 
-    /// The key that the upquery of `range` looks up first. If it reads every shard, one that stands for the range.
+    /// As [`Upqueries::first_key`].
     pub(crate) fn first_key(&self, range: &Range) -> Key {
-        let key = self.routes.heads(range).route.driver().key_for(&range.key.values());
-        let name = || Key::of([Value::Int(i64::from(range.index.0) ^ range.key.digest().0 as i64)]);
-        if key.is_empty() { name() } else { key }
+        self.routes.first_key(range)
     }
 
     fn derivation(&self, table: TableId) -> Option<&'a Derivation> {

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::RwLock;
 use weir_plan::{Anchor, Catalog, Derivation, Prefix, Range, Route, RowOrder, Walk, Way};
-use weir_types::{HashMap, IndexId, TableId};
+use weir_types::{HashMap, IndexId, Key, TableId, Value};
 
 use super::limits::{AVERAGED_KEYS, GUESSED_COST, MAX_AVERAGED_COST};
 use super::outcome::Outcome;
@@ -51,6 +51,13 @@ impl Routes {
 
     pub fn anchor(&self, table: TableId) -> Option<Arc<Anchor>> {
         self.anchors.get(table, || self.route(table, &[]).anchor(&self.catalog).map(Arc::new))
+    }
+
+    /// The key that the upquery of `range` looks up first. If it reads every shard, one that stands for the range.
+    pub fn first_key(&self, range: &Range) -> Key {
+        let key = self.heads(range).route.driver().key_for(&range.key.values());
+        let name = || Key::of([Value::Int(i64::from(range.index.0) ^ range.key.digest().0 as i64)]);
+        if key.is_empty() { name() } else { key }
     }
 }
 
