@@ -39,7 +39,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 pub use weir_dataflow::{BlockingPool, Movable};
-use weir_dataflow::{Cache, Cells, ENTRY_BYTES, Filler, Weigh};
+use weir_dataflow::{Cache, Cells, Dataflow, ENTRY_BYTES, Filler, Weigh};
 use weir_log::{Step, Stream};
 use weir_net::Host;
 use weir_plan::{Prefix, Range};
@@ -152,16 +152,17 @@ impl Views {
     pub fn start(host: &Host, stream: Stream, shards: Shards, config: Config) -> Views {
         let metrics = Arc::new(Metrics::register(host));
         let homes = Homes::new(host, stream.clone(), &config);
-        let filler = Arc::new(Filler::new(
-            host,
-            (stream, shards.clone()),
-            (config.cell_bytes + config.view_memory, config.fills.clone()),
-            config.blocking.clone(),
-            config.keeping.tuning(),
-        ));
+        let of_dataflow = weir_dataflow::Config {
+            cache_bytes: config.cell_bytes + config.view_memory,
+            budget: config.fills.clone(),
+            blocking: config.blocking.clone(),
+            tuning: config.keeping.tuning(),
+        };
+        let Dataflow { cells, filler, follower, warmer } =
+            Dataflow::new(host, stream, shards.clone(), of_dataflow);
         let views = Views(Arc::new(Parts {
             homes,
-            cells: filler.cells.clone(),
+            cells,
             filler,
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),
             flights: Mutex::default(),
@@ -174,12 +175,12 @@ impl Views {
             metrics,
             config,
         }));
-        tokio::spawn(views.0.filler.clone().follow());
+        tokio::spawn(follower.follow());
         tokio::spawn(views.clone().serve_as_home());
         let cell_room = Arc::new(AtomicUsize::new(views.0.config.cell_bytes));
         tokio::spawn(views.clone().keep_within_room(cell_room.clone()));
         let for_copies = move || cell_room.load(Relaxed) / COPIED_CELLS_SHARE;
-        tokio::spawn(views.0.filler.clone().warm(for_copies));
+        tokio::spawn(warmer.warm(for_copies));
         views
     }
 

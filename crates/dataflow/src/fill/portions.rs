@@ -24,7 +24,7 @@ use crate::upquery::{Helpers, Outcome, Reduced, Task};
 impl Helpers for Source<'_> {
     fn deal(&self) -> Vec<(Option<WorkerId>, Vec<ShardId>)> {
         self.end_turn();
-        let (head, mut dealt) = (self.filler.stream.head(), BTreeMap::<_, Vec<_>>::new());
+        let (head, mut dealt) = (self.filler.peers.stream.head(), BTreeMap::<_, Vec<_>>::new());
         let is_same = head.state.placement.shard_count() == self.step.state.placement.shard_count();
         let placement = if is_same { &head.state.placement } else { &self.step.state.placement };
         for shard in (0..placement.shard_count()).map(ShardId) {
@@ -39,7 +39,7 @@ impl Helpers for Source<'_> {
         Box::pin(async move {
             let (endpoint, at) = (&filler.peers.endpoint, step.position);
             let address =
-                filler.stream.head().state.placement.workers.get(&worker)?.address.clone();
+                filler.peers.stream.head().state.placement.workers.get(&worker)?.address.clone();
             if address == *endpoint.address() {
                 return filler.reduce(step, task).await;
             }
@@ -47,7 +47,7 @@ impl Helpers for Source<'_> {
                 loop {
                     sleep(PING_INTERVAL).await;
                     filler.shards.keep(at);
-                    let is_up = filler.stream.head().state.placement.is_up(worker);
+                    let is_up = filler.peers.stream.head().state.placement.is_up(worker);
                     if !is_up || endpoint.call(&address, NewestFormat, PING_PATIENCE).await.is_err()
                     {
                         return;
@@ -80,7 +80,7 @@ impl Filler {
             // Nothing says that its sender has given it up. One that still wants it, at an old snapshot, computes it itself.
             let is_dropped = async {
                 sleep(PING_INTERVAL).await;
-                while self.stream.head().state.catalog.table(table).is_some() {
+                while self.peers.stream.head().state.catalog.table(table).is_some() {
                     sleep(PING_INTERVAL).await;
                 }
             };

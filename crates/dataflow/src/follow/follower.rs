@@ -12,9 +12,11 @@ use std::sync::atomic::Ordering::Acquire;
 
 use tokio::time::Instant;
 use weir_log::Step;
+use weir_net::Host;
 use weir_types::{Position, TableId};
 
 use super::lanes::Lanes;
+use super::upkeep::Upkeep;
 use crate::cells::{Following, Operator};
 use crate::fill::Filler;
 use crate::flows::{Mode, Run};
@@ -22,70 +24,82 @@ use crate::limits::{CHURNED_LANE_COST, CHURNED_LANES, LANE_COST, LEAST_ALLOWANCE
 use crate::operators::{Allowance, Flow};
 use crate::tasks::{Patience, Quantum};
 
-impl Filler {
-    /// Applies the stream, for ever.
-    pub async fn follow(self: Arc<Self>) {
-        self.serve_as_keeper();
-        tokio::spawn(self.clone().collect_rent());
-        let (mut quantum, mut reached) = (Quantum::new(), self.cells.reach(Position(0)).await);
-        // The operators that have been left behind, and may still be.
-        let (mut behind, mut patience) = (BTreeSet::new(), Patience::default());
-        let mut lanes = match self.tuning.is_churned {
+/// The one task of a worker that moves its cells from one position to the next.
+pub struct Follower {
+    filler: Arc<Filler>,
+    upkeep: Arc<Upkeep>,
+    /// The operators that have been left behind, and may still be.
+    behind: BTreeSet<TableId>,
+    lanes: Lanes,
+    patience: Patience,
+    quantum: Quantum,
+}
+
+impl Follower {
+    pub(crate) fn new(host: &Host, filler: Arc<Filler>) -> Follower {
+        let lanes = match filler.tuning.is_churned {
             true => Lanes::new(CHURNED_LANES, CHURNED_LANE_COST),
-            false => Lanes::new(self.shards.cores(), LANE_COST),
+            false => Lanes::new(filler.shards.cores(), LANE_COST),
         };
+        let (upkeep, (behind, patience)) =
+            (Arc::new(Upkeep::new(host, filler.clone())), Default::default());
+        Follower { filler, upkeep, behind, lanes, patience, quantum: Quantum::new() }
+    }
+
+    /// Applies the stream, for ever.
+    pub async fn follow(mut self) {
+        tokio::spawn(self.upkeep.rent.clone().collect());
+        let mut reached = self.filler.cells.reached();
         loop {
             let steps = tokio::select! {
                 biased;
-                steps = self.stream.after(reached.position) => steps,
-                () = self.rested.notified() => Ok(Vec::new()),
+                steps = self.filler.peers.stream.after(reached.position) => steps,
+                () = self.upkeep.rested.notified() => Ok(Vec::new()),
             };
             reached = match steps {
                 Ok(mut steps) => {
                     steps.insert(0, reached);
-                    self.apply(steps, (&mut behind, &mut lanes, &mut patience), &mut quantum).await
+                    self.apply(steps).await
                 }
                 Err(gap) => {
-                    self.cells.live.write().restart(gap.restart.clone());
-                    self.cells.cache.sections().for_each(|mut section| section.clear());
-                    self.stream.report_views(gap.restart.position);
-                    self.cells.publish(gap.restart.clone());
+                    self.filler.cells.live.write().restart(gap.restart.clone());
+                    self.filler.cells.cache.sections().for_each(|mut section| section.clear());
+                    self.publish(gap.restart.clone());
                     gap.restart
                 }
             };
         }
     }
 
+    fn publish(&self, step: Arc<Step>) {
+        self.filler.peers.stream.report_views(step.position);
+        self.filler.cells.publish(step);
+    }
+
     /// Applies all `steps` but the first, which the cells have reached. Gives the last.
-    async fn apply(
-        self: &Arc<Self>,
-        steps: Vec<Arc<Step>>,
-        (behind, lanes, patience): (&mut BTreeSet<TableId>, &mut Lanes, &mut Patience),
-        quantum: &mut Quantum,
-    ) -> Arc<Step> {
+    async fn apply(&mut self, steps: Vec<Arc<Step>>) -> Arc<Step> {
         let last = steps.last().expect("there is the first").outline();
-        let (following, has_dropped) = self.cells.live.write().begin(&last);
+        let (following, has_dropped) = self.filler.cells.live.write().begin(&last);
         if has_dropped {
-            self.rent_due.notify_one();
+            self.upkeep.rent.due.notify_one();
         }
         self.prefetch_filter(&following, &steps[1..]);
-        self.flows.take_in_hints(&following, &steps);
-        steps[1..].iter().for_each(|step| self.admission.tolls.take_in(step));
-        lanes.review(&following, self.metrics.following_cost.get(), last.entry.time);
-        let (began, end) = (Instant::now(), (last.position, *patience));
-        let (mut tasks, mut outcomes) =
-            (self.start_runs(&following, &steps, behind, lanes), Vec::new());
+        self.filler.flows.take_in_hints(&following, &steps);
+        steps[1..].iter().for_each(|step| self.filler.admission.tolls.take_in(step));
+        self.lanes.review(&following, self.upkeep.rent.following_cost.get(), last.entry.time);
+        let (began, end) = (Instant::now(), (last.position, self.patience));
+        let (mut tasks, mut outcomes) = (self.start_runs(&following, &steps), Vec::new());
         let own = tasks.pop().unwrap_or_default();
         let start = |runs| {
-            let (filler, following) = (self.clone(), following.clone());
+            let (upkeep, following) = (self.upkeep.clone(), following.clone());
             tokio::spawn(async move {
-                filler.follow_lane(&following, runs, end, &mut Quantum::new()).await
+                upkeep.follow_lane(&following, runs, end, &mut Quantum::new()).await
             })
         };
         let others = Vec::from_iter(tasks.into_iter().map(start));
 
-        outcomes.push(self.follow_lane(&following, own, end, quantum).await);
-        self.patch_tables(&following, &steps[1..], quantum).await;
+        outcomes.push(self.upkeep.follow_lane(&following, own, end, &mut self.quantum).await);
+        self.upkeep.patcher.patch_tables(&following, &steps[1..], &mut self.quantum).await;
         for other in others {
             match other.await {
                 Ok(outcome) => outcomes.push(outcome),
@@ -95,18 +109,19 @@ impl Filler {
             }
         }
         if steps[1..].iter().any(|step| !step.entry.changes.is_empty()) {
-            patience.note(began.elapsed());
+            self.patience.note(began.elapsed());
         }
         if steps.len() > 1 {
-            self.stream.report_views(last.position);
-            self.cells.publish(last.clone());
+            self.publish(last.clone());
         }
         for (run, end) in outcomes.into_iter().flatten() {
-            behind.extend(run.flow.unfinished());
+            self.behind.extend(run.flow.unfinished());
             match end {
-                Some(end) => _ = tokio::spawn(self.clone().catch_up(following.clone(), run, end)),
+                Some(end) => {
+                    _ = tokio::spawn(self.upkeep.clone().catch_up(following.clone(), run, end))
+                }
                 // Freeing a large flow takes a tenth as long as making it.
-                None if lanes.count() > 1 => _ = tokio::spawn(async { run.keep_learned() }),
+                None if self.lanes.count() > 1 => _ = tokio::spawn(async { run.keep_learned() }),
                 None => run.keep_learned(),
             }
         }
@@ -125,27 +140,22 @@ impl Filler {
                 .by_table(&step.state.catalog, |it| following.tested.contains_key(&it))
             {
                 for &(column, family) in &following.tested[&rows.table.id] {
-                    self.cells.filter.prefetch(family, rows.digests(column));
+                    self.filler.cells.filter.prefetch(family, rows.digests(column));
                 }
             }
         }
     }
 
     /// Runs up to the last of `steps`, for the operators that are not at work already, by task. The last is the follower's own.
-    fn start_runs(
-        self: &Arc<Self>,
-        following: &Following,
-        steps: &[Arc<Step>],
-        behind: &mut BTreeSet<TableId>,
-        lanes: &Lanes,
-    ) -> Vec<Vec<Run<Filler>>> {
+    fn start_runs(&mut self, following: &Following, steps: &[Arc<Step>]) -> Vec<Vec<Run<Filler>>> {
+        let Follower { filler, upkeep, behind, lanes, .. } = self;
         let (reached, end) = (steps[0].position, steps[steps.len() - 1].position);
         let Some(graph) = following.graph() else { return Vec::new() };
-        if self.tuning.is_churned {
+        if filler.tuning.is_churned {
             let operators = following.operators.values().map(|(operator, _)| operator);
             operators
-                .filter(|it| self.tuning.churns(end, it.table.0.into(), 32))
-                .for_each(|it| self.evict(it));
+                .filter(|it| filler.tuning.churns(end, it.table.0.into(), 32))
+                .for_each(|it| upkeep.rent.evict(it));
         }
         let mut starts = BTreeMap::<Position, Vec<Arc<Operator>>>::new();
         behind.retain(|table| {
@@ -157,34 +167,34 @@ impl Filler {
             }
             is_busy || start.is_some()
         });
-        let allowance = Allowance { cost: LEAST_ALLOWANCE, bytes: self.flows.max_bytes };
+        let allowance = Allowance { cost: LEAST_ALLOWANCE, bytes: filler.flows.max_bytes };
         let mode = Mode::new(None);
-        let demand = self.flows.demand(&mode);
+        let demand = filler.flows.demand(&mode);
         let in_step = |lane: usize| {
             let is_ours = |table| !behind.contains(&table) && lanes.of(table) == lane;
             let allowance = Allowance { bytes: allowance.bytes / lanes.count(), ..allowance };
             let mut flow =
                 Flow::of_affected(graph.clone(), steps.to_vec(), is_ours, Some(&demand), allowance);
             if flow.is_done() {
-                self.flows.note_tests(&mut flow);
+                filler.flows.note_tests(&mut flow);
             }
-            (!flow.is_done()).then(|| Run::new(self.clone(), flow, None))
+            (!flow.is_done()).then(|| Run::new(filler.clone(), flow, None))
         };
         let start = |(start, operators): (Position, Vec<Arc<Operator>>)| {
             let missed = if start < reached {
-                self.flows.steps(start, reached)
+                filler.flows.steps(start, reached)
             } else {
                 Some(steps[..1].to_vec())
             };
             let Some(mut all) = missed else {
-                operators.iter().for_each(|operator| self.evict(operator));
+                operators.iter().for_each(|operator| upkeep.rent.evict(operator));
                 return None;
             };
             all.extend_from_slice(&steps[1..]);
             let graph = following.graph_for(&all[0].state.catalog, &operators);
             let outputs = Vec::from_iter(operators.iter().map(|operator| operator.table));
             let flow = Flow::new(graph, all, &outputs, allowance);
-            Some(Run::new(self.clone(), flow, None))
+            Some(Run::new(filler.clone(), flow, None))
         };
         let rejoining = starts.into_iter().filter_map(start);
         let runs = (0..lanes.count()).filter_map(in_step).chain(rejoining);

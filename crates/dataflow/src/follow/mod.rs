@@ -5,3 +5,5 @@ mod lanes;
 mod patcher;
 mod rent;
 mod upkeep;
+
+pub use self::follower::Follower;

@@ -5,14 +5,16 @@
 
 use std::sync::Arc;
 
+use prometheus_client::metrics::counter::Counter;
 use smallvec::SmallVec;
 use weir_log::Step;
+use weir_net::Host;
 use weir_plan::Range;
 use weir_types::Key;
 
 use crate::asker::Had;
 use crate::cache::hash_of;
-use crate::cells::{CellId, Followed, Following, Visit};
+use crate::cells::{CellId, Cells, Followed, Following, Visit};
 use crate::fill::Filler;
 use crate::flows::Mode;
 use crate::limits::{COST_FUEL, FILTER_FUEL, PATCH_COST, PATCHED_ROWS, PREFETCHED_CELLS};
@@ -40,23 +42,43 @@ impl Delivery<'_> {
     }
 }
 
-impl Filler {
+pub struct Patcher {
+    /// Computes the cells that run short.
+    filler: Arc<Filler>,
+    cells: Arc<Cells>,
+    cells_sought: Counter,
+    cells_patched: Counter,
+}
+
+impl Patcher {
+    pub fn new(host: &Host, filler: Arc<Filler>) -> Patcher {
+        Patcher {
+            cells: filler.cells.clone(),
+            filler,
+            cells_sought: host.metric(
+                "view_cells_sought",
+                "Times that a changed row was tested for a table's cell",
+            ),
+            cells_patched: host.metric("view_cells_patched", "Times that changes found a cell"),
+        }
+    }
+
     /// Patches the cells of the tables that some `steps` change.
-    pub(crate) async fn patch_tables(
-        self: &Arc<Self>,
+    pub async fn patch_tables(
+        &self,
         following: &Following,
         steps: &[Arc<Step>],
         quantum: &mut Quantum,
     ) {
         let (mode, mut deliveries, mut held) = (Mode::new(None), Vec::new(), 0);
-        let demand = self.flows.demand(&mode);
+        let demand = self.filler.flows.demand(&mode);
         let is_followed = |table| following.tables.contains_key(&table);
         for step in steps {
             for rows in
                 Vec::from_iter(step.entry.changes.by_table(&step.state.catalog, is_followed))
             {
                 let (shapes, count) = (&following.tables[&rows.table.id], rows.numbers().end);
-                self.metrics.cells_sought.inc_by((shapes.len() * count) as u64);
+                self.cells_sought.inc_by((shapes.len() * count) as u64);
                 for first in (0..count).step_by(PATCHED_ROWS) {
                     let numbers = first..count.min(first + PATCHED_ROWS);
                     for followed in shapes {
@@ -81,11 +103,7 @@ impl Filler {
     }
 
     /// Takes patches to their cells and open holes, in order. Each cell gets all that one delivery has for it at once.
-    pub(crate) async fn deliver(
-        self: &Arc<Self>,
-        mut deliveries: Vec<Delivery<'_>>,
-        quantum: &mut Quantum,
-    ) {
+    pub async fn deliver(&self, mut deliveries: Vec<Delivery<'_>>, quantum: &mut Quantum) {
         let mut visits = Vec::with_capacity(deliveries.iter().map(|it| it.patches.rows()).sum());
         deliveries.iter_mut().for_each(|delivery| delivery.add_visits(&mut visits));
         for some in visits.chunks(PREFETCHED_CELLS) {
@@ -95,7 +113,7 @@ impl Filler {
         }
     }
 
-    fn visit_all(self: &Arc<Self>, visits: &[Visit]) {
+    fn visit_all(&self, visits: &[Visit]) {
         let hashes =
             SmallVec::<[_; PREFETCHED_CELLS]>::from_iter(visits.iter().map(|it| hash_of(&it.id)));
         self.cells.cache.prefetch(&hashes);
@@ -107,21 +125,20 @@ impl Filler {
         let mut patched = 0;
         for visit in visits {
             if let Some(rows) = self.cells.visit(visit, &pinned, &mut patched) {
-                tokio::spawn(self.clone().refill(visit.id.range(rows)));
+                tokio::spawn(refill(self.filler.clone(), visit.id.range(rows)));
             }
         }
-        self.metrics.cells_patched.inc_by(patched);
+        self.cells_patched.inc_by(patched);
     }
+}
 
-    /// Computes a cell again, while its readers go on with the old one.
-    async fn refill(self: Arc<Self>, range: Range) -> Option<()> {
-        let hole = self.admission.open_ahead(&range)?;
-        let step = self.cells.reach_unhurried(hole.start()).await;
-        let _pin = step.state.catalog.index(range.index).map(|_| self.cells.pin(step.position))?;
-        let least_rows =
-            self.cells.latest(&range).map_or(0, |(_, prefix, _)| prefix.rows.len()) + 1;
-        let computed = self.compute(&step, &[(range, least_rows)]).await.ok()?.pop()?;
-        let Had::Upquery(prefix, cost) = computed else { return None };
-        hole.fill(&self.cells, prefix, step.position, cost).map(drop)
-    }
+/// Computes a cell again, while its readers go on with the old one.
+async fn refill(filler: Arc<Filler>, range: Range) -> Option<()> {
+    let hole = filler.admission.open_ahead(&range)?;
+    let step = filler.cells.reach_unhurried(hole.start()).await;
+    let _pin = step.state.catalog.index(range.index).map(|_| filler.cells.pin(step.position))?;
+    let least_rows = filler.cells.latest(&range).map_or(0, |(_, prefix, _)| prefix.rows.len()) + 1;
+    let computed = filler.compute(&step, &[(range, least_rows)]).await.ok()?.pop()?;
+    let Had::Upquery(prefix, cost) = computed else { return None };
+    hole.fill(&filler.cells, prefix, step.position, cost).map(drop)
 }

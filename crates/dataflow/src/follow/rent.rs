@@ -9,40 +9,62 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
+use weir_net::Host;
 use weir_types::TableId;
 
-use crate::cells::Operator;
-use crate::fill::Filler;
+use crate::cells::{Cells, Operator};
 use crate::limits::{FIRST_CREDIT, LEAST_RENT_INTERVAL, MAX_CREDIT, RENT_INTERVAL_PER_CELL};
 
-impl Filler {
+/// Charges operators for what following costs, and evicts them.
+pub struct Rent {
+    cells: Arc<Cells>,
+    /// Tells that some operator is out of credit, or has been evicted.
+    pub due: Notify,
+    pub following_cost: Counter,
+    operators_evicted: Counter,
+}
+
+impl Rent {
+    pub fn new(host: &Host, cells: Arc<Cells>) -> Rent {
+        Rent {
+            cells,
+            due: Notify::new(),
+            following_cost: host
+                .metric("operator_cost", "What following changes has cost operators, in rows"),
+            operators_evicted: host
+                .metric("operators_evicted", "Times that all the keys of an operator were evicted"),
+        }
+    }
+
     /// Counts what following has cost an operator.
-    pub(crate) fn charge(&self, operator: &Arc<Operator>, cost: u64) {
+    pub fn charge(&self, operator: &Arc<Operator>, cost: u64) {
         if cost > 0 {
-            self.metrics.following_cost.inc_by(cost);
+            self.following_cost.inc_by(cost);
             operator.credit.fetch_sub(cost as i64, Relaxed);
             match operator.worth.load(Relaxed) {
                 _ if operator.balance() >= 0 || operator.is_awaited() => {}
                 // It has no cell that could have saved anything.
                 0 => self.evict(operator),
-                _ => self.rent_due.notify_one(),
+                _ => self.due.notify_one(),
             }
         }
     }
 
     /// Makes holes of all the keys of an operator.
-    pub(crate) fn evict(&self, operator: &Arc<Operator>) {
+    pub fn evict(&self, operator: &Arc<Operator>) {
         self.cells.live.write().evict(operator);
-        self.metrics.operators_evicted.inc();
-        self.rent_due.notify_one();
+        self.operators_evicted.inc();
+        self.due.notify_one();
     }
 
     /// Whenever some operators are out of credit, adds up what their cells have saved, and evicts those for which that
     /// is not enough. The same pass frees the cells that are no longer followed.
-    pub(crate) async fn collect_rent(self: Arc<Self>) {
+    pub async fn collect(self: Arc<Self>) {
         loop {
-            self.rent_due.notified().await;
+            self.due.notified().await;
             let is_due =
                 |operator: &&Arc<Operator>| operator.balance() < 0 && !operator.is_awaited();
             let due =

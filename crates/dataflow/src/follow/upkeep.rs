@@ -5,11 +5,15 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
 use futures::future::join_all;
+use prometheus_client::metrics::counter::Counter;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
+use weir_net::Host;
 use weir_planted::Bug;
 use weir_types::{Position, prefetch_all};
 
-use super::patcher::Delivery;
+use super::patcher::{Delivery, Patcher};
+use super::rent::Rent;
 use crate::cells::{Following, Pin};
 use crate::fill::Filler;
 use crate::flows::Run;
@@ -17,21 +21,43 @@ use crate::limits::{FINE, PATCH_COST};
 use crate::operators::{Finished, Flow, Patches};
 use crate::tasks::{Patience, Quantum};
 
-impl Filler {
+pub struct Upkeep {
+    pub filler: Arc<Filler>,
+    pub patcher: Patcher,
+    pub rent: Arc<Rent>,
+    /// Tells the follower that an operator which was left behind can go on.
+    pub rested: Notify,
+    left_behind: Counter,
+}
+
+impl Upkeep {
+    pub fn new(host: &Host, filler: Arc<Filler>) -> Upkeep {
+        Upkeep {
+            patcher: Patcher::new(host, filler.clone()),
+            rent: Arc::new(Rent::new(host, filler.cells.clone())),
+            filler,
+            rested: Notify::new(),
+            left_behind: host.metric(
+                "operators_left_behind",
+                "Times that an operator had to catch up by itself",
+            ),
+        }
+    }
+
     /// Patches the cells of those operators of some `runs` that reach the `end` in time. Gives each run back, with a pin
     /// of its end if it has others.
-    pub(super) async fn follow_lane(
-        self: &Arc<Self>,
+    pub async fn follow_lane(
+        &self,
         following: &Following,
         mut runs: Vec<Run<Filler>>,
         (end, patience): (Position, Patience),
         quantum: &mut Quantum,
     ) -> Vec<(Run<Filler>, Option<Arc<Pin>>)> {
-        if runs.iter().any(|run| !run.flow.is_done()) && !self.tuning.churns(end, 0, 4) {
+        if runs.iter().any(|run| !run.flow.is_done()) && !self.filler.tuning.churns(end, 0, 4) {
             let patience = async {
                 let [least, most] = patience.waits();
                 sleep(least).await;
-                let _ = timeout(most - least, self.cells.until_awaited()).await;
+                let _ = timeout(most - least, self.filler.cells.until_awaited()).await;
             };
             tokio::select! {
                 biased;
@@ -57,7 +83,7 @@ impl Filler {
         run.flow.tell_all();
         let [start, end] = [run.flow.steps().first(), run.flow.steps().last()]
             .map(|step| step.expect("it has a step").position);
-        let pin = Arc::new(self.cells.pin(start));
+        let pin = Arc::new(self.filler.cells.pin(start));
         for table in run.flow.unfinished() {
             let (operator, _) = &following.operators[&table];
             operator.is_busy.store(true, Release);
@@ -65,20 +91,20 @@ impl Filler {
             if !Bug::ReadOperatorThatIsBehind.is_planted() {
                 operator.frontier.hold(start);
             }
-            self.metrics.left_behind.inc();
+            self.left_behind.inc();
         }
-        Arc::new(self.cells.pin(end))
+        Arc::new(self.filler.cells.pin(end))
     }
 
     /// Finishes a run that has been left behind.
-    pub(super) async fn catch_up(
+    pub async fn catch_up(
         self: Arc<Self>,
         following: Arc<Following>,
         mut run: Run<Filler>,
         end: Arc<Pin>,
     ) {
         let mut quantum = Quantum::new();
-        if self.tuning.is_churned {
+        if self.filler.tuning.is_churned {
             sleep(Duration::from_millis(end.position().0 % 8 * 3)).await;
         }
         while !run.flow.is_done() {
@@ -94,13 +120,13 @@ impl Filler {
     /// Patches the cells of the operators that a `flow` has finished. They are then in step with the others, unless they are `late` and have reached
     /// only that position.
     async fn conclude(
-        self: &Arc<Self>,
+        &self,
         following: &Following,
         flow: &mut Flow,
         late: Option<&Arc<Pin>>,
         quantum: &mut Quantum,
     ) {
-        self.flows.note_tests(flow);
+        self.filler.flows.note_tests(flow);
         let all = Vec::from_iter(
             flow.take_finished().into_iter().map(|it| (&following.operators[&it.table], it)),
         );
@@ -116,10 +142,10 @@ impl Filler {
                 (cost / count(Patches::rows).max(1), cost + PATCH_COST * count(|it| it.all.len()));
             operator.recent_cost.fetch_add(cost, Relaxed);
             // One that keeps giving up without having saved anything runs into debt, and so is seldom tried.
-            let is_fined = patches.is_none() && !self.tuning.is_churned;
-            self.charge(operator, cost + if is_fined { FINE } else { 0 });
+            let is_fined = patches.is_none() && !self.filler.tuning.is_churned;
+            self.rent.charge(operator, cost + if is_fined { FINE } else { 0 });
             let Some(patches) = patches else {
-                self.evict(operator);
+                self.rent.evict(operator);
                 continue;
             };
             let some = shapes.iter().zip(patches).filter(|(_, patches)| patches.rows() > 0);
@@ -130,7 +156,7 @@ impl Filler {
             }));
             followed.push(operator);
         }
-        self.deliver(deliveries, quantum).await;
+        self.patcher.deliver(deliveries, quantum).await;
         for operator in
             followed.into_iter().filter(|it| late.is_some() || !it.frontier.is_in_step())
         {

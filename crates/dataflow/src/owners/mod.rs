@@ -26,7 +26,7 @@ use weir_plan::Range;
 use weir_store::Shards;
 use weir_types::Memory;
 
-use self::directory::Directory;
+pub use self::directory::Directory;
 pub use self::flight::{Computes, Parts};
 use self::flight::{Flights, Keeper};
 pub use self::limits::{CALL_PATIENCE, LEAST_MEDIUM_COST};

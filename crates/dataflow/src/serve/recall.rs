@@ -4,22 +4,33 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
 
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use weir_log::Step;
 use weir_plan::Range;
 use weir_planted::Bug;
 use weir_types::blocking;
 
-use super::limits::{CELLS_PATIENCE, MAX_RECALLED_BYTES};
+use super::limits::{CELLS_PATIENCE, MAX_RECALLED_BYTES, MAX_RECALLS};
 use crate::cells::{CellId, Version};
 use crate::fill::{Filler, Source};
 use crate::owners::{LEAST_MEDIUM_COST, Recall, Recalled};
 use crate::tasks::on_own_task;
 use crate::upquery::Outcome;
 
-impl Filler {
-    pub(crate) async fn answer_recall(self: Arc<Self>, recall: Recall) -> Vec<Outcome<Recalled>> {
-        let Ok(_place) = self.recall_places.try_acquire() else { return Vec::new() };
+pub struct RecallServer {
+    filler: Arc<Filler>,
+    /// One for each recall that may be answered at once.
+    places: Semaphore,
+}
+
+impl RecallServer {
+    pub fn new(filler: Arc<Filler>) -> RecallServer {
+        RecallServer { filler, places: Semaphore::new(MAX_RECALLS) }
+    }
+
+    pub async fn answer(self: Arc<Self>, recall: Recall) -> Vec<Outcome<Recalled>> {
+        let Ok(_place) = self.places.try_acquire() else { return Vec::new() };
         let (mut outcomes, mut bytes) = (self.hold(recall).await.unwrap_or_default(), 0);
         let fits = |outcome: &&Outcome<Recalled>| {
             if let Outcome::Done { value, .. } = outcome {
@@ -36,24 +47,27 @@ impl Filler {
         self: &Arc<Self>,
         Recall { at, ranges, taker }: Recall,
     ) -> Option<Vec<Outcome<Recalled>>> {
-        let step = self.peers.step_for_peer(at).await?;
-        ranges.iter().all(|range| self.owners.directory.can_keep(range, &step)).then_some(())?;
+        let step = self.filler.peers.step_for_peer(at).await?;
+        ranges
+            .iter()
+            .all(|range| self.filler.owners.directory.can_keep(range, &step))
+            .then_some(())?;
         let cost_of = |range| {
             let id = CellId::of(range).expect("it can be kept");
-            self.cells.cache.section(&id).peek(&id).map(|cell| cell.cost())
+            self.filler.cells.cache.section(&id).peek(&id).map(|cell| cell.cost())
         };
         let costs = Vec::from_iter(ranges.iter().map(cost_of));
         // The asker may be an operator for which this worker's own are waiting.
         let patience = CELLS_PATIENCE[usize::from(costs.iter().any(Option::is_some))];
-        let _ = timeout(patience, self.cells.reach(at)).await;
-        let at = if Bug::RecallAtAnyPosition.is_planted() { self.cells.now().0 } else { at };
-        let versions = self.recall_all(at, &ranges).await;
+        let _ = timeout(patience, self.filler.cells.reach(at)).await;
+        let at = if Bug::RecallAtAnyPosition.is_planted() { self.filler.cells.now().0 } else { at };
+        let versions = self.filler.recall_all(at, &ranges).await;
         let (mut outcomes, mut missing) = (Vec::with_capacity(ranges.len()), Vec::new());
         for ((range, version), cost) in ranges.iter().zip(versions).zip(costs) {
             outcomes.push(match version.zip(cost) {
                 Some((Version { prefix, .. }, cost)) => {
-                    let cost = cost.max(self.owners.directory.known(range).cost);
-                    self.owners.directory.note_cost(range, cost, taker);
+                    let cost = cost.max(self.filler.owners.directory.known(range).cost);
+                    self.filler.owners.directory.note_cost(range, cost, taker);
                     self.is_worth_holding(range, &step, cost);
                     Outcome::Done {
                         value: Recalled { prefix, was_held: true, is_held: true },
@@ -62,7 +76,7 @@ impl Filler {
                 }
                 None => {
                     let may_be_light =
-                        taker.is_none() && !self.owners.directory.is_known_heavy(range);
+                        taker.is_none() && !self.filler.owners.directory.is_known_heavy(range);
                     missing.extend(may_be_light.then_some(outcomes.len()));
                     Outcome::Heavy
                 }
@@ -82,20 +96,26 @@ impl Filler {
         step: Arc<Step>,
         ranges: Vec<Range>,
     ) -> Option<Vec<Outcome<Recalled>>> {
-        let source = Source::light(&self, &step);
-        let outcomes =
-            source.upquerier().heads(&ranges, Some(self.tuning.max_light_cost())).await.ok()?;
+        let source = Source::light(&self.filler, &step);
+        let outcomes = source
+            .upquerier()
+            .heads(&ranges, Some(self.filler.tuning.max_light_cost()))
+            .await
+            .ok()?;
         let hold = |(range, outcome)| match outcome {
             Outcome::Done { value, cost } => {
                 let is_worth_it = self.is_worth_holding(range, &step, cost);
-                let prefix =
-                    if is_worth_it { self.keep(range, value, &step, cost).prefix } else { value };
-                let is_held =
-                    is_worth_it && CellId::of(range).is_some_and(|id| self.cells.is_followed(&id));
+                let prefix = if is_worth_it {
+                    self.filler.keep(range, value, &step, cost).prefix
+                } else {
+                    value
+                };
+                let is_held = is_worth_it
+                    && CellId::of(range).is_some_and(|id| self.filler.cells.is_followed(&id));
                 Outcome::Done { value: Recalled { prefix, was_held: false, is_held }, cost }
             }
             Outcome::Heavy => {
-                self.owners.directory.note_heavy(range);
+                self.filler.owners.directory.note_heavy(range);
                 Outcome::Heavy
             }
             Outcome::Failed => Outcome::Failed,
@@ -106,11 +126,12 @@ impl Filler {
     /// Notes that a key with this `cost` has been recalled, and says whether its home should hold it.
     fn is_worth_holding(&self, range: &Range, step: &Step, cost: u64) -> bool {
         let pays = |id: CellId| {
-            self.admission.tolls.pays_toll(&id, step, cost)
-                || self.cells.is_followed(&id)
-                    && self.admission.crews.is_in_crew(&id, step) == Some(true)
+            self.filler.admission.tolls.pays_toll(&id, step, cost)
+                || self.filler.cells.is_followed(&id)
+                    && self.filler.admission.crews.is_in_crew(&id, step) == Some(true)
         };
-        (cost >= LEAST_MEDIUM_COST || self.tuning.is_churned) && CellId::of(range).is_some_and(pays)
+        (cost >= LEAST_MEDIUM_COST || self.filler.tuning.is_churned)
+            && CellId::of(range).is_some_and(pays)
     }
 }
 

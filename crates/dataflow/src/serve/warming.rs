@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
+use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use weir_log::Step;
-use weir_net::{Address, Request};
+use weir_net::{Address, Host, Request};
 use weir_plan::{Prefix, Range};
 use weir_types::Position;
 
@@ -22,10 +23,12 @@ use super::limits::{
     CATCH_UP_PATIENCE, DONORS_ASKED, FEW_WORKERS_PER_REPLICA, LEAST_AWAITED_CELLS,
     MAX_DONATED_BYTES, MAX_DONATED_SLOTS, MAX_WARMING, WARMING_POLL,
 };
+use crate::cells::Cells;
 use crate::fill::Filler;
 use crate::keys::Part;
 use crate::limits::{COPY_COST, ENTRY_BYTES, POSITION_PATIENCE};
-use crate::owners::CALL_PATIENCE;
+use crate::owners::{CALL_PATIENCE, Directory};
+use crate::peers::Peers;
 
 /// Asks a worker how many cells it has.
 #[derive(Serialize, Deserialize)]
@@ -68,7 +71,7 @@ impl Request for Donate {
 
 /// One worker's copying from another.
 struct Warming {
-    filler: Arc<Filler>,
+    warmer: Arc<Warmer>,
     donor: Address,
     /// The donor's sections. Each is gone through for the cells that have been used again, and then perhaps for the others.
     sections: usize,
@@ -78,74 +81,23 @@ struct Warming {
     room: AtomicUsize,
 }
 
-impl Filler {
-    /// Copies cells from the warmest of a few workers, up to the `room` that there is by then. While it copies many, this
-    /// worker says that it is warming.
-    pub async fn warm(self: Arc<Self>, room: impl FnOnce() -> usize) {
-        let began = Instant::now();
-        if let Some((donor, stock)) = self.find_donor().await {
-            self.stream.report_warming(stock.cells >= LEAST_AWAITED_CELLS);
-            self.copy_from(donor, stock, room).await;
-            self.stream.report_warming(false);
-        }
-        let (cells_copied, took) = (self.metrics.donated.get(), began.elapsed());
-        tracing::info!(cells_copied, ?took, "warming has ended");
-    }
+/// The side that gives its cells.
+pub struct Donor {
+    pub cells: Arc<Cells>,
+    pub directory: Arc<Directory>,
+    pub peers: Peers,
+}
 
-    async fn copy_from(
-        self: &Arc<Self>,
-        donor: Address,
-        stock: Stock,
-        room: impl FnOnce() -> usize,
-    ) {
-        if timeout(CATCH_UP_PATIENCE, self.cells.reach_unhurried(stock.at)).await.is_ok() {
-            let placement = self.stream.head().state.placement.clone();
-            // Among many workers, most of a donor's cells are of keys that only it is asked for.
-            let most_workers = FEW_WORKERS_PER_REPLICA * placement.replication();
-            let warming = Arc::new(Warming {
-                filler: self.clone(),
-                donor,
-                sections: stock.sections.into(),
-                passes: if placement.up_workers().len() <= most_workers { 2 } else { 1 },
-                next_section: 0.into(),
-                room: room().into(),
-            });
-            let tasks =
-                JoinSet::from_iter((0..self.shards.cores()).map(|_| warming.clone().copy()));
-            let _ = timeout(MAX_WARMING, tasks.join_all()).await;
-        }
-    }
-
-    /// The one with most cells, of the next few workers. Those of its own zone come first.
-    async fn find_donor(&self) -> Option<(Address, Stock)> {
-        while !self.stream.head().state.placement.is_placed() {
-            sleep(WARMING_POLL).await;
-        }
-        let (placement, endpoint) =
-            (self.stream.head().state.placement.clone(), &self.peers.endpoint);
-        let (me, mut others) = (self.peers.me(&placement), placement.up_workers().to_vec());
-        let zone = me.map(|me| &placement.workers[&me].zone);
-        others.retain(|&other| Some(other) != me);
-        others
-            .sort_by_key(|other| (Some(&placement.workers[other].zone) != zone, Some(*other) < me));
-        let ask = async |&other| {
-            let address = placement.address(other);
-            Some((address.clone(), endpoint.call(address, CountCells, CALL_PATIENCE).await.ok()?))
-        };
-        let stocks =
-            join_all(others.iter().take(DONORS_ASKED).map(ask)).await.into_iter().flatten();
-        stocks.filter(|(_, stock)| stock.cells > 0).max_by_key(|(_, stock)| stock.cells)
-    }
-
-    pub(crate) fn stock(&self) -> Stock {
+impl Donor {
+    pub fn stock(&self) -> Stock {
         let counts =
             Vec::from_iter(self.cells.cache.sections().map(|section| section.len() as u64));
         Stock { at: self.cells.now().0, sections: counts.len() as u16, cells: counts.iter().sum() }
     }
 
     /// Some of the cells of one section. It holds that section's lock for a fraction of a millisecond.
-    pub(crate) fn donate(&self, Donate { section, from, are_reused }: Donate) -> Option<Donation> {
-        self.peers.me(&self.stream.head().state.placement)?;
+    pub fn donate(&self, Donate { section, from, are_reused }: Donate) -> Option<Donation> {
+        self.peers.me(&self.peers.stream.head().state.placement)?;
         let section = self.cells.cache.nth_section(section.into())?;
         let (at, mut cells, mut bytes, mut next) = (self.cells.now().0, Vec::new(), 0, None);
         for (number, slot) in (from..=u32::MAX).zip(section.shuffled(from as usize)) {
@@ -168,23 +120,99 @@ impl Filler {
         }
         drop(section);
         for (range, _, cost) in cells.iter_mut().filter(|it| it.2 == COPY_COST) {
-            *cost = self.owners.directory.known(range).cost.max(*cost);
+            *cost = self.directory.known(range).cost.max(*cost);
         }
         Some(Donation { at, cells, next })
     }
+}
 
-    fn accept(self: &Arc<Self>, cells: Vec<(Range, Prefix, u64)>, step: &Arc<Step>) {
+/// Copies another worker's cells to one that has just started.
+pub struct Warmer {
+    filler: Arc<Filler>,
+    donated: Counter,
+}
+
+impl Warmer {
+    pub(crate) fn new(host: &Host, filler: Arc<Filler>) -> Warmer {
+        Warmer {
+            filler,
+            donated: host
+                .metric("view_cells_copied", "Cells that it had from another as it started"),
+        }
+    }
+
+    /// Copies cells from the warmest of a few workers, up to the `room` that there is by then. While it copies many, this
+    /// worker says that it is warming.
+    pub async fn warm(self: Arc<Self>, room: impl FnOnce() -> usize) {
+        let began = Instant::now();
+        if let Some((donor, stock)) = self.find_donor().await {
+            self.filler.peers.stream.report_warming(stock.cells >= LEAST_AWAITED_CELLS);
+            self.copy_from(donor, stock, room).await;
+            self.filler.peers.stream.report_warming(false);
+        }
+        let (cells_copied, took) = (self.donated.get(), began.elapsed());
+        tracing::info!(cells_copied, ?took, "warming has ended");
+    }
+
+    async fn copy_from(
+        self: &Arc<Self>,
+        donor: Address,
+        stock: Stock,
+        room: impl FnOnce() -> usize,
+    ) {
+        if timeout(CATCH_UP_PATIENCE, self.filler.cells.reach_unhurried(stock.at)).await.is_ok() {
+            let placement = self.filler.peers.stream.head().state.placement.clone();
+            // Among many workers, most of a donor's cells are of keys that only it is asked for.
+            let most_workers = FEW_WORKERS_PER_REPLICA * placement.replication();
+            let warming = Arc::new(Warming {
+                warmer: self.clone(),
+                donor,
+                sections: stock.sections.into(),
+                passes: if placement.up_workers().len() <= most_workers { 2 } else { 1 },
+                next_section: 0.into(),
+                room: room().into(),
+            });
+            let tasks =
+                JoinSet::from_iter((0..self.filler.shards.cores()).map(|_| warming.clone().copy()));
+            let _ = timeout(MAX_WARMING, tasks.join_all()).await;
+        }
+    }
+
+    /// The one with most cells, of the next few workers. Those of its own zone come first.
+    async fn find_donor(&self) -> Option<(Address, Stock)> {
+        while !self.filler.peers.stream.head().state.placement.is_placed() {
+            sleep(WARMING_POLL).await;
+        }
+        let (placement, endpoint) =
+            (self.filler.peers.stream.head().state.placement.clone(), &self.filler.peers.endpoint);
+        let (me, mut others) = (self.filler.peers.me(&placement), placement.up_workers().to_vec());
+        let zone = me.map(|me| &placement.workers[&me].zone);
+        others.retain(|&other| Some(other) != me);
+        others
+            .sort_by_key(|other| (Some(&placement.workers[other].zone) != zone, Some(*other) < me));
+        let ask = async |&other| {
+            let address = placement.address(other);
+            Some((address.clone(), endpoint.call(address, CountCells, CALL_PATIENCE).await.ok()?))
+        };
+        let stocks =
+            join_all(others.iter().take(DONORS_ASKED).map(ask)).await.into_iter().flatten();
+        stocks.filter(|(_, stock)| stock.cells > 0).max_by_key(|(_, stock)| stock.cells)
+    }
+
+    fn accept(&self, cells: Vec<(Range, Prefix, u64)>, step: &Arc<Step>) {
         let placement = &step.state.placement;
-        self.metrics.donated.inc_by(cells.len() as u64);
+        self.donated.inc_by(cells.len() as u64);
         for (range, prefix, mut cost) in cells {
-            if cost > self.tuning.max_light_cost() && self.owners.directory.can_keep(&range, step) {
-                self.owners.directory.note_cost(&range, cost, None);
-                let keepers = self.owners.directory.keepers_of(&range, step, placement);
-                if !keepers.iter().take(2).any(|&it| Some(it) == self.peers.me(placement)) {
+            if cost > self.filler.tuning.max_light_cost()
+                && self.filler.owners.directory.can_keep(&range, step)
+            {
+                self.filler.owners.directory.note_cost(&range, cost, None);
+                let keepers = self.filler.owners.directory.keepers_of(&range, step, placement);
+                if !keepers.iter().take(2).any(|&it| Some(it) == self.filler.peers.me(placement)) {
                     cost = COPY_COST;
                 }
             }
-            self.keep(&range, prefix, step, cost);
+            self.filler.keep(&range, prefix, step, cost);
         }
     }
 }
@@ -192,7 +220,7 @@ impl Filler {
 impl Warming {
     /// Copies one section after another, until there is none left, or no room, or the donor fails.
     async fn copy(self: Arc<Self>) -> Option<()> {
-        let (filler, endpoint) = (&self.filler, &self.filler.peers.endpoint);
+        let (filler, endpoint) = (&self.warmer.filler, &self.warmer.filler.peers.endpoint);
         loop {
             let nth = self.next_section.fetch_add(1, Relaxed);
             (nth < self.passes * self.sections).then_some(())?;
@@ -209,7 +237,7 @@ impl Warming {
                 next = donation.next.map(ask);
                 // A cell that was ahead of the cache would replace one that can be read.
                 timeout(POSITION_PATIENCE, filler.cells.reach_unhurried(donation.at)).await.ok()?;
-                filler.accept(donation.cells, &filler.stream.at(donation.at)?.outline());
+                self.warmer.accept(donation.cells, &filler.peers.stream.at(donation.at)?.outline());
                 tokio::task::yield_now().await;
             }
         }

@@ -1,0 +1,27 @@
+//! What a worker counts about its fills.
+
+use prometheus_client::metrics::counter::Counter;
+use weir_net::Host;
+
+pub struct Metrics {
+    pub upqueries: Counter,
+    pub keys_computed: Counter,
+    pub portions: Counter,
+}
+
+impl Metrics {
+    pub fn register(host: &Host) -> Metrics {
+        let counter = |name, help| host.metric(name, help);
+        Metrics {
+            upqueries: counter("upqueries", "Lookups in the store for what no cell had"),
+            keys_computed: counter(
+                "view_keys_computed",
+                "Holes of materializations that were filled",
+            ),
+            portions: counter(
+                "upquery_portions",
+                "Portions of long upqueries that it has computed",
+            ),
+        }
+    }
+}
