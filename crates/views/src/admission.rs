@@ -11,10 +11,9 @@ use std::task::Poll;
 
 use futures::{StreamExt, stream};
 use weir_exec::{Program, RowStream};
-use weir_types::{Row, Value};
+use weir_types::Row;
 
 use crate::limits::MAX_SCANNED_ANSWER_BYTES;
-use crate::{ReadError, ViewQuery};
 
 /// What the scans of a query have given. It only ever rises.
 const UNTRIED: u8 = 0;
@@ -24,7 +23,7 @@ const LARGE: u8 = 2;
 #[derive(Clone)]
 pub(crate) struct Admission {
     scanned: Arc<AtomicU8>,
-    only_looks_up: bool,
+    pub only_looks_up: bool,
 }
 
 impl Admission {
@@ -33,36 +32,23 @@ impl Admission {
         let scanned = if program.calls_now() { LARGE } else { UNTRIED };
         Admission { scanned: Arc::new(scanned.into()), only_looks_up: program.only_looks_up() }
     }
-}
 
-impl ViewQuery {
-    /// Whether a run with these parameters may be cached.
-    pub(crate) fn is_admitted(&self, params: &[Value]) -> bool {
-        let is_small = |admission: &Admission| admission.scanned.load(Relaxed) == SMALL;
-        self.admission.as_ref().is_none_or(is_small) || !self.program.scans(params)
+    /// Whether its scans have given only small answers.
+    pub fn is_small(&self) -> bool {
+        self.scanned.load(Relaxed) == SMALL
     }
 
-    /// What a read is told whose fill has failed with `error`.
-    pub(crate) fn after_failure(&self, error: ReadError, params: &[Value]) -> ReadError {
-        let Some(admission) = &self.admission else { return error };
-        if error == ReadError::TooLarge && self.program.scans(params) {
-            admission.scanned.store(LARGE, Relaxed);
-        }
-        if error == ReadError::Outdated { error } else { ReadError::TooLarge }
+    pub fn is_untried(&self) -> bool {
+        self.scanned.load(Relaxed) == UNTRIED
     }
 
-    /// Whether it costs a transaction about as little to compute it as to take its answer. One that takes an answer
-    /// must compute it as well before it writes, to find out what that rests on.
-    pub fn is_cheap(&self) -> bool {
-        self.admission.as_ref().is_some_and(|admission| admission.only_looks_up)
+    pub fn note_too_large(&self) {
+        self.scanned.store(LARGE, Relaxed);
     }
 
-    /// Passes on the `rows` of a run on a snapshot, and takes note of how large they were.
-    pub fn observe(&self, params: &[Value], mut rows: RowStream) -> RowStream {
-        let is_untried =
-            |it: &&Admission| it.scanned.load(Relaxed) == UNTRIED && self.program.scans(params);
-        let Some(admission) = self.admission.as_ref().filter(is_untried) else { return rows };
-        let (scanned, mut bytes) = (admission.scanned.clone(), 0);
+    /// Passes on the `rows` of a scan, and takes note of how large they were.
+    pub fn observe(&self, mut rows: RowStream) -> RowStream {
+        let (scanned, mut bytes) = (self.scanned.clone(), 0);
         let observed = stream::poll_fn(move |context| {
             let next = rows.poll_next_unpin(context);
             match &next {

@@ -6,8 +6,8 @@
 use weir_dataflow::{Dependency, Versions, Weigh};
 use weir_types::{PackedRows, Position, ReaderId, Result};
 
-use crate::Answer;
 use crate::limits::REFRESH_MICROS;
+use crate::outcome::Answer;
 
 /// What [`Program::name`](weir_exec::Program::name) makes of a statement and its parameters.
 pub type Name = Box<[u8]>;

@@ -12,6 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_dataflow::{Asker, Dependency, Version};
 use weir_exec::{Materializations, Page, Snapshot, Sources};
 use weir_expr::Context;
@@ -25,13 +26,16 @@ use weir_types::{
 
 use crate::advice::IndexAdvice;
 use crate::answers::{Cached, Name};
+use crate::config::Config;
+use crate::keeping::Keeping;
 use crate::limits::{
-    FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, LONG_FILL_ROWS, LONG_PAGING_FILL_ROWS,
+    CROWDED_PAUSE, FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, LONG_FILL_ROWS, LONG_PAGING_FILL_ROWS,
+    MAX_LAG, RESTART_PATIENCE, RESTARTS_BEFORE_INSISTING,
 };
+use crate::outcome::{Outcome, ReadError, refusal};
+use crate::parts::Views;
+use crate::query::ViewQuery;
 use crate::restart::Restart;
-use crate::{Answer, Config, Keeping, ReadError, ViewQuery, Views};
-
-pub type Outcome = Result<Answer, ReadError>;
 
 /// The rows of an answer, unless they are too many to cache, and what was used for them.
 type Computed = (Result<Option<PackedRows>>, Used);
@@ -402,5 +406,58 @@ impl Views {
         drop(review);
         let used = std::mem::take(&mut *recorder.used.lock());
         (rows, Used { fuel: used.fuel + spent, ..used })
+    }
+
+    /// Computes an answer at the latest position of the cells. Its first attempt is at `ceiling`, if that is earlier.
+    async fn attempt_fill(
+        &self,
+        query: &ViewQuery,
+        params: Row,
+        ceiling: Position,
+    ) -> Result<Cached, ReadError> {
+        let mut step = self.step_within(Position(0), ceiling).await;
+        let (mut restarts, mut deadline, mut insistence, mut turn) = (0, None, None, None);
+        let mut deadline = || *deadline.get_or_insert_with(|| Instant::now() + RESTART_PATIENCE);
+        loop {
+            if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
+                return Err(ReadError::Outdated);
+            }
+            let restart =
+                if insistence.is_some() { Restart::ForPlan } else { Restart::ForPlanOrKey };
+            let why = match self.answer_at(query, &params, &step, restart).await {
+                Err(ReadError::Unavailable(error)) if error.is_crowded_out() => {
+                    // A query of tables is better off as a one-off query, which has other memory.
+                    if query.admission.is_some() {
+                        return Err(ReadError::TooLarge);
+                    }
+                    insistence = None;
+                    let why = "this worker has no memory free to fill it";
+                    if turn.is_some() {
+                        Box::pin(sleep(CROWDED_PAUSE)).await;
+                    } else {
+                        let next = self.0.restarts.turn_at_memory(query.reader);
+                        let next = Box::pin(timeout_at(deadline(), next)).await;
+                        turn = Some(next.map_err(|_| ReadError::Unavailable(refusal(why)))?);
+                    }
+                    why
+                }
+                Err(ReadError::Unavailable(error)) if error == Asker::too_early() => {
+                    if restarts >= RESTARTS_BEFORE_INSISTING {
+                        insistence = self.0.restarts.insistent.try_acquire().ok();
+                    }
+                    let head = self.0.homes.stream.head().position;
+                    let _ = Box::pin(timeout(MAX_LAG, self.0.cells.reach(head))).await;
+                    "its heavy keys change faster than they can be fetched"
+                }
+                outcome => return outcome,
+            };
+            if restarts >= RESTARTS_BEFORE_INSISTING
+                && insistence.is_none()
+                && Instant::now() > deadline()
+            {
+                return Err(ReadError::Unavailable(refusal(why)));
+            }
+            (step, restarts) = (self.0.cells.reach(Position(0)).await, restarts + 1);
+        }
     }
 }

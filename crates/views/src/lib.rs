@@ -16,12 +16,17 @@
 mod admission;
 mod advice;
 mod answers;
+mod config;
 mod failures;
 mod fill;
+mod forward;
+mod guest_plans;
 mod home;
 mod keeping;
 mod limits;
 mod metrics;
+mod outcome;
+mod parts;
 mod query;
 mod read;
 mod restart;
@@ -38,19 +43,19 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
+pub use weir_dataflow::Dependency;
 pub use weir_dataflow::{BlockingPool, Movable};
-use weir_dataflow::{Cache, Cells, Dataflow, ENTRY_BYTES, Filler, Weigh};
+use weir_dataflow::{Cache, Dataflow, ENTRY_BYTES, Weigh};
 use weir_log::{Step, Stream};
 use weir_net::Host;
 use weir_plan::{Prefix, Range};
 use weir_store::Shards;
-use weir_types::{
-    Budget, Error, HashMap, Memory, PackedRows, Position, ReaderId, Result, SqlState, fuel,
-};
+use weir_types::{Position, ReaderId, Result, fuel};
 
-use crate::advice::AdviceQueue;
 pub use crate::advice::IndexAdvice;
-use crate::answers::{Cached, Name};
+use crate::answers::Name;
+pub use crate::config::Config;
+use crate::guest_plans::GuestPlans;
 use crate::home::Homes;
 pub use crate::keeping::Keeping;
 pub use crate::limits::MAX_ANSWER_BYTES;
@@ -59,93 +64,14 @@ use crate::limits::{
     RESIZE_INTERVAL,
 };
 use crate::metrics::Metrics;
+pub use crate::outcome::{Answer, ReadError};
+use crate::parts::Parts;
+pub use crate::parts::Views;
 pub use crate::query::ViewQuery;
-use crate::read::Departure;
 pub use crate::read::Wait;
 use crate::scheduler::{Scheduler, Work};
 pub use crate::trace::Traced;
 pub use crate::usage::{Meter, Pace, Sampler, Usage};
-pub use weir_dataflow::Dependency;
-
-/// How much of a worker the views may use.
-pub struct Config {
-    /// The most that the caches may take of `pool`, where they have whatever room is left.
-    pub view_memory: usize,
-    /// That pool.
-    pub pool: Memory,
-    /// What cells have besides.
-    pub cell_bytes: usize,
-    /// How keys are kept.
-    pub keeping: Keeping,
-    /// How many threads run the worker's tasks.
-    pub threads: usize,
-    /// Where fills compute their costly rows.
-    pub blocking: Arc<BlockingPool>,
-    /// For the rows of answers that are being computed.
-    pub fills: Budget,
-}
-
-/// The result of a query, and the positions at which it is true.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Answer {
-    /// Its rows, or the error of one of its expressions.
-    pub rows: Result<PackedRows>,
-    /// The first such position, as far as is known.
-    pub since: Position,
-    /// The last.
-    pub upto: Position,
-}
-
-/// Why a read has no answer.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum ReadError {
-    /// It is too large to cache, or its parameters need a plan of their own. Compute it from a snapshot
-    /// instead, and stream it.
-    TooLarge,
-    /// The catalog has changed since the query was planned. Do likewise, or plan it again.
-    Outdated,
-    /// Its view has more misses than can be filled.
-    Shed,
-    /// There is no answer to be had for now.
-    Unavailable(Error),
-}
-
-impl ReadError {
-    /// What to tell the client, unless the answer may be computed from a snapshot instead.
-    pub fn refusal(self) -> Option<Error> {
-        match self {
-            Self::TooLarge | Self::Outdated => None,
-            Self::Shed => Some(refusal("too many of its keys are waiting to be filled")),
-            Self::Unavailable(error) => Some(error),
-        }
-    }
-}
-
-fn refusal(why: &str) -> Error {
-    Error::new(SqlState::CANNOT_CONNECT_NOW, format!("cannot read the view now: {why}"))
-        .with_hint("Retry, on another worker if you can.")
-}
-
-/// The views of one worker. Clones share everything.
-#[derive(Clone)]
-pub struct Views(Arc<Parts>);
-
-struct Parts {
-    cells: Arc<Cells>,
-    filler: Arc<Filler>,
-    answers: Cache<Name, Cached>,
-    homes: Homes,
-    /// The fills that have had to wait.
-    flights: Mutex<HashMap<Name, Departure>>,
-    scheduler: Arc<Scheduler>,
-    restarts: restart::Restarts,
-    advice: Mutex<AdviceQueue>,
-    has_advice: Notify,
-    failures: failures::Failures,
-    shards: Shards,
-    metrics: Arc<Metrics>,
-    config: Config,
-}
 
 impl Views {
     /// Starts following `stream`.
@@ -162,6 +88,7 @@ impl Views {
             Dataflow::new(host, stream, shards.clone(), of_dataflow);
         let views = Views(Arc::new(Parts {
             homes,
+            guest_plans: GuestPlans::within(config.view_memory),
             cells,
             filler,
             answers: Cache::new(config.view_memory / ANSWERS_SHARE),
@@ -315,7 +242,7 @@ impl Views {
 
     /// Gives the caches the room that running statements leave, for ever. It tells how much the cells have.
     async fn keep_within_room(self, cell_room: Arc<AtomicUsize>) {
-        let Parts { cells, answers, homes, metrics, config, .. } = &*self.0;
+        let Parts { cells, answers, guest_plans, metrics, config, .. } = &*self.0;
         let crowded = Arc::new(Notify::new());
         let waker = crowded.clone();
         let mut share = config.pool.cache(CACHE_PARTS, move || waker.notify_one());
@@ -329,7 +256,7 @@ impl Views {
                 room = offered;
             }
             let for_answers = room / ANSWERS_SHARE;
-            let plan_bytes = homes.bytes();
+            let plan_bytes = guest_plans.bytes();
             let (keys, answer_bytes) = answers.resize(for_answers.saturating_sub(plan_bytes)).await;
             let for_cells = config.cell_bytes + room - for_answers;
             cell_room.store(for_cells, Relaxed);

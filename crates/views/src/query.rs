@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use weir_exec::{Program, pattern_of};
+use weir_exec::{Program, RowStream, pattern_of};
 use weir_expr::{Context, Expr};
 use weir_log::Step;
 use weir_plan::{Catalog, Plan, Query, Reader};
@@ -13,6 +13,7 @@ use crate::admission::Admission;
 use crate::advice::MissHistory;
 use crate::home::Homing;
 use crate::limits::{FILL_FUEL, UNSERVED_READERS};
+use crate::outcome::ReadError;
 
 /// A query that fills compute. Its answers are cached, unless it [calls `now()`](Program::calls_now). Each read
 /// of such a one gives its time as a last parameter.
@@ -167,6 +168,34 @@ impl ViewQuery {
     pub(crate) fn name(&self, params: &[Value], out: &mut Vec<u8>) {
         self.program.name(params, out);
         out.extend(self.own_time(params).into_iter().flat_map(i64::to_le_bytes));
+    }
+
+    /// Whether a run with these parameters may be cached.
+    pub(crate) fn is_admitted(&self, params: &[Value]) -> bool {
+        self.admission.as_ref().is_none_or(Admission::is_small) || !self.program.scans(params)
+    }
+
+    /// What a read is told whose fill has failed with `error`.
+    pub(crate) fn after_failure(&self, error: ReadError, params: &[Value]) -> ReadError {
+        let Some(admission) = &self.admission else { return error };
+        if error == ReadError::TooLarge && self.program.scans(params) {
+            admission.note_too_large();
+        }
+        if error == ReadError::Outdated { error } else { ReadError::TooLarge }
+    }
+
+    /// Whether it costs a transaction about as little to compute it as to take its answer. One that takes an answer
+    /// must compute it as well before it writes, to find out what that rests on.
+    pub fn is_cheap(&self) -> bool {
+        self.admission.as_ref().is_some_and(|admission| admission.only_looks_up)
+    }
+
+    /// Passes on the `rows` of a run on a snapshot, and takes note of how large they were.
+    pub fn observe(&self, params: &[Value], rows: RowStream) -> RowStream {
+        match self.admission.as_ref().filter(|it| it.is_untried() && self.program.scans(params)) {
+            Some(admission) => admission.observe(rows),
+            None => rows,
+        }
     }
 
     /// The key that it reads with these parameters, if it reads one.

@@ -19,17 +19,16 @@ use weir_dataflow::ENTRY_BYTES;
 use weir_types::{Position, Value};
 
 use crate::answers::{Name, Verdict};
-use crate::fill::Outcome;
-use crate::home::Route;
+use crate::forward::Route;
 use crate::limits::{MAX_FLIGHTS, MAX_GUEST_LAG, MAX_LAG, MAX_UNREAD_REFRESH};
-use crate::scheduler::{self, Turn, Work};
-use crate::{ReadError, ViewQuery, Views, refusal};
+use crate::outcome::{Outcome, ReadError, refusal};
+use crate::parts::{Departure, Views};
+use crate::query::ViewQuery;
+use crate::scheduler;
+use crate::scheduler::{Turn, Work};
 
 /// Where the outcome of a fill that is under way will be. The fill lasts for as long as anyone has this.
 type Flight = watch::Receiver<Option<Outcome>>;
-
-/// The other end of a [`Flight`], and about the position that it is filling at.
-pub(crate) struct Departure(watch::Sender<Option<Outcome>>, Position);
 
 /// What a read that has begun is waiting for. [`Views::finish_read`] goes on from it.
 pub struct Wait {

@@ -9,15 +9,9 @@
 use std::sync::{Arc, Weak};
 
 use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
-use weir_dataflow::Asker;
-use weir_types::{HashMap, Position, ReaderId, Row};
+use weir_types::{HashMap, ReaderId};
 
-use crate::answers::Cached;
-use crate::limits::{
-    CROWDED_PAUSE, MAX_INSISTENT_FILLS, MAX_LAG, RESTART_PATIENCE, RESTARTS_BEFORE_INSISTING,
-};
-use crate::{ReadError, ViewQuery, Views, refusal};
+use crate::limits::MAX_INSISTENT_FILLS;
 
 /// For what a fill is given up, so that it can begin again.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,7 +25,7 @@ pub enum Restart {
 
 /// The turns of the fills that have begun again.
 pub struct Restarts {
-    insistent: Semaphore,
+    pub insistent: Semaphore,
     crowded_out: parking_lot::Mutex<HashMap<ReaderId, Weak<Mutex<()>>>>,
 }
 
@@ -41,7 +35,7 @@ impl Restarts {
     }
 
     /// Waits behind the other fills of `view` that have been crowded out.
-    async fn turn_at_memory(&self, view: ReaderId) -> OwnedMutexGuard<()> {
+    pub async fn turn_at_memory(&self, view: ReaderId) -> OwnedMutexGuard<()> {
         let line = {
             let mut lines = self.crowded_out.lock();
             lines.retain(|_, line| line.strong_count() > 0);
@@ -50,60 +44,5 @@ impl Restarts {
             line
         };
         line.lock_owned().await
-    }
-}
-
-impl Views {
-    /// Computes an answer at the latest position of the cells. Its first attempt is at `ceiling`, if that is earlier.
-    pub(crate) async fn attempt_fill(
-        &self,
-        query: &ViewQuery,
-        params: Row,
-        ceiling: Position,
-    ) -> Result<Cached, ReadError> {
-        let mut step = self.step_within(Position(0), ceiling).await;
-        let (mut restarts, mut deadline, mut insistence, mut turn) = (0, None, None, None);
-        let mut deadline = || *deadline.get_or_insert_with(|| Instant::now() + RESTART_PATIENCE);
-        loop {
-            if !Arc::ptr_eq(&step.state.catalog, query.program.catalog()) {
-                return Err(ReadError::Outdated);
-            }
-            let restart =
-                if insistence.is_some() { Restart::ForPlan } else { Restart::ForPlanOrKey };
-            let why = match self.answer_at(query, &params, &step, restart).await {
-                Err(ReadError::Unavailable(error)) if error.is_crowded_out() => {
-                    // A query of tables is better off as a one-off query, which has other memory.
-                    if query.admission.is_some() {
-                        return Err(ReadError::TooLarge);
-                    }
-                    insistence = None;
-                    let why = "this worker has no memory free to fill it";
-                    if turn.is_some() {
-                        Box::pin(sleep(CROWDED_PAUSE)).await;
-                    } else {
-                        let next = self.0.restarts.turn_at_memory(query.reader);
-                        let next = Box::pin(timeout_at(deadline(), next)).await;
-                        turn = Some(next.map_err(|_| ReadError::Unavailable(refusal(why)))?);
-                    }
-                    why
-                }
-                Err(ReadError::Unavailable(error)) if error == Asker::too_early() => {
-                    if restarts >= RESTARTS_BEFORE_INSISTING {
-                        insistence = self.0.restarts.insistent.try_acquire().ok();
-                    }
-                    let head = self.0.homes.stream.head().position;
-                    let _ = Box::pin(timeout(MAX_LAG, self.0.cells.reach(head))).await;
-                    "its heavy keys change faster than they can be fetched"
-                }
-                outcome => return outcome,
-            };
-            if restarts >= RESTARTS_BEFORE_INSISTING
-                && insistence.is_none()
-                && Instant::now() > deadline()
-            {
-                return Err(ReadError::Unavailable(refusal(why)));
-            }
-            (step, restarts) = (self.0.cells.reach(Position(0)).await, restarts + 1);
-        }
     }
 }

@@ -7,8 +7,10 @@ use weir_dataflow::{Dependency, Versions};
 use weir_log::Step;
 use weir_types::{PackedRows, Position, Result, Value};
 
+use crate::outcome::ReadError;
+use crate::parts::Views;
+use crate::query::ViewQuery;
 use crate::restart::Restart;
-use crate::{ReadError, ViewQuery, Views};
 
 /// The rows of an answer, and the versions for as long as which they last. It has none if one has ended already.
 pub type Traced = (Result<PackedRows>, Option<Box<[Dependency]>>);

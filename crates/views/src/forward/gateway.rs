@@ -8,12 +8,13 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use weir_planted::Bug;
 use weir_types::{Position, Value};
 
-use super::limits::{COPY_GRACE_MICROS, HOME_PATIENCE, WELL_HOME_FACTOR};
 use super::messages::{ForwardedRead, HasReached, HostedAnswer, Unhosted};
 use super::route::Route;
 use crate::answers::Cached;
-use crate::fill::Outcome;
-use crate::{Answer, ViewQuery, Views};
+use crate::home::{COPY_GRACE_MICROS, HOME_PATIENCE, WELL_HOME_FACTOR};
+use crate::outcome::{Answer, Outcome};
+use crate::parts::Views;
+use crate::query::ViewQuery;
 
 impl Views {
     /// The home's answer, or else that which is computed `here`. That is begun only if the home is slow, or has none.

@@ -9,9 +9,10 @@ use weir_cluster::{ClusterState, Placement, WorkerId};
 use weir_types::{Key, Position, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::limits::MAX_PARAMS_BYTES;
-use super::policy::Slot;
-use crate::{Keeping, ViewQuery, Views};
+use crate::home::{MAX_PARAMS_BYTES, Slot};
+use crate::keeping::Keeping;
+use crate::parts::Views;
+use crate::query::ViewQuery;
 
 /// A query, its parameters and its floor.
 type Read<'a> = (&'a Arc<ViewQuery>, &'a [Value], Position);

@@ -3,50 +3,19 @@
 //! versions there. Such a fill would fetch the busiest keys again, and so make the reads behind it later still.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::AtomicU32;
 
 use futures::FutureExt;
-use parking_lot::RwLock;
 use tokio::time::timeout;
 use weir_plan::{Catalog, Query};
-use weir_types::{HashMap, blocking};
+use weir_types::blocking;
 
-use super::limits::*;
 use super::messages::{ForwardedRead, HostedAnswer, Unhosted};
-use crate::{Answer, ReadError, ViewQuery, Views};
-
-type Fingerprint = [u8; 16];
-
-/// The programs of other workers' reads, each with the number of reviews since it was used.
-pub struct GuestPlans {
-    plans: RwLock<HashMap<Fingerprint, (Arc<ViewQuery>, AtomicU32)>>,
-    most: usize,
-}
-
-impl GuestPlans {
-    /// For caches of this size.
-    pub fn within(cache_bytes: usize) -> GuestPlans {
-        let most = (cache_bytes / PLANS_SHARE / PLAN_BYTES).clamp(LEAST_PLANS, MAX_PLANS);
-        GuestPlans { plans: RwLock::default(), most }
-    }
-
-    /// What they take beyond the few that there is always room for.
-    pub fn bytes(&self) -> usize {
-        self.plans.read().len().saturating_sub(LEAST_PLANS) * PLAN_BYTES
-    }
-
-    pub fn drop_unused(&self) {
-        let mut plans = self.plans.write();
-        plans.retain(|_, (_, unused)| unused.fetch_add(1, Relaxed) < MAX_UNUSED_REVIEWS);
-    }
-
-    fn get(&self, fingerprint: &Fingerprint) -> Option<Arc<ViewQuery>> {
-        let plans = self.plans.read();
-        let (query, unused) = plans.get(fingerprint)?;
-        unused.store(0, Relaxed);
-        Some(query.clone())
-    }
-}
+use crate::guest_plans::{Fingerprint, GuestPlans};
+use crate::home::limits::*;
+use crate::outcome::{Answer, ReadError};
+use crate::parts::Views;
+use crate::query::ViewQuery;
 
 impl Views {
     pub(super) async fn host(self, read: ForwardedRead) -> Result<HostedAnswer, Unhosted> {
@@ -79,8 +48,8 @@ impl Views {
         query: Option<Arc<Query>>,
         catalog: Arc<Catalog>,
     ) -> Result<Arc<ViewQuery>, Unhosted> {
-        let GuestPlans { plans, most } = &self.0.homes.plans;
-        let carried = match self.0.homes.plans.get(&fingerprint) {
+        let GuestPlans { plans, most } = &self.0.guest_plans;
+        let carried = match self.0.guest_plans.get(&fingerprint) {
             Some(known) if Arc::ptr_eq(known.program.catalog(), &catalog) => return Ok(known),
             Some(known) => known.carried_to(&catalog),
             // To evict another would have both planned again and again.

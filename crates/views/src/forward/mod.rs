@@ -1,0 +1,32 @@
+//! Forwards a read to its key's [home](crate::home): the gateway's choice of a [route], its [call](gateway), and the home's [answer](guest).
+
+mod gateway;
+mod guest;
+mod messages;
+mod route;
+
+use std::future::ready;
+
+use tokio::time::sleep;
+
+use self::messages::HasReached;
+pub use self::route::Route;
+use crate::home::Progress;
+use crate::home::limits::*;
+use crate::parts::Views;
+
+impl Views {
+    /// Answers other workers' reads, and keeps up with the cluster's size and traffic, for ever.
+    pub(crate) async fn serve_as_home(self) {
+        let (parts, views) = (&*self.0, self.clone());
+        parts.shards.endpoint().serve(move |read| views.clone().host(read));
+        let cells = parts.cells.clone();
+        parts.shards.endpoint().serve(move |HasReached(at)| ready(cells.now().0 >= at));
+        let mut last = Progress::default();
+        loop {
+            last = parts.homes.review(&parts.cells, &parts.metrics, &last);
+            parts.guest_plans.drop_unused();
+            sleep(REVIEW_INTERVAL).await;
+        }
+    }
+}
