@@ -18,8 +18,9 @@ use super::cell::{Cell, CellId, Interest};
 use super::head::{Effect, Head, Retention, Version};
 use super::live::Followed;
 use super::version::Dependency;
+use crate::cache::hash_of;
 use crate::keys::{Patch, Shape};
-use crate::limits::MAX_HEAD_BYTES;
+use crate::limits::{LEAST_SPARED_COST, MAX_HEAD_BYTES};
 
 /// A key that has no cell yet, but whose changes are being gathered.
 pub struct Hole {
@@ -43,14 +44,15 @@ impl Hole {
         self.backlog.changes.lock().start()
     }
 
-    /// What it shares with the other holes of its key.
-    pub(crate) fn backlog(&self) -> &Backlog {
-        &self.backlog
-    }
-
     /// Whether the changes to its key can be worked out without its own rows.
     pub(crate) fn is_of_groups(&self) -> bool {
         self.interest.followed.shape.groups().is_some()
+    }
+
+    /// Whether its key is dear, or is asked for time and again.
+    pub(crate) fn is_worth_computing_again(&self, cost: u64) -> bool {
+        let digest = Digest(hash_of(&self.id));
+        cost >= LEAST_SPARED_COST || self.interest.followed.holes.has_missed_again(digest)
     }
 
     /// Keeps its operator from being evicted for what it costs while a slow computation has saved nothing yet.
@@ -142,9 +144,24 @@ impl Cells {
             && !followed.filter.may_have_changed(followed.shape.probe, digest, settled)
     }
 
+    /// Puts a `cell` in the cache, unless its key may have changed after `at`, where it was `fetched`. Then it gives the cell back.
+    pub(crate) fn insert_if_unchanged(
+        &self,
+        id: CellId,
+        cell: Cell,
+        fetched: &Version,
+        at: Position,
+    ) -> Result<Option<Dependency>, Box<(CellId, Cell)>> {
+        // Any later change will find it in its section, whose lock is held meanwhile.
+        let is_unchanged = |Interest { followed, digest }: &Interest| {
+            self.is_unchanged(followed, *digest, at) && !self.tuning.churns(at, digest.0, 2)
+        };
+        self.insert(id, cell, fetched, is_unchanged)
+    }
+
     /// Puts `cell` in the cache if it `is_current`, and otherwise gives it back. It began as the `fetched` version,
     /// for which this gives a dependency.
-    pub(crate) fn insert(
+    fn insert(
         &self,
         id: CellId,
         cell: Cell,

@@ -7,38 +7,16 @@ use futures::future::BoxFuture;
 use weir_log::Step;
 use weir_plan::{Prefix, Range};
 use weir_planted::Bug;
-use weir_types::{Digest, Key, Position};
+use weir_types::{Key, Position};
 
 use super::Filler;
 use crate::asker::Had;
-use crate::cache::hash_of;
 use crate::cells::{Cell, CellId, Dependency, Followed, Hole, Interest, Version};
 use crate::flows::{Effort, Replayer};
 use crate::keys::Part;
 use crate::limits::{
-    LEAST_ALLOWANCE, LEAST_BRIDGE_ALLOWANCE, LEAST_SPARED_COST, MAX_BRIDGED_STEPS,
-    ONLY_BRIDGE_ALLOWANCE,
+    LEAST_ALLOWANCE, LEAST_BRIDGE_ALLOWANCE, MAX_BRIDGED_STEPS, ONLY_BRIDGE_ALLOWANCE,
 };
-
-impl Hole {
-    /// Whether its key is dear, or is asked for time and again.
-    fn is_worth_computing_again(&self, cost: u64) -> bool {
-        let digest = Digest(hash_of(&self.id));
-        cost >= LEAST_SPARED_COST || self.interest.followed.holes.has_missed_again(digest)
-    }
-
-    /// Computes its key where it needs no bridge, and makes a cell of that.
-    async fn fill_afresh(self, filler: &Arc<Filler>) -> Option<Dependency> {
-        let range = self.id.range(self.wanted);
-        let step = filler.cells.reach_unhurried(self.start()).await;
-        self.interest.followed.is_live().then_some(())?;
-        let least_rows = range.rows / 2 + 1;
-        match filler.compute(&step, &[(range, least_rows)]).await.ok()?.pop()? {
-            Had::Upquery(prefix, cost) => self.fill(&filler.cells, prefix, step.position, cost),
-            _ => None,
-        }
-    }
-}
 
 impl Filler {
     /// Makes a cell of the first rows of `range`, as they are at `step`. Computing them has had this `cost`.
@@ -91,11 +69,7 @@ impl Filler {
         if Bug::SkipChangeAfterFill.is_planted() {
             cell.through = at.next();
         }
-        // Any later change will find it in its section, whose lock is held meanwhile.
-        let is_unchanged = |Interest { followed, digest }: &Interest| {
-            self.cells.is_unchanged(followed, *digest, at) && !self.tuning.churns(at, digest.0, 2)
-        };
-        let (id, cell) = match self.cells.insert(id, cell, &fetched, is_unchanged) {
+        let (id, cell) = match self.cells.insert_if_unchanged(id, cell, &fetched, at) {
             Ok(dependency) => return Version { dependency, ..fetched },
             Err(refused) => *refused,
         };
@@ -124,7 +98,7 @@ impl Filler {
                 Some(()) => hole.fill(&filler.cells, prefix, at, cost),
                 // That version is not the one that was fetched.
                 None if is_computed && hole.is_worth_computing_again(cost) => {
-                    Box::pin(hole.fill_afresh(&filler)).await.and(None)
+                    Box::pin(filler.fill_afresh(hole)).await.and(None)
                 }
                 None => None,
             }
@@ -134,5 +108,17 @@ impl Filler {
             None
         });
         Version { dependency, ..fetched }
+    }
+
+    /// Computes the key of a `hole` at a position from which that has all changes, and makes a cell of that.
+    async fn fill_afresh(self: &Arc<Self>, hole: Hole) -> Option<Dependency> {
+        let range = hole.id.range(hole.wanted);
+        let step = self.cells.reach_unhurried(hole.start()).await;
+        hole.interest.followed.is_live().then_some(())?;
+        let least_rows = range.rows / 2 + 1;
+        match self.compute(&step, &[(range, least_rows)]).await.ok()?.pop()? {
+            Had::Upquery(prefix, cost) => hole.fill(&self.cells, prefix, step.position, cost),
+            _ => None,
+        }
     }
 }

@@ -34,7 +34,7 @@ impl Lookups for Filler {
         questions: Vec<Question>,
         limits: LookupLimits,
     ) -> BoxFuture<'static, Vec<Answer>> {
-        Box::pin(self.answer_questions(step, kind, questions, limits))
+        Box::pin(answer_questions(self, step, kind, questions, limits))
     }
 
     fn offer(self: &Arc<Self>, range: &Range, prefix: Prefix, step: &Step, cost: u64) {
@@ -42,55 +42,58 @@ impl Lookups for Filler {
     }
 }
 
-impl Filler {
-    /// Answers some `questions` of one `kind`, at `step`.
-    async fn answer_questions(
-        self: Arc<Self>,
-        step: Arc<Step>,
-        kind: Kind,
-        questions: Vec<Question>,
-        LookupLimits { attempts: max_attempts, allowance, budget }: LookupLimits,
-    ) -> Vec<Answer> {
-        let lease = Mutex::new(budget.lease());
-        let (mut answers, mut attempts) = (Vec::with_capacity(questions.len()), 1);
-        while answers.len() < questions.len() {
-            let batch =
-                &questions[answers.len()..questions.len().min(answers.len() + LOOKUP_BATCH)];
-            if !answers.is_empty() {
-                tokio::task::yield_now().await;
-            }
-            match self
-                .timed(pin!(self.facts(&step, kind, batch, (Asker::Flow(&allowance), &lease))))
-                .await
-            {
-                Ok(facts) => answers.extend(facts),
-                Err(error) if attempts < max_attempts && is_passing(error.code) => {
-                    attempts += 1;
-                    tokio::time::sleep(LOOKUP_PAUSE * (attempts - 1)).await;
-                }
-                Err(_) => answers.resize(questions.len(), (Fact::Unknown, None)),
-            }
+/// Answers some `questions` of one `kind`, at `step`.
+async fn answer_questions(
+    filler: Arc<Filler>,
+    step: Arc<Step>,
+    kind: Kind,
+    questions: Vec<Question>,
+    LookupLimits { attempts: max_attempts, allowance, budget }: LookupLimits,
+) -> Vec<Answer> {
+    let lease = Mutex::new(budget.lease());
+    let round =
+        Round { filler: &filler, step: &step, kind, asker: Asker::Flow(&allowance), lease: &lease };
+    let (mut answers, mut attempts) = (Vec::with_capacity(questions.len()), 1);
+    while answers.len() < questions.len() {
+        let batch = &questions[answers.len()..questions.len().min(answers.len() + LOOKUP_BATCH)];
+        if !answers.is_empty() {
+            tokio::task::yield_now().await;
         }
-        questions.into_iter().zip(answers).map(|(it, (fact, cost))| (it, fact, cost)).collect()
-    }
-
-    /// Notes how long a `lookup` takes, if it must wait.
-    async fn timed<T>(&self, mut lookup: Pin<&mut impl Future<Output = T>>) -> T {
-        if let Poll::Ready(outcome) = poll_fn(|it| Poll::Ready(lookup.as_mut().poll(it))).await {
-            return outcome;
+        match timed(&filler.flows, pin!(round.facts(batch))).await {
+            Ok(facts) => answers.extend(facts),
+            Err(error) if attempts < max_attempts && is_passing(error.code) => {
+                attempts += 1;
+                tokio::time::sleep(LOOKUP_PAUSE * (attempts - 1)).await;
+            }
+            Err(_) => answers.resize(questions.len(), (Fact::Unknown, None)),
         }
-        let (began, outcome) = (Instant::now(), lookup.await);
-        self.flows.lookup_patience.lock().note(began.elapsed());
-        outcome
     }
+    questions.into_iter().zip(answers).map(|(it, (fact, cost))| (it, fact, cost)).collect()
+}
 
-    async fn facts(
-        self: &Arc<Self>,
-        step: &Arc<Step>,
-        kind: Kind,
-        questions: &[Question],
-        (asker, lease): (Asker<'_>, &Mutex<Lease>),
-    ) -> Result<Vec<(Fact, Option<u64>)>> {
+/// Notes how long a `lookup` takes, if it must wait.
+async fn timed<T>(flows: &Flows, mut lookup: Pin<&mut impl Future<Output = T>>) -> T {
+    if let Poll::Ready(outcome) = poll_fn(|it| Poll::Ready(lookup.as_mut().poll(it))).await {
+        return outcome;
+    }
+    let (began, outcome) = (Instant::now(), lookup.await);
+    flows.lookup_patience.lock().note(began.elapsed());
+    outcome
+}
+
+/// The lookups of one kind that a flow makes at one step.
+struct Round<'a> {
+    filler: &'a Arc<Filler>,
+    step: &'a Arc<Step>,
+    kind: Kind,
+    asker: Asker<'a>,
+    /// For the lists that have been read.
+    lease: &'a Mutex<Lease>,
+}
+
+impl Round<'_> {
+    async fn facts(&self, questions: &[Question]) -> Result<Vec<(Fact, Option<u64>)>> {
+        let Round { filler, step, kind, asker, .. } = *self;
         let (mut ranges, mut keys) = (Vec::new(), Vec::<Key>::new());
         for question in questions {
             match question {
@@ -104,7 +107,7 @@ impl Filler {
         }
         let catalog = &step.state.catalog;
         let is_dropped = matches!(kind, Kind::Extremes(table, ..) | Kind::Referrers(table, ..) if catalog.table(table).is_none());
-        let is_failing = self.tuning.churns(step.position, questions.len() as u64, 16);
+        let is_failing = filler.tuning.churns(step.position, questions.len() as u64, 16);
         if is_dropped
             || is_failing
             || ranges.iter().any(|range| catalog.index(range.index).is_none())
@@ -117,7 +120,7 @@ impl Filler {
         };
         Ok(match kind {
             Kind::Extremes(table, nth, _) => {
-                let values = self.extremes(step, table, nth, &keys).await?.into_iter();
+                let values = filler.extremes(step, table, nth, &keys).await?.into_iter();
                 values.map(|outcome| known(outcome.map(Fact::Extreme))).collect()
             }
             Kind::Referrers(table, nth, _, most) => {
@@ -129,32 +132,32 @@ impl Filler {
                     Fact::Rows([packer.finish()].into())
                 };
                 let (source, cost) =
-                    (Source::light(self, step), (most as u64).saturating_mul(LOOKUP_COST));
+                    (Source::light(filler, step), (most as u64).saturating_mul(LOOKUP_COST));
                 let found = source.upquerier().referrers(table, nth, &keys, Some(cost)).await?;
                 found.into_iter().map(|rows| known(rows.map(fact))).collect()
             }
             Kind::Rows(_) => {
-                let rows = self.recall_or_compute(step, &ranges, asker).await?.into_iter();
+                let rows = filler.recall_or_compute(step, &ranges, asker).await?.into_iter();
                 rows.map(|it| known(it.map(|prefix| Fact::Rows([prefix.rows].into())))).collect()
             }
             Kind::Stretches => {
-                let prefixes = self.read_through(step, &ranges).await?;
+                let prefixes = filler.read_through(step, &ranges).await?;
                 ranges
                     .iter()
                     .zip(prefixes)
-                    .for_each(|(it, rows)| self.flows.upcoming.keep(it, step, &rows));
+                    .for_each(|(it, rows)| filler.flows.upcoming.keep(it, step, &rows));
                 vec![(Fact::Unknown, None); ranges.len()]
             }
             // No index may lead to a span, which then costs a scan however few rows it has.
             Kind::Spans(.., most) => {
                 let (source, limit) =
-                    (Source::light(self, step), (most as u64).saturating_mul(LOOKUP_COST));
+                    (Source::light(filler, step), (most as u64).saturating_mul(LOOKUP_COST));
                 let heads = source.upquerier().heads(&ranges, Some(limit)).await?;
                 let mut facts = Vec::new();
                 for (head, question) in heads.into_iter().zip(questions) {
                     facts.push(match head {
                         Outcome::Done { value, cost } => {
-                            (self.rest_of(step, question, value, lease).await?, Some(cost))
+                            (self.rest_of(question, value).await?, Some(cost))
                         }
                         Outcome::Heavy | Outcome::Failed => (Fact::Unknown, None),
                     });
@@ -162,9 +165,9 @@ impl Filler {
                 facts
             }
             Kind::OnDisk(_) | Kind::Lists(..) => {
-                let heads = self.fetch_for(step, &ranges, asker).await?.into_iter().zip(questions);
-                let lists =
-                    heads.map(|(head, question)| self.rest_of(step, question, head.prefix, lease));
+                let heads =
+                    filler.fetch_for(step, &ranges, asker).await?.into_iter().zip(questions);
+                let lists = heads.map(|(head, question)| self.rest_of(question, head.prefix));
                 let lists = join_all(Vec::from_iter(lists)).await.into_iter();
                 lists.map(|fact| Ok((fact?, None))).collect::<Result<_>>()?
             }
@@ -172,13 +175,8 @@ impl Filler {
     }
 
     /// The answer to a `question` whose first rows are `prefix`.
-    async fn rest_of(
-        self: &Arc<Self>,
-        step: &Arc<Step>,
-        question: &Question,
-        mut prefix: Prefix,
-        lease: &Mutex<Lease>,
-    ) -> Result<Fact> {
+    async fn rest_of(&self, question: &Question, mut prefix: Prefix) -> Result<Fact> {
+        let Round { filler, step, lease, .. } = *self;
         let has_room = |prefix: &Prefix| lease.lock().grow(prefix.rows.heap_size()).is_ok();
         if !has_room(&prefix) {
             return Ok(Fact::Unknown);
@@ -188,7 +186,7 @@ impl Filler {
         };
         if range.bounds.is_none() {
             let longer = [Range { rows: KEPT_LIST_ROWS, ..range.clone() }];
-            prefix = Box::pin(self.fetch(step, &longer)).await?.remove(0).prefix;
+            prefix = Box::pin(filler.fetch(step, &longer)).await?.remove(0).prefix;
         }
         let catalog = &step.state.catalog;
         let order = RowOrder::of(catalog.index(range.index).expect("it has been read"), catalog);
@@ -202,11 +200,11 @@ impl Filler {
                 prefix.rows.iter().last().filter(|_| !prefix.is_complete).map(|it| order.key(it));
             pages.push(prefix.rows);
             let Some(last) = last else { return Ok(Fact::Rows(pages)) };
-            if rows > *most || bytes > self.flows.max_bytes / 4 {
+            if rows > *most || bytes > filler.flows.max_bytes / 4 {
                 return Ok(Fact::Unknown);
             }
             let rest = [Range { rows: LIST_PAGE_ROWS, ..range.after(&last) }];
-            prefix = Box::pin(self.read_through(step, &rest)).await?.remove(0);
+            prefix = Box::pin(filler.read_through(step, &rest)).await?.remove(0);
         }
     }
 }

@@ -65,7 +65,7 @@ impl Owners {
                 };
                 let replayer = Replayer::new(filler);
                 let bridge = replayer.replay_into(hole, at, effort);
-                let reply = shared_or_asked(hole.backlog(), (range.rows, least_rows), at, ask);
+                let reply = shared_or_asked(&hole.backlog, (range.rows, least_rows), at, ask);
                 self.shards.keep_during(at, join(Box::pin(bridge), reply)).await.1
             }
             None => self.shards.keep_during(at, ask).await,

@@ -31,7 +31,7 @@ pub async fn move_head(
     timeout(POSITION_PATIENCE, filler.flows().stream.wait_for(head.at)).await.ok()?;
     let carry = async || {
         let _turn = shards
-            .keep_during(to, OptionFuture::from(hole.map(|it| it.backlog().flow_turn.lock())))
+            .keep_during(to, OptionFuture::from(hole.map(|it| it.backlog.flow_turn.lock())))
             .await;
         let allowance = Effort::for_heavy_key(head.cost).cost;
         let replayer = Replayer::new(filler);
