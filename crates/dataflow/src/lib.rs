@@ -3,10 +3,24 @@
 //! A materialization has no rows in the store and no changes in the log. A worker keeps those of its keys
 //! that pay for themselves, and every other key is a hole, which a read fills by an upquery.
 //!
-//! `upquery` computes a batch of keys at one position, with a round trip for each level. `operators` work out
-//! how the held keys change, with no I/O. Both fail by key. `Cells` is the cache of the rows of tables and of
-//! materializations, which the follower brings from one position to the next. `keeper` has a costly key
-//! computed once for the whole cluster.
+//! [`Cells`] is the cache of the rows of tables and of materializations. The [`Filler`] gets what it lacks, and the
+//! [`Follower`] brings it from one position to the next. [`Dataflow`] puts them together.
+//!
+//! Each folder imports only those above it in this table.
+//!
+//! | Folder | Has | Must not know |
+//! |---|---|---|
+//! | `tasks`, `cache` | The blocking pool and ways to yield; a map of bounded size | Rows |
+//! | `keys` | The shapes in which an index is read, patches, and the filter that drops changes to holes | Cells |
+//! | `operators` | How held keys change, worked out with no I/O. A failure affects only its keys | Where rows come from |
+//! | `upquery` | How a batch of keys is computed at one position, with a round trip for each level | Cells, workers' addresses |
+//! | `cells` | The cache: heads, their versions, open holes, and the position reached | Who fills or patches it |
+//! | `admission` | Which keys become cells | How they are computed |
+//! | `hints` | The lookups that writes carry | Flows |
+//! | `flows` | Runs of the operators: for the follower, to replay one key's changes, and for a write | Who answers their lookups |
+//! | `owners` | Which worker holds a key, and the requests for it | How a key is computed |
+//! | `fill` | The way of a miss: to the store, an owner or an upquery, and then into the cache | The follower |
+//! | `follow`, `serve` | Applying the stream; answering other workers | Each other |
 
 mod admission;
 mod asker;

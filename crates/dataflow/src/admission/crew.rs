@@ -1,4 +1,4 @@
-//! An operator with a [toll](crate::toll) costs as much for one key as for all. So in a large cluster a few workers, its
+//! An operator with a [toll](crate::admission) costs as much for one key as for all. So in a large cluster a few workers, its
 //! *crew*, follow it for the rest: they keep its heavy keys, and any other that is wanted again where it is not held.
 //!
 //! Any other worker follows it only while that is cheaper than recalling those keys. Workers need not agree on a crew.

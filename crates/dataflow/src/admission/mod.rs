@@ -1,4 +1,8 @@
-//! Decides which keys of materializations become cells.
+//! Decides which keys become cells. Any choice gives the same answers.
+//!
+//! A key of a table is always admitted, and so is one whose shape is followed already. The first key of another shape of a
+//! materialization makes every write beneath it cost this worker something. It must have paid the operator's [toll], and
+//! any debt from an earlier eviction.
 
 mod crew;
 mod toll;
@@ -50,7 +54,7 @@ impl Admission {
     }
 
     /// Begins to gather the changes to the key of `range`, which is about to be computed. If that is to be before the hole's
-    /// [start](Hole::start), it needs a [bridge](Hole::bridge).
+    /// [start](Hole::start), the changes in between must be replayed.
     pub fn open_ahead(&self, range: &Range) -> Option<Hole> {
         let (id, begun) = (CellId::of(range)?, self.cells.live.read().begun.clone());
         Some(Hole::open(&self.cells, self.admit(&id, &begun, u64::MAX)?, id, range.rows).awaited())

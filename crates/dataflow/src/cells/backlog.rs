@@ -1,4 +1,4 @@
-//! The changes to a key whose [hole](crate::hole) is open.
+//! The changes to a key whose [hole](crate::cells::Hole) is open.
 //!
 //! All who wait for one key share one *backlog*. So a change is gathered once and a span is bridged once, however many readers
 //! there are, and the memory for both is on one lease. A backlog that has no room forgets everything, and its key stays a hole.

@@ -1,4 +1,4 @@
-//! One cell: the [head](crate::head) of one key, with what it costs to keep and to do without.
+//! One cell: the [head](crate::cells::head) of one key, with what it costs to keep and to do without.
 //!
 //! A cell that is not read is dropped, once following its key has cost about as much as fetching it again would. A copy of
 //! another worker's cell is cheap to fetch, so a key that is written more than it is read comes to be followed only there.
@@ -55,7 +55,7 @@ impl Weigh for CellId {
     }
 }
 
-/// While this lasts, the changes of a key pass the [filter](crate::filter).
+/// While this lasts, the changes of a key pass the [filter](crate::keys::Filter).
 pub struct Interest {
     pub followed: Arc<Followed>,
     pub digest: Digest,

@@ -1,7 +1,7 @@
 //! Turns a hole into a cell, without missing a change.
 //!
 //! A head is fetched at a position that the follower has passed by the time that it comes, and the changes to its
-//! key in between have been dropped. Usually the [filter](crate::filter) can tell that there were none. Otherwise
+//! key in between have been dropped. Usually the [filter](crate::keys::Filter) can tell that there were none. Otherwise
 //! the hole is *opened*: from then on it gathers its key's changes, and the earlier ones are *bridged*, by a
 //! private flow of the entries in between. If that would cost more than the key did, the key is computed again at a
 //! position from which the hole has all changes. A slow computation opens its hole first, so it may take any time.

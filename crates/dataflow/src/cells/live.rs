@@ -100,9 +100,9 @@ pub struct Operator {
     pub moved: Notify,
     /// What computing all its cells has cost.
     pub worth: AtomicU64,
-    /// What its cells have saved, less what following has cost. See [`rent`](crate::rent).
+    /// What its cells have saved, less what following has cost. It pays [rent](crate::follow) from this.
     pub credit: AtomicI64,
-    /// What following has cost it since the [lanes](crate::lanes) were last divided.
+    /// What following has cost it since the [lanes](crate::follow) were last divided.
     pub recent_cost: AtomicU64,
     /// Bounds the new cells that wait for lookups in order to catch up.
     pub bridges: Arc<Semaphore>,

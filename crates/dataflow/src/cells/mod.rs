@@ -1,8 +1,8 @@
-//! The cache of [cells](crate::cell), and how it is read.
+//! The cache of [cells](cell), and the position that they have reached.
 //!
 //! Every worker sees every change, so it can keep a cell of any shard or any materialization with no word from
-//! anyone. A key that has no cell is fetched from the store or computed by an upquery, and then
-//! [becomes one](crate::hole). The [follower](crate::follower) keeps it exact from then on.
+//! anyone. Rows come in as a [hole] is filled, and [patches](patch) keep them exact from then on. The cache fetches nothing and
+//! reads no stream: it does not know who fills it, or who patches it.
 
 mod backlog;
 mod cell;

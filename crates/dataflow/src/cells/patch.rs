@@ -1,4 +1,7 @@
-//! Patches one cell.
+//! Applies the changes to one key.
+//!
+//! Its open holes gather them, and its cell takes them, under the lock that keeps a hole from being filled meanwhile. So each
+//! change reaches the key's cell exactly once. A key with neither drops them.
 
 use std::sync::Arc;
 
@@ -10,7 +13,7 @@ use super::cell::CellId;
 use super::live::Followed;
 use crate::keys::Patch;
 
-/// The part of that which is for one cell: its patches, and what they and its other rows have cost.
+/// What some entries mean for one cell: its patches, and what they and its other rows have cost.
 pub struct Visit<'d> {
     pub followed: &'d Arc<Followed>,
     pub id: CellId,
@@ -19,6 +22,7 @@ pub struct Visit<'d> {
 }
 
 impl Cells {
+    /// Patches one cell, and counts it in `patched`. It keeps its versions at the `pinned` positions.
     /// Gives how many rows its readers want, if the cell should be computed again before it becomes too short.
     pub(crate) fn visit(
         &self,

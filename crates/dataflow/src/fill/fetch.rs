@@ -99,7 +99,7 @@ impl Filler {
         self.shards.ranges((at, &step.state), ranges, Priority::Miss).await
     }
 
-    /// The first rows of some ranges of materializations: from cells, by upqueries, or else from [keepers](crate::keeper).
+    /// The first rows of some ranges of materializations: from cells, by upqueries, or else from [keepers](crate::owners).
     async fn obtain(
         self: &Arc<Self>,
         step: &Arc<Step>,

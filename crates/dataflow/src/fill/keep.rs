@@ -1,4 +1,7 @@
-//! Makes cells of what has been fetched.
+//! Makes a cell of rows that were fetched at a position which the follower may have passed.
+//!
+//! If the key is sure not to have changed since, the cell goes straight in. Otherwise its [hole](Hole) is opened, and the changes
+//! that it has missed are replayed. Where that would cost too much, the reader gets its rows and the key stays a hole.
 
 use std::sync::Arc;
 

@@ -1,4 +1,7 @@
-//! Answers the lookups of flows.
+//! Answers the lookups of flows, in batches.
+//!
+//! A lookup that fails for a passing reason is tried again. One that still fails is answered as unknown, and the keys that needed it
+//! become holes.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};

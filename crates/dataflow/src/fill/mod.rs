@@ -1,4 +1,10 @@
-//! Fills holes.
+//! The filler: gets the rows that the cache lacks, at exactly the position that is asked for.
+//!
+//! [`fetch`] reads a table's rows from the store. It asks the [owners](crate::owners) where a materialization's key is to be had, and
+//! computes it by an upquery if that is here. [`keep`] then makes a cell of the rows, if they are [admitted](crate::admission).
+//!
+//! An upquery reads the keys beneath its own through a [`source`], and a flow gets its rows through [`lookups`]. Both come back
+//! to `fetch`, one level further down the graph.
 
 mod background;
 mod fetch;

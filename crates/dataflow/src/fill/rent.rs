@@ -1,4 +1,6 @@
-//! Computes keys that are not to become cells.
+//! Computes keys that would not be [admitted](crate::admission), through the reader's own snapshot.
+//!
+//! The answer then depends on the cells beneath the key, and no operator has to follow it.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +15,7 @@ use crate::limits::MISS_COST;
 use crate::upquery::Outcome;
 
 impl Filler {
-    /// For each range whose operator is in debt, or would not pay its [toll](crate::toll), its first rows, by an upquery of
+    /// For each range whose operator is in debt, or would not pay its [toll](crate::admission), its first rows, by an upquery of
     /// the `snapshot` at `step`. Its key stays a hole, so it is for the snapshot to note what those rows depend on. Any other
     /// should be [fetched](Self::fetch), as should one that is heavy, that would pay the whole debt, or that its home has.
     pub async fn rent(

@@ -1,4 +1,7 @@
 //! The database at one position, as an upquery reads it.
+//!
+//! Rows that cells have are taken from those. Other rows of tables come from the store, and are not cached. Keys of
+//! materializations are fetched as any reader's are.
 
 use std::sync::Arc;
 

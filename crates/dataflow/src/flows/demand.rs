@@ -1,4 +1,7 @@
-//! What the operators of a flow may read.
+//! What the operators of a flow may read without waiting: which keys are held, and the rows that cells, hints and
+//! the stretches of windows have.
+//!
+//! To take a key for held when it is not costs a needless row. To take a held key for a hole is a wrong answer.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,7 +15,7 @@ use crate::hints::{Hints, Rehearsal};
 use crate::keys::{Part, Probe, Shape};
 use crate::operators::Kept;
 
-/// The keys whose changes are wanted: those of the cells, or `only` those with one digest.
+/// What a flow is for. It wants the changes to the keys of the cells, or `only` to those with one digest.
 pub struct Mode {
     pub only: Option<Digest>,
     /// The flow's entries after this are not the log's, so nothing can be looked up there.

@@ -1,4 +1,4 @@
-//! The lookups that a flow asks for.
+//! The lookups that a flow asks for, when a row is not at hand.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

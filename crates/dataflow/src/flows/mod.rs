@@ -1,4 +1,8 @@
 //! Runs the operators over entries of the stream.
+//!
+//! A flow is the follower's, or [replays](replay) the changes to one key, or takes a write that is not committed yet through the
+//! operators: to [amend] a head for its transaction, or to [rehearse] it for hints. A [run] drives each kind. The operators read only a
+//! [demand], and get the rest through [lookups].
 
 mod amend;
 mod demand;
@@ -46,7 +50,6 @@ pub struct Flows {
     following_budget: Budget,
     /// For all other flows.
     private_budget: Budget,
-
     metrics: Metrics,
 }
 

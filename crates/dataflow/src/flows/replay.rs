@@ -1,7 +1,7 @@
-//! Works out the past changes to one key, in order to move its rows from one position to another.
+//! Replays the past changes to one key, in order to take its rows from one position to another.
 //!
 //! For a materialization that takes a *private flow*, which patches no cell. It runs only over the entries in which the
-//! follower has [tested](crate::tested) that key.
+//! follower has [tested](crate::keys::Tested) that key.
 //!
 //! The busier a cluster is, the further keys are from where they are wanted. So a key that is cheap to fetch again is never
 //! moved by lookups, which would make others later still.

@@ -1,4 +1,7 @@
-//! Takes runs to their end.
+//! Takes operators to the end of a batch, and patches their cells.
+//!
+//! One that is too slow is left behind. Its frontier is held at the start of the batch *before* the new position is published,
+//! and moves only after its cells have been patched. So no reader finds a cell at a position that it has not reached.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};

@@ -20,7 +20,7 @@ use crate::limits::{
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 const LINE_COUNTERS: usize = 48;
 
-/// All that the filter needs to know of a [shape](crate::shape::Shape).
+/// All that the filter needs to know of a [shape](crate::keys::Shape).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Probe {
     pub family: Family,
@@ -61,7 +61,7 @@ struct Line {
     traces: [AtomicU64; 2],
 }
 
-/// The lines for most shapes, and those for the shapes that are [dear](crate::shape::Shape::is_dear). Those have few cells, and so
+/// The lines for most shapes, and those for the shapes that are [dear](crate::keys::Shape::is_dear). Those have few cells, and so
 /// are spared the false positives of the others.
 pub struct Filter([Box<[Line]>; 2]);
 

@@ -6,7 +6,7 @@
 //! has anyway, and no row is decoded.
 //!
 //! Groups behind a gate miss changes, and may then give a wrong row. But every row that is derived from it belongs to
-//! keys that the gate has refused. Those have no cell, and are [traced](crate::filter) as changed up to the flow's end.
+//! keys that the gate has refused. Those have no cell, and are [traced](crate::keys::Filter) as changed up to the flow's end.
 
 use smallvec::SmallVec;
 use weir_expr::Expr;

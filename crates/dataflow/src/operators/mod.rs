@@ -1,6 +1,6 @@
 //! The operators of materializations, and the graph that they form.
 //!
-//! An operator holds no rows. Its state is its [cells](crate::cell), and every key without one is a hole. A
+//! An operator holds no rows. Its state is its [cells](crate::cells::Cell), and every key without one is a hole. A
 //! [`Flow`] takes the changes of some entries through the graph, and gives the patches for the keys that are
 //! kept. It does no I/O: what it must look up it asks as a [`Question`], and the answers may come in any order.
 //!

@@ -1,8 +1,8 @@
 //! Windows of time: groups that count a row only while it is within edges which move with the time.
 //!
 //! To its groups, a row that leaves a window is a row that is deleted. A move of the time costs only those rows.
-//! They are a span of a table's index, which is [read ahead](crate::upcoming), so most moves cost no lookup. If the
-//! source is a materialization, each such row is followed up to it from the table that is the value's [`Origin`].
+//! They are a span of a table's index, which is [read ahead](crate::flows), so most moves cost no lookup. If the
+//! source is a materialization, each such row is followed up to it from the table that is the value's [`Origin`](weir_plan::Origin).
 //!
 //! A value that has no origin, such as a time plus a partner's interval, is found by scanning the source.
 

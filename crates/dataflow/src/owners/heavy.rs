@@ -1,8 +1,8 @@
 //! Gets a heavy key from its keepers, as it is at the asker's position, and makes a cell of it.
 //!
-//! If the first keeper has it, it is [recalled](super::medium). Otherwise the asker opens its hole first. So however long the
+//! If the first keeper has it, it is [recalled](super::recall). Otherwise the asker opens its hole first. So however long the
 //! keeper takes, the asker has gathered the changes that lie between its own position and that of the head, and can undo them.
-//! The readers of one key at one worker share those [changes](crate::backlog), and take turns to ask, so one reply serves them all.
+//! The readers of one key at one worker share those [changes](crate::cells::Backlog), and take turns to ask, so one reply serves them all.
 //!
 //! Only at the first two keepers is a cell worth what computing it has cost. Any other copy saves no more than asking again,
 //! so the operator of a key that is seldom read is followed by those two alone.

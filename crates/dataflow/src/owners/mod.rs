@@ -1,8 +1,8 @@
-//! Keepers: a key that is dear to compute is computed once, for the whole cluster.
+//! Other workers' keys: one that is costly to compute is computed once, for the whole cluster.
 //!
-//! A worker computes a light key itself. One that takes several lookups is [recalled](medium) from its home. One that passes
-//! [`MAX_LIGHT_COST`] is *heavy*, and is [asked](ask) of its *keepers*: the replicas of the list that it starts from, or some of its operator's [crew]. The
-//! first that answers computes it in one [flight], which can outlive its askers, and with the [help] of all workers if it is
+//! A worker computes a light key itself. One that takes several lookups is [recalled](recall) from its home. One that passes
+//! [`MAX_LIGHT_COST`](crate::limits::MAX_LIGHT_COST) is *heavy*, and is [asked](heavy) of its *keepers*: the replicas of the list that it starts from, or some of its operator's crew. The
+//! first that answers computes it in one [flight], which can outlive its askers, and with the help of all workers if it is
 //! long. It keeps the key as a cell of its own, and has the next keeper copy that.
 //!
 //! A head always travels with the position at which it is true, and whoever gets it takes it to the position that it

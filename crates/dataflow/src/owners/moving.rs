@@ -1,4 +1,6 @@
-//! Takes a head to another position.
+//! Takes a head that another worker has sent to the position at which it is wanted.
+//!
+//! An open hole may have gathered the changes in between, which are then undone. Otherwise they are replayed from the stream.
 
 use std::sync::Arc;
 

@@ -5,7 +5,7 @@
 //! home is slow or declines, the asker computes the key itself.
 //!
 //! Where each key has one asker, which holds it, the home would follow the operator for nothing. So it holds keys only while
-//! those that are recalled again pay their [toll](crate::toll).
+//! those that are recalled again pay their [toll](crate::admission).
 
 use std::pin::pin;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Answers other workers.
+//! Answers what other workers ask of this one's dataflow. Every request of this crate is registered here.
 
 mod limits;
 mod recall;

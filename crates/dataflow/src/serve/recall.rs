@@ -1,4 +1,6 @@
-//! Answers recalls.
+//! A home's side of a [recall](crate::owners): gives keys at exactly the asker's position, from its cells or by light upqueries.
+//!
+//! It may decline any of them, and the asker then computes those itself.
 
 use std::future::poll_fn;
 use std::sync::Arc;

@@ -3,7 +3,7 @@
 //! Otherwise each of its reads would fetch its own, and it would serve a fraction of what its peers do for half a minute,
 //! though a pool of connections gives it as much. To copy a cell costs far less than any lookup.
 //!
-//! Cells travel with a position at which they are true, and are [kept](Cells::keep) as if they had been fetched there. So
+//! Cells travel with a position at which they are true, and are [kept](Filler::keep) as if they had been fetched there. So
 //! a donor that is slow, lost or out of room costs only the cells that it did not send. See `journal/warming-a-worker.md`.
 
 use std::sync::Arc;

@@ -53,7 +53,7 @@ pub(super) enum Portion {
     All,
     /// The share of a shard. Those of all shards add up to all rows.
     Shard(ShardId),
-    /// Those that come from these rows of its [feed]. It is the only probe.
+    /// Those that come from these rows of its [feed](super::feed). It is the only probe.
     Rows(PackedRows),
 }
 

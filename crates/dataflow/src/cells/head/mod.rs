@@ -4,7 +4,7 @@
 //! ignored. So deletes shorten a head, and the next row is never guessed: one that has become too short for a
 //! read is fetched again. A head that is dear to compute has a [reserve](Reserve) of further rows for that.
 //!
-//! Each state of a head is a [version](crate::version). An answer holds a [`Dependency`] on each version that it
+//! Each state of a head is a [version](crate::cells::Versions). An answer holds a [`Dependency`] on each version that it
 //! was computed from, and the head knows nothing of its answers. That is why a change costs the same however
 //! many answers it affects.
 
