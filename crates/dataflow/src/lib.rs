@@ -6,7 +6,7 @@
 //! [`Cells`] is the cache of the rows of tables and of materializations. The [`Filler`] gets what it lacks, and the
 //! [`Follower`] brings it from one position to the next. [`Dataflow`] puts them together.
 //!
-//! Each folder imports only those above it in this table.
+//! Each folder imports only those above it in this table. A test fails on any cycle.
 //!
 //! | Folder | Has | Must not know |
 //! |---|---|---|
@@ -32,6 +32,8 @@ mod flows;
 mod follow;
 mod hints;
 mod keys;
+#[cfg(test)]
+mod layers;
 mod limits;
 mod operators;
 mod owners;
