@@ -61,6 +61,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [hints](hints.md): a write carries the lookups of its followers, who use several threads, and what did not make following cheaper.
 - [the-cost-of-following](the-cost-of-following.md): gates, floors and rent for each cell, and why many writes made following collapse.
 - [who-follows-an-operator](who-follows-an-operator.md): why late keys fed an overload, and the tolls and crews that spare most workers an operator.
+- [layers-of-the-dataflow](layers-of-the-dataflow.md): the cache, the filler and the follower are separate types, and where segments, owners and links will plug in.
 - [keepers](keepers.md): a heavy key is computed once, and what followers' lookups cost without hints.
 - [cold-keys-at-size](cold-keys-at-size.md): long upqueries go to their data, medium keys are held once, and why the shared pass went.
 - [misses-that-grow](misses-that-grow.md): many-to-many joins and set operations are materialized, and what fans out is built only for long misses.

@@ -10,7 +10,7 @@ itself, lose it when its reader timed out, and compute it again after a restart.
 | Option | What became of it |
 |---|---|
 | Each replica keeps summaries of its own long lists, inside the store | Argued, and nearly built. It serves only aggregates of one list, so rankings would need a second mechanism, with a second way to compute once. |
-| **The key's home keeps it as an ordinary cell** | Built, in `dataflow/src/keeper/`. A count is just the case in which the home has the rows too. |
+| **The key's home keeps it as an ordinary cell** | Built, in `dataflow/src/owners/`. A count is just the case in which the home has the rows too. |
 
 A key is heavy once it has cost 8,192 rows. Nobody has to agree on that, or on who the keeper is: a head always travels with its position, and if all else fails the asker computes the key itself.
 

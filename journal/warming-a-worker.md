@@ -11,7 +11,7 @@ A pool gives each worker the same number of connections, so the coldest sets the
 | Fill the answers that peers have, as [the first design](what-a-fault-costs.md#a-worker-comes-back-warm) did | Argued. A cold fill takes about 100 µs. Hot keys come back in a second anyway, and what stays missing is the long tail of cells |
 | Forward a newcomer's reads to the others for a while | Argued. It would stay cold for as long as it did so |
 | Save the keys of cells on disk | Not built. Each would still be fetched, and a new or emptied worker has no such file. It is the only one that helps when all workers start together |
-| **Copy a peer's cells, with their rows** (`dataflow/src/keeper/warming.rs`) | Chosen. Any copy at a position is as good as any other, so they are kept as if they had been fetched there |
+| **Copy a peer's cells, with their rows** (`dataflow/src/serve/warming.rs`) | Chosen. Any copy at a position is as good as any other, so they are kept as if they had been fetched there |
 
 - Cells that have been read again go first, and half of the room is left free. In a cluster of over six workers only those go, since most of a donor's other cells are of keys whose home it is.
 - The donor goes through its table in a shuffled order. Both tables probe linearly by the same hash, so in the order of its slots the entries would pile up in the newcomer's smaller table. That was foreseen, and not measured.

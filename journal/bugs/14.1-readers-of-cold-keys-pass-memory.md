@@ -13,4 +13,4 @@ Every flow, backlog and flight is on a lease, and none has an unlimited cost. [B
 
 **Cost.** A read of a view gets `57P03` if it has begun again in vain for 20 s. A transaction keeps its snapshot, so it may have a heavy key computed for it alone.
 
-**Test.** `a_crowd_of_readers_of_cold_keys_beside_writers_is_answered_within_memory` in `crates/weir/tests/heavy_keys.rs`, and the test in `crates/dataflow/src/backlog.rs`.
+**Test.** `a_crowd_of_readers_of_cold_keys_beside_writers_is_answered_within_memory` in `crates/weir/tests/heavy_keys.rs`, and the test in `crates/dataflow/src/cells/backlog.rs`.

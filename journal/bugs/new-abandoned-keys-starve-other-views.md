@@ -10,9 +10,9 @@ Four cancelled reads of one very costly view did the same, and kept every worker
 **Cause.** Every flight went on without its askers, up to 16,384 on each worker. Their portions shared one queue on each worker, and kept their places until they ended.
 
 **Fix.** Four flights on each worker may go on with no asker, so a reader that times out and retries still gets its key. Any other is given up within 3 s, and so is one whose view has gone.
-Materializations take turns at the places for portions, and a portion queues again after every 32 slices (`crates/dataflow/src/keeper/turns.rs`).
+Materializations take turns at the places for portions, and a portion queues again after every 32 slices (`crates/dataflow/src/fill/turns.rs`).
 
 **Cost.** If readers with short timeouts return less often than every 1.5 s, only four of their keys on each worker make progress at a time.
 A portion that has been sent to another worker is still finished there, unless its materialization is dropped.
 
-**Test.** `only_a_few_flights_go_on_without_askers` and `a_short_portion_is_done_before_any_long_one_of_another_materialization`, in `crates/dataflow/src/keeper/`.
+**Test.** `only_a_few_flights_go_on_without_askers` and `a_short_portion_is_done_before_any_long_one_of_another_materialization`, in `crates/dataflow/src/owners/flight.rs` and `fill/turns.rs`.
