@@ -105,10 +105,8 @@ impl Owners {
                 return Err(Asker::too_early());
             }
             None => {
-                let _turn = self
-                    .shards
-                    .keep_during(at, self.keeper.turn_to_compute(range, Audience::OneReader))
-                    .await;
+                let turn = self.keeper.turn_to_compute(range, Audience::OneReader);
+                let _turn = self.shards.keep_during(at, turn).await;
                 let Some(head) = self.keeper.compute_here(filler, step, range).await? else {
                     return Ok(Had::Failed);
                 };
@@ -116,11 +114,8 @@ impl Owners {
                 head.prefix
             }
         };
-        Ok(Had::Cell(self.cells.get(range, at).unwrap_or(Version {
-            prefix,
-            since: at,
-            dependency: None,
-        })))
+        let version = self.cells.get(range, at);
+        Ok(Had::Cell(version.unwrap_or(Version { prefix, since: at, dependency: None })))
     }
 
     /// Asks each keeper in turn that has not been `tried`, for as long as it is at work.
