@@ -44,12 +44,12 @@ const USES: &[&str] = &[
 ];
 
 #[test]
-fn an_image_of_this_format_restores_the_schema_that_it_was_made_of() {
+fn the_recorded_image_of_this_format_restores_the_schema_that_it_was_made_of() {
     let mut made = Database::default();
     SCHEMA.iter().for_each(|statement| drop(made.run(statement).unwrap()));
     let fresh = weir_sql::ddl::image(made.catalog()).unwrap();
     let path = format!("tests/sql/images/{}", fresh.split_once(':').unwrap().0);
-    if std::env::var_os("UPDATE_GOLDENFILES").is_some() && !fs::exists(&path).unwrap() {
+    if std::env::var_os("WEIR_RECORD_FORMATS").is_some() {
         fs::write(&path, fresh + "\n").unwrap();
     }
     assert_restores_the_schema(&path);
