@@ -51,6 +51,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [backing-up-in-shares](backing-up-in-shares.md): many sessions read one position, each from some of the shards.
 - [large-updates](large-updates.md): an `UPDATE` or a `DELETE` of millions of rows is staged as a load is.
 - [compaction](compaction.md): why RocksDB rewrote indexes that nobody wrote, and the settings that were tried.
+- [what-rocksdb-really-does](what-rocksdb-really-does.md): it counts the entries of only some files, tells no listener of some compactions, and never forgets an error.
 
 ## Dataflow and views
 

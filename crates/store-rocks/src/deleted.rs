@@ -4,6 +4,7 @@
 
 use rust_rocksdb::{BottommostLevelCompaction, CompactOptions, LiveFile, Range, ReadOptions};
 
+use crate::counts::Counts;
 use crate::tombstones::files;
 use crate::{Generation, RocksEngine, WORTH_RECLAIMING};
 
@@ -38,10 +39,10 @@ impl RocksEngine {
 
     /// Whether the rows that have been deleted one by one are worth a compaction.
     pub(super) fn has_many_deleted_rows(&self, generation: &Generation) -> bool {
-        let files = Vec::from_iter(files(generation));
-        let stored: u64 = files.iter().map(|file| file.size as u64).sum();
+        let files = generation.counted_files();
+        let stored: u64 = files.iter().map(|(file, _)| file.size as u64).sum();
         let allowed = stored.min(self.generations.space().for_rows) / WASTE_DIVISOR;
-        let deleting = files.iter().filter(|file| file.num_deletions > 0);
+        let deleting = files.iter().filter(|(_, counts)| counts.deletions > 0);
         deleting.map(|file| deleted_bytes(file, &files)).sum::<u64>()
             >= allowed.max(WORTH_RECLAIMING)
     }
@@ -61,15 +62,14 @@ fn gap_around(generation: &Generation, key: &[u8]) -> Option<(Vec<u8>, Vec<u8>)>
 }
 
 /// About how much the tombstones of `file` delete, if each takes an average row of the files that it may cover.
-fn deleted_bytes(file: &LiveFile, all: &[LiveFile]) -> u64 {
-    // RocksDB learns the counts of twenty more files at each flush or compaction.
-    let covered = all.iter().filter(|it| it.num_entries > 0).filter(|it| {
+fn deleted_bytes((file, own): &(LiveFile, Counts), all: &[(LiveFile, Counts)]) -> u64 {
+    let covered = all.iter().filter(|(it, _)| {
         it.level >= file.level && it.start_key <= file.end_key && file.start_key <= it.end_key
     });
-    let (bytes, rows) = covered.fold((0, 0), |(bytes, rows), it| {
-        (bytes + it.size as u64, rows + it.num_entries.saturating_sub(it.num_deletions))
+    let (bytes, rows) = covered.fold((0, 0), |(bytes, rows), (it, counts)| {
+        (bytes + it.size as u64, rows + counts.entries.saturating_sub(counts.deletions))
     });
-    bytes / rows.max(file.num_deletions) * file.num_deletions
+    bytes / rows.max(own.deletions) * own.deletions
 }
 
 #[cfg(test)]
@@ -107,6 +107,29 @@ mod tests {
         let half =
             |keys: &[[u8; 3]]| keys.iter().step_by(2).map(|key| Write::Delete(key)).collect();
         assert_eq!([false, true].map(|restarts| left_after(restarts, half)), [6, 6]);
+    }
+
+    #[test]
+    fn tombstones_count_in_files_that_rocksdb_has_not_counted() {
+        let folder = tempfile::tempdir().unwrap();
+        let engine = RocksEngine::open(folder.path(), 512 * MIB).unwrap();
+        let (mut rows, mut deletions, mut noise) = (engine.parcel(), engine.parcel(), [0; 1 << 10]);
+        for file in 0..100 {
+            for row in 0..100 {
+                rand::fill(&mut noise[..]);
+                rows.put(&[1, file, row], &noise).unwrap();
+                // Hardly any are in the first twenty files.
+                if file >= 40 || row == 0 {
+                    deletions.delete(&[1, file, row]).unwrap();
+                }
+            }
+            rows.seal().and_then(|()| deletions.seal()).unwrap();
+        }
+        rows.deliver(&Batch::default()).unwrap();
+        engine.generation().db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
+        assert!(!engine.has_many_deleted_rows(&engine.generation()));
+        deletions.deliver(&Batch::default()).unwrap();
+        assert!(engine.has_many_deleted_rows(&engine.generation()));
     }
 
     #[test]

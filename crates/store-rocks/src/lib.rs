@@ -8,6 +8,8 @@
 //! memory is spare.
 
 mod ballast;
+mod counts;
+mod courtesy;
 mod deleted;
 mod direct;
 mod disk_watch;
@@ -215,9 +217,9 @@ impl Engine for RocksEngine {
             properties::NUM_IMMUTABLE_MEM_TABLE,
             properties::ACTUAL_DELAYED_WRITE_RATE,
             properties::IS_WRITE_STOPPED,
-            properties::BACKGROUND_ERRORS,
         ];
         self.generations.successor().is_ok()
+            || generation.may_refuse_writes()
             || signs.iter().any(|&sign| generation.db.property_int_value(sign) != Ok(Some(0)))
     }
 

@@ -7,12 +7,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rust_rocksdb::{CompactionOptions, LiveFile};
+use rust_rocksdb::LiveFile;
 use weir_store::engine::{Batch, RECORDS, Write};
 
 use crate::direct::share_of_old_versions;
 use crate::tombstones::{LAST_LEVEL, files};
-use crate::{Generation, RocksEngine};
+use crate::{Generation, RocksEngine, courtesy};
 
 /// How long a file of the last level keeps them, unless it is rewritten anyway.
 const DELAY: Duration = Duration::from_secs(600);
@@ -58,11 +58,9 @@ impl RocksEngine {
         }
         let mut bytes = 0;
         while let Some(file) = left.pop_if(|_| bytes < BYTES_AT_ONCE) {
-            let compact = || {
-                generation.db.compact_files(&CompactionOptions::default(), [&file.name], LAST_LEVEL)
-            };
+            let compact = || courtesy::compact_file(&generation.db, &file, LAST_LEVEL, |_| {});
             let is_due = generation.is_unseen(file.largest_seqno) && is_wasteful(generation, &file);
-            bytes += if is_due && compact().is_ok() { file.size } else { SAMPLE_BYTES };
+            bytes += if is_due && compact().is_some() { file.size } else { SAMPLE_BYTES };
         }
         listed.take_if(|(_, left)| left.is_empty());
     }
@@ -70,15 +68,15 @@ impl RocksEngine {
 
 /// Two versions of a key have different numbers, and all the rows of an ingested file have the same.
 fn suspects(generation: &Generation) -> Vec<LiveFile> {
-    let is_mixed =
-        |file: &LiveFile| file.smallest_seqno < file.largest_seqno || file.num_deletions > 0;
+    let deletes = |file: &LiveFile| generation.counts_of(file).is_some_and(|it| it.deletions > 0);
+    let is_mixed = |file: &LiveFile| file.smallest_seqno < file.largest_seqno || deletes(file);
     files(generation).filter(|file| file.level == LAST_LEVEL && is_mixed(file)).collect()
 }
 
 /// A compaction of ingested files makes a suspect that has no old version at all.
 fn is_wasteful(generation: &Generation, file: &LiveFile) -> bool {
-    let path = generation.directory.path.join(file.name.trim_start_matches('/'));
-    share_of_old_versions(&path, file.size as u64).is_none_or(|share| share >= LEAST_WASTE)
+    share_of_old_versions(&generation.path_of(file), file.size as u64)
+        .is_none_or(|share| share >= LEAST_WASTE)
 }
 
 #[test]

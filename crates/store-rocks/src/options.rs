@@ -1,6 +1,5 @@
 //! How RocksDB is set up, for a node's memory and its disk.
 
-use rust_rocksdb::event_listener::{CompactionJobInfo, EventListener};
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, LogLevel, Options,
     SliceTransform, SstPartitionerFactory,
@@ -9,6 +8,7 @@ use rustix::process::{Resource, getrlimit};
 use weir_store::engine::through_first_column;
 
 use crate::MIB;
+use crate::courtesy::Courtesy;
 use crate::direct::Limits;
 
 /// RocksDB's format of files, and its name for the part of a key that filters know. [Direct](crate::direct) reads know no others.
@@ -163,22 +163,6 @@ pub fn compress_densely(db: &DB) {
 fn open_files(memory_bytes: u64) -> i32 {
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     (memory_bytes / (128 << 10)).clamp(512, 1 << 16).min(descriptors / 8) as i32
-}
-
-/// Makes compactions give way to the threads that serve clients.
-///
-/// RocksDB's own setting is the lowest priority of all, at which a node that stays busy would never
-/// compact. This one leaves a compaction about a seventh of a core that it has to share.
-struct Courtesy;
-
-impl EventListener for Courtesy {
-    fn on_compaction_begin(&self, _: &CompactionJobInfo) {
-        const NICENESS: i32 = 8;
-        // Only on Linux is that a matter of the calling thread alone.
-        if cfg!(target_os = "linux") {
-            let _ = rustix::process::setpriority_process(None, NICENESS);
-        }
-    }
 }
 
 #[test]

@@ -7,10 +7,10 @@
 
 use std::time::Duration;
 
-use rust_rocksdb::{CompactionOptions, LiveFile, properties};
+use rust_rocksdb::{LiveFile, properties};
 
 use super::options::BLOCK_BYTES;
-use super::{Generation, LEVELS, RocksEngine};
+use super::{Generation, LEVELS, RocksEngine, courtesy};
 
 pub const LAST_LEVEL: i32 = LEVELS as i32 - 1;
 
@@ -55,8 +55,8 @@ impl RocksEngine {
         let is_alone = others.iter().all(|it| it.level != file.level);
         let is_single = cut_bytes == 0;
         // Any size but zero leaves at least two keys in each piece, which may lie far apart.
-        let cut_bytes =
-            if file.num_entries > FEW_KEYS { cut_bytes.min(file.size as u64) / 4 } else { 0 };
+        let has_few_keys = generation.counts_of(file).is_some_and(|it| it.entries <= FEW_KEYS);
+        let cut_bytes = if has_few_keys { 0 } else { cut_bytes.min(file.size as u64) / 4 };
         if !is_wide || !is_alone || is_single {
             self.compact_file(generation, file, level, self.sizes.step_bytes / 4);
         } else if self.compact_file(generation, file, file.level, cut_bytes).is_some() {
@@ -74,9 +74,6 @@ impl RocksEngine {
         level: i32,
         file_bytes: u64,
     ) -> Option<()> {
-        let mut options = CompactionOptions::default();
-        options.set_allow_trivial_move(file.level == 0);
-        options.set_output_file_size_limit(file_bytes);
         // Files end only where blocks do, and one block of tombstones may span too much. A flush that
         // begins meanwhile gets the small blocks too, which only makes its file larger.
         let set_blocks = |bytes: u64| {
@@ -103,9 +100,12 @@ impl RocksEngine {
                 _ => self.make_room_to_compact(),
             }
             set_blocks(file_bytes.max(1));
-            let outcome = generation.db.compact_files(&options, [&file.name], level);
+            let outcome = courtesy::compact_file(&generation.db, file, level, |options| {
+                options.set_allow_trivial_move(file.level == 0);
+                options.set_output_file_size_limit(file_bytes);
+            });
             set_blocks(BLOCK_BYTES);
-            if outcome.is_ok() {
+            if outcome.is_some() {
                 return Some(());
             }
             (0..MAX_WAITS).position(is_quiet)?;
@@ -116,4 +116,34 @@ impl RocksEngine {
 
 pub fn files(generation: &Generation) -> std::vec::IntoIter<LiveFile> {
     generation.db.live_files().unwrap_or_default().into_iter()
+}
+
+#[test]
+fn a_wide_file_that_rocksdb_has_not_counted_is_not_cut_into_single_keys() {
+    use weir_store::engine::{Batch, Engine};
+
+    let folder = tempfile::tempdir().unwrap();
+    let mut engine = RocksEngine::open(folder.path(), 64 << 20).unwrap();
+    let generation = engine.generation();
+    generation.db.set_options(&[("disable_auto_compactions", "true")]).unwrap();
+    let (mut rows, mut deletions, mut noise) = (engine.parcel(), engine.parcel(), [0; 1 << 10]);
+    for file in 0..32 {
+        for row in 0..250 {
+            rand::fill(&mut noise[..]);
+            rows.put(&[1, file, row], &noise).unwrap();
+            if row % 4 == 0 {
+                deletions.delete(&[1, file, row]).unwrap();
+            }
+        }
+        rows.seal().unwrap();
+    }
+    [rows, deletions].into_iter().for_each(|parcel| parcel.deliver(&Batch::default()).unwrap());
+    let above = || files(&generation).find(|file| file.level < LAST_LEVEL);
+    engine.compact_file(&generation, &above().unwrap(), 1, u64::MAX).unwrap();
+    engine.sizes.step_bytes = 4 << 20;
+    let newest = || files(&generation).filter_map(|it| it.name[1..7].parse::<u32>().ok()).max();
+    let before = newest().unwrap();
+    engine.sink(&generation, &LiveFile { num_entries: 0, ..above().unwrap() }, u64::MAX);
+    let written = newest().unwrap() - before;
+    assert!(above().is_none() && written < 100, "{written} files were written for 2,016 deletions");
 }

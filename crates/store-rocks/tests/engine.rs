@@ -215,6 +215,7 @@ fn a_store_takes_writes_after_a_compaction_has_met_damage() {
         !engine.is_backlogged(),
         "backfills and loads would wait for compactions that are paused"
     );
+    assert!(!engine.is_congested(), "every small write would go to another thread, for good");
 }
 
 /// Tends the engine during `work`, as a node does. Otherwise a flush may wait for ever, for compactions that keep failing.

@@ -231,6 +231,21 @@ fn a_flush_that_fits_is_not_given_the_room_that_the_store_holds() {
     assert!(free() < 30 * MIB, "{} MiB are free", free() / MIB);
 }
 
+#[test]
+fn a_store_is_congested_only_until_the_disk_takes_its_flush() {
+    let Some(disk) = SmallDisk::mount() else { return };
+    let engine = RocksEngine::open(disk.0.path().join("store"), 512 * MIB).unwrap();
+    apply(&engine, &Keys::from([ascending(1)]), Some(50_000), false);
+    engine.wait_for_space(false);
+    let other = disk.0.path().join("other");
+    std::fs::write(&other, vec![1; 128 * MIB as usize]).unwrap_err();
+    assert!(engine.flush().is_err() && engine.is_congested());
+    std::fs::remove_file(other).unwrap();
+    engine.wait_for_space(true);
+    engine.flush().unwrap();
+    assert!(!engine.is_congested());
+}
+
 /// Fills the disk with rows, and gives those that fitted above the reserve.
 fn use_up_reserve(engine: &RocksEngine) -> Keys {
     let [most, rest] = [0..2_436, 2_436..2_540].map(|rows| rows.map(ascending).collect());

@@ -33,7 +33,7 @@ use self::recent::{KEY_BYTES, Known, Recent};
 pub use self::room::Limits;
 use self::room::Room;
 use self::table::Table;
-pub use self::table::share_of_old_versions;
+pub use self::table::{read_counts, share_of_old_versions};
 use crate::disk_watch::DiskWatch;
 use crate::resident::{Header, Tick};
 

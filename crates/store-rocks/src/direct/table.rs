@@ -13,6 +13,7 @@ use super::fences::Fences;
 use super::room::Room;
 use super::source::Source;
 use super::{Result, Span, Unread};
+use crate::counts::Counts;
 use crate::disk_watch::DiskWatch;
 use crate::options::FILTERED_PREFIX;
 
@@ -99,16 +100,10 @@ impl Contents {
         let (source, names) = Source::open(path, file_bytes, disk)?;
         let cursor =
             |extent, format| Cursor::new(source.block(extent, 0, disk)?, format, EVERYTHING, false);
-        let pairs = |extent, format| {
-            let (mut entries, mut pairs) = (cursor(extent, format)?, Vec::new());
-            while entries.advance()? {
-                pairs.push((entries.key().to_vec(), entries.value().to_vec()));
-            }
-            Ok(pairs)
-        };
+        let pairs = |extent, format| pairs(&source, extent, format, disk);
         let names = pairs(names, Format::Names)?;
         let part = |name| Extent::decode(&mut named(&names, name)?).filter(|it| it.bytes > 0);
-        let properties = pairs(part("rocksdb.properties").ok_or(Unread::Declined)?, Format::Names)?;
+        let properties = properties(&source, &names, disk)?;
         let property = |name| number(&mut named(&properties, name)?);
         let is_known = property("rocksdb.block.based.table.index.type") == Some(2)
             && property("rocksdb.index.value.is.delta.encoded") == Some(1)
@@ -148,7 +143,36 @@ impl Contents {
     }
 }
 
-fn named<'a>(pairs: &'a [(Vec<u8>, Vec<u8>)], name: &str) -> Option<&'a [u8]> {
+type Pair = (Vec<u8>, Vec<u8>);
+
+fn pairs(source: &Source, extent: Extent, format: Format, disk: &DiskWatch) -> Result<Vec<Pair>> {
+    let mut entries = Cursor::new(source.block(extent, 0, disk)?, format, EVERYTHING, false)?;
+    let mut pairs = Vec::new();
+    while entries.advance()? {
+        pairs.push((entries.key().to_vec(), entries.value().to_vec()));
+    }
+    Ok(pairs)
+}
+
+/// The properties of a file whose parts have these `names`.
+fn properties(source: &Source, names: &[Pair], disk: &DiskWatch) -> Result<Vec<Pair>> {
+    let extent = named(names, "rocksdb.properties").and_then(|mut it| Extent::decode(&mut it));
+    pairs(source, extent.ok_or(Unread::Declined)?, Format::Names, disk)
+}
+
+/// What a file's properties say that it has.
+pub fn read_counts(path: &Path, file_bytes: u64) -> Option<Counts> {
+    let disk = &DiskWatch::default();
+    let (source, names) = Source::open(path, file_bytes, disk).ok()?;
+    let names = pairs(&source, names, Format::Names, disk).ok()?;
+    let properties = properties(&source, &names, disk).ok()?;
+    let property = |name| number(&mut named(&properties, name)?);
+    let (entries, deletions) =
+        (property("rocksdb.num.entries")?, property("rocksdb.deleted.keys")?);
+    Some(Counts { entries, deletions })
+}
+
+fn named<'a>(pairs: &'a [Pair], name: &str) -> Option<&'a [u8]> {
     pairs.iter().find(|(key, _)| key == name.as_bytes()).map(|(_, value)| &value[..])
 }
 

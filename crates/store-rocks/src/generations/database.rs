@@ -3,17 +3,19 @@
 use std::collections::VecDeque;
 use std::fs;
 use std::ops::ControlFlow;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Once, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, ReentrantMutex, ReentrantMutexGuard, RwLock};
-use rust_rocksdb::{DB, FlushOptions, Options, properties};
+use rust_rocksdb::{DB, FlushOptions, LiveFile, Options, properties};
 use weir_store::engine::{Batch, EngineError, FORMAT, RECORDS, Snapshot};
 use weir_types::{HashSet, fuel};
 
 use super::directory::Directory;
 use super::faults::{FaultListener, Faults};
+use crate::counts::KnownCounts;
 use crate::direct::Direct;
 use crate::disk_watch::DiskWatch;
 use crate::parcel::PARCELS;
@@ -35,6 +37,7 @@ pub struct Generation {
     /// The indexes, by the first bytes of their keys, whose rows are too large to be loaded unasked.
     pub huge_indexes: RwLock<HashSet<Box<[u8]>>>,
     pub disk: DiskWatch,
+    pub counts: KnownCounts,
     /// See [`turn_to_iterate`](Self::turn_to_iterate).
     large_values: OnceLock<ReentrantMutex<()>>,
     pub large_value_bytes: AtomicUsize,
@@ -88,6 +91,7 @@ impl Generation {
             direct: Direct::default(),
             huge_indexes: RwLock::default(),
             disk: DiskWatch::default(),
+            counts: KnownCounts::default(),
             large_values: OnceLock::new(),
             large_value_bytes: usize::MAX.into(),
             has_grown: Once::new(),
@@ -230,6 +234,15 @@ impl Generation {
 
     pub fn take_damage(&self) -> Option<EngineError> {
         self.faults.damage.lock().take()
+    }
+
+    /// Whether RocksDB has stopped writes for a failure, and none has succeeded since.
+    pub fn may_refuse_writes(&self) -> bool {
+        self.faults.stops.load(Ordering::SeqCst) > self.faults.stops_passed.load(Ordering::SeqCst)
+    }
+
+    pub fn path_of(&self, file: &LiveFile) -> PathBuf {
+        self.directory.path.join(file.name.trim_start_matches('/'))
     }
 
     pub fn property(&self, name: &properties::PropName) -> u64 {

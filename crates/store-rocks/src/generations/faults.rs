@@ -1,7 +1,7 @@
 //! Hears of the failures of RocksDB's background work, and keeps a failed compaction from stopping writes.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rust_rocksdb::event_listener::{
@@ -19,6 +19,10 @@ pub struct Faults {
     pub compaction_failed: AtomicBool,
     /// One has met damage, and would again.
     pub is_damaged: AtomicBool,
+    /// How many failures have stopped writes, and how many of those came before a write that succeeded. RocksDB's
+    /// `background-errors` does not tell: it counts failed compactions too, and never falls.
+    pub stops: AtomicU64,
+    pub stops_passed: AtomicU64,
     /// It will never take another write.
     pub is_stopped: AtomicBool,
 }
@@ -32,6 +36,7 @@ impl EventListener for FaultListener {
         if !matches!(reason, DBBackgroundErrorReason::KCompaction) {
             let is_final = matches!(status.severity(), KFatalError | KUnrecoverableError);
             self.0.is_stopped.fetch_or(is_final, Ordering::SeqCst);
+            self.0.stops.fetch_add(1, Ordering::SeqCst);
             return;
         }
         // A compaction that fails has changed nothing. After damage RocksDB would stop all writes,

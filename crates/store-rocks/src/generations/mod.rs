@@ -23,6 +23,7 @@ use weir_store::engine::EngineError;
 pub use self::database::Generation;
 pub use self::directory::has_store;
 use self::directory::{Directory, open_newest};
+use self::faults::Faults;
 use self::room::identify_disk;
 pub use self::room::reserve_at;
 use crate::ballast::Ballast;
@@ -151,7 +152,12 @@ impl Generations {
         loop {
             let (generation, outcome) = {
                 let (_writing, generation) = (self.writing.read(), self.current());
+                let Faults { stops, stops_passed, .. } = &*generation.faults;
+                let earlier_stops = stops.load(Ordering::SeqCst);
                 let outcome = attempt(&generation);
+                if outcome.is_ok() {
+                    stops_passed.fetch_max(earlier_stops, Ordering::SeqCst);
+                }
                 (generation, outcome)
             };
             match outcome {
