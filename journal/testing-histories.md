@@ -220,7 +220,7 @@ At `4e9e30e1` the simulator passed 989 of the seeds 770000 to 770999. No failure
 |---|---|---|
 | 770198, 770213, 770257, 770382, 770578, 770743 | A voter is never replaced. The simulated operator could not see that it was recovering | They pass |
 | 770234, 770683, 770999 | The cluster ends unhealthy. In the first, [copies starved a rewrite](bugs/new-copies-starve-a-rewrite.md) | They pass |
-| 770762 | Likewise | **Open,** and not diagnosed |
+| 770762 | Likewise | Fixed after release 0.3: [loads kept interrupting a rewrite](bugs/new-loads-starve-a-rewrite.md) |
 | 770986 | A transaction with no rival lost its locks | It passes, and was not diagnosed |
 
 The same build played 1,279 histories in an hour from seed 7700000, with the three failures above and 30 undecided. It also passed 1,500 rounds of choices.

@@ -510,6 +510,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [closed-round-waits-for-its-own-queue](new-closed-round-waits-for-its-own-queue.md): A drain held all newcomers back for a transaction that it was itself holding back
 - [worker-is-known-by-its-address](new-worker-is-known-by-its-address.md): No shard is served if all its replicas move to new addresses
 - [copies-starve-a-rewrite](new-copies-starve-a-rewrite.md): A damaged store was never rewritten beside staged loads
+- [loads-starve-a-rewrite](new-loads-starve-a-rewrite.md): A damaged store was rewritten only slowly beside staged loads
 - [copy-misses-an-abandoned-mark](new-copy-misses-an-abandoned-mark.md): A copy of an abandoned index could lack rows, and its mark too
 - [costly-index-stops-every-table](new-costly-index-stops-every-table.md): A large write beneath a costly computed index held up every table
 - [crash-in-cutover-drops-every-table](new-crash-in-cutover-drops-every-table.md): A crash during the cutover dropped every followed table

@@ -1,6 +1,7 @@
 //! Fixed orders of events that random faults seldom line up, or that take minutes of real time.
 
 mod commits;
+mod damage;
 mod following;
 mod outages;
 mod precedence;
@@ -154,6 +155,8 @@ pub enum Scene {
     StagedRowsOutlastTheLog,
     /// A worker returns with rows that the log has lost, after the log has grown past it.
     DivergedWorker,
+    /// A damaged store is rewritten, though staged writes keep coming that it cannot read.
+    RewriteBesideLoads,
     /// A leader that nobody can connect to gives way to another.
     DeafLeader,
     /// With the leader dead, a follower's disk slow and a dozen clients sending DDL, a small migration ends soon.
@@ -252,6 +255,7 @@ impl Scene {
             Scene::OldWorkersMeetALoad => crate::rollback::old_workers_meet_a_load(world),
             Scene::StagedRowsOutlastTheLog => crate::rollback::staged_rows_outlast_the_log(world),
             Scene::DivergedWorker => crate::rollback::diverged_worker(world),
+            Scene::RewriteBesideLoads => damage::rewrite_beside_loads(world),
             Scene::DeafLeader => deaf_leader(world),
             Scene::MigrationsOnASlowLog => slow_log::migrations(world),
         }

@@ -78,6 +78,7 @@ fn every_scene_passes() {
         "old-workers-meet-a-load",
         "staged-rows-outlast-the-log",
         "diverged-worker",
+        "rewrite-beside-loads",
         "deaf-leader",
     ] {
         simulate(&["0..2", "--scene", scene]);

@@ -16,6 +16,9 @@ use crate::store::Replica;
 use crate::writer::Writer;
 use crate::{Backfills, keys};
 
+/// How often in a row a page is read again at once, if the stream has made it useless meanwhile.
+const OVERTAKEN_RETRIES: u32 = 16;
+
 /// What a rewrite has yet to do: shards of indexes, each with the key that it has reached.
 pub type Rewrite = Vec<((IndexId, Bucket), Bytes)>;
 
@@ -78,6 +81,9 @@ pub async fn rewrite_in_part(
 
 /// Gives the successor one shard of one index, from this disk where that can be read and otherwise
 /// from a peer. If no replica has some row, it stops there and gives its key.
+///
+/// A load that takes a shard back also makes the page useless that is being read. That is no reason to stop:
+/// the shard would then be copied into the damaged store first, until the next load took it back.
 pub async fn rewrite_part(
     replica: &Replica,
     (index, bucket): (IndexId, Bucket),
@@ -85,6 +91,7 @@ pub async fn rewrite_part(
     backfills: &Backfills,
 ) -> Result<Option<Bytes>, EngineError> {
     let (prefix, shard) = (keys::shard_prefix(index, bucket), bucket.shard());
+    let mut overtaken = 0;
     while from.starts_with(&prefix) {
         let began = Instant::now();
         let begun = replica.writer.lock().await.begin_rewritten_page((index, bucket));
@@ -105,12 +112,19 @@ pub async fn rewrite_part(
         let finish =
             move |writer: &mut Writer| (writer.finish_rewritten_page(at, page.as_ref()), page);
         let (is_written, page) = replica.write(finish).await;
-        let (true, Some(page)) = (is_written?, page) else {
+        let (is_written, Some(page)) = (is_written?, page) else {
             tracing::warn!(%index, %shard, "no replica gives some rows that this store cannot read");
             return Ok(Some(from));
         };
         yield_to_clients(backfills, began, page.bytes()).await;
-        from = page.resume.unwrap_or_default();
+        if is_written {
+            (from, overtaken) = (page.resume.unwrap_or_default(), 0);
+        } else if overtaken < OVERTAKEN_RETRIES {
+            overtaken += 1;
+        } else {
+            tracing::warn!(%index, %shard, "writes keep overtaking the rewrite of this store");
+            return Ok(Some(from));
+        }
     }
     Ok(None)
 }
