@@ -35,6 +35,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [a-tail-of-the-log-on-each-worker](a-tail-of-the-log-on-each-worker.md): workers that stopped at different writes can restart a lost log.
 - [telling-a-copy](telling-a-copy.md): a file that holds its own time of creation shows that a folder is a copy.
 - [vouching-for-the-last-writes](vouching-for-the-last-writes.md): voters on empty or copied folders go on only if workers have kept running or stopped cleanly.
+- [what-no-node-can-tell](what-no-node-can-tell.md): six limits that no fix removes, each with its argument.
 
 ## The store
 

@@ -1,6 +1,6 @@
 # 7.7 An old log heard only the workers that it knew
 
-**Status:** partly fixed. `tests/known-bugs/old_log_misses_later_workers.py` shows what remains
+**Status:** fixed as far as it can be. What remains is [a limit](../what-no-node-can-tell.md)
 
 **How it showed.** A voter and its only worker came back on disks from before two more workers had joined. Those two were running and had 100 acknowledged rows, which were lost.
 

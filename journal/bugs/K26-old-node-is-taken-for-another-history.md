@@ -12,6 +12,6 @@ Two histories that really have parted still wait for the operator. Each has ackn
 Nor can they be merged: each may have acknowledged an insert of the same key, or a write that rests on a read which the other has made false. So a program that goes on loses an acknowledged write, and only waiting does not.
 
 **Test.** The end of `a_worker_replays_more_terms_than_a_state_remembers` in `crates/log/tests/simulation/rollback.rs`.
-Expected to fail: `voters_that_meet_two_histories_go_on_by_themselves`, beside that.
+`a_worker_of_an_ended_history_does_not_prevail_by_the_clock`, beside that, pins the wait, which is [a limit](../what-no-node-can-tell.md).
 
 **Cost.** Up to 32 KiB in the cluster's state, from format 3.

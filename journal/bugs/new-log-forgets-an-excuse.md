@@ -1,6 +1,6 @@
 # Workers missed a migration under a raised bound, after the log had forgotten whom it excused
 
-**Status:** fixed for a log that goes back. Open for voters that are moved between two histories, as a case of [7.7](7.7-old-log-hears-only-its-old-workers.md)
+**Status:** fixed for a log that goes back. Voters that are moved between two histories are [a limit](../what-no-node-can-tell.md), as a case of [7.7](7.7-old-log-hears-only-its-old-workers.md)
 
 **How it showed.** It was found by reading, and then simulated. Of three workers, one was cut off and [excused](new-outage-with-one-worker-away.md). The voters came back on older disks, and reached only that one.
 A view was replaced through it, and the other two went on serving the old view.
@@ -33,7 +33,7 @@ A, B and C see a power loss and then an outage. The voters, D, E and F see a pla
 
 - *No raised bound serves in a cluster that has ever lost power.* That ends serving through an outage, for good, and the audit's `voters-away` demands it after a power loss.
 - *Each new epoch waits an hour, unless half of the cluster's first workers have heard of it.* Every history shares that set, so this is safe. But a cluster that has moved or shrunk would refuse DDL for an hour after every restart of its voters, for good.
-  We tried it. The expected failure below passed, and `a_new_epoch_does_not_wait_for_workers_that_were_drained_and_stopped` failed. It was undone, since that stall comes of plain use, and the wrong answer takes two restores and a partition.
+  We tried it. The voters then waited, and `a_new_epoch_does_not_wait_for_workers_that_were_drained_and_stopped` failed. It was undone, since that stall comes of plain use, and the wrong answer takes two restores and a partition.
 
 Neither would keep the promise, because the roll call is not where it breaks. The first restore is run 2 of [7.7](7.7-old-log-hears-only-its-old-workers.md): A, B, C and the voters go on without the later workers. The same wrong read then comes in two other orders:
 
@@ -47,7 +47,7 @@ D, E and F see only that the voters are gone. Any time for which they serve is t
 
 **Test.** The scenes `change-after-lost-excuse` and `change-after-lost-removal` in `tools/simulator/src/scene/outages.rs`, and `a_roll_call_lasts_long_only_with_most_of_every_past_set_of_members` in `crates/cluster/tests/controller/roll.rs`.
 Beside that, `no_roll_call_counts_without_the_members_that_left_before_format_3`, `a_roll_call_needs_most_of_the_members_that_release_0_2_had` and the property `nor_than_a_set_from_before_format_3_would`.
-Expected to fail: `voters_that_return_from_a_restored_copy_wait_for_its_workers`, and for the cost, `workers_that_all_have_new_addresses_serve_through_an_outage`.
+`voters_that_return_from_a_restored_copy_do_not_wait_for_its_workers` pins the limit. Expected to fail, for the cost: `workers_that_all_have_new_addresses_serve_through_an_outage`.
 
 **Cost.** A cluster that has moved most of its workers to new addresses serves through an outage for 15 s, or not at all. One in which 0.2 had removed half of its workers never does. No bound serves for over an hour. After a forced recovery with any worker away, DDL waits 15 s.
 An epoch begins when most voters restart together, or the only one does, or one is forced. Changes of the schema, of settings and of sequences then wait for the workers' next reports.

@@ -724,6 +724,7 @@ fn wait_for_warnings_of_loss(cluster: &Cluster, count: usize) {
     .unwrap();
 }
 
+/// The loss is a limit: see `journal/what-no-node-can-tell.md`.
 #[test]
 fn writes_that_snapshots_have_lost_are_warned_of_and_can_be_recovered() {
     let mut cluster = with_lone_voter();
@@ -743,6 +744,7 @@ fn writes_that_snapshots_have_lost_are_warned_of_and_can_be_recovered() {
     assert_notes(&cluster.workers[0], 10);
     cluster.workers[1..].iter().for_each(|worker| worker.resume().unwrap());
     wait_for_warnings_of_loss(&cluster, 2);
+    cluster.workers.iter().for_each(|worker| assert_notes(worker, 10));
 
     cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.kill().unwrap());
     cluster.voters.iter_mut().chain(&mut cluster.workers).for_each(|node| node.start().unwrap());

@@ -218,10 +218,9 @@ fn a_roll_call_needs_most_of_the_members_that_release_0_2_had() {
     }
 }
 
-/// A known issue: see `journal/bugs/new-log-forgets-an-excuse.md`.
+/// A limit: to them it is a plain restart, while the copy's workers may serve. See `journal/what-no-node-can-tell.md`.
 #[test]
-#[should_panic(expected = "its roll calls miss the news")]
-fn voters_that_return_from_a_restored_copy_wait_for_its_workers() {
+fn voters_that_return_from_a_restored_copy_do_not_wait_for_its_workers() {
     let [mut moved, mut restored] = [(); 2].map(|()| Rig::new(&["a"; 3]));
     [&mut moved, &mut restored].into_iter().for_each(raise_format);
     move_to_new_addresses(&mut moved);
@@ -229,10 +228,10 @@ fn voters_that_return_from_a_restored_copy_wait_for_its_workers() {
     restored.settle();
     moved.begin_epoch();
     moved.run_ms(restored.state.roll_lifetime().as_millis() as u64 / 60);
-    assert!(introduced(&moved).is_empty(), "its roll calls miss the news");
+    assert!(!restored.state.roll_lifetime().is_zero() && !introduced(&moved).is_empty());
 }
 
-/// A known issue, likewise.
+/// A known issue: see `journal/bugs/new-log-forgets-an-excuse.md`.
 #[test]
 #[should_panic(expected = "no raised bound serves")]
 fn workers_that_all_have_new_addresses_serve_through_an_outage() {

@@ -331,18 +331,6 @@ fn a_worker_of_an_ended_history_does_not_prevail_by_the_clock() {
     cluster.converge();
 }
 
-/// A known issue: see `journal/bugs/K26-old-node-is-taken-for-another-history.md`.
-#[test]
-#[should_panic(expected = "they wait for an operator")]
-fn voters_that_meet_two_histories_go_on_by_themselves() {
-    let mut cluster = Cluster::running(40, 1, 2);
-    let (mut ended, _) = fork(&mut cluster, 3600 * SECOND);
-    cluster.record().saved.insert("w1".into(), ended.saved.remove("w1").unwrap());
-    cluster.mend();
-    cluster.run_for(40 * SECOND);
-    assert!(cluster.status().leader.is_some(), "they wait for an operator");
-}
-
 #[test]
 fn a_voter_of_an_ended_history_does_not_prevail_by_the_clock() {
     let mut cluster = Cluster::running(28, 3, 1);
