@@ -7,6 +7,7 @@ import time
 
 from lab import attempt, main, meanwhile, run
 
+RACE = "The rate comes from a short trial, and is too low if the machine is busier then."
 SECONDS, TIMEOUT_SECONDS = 30, 10
 
 

@@ -3,6 +3,7 @@ import time
 
 from lab import eventually, main, meanwhile, metric, run
 
+RACE = "A fast machine may end most of the backfill before the workers are paused."
 ROWS, PART = 160000, 10000
 
 

@@ -6,6 +6,7 @@ import time
 
 from lab import attempt, main, meanwhile, run
 
+RACE = "A fast machine may compute a key between two deletes."
 GROUPS, TOPICS, STORIES, PART, SECONDS = 40, 400, 400000, 20000, 30
 
 
