@@ -23,6 +23,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [1.16](1.16-copy-dropped-rows.md): `COPY` succeeded having dropped or merged rows
 - [7.7](7.7-old-log-hears-only-its-old-workers.md): An old log heard only the workers that it knew
 - [16.2](16.2-voters-on-other-folders.md): After a crash of all nodes, voters on empty or copied folders went on without the last writes
+- [16.1](16.1-moved-workers-delete-their-shards.md): Workers that moved and came back deleted shards from every folder
 - [7.9](7.9-manifest-bit-deletes-tables.md): One flipped bit in RocksDB's manifest deleted intact tables
 - [page-cache-after-a-failed-fsync](new-page-cache-after-a-failed-fsync.md): A restarted voter trusted its page cache after a failed fsync
 - [unsynced-folders](new-unsynced-folders.md): The path to a store was not synced
@@ -508,7 +509,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [cancelled-stream-drops-the-slot](new-cancelled-stream-drops-the-slot.md): A stream that was cancelled twice cost its slot, and all tables were copied again
 - [cancelled-subscription-keeps-tables](new-cancelled-subscription-keeps-tables.md): A cancelled `CREATE SUBSCRIPTION` kept some of its tables
 - [closed-round-waits-for-its-own-queue](new-closed-round-waits-for-its-own-queue.md): A drain held all newcomers back for a transaction that it was itself holding back
-- [worker-is-known-by-its-address](new-worker-is-known-by-its-address.md): No shard is served if all its replicas move to new addresses
+- [worker-is-known-by-its-address](new-worker-is-known-by-its-address.md): No shard was served if all its replicas moved to new addresses
 - [copies-starve-a-rewrite](new-copies-starve-a-rewrite.md): A damaged store was never rewritten beside staged loads
 - [loads-starve-a-rewrite](new-loads-starve-a-rewrite.md): A damaged store was rewritten only slowly beside staged loads
 - [copy-misses-an-abandoned-mark](new-copy-misses-an-abandoned-mark.md): A copy of an abandoned index could lack rows, and its mark too

@@ -42,7 +42,7 @@ Neither would keep the promise, because the roll call is not where it breaks. Th
 
 In both, A, B and C see only a power loss. So by that proof any program gives this answer, unless no cluster serves after a power loss until a person says so. A rule about roll calls can close one order of three.
 
-**Workers that all have new addresses** serve through no outage. That too is a choice between two ordinary cases. Let the first workers have been A, B and C. If they and the voters return on snapshots from before the move, they see a power loss, and complete a migration as soon as all three have spoken.
+**Workers that have all been replaced,** by empty folders at new addresses, serve through no outage. Those that [move with their folders](../a-folder-is-one-replica.md) stay the same members. That too is a choice between two ordinary cases. Let the first workers have been A, B and C. If they and the voters return on snapshots from before the move, they see a power loss, and complete a migration as soon as all three have spoken.
 D, E and F see only that the voters are gone. Any time for which they serve is time that every cluster would have to refuse DDL after each restart of its voters, with all its workers present.
 
 **Test.** The scenes `change-after-lost-excuse` and `change-after-lost-removal` in `tools/simulator/src/scene/outages.rs`, and `a_roll_call_lasts_long_only_with_most_of_every_past_set_of_members` in `crates/cluster/tests/controller/roll.rs`.

@@ -1,13 +1,12 @@
-# No shard is served if all its replicas move to new addresses
+# No shard was served if all its replicas moved to new addresses
 
-**Status:** open
+**Status:** fixed
 
 **Found by** a review of [K10](new-log-forgets-an-excuse.md). Three workers were stopped, and started on their own folders at new addresses. Every shard then had no replica.
-Nothing was lost: at their old addresses they served every row again.
+It was thought that nothing could be lost in that way. [That was wrong](16.1-moved-workers-delete-their-shards.md).
 
-**Cause.** A worker is known by its address. At a new one it joins as a new member, and the controller takes no account of the shards that are on its disk.
+**Cause.** A worker was known by its address. At a new one it joined as a new member, and the controller took no account of the shards that were on its disk.
 
-**No fix was tried.** The controller could give a shard to a new member that reports it whole. But the folder may be a copy of one that still runs, and roll calls and locks go by the address too. That is a new design, and not a repair.
-Until then, give workers names that can be pointed at another machine, by `--advertise`.
+**Fix.** [A folder has an id](../a-folder-is-one-replica.md), and is one member at any address.
 
-**Expected failure.** `tests/known-bugs/all_workers_change_address.py`.
+**Test.** `workers_that_all_move_and_crash_and_move_back_keep_their_shards` in `crates/weir/tests/moves.rs`, and the scene `workers-move-and-return`.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use weir_net::Address;
 use weir_types::{Position, ShardId};
 
+use crate::arrivals::Arrivals;
 use crate::layout::Layout;
 use crate::report::{Reports, SILENCE};
 use crate::retention::Retention;
@@ -53,6 +54,7 @@ pub struct Controller {
     voter_capacities: BTreeMap<Address, u64>,
     retention: Retention,
     roll: Roll,
+    arrivals: Arrivals,
     /// Oldest first, and reaching just past [`STRAGGLING`].
     marks: VecDeque<Mark>,
     /// The placement's version and the lost workers when the layout last needed no change.
@@ -69,6 +71,7 @@ impl Controller {
             voter_capacities: BTreeMap::new(),
             retention: Retention::default(),
             roll: Roll::default(),
+            arrivals: Arrivals::default(),
             marks: VecDeque::new(),
             settled: None,
             next_adjustment: now,
@@ -108,6 +111,7 @@ impl Controller {
         let placement = &*state.placement;
         self.mark(placement, committed, now);
         self.reports.prune(placement, now);
+        self.arrivals.observe(placement, now);
         state.id?;
         self.retention.observe(placement, &self.reports, state.settings.give_up_after, now);
         if let Some(heir) = state.voters.heir() {
@@ -121,6 +125,7 @@ impl Controller {
         let lost = self.lost(state, now);
         let mut adjustments = self.roll.revise(placement, &self.reports, now);
         adjustments.extend(self.membership(placement, &lost, now));
+        adjustments.extend(self.arrivals.admit(state, &self.reports, now));
         adjustments.extend(self.capacities(state, now));
         if adjustments.is_empty() {
             adjustments = self.replica_progress(placement, &placement.hosts(&lost), now);
@@ -249,7 +254,6 @@ impl Controller {
         let is_in_doubt = placement.is_in_doubt();
 
         let mut adjustments = Vec::new();
-        let mut known = BTreeSet::new();
         for (&worker, member) in &placement.workers {
             let report = self.reports.recent(&member.address, now);
             let applied = report.map(|report| report.progress.applied);
@@ -263,7 +267,7 @@ impl Controller {
                 adjustments.push(Adjustment::Up(worker));
             } else if silent
                 && (has_left || lost.contains(&worker))
-                && (has_introduced || !member.is_introduced())
+                && (has_introduced || !member.attendance.can_introduce())
                 && !is_in_doubt
                 && placement.shards_of(worker).next().is_none()
             {
@@ -271,14 +275,7 @@ impl Controller {
             } else if report.is_some_and(|report| report.room.is_full() != member.disk_full) {
                 adjustments.push(Adjustment::DiskFull(worker, !member.disk_full));
             }
-            known.insert((&member.address, &member.zone));
         }
-        let strangers =
-            self.reports.all_recent(now).filter(|r| !known.contains(&(&r.address, &r.zone)));
-        adjustments.extend(strangers.map(|report| {
-            let join = if report.drained { Adjustment::JoinDrained } else { Adjustment::Join };
-            join(report.address.clone(), report.zone.clone())
-        }));
         adjustments
     }
 

@@ -1,8 +1,8 @@
 //! A summary of every set of members that the log has had, which tells how much of each a [roll](crate::roll) has.
 //!
-//! It lists each address's first joining, and its leaving unless it has come back. Each past set lies within what some prefix of
+//! It lists each id's first joining, and its leaving unless it has come back. Each past set lies within what some prefix of
 //! that list adds up to, so it is enough to count the absentees of each prefix. That errs only towards saying no, and grows only
-//! with new addresses.
+//! with new ids. A worker that moves changes no set.
 //!
 //! It is kept from format 3 on. The sets before that are [inferred](Memberships::inferred) from the members' ids.
 
@@ -21,9 +21,10 @@ const MAX_EVENTS: usize = 4096;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memberships(Vec<Turnover>);
 
-/// An address's joining or leaving, and the sets that there were until the next in the list.
+/// An id's joining or leaving, and the sets that there were until the next in the list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Turnover {
+    /// Its id alone.
     address: Address,
     is_leaving: bool,
     was_drained: bool,
@@ -90,7 +91,8 @@ impl Memberships {
         let members = placement.workers.values();
         let (all, staying) = (members.len(), members.clone().filter(|it| !it.draining).count());
         self.forget_leaving_of_members(placement);
-        let mut joined = BTreeMap::from_iter(members.map(|it| (it.address.clone(), it.draining)));
+        let mut joined =
+            BTreeMap::from_iter(members.map(|it| (Address::from(it.address.id()), it.draining)));
         let mut left = BTreeMap::new();
         for event in &mut self.0 {
             match joined.remove(&event.address) {
@@ -116,7 +118,8 @@ impl Memberships {
 
     fn forget_leaving_of_members(&mut self, placement: &Placement) {
         self.0.dedup_by(|event, earlier| {
-            let is_undone = event.is_leaving && placement.worker_at(&event.address).is_some();
+            let is_undone =
+                event.is_leaving && placement.worker_with_id(event.address.id()).is_some();
             if is_undone {
                 earlier.of_all.limit_to(event.of_all);
                 earlier.of_staying.limit_to(event.of_staying);
@@ -139,7 +142,8 @@ impl Memberships {
     fn can_spare_absentees(&self, placement: &Placement, allowed: fn(Leeway) -> i32) -> bool {
         let (mut absent, mut absent_or_drained) = (0, 0);
         let passes = |event: &Turnover| {
-            let member = placement.worker_at(&event.address).map(|id| &placement.workers[&id]);
+            let member =
+                placement.worker_with_id(event.address.id()).map(|id| &placement.workers[&id]);
             let is_absent = member.is_none_or(|it| it.attendance == Attendance::Excused);
             let sign = if event.is_leaving { -1 } else { 1 };
             absent += sign * i32::from(is_absent);

@@ -49,7 +49,7 @@ impl fmt::Display for WorkerId {
 /// A worker of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
-    /// Where its peers reach it. This is its identity across restarts.
+    /// Its id, and where its peers reach it. No other member has that id, or that location.
     pub address: Address,
     /// Workers of one zone may fail together.
     pub zone: String,
@@ -61,6 +61,9 @@ pub struct Member {
     pub disk_full: bool,
     /// Whether roll calls ask it, and whether it may acknowledge a change of the schema.
     pub attendance: Attendance,
+    /// How often its address has changed.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub moves: u32,
 }
 
 /// One worker's part in one shard.
@@ -79,7 +82,8 @@ pub struct Replica {
 /// One step of a [`Command::Adjust`](crate::Command::Adjust).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Adjustment {
-    /// Adds a member, down at first; or gives a member's new zone.
+    /// Adds a member, down at first; or gives the new location and zone of the member with that id. Any other
+    /// at that location is [displaced](Address::displaced).
     Join(Address, String),
     /// Marks a member up.
     Up(WorkerId),
@@ -195,9 +199,23 @@ impl Placement {
         self.workers.values().filter(|member| !member.draining)
     }
 
-    /// The member at an address.
+    /// The member at an address. A process that has a member's id, but not its location, is no member.
     pub fn worker_at(&self, address: &Address) -> Option<WorkerId> {
         self.by_address.get(address).copied()
+    }
+
+    /// The member whose folder has this [id](Address::id), wherever it is.
+    pub fn worker_with_id(&self, id: &str) -> Option<WorkerId> {
+        // An address begins with its id.
+        let from_id = self.by_address.range(Address::from(id)..);
+        let mut alike = from_id.take_while(|(address, _)| address.id().starts_with(id));
+        alike.find(|(address, _)| address.id() == id).map(|(_, &worker)| worker)
+    }
+
+    /// The member at the location of `address`, whatever its id.
+    pub(crate) fn worker_located_at(&self, address: &Address) -> Option<WorkerId> {
+        let mut members = self.workers.iter();
+        members.find(|(_, it)| it.address.as_str() == address.as_str()).map(|(&worker, _)| worker)
     }
 
     /// Whether any member has ever been removed.
@@ -452,7 +470,14 @@ impl Placement {
     }
 
     fn join(&mut self, address: &Address, zone: &str, draining: bool) {
-        if let Some(worker) = self.worker_at(address) {
+        let known = self.worker_with_id(address.id());
+        if let Some(other) = self.worker_located_at(address).filter(|&it| Some(it) != known) {
+            self.set_address(other, self.address(other).displaced());
+        }
+        if let Some(worker) = known {
+            if self.address(worker) != address {
+                self.set_address(worker, address.clone());
+            }
             let former = std::mem::replace(&mut self.member_mut(worker).zone, zone.to_owned());
             if self.is_up(worker) {
                 let tree = Arc::make_mut(&mut self.tree);
@@ -476,9 +501,20 @@ impl Placement {
                 true => Attendance::Joined(self.version),
                 false => Attendance::Introduced,
             },
+            moves: 0,
         };
         self.workers.insert(WorkerId(self.next_worker), member);
         self.next_worker += 1;
+    }
+
+    fn set_address(&mut self, worker: WorkerId, address: Address) {
+        let (version, member) = (self.version, self.member_mut(worker));
+        member.attendance = member.attendance.after_move(version);
+        let former = std::mem::replace(&mut member.address, address.clone());
+        member.moves += 1;
+        let by_address = Arc::make_mut(&mut self.by_address);
+        by_address.remove(&former);
+        by_address.insert(address, worker);
     }
 
     fn member_mut(&mut self, worker: WorkerId) -> &mut Member {

@@ -19,6 +19,10 @@
 //! The price is that a member which returns makes no news while all that are introduced are silent. They may be
 //! alive, and doing without it. To make that rare, none is excused unless most members are introduced and running.
 //!
+//! A member that has moved may be a copy, and its original may still answer an earlier roll. So it is introduced anew, as if it
+//! had returned. When all move together none is left to do that, so it is also enough that over half of the members have heard of the move.
+//! That is wrong only if so many are copies, and all their originals run on without the log.
+//!
 //! All that is about one history. A log that begins an [epoch](crate::Lineage) may have forgotten whom it excused, so
 //! its introduced members are then *in doubt*. But each roll that it has forgotten has over half of the members, and a
 //! worker in the new epoch answers no call from an older one. So the doubt ends once no more than half have yet to
@@ -65,6 +69,8 @@ pub enum Attendance {
     Returned(u64),
     /// It was introduced until this version, with which an epoch began.
     InDoubt(u64),
+    /// It was introduced until this version, with which it moved.
+    Moved(u64),
 }
 
 /// The leader's part in that.
@@ -93,7 +99,7 @@ impl Roll {
             now - began
         };
         let mut next = |Member { address, attendance, .. }: &Member| match *attendance {
-            Attendance::Introduced | Attendance::Returned(_)
+            Attendance::Introduced | Attendance::Returned(_) | Attendance::Moved(_)
                 if may_excuse && reports.silence(address, now) >= SILENCE =>
             {
                 Some(Attendance::Excused)
@@ -102,7 +108,12 @@ impl Roll {
                 Some(Attendance::Returned(placement.version + 1))
             }
             Attendance::Joined(since) if is_known(since) => Some(Attendance::Introduced),
-            Attendance::Returned(since) if is_known(since) || waited(since) >= EXCUSE_LIFETIME => {
+            Attendance::Returned(since) | Attendance::Moved(since)
+                if is_known(since) || waited(since) >= EXCUSE_LIFETIME =>
+            {
+                Some(Attendance::Introduced)
+            }
+            Attendance::Moved(since) if most_have_heard(placement, reports, since) => {
                 Some(Attendance::Introduced)
             }
             Attendance::InDoubt(since)
@@ -136,6 +147,11 @@ fn has_heard(reports: &Reports, worker: &Address, version: u64) -> bool {
     reports.last(worker).is_some_and(|it| it.placement >= version)
 }
 
+fn most_have_heard(placement: &Placement, reports: &Reports, version: u64) -> bool {
+    let heard = placement.workers.values().filter(|it| has_heard(reports, &it.address, version));
+    heard.count() * 2 > placement.workers.len()
+}
+
 /// Whether those that have not heard of `version` are too few to be a roll by themselves. One that has only
 /// joined may be of a later time than that roll, so it does not add to what the roll must be half of.
 /// One that is draining and has not heard is taken to have left, since the log may have forgotten that it did.
@@ -166,6 +182,24 @@ pub(crate) fn heard_by_introduced(
 ) -> impl Iterator<Item = u64> {
     let lively = lively_introduced(placement, reports, now);
     lively.filter_map(|it| Some(reports.last(&it.address)?.placement))
+}
+
+impl Attendance {
+    /// What it becomes when its member moves, with this `version` of the placement.
+    pub(crate) fn after_move(self, version: u64) -> Self {
+        match self {
+            Self::Introduced | Self::Moved(_) => Self::Moved(version),
+            Self::Joined(_) => Self::Joined(version),
+            Self::Returned(_) => Self::Returned(version),
+            Self::InDoubt(_) => Self::InDoubt(version),
+            Self::Excused => Self::Excused,
+        }
+    }
+
+    /// Whether its member is introduced, or can become so with no other's help.
+    pub(crate) fn can_introduce(self) -> bool {
+        matches!(self, Self::Introduced | Self::Moved(_))
+    }
 }
 
 impl Member {
@@ -208,7 +242,7 @@ impl Placement {
     pub(crate) fn begin_epoch(&mut self) {
         self.version += 1;
         for Member { attendance, .. } in self.workers.values_mut() {
-            if matches!(attendance, Attendance::Introduced | Attendance::InDoubt(_)) {
+            if attendance.can_introduce() || matches!(attendance, Attendance::InDoubt(_)) {
                 *attendance = Attendance::InDoubt(self.version);
             }
         }

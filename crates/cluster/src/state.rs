@@ -189,7 +189,7 @@ impl ClusterState {
             }
             Command::Drain(address) => self.placement.check_drain(address),
             Command::Shrink(address) => self.placement.check_shrink(address),
-            Command::Vacate { heir, .. } if self.placement.worker_at(heir).is_some() => {
+            Command::Vacate { heir, .. } if self.placement.worker_located_at(heir).is_some() => {
                 Err(Error::new(SqlState::DUPLICATE_OBJECT, format!("{heir} is a worker")))
             }
             Command::Vacate { old, heir } => self.voters.check_vacate(old, heir),

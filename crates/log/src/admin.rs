@@ -436,11 +436,12 @@ pub async fn drain(endpoint: &Endpoint, voters: &[Address], worker: Address) -> 
 }
 
 fn check_others_are_up(cluster: &Status, worker: &Address) -> Result<()> {
-    let others = || cluster.workers.iter().filter(|it| !it.draining && it.address != *worker);
+    let others =
+        || cluster.workers.iter().filter(|it| !it.draining && it.address.location() != *worker);
     let (up, wanted) =
         (others().filter(|it| it.up).count(), cluster.replicas_wanted / cluster.shards.max(1));
     let would_begin =
-        cluster.workers.iter().any(|it| it.address == *worker && it.up && !it.draining);
+        cluster.workers.iter().any(|it| it.address.location() == *worker && it.up && !it.draining);
     if would_begin && up < wanted && others().count() >= wanted {
         return Err(too_few(format!(
             "without {worker} only {up} workers are up, for {wanted} replicas"
@@ -465,24 +466,30 @@ async fn empty(
     worker: Address,
     how: fn(Address) -> Command,
 ) -> Result<()> {
-    let begin = || command(endpoint, voters, how(worker.clone()));
+    let begin = |member: &Address| command(endpoint, voters, how(member.clone()));
     // The worker that is to take over may have just been started, and be no member yet.
     let deadline = Instant::now() + PATIENCE;
-    while let Err(refusal) = begin().await {
-        if refusal.code != SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE || Instant::now() > deadline {
+    let drained = loop {
+        let cluster = reported_status(endpoint, voters).await.cluster;
+        let mut members = cluster.iter().flat_map(|it| &it.workers).map(|it| &it.address);
+        let member = members.find(|it| it.location() == worker).unwrap_or(&worker);
+        let Err(refusal) = begin(member).await else { break member.clone() };
+        let may_pass =
+            cluster.is_none() || refusal.code == SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
+        if !may_pass || Instant::now() > deadline {
             return Err(refusal);
         }
         sleep(5 * POLL_INTERVAL).await;
-    }
+    };
     let mut moved = Instant::now();
     loop {
         if let Some(cluster) = reported_status(endpoint, voters).await.cluster {
             if cluster.moving_shards > 0 || !cluster.healthy {
                 moved = Instant::now();
             }
-            match cluster.workers.iter().find(|member| member.address == worker) {
+            match cluster.workers.iter().find(|member| member.address.id() == drained.id()) {
                 // It fell silent once it was empty, was removed, and has come back as a new member.
-                Some(member) if !member.draining => drop(begin().await),
+                Some(member) if !member.draining => drop(begin(&member.address).await),
                 Some(member) if member.serving + member.copying > 0 => {
                     if moved.elapsed() > PATIENCE {
                         return Err(too_few(format!(
@@ -490,7 +497,7 @@ async fn empty(
                         )));
                     } else if moved.elapsed() > PATIENCE / 2 {
                         // A shrink now counts only the members that are left.
-                        drop(begin().await);
+                        drop(begin(&member.address).await);
                         sleep(CALL_TIMEOUT).await;
                     }
                 }

@@ -188,7 +188,7 @@ fn about_workers(cluster: &Status) -> Vec<String> {
     }
     if !down.is_empty() {
         advice.push(format!(
-            "Start worker {} with its usual command line, or read its log if it is running. If it is \
+            "Start worker {} on its folder, at any address, or read its log if it is running. If it is \
              gone for good, start a new worker: once weir.give_up_after has passed, its shards are \
              copied to any that lack them.",
             list(&down)

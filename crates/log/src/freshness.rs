@@ -33,6 +33,7 @@ const KEPT: usize = 1024;
 /// an older proof says nothing of such news, whatever the staleness bound. It is no setting, because a
 /// worker that is cut off would not hear of its being lowered.
 pub const SPREAD: Duration = Duration::from_secs(1);
+const _: () = assert!(weir_cluster::DOWN_BEFORE_MOVE.as_millis() >= SPREAD.as_millis());
 
 /// A moment on one node, by both of its clocks.
 #[derive(Clone, Copy, Debug)]

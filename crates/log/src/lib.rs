@@ -21,6 +21,7 @@ mod clock;
 mod disk;
 mod draws;
 mod encoded;
+mod enrolment;
 mod fan_out;
 mod folder_mark;
 mod freshness;
@@ -36,6 +37,7 @@ pub use admin::{
 };
 pub use disk::{FileDisk, LogDisk, SimulatedDisk, create_durable_directory};
 pub use draws::{BlockSize, Drawn};
+pub use enrolment::enrol;
 pub use folder_mark::{FolderMark, MarkFiles};
 pub use protocol::{Parting, Refusal};
 pub use size::{

@@ -139,7 +139,7 @@ impl Connection<'_> {
                     Header::Pong => {
                         caller.note_heard(postcard::from_bytes(&body).unwrap_or_default())
                     }
-                    Header::Seeking { node } if node == server.address.checksum() => {
+                    Header::Seeking { node } if node == server.address().checksum() => {
                         server.consider_offer(&body, caller)
                     }
                     Header::Seeking { .. } => outbox.push(frame::encode(&Header::Elsewhere, &())),

@@ -119,7 +119,6 @@ pub struct Endpoint(Arc<Shared>);
 
 struct Shared {
     host: Host,
-    address: Address,
     server: Arc<Server>,
     /// The uptime until which its epoch is known to be the latest.
     proved_until_micros: AtomicU64,
@@ -141,13 +140,18 @@ impl Endpoint {
     }
 
     fn new(host: Host, address: Address) -> Self {
-        let server = Arc::new(Server::new(host.traffic().clone(), address.clone()));
-        Self(Arc::new(Shared { host, address, server, proved_until_micros: AtomicU64::new(0) }))
+        let server = Arc::new(Server::new(host.traffic().clone(), address));
+        Self(Arc::new(Shared { host, server, proved_until_micros: AtomicU64::new(0) }))
     }
 
     /// The address by which others know this node.
     pub fn address(&self) -> &Address {
-        &self.0.address
+        self.0.server.address()
+    }
+
+    /// Gives a worker the [id](Address::id) that its folder has. Call it once, before anything is served under that.
+    pub fn take_id(&self, id: &str) {
+        self.0.server.identified.set(self.address().with_id(id)).expect("it has no id yet");
     }
 
     /// The machine that this endpoint is on.

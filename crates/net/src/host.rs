@@ -141,12 +141,15 @@ impl Host {
 
     /// Opens a connection.
     pub async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>> {
-        self.0.machine.connect(address).await
+        if address.is_displaced() {
+            return Err(io::Error::other("another node has its address"));
+        }
+        self.0.machine.connect(&address.location()).await
     }
 
     /// Looks a name up ahead of a call, for a caller that will not try again. This may take long.
     pub async fn look_up(&self, address: &Address) {
-        self.0.machine.look_up(address).await;
+        self.0.machine.look_up(&address.location()).await;
     }
 
     /// Microseconds since 1970. No promise may depend on this clock being right.

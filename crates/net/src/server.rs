@@ -51,7 +51,9 @@ pub struct Server {
     pub term: Period,
     /// See [`Endpoint::gather_replies`](crate::Endpoint::gather_replies).
     pub gathers: AtomicBool,
-    pub address: Address,
+    location: Address,
+    /// Set once a worker knows its id.
+    pub identified: OnceLock<Address>,
     /// The bytes that large requests may take while they arrive: those that are free, and all.
     arriving: OnceLock<(Semaphore, u32)>,
 }
@@ -86,7 +88,7 @@ impl Drop for DropHandlers {
 }
 
 impl Server {
-    pub fn new(traffic: Traffic, address: Address) -> Self {
+    pub fn new(traffic: Traffic, location: Address) -> Self {
         Self {
             traffic,
             links: Links::default(),
@@ -97,9 +99,14 @@ impl Server {
             epoch: Period::default(),
             term: Period::default(),
             gathers: AtomicBool::new(false),
-            address,
+            location,
+            identified: OnceLock::new(),
             arriving: OnceLock::new(),
         }
+    }
+
+    pub fn address(&self) -> &Address {
+        self.identified.get().unwrap_or(&self.location)
     }
 
     pub fn limit_arriving(&self, bytes: u64) {
@@ -185,7 +192,7 @@ impl Server {
             && cluster == self.cluster.load(Ordering::Relaxed)
         {
             caller.outbox.pace(&self.pacer);
-            self.links.adopt((&self.address, &peer), caller);
+            self.links.adopt((self.address(), &peer), caller);
         }
     }
 
@@ -202,8 +209,8 @@ impl Server {
             *self.stranger_refused.lock() = Some(Instant::now());
             return refuse(&reason);
         }
-        if node.is_some_and(|node| node != self.address.checksum()) {
-            return refuse(&format!("that address leads to another node, {}", self.address));
+        if node.is_some_and(|node| node != self.address().checksum()) {
+            return refuse(&format!("that address leads to another node, {:?}", self.address()));
         }
         let periods = [(&self.epoch, epoch), (&self.term, term)];
         let periods = periods.map(|(ours, theirs)| theirs.map(|theirs| (ours, theirs)));

@@ -97,6 +97,8 @@ pub enum Bug {
     CutTieShort,
     /// A row that crosses the edge of a window is taken to have the key of its pairs.
     TakeSideForPair,
+    /// A worker takes its location for its id, whoever its store belongs to.
+    TakeLocationForId,
 }
 
 impl Bug {

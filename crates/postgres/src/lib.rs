@@ -31,9 +31,11 @@ mod startup;
 mod statement;
 mod task_pool;
 mod tentative;
+mod unready;
 mod wire;
 
 pub use copy::CopyReader;
+pub use unready::turn_away;
 
 use std::time::Duration;
 

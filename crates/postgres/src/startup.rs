@@ -13,11 +13,11 @@ use crate::frontend::{Fields, violation};
 use crate::login::authenticate;
 use crate::wire::Wire;
 
-const PACKET_BYTES: usize = 10_000;
+pub(crate) const PACKET_BYTES: usize = 10_000;
 const VERSION_3_0: i32 = 3 << 16;
 const CANCEL: i32 = 1234 << 16 | 5678;
-const SSL: i32 = 1234 << 16 | 5679;
-const GSS: i32 = 1234 << 16 | 5680;
+pub(crate) const SSL: i32 = 1234 << 16 | 5679;
+pub(crate) const GSS: i32 = 1234 << 16 | 5680;
 /// The database of a client that names none.
 const DATABASE: &str = "weir";
 

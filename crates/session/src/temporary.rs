@@ -41,6 +41,8 @@ pub(crate) struct Claims {
 pub(crate) struct Claim {
     pub name: Arc<str>,
     maker: WorkerId,
+    /// How often that worker had moved.
+    moves: u32,
     claims: Arc<Claims>,
 }
 
@@ -129,9 +131,10 @@ impl Session {
                 )
             })?;
             let name: Arc<str> = format!("{}{}", prefix_of(me), self.worker.host().random()).into();
-            let claims = self.worker.claims().clone();
+            let (claims, moves) =
+                (self.worker.claims().clone(), head.state.placement.workers[&me].moves);
             claims.names.lock().insert(name.clone());
-            self.settings.set_temporary(Some(Arc::new(Claim { name, maker: me, claims })));
+            self.settings.set_temporary(Some(Arc::new(Claim { name, maker: me, moves, claims })));
         }
         Ok(())
     }
@@ -154,11 +157,13 @@ impl Session {
         Ok(())
     }
 
-    /// Ends the session if it has a schema, and its worker has been removed from the cluster since. Only that lets another
-    /// worker drop the schema, so any catalog that was taken before this succeeds still has it.
+    /// Ends the session if it has a schema, and its worker has been removed from the cluster or has moved since. Only that lets another
+    /// process drop the schema, so any catalog that was taken before this succeeds still has it.
     pub(crate) fn check_temporary_schema(&self) -> Result<()> {
         let Some(claim) = &self.settings.current.temporary else { return Ok(()) };
-        if self.worker.stream().head().state.placement.workers.contains_key(&claim.maker) {
+        let head = self.worker.stream().head();
+        if head.state.placement.workers.get(&claim.maker).is_some_and(|it| it.moves == claim.moves)
+        {
             return Ok(());
         }
         self.interrupt().end(Ending::Now);

@@ -36,6 +36,7 @@ mod large_pages;
 mod layout;
 mod messages;
 mod ordered;
+mod owner;
 mod range;
 mod raw_page;
 mod read;

@@ -36,6 +36,8 @@ enum Record {
     Debts,
     Cursors,
     Inheritance,
+    /// Releases 0.2 and 0.3 neither write nor read it.
+    Worker,
 }
 
 impl Record {
@@ -64,6 +66,11 @@ impl Record {
     }
 }
 
+#[cfg(test)]
+pub fn worker_key() -> Vec<u8> {
+    Record::Worker.key()
+}
+
 /// How far a store has come.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Reached {
@@ -78,6 +85,8 @@ pub struct Reached {
 /// The records as they were last written.
 #[derive(Clone, Default)]
 pub struct Records {
+    /// The [id](crate::owner) of the store's worker.
+    pub worker: Option<String>,
     pub reached: Reached,
     pub state: Arc<ClusterState>,
     pub holdings: BTreeMap<ShardId, Holding>,
@@ -101,7 +110,9 @@ impl Records {
         let mut state: ClusterState = Record::OtherState.read(snapshot)?;
         state.adopt(Record::Catalog.read(snapshot)?);
         state.placement = Record::Placement.read(snapshot)?;
+        let has_worker = snapshot.get(&Record::Worker.key())?.is_some();
         Ok(Some(Self {
+            worker: has_worker.then(|| Record::Worker.read(snapshot)).transpose()?,
             reached: Record::Position.read(snapshot)?,
             state: Arc::new(state),
             holdings: Record::Holdings.read(snapshot)?,
@@ -119,6 +130,7 @@ impl Records {
     /// Adds to `batch` whatever differs from `written`, and makes that the new `written`.
     pub fn update(
         written: &mut Option<Self>,
+        worker: &str,
         reached: Reached,
         state: &Arc<ClusterState>,
         holdings: &BTreeMap<ShardId, Holding>,
@@ -129,6 +141,10 @@ impl Records {
         let old = written.get_or_insert_default();
         if first {
             Record::Format.write(&FORMAT, batch);
+        }
+        if old.worker.as_deref() != Some(worker) {
+            Record::Worker.write(&worker, batch);
+            old.worker = Some(worker.to_owned());
         }
         Record::Position.write(&reached, batch);
         old.reached = reached;

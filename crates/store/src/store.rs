@@ -69,6 +69,10 @@ impl Store {
         Ok(Self { engine, records })
     }
 
+    pub(crate) fn records(&self) -> Option<&Records> {
+        self.records.as_ref()
+    }
+
     /// The position that the disk has reached, and the log's clock and the cluster's state there.
     /// The stream must be started from it.
     pub fn recovered(&self) -> Option<(Position, i64, ClusterState)> {

@@ -99,8 +99,9 @@ struct Parts {
 }
 
 impl Gateway {
-    /// Starts a worker on what `engine` holds. It joins its cluster in the background.
-    pub fn start(
+    /// Starts a worker on what `engine` holds. It joins its cluster in the background. If the engine is empty, it
+    /// first waits for a voter to tell it its id.
+    pub async fn start(
         host: Host,
         endpoint: Endpoint,
         engine: Arc<dyn Engine>,
@@ -118,6 +119,11 @@ impl Gateway {
         } = config;
         let shares = Shares::of(memory_bytes as usize);
         let store = Store::open(engine)?;
+        let address = match store.address_at(endpoint.address())? {
+            Some(address) => address,
+            None => weir_log::enrol(&endpoint, &voters).await,
+        };
+        endpoint.take_id(address.id());
         // The store has a third as much again.
         let (window_bytes, whole_bytes) = (shares.window_bytes, memory_bytes / 3 * 4);
         let following = StreamConfig { voters, zone, window_bytes, memory_bytes: whole_bytes };
@@ -181,6 +187,7 @@ impl Gateway {
     pub fn is_ready(&self) -> bool {
         self.is_fresh()
             && self.stream().head().state.is_verified()
+            && !self.stream().is_kept_out()
             && !self.stream().is_warming()
             && !self.stream().is_cut_off()
             && !self.sessions().is_draining()

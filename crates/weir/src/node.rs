@@ -42,11 +42,13 @@ pub const SET_ASIDE: &str = "set-aside";
 const RUN_AGAIN: &str = "WEIR_RUN_AGAIN";
 /// On Linux, the program that this process runs, even if it has been deleted.
 const OWN_PROGRAM: &str = "/proc/self/exe";
+/// Clients wait this long for a worker that has yet to hear from a voter, and are then told so.
+const START_WAIT: Duration = Duration::from_secs(1);
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Node {
-    /// The node's folder. It may be intact, empty or an old copy.
+    /// The node's folder. It may be intact, empty or an old copy. A worker's may come from another address.
     #[arg(long)]
     pub dir: PathBuf,
     /// Where to listen for other nodes.
@@ -125,7 +127,7 @@ impl Node {
         Ok(if self.voters.all()?.contains(address) { 1 } else { self.limits.threads(1) })
     }
 
-    /// The node's identity. A voter's is spelled as in `--log`, since that is how all others know it.
+    /// Where other nodes reach it. A voter's address is spelled as in `--log`, since that is how all others know it.
     pub fn address(&self) -> Result<Address> {
         let (own, voters) = (self.advertise.as_ref().unwrap_or(&self.listen), self.voters.all()?);
         if voters.contains(own) {
@@ -247,7 +249,14 @@ impl Node {
             threads,
             keeping: forced_keeping()?,
         };
-        let worker = weir_worker::start(host.clone(), endpoint, Arc::new(engine), config);
+        let turn_away = async {
+            tokio::time::sleep(START_WAIT).await;
+            weir_postgres::turn_away(&*sql, &host).await
+        };
+        let worker = tokio::select! {
+            worker = weir_worker::start(host.clone(), endpoint, Arc::new(engine), config) => worker,
+            never = turn_away => never,
+        };
         let worker = worker.context("cannot start the worker")?;
         set_aside::report(host.clone(), worker.stream().clone(), folder.join(""))
             .context("cannot list the folder")?;

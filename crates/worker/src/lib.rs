@@ -25,14 +25,15 @@ use weir_txn::Gateway;
 pub use weir_txn::sessions::{DRAIN_GRACE, DRAIN_SETTLING};
 pub use weir_views::Keeping;
 
-/// Starts a worker on what `engine` holds. It joins its cluster in the background.
-pub fn start(
+/// Starts a worker on what `engine` holds. It joins its cluster in the background. If the engine is empty, it first
+/// waits for a voter to tell it its id.
+pub async fn start(
     host: Host,
     endpoint: Endpoint,
     engine: Arc<dyn Engine>,
     config: Config,
 ) -> Result<Worker, EngineError> {
-    let gateway = Gateway::start(host, endpoint, engine, config, Box::new(system::Tables))?;
+    let gateway = Gateway::start(host, endpoint, engine, config, Box::new(system::Tables)).await?;
     let migrations = Migrations::start(&gateway);
     migrations.learn_from(gateway.views());
     let relief = Relief {

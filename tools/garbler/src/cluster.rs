@@ -182,8 +182,9 @@ async fn start_worker(
     let host = endpoint.host().clone();
     let clients = host.listen(&sql_address(number)).await?;
     let engine = Arc::new(engine.clone());
-    let worker =
-        weir_worker::start(host, endpoint.clone(), engine, config).map_err(io::Error::other)?;
+    let worker = weir_worker::start(host, endpoint.clone(), engine, config)
+        .await
+        .map_err(io::Error::other)?;
     tokio::spawn(weir_postgres::serve(clients, worker.clone(), weir_postgres::MAX_CONNECTIONS));
     Ok(worker)
 }

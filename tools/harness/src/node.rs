@@ -40,6 +40,8 @@ pub struct Node {
     name: String,
     zone: Option<String>,
     place: Place,
+    /// The port for its peers, if it has been relocated.
+    moved_to: Option<Ports>,
     dir: PathBuf,
     command: Command,
     process: Option<Child>,
@@ -84,7 +86,7 @@ impl Node {
         command.args(options.view_memory.iter().flat_map(|size| ["--view-memory", size]));
         command.envs(options.keeping.iter().map(|way| ("WEIR_TEST_KEEPING", way)));
         attach(&mut command, &dir)?;
-        let mut node = Node { name, zone, place, dir, command, process: None };
+        let mut node = Node { name, zone, place, moved_to: None, dir, command, process: None };
         node.start()?;
         Ok(node)
     }
@@ -102,14 +104,30 @@ impl Node {
 
     /// Starts it again, with `word` in place of the one that is `offset` after `beside`.
     fn start_with(&mut self, word: OsString, beside: &str, offset: isize) -> Result<()> {
+        self.replace_word(word, beside, offset)?;
+        self.start()
+    }
+
+    /// Gives a worker that is down a new port for its peers. Its clients find it where they did.
+    pub fn relocate(&mut self) -> Result<()> {
+        self.moved_to = Some(Ports::claim(1)?);
+        self.replace_word(self.listen().to_string().into(), "--listen", 1)
+    }
+
+    /// Gives it back the port that it was launched with.
+    pub fn relocate_back(&mut self) -> Result<()> {
+        self.moved_to = None;
+        self.replace_word(self.listen().to_string().into(), "--listen", 1)
+    }
+
+    fn replace_word(&mut self, word: OsString, beside: &str, offset: isize) -> Result<()> {
         let mut words = vec![self.command.get_program().to_owned()];
         words.extend(self.command.get_args().map(ToOwned::to_owned));
         let at = words.iter().position(|it| it == beside).expect("it was launched with one");
         words[at.wrapping_add_signed(offset)] = word;
         self.command = Command::new(&words[0]);
         self.command.args(&words[1..]);
-        attach(&mut self.command, &self.dir)?;
-        self.start()
+        attach(&mut self.command, &self.dir)
     }
 
     /// Its command line, from `node` on.
@@ -134,7 +152,8 @@ impl Node {
 
     /// Where its peers reach it.
     pub fn listen(&self) -> SocketAddr {
-        self.place.address(0)
+        let first = self.place.address(0);
+        (first.ip(), self.moved_to.as_ref().map_or(first, |it| it.address(0)).port()).into()
     }
 
     /// Where it serves SQL, if it is a worker.

@@ -30,7 +30,7 @@ pub fn await_health(world: &mut World) -> Result<()> {
         let cluster = status.cluster.context("there is no leader")?;
         ensure!(cluster.moving_shards == 0, "shards are still moving: {cluster:#?}");
         let members: BTreeSet<_> = cluster.workers.iter().map(|w| w.address.clone()).collect();
-        let workers: BTreeSet<_> = world.workers().iter().map(|name| name.address()).collect();
+        let workers: BTreeSet<_> = world.workers().iter().map(|&it| world.address_of(it)).collect();
         ensure!(members == workers, "the members are {members:?}, not {workers:?}");
         let unready = world.nodes.iter().find(|(_, node)| !node.is_ready());
         unready.map_or(Ok(()), |(name, _)| Err(anyhow::anyhow!("{name} does not serve")))
@@ -47,12 +47,12 @@ pub fn await_equal_replicas(world: &mut World) -> Result<()> {
         }
         let placement = world.placement().context("no worker runs")?;
         let mut disks = BTreeMap::new();
-        for (name, node) in &world.nodes {
+        for node in world.nodes.values() {
             // Damage that no read has met is not yet known to anyone.
             if let Disk::Store(engine) = &node.disk
                 && !node.disk.is_corrupt()
             {
-                disks.insert(name.address(), shards_on(engine)?);
+                disks.insert(node.address(), shards_on(engine)?);
             }
         }
         let mut all_rows = Rows::new();

@@ -6,6 +6,7 @@
 //! on combinations that an even mix would seldom reach.
 
 mod leases;
+mod moves;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -74,6 +75,9 @@ pub enum Fault {
     DoubleTheShards,
     /// Nor this, which keeps all other faults away.
     DelayCommits,
+    /// Nor the moves of workers, which came later too.
+    MoveWorkers,
+    RunACopy,
 }
 
 pub struct Nemesis {
@@ -86,6 +90,8 @@ pub struct Nemesis {
     forgetful: BTreeSet<Name>,
     /// The last moment at which workers lost data, until the cluster has been healthy since.
     replicas_lost_at: Option<Millis>,
+    /// The last moment at which workers moved, until the log has recorded that.
+    moved_at: Option<Millis>,
     draining: BTreeMap<Name, JoinHandle<()>>,
     /// The voter that is being replaced, or has been, and the operator's command.
     replacing: Option<(Name, JoinHandle<()>)>,
@@ -96,7 +102,7 @@ pub struct Nemesis {
 impl Nemesis {
     /// One that does only the `chosen` faults, or with none chosen, a random selection.
     pub fn new(world: &mut World, chosen: &[Fault]) -> Self {
-        let (all, _) = Fault::value_variants().split_last_chunk::<2>().expect("there are many");
+        let (all, _) = Fault::value_variants().split_last_chunk::<4>().expect("there are many");
         let size = world.random.random_range(2..=all.len());
         let drawn = all
             .choose_multiple(&mut world.random, size)
@@ -109,6 +115,7 @@ impl Nemesis {
             backups: BTreeMap::new(),
             forgetful: BTreeSet::new(),
             replicas_lost_at: None,
+            moved_at: None,
             draining: BTreeMap::new(),
             replacing: None,
             indexes: 0,
@@ -184,6 +191,7 @@ impl Nemesis {
         self.replicas_lost_at.take_if(|at| {
             world.status_since(*at + REPORTS_EXPIRE).is_some_and(|status| status.healthy)
         });
+        self.settle_moves(world);
         self.retire_the_drained(world);
         for (name, node) in world.nodes.iter().filter(|(_, node)| !node.disk.is_corrupt()) {
             if world.random.random_ratio(1, 30) {
@@ -281,6 +289,8 @@ impl Nemesis {
             Fault::OutlastALease => self.outlast_a_lease(world),
             Fault::DelayCommits => self.delay_commits(world),
             Fault::ElectWithoutAWorker => self.elect_without_a_worker(world),
+            Fault::MoveWorkers => self.move_workers(world),
+            Fault::RunACopy => self.run_a_copy(world),
             Fault::Ail => self.ail(world),
             Fault::DoubleTheShards => {
                 let name = worker(world);
@@ -458,6 +468,9 @@ impl Nemesis {
         let old = backups.and_then(|all| all.choose(&mut world.random));
         info!("{name} gets an {} disk", if old.is_some() { "old" } else { "empty" });
         let empty = Disk::empty(name, world.random.random());
+        // The machine may have had another worker's folder then.
+        let id = world.address_of(name).id().to_owned();
+        let old = old.filter(|old| old.worker_id().is_none_or(|theirs| theirs == id));
         let disk = old.map_or(empty, Disk::backup);
         world.node(name).disk = disk;
     }
@@ -512,8 +525,9 @@ impl Nemesis {
         }
         info!("{name} is to be drained");
         let (endpoint, voters) = (world.endpoint.clone(), world.shape.voter_addresses());
+        let location = world.address_of(name).location();
         let drain = world.outside.spawn(async move {
-            while weir_log::drain(&endpoint, &voters, name.address()).await.is_err() {}
+            while weir_log::drain(&endpoint, &voters, location.clone()).await.is_err() {}
         });
         self.draining.insert(name, drain);
     }
@@ -563,12 +577,15 @@ impl Nemesis {
     fn may_lose(&mut self, world: &World, workers: &[Name]) -> bool {
         // A worker that has only just started knows of no shard, and so would allow anything.
         let Some(placement) = world.placement().filter(|p| p.is_placed()) else { return false };
-        let doomed: Vec<_> =
-            workers.iter().filter_map(|name| placement.worker_at(&name.address())).collect();
+        let doomed: Vec<_> = workers
+            .iter()
+            .filter_map(|&name| placement.worker_at(&world.address_of(name)))
+            .collect();
         let survivable = placement.shards().all(|(_, replicas)| {
             replicas.iter().filter(|replica| doomed.contains(&replica.worker)).count() <= 1
         });
-        let allowed = survivable && self.replicas_lost_at.is_none();
+        // An empty folder takes a member's place only at the address that the log has.
+        let allowed = survivable && self.replicas_lost_at.is_none() && self.moved_at.is_none();
         if allowed {
             self.replicas_lost_at = Some(world.now());
         }
@@ -577,10 +594,13 @@ impl Nemesis {
 
     /// Whether enough members would stay if `name` went for good.
     fn can_spare(&self, world: &World, name: Name) -> bool {
-        let Some(placement) = world.placement() else { return false };
+        let Some(placement) = world.placement().filter(|_| self.moved_at.is_none()) else {
+            return false;
+        };
         let mut staying = world.workers();
         staying.retain(|name| {
-            !self.draining.contains_key(name) && placement.worker_at(&name.address()).is_some()
+            !self.draining.contains_key(name)
+                && placement.worker_at(&world.address_of(*name)).is_some()
         });
         staying.contains(&name) && staying.len() > MIN_WORKERS
     }
@@ -603,7 +623,7 @@ fn worker(world: &mut World) -> Name {
     let any = one_of(&mut world.random, &workers);
     let top = world.placement().and_then(|placement| {
         let top = placement.address(*placement.up_workers().first()?);
-        workers.iter().copied().find(|name| name.address() == *top)
+        workers.iter().copied().find(|&name| world.address_of(name) == *top)
     });
     top.filter(|_| world.random.random_ratio(1, 5)).unwrap_or(any)
 }

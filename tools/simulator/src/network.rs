@@ -34,9 +34,14 @@ pub enum Name {
 }
 
 impl Name {
-    /// Where other nodes reach it.
+    /// Where other nodes reach it, unless it has moved.
     pub fn address(self) -> Address {
-        format!("{self}:7000").into()
+        self.location(0)
+    }
+
+    /// One of the locations that only this machine takes at first.
+    pub fn location(self, port: u16) -> Address {
+        format!("{self}:{}", 7000 + port).into()
     }
 
     /// Where SQL clients reach it.

@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 use tokio::task::JoinHandle;
 use weir_cluster::{Command, CommitRequest, Setting};
 use weir_log::{FolderMark, MarkFiles, SimulatedDisk, Voter};
-use weir_net::{Endpoint, Host};
-use weir_store::{Engine, MemoryEngine};
+use weir_net::{Address, Endpoint, Host};
+use weir_store::{Engine, MemoryEngine, Store};
 use weir_types::Error;
 use weir_worker::{Config, Worker};
 
@@ -37,6 +37,13 @@ impl Disk {
         }
     }
 
+    /// The id that a worker would find here after a crash.
+    pub fn worker_id(&self) -> Option<String> {
+        let Disk::Store(engine) = self else { return None };
+        let store = Store::open(Arc::new(engine.copy_of_disk())).ok()?;
+        store.recorded_id().map(str::to_owned)
+    }
+
     pub fn is_corrupt(&self) -> bool {
         matches!(self, Disk::Store(engine) if engine.snapshot().get(b"any row").is_err())
     }
@@ -59,6 +66,8 @@ pub struct Node {
     network: Network,
     pub quirks: Arc<Quirks>,
     pub disk: Disk,
+    /// Its location, with the id that it had when it last stopped.
+    pub last_address: Address,
     life: Option<Life>,
     pub paused: bool,
 }
@@ -67,7 +76,19 @@ impl Node {
     /// A machine with an empty disk, on which nothing runs yet.
     pub fn new(name: Name, network: &Network, quirks: Quirks, seed: u64) -> Self {
         let (network, quirks, disk) = (network.clone(), Arc::new(quirks), Disk::empty(name, seed));
-        Self { name, network, quirks, disk, life: None, paused: false }
+        Self {
+            name,
+            network,
+            quirks,
+            disk,
+            last_address: name.address(),
+            life: None,
+            paused: false,
+        }
+    }
+
+    pub fn address(&self) -> Address {
+        self.worker().map_or(&self.last_address, |it| it.endpoint().address()).clone()
     }
 
     pub fn is_running(&self) -> bool {
@@ -78,7 +99,8 @@ impl Node {
         assert!(!self.is_running());
         self.network.power_on(self.name);
         let process = Process::new(self.name, &self.network, &self.quirks, seed);
-        let started = boot(self.name, process.host().clone(), self.disk.clone(), shape.clone());
+        let (host, location) = (process.host().clone(), self.last_address.location());
+        let started = boot(self.name, location, host, self.disk.clone(), shape.clone());
         let role = Arc::new(OnceLock::new());
         let slot = role.clone();
         process.spawn(async move { _ = slot.set(started.await.expect("the node starts")) });
@@ -87,6 +109,7 @@ impl Node {
 
     /// Ends the process. What it had not synced is lost.
     pub fn kill(&mut self) {
+        self.last_address = self.address();
         self.network.kill(self.name);
         (self.life, self.paused) = (None, false);
         if let Disk::Store(engine) = &self.disk {
@@ -199,8 +222,14 @@ impl Node {
 }
 
 /// What `weir node` does, less the flags and the files.
-async fn boot(name: Name, host: Host, disk: Disk, shape: Shape) -> anyhow::Result<Role> {
-    let endpoint = Endpoint::bind(host.clone(), &name.address(), name.address()).await?;
+async fn boot(
+    name: Name,
+    location: Address,
+    host: Host,
+    disk: Disk,
+    shape: Shape,
+) -> anyhow::Result<Role> {
+    let endpoint = Endpoint::bind(host.clone(), &location, location.clone()).await?;
     let mut voters = shape.voter_addresses();
     match disk {
         Disk::Log(disk) => {
@@ -225,7 +254,8 @@ async fn boot(name: Name, host: Host, disk: Disk, shape: Shape) -> anyhow::Resul
             // Every disk passes for the original, and no worker stops cleanly.
             let mark = FolderMark::open_in(MarkFiles::simulated(), true)?;
             mark.serve(&endpoint);
-            let worker = weir_worker::start(host.clone(), endpoint, Arc::new(engine), config)?;
+            let worker =
+                weir_worker::start(host.clone(), endpoint, Arc::new(engine), config).await?;
             tokio::spawn(mark.follow(host, worker.stream().clone()));
             tokio::spawn(weir_postgres::serve(sql, worker.clone(), weir_postgres::MAX_CONNECTIONS));
             Ok(Role::Worker(worker))

@@ -10,7 +10,7 @@ use crate::sql;
 use crate::world::World;
 
 /// Every store flushes within this time.
-const FLUSHING: Millis = 16_000;
+pub const FLUSHING: Millis = 16_000;
 const ROWS: usize = 50;
 
 /// Adds rows whose `n` is `batch`.
@@ -45,7 +45,7 @@ fn waiting_for(world: &World, worker: Name) -> Vec<Name> {
         let own =
             problems.iter().filter(|it| it.starts_with(&format!("voter {} ", voter.address())));
         let mut silent = own.filter_map(|it| Some(it.split_once(" silent: ")?.1));
-        silent.any(|silent| silent.contains(&worker.address().to_string()))
+        silent.any(|silent| silent.contains(world.address_of(worker).as_str()))
     };
     world.voters().into_iter().filter(waits).collect()
 }
@@ -62,7 +62,7 @@ pub fn replace_the_awaited(world: &mut World) {
             node.is_recovering_voter() && voters.iter().any(|it| it.address == name.address())
         });
         let placement = &world.newest_placement;
-        let may_be_furthest = placement.worker_at(&worker.address()).is_some_and(|id| {
+        let may_be_furthest = placement.worker_at(&world.address_of(worker)).is_some_and(|id| {
             let member = &placement.workers[&id];
             placement.shards_of(id).next().is_some() || (member.up && !member.draining)
         });

@@ -3,6 +3,7 @@
 mod commits;
 mod damage;
 mod following;
+mod moves;
 mod outages;
 mod precedence;
 mod silent_holder;
@@ -161,6 +162,16 @@ pub enum Scene {
     DeafLeader,
     /// With the leader dead, a follower's disk slow and a dozen clients sending DDL, a small migration ends soon.
     MigrationsOnASlowLog,
+    /// Every worker moves, and crashes and moves again before its store is flushed. Each keeps its shards.
+    WorkersMoveAndReturn,
+    /// Workers swap addresses, and empty folders are started at addresses that members have taken or left.
+    WorkersSwapAddresses,
+    /// Every worker moves while the voters are down, which return on intact, old and empty disks.
+    WorkersMoveWithoutTheLog,
+    /// A copy of a folder is kept out while its original runs, and then takes its place but not its locks.
+    CopyBesideOriginal,
+    /// Nor does it change the schema while its original may be serving without the log.
+    ChangeThroughCopy,
 }
 
 impl Scene {
@@ -256,6 +267,11 @@ impl Scene {
             Scene::StagedRowsOutlastTheLog => crate::rollback::staged_rows_outlast_the_log(world),
             Scene::DivergedWorker => crate::rollback::diverged_worker(world),
             Scene::RewriteBesideLoads => damage::rewrite_beside_loads(world),
+            Scene::WorkersMoveAndReturn => moves::there_and_back(world),
+            Scene::WorkersSwapAddresses => moves::swaps(world),
+            Scene::WorkersMoveWithoutTheLog => moves::without_the_log(world),
+            Scene::CopyBesideOriginal => moves::copy_beside_original(world),
+            Scene::ChangeThroughCopy => outages::through_copy(world),
             Scene::DeafLeader => deaf_leader(world),
             Scene::MigrationsOnASlowLog => slow_log::migrations(world),
         }

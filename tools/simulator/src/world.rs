@@ -12,11 +12,11 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::task::JoinHandle;
 use weir_cluster::Placement;
 use weir_log::LogStatus;
-use weir_net::Endpoint;
+use weir_net::{Address, Endpoint};
 
 use crate::editions::Editions;
 use crate::network::{Millis, Name, Network};
-use crate::node::Node;
+use crate::node::{Disk, Node};
 use crate::process::{PANICKED, Process, Quirks};
 use crate::shape::Shape;
 
@@ -47,6 +47,8 @@ pub struct World {
     /// The newest placement that any worker has ever had, even one that has since forgotten it.
     pub newest_placement: Arc<Placement>,
     workers_added: usize,
+    /// The workers that have gone for good, each with its last address.
+    removed: BTreeMap<Name, Address>,
     /// The latest `weir status`, and when it was asked for.
     status: Rc<RefCell<Option<(Millis, LogStatus)>>>,
 }
@@ -73,6 +75,7 @@ impl World {
             editions,
             newest_placement: Arc::default(),
             workers_added: 0,
+            removed: BTreeMap::new(),
             status,
         };
         (0..world.shape.voters).for_each(|number| world.add(Name::Voter(number)));
@@ -103,6 +106,47 @@ impl World {
         name
     }
 
+    /// Adds a machine, and starts a worker there on `disk`.
+    pub fn add_worker_on(&mut self, disk: Disk) -> Name {
+        let name = self.add_worker();
+        self.node(name).kill();
+        self.node(name).disk = disk;
+        self.start(name);
+        name
+    }
+
+    /// The address that a worker has, or last had.
+    pub fn address_of(&self, name: Name) -> Address {
+        self.nodes.get(&name).map_or_else(|| self.removed[&name].clone(), Node::address)
+    }
+
+    /// Has a worker that is down start at `location`, unless another has that.
+    pub fn relocate(&mut self, name: Name, location: Address) {
+        if self.nodes.values().all(|node| node.address().location() != location) {
+            tracing::info!("{name} moves to {location}");
+            let address = &mut self.node(name).last_address;
+            *address = location.with_id(address.id());
+        }
+    }
+
+    /// Has two workers that are down start at each other's locations.
+    pub fn swap_locations(&mut self, a: Name, b: Name) {
+        let [of_a, of_b] = [a, b].map(|name| self.address_of(name));
+        tracing::info!("{a} moves to {of_b}, and {b} to {of_a}");
+        self.node(a).last_address = of_b.with_id(of_a.id());
+        self.node(b).last_address = of_a.with_id(of_b.id());
+    }
+
+    /// Has two workers that are down start on each other's folders, and so perhaps in each other's zones.
+    pub fn swap_folders(&mut self, a: Name, b: Name) {
+        tracing::info!("{a} and {b} swap their folders");
+        let [of_a, of_b] = [a, b].map(|it| (self.address_of(it), self.nodes[&it].disk.clone()));
+        for (name, (address, disk)) in [(a, of_b), (b, of_a)] {
+            let node = self.node(name);
+            (node.last_address, node.disk) = (node.last_address.with_id(address.id()), disk);
+        }
+    }
+
     pub fn add(&mut self, name: Name) {
         let quirks = Quirks {
             skew_ms: self.random.random_range(-2000..=2000).into(),
@@ -111,21 +155,21 @@ impl World {
             blocking_ms: self.shape.max_blocking.into(),
             is_hung: false.into(),
         };
-        self.nodes.insert(name, Node::new(name, &self.network, quirks, self.random.random()));
+        let mut node = Node::new(name, &self.network, quirks, self.random.random());
+        node.last_address = self.removed.remove(&name).unwrap_or(node.last_address);
+        self.nodes.insert(name, node);
         self.start(name);
     }
 
     /// Takes a worker away for good.
     pub fn remove_worker(&mut self, name: Name) -> Node {
         self.roster.borrow_mut().retain(|&number| Name::Worker(number) != name);
+        self.removed.insert(name, self.address_of(name));
         self.nodes.remove(&name).expect("the worker exists")
     }
 
     pub fn removed_workers(&self) -> Vec<Name> {
-        (0..self.workers_added)
-            .map(Name::Worker)
-            .filter(|it| !self.nodes.contains_key(it))
-            .collect()
+        self.removed.keys().copied().collect()
     }
 
     /// Starts an empty worker at the address of one that was removed.

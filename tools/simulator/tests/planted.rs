@@ -110,6 +110,16 @@ fn skipping_the_check_of_ranges() {
     is_caught(Bug::SkipCheckOfRanges, "step-a-clock --only-contests", &[Unserializable]);
 }
 
+/// A folder that is a new member at each address comes to count as two replicas, and the rows are lost or out of reach.
+#[test]
+fn taking_the_location_for_the_id() {
+    let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
+    simulate.args(["0", "--log", "off", "--scene", "workers-move-and-return"]);
+    simulate.env("WEIR_PLANTED_BUG", format!("{:?}", Bug::TakeLocationForId));
+    let complaint = String::from_utf8(simulate.output().unwrap().stderr).unwrap();
+    assert!(complaint.contains("no replica of a shard"), "{complaint}");
+}
+
 /// Each step of following the stream has a bug that makes some kept key differ from its query.
 #[test]
 fn following_wrongly() {

@@ -51,6 +51,22 @@ fn a_sample_passes_with_nodes_that_are_half_alive() {
 }
 
 #[test]
+fn a_folder_is_one_replica_wherever_it_is_started() {
+    for scene in [
+        "workers-move-and-return",
+        "workers-swap-addresses",
+        "workers-move-without-the-log",
+        "copy-beside-original",
+        "change-through-copy",
+    ] {
+        simulate(&["0..2", "--scene", scene]);
+    }
+    let faults = "move-workers,run-a-copy,crash,lose-all-power,isolate,swap-a-workers-disk,\
+                  add-a-worker,drain-a-worker,build-an-index";
+    simulate(&["0..4", "--faults", faults]);
+}
+
+#[test]
 fn a_sample_of_the_migration_drills_passes() {
     simulate(&["--drill", "0..55"]);
     // In these, a backfill once stayed at its least share.

@@ -1,6 +1,7 @@
 //! The controller and the placement, driven through pretend workers.
 
 mod copies;
+mod moves;
 mod properties;
 mod rig;
 mod roll;

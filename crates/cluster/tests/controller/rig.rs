@@ -14,7 +14,7 @@ const TICK: Duration = Duration::from_millis(100);
 const COPY_TICKS: u32 = 3;
 const FLUSH_TICKS: u64 = 10;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Worker {
     zone: String,
     pub silent: bool,
@@ -237,8 +237,10 @@ impl Worker {
             self.progress.saved.sort();
         }
         self.progress.shard_count = count;
-        let assigned =
-            placement.worker_at(address).into_iter().flat_map(|me| placement.shards_of(me));
+        let assigned = placement
+            .worker_with_id(address.id())
+            .into_iter()
+            .flat_map(|me| placement.shards_of(me));
         let left =
             |shard| self.copies.get(&shard).map_or(COPY_TICKS, |left| left.saturating_sub(1));
         self.copies = assigned.map(|shard| (shard, left(shard))).collect();

@@ -461,6 +461,13 @@ impl Stream {
         self.0.news.lock().own.connectivity == Connectivity::CutOff
     }
 
+    /// Whether the member with this worker's id is at another address, so that this process is none.
+    pub fn is_kept_out(&self) -> bool {
+        let (head, address) = (self.head(), self.0.endpoint.address());
+        let placement = &head.state.placement;
+        placement.worker_with_id(address.id()) != placement.worker_at(address)
+    }
+
     /// Whether this worker has entries that the log has lost. If so, it serves nothing.
     pub fn parting(&self) -> Option<Parting> {
         *self.0.parting.borrow()

@@ -192,7 +192,10 @@ impl Shared {
             self.endpoint.note_load(busy, placement.up_workers().len().saturating_sub(1));
             let applied = news.own.progress.applied.min(news.views_applied);
             let (report, has_locks) = (Report::clone(&news.own), self.locks.has_any());
-            beats.push(Beat { report, received, applied, busy, has_locks });
+            // A leader of release 0.3 would take a moved folder for a second replica.
+            if !report.address.has_moved() || head.state.lets_workers_move() {
+                beats.push(Beat { report, received, applied, busy, has_locks });
+            }
         }
         beats
     }

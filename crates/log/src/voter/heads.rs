@@ -120,7 +120,7 @@ impl Heads {
 
     /// Whether a blank voter may found a cluster of so many `workers`. If they have one, that would shut them all out.
     pub fn allow_founding(&mut self, workers: usize, now: Instant) -> bool {
-        !self.show_a_cluster(now) && (self.latest.len() >= workers || !self.has_just_started(now))
+        !self.show_a_cluster(now) && (self.speakers() >= workers || !self.has_just_started(now))
     }
 
     pub(super) fn hear(&mut self, head: CompareHead, now: Instant) {
@@ -131,7 +131,25 @@ impl Heads {
     }
 
     pub(super) fn has_spoken(&self, worker: &Address) -> bool {
-        self.latest.contains_key(worker)
+        self.speaker_for(worker).is_some()
+    }
+
+    /// The addresses at which to call the members of `placement` that are awaited.
+    pub(super) fn whereabouts(&self, placement: &Placement) -> Vec<Address> {
+        placement.awaited().map(|it| self.speaker_for(it).unwrap_or(it).clone()).collect()
+    }
+
+    /// Where the folder of `member` speaks from, or else an empty one that has its location. No move is recorded without a leader.
+    fn speaker_for(&self, member: &Address) -> Option<&Address> {
+        let mut empty = self.latest.iter().filter(|(_, (head, _))| head.shards == 0);
+        (self.latest.get_key_value(member).map(|(speaker, _)| speaker))
+            .or_else(|| self.latest.keys().find(|it| it.id() == member.id()))
+            .or_else(|| Some(empty.find(|(it, _)| it.as_str() == member.as_str())?.0))
+    }
+
+    /// How many workers speak. Copies of one folder count once.
+    fn speakers(&self) -> usize {
+        BTreeSet::from_iter(self.latest.keys().map(Address::id)).len()
     }
 
     /// The worker that a log which ends at `last` would go on from, if it were forced now.
@@ -163,8 +181,9 @@ impl Heads {
         self.heard_since.filter(|&since| now - since >= LISTENING)?;
         let heads = || self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
         let (ahead, shards) = (self.ahead_of(last), heads().map(|head| head.shards).max()?);
+        let speakers = self.speakers();
         let is_stranded = !ahead.is_empty()
-            && heads().all(|it| is_saved(it) && (is_forced || it.members <= self.latest.len()))
+            && heads().all(|it| is_saved(it) && (is_forced || it.members <= speakers))
             && furthest_whole(&ahead, shards).is_none()
             && !self.are_served_from(self.cut, has, shards);
         is_stranded.then(|| heads().map(|head| head.address.clone()).collect())
@@ -217,7 +236,8 @@ impl Heads {
         if shards == 0 && !self.was_blank && self.has_just_started(now) {
             return Err("its log has no shards yet, but the workers may know better".into());
         }
-        let is_whole_roll = heads().all(|head| head.members <= self.latest.len());
+        let speakers = self.speakers();
+        let is_whole_roll = heads().all(|head| head.members <= speakers);
         // With no shards anywhere the cluster is new: it has waited above, or in `allow_founding`.
         let has_listened = listened >= LISTENING || (shards == 0 && is_whole_roll);
 
@@ -238,7 +258,7 @@ impl Heads {
                 (lost.head.position.0, best.is_some() || is_served_from(self.cut));
             if !has_fallback || self.may_lose < Some(position) {
                 let shortfall = Shortfall { worker: lost.address.clone(), position, has_fallback };
-                let obstacle = match lost.members > self.latest.len() {
+                let obstacle = match lost.members > speakers {
                     true => format!("{NEEDS_WORKERS}: {shortfall}"),
                     false => shortfall.to_string(),
                 };
@@ -336,9 +356,10 @@ impl Heads {
         let start = self.choose((Stamp::default(), &Placement::default()), |_| false, now);
         self.is_stuck = false;
         let Ok(Start::HeadOf(worker, head)) = start else { return None };
-        let with_shards = self.latest.values().filter(|(head, _)| head.shards > 0).count();
+        let with_shards = self.latest.iter().filter(|(_, (head, _))| head.shards > 0);
+        let with_shards = BTreeSet::from_iter(with_shards.map(|(it, _)| it.id())).len();
         let members = self.latest[&worker].0.members;
-        let all_spoke = with_shards * 2 > members && self.latest.len() >= members;
+        let all_spoke = with_shards * 2 > members && self.speakers() >= members;
         (is_forced || all_spoke).then_some((worker, head))
     }
 }

@@ -55,7 +55,8 @@ impl Shared {
         if self.heads.lock().is_forced || self.has_sound_folders().await {
             return Ok(());
         }
-        let members = start.state.placement.awaited().filter(|_| start.state.placement.is_placed());
+        let members = self.heads.lock().whereabouts(&start.state.placement);
+        let members = members.iter().filter(|_| start.state.placement.is_placed());
         let contacts = join_all(members.map(|worker| self.last_contact_of(worker))).await;
         let contacts = contacts.into_iter().collect::<Result<Vec<_>, _>>()?;
         match judge(stamp(start.id), start.time, &contacts) {

@@ -24,7 +24,8 @@ pub const LATER_WORKERS: &str = "workers that joined later may have rows that it
 impl Shared {
     /// Checks that the members of `placement`, which have spoken, are all the workers that there are.
     pub(super) async fn rule_out_later_workers(&self, placement: &Placement) -> Result<(), String> {
-        let members = join_all(placement.awaited().map(|worker| self.provenance_of(worker))).await;
+        let members = self.heads.lock().whereabouts(placement);
+        let members = join_all(members.iter().map(|worker| self.provenance_of(worker))).await;
         let is_original = self.mark.provenance().is_original;
         let heads = &mut *self.heads.lock();
         // A member that has been forced past vouches for nothing.

@@ -69,7 +69,10 @@ impl Shared {
         let Ok(head) = self.copy_head(&leaps.source, leaps.to).await else { return };
         let placement = &head.state.placement;
         let keeps = |worker: &Address, shard| {
-            placement.replicas(shard).iter().any(|it| placement.address(it.worker) == worker)
+            placement
+                .replicas(shard)
+                .iter()
+                .any(|it| placement.address(it.worker).id() == worker.id())
         };
         if !leaps.leave_every_shard(keeps) {
             return;

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use weir_cluster::{Roster, Status};
+use weir_cluster::{Placement, Roster, Status};
 use weir_net::{Address, Request};
 use weir_types::Position;
 
 use super::Shared;
 use super::types::{Checkpoint, LogId, Vote};
+use crate::enrolment::Enrol;
 use crate::reach::{Unreached, unreached};
 
 /// A failure to relay counts for this long. Workers try each voter in turn, well within it.
@@ -96,6 +97,9 @@ impl Shared {
     pub(super) fn serve_standing(self: &Arc<Self>) {
         self.serve(|voter, Inquire| async move { voter.standing() });
         self.serve(|voter, Inspect| async move { voter.leadership()?.status() });
+        self.serve(|voter, request: Enrol| async move {
+            Some(request.answer(voter.newest_placement().await?, voter.host.random()))
+        });
         self.serve(|voter, Unreached| async move {
             unreached(&voter.endpoint, voter.standing().voters.seats()).await
         });
@@ -115,6 +119,16 @@ impl Shared {
                 voter.storage.start_from(&Checkpoint::founding(cluster, voter.listed.clone()));
             }
         });
+    }
+
+    /// The placement as far as this voter knows, unless it cannot read its log.
+    async fn newest_placement(&self) -> Option<Arc<Placement>> {
+        let is_blank = self.storage.contents().base.is_none();
+        match self.member.get() {
+            Some(member) => Some(member.ledger.applied().state.placement.clone()),
+            None if is_blank => Some(Arc::default()),
+            None => Some(self.end_of_log().await?.state.placement.clone()),
+        }
     }
 
     pub(super) fn is_forced(&self) -> bool {

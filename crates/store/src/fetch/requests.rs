@@ -77,12 +77,14 @@ impl Fetch<'_> {
                 chooser.former(&then.placement, &lookup.target, &round.tried)
             };
             if let Some(worker) = worker.or_else(former) {
-                let new = || Lane {
-                    address: placement.address(worker).clone(),
-                    queue: VecDeque::new(),
-                    busy: 0,
-                };
-                self.lanes.entry(worker).or_insert_with(new).queue.push_back(token);
+                let address = placement.address(worker);
+                let new = || Lane { address: address.clone(), queue: VecDeque::new(), busy: 0 };
+                let lane = self.lanes.entry(worker).or_insert_with(new);
+                // The worker may have moved while this call was waiting for it.
+                if lane.address != *address {
+                    lane.address = address.clone();
+                }
+                lane.queue.push_back(token);
             } else if round.too_large {
                 return Err(too_large());
             } else if round.forgotten

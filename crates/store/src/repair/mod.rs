@@ -190,5 +190,5 @@ pub fn peers(replica: &Replica, shard: ShardId) -> Vec<Address> {
     replicas
         .sort_by_cached_key(|r| (!(r.serving && placement.is_up(r.worker)), replica.host.random()));
     let addresses = replicas.iter().map(|r| placement.address(r.worker).clone());
-    addresses.filter(|address| address != replica.endpoint.address()).collect()
+    addresses.filter(|address| address.id() != replica.endpoint.address().id()).collect()
 }

@@ -87,7 +87,7 @@ impl Writer {
         address: Address,
         written: Option<Records>,
     ) -> Self {
-        let Records { reached, state, holdings, debts, inheritance, cursors } =
+        let Records { reached, state, holdings, debts, inheritance, cursors, .. } =
             written.clone().unwrap_or_default();
         let Reached { position, time, quiet_entries } = reached;
         let writer = Self {
@@ -319,14 +319,14 @@ impl Writer {
     }
 
     fn assigned(&self, state: &ClusterState) -> BTreeSet<ShardId> {
-        let me = state.placement.worker_at(&self.address);
+        let me = state.placement.worker_with_id(self.address.id());
         me.into_iter().flat_map(|me| state.placement.shards_of(me)).collect()
     }
 
     /// Takes on the shards that have come here, drops those that have gone, and tells if any did.
     fn follow_placement(&mut self, old: &ClusterState, batch: &mut Batch) -> bool {
         let (before, after) = (self.assigned(old), self.assigned(&self.state));
-        // Only a move drops a shard: a node started under a wrong address must not empty itself.
+        // Only an entry that takes a shard from this store's id drops it, and only once other stores have saved it.
         for &shard in before.difference(&after) {
             self.holdings.remove(shard);
             self.written_keys.begin_era(self.position);
@@ -363,6 +363,7 @@ impl Writer {
             let Self { position, time, quiet_entries, .. } = *self;
             Records::update(
                 &mut self.written,
+                self.address.id(),
                 Reached { position, time, quiet_entries },
                 &self.state,
                 self.holdings.all(),

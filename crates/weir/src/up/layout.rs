@@ -1,6 +1,6 @@
 //! Which nodes a local cluster has, and on which ports.
 //!
-//! A node is known by its address, so the layout is kept in the cluster's folder, and a cluster that is
+//! A voter is known by its address, so the layout is kept in the cluster's folder, and a cluster that is
 //! resumed has the same one, or the same with more workers.
 
 use std::io::ErrorKind;

@@ -8,7 +8,7 @@ use super::{execute, expect_refusal};
 use crate::convergence::await_health;
 use crate::network::Name;
 use crate::node::Disk;
-use crate::rollback::{back_up, force_past, restore};
+use crate::rollback::{FLUSHING, back_up, force_past, restore};
 use crate::sql;
 use crate::world::World;
 
@@ -62,6 +62,25 @@ pub fn with_one_away(world: &mut World) -> Result<String> {
     world.node(Name::Worker(3)).kill();
     expect_refusal(world, 1, &read(1))?;
     Ok("three workers of four served".to_owned())
+}
+
+pub fn through_copy(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    world.run_for(FLUSHING);
+    let disk = world.nodes[&Name::Worker(0)].disk.backup();
+    let copy = world.add_worker_on(disk);
+    // To the first four, this is an outage of the voters.
+    keep_with_the_log(world, &[4]);
+    world.run_for(5000);
+    let has_moved = world.newest_placement.worker_at(&world.address_of(copy)).is_some();
+    ensure!(has_moved, "the copy is no member");
+    expect_refusal(world, 4, &define(2))?;
+    execute(world, 0, &read(1))?;
+
+    keep_with_the_log(world, &[3, 4]);
+    world.until(500, |world| execute(world, 4, &define(2)))?;
+    expect_refusal(world, 0, &read(2))?;
+    Ok("the copy changed the schema only once another worker had heard of it".to_owned())
 }
 
 pub fn through_returning_worker(world: &mut World) -> Result<String> {

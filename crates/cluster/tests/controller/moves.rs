@@ -1,0 +1,91 @@
+//! Workers that report from other addresses than their members have.
+
+use weir_cluster::{Command, EXCUSE_LIFETIME, WorkerId};
+use weir_format::Version;
+use weir_net::Address;
+
+use crate::NOTHING;
+use crate::rig::{Rig, address};
+
+fn cluster(workers: usize, format: u32) -> Rig {
+    let mut rig = Rig::new(&vec!["a"; workers]);
+    rig.commit(&Command::RaiseFormat { base: rig.placement().version, to: Version(format) });
+    rig
+}
+
+/// The address of the folder of worker `number`, at `location`.
+fn at(location: &str, number: usize) -> Address {
+    Address::from(location).with_id(address(number).id())
+}
+
+/// Starts the folder of worker `number` at another address, and leaves that worker running.
+fn copy(rig: &mut Rig, number: usize, to: Address) {
+    let copy = rig.worker(number).clone();
+    rig.workers.insert(to, copy);
+}
+
+fn members(rig: &Rig) -> Vec<String> {
+    rig.placement().workers.values().map(|it| format!("{:?}", it.address)).collect()
+}
+
+#[test]
+fn a_member_moves_once_it_has_been_down_for_a_second_and_keeps_all_that_it_had() {
+    let mut rig = cluster(4, 4);
+    let shards = Vec::from_iter(rig.placement().shards_of(WorkerId(0)));
+    for number in 0..4 {
+        copy(&mut rig, number, at(&format!("new{number}"), number));
+        rig.worker(number).silent = true;
+    }
+    rig.run_ms(2500);
+    assert_eq!(rig.transcript(), ["w0 is down", "w1 is down", "w2 is down", "w3 is down"]);
+    rig.settle();
+    assert_eq!(members(&rig), ["w0@new0", "w1@new1", "w2@new2", "w3@new3"]);
+    assert!(rig.placement().shards_of(WorkerId(0)).eq(shards));
+    assert_eq!((rig.copies_made, rig.state.roll_lifetime()), (0, EXCUSE_LIFETIME));
+}
+
+#[test]
+fn copies_wait_while_their_original_runs_and_then_the_furthest_is_let_in() {
+    let mut rig = cluster(3, 4);
+    ["behind", "level"].into_iter().for_each(|location| copy(&mut rig, 0, at(location, 0)));
+    rig.workers.get_mut(&at("behind", 0)).unwrap().stuck = true;
+    rig.run_ms(120_000);
+    assert_eq!(rig.transcript(), NOTHING);
+    assert_eq!((rig.status().healthy, rig.status().warnings.len()), (true, 2));
+
+    rig.worker(0).silent = true;
+    rig.settle();
+    rig.worker(0).silent = false;
+    rig.run_ms(120_000);
+    assert_eq!(members(&rig), ["w0@level", "w1", "w2"]);
+}
+
+#[test]
+fn no_two_members_have_one_location_and_an_empty_folder_takes_no_id_from_elsewhere() {
+    let mut rig = cluster(3, 4);
+    copy(&mut rig, 0, at("w1", 0));
+    rig.worker(0).silent = true;
+    rig.run_ms(10_000);
+    assert_eq!(members(&rig), ["w0", "w1", "w2"], "w1 still reports");
+    rig.worker(1).silent = true;
+    rig.run_ms(3000);
+    assert_eq!(members(&rig), ["w0@w1", "w1@formerly w1", "w2"]);
+
+    let for_empty = |number| rig.placement().address_for_empty_folder(&address(number), 0xabc);
+    let addresses = [0, 1, 2, 3].map(|number| format!("{:?}", for_empty(number)));
+    assert_eq!(addresses, ["0000000000000abc@w0", "w0@w1", "w2", "w3"]);
+}
+
+#[test]
+fn a_worker_of_release_0_3_does_not_join_with_a_members_shards() {
+    let mut rig = cluster(3, 3);
+    copy(&mut rig, 0, address(3));
+    rig.worker(3).stuck = true;
+    rig.run_ms(10_000);
+    assert_eq!(rig.transcript(), NOTHING);
+    assert!(rig.status().warnings[0].contains("start it at its former address"));
+
+    rig.restart_empty(3);
+    rig.settle();
+    assert_eq!(rig.loads(), [24; 4]);
+}
