@@ -32,7 +32,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [referrals](referrals.md): when all workers turn to the leader, it passes most of them on to each other.
 - [formats-and-upgrades](formats-and-upgrades.md): backups are read by name, old folders go through the old binary, and each value is written in the oldest format that holds it.
 - [suspicions-in-the-cluster](suspicions-in-the-cluster.md): what else an audit suspected of the log, the store and the commands, and what was found.
-- [a-tail-of-the-log-on-each-worker](a-tail-of-the-log-on-each-worker.md): workers that stopped at different writes can restart a lost log.
+- [copies-of-the-log](copies-of-the-log.md): three workers keep what the voters keep, so a lost log comes back however far apart the workers stopped.
+- [a-tail-of-the-log-on-each-worker](a-tail-of-the-log-on-each-worker.md): workers that stopped at different writes can restart a lost log. **Superseded** by the one before.
 - [a-folder-is-one-replica](a-folder-is-one-replica.md): a worker's id is in its store and its location in the log, so it keeps its shards when it moves.
 - [telling-a-copy](telling-a-copy.md): a file that holds its own time of creation shows that a folder is a copy.
 - [vouching-for-the-last-writes](vouching-for-the-last-writes.md): voters on empty or copied folders go on only if workers have kept running or stopped cleanly.

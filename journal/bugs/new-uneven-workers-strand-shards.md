@@ -1,6 +1,6 @@
 # A log that had gone back could not go on from workers that had stopped at different positions
 
-**Status:** partly fixed. `tests/known-bugs/workers_stop_far_apart.py` shows what remains
+**Status:** fixed
 
 **Found by** an independent test of recovery. Four workers were stopped one by one, with no write in between, and the voters returned on old folders. They waited for ever. `weir force-recovery` said that it kept every write,
 and then 8 of 32 shards had no replica for good. With empty folders, the voters could not be forced at all.
@@ -8,7 +8,7 @@ and then 8 of 32 shards had no replica for good. With empty folders, the voters 
 **Cause.** The log can go on only from a position at which every shard is durable. Idle entries alone leave restarted workers at different positions, and with over three workers none holds every shard.
 A forced voter took the furthest all the same, and the others went stale with no source. A voter with no log never took the force as meant for the workers.
 
-**Fix.** A store records how many of its last entries were *quiet*: they changed no row, index or count of shards. A recovering voter has each worker that lacks only quiet entries *leap* to the furthest position (`log/src/voter/levelling.rs`).
+**The first fix,** in release 0.3. A store records how many of its last entries were *quiet*: they changed no row, index or count of shards. A recovering voter has each worker that lacks only quiet entries *leap* to the furthest position.
 That cluster now recovers with no force. And no force starts the log at a position that lacks a shard. The command says so instead, and every folder stays as it is.
 
 At first workers leapt to the furthest head whatever it would then hold. An independent test showed that they could drop the last copy of a shard that had moved to a lost disk, and that no earlier position was ever levelled.
@@ -29,7 +29,7 @@ Now each worker [keeps its latest entries in a file](../a-tail-of-the-log-on-eac
 An independent test of recovery broke the first version, in which workers shared their tails as soon as they started. Old copies that had every shard applied a staged `COPY` without its rows, or only some of them could be brought forward, and then nothing was left to fall back on.
 Now a voter has tails shared only if no position has every shard, where the cluster would otherwise be lost. It also found that a restart emptied a worker's tail, which now keeps the older entries.
 
-**What remains.** A tail has at most 8 MiB and five minutes of entries, and none from before a change of a shard's replicas or a staged write. A worker whose disk is full has none, since the reserve is for the store's own flush. Workers that stop further apart than the tails reach, across a write, still need newer folders of the voters or a backup.
+**What that left.** A tail has at most 8 MiB and five minutes of entries, and none from before a change of a shard's replicas or a staged write. A worker whose disk is full has none, since the reserve is for the store's own flush. Workers that stop further apart than the tails reach, across a write, still need newer folders of the voters or a backup.
 A worker that crashes between a flush and the writing of its tail is ahead of that. The others then come to an earlier position, and `weir force-recovery` gives up the rest.
 
 **A worker that had kept *running*** gave its whole window to any peer that asked. Workers on old copies so applied a staged write whose rows they lacked, and gave up their shards, of every table.
@@ -41,11 +41,10 @@ Now a stream with no leader takes such an entry only once each shard of the load
 
 The scenes `old-workers-meet-a-load` and `staged-rows-outlast-the-log` test both outcomes.
 
-No bound is enough for every case. While all replicas of a shard are down its writes are still acknowledged, and only the voters keep them. To outlast the voters' disks, each worker would have to keep all that they keep, which makes it a voter.
-The other way is to let no store flush past the slowest worker's flush. One worker that is down would then stop all others as soon as their memory was full.
+**Fix.** Three workers keep [a copy of the log](../copies-of-the-log.md) from the voters' cut on, and the voters take their entries back from that. Tails and leaps are gone.
+We had thought that no bound on a tail could be enough, but the cut is one.
 
-**Test.** The scene `uneven-workers`, `an_old_worker_does_not_leap_to_where_its_shards_have_moved_to_lost_disks` in `crates/weir/tests/disks.rs`, and `force_gives_up_a_head_only_for_a_position_at_which_every_shard_is_held` in `crates/log/src/voter/heads.rs`.
-`crates/weir/tests/disks/levelling.rs` has real workers that stop or crash at different writes, stop during a backfill, and keep a position that force falls back on. `tails_are_shared_only_if_no_position_has_every_shard` is in `heads.rs`.
+**Test.** `crates/weir/tests/disks/log_copies.rs` has real workers that stop or crash at different writes, many megabytes apart, all at once or during a backfill. The scenes are `uneven-workers` and `workers-far-apart`.
+`the_log_does_not_go_on_to_where_an_old_workers_shards_have_moved_to_lost_disks` is in `crates/weir/tests/disks.rs`, and `force_gives_up_a_head_only_for_a_position_at_which_every_shard_is_held` in `crates/log/src/voter/heads.rs`.
 
-**Cost.** In a cluster of over three workers, each writes and syncs up to 8 MiB more about every 10 s. A few bytes in each report and in the store's record of its position, and two new requests. All are of format 3, and no entry before that counts as quiet.
-A forced log used to serve the shards that the furthest worker had, and now serves none unless it can serve all.
+**Cost.** Three workers write each entry once more, with up to ten fsyncs a second and one for each flush of a store. A forced log serves no shard unless it can serve all that its workers have.

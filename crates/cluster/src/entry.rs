@@ -12,8 +12,8 @@ use weir_plan::{
 use weir_types::{Change, Error, IndexId, Key, PackedRow, Position, SequenceId, TableId};
 
 use crate::{
-    Absorption, Adjustment, ApplierCommand, Backfill, ClusterState, Loaded, LockRequest, Migration,
-    MigrationId, Setting, Stamp, SubscriptionCommand,
+    Absorption, Adjustment, ApplierCommand, Backfill, Loaded, LockRequest, Migration, MigrationId,
+    Setting, Stamp, SubscriptionCommand,
 };
 
 /// Everything that happens at one position: first the commands, then the changes.
@@ -52,14 +52,6 @@ impl Entry {
     /// entries leave the state alone, so consecutive positions can share one copy of it.
     pub fn alters_state(&self) -> bool {
         !self.commands.is_empty()
-    }
-
-    /// Whether a store needs nothing of it but the state `after` it: it changes no row, index or count of shards.
-    /// A migration or a load begins and ends with a new catalog, and a store's own records say what it lacks of one.
-    pub fn is_quiet(&self, before: &ClusterState, after: &ClusterState) -> bool {
-        self.changes.is_empty()
-            && before.catalog.version() == after.catalog.version()
-            && before.placement.shard_count() == after.placement.shard_count()
     }
 
     /// About what it takes to apply, as the bytes that one replica of every shard would write. Each index

@@ -49,6 +49,9 @@ pub struct Report {
     /// How many stores it has set aside, with entries that the log has lost.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub stores_set_aside: u32,
+    /// The last position that is synced in its copy of the log, while that is growing.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub log_copied: Option<Position>,
 }
 
 /// How many more bytes a worker's disk can take of the stream.
@@ -109,7 +112,7 @@ pub struct Progress {
     pub unsound: bool,
     /// It has yet to divide the rows of some shard that has split.
     pub is_dividing: bool,
-    /// How many of the entries up to `applied`, in a row, are known to be [quiet](crate::Entry::is_quiet).
+    /// Only release 0.3 used this. It stays because the format has it.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub quiet_entries: u64,
 }

@@ -4,6 +4,7 @@
 //! that rule there is slack: entries are kept for the slowest replica too, for as long as its
 //! worker would be waited for, so that a restart replays the log instead of copying its shards.
 //! A replica that is up and flushing is always waited for, since the cluster's health counts on it.
+//! The furthest of the workers' copies of the log has the slack of a slow replica, unless none is growing.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,6 +28,7 @@ const MAX_PATIENCE: Duration = Duration::from_secs(600);
 struct Sample {
     at: Duration,
     on_majority: Position,
+    /// On all the replicas, and in some copy of the log.
     on_all: Position,
     /// On all the replicas that are up and flushing.
     on_live: Position,
@@ -104,6 +106,8 @@ fn sample(placement: &Placement, reports: &Reports, at: Duration) -> Sample {
     });
     let (on_majority, on_all) =
         floors.reduce(|a, b| (a.0.min(b.0), a.1.min(b.1))).unwrap_or_default();
+    let copied = reports.all_recent(at).filter_map(|report| report.log_copied).max();
+    let on_all = copied.map_or(on_all, |copied| copied.min(on_all));
     let up = placement.workers.values().filter(|member| member.up);
     let live = up
         .filter_map(|member| reports.recent(&member.address, at))

@@ -46,6 +46,17 @@ pub struct Proposal {
     /// Where workers may have locks from here on.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub lock_note: Option<LockNote>,
+    /// Whether it was made again from the stream, which has no refusals and says nothing of locks. A [`History`] starts after it.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub is_from_stream: bool,
+}
+
+impl Proposal {
+    /// One that has only its `entry`.
+    pub fn bare(position: Position, entry: Encoded) -> Self {
+        let (refused, floor, voters, revokes_locks, lock_note, is_from_stream) = Default::default();
+        Self { position, entry, refused, floor, voters, revokes_locks, lock_note, is_from_stream }
+    }
 }
 
 impl fmt::Display for Proposal {
@@ -138,8 +149,8 @@ impl Checker {
         self.proposed.push_back(span);
         self.last_work = entry.work(&self.state.catalog);
         let voters = Some(self.state.voters.clone()).filter(|voters| *voters != voters_before);
-        let entry = Encoded::of(&entry);
-        (Proposal { position, entry, refused, floor, voters, revokes_locks, lock_note }, verdicts)
+        let bare = Proposal::bare(position, Encoded::of(&entry));
+        (Proposal { refused, floor, voters, revokes_locks, lock_note, ..bare }, verdicts)
     }
 
     /// An empty entry at the last position.

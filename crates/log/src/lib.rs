@@ -8,7 +8,7 @@
 //! This crate knows rows only as keys that may conflict. It knows no SQL, shard or view.
 //!
 //! After every start a voter catches up before it takes part: with the other voters, and with the workers if
-//! most voters have restarted too. The log itself says who holds each voter's seat. A leader that has no
+//! most voters have restarted too. A few workers keep a [`LogCopy`] for that. The log itself says who holds each voter's seat. A leader that has no
 //! majority, cannot be reached or cannot write gives up.
 //!
 //! The leader keeps the cluster's clock, hands out the values of sequences, and checks the room on the
@@ -25,6 +25,7 @@ mod enrolment;
 mod fan_out;
 mod folder_mark;
 mod freshness;
+mod log_copy;
 mod pace;
 mod protocol;
 mod reach;
@@ -39,11 +40,12 @@ pub use disk::{FileDisk, LogDisk, SimulatedDisk, create_durable_directory};
 pub use draws::{BlockSize, Drawn};
 pub use enrolment::enrol;
 pub use folder_mark::{FolderMark, MarkFiles};
-pub use protocol::{Parting, Refusal};
+pub use log_copy::LogCopy;
+pub use protocol::{AskLoadedShards, Parting, Refusal};
 pub use size::{
     CommitRequestSize, MAX_COMMIT_REQUEST_BYTES, check_decoded_row_size, check_row_size,
     is_too_large,
 };
-pub use stream::{Follower, Gap, LoadTest, LockLease, OnLoss, Step, Stream, StreamConfig, Tail};
+pub use stream::{Follower, Gap, LoadTest, LockLease, OnLoss, Step, Stream, StreamConfig};
 pub use voter::Voter;
 pub use weir_commit::locks;

@@ -7,12 +7,15 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use weir_cluster::{ClusterState, Progress, Report, Roster, Stamp, Term, WorkerId};
+use weir_cluster::{ClusterState, MigrationId, Progress, Report, Roster, Stamp, Term, WorkerId};
 use weir_commit::Encoded;
 use weir_commit::locks::{LockCall, LockReply};
 pub use weir_commit::{Envelope, Refusal, Verdict};
 use weir_net::{Address, Parts, Request};
-use weir_types::Position;
+use weir_types::{Position, ShardId};
+
+use crate::log_copy::Extent;
+use crate::voter::types::{Checkpoint, LogId, RaftEntry};
 
 /// A message or an entry is closed once it holds this much.
 pub const BATCH_BYTES: usize = 1 << 20;
@@ -172,6 +175,16 @@ pub struct CompareHead {
     pub shards: usize,
     /// Whether it has been told so already.
     pub has_diverged: bool,
+    /// The entries that it can give: those of its copy of the log, and those of its window.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub extents: Vec<Extent>,
+}
+
+impl CompareHead {
+    /// The most up-to-date entry that it has. After a restart, its copy of the log is ahead of its head.
+    pub fn furthest(&self) -> Stamp {
+        self.extents.iter().map(Extent::end).fold(self.head, Stamp::max)
+    }
 }
 
 /// How a worker's entries differ from the log's.
@@ -191,28 +204,53 @@ impl Request for CompareHead {
     type Reply = (Option<Parting>, Arc<Roster>);
 }
 
-/// Has a worker go on from a later position of its history, if it has applied the entry at `quiet_since`. All those after that were
-/// [quiet](Progress::quiet_entries).
+/// Asks in which shards a store has all the rows of the load that is absorbed at `position`, staged or applied.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Leap {
+pub struct AskLoadedShards {
+    /// Where the load is absorbed.
     pub position: Position,
-    pub time: i64,
-    pub state: Arc<ClusterState>,
-    pub quiet_since: Position,
+    /// The load.
+    pub load: MigrationId,
+    /// How many chunks were staged in each shard.
+    pub chunks: Vec<u64>,
 }
 
-impl Request for Leap {
-    const METHOD: &'static str = "log.leap";
-    type Reply = ();
+impl Request for AskLoadedShards {
+    const METHOD: &'static str = "store.loaded_shards";
+    type Reply = Vec<ShardId>;
 }
 
-/// Has a worker give its peers the entries of its [tail](crate::Tail).
+/// Asks a voter for what follows an entry in its log, or a worker for what follows in one of its [extents](CompareHead::extents).
 #[derive(Serialize, Deserialize)]
-pub struct ShareTail;
+pub struct CopyLog {
+    /// With none, a voter gives its base, and a worker its checkpoint at `target`.
+    pub after: Option<LogId>,
+    /// An entry that the asker wants to reach. A voter gives nothing unless it still has that.
+    pub target: LogId,
+}
 
-impl Request for ShareTail {
-    const METHOD: &'static str = "log.share_tail";
-    type Reply = ();
+#[derive(Serialize, Deserialize)]
+pub enum Copied {
+    Entries(Vec<RaftEntry>),
+    /// It does not have that entry. This is the greatest that it has below it.
+    Diverged(LogId),
+    /// It has nothing that old.
+    Base(Checkpoint),
+}
+
+impl Request for CopyLog {
+    const METHOD: &'static str = "log.copy";
+    type Reply = Option<Copied>;
+}
+
+/// Asks a worker to sync its copy of the log up to an entry. The reply is whether it has.
+#[derive(Serialize, Deserialize)]
+pub struct AwaitCopy(pub Stamp);
+
+impl Request for AwaitCopy {
+    const METHOD: &'static str = "log.await_copy";
+    const CONTROL: bool = true;
+    type Reply = bool;
 }
 
 /// Asks a worker for its head, with the log's time and the cluster's state there.

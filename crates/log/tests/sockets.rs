@@ -37,6 +37,7 @@ async fn cluster(directory: &std::path::Path) -> Stream {
         zone: String::new(),
         window_bytes: 16 << 20,
         memory_bytes: 2 << 30,
+        log_copy: None,
     };
     let stream = Stream::start(endpoint.host().clone(), endpoint.clone(), config, None);
     let (reporter, mut follower) = (stream.clone(), stream.follower());

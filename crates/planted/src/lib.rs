@@ -17,6 +17,14 @@ pub enum Bug {
     SkipChangeAfterFill,
     /// A voter trusts its disk when it starts, although that may be an old copy.
     VoteAfterRollback,
+    /// A new copy of the log is never made to reach back to the voters' cut.
+    KeepShortCopy,
+    /// A worker flushes its store although no copier has its position, and makes no copy of its own.
+    FlushPastEveryCopy,
+    /// A voter that has lost its log goes by the longest copy, although that may be of a history which was given up.
+    ChooseLongestCopy,
+    /// It goes on from a copy although that starts after where some shard was saved.
+    OverlookGapInCopies,
     /// A worker takes its last proof of freshness to be good for ever.
     ReadWithoutProof,
     /// The leader commits changes whatever has become of the rows that they were made from.

@@ -77,7 +77,7 @@ pub struct Reached {
     pub position: Position,
     /// The log's clock there.
     pub time: i64,
-    /// See [`weir_cluster::Progress::quiet_entries`].
+    /// Only release 0.3 used this. It stays because the format has it.
     #[serde(default, with = "weir_format::Since::<3>")]
     pub quiet_entries: u64,
 }

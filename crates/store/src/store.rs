@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::join;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Notify;
@@ -141,11 +142,13 @@ impl Store {
 }
 
 impl Shards {
-    /// Makes all that this worker has received durable, before it stops. A log that comes back on an old disk
-    /// goes on from what the workers have saved.
+    /// Makes all that this worker has received durable, before it stops, and has it receive no more. A log that comes back
+    /// on an old disk goes on from what the workers have saved.
     pub async fn save(&self) {
-        let replica = self.backfills().replica();
-        let _ = replica.history.wait_for(replica.stream.head().position, CATCH_UP_WAIT).await;
+        let replica @ Replica { stream, history, .. } = self.backfills().replica();
+        stream.halt();
+        let applied = history.wait_for(stream.head().position, CATCH_UP_WAIT);
+        let _ = join(applied, stream.await_copy()).await;
         replica.flush().await;
     }
 }
@@ -231,10 +234,6 @@ impl Replica {
         loop {
             let steps = match follower.next().await {
                 Ok(steps) => steps,
-                Err(gap) if gap.is_quiet => {
-                    self.write(move |writer| writer.leap_to(&gap.restart)).await;
-                    continue;
-                }
                 Err(gap) => {
                     let restart = gap.restart;
                     tracing::info!(to = %restart.position, "the log no longer reaches back to this store");
@@ -320,7 +319,10 @@ impl Replica {
             return;
         }
         *due = self.next_flush();
-        if let Some(position) = self.flush().await {
+        // More entries come during the wait, and their copy is synced while the engine writes.
+        let is_copied = self.stream.await_copy().await;
+        let rest = async { is_copied && self.stream.await_copy().await };
+        if let (Some(position), _) = join(self.flush(), rest).await {
             durable.set(position.0 as i64);
         }
     }

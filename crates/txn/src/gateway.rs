@@ -55,6 +55,8 @@ pub struct Config {
     pub threads: usize,
     /// How the keys of views are kept. Only tests choose.
     pub keeping: weir_views::Keeping,
+    /// Where it keeps a copy of the log, when it is to.
+    pub log_copy: weir_log::LogCopy,
 }
 
 /// Makes the rows of the system tables, which show much that this crate does not know.
@@ -116,6 +118,7 @@ impl Gateway {
             row_cache_bytes,
             threads,
             keeping,
+            log_copy,
         } = config;
         let shares = Shares::of(memory_bytes as usize);
         let store = Store::open(engine)?;
@@ -126,7 +129,13 @@ impl Gateway {
         endpoint.take_id(address.id());
         // The store has a third as much again.
         let (window_bytes, whole_bytes) = (shares.window_bytes, memory_bytes / 3 * 4);
-        let following = StreamConfig { voters, zone, window_bytes, memory_bytes: whole_bytes };
+        let following = StreamConfig {
+            voters,
+            zone,
+            window_bytes,
+            memory_bytes: whole_bytes,
+            log_copy: Some(log_copy),
+        };
         let stream = Stream::start(host.clone(), endpoint.clone(), following, store.recovered());
         let shards = store.start(
             host.clone(),

@@ -30,6 +30,7 @@ mod http;
 mod logging;
 mod migrate;
 mod node;
+mod old_tail;
 mod output;
 mod paths;
 mod resources;

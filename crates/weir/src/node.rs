@@ -10,11 +10,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::FutureExt;
 use rustix::fs::Mode;
 use rustix::process::{Resource, getrlimit, setrlimit, umask};
 use tokio::net::TcpListener;
-use weir_log::{FileDisk, FolderMark, Tail, Voter};
+use weir_log::{FileDisk, FolderMark, LogCopy, Voter};
 use weir_net::{Address, Endpoint, Host};
 use weir_store_rocks::RocksEngine;
 use weir_worker::{Config, Worker};
@@ -36,6 +35,7 @@ const SAVE_WAIT: Duration = Duration::from_millis(2500);
 pub const DEFAULT_ZONE: &str = "default";
 pub const LOG_FOLDER: &str = "log";
 pub const STORE_FOLDER: &str = "store";
+const LOG_COPY_FOLDER: &str = "log-copy";
 /// A file that has the next start set the store aside, under the name that it holds.
 pub const SET_ASIDE: &str = "set-aside";
 /// Set in the environment of a worker that has run itself again.
@@ -115,7 +115,7 @@ impl Node {
         // Its files hold the rows and the passwords' verifiers.
         umask(Mode::RWXG | Mode::RWXO);
         crate::upgrade::adopt(&folder)?;
-        folder.keep_private(&[LOG_FOLDER, STORE_FOLDER]);
+        folder.keep_private(&[LOG_FOLDER, STORE_FOLDER, LOG_COPY_FOLDER]);
         crate::block_on(self.threads(&address)?, self.serve(address, &folder, memory, hangups))?;
         // Without unlocking the folder or running C++ destructors under threads that still write.
         signal_hook::low_level::exit(0)
@@ -165,13 +165,10 @@ impl Node {
         let loopback = self.voters.security.relies_on_loopback().then(|| self.http.clone());
         tokio::spawn(pages.serve(http, loopback));
 
-        let (mut tail, mut mark) = (None, None);
+        let mut mark = None;
         let run = async {
             let started;
             (started, mark) = self.start(host.clone(), endpoint, folder, memory).await?;
-            if let Role::Worker(worker) = &started {
-                tail = Some(Tail::start(worker.stream(), &folder.join("")));
-            }
             match role.get_or_init(|| started) {
                 Role::Worker(worker) => tokio::select! {
                     head = worker.stream().until_superseded() => {
@@ -198,9 +195,8 @@ impl Node {
         {
             tracing::warn!("no other node took over");
         }
-        if let (Some(Role::Worker(worker)), Some(tail), Some(mark)) = (role.get(), tail, mark)
+        if let (Some(Role::Worker(worker)), Some(mark)) = (role.get(), mark)
             && let saving = mark.stop(&host, worker.stream(), worker.shards().save())
-            && let saving = saving.then(|()| tail.save())
             && tokio::time::timeout(SAVE_WAIT, saving).await.is_err()
         {
             tracing::warn!("the store was not flushed in time; the next start will replay the log");
@@ -240,6 +236,7 @@ impl Node {
             .context("cannot read the folder's mark")?;
         mark.serve(&endpoint);
         let engine = open_store(&store, memory.engine).await?;
+        let copy_disk = FileDisk::for_copy(host.clone(), &folder.join(LOG_COPY_FOLDER));
         let config = Config {
             voters,
             zone: self.zone.clone(),
@@ -248,6 +245,7 @@ impl Node {
             row_cache_bytes: memory.rows,
             threads,
             keeping: forced_keeping()?,
+            log_copy: LogCopy::new(host.clone(), Box::new(copy_disk)),
         };
         let turn_away = async {
             tokio::time::sleep(START_WAIT).await;
@@ -260,6 +258,7 @@ impl Node {
         let worker = worker.context("cannot start the worker")?;
         set_aside::report(host.clone(), worker.stream().clone(), folder.join(""))
             .context("cannot list the folder")?;
+        tokio::spawn(crate::old_tail::remove(worker.stream().clone(), folder.join("")));
         tokio::spawn(mark.clone().follow(host, worker.stream().clone()));
         if let Err(error) = watch_resident_size(memory.total, worker.memory().clone()) {
             tracing::warn!(%error, "cannot watch the resident size; going by estimates alone");

@@ -2,8 +2,8 @@
 
 #[path = "disks/last_writes.rs"]
 mod last_writes;
-#[path = "disks/levelling.rs"]
-mod levelling;
+#[path = "disks/log_copies.rs"]
+mod log_copies;
 
 use std::fs;
 use std::io::Write;
@@ -773,7 +773,7 @@ fn writes_that_snapshots_have_lost_are_warned_of_and_can_be_recovered() {
 }
 
 #[test]
-fn an_old_worker_does_not_leap_to_where_its_shards_have_moved_to_lost_disks() {
+fn the_log_does_not_go_on_to_where_an_old_workers_shards_have_moved_to_lost_disks() {
     let mut cluster = with_lone_voter();
     assert!(cluster.workers[0].stop().unwrap().success());
     let old = cluster.workers[0].dir().with_extension("old");

@@ -7,7 +7,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use tokio::runtime::{Builder, RngSeed, Runtime, UnhandledPanic};
 use tokio::time::{advance, sleep, timeout};
-use weir_log::{SimulatedDisk, Voter};
+use weir_log::{LogCopy, SimulatedDisk, Voter};
 use weir_net::{Address, Endpoint};
 use weir_store::{Engine, MemoryEngine};
 use weir_types::Position;
@@ -178,6 +178,7 @@ async fn start_worker(
         row_cache_bytes: MEMORY_BYTES / 16,
         threads: 1,
         keeping: Default::default(),
+        log_copy: LogCopy::new(endpoint.host().clone(), Box::new(SimulatedDisk::new(0))),
     };
     let host = endpoint.host().clone();
     let clients = host.listen(&sql_address(number)).await?;

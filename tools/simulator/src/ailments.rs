@@ -58,25 +58,38 @@ impl Ailment {
                 disk.set_delay(Duration::from_millis(world.random.random_range(200..2500)));
                 Box::new(move |_| disk.set_delay(Duration::ZERO))
             }
-            (Ailment::SlowDisk, Disk::Store(_)) => {
-                quirks.blocking_ms.store(world.random.random_range(200..2500), Relaxed);
-                Box::new(move |world| quirks.blocking_ms.store(world.shape.max_blocking, Relaxed))
+            (Ailment::SlowDisk, Disk::Store(_, log)) => {
+                let delay = world.random.random_range(200..2500);
+                quirks.blocking_ms.store(delay, Relaxed);
+                log.set_delay(Duration::from_millis(delay));
+                Box::new(move |world| {
+                    quirks.blocking_ms.store(world.shape.max_blocking, Relaxed);
+                    log.set_delay(Duration::ZERO);
+                })
             }
             (Ailment::HungDisk, Disk::Log(disk)) => {
                 disk.set_hung(true);
                 Box::new(move |_| disk.set_hung(false))
             }
-            (Ailment::HungDisk, Disk::Store(_)) => {
-                quirks.is_hung.store(true, Relaxed);
-                Box::new(move |_| quirks.is_hung.store(false, Relaxed))
+            (Ailment::HungDisk, Disk::Store(_, log)) => {
+                let set_hung = move |is_hung| {
+                    quirks.is_hung.store(is_hung, Relaxed);
+                    log.set_hung(is_hung);
+                };
+                set_hung(true);
+                Box::new(move |_| set_hung(false))
             }
             (Ailment::FullDisk, Disk::Log(disk)) => {
                 disk.set_fault(Some(io::ErrorKind::StorageFull));
                 Box::new(move |_| disk.set_fault(None))
             }
-            (Ailment::FullDisk, Disk::Store(engine)) => {
+            (Ailment::FullDisk, Disk::Store(engine, log)) => {
                 engine.set_room(Room::Reserve);
-                Box::new(move |_| engine.set_room(Room::Ample))
+                log.set_fault(Some(io::ErrorKind::StorageFull));
+                Box::new(move |_| {
+                    engine.set_room(Room::Ample);
+                    log.set_fault(None);
+                })
             }
             (Ailment::TakesNoConnections, _) => {
                 world.network.deafen(name);

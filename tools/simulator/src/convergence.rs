@@ -49,7 +49,7 @@ pub fn await_equal_replicas(world: &mut World) -> Result<()> {
         let mut disks = BTreeMap::new();
         for node in world.nodes.values() {
             // Damage that no read has met is not yet known to anyone.
-            if let Disk::Store(engine) = &node.disk
+            if let Disk::Store(engine, _) = &node.disk
                 && !node.disk.is_corrupt()
             {
                 disks.insert(node.address(), shards_on(engine)?);

@@ -221,7 +221,7 @@ impl Nemesis {
 
     fn stop_for(&mut self, world: &mut World, name: Name, duration: Millis) {
         // A real engine also flushes when it likes.
-        if let Disk::Store(engine) = &world.nodes[&name].disk
+        if let Disk::Store(engine, _) = &world.nodes[&name].disk
             && world.random.random_ratio(1, 4)
         {
             engine.flush().expect("a simulated flush succeeds");
@@ -477,7 +477,7 @@ impl Nemesis {
 
     fn corrupt_a_store(&mut self, world: &mut World) {
         let name = worker(world);
-        if let Disk::Store(engine) = world.node(name).disk.clone()
+        if let Disk::Store(engine, _) = world.node(name).disk.clone()
             && self.may_lose(world, &[name])
         {
             info!("{name}'s store is corrupt");

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::task::JoinHandle;
 use weir_cluster::{Command, CommitRequest, Setting};
-use weir_log::{FolderMark, MarkFiles, SimulatedDisk, Voter};
+use weir_log::{FolderMark, LogCopy, MarkFiles, SimulatedDisk, Voter};
 use weir_net::{Address, Endpoint, Host};
 use weir_store::{Engine, MemoryEngine, Store};
 use weir_types::Error;
@@ -18,14 +18,15 @@ use crate::shape::Shape;
 #[derive(Clone)]
 pub enum Disk {
     Log(SimulatedDisk),
-    Store(MemoryEngine),
+    /// A store, and a copy of the log.
+    Store(MemoryEngine, SimulatedDisk),
 }
 
 impl Disk {
     pub fn empty(name: Name, seed: u64) -> Self {
         match name {
             Name::Voter(_) => Disk::Log(SimulatedDisk::new(seed)),
-            _ => Disk::Store(MemoryEngine::default()),
+            _ => Disk::Store(MemoryEngine::default(), SimulatedDisk::new(seed)),
         }
     }
 
@@ -33,19 +34,19 @@ impl Disk {
     pub fn backup(&self) -> Self {
         match self {
             Disk::Log(disk) => Disk::Log(disk.copy()),
-            Disk::Store(engine) => Disk::Store(engine.copy_of_disk()),
+            Disk::Store(engine, log) => Disk::Store(engine.copy_of_disk(), log.copy()),
         }
     }
 
     /// The id that a worker would find here after a crash.
     pub fn worker_id(&self) -> Option<String> {
-        let Disk::Store(engine) = self else { return None };
+        let Disk::Store(engine, _) = self else { return None };
         let store = Store::open(Arc::new(engine.copy_of_disk())).ok()?;
         store.recorded_id().map(str::to_owned)
     }
 
     pub fn is_corrupt(&self) -> bool {
-        matches!(self, Disk::Store(engine) if engine.snapshot().get(b"any row").is_err())
+        matches!(self, Disk::Store(engine, _) if engine.snapshot().get(b"any row").is_err())
     }
 }
 
@@ -112,7 +113,7 @@ impl Node {
         self.last_address = self.address();
         self.network.kill(self.name);
         (self.life, self.paused) = (None, false);
-        if let Disk::Store(engine) = &self.disk {
+        if let Disk::Store(engine, _) = &self.disk {
             engine.crash();
         }
     }
@@ -238,7 +239,7 @@ async fn boot(
             voters.push(name.address());
             Ok(Role::Voter(Voter::start(host, endpoint, Box::new(disk), voters, memory).await?))
         }
-        Disk::Store(engine) => {
+        Disk::Store(engine, log) => {
             let config = Config {
                 voters,
                 zone: format!("zone{}", shape.zone_of(name)),
@@ -247,6 +248,7 @@ async fn boot(
                 row_cache_bytes: shape.view_memory_bytes,
                 threads: shape.lanes,
                 keeping: shape.keeping,
+                log_copy: LogCopy::new(host.clone(), Box::new(log)),
             };
             engine.limit_pages(shape.rows_per_page);
             engine.gather(shape.rows_per_page.map_or(1 << 20, |rows| 1024 * rows as u64));

@@ -15,12 +15,16 @@ const ROWS: usize = 50;
 
 /// Adds rows whose `n` is `batch`.
 fn insert(world: &mut World, batch: usize) -> Result<()> {
+    insert_through(world, 0, batch)
+}
+
+pub fn insert_through(world: &mut World, worker: usize, batch: usize) -> Result<()> {
     let rows = format!("SELECT {batch} * 100 + g, {batch} FROM generate_series(1, {ROWS}) g");
-    execute(world, 0, &format!("INSERT INTO quiet {rows}"))
+    execute(world, worker, &format!("INSERT INTO quiet {rows}"))
 }
 
 /// A statement that fails unless the table has just these batches.
-fn has_only(batches: &[usize]) -> String {
+pub fn has_only(batches: &[usize]) -> String {
     let (count, sum) = (batches.len() * ROWS, batches.iter().sum::<usize>() * ROWS);
     let check = format!("SELECT 1 / (count(*) = {count} AND sum(n) = {sum})::int FROM quiet");
     format!("SET weir.consistency = 'strict'; {check}")
@@ -139,7 +143,7 @@ fn expect_wait_for_last_writes(world: &mut World) -> Result<()> {
 pub fn voters_on_other_folders(world: &mut World) -> Result<String> {
     let copy = |(name, disk)| match disk {
         Disk::Log(disk) => (name, Disk::Log(disk.copy_of_files())),
-        Disk::Store(_) => unreachable!("a voter"),
+        Disk::Store(..) => unreachable!("a voter"),
     };
     let old = Vec::from_iter(back_up(world, world.voters()).into_iter().map(copy));
     let empty = Vec::from_iter(world.voters().into_iter().map(|it| (it, Disk::empty(it, 0))));

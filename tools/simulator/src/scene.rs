@@ -3,6 +3,7 @@
 mod commits;
 mod damage;
 mod following;
+mod log_copies;
 mod moves;
 mod outages;
 mod precedence;
@@ -158,6 +159,16 @@ pub enum Scene {
     DivergedWorker,
     /// A damaged store is rewritten, though staged writes keep coming that it cannot read.
     RewriteBesideLoads,
+    /// The workers lose power one by one, with writes in between, and the voters come back on old disks. Nothing is lost.
+    WorkersFarApart,
+    /// Nor is anything if the workers that are to keep copies of the log cannot write those.
+    FailedCopiers,
+    /// Copies whose disks hang or are full do not keep the voters from cutting their log.
+    StuckCopies,
+    /// The log is not restored from the longest copy, which is of a history that was given up.
+    GivenUpCopy,
+    /// Nor from copies that have a gap.
+    GapInCopies,
     /// A leader that nobody can connect to gives way to another.
     DeafLeader,
     /// With the leader dead, a follower's disk slow and a dozen clients sending DDL, a small migration ends soon.
@@ -272,6 +283,11 @@ impl Scene {
             Scene::WorkersMoveWithoutTheLog => moves::without_the_log(world),
             Scene::CopyBesideOriginal => moves::copy_beside_original(world),
             Scene::ChangeThroughCopy => outages::through_copy(world),
+            Scene::WorkersFarApart => log_copies::far_apart(world),
+            Scene::FailedCopiers => log_copies::failed_copiers(world),
+            Scene::StuckCopies => log_copies::stuck_copies_hold_no_log(world),
+            Scene::GivenUpCopy => log_copies::given_up_copy(world),
+            Scene::GapInCopies => log_copies::gap(world),
             Scene::DeafLeader => deaf_leader(world),
             Scene::MigrationsOnASlowLog => slow_log::migrations(world),
         }

@@ -104,6 +104,15 @@ fn every_scene_passes() {
 }
 
 #[test]
+fn a_lost_log_comes_back_from_the_workers_copies() {
+    for scene in
+        ["workers-far-apart", "failed-copiers", "stuck-copies", "given-up-copy", "gap-in-copies"]
+    {
+        simulate(&["0..2", "--scene", scene]);
+    }
+}
+
+#[test]
 fn a_raised_bound_serves_with_a_worker_away_and_misses_no_migration() {
     for scene in [
         "outage-with-one-away",

@@ -260,6 +260,23 @@ fn the_log_is_kept_for_a_straggler_a_while_and_for_a_majority_for_ever() {
 }
 
 #[test]
+fn the_log_is_kept_for_a_slow_copy_a_while_and_not_at_all_for_one_that_has_stopped() {
+    let mut rig = Rig::new(&["a"; 3]);
+    rig.run_ms(10_000);
+    let copied = rig.worker(0).progress.durable;
+    rig.worker(0).log_copied = Some(copied);
+    rig.worker(1).log_copied = Some(Position(1));
+    rig.run_ms(40_000);
+    assert_eq!(rig.truncation_limit(), copied);
+    let recent = rig.worker(0).progress.durable;
+    rig.run_ms(40_000);
+    assert!(copied < rig.truncation_limit() && rig.truncation_limit() < recent);
+    (0..2).for_each(|worker| rig.worker(worker).log_copied = None);
+    rig.run_ms(10_000);
+    assert!(rig.truncation_limit() > recent);
+}
+
+#[test]
 fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
     let mut rig = Rig::new(&["a"; 2]);
     rig.run_ms(100_000);
@@ -280,6 +297,7 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
         warming: false,
         has_sessions: false,
         stores_set_aside: 0,
+        log_copied: None,
         connectivity: Default::default(),
         progress,
     };

@@ -30,6 +30,7 @@ pub struct Worker {
     pub connectivity: Connectivity,
     /// Each step of this doubles the time between its flushes.
     pub slowness: u32,
+    pub log_copied: Option<Position>,
     incarnation: i64,
     /// How many ticks each of its shards still needs.
     copies: BTreeMap<ShardId, u32>,
@@ -167,6 +168,7 @@ impl Rig {
                     warming: false,
                     has_sessions: worker.has_sessions,
                     stores_set_aside: 0,
+                    log_copied: worker.log_copied,
                     connectivity: worker.connectivity.clone(),
                     progress,
                 },

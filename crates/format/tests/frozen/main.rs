@@ -24,6 +24,14 @@ const JSON_CRATE: &str = "../upstream";
 /// This was never serialized. Version 2 recorded it because the log has a struct of that name.
 const NAMESAKE: &str = "type Drawn = BTreeMap<UpstreamSequence, Vec<(i64, bool)>>;";
 
+/// Requests that nobody sends or serves any more. An older node that sends one is refused, and does without.
+const RETIRED: [&str; 2] = ["Leap", "ShareTail"];
+
+fn is_retired(line: &str) -> bool {
+    let name = line.strip_prefix("impl Request for ").unwrap_or(line).split(' ').next();
+    name.is_some_and(|name| RETIRED.contains(&name))
+}
+
 fn sources_in(path: &str) -> Vec<String> {
     let mut sources = Vec::new();
     read_sources(Path::new(path), &mut sources);
@@ -53,7 +61,9 @@ fn the_types_are_those_that_were_recorded_for_each_version() {
         let recorded =
             BTreeSet::from_iter(fs::read_to_string(&path).expect(&path).lines().map(String::from));
         let json_types = describe(&json_sources, version);
-        let is_lost = |line: &&String| *line != NAMESAKE && !json::is_kept(line, &json_types);
+        let is_lost = |line: &&String| {
+            *line != NAMESAKE && !is_retired(line) && !json::is_kept(line, &json_types)
+        };
         let lost = Vec::from_iter(recorded.difference(&found).filter(is_lost));
         let added = Vec::from_iter(found.difference(&recorded).filter(|_| is_newest));
         assert!(

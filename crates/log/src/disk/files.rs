@@ -13,7 +13,7 @@ use bytes::Bytes;
 use weir_net::Host;
 
 use super::LogDisk;
-use crate::FolderMark;
+use crate::{FolderMark, MarkFiles};
 
 const SEGMENT_BYTES: u64 = 16 << 20;
 /// A small append that passes a multiple of this leaves zeros up to the next.
@@ -45,6 +45,12 @@ impl FileDisk {
         Ok(Self { host, directory: directory.into(), mark })
     }
 
+    /// Uses `directory` for a worker's copy of the log. It is created when it is first written to, and has no mark on the disk.
+    pub fn for_copy(host: Host, directory: &Path) -> Self {
+        let mark = FolderMark::open_in(MarkFiles::simulated(), false).expect("it is in memory");
+        Self { host, directory: directory.into(), mark }
+    }
+
     async fn with_file<T: Send + 'static>(
         &self,
         segment: u64,
@@ -68,7 +74,9 @@ impl LogDisk for FileDisk {
 
     async fn list(&self) -> io::Result<Vec<(u64, u64)>> {
         let directory = self.directory.clone();
-        self.host.blocking(move || segments_in(&directory)).await
+        let list =
+            move || if directory.try_exists()? { segments_in(&directory) } else { Ok(Vec::new()) };
+        self.host.blocking(list).await
     }
 
     async fn read(&self, segment: u64, range: Range<u64>) -> io::Result<Vec<u8>> {
@@ -82,6 +90,9 @@ impl LogDisk for FileDisk {
 
     async fn append(&self, segment: u64, end: u64, pieces: Vec<Bytes>) -> io::Result<()> {
         self.with_file(segment, move |path, directory| {
+            if (segment, end) == (0, 0) {
+                create_durable_directory(directory)?;
+            }
             let file = patiently(|| {
                 File::options().write(true).create(end == 0).truncate(false).open(path)
             })?;

@@ -1,4 +1,4 @@
-//! Where a voter keeps its log: numbered files that only grow, until they are removed whole, and two small slots.
+//! Where a voter keeps its log, or a worker its copy of it: numbered files that only grow, until they are removed whole, and two small slots.
 //!
 //! A change is durable when its call returns. A crash during an append may leave any part of it.
 

@@ -17,7 +17,7 @@ use weir_types::Position;
 use super::window::Slot;
 use super::{IN_TOUCH, Shared, Step};
 use crate::encoded::{Encoded, process};
-use crate::protocol::{Fetch, Fetched, Leap};
+use crate::protocol::{Fetch, Fetched};
 
 /// Generous, for a very large entry. A dead parent is noticed sooner, by its missing proofs.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
@@ -28,11 +28,11 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A parent is left if it lacks an entry that was committed this long ago.
 const LAGGING: Duration = Duration::from_millis(300);
 
-const LEVELLING_TIMEOUT: Duration = Duration::from_secs(2);
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Shared {
     pub(super) async fn fetch_entries(self: Arc<Self>) {
-        loop {
+        while !self.is_halted.load(Ordering::Relaxed) {
             self.window.make_room().await;
             self.with_parent(async |parent| {
                 if !self.fetch(&parent).await {
@@ -47,7 +47,7 @@ impl Shared {
     ///
     /// When the voters fail, each worker's stream stops at a position of its own. Reads with a
     /// raised bound go on, but only if a gateway and the shards that it reads agree on one.
-    pub(super) async fn level_with_peers(self: Arc<Self>) {
+    pub(super) async fn catch_up_with_peers(self: Arc<Self>) {
         loop {
             sleep(self.starving_interval()).await;
             if self.proofs.any_within(IN_TOUCH) || self.has_diverged() {
@@ -62,25 +62,13 @@ impl Shared {
             let chosen = (self.host.random() as usize).checked_rem(count);
             let Some(&peer) = chosen.and_then(|nth| peers.nth(nth)) else { continue };
             let request = Fetch { after: head.stamp(), follows: false };
-            let reply =
-                self.endpoint.call(placement.address(peer), request, LEVELLING_TIMEOUT).await;
+            let reply = self.endpoint.call(placement.address(peer), request, PEER_TIMEOUT).await;
             if let Ok(Fetched::Entries { entries, .. }) = reply
                 && let Some(mut slots) = self.decode(head.clone(), entries).await
             {
                 self.load_guard.cut(&mut slots).await;
                 self.append(&head, slots);
             }
-        }
-    }
-
-    /// Goes on without some quiet entries, which a log that has gone back cannot give.
-    pub(super) fn leap(&self, Leap { position, time, state, quiet_since }: Leap) {
-        let has_the_rows = self.news.lock().own.progress.applied >= quiet_since;
-        if has_the_rows && state.id == self.window.head().state.id && !self.has_diverged() {
-            self.move_head(position, &state.clone(), || {
-                tracing::info!("leaping to position {position}, over entries that changed no row");
-                self.window.restart(position, time, state, quiet_since);
-            });
         }
     }
 
@@ -115,7 +103,7 @@ impl Shared {
                         head.position
                     );
                     self.move_head(position, &state.clone(), || {
-                        self.window.restart(position, time, state, position)
+                        self.window.restart(position, time, state)
                     });
                     true
                 }
@@ -172,7 +160,8 @@ impl Shared {
         let _one_at_a_time = self.moving_head.lock();
         // Another fetch may have moved the head meanwhile, and even along another history.
         let head = self.window.head();
-        if position <= head.position || !state.lineage.has(head.stamp()) {
+        let is_halted = self.is_halted.load(Ordering::Relaxed);
+        if is_halted || position <= head.position || !state.lineage.has(head.stamp()) {
             return head;
         }
         self.is_marked_down.fetch_or(self.is_down_in(state), Ordering::SeqCst);

@@ -30,7 +30,7 @@ impl LoadGuard {
     /// Cuts `slots`, which follow the head, before the first load that may not be taken yet.
     pub async fn cut(&self, slots: &mut Vec<Slot>) {
         let Some(test) = self.test.get() else { return };
-        // The stores can tell only once they have come to the position before.
+        // The entries before a load are taken in any case.
         if let Some(later) = slots.iter().skip(1).position(|slot| load_of(slot).is_some()) {
             slots.truncate(1 + later);
         }

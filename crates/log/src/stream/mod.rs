@@ -3,6 +3,7 @@
 //! Every worker sees the same entries at the same positions, and only committed ones. It also
 //! serves the workers below it in the tree, exactly as a voter serves those at the top.
 
+mod copying;
 mod downlink;
 mod draws;
 mod load_guard;
@@ -14,7 +15,6 @@ mod quorum;
 mod roll_call;
 mod route;
 mod submit;
-mod tail;
 mod uplink;
 mod window;
 
@@ -28,7 +28,6 @@ pub use lock_lease::{LockLease, OnLoss};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use route::Route;
-pub use tail::Tail;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::{
@@ -39,6 +38,7 @@ use weir_types::{Position, Result};
 use window::Window;
 pub use window::{Follower, Gap, Step};
 
+use crate::LogCopy;
 use crate::clock::MAX_LEAD_MICROS;
 use crate::fan_out::FanOut;
 use crate::freshness::{Proofs, SPREAD};
@@ -85,6 +85,8 @@ pub struct StreamConfig {
     pub window_bytes: usize,
     /// All the memory that the worker has to work with. The smallest node's bounds every commit request.
     pub memory_bytes: u64,
+    /// Its copy of the log, for when it is to keep one. Only tests do without.
+    pub log_copy: Option<LogCopy>,
 }
 
 /// A worker's connection to the log. Clones share everything.
@@ -95,9 +97,9 @@ struct Shared {
     host: Host,
     endpoint: Endpoint,
     window: Arc<Window>,
-    /// The [tail] of its last life, and whether a voter has told it to share that.
-    old_tail: Mutex<tail::StampedEntries>,
-    shares_tail: AtomicBool,
+    copying: Option<Arc<copying::Copying>>,
+    /// Set when the worker is about to stop. The head then moves no more.
+    is_halted: AtomicBool,
     has_follower: AtomicBool,
     load_guard: LoadGuard,
     /// Set before the head says that this worker is down, and cleared after it says otherwise.
@@ -166,6 +168,7 @@ impl Stream {
             warming: false,
             has_sessions: false,
             stores_set_aside: 0,
+            log_copied: None,
             capacity_bytes: capacity_of(config.memory_bytes),
             connectivity: Connectivity::Good,
             progress,
@@ -173,8 +176,8 @@ impl Stream {
         let meter = Meter::new(host.busy_time());
         let shared = Arc::new(Shared {
             window: Arc::new(Window::new(position, time, Arc::new(state), config.window_bytes)),
-            old_tail: Mutex::default(),
-            shares_tail: AtomicBool::new(false),
+            copying: config.log_copy.map(copying::Copying::new),
+            is_halted: AtomicBool::new(false),
             has_follower: AtomicBool::new(false),
             load_guard: LoadGuard::default(),
             is_marked_down: AtomicBool::new(false),
@@ -213,13 +216,14 @@ impl Stream {
         shared.serve_probes();
         shared.serve_head();
         shared.serve_draws();
+        shared.start_copying();
         tokio::spawn(shared.clone().forward_draws(wishes));
         shared.start_lock_calls();
         tokio::spawn(shared.clone().compare_with_voters());
         tokio::spawn(shared.clone().confirm_periodically());
         tokio::spawn(shared.clone().confirm_on_demand());
         tokio::spawn(shared.clone().fetch_entries());
-        tokio::spawn(shared.clone().level_with_peers());
+        tokio::spawn(shared.clone().catch_up_with_peers());
         tokio::spawn(shared.clone().probe_periodically());
         tokio::spawn(shared.clone().forward_commit_requests(queue));
         Self(shared)
@@ -493,6 +497,12 @@ impl Stream {
         }
     }
 
+    /// Takes no more entries, for the rest of this life.
+    pub fn halt(&self) {
+        let _not_while_it_moves = self.0.moving_head.lock();
+        self.0.is_halted.store(true, Ordering::Relaxed);
+    }
+
     /// This worker's locks at the leader.
     pub fn locks(&self) -> &LockLease {
         &self.0.locks
@@ -515,10 +525,7 @@ impl Shared {
         if self.has_diverged() {
             return (Fetched::Forgotten, after);
         }
-        match self.window.relay(after) {
-            (Fetched::Forgotten, _) => self.relay_old_tail(after),
-            relayed => relayed,
-        }
+        self.window.relay(after)
     }
 
     fn serve_children(self: &Arc<Self>, room_bytes: u64) {

@@ -13,7 +13,7 @@ use weir_types::Position;
 
 use super::Shared;
 use super::uplink::STARVING;
-use crate::protocol::{CompareHead, CopyHead, Leap, Parting};
+use crate::protocol::{CompareHead, CopyHead, Parting};
 
 /// How often a worker without proofs asks around: at most, for each member, and at least. An overload leaves all workers
 /// without, and they must not add to it. The last is a third of the time for which a recovering voter listens.
@@ -32,11 +32,6 @@ impl Shared {
     }
 
     pub(super) fn serve_head(self: &Arc<Self>) {
-        let shared = self.clone();
-        self.endpoint.serve(move |leap: Leap| {
-            shared.leap(leap);
-            std::future::ready(())
-        });
         let window = self.window.clone();
         self.endpoint.serve(move |CopyHead| {
             let head = window.head();
@@ -45,6 +40,10 @@ impl Shared {
     }
 
     pub(super) async fn compare_with_voters(self: Arc<Self>) {
+        // A voter would take its first word to mean that it has no copy of the log.
+        if let Some(copying) = &self.copying {
+            copying.until_open().await;
+        }
         let mut named = BTreeSet::new();
         loop {
             let due = Instant::now() + self.starving_interval();
@@ -72,6 +71,7 @@ impl Shared {
             members: head.state.placement.workers.len(),
             shards: head.state.placement.shards().count(),
             has_diverged: self.has_diverged(),
+            extents: self.extents(),
         }
     }
 

@@ -190,6 +190,7 @@ impl Shared {
             news.last_sent = Some(Instant::now());
             let busy = news.meter.read(self.host.busy_time());
             self.endpoint.note_load(busy, placement.up_workers().len().saturating_sub(1));
+            news.own.log_copied = self.growing_copy();
             let applied = news.own.progress.applied.min(news.views_applied);
             let (report, has_locks) = (Report::clone(&news.own), self.locks.has_any());
             // A leader of release 0.3 would take a moved folder for a second replica.

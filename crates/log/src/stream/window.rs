@@ -5,12 +5,16 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use openraft::EntryPayload;
 use tokio::sync::watch;
 use weir_cluster::{ClusterState, Entry, Stamp};
+use weir_commit::Proposal;
 use weir_types::Position;
 
 use crate::encoded::Encoded;
+use crate::log_copy::Extent;
 use crate::protocol::{BATCH_BYTES, Fetched};
+use crate::voter::types::{Checkpoint, RaftEntry, log_id};
 
 /// An entry is held both as it came and decoded, which takes about this many times its encoding.
 const EXPANSION: usize = 2;
@@ -69,8 +73,6 @@ impl Step {
 pub struct Gap {
     /// The oldest step after which it can go on.
     pub restart: Arc<Step>,
-    /// Whether all the entries that were missed, up to that one, are known to be [quiet](Entry::is_quiet).
-    pub is_quiet: bool,
 }
 
 /// A step, with its entry as it came.
@@ -90,6 +92,20 @@ impl Slot {
         self.encoded.size() > BATCH_BYTES
     }
 
+    /// An entry of which a voter makes this step again, from the one `before`.
+    fn raft_entry(&self, before: &Step) -> RaftEntry {
+        let (Step { position, state, .. }, stamp) = (&*self.step, self.step.stamp());
+        let payload = match stamp.term == before.stamp().term {
+            true => EntryPayload::Normal(Proposal {
+                voters: (state.voters != before.state.voters).then(|| state.voters.clone()),
+                is_from_stream: true,
+                ..Proposal::bare(*position, self.encoded.clone())
+            }),
+            false => EntryPayload::Blank,
+        };
+        RaftEntry { log_id: log_id(stamp), payload }
+    }
+
     /// Lets go of its changes, and gives them.
     fn empty(&mut self) -> Slot {
         let outline = Slot { step: self.step.outline(), encoded: Encoded::default() };
@@ -102,14 +118,12 @@ struct Steps {
     slots: VecDeque<Slot>,
     /// The size of all but the first.
     bytes: usize,
-    /// Two positions between which the entries are known to be quiet, though they were never held.
-    quiet: Option<(Position, Position)>,
 }
 
 impl Steps {
     fn starting_at(position: Position, time: i64, state: Arc<ClusterState>) -> Self {
         let step = Arc::new(Step { position, entry: Entry { time, ..Entry::default() }, state });
-        Self { slots: [Slot { step, encoded: Encoded::default() }].into(), bytes: 0, quiet: None }
+        Self { slots: [Slot { step, encoded: Encoded::default() }].into(), bytes: 0 }
     }
 
     /// The newest step stays however large it is, or every reader but the follower would miss it.
@@ -128,11 +142,15 @@ impl Steps {
         &self.slots.back().expect("a window is never empty").step
     }
 
+    fn at(&self, position: Position) -> Option<&Arc<Step>> {
+        let index = position.0.checked_sub(self.slots[0].step.position.0)?;
+        Some(&self.slots.get(index as usize)?.step)
+    }
+
     /// One batch of the slots after `position`.
     fn after(&self, position: Position) -> Result<impl Iterator<Item = &Slot>, Gap> {
         let first = &self.slots[0].step;
-        let spans = |(since, until)| since <= position && until == first.position;
-        let gap = || Gap { restart: first.clone(), is_quiet: self.quiet.is_some_and(spans) };
+        let gap = || Gap { restart: first.clone() };
         let skipped = position.0.checked_sub(first.position.0).ok_or_else(gap)? as usize + 1;
         let mut bytes = 0;
         Ok(self.slots.range(skipped.min(self.slots.len())..).take_while(move |slot| {
@@ -161,9 +179,7 @@ impl Window {
     }
 
     pub fn at(&self, position: Position) -> Option<Arc<Step>> {
-        let slots = &self.steps.borrow().slots;
-        let index = position.0.checked_sub(slots[0].step.position.0)?;
-        Some(slots.get(index as usize)?.step.clone())
+        self.steps.borrow().at(position).cloned()
     }
 
     pub fn first_where(&self, start: Position, test: impl Fn(&Step) -> bool) -> Option<Position> {
@@ -197,15 +213,31 @@ impl Window {
         (Fetched::Entries { after, entries, head: steps.head().position }, last)
     }
 
-    /// The latest entries, back to one that fails a `test` of its step and its encoded size.
-    pub fn latest_while(
-        &self,
-        mut test: impl FnMut(&Step, usize) -> bool,
-    ) -> Vec<(Stamp, Encoded)> {
-        let slots = &self.steps.borrow().slots;
-        let count =
-            slots.range(1..).rev().take_while(|it| test(&it.step, it.encoded.size())).count();
-        slots.range(slots.len() - count..).map(|it| (it.step.stamp(), it.encoded.clone())).collect()
+    /// What it holds, from where there is a cluster.
+    pub fn extent(&self) -> Option<Extent> {
+        let steps = self.steps.borrow();
+        let first =
+            steps.slots.get(steps.slots.partition_point(|it| it.step.state.id.is_none()))?;
+        let term_at = |position| steps.at(position).expect("it is held").stamp().term;
+        Some(Extent::new(first.step.position, steps.head().position, term_at))
+    }
+
+    /// What the log adds up to at `stamp`, if that is held.
+    pub fn checkpoint_at(&self, stamp: Stamp) -> Option<Checkpoint> {
+        let step = self.at(stamp.position).filter(|step| step.stamp() == stamp)?;
+        Checkpoint::of(stamp, step.entry.time, step.state.clone())
+    }
+
+    /// One batch of the entries that follow `after`, as a voter keeps them. There are none yet if that is past the head.
+    /// `None` if they have left the window, or it has another history.
+    pub fn entries_after(&self, after: Stamp) -> Option<Vec<RaftEntry>> {
+        let steps = self.steps.borrow();
+        if after.position > steps.head().position {
+            return Some(Vec::new());
+        }
+        let mut before: &Step = steps.at(after.position).filter(|step| step.stamp() == after)?;
+        let slots = steps.after(after.position).ok()?;
+        Some(slots.map(|it| it.raft_entry(std::mem::replace(&mut before, &it.step))).collect())
     }
 
     /// Drops old steps until the window is within its bound, waiting for the follower if need be.
@@ -239,18 +271,11 @@ impl Window {
         });
     }
 
-    /// Jumps forward, over entries that no one has any more. Those after `quiet_since` were quiet.
-    pub fn restart(
-        &self,
-        position: Position,
-        time: i64,
-        state: Arc<ClusterState>,
-        quiet_since: Position,
-    ) {
+    /// Jumps forward, over entries that no one has any more.
+    pub fn restart(&self, position: Position, time: i64, state: Arc<ClusterState>) {
         self.steps.send_modify(|steps| {
             if position > steps.head().position {
                 *steps = Steps::starting_at(position, time, state);
-                steps.quiet = Some((quiet_since, position));
             }
         });
     }

@@ -8,11 +8,13 @@ use std::{collections::VecDeque, io, ops::Range, sync::Arc};
 use bytes::Bytes;
 use openraft::EntryPayload;
 use weir_cluster::Roster;
+use weir_types::Position;
 
 use super::farewell::Farewell;
 use super::record::{HEADER, Record, check_header, damaged, irreplaceable, was_synced};
-use super::types::{Checkpoint, LogId, Vote, stamp};
+use super::types::{Checkpoint, LogId, RaftEntry, Vote, stamp};
 use crate::LogDisk;
+use crate::log_copy::Extent;
 use crate::protocol::BATCH_BYTES;
 
 /// A place on the disk. Later records have greater places.
@@ -34,6 +36,23 @@ impl Slot {
     pub fn is_large(&self) -> bool {
         self.length as usize > BATCH_BYTES
     }
+}
+
+/// Reads the entries at some consecutive `slots` of one segment. `None` if they are damaged.
+pub async fn read_entries(
+    disk: &dyn LogDisk,
+    slots: &[Slot],
+) -> io::Result<Option<Vec<RaftEntry>>> {
+    let (first, last) = (slots[0].place, slots[slots.len() - 1]);
+    let range = first.offset..last.place.offset + u64::from(last.length);
+    let bytes = Bytes::from(disk.read(first.segment, range).await?);
+    let decode = |slot: &Slot| match Record::decode(
+        &bytes.slice((slot.place.offset - first.offset) as usize..),
+    ) {
+        Ok(Some((Record::Entry(entry), _))) if entry.log_id == slot.id => Some(entry),
+        _ => None,
+    };
+    Ok(slots.iter().map(decode).collect())
 }
 
 #[derive(Default)]
@@ -172,6 +191,25 @@ impl Contents {
     pub fn slots(&self, indexes: Range<u64>) -> impl Iterator<Item = &Slot> {
         let start = self.count_before(indexes.start);
         self.slots.range(start..self.count_before(indexes.end).max(start))
+    }
+
+    /// The first of those, up to the size of a batch.
+    pub fn batch(&self, indexes: Range<u64>) -> Vec<Slot> {
+        let mut bytes = 0;
+        let fits = |slot: &Slot| {
+            let had_room = bytes == 0 || (bytes < BATCH_BYTES && !slot.is_large());
+            bytes += slot.length as usize;
+            had_room
+        };
+        self.slots(indexes).copied().take_while(fits).collect()
+    }
+
+    /// The entries after its base.
+    pub fn extent(&self) -> Option<Extent> {
+        let base = self.base.as_ref().filter(|base| self.at_most(base.id) == Some(base.id))?.id;
+        let id_at = |index| self.slots(index..index + 1).next().map_or(base, |slot| slot.id);
+        let (start, end) = (Position(base.index), Position(self.last()?.index));
+        Some(Extent::new(start, end, |position| stamp(id_at(position.0)).term))
     }
 
     /// The voters at the end of the log, unless it is blank.

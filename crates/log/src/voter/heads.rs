@@ -7,15 +7,18 @@ use std::time::Duration;
 use tokio::time::Instant;
 use weir_cluster::{ClusterState, Placement, Stamp};
 use weir_net::Address;
+use weir_planted::Bug;
 
-use super::levelling::Leaps;
-use super::types::{Checkpoint, LogId};
-use crate::protocol::CompareHead;
+use super::restore::chain::Chain;
+use super::restore::replay::Replay;
+use super::types::{Checkpoint, LogId, stamp};
+use crate::log_copy::Extent;
+use crate::protocol::{AskLoadedShards, CompareHead};
 
 /// Every worker that is running speaks within this long of the first, and goes on doing so.
 pub(super) const LISTENING: Duration = Duration::from_millis(1500);
-/// Workers that are ahead get this long to come to one position, and to flush their stores there.
-const LEVELLING: Duration = Duration::from_secs(30);
+/// If no copy of the log reaches them, workers that are ahead get this long to come to one position, and to flush their stores there.
+const SETTLING: Duration = Duration::from_secs(30);
 
 /// The most silent workers that a status names.
 const MAX_NAMED: usize = 8;
@@ -31,10 +34,12 @@ pub const UNEVEN_WORKERS: &str =
 #[derive(Default)]
 pub struct Heads {
     latest: BTreeMap<Address, (CompareHead, Instant)>,
-    /// The last head of each worker that has spoken at all, unless it had diverged.
+    /// The furthest entry of each worker that has spoken at all, unless it had diverged.
     remembered: BTreeMap<Address, Option<Stamp>>,
-    /// The last position that the log has dropped. It cannot bring a worker from before that up to date.
-    pub(super) cut: u64,
+    /// What the log has. It cannot bring a worker from before its start up to date.
+    own: Option<Extent>,
+    /// The chains of the workers' entries that have been read.
+    pub(super) replays: Vec<Replay>,
     /// The start of the present unbroken run of words.
     heard_since: Option<Instant>,
     /// When the voter started, and whether that was on a blank disk.
@@ -57,7 +62,7 @@ pub struct Heads {
     pub(super) promised: Option<LogId>,
 }
 
-/// A head that is ahead of the log, and at which some shard is durable on no worker that speaks.
+/// An entry that is ahead of the log, and to which no worker that speaks can bring some shard.
 #[derive(Clone)]
 pub(super) struct Shortfall {
     worker: Address,
@@ -78,7 +83,32 @@ impl fmt::Display for Shortfall {
 #[derive(Debug, PartialEq)]
 pub(super) enum Start {
     OwnEnd,
+    /// It takes the entries up to there from workers, and the last of them from this one.
+    Copied(Address, Stamp),
+    /// It starts anew, with no entry from before that.
     HeadOf(Address, Stamp),
+}
+
+impl Start {
+    pub fn worker_and_stamp(&self) -> Option<(&Address, Stamp)> {
+        match self {
+            Start::OwnEnd => None,
+            Start::Copied(worker, stamp) | Start::HeadOf(worker, stamp) => Some((worker, *stamp)),
+        }
+    }
+
+    fn stamp(&self) -> Option<Stamp> {
+        Some(self.worker_and_stamp()?.1)
+    }
+}
+
+/// Orders entries by how up to date a log is that ends with them. The longest may be of a history that was given up.
+fn rank(stamp: Stamp) -> Stamp {
+    if Bug::ChooseLongestCopy.is_planted() {
+        Stamp { term: Default::default(), ..stamp }
+    } else {
+        stamp
+    }
 }
 
 fn is_saved(head: &CompareHead) -> bool {
@@ -126,7 +156,7 @@ impl Heads {
     pub(super) fn hear(&mut self, head: CompareHead, now: Instant) {
         self.forget_silent(now);
         self.heard_since.get_or_insert(now);
-        self.remembered.insert(head.address.clone(), (!head.has_diverged).then_some(head.head));
+        self.remembered.insert(head.address.clone(), (!head.has_diverged).then(|| head.furthest()));
         self.latest.insert(head.address.clone(), (head, now));
     }
 
@@ -152,47 +182,63 @@ impl Heads {
         BTreeSet::from_iter(self.latest.keys().map(Address::id)).len()
     }
 
-    /// The worker that a log which ends at `last` would go on from, if it were forced now.
-    pub(super) fn source_if_forced(&mut self, last: Stamp, now: Instant) -> Option<Address> {
-        self.forget_silent(now);
-        let ahead = self.ahead_of(last);
-        let shards = ahead.iter().map(|head| head.shards).max()?;
-        Some(furthest_whole(&ahead, shards)?.address.clone())
+    /// The words of the workers that are not known to have diverged.
+    fn heads(&self) -> impl Iterator<Item = &CompareHead> + Clone {
+        self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged)
     }
 
-    /// The leaps to the furthest head beyond `last` that could have every shard, once the running workers have all had time to speak.
-    pub(super) fn leaps(&mut self, last: Stamp, now: Instant) -> Option<Leaps> {
+    /// Where a log that ends at `last` would go on from, if it were forced now.
+    pub(super) fn start_if_forced(&mut self, last: Stamp, now: Instant) -> Option<Start> {
         self.forget_silent(now);
-        self.heard_since.filter(|&since| now - since >= LISTENING)?;
-        let heads = self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
-        let mut ahead = self.ahead_of(last).into_iter();
-        ahead.find_map(|it| Leaps::to(it, heads.clone())).filter(|it| it.behind().next().is_some())
+        self.best_beyond(last, self.heads().map(|head| head.shards).max()?)
     }
 
-    /// All the workers, if no position has every shard: neither a head beyond `last`, nor the end of a log that holds what `has` says.
-    /// Each must have saved what it has, and every member must have spoken unless it `is_forced`.
-    pub(super) fn stranded(
-        &self,
-        last: Stamp,
-        has: impl Fn(Stamp) -> bool,
-        is_forced: bool,
-        now: Instant,
-    ) -> Option<Vec<Address>> {
-        self.heard_since.filter(|&since| now - since >= LISTENING)?;
-        let heads = || self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
-        let (ahead, shards) = (self.ahead_of(last), heads().map(|head| head.shards).max()?);
-        let speakers = self.speakers();
-        let is_stranded = !ahead.is_empty()
-            && heads().all(|it| is_saved(it) && (is_forced || it.members <= speakers))
-            && furthest_whole(&ahead, shards).is_none()
-            && !self.are_served_from(self.cut, has, shards);
-        is_stranded.then(|| heads().map(|head| head.address.clone()).collect())
+    /// The furthest position beyond `last` that can have all of so many `shards`.
+    fn best_beyond(&self, last: Stamp, shards: usize) -> Option<Start> {
+        let heads = Vec::from_iter(self.heads());
+        let copied = self.replays.iter().filter_map(|replay| {
+            let end = stamp(replay.furthest_whole(&heads)?.id);
+            (end > last).then(|| Start::Copied(replay.chain.source().clone(), end))
+        });
+        let saved = furthest_whole(&self.ahead_of(last), shards);
+        let saved = saved.map(|it| Start::HeadOf(it.address.clone(), it.head));
+        // Of equals this takes the last. With the entries, workers that are behind need not copy their shards.
+        saved.into_iter().chain(copied).max_by_key(|start| start.stamp().map(rank))
+    }
+
+    fn chains(&self) -> Vec<Chain> {
+        let offers =
+            self.heads().flat_map(|it| it.extents.iter().map(|extent| (&it.address, extent)));
+        Chain::all(&Vec::from_iter(offers), self.own.as_ref())
+    }
+
+    fn is_read(&self, chain: &Chain) -> bool {
+        self.replays.iter().any(|replay| replay.chain == *chain)
+    }
+
+    /// The chains beyond the `own` log that have yet to be read, once the running workers have all had time to speak.
+    pub(super) fn unread_chains(&mut self, own: Option<Extent>, now: Instant) -> Vec<Chain> {
+        self.forget_silent(now);
+        self.own = own;
+        let mut chains = self.chains();
+        self.replays.retain(|replay| chains.contains(&replay.chain));
+        let has_listened = self.heard_since.is_some_and(|since| now - since >= LISTENING);
+        chains.retain(|chain| has_listened && !self.is_read(chain));
+        chains
+    }
+
+    /// What the workers have yet to say about the staged writes in those that have been read.
+    pub(super) fn questions_about_loads(&self) -> Vec<(CompareHead, AskLoadedShards)> {
+        let pairs = self.replays.iter().flat_map(|replay| self.heads().map(move |it| (replay, it)));
+        let questions = pairs.flat_map(|(replay, worker)| {
+            replay.questions_for(worker).into_iter().map(|question| (worker.clone(), question))
+        });
+        questions.collect()
     }
 
     /// Whether all of so many `shards` are served by workers that are at `position` or later, in a log that holds what `has` says.
     fn are_served_from(&self, position: u64, has: impl Fn(Stamp) -> bool, shards: usize) -> bool {
-        let heads = self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
-        let within = heads.filter(|it| has(it.head) && it.head.position.0 >= position);
+        let within = self.heads().filter(|it| has(it.head) && it.head.position.0 >= position);
         let held = within.flat_map(|it| it.progress.heirs(&it.progress.serving, shards as u16));
         BTreeSet::from_iter(held).len() >= shards
     }
@@ -204,8 +250,7 @@ impl Heads {
 
     /// The heads beyond `last`, furthest first.
     fn ahead_of(&self, last: Stamp) -> Vec<&CompareHead> {
-        let heads = self.latest.values().map(|(head, _)| head);
-        let mut ahead = Vec::from_iter(heads.filter(|it| !it.has_diverged && it.head > last));
+        let mut ahead = Vec::from_iter(self.heads().filter(|it| it.head > last));
         ahead.sort_by_key(|head| std::cmp::Reverse(head.head));
         ahead
     }
@@ -231,31 +276,34 @@ impl Heads {
         self.forget_silent(now);
         self.shortfall = None;
         let listened = self.heard_since.map_or(Duration::ZERO, |since| now - since);
-        let heads = || self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
-        let shards = heads().map(|head| head.shards).fold(placement.shards().count(), usize::max);
+        let shards = self.heads().map(|it| it.shards).fold(placement.shards().count(), usize::max);
         if shards == 0 && !self.was_blank && self.has_just_started(now) {
             return Err("its log has no shards yet, but the workers may know better".into());
         }
         let speakers = self.speakers();
-        let is_whole_roll = heads().all(|head| head.members <= speakers);
+        let is_whole_roll = self.heads().all(|head| head.members <= speakers);
         // With no shards anywhere the cluster is new: it has waited above, or in `allow_founding`.
         let has_listened = listened >= LISTENING || (shards == 0 && is_whole_roll);
 
-        let ahead = self.ahead_of(last);
+        let (ahead, best) = (self.ahead_of(last), self.best_beyond(last, shards));
+        let furthest =
+            self.heads().max_by_key(|it| rank(it.furthest())).filter(|it| it.furthest() > last);
+        let lost = furthest.filter(|it| best.as_ref().and_then(Start::stamp) < Some(it.furthest()));
         let is_level = ahead.iter().all(|head| head.head == ahead[0].head && is_saved(head));
-        // One that is about to leap may bring the shards that the furthest lacks.
-        let leaps = ahead.first().and_then(|it| Leaps::to(it, heads()));
-        let may_leap = leaps.is_some_and(|it| it.behind().next().is_some());
-        let is_settled = (is_level && !may_leap && has_listened) || listened >= LEVELLING;
-        if !ahead.is_empty() && !is_settled {
+        let is_copied = lost.is_none() && matches!(best, Some(Start::Copied(..)));
+        let is_settled = ((is_level || is_copied) && has_listened) || listened >= SETTLING;
+        if furthest.is_some() && !(is_settled && self.chains().iter().all(|it| self.is_read(it))) {
             return Err("its log is behind the workers, which are saving what they have".into());
         }
         let is_served_from = |position| self.are_served_from(position, &has, shards);
         let is_served = is_served_from(0);
-        let best = furthest_whole(&ahead, shards);
-        if let Some(lost) = ahead.first().filter(|it| best.is_none_or(|best| best.head < it.head)) {
-            let (position, has_fallback) =
-                (lost.head.position.0, best.is_some() || is_served_from(self.cut));
+        if let Some(lost) = lost {
+            let (position, cut) =
+                (lost.furthest().position.0, self.own.as_ref().map(Extent::start));
+            // If only a copy of the log is ahead, the log's own end strands no store.
+            let has_fallback = best.is_some()
+                || is_served_from(cut.unwrap_or_default().position.0)
+                || (cut.is_some() && ahead.is_empty());
             if !has_fallback || self.may_lose < Some(position) {
                 let shortfall = Shortfall { worker: lost.address.clone(), position, has_fallback };
                 let obstacle = match lost.members > speakers {
@@ -267,9 +315,9 @@ impl Heads {
             }
         }
         if let Some(best) = best {
-            return Ok(Start::HeadOf(best.address.clone(), best.head));
+            return Ok(best);
         }
-        let has_all = is_whole_roll && heads().all(|head| has(head.head));
+        let has_all = is_whole_roll && self.heads().all(|head| has(head.head));
         self.check_all_spoke(placement)?;
         if ((has_all || is_served) && has_listened) || self.is_forced {
             return Ok(Start::OwnEnd);
@@ -324,43 +372,32 @@ impl Heads {
         last: Stamp,
     ) -> Result<(), String> {
         let is_apart = |stamp: Stamp| !state.has_epoch(stamp.term.epoch());
-        let mut heads =
-            self.latest.values().map(|(head, _)| head).filter(|head| !head.has_diverged);
-        let worker =
-            heads.find(|head| is_apart(head.head)).map(|head| format!("worker {}", head.address));
+        let worker = self.heads().find(|it| is_apart(it.head) || is_apart(it.furthest()));
+        let worker = worker.map(|it| format!("worker {}", it.address));
         let rival = is_apart(last).then(|| "its log".into()).or(worker);
         self.is_stuck |= rival.is_some();
         rival.filter(|_| !self.is_forced).map_or(Ok(()), Err)
     }
 
-    /// The head that a log which ends at `last` would go on from, unless that has been examined.
-    pub(super) fn unexamined_head(
-        &mut self,
-        last: Stamp,
-        now: Instant,
-    ) -> Option<(Address, Stamp)> {
+    /// Where a log which ends at `last` would go on from, if that is beyond its end and has not been examined.
+    pub(super) fn unexamined_start(&mut self, last: Stamp, now: Instant) -> Option<Start> {
         let told = (self.is_stuck, self.shortfall.clone());
         let start = self.choose((last, &Placement::default()), |_| false, now);
         (self.is_stuck, self.shortfall) = told;
-        let Ok(Start::HeadOf(worker, head)) = start else { return None };
-        (self.examined != Some(head)).then_some((worker, head))
+        start.ok().filter(|start| start.stamp().is_some_and(|it| self.examined != Some(it)))
     }
 
     /// Chooses for a voter that has no log. A stray folder or two must not keep a new cluster from being
     /// created, so that takes every member of the old one, unless it `is_forced`. A few may have lost their disks too.
-    pub(super) fn choose_for_blank(
-        &mut self,
-        is_forced: bool,
-        now: Instant,
-    ) -> Option<(Address, Stamp)> {
+    pub(super) fn choose_for_blank(&mut self, is_forced: bool, now: Instant) -> Option<Start> {
         let start = self.choose((Stamp::default(), &Placement::default()), |_| false, now);
         self.is_stuck = false;
-        let Ok(Start::HeadOf(worker, head)) = start else { return None };
+        let start = start.ok()?;
         let with_shards = self.latest.iter().filter(|(_, (head, _))| head.shards > 0);
         let with_shards = BTreeSet::from_iter(with_shards.map(|(it, _)| it.id())).len();
-        let members = self.latest[&worker].0.members;
+        let members = self.latest.get(start.worker_and_stamp()?.0)?.0.members;
         let all_spoke = with_shards * 2 > members && self.speakers() >= members;
-        (is_forced || all_spoke).then_some((worker, head))
+        (is_forced || all_spoke).then_some(start)
     }
 }
 
@@ -395,6 +432,7 @@ mod tests {
                     members: 4,
                     shards: 2,
                     has_diverged: false,
+                    extents: Vec::new(),
                 };
                 heads.hear(word, now);
             }
@@ -407,7 +445,7 @@ mod tests {
         let log = (at(LOG_END), &Placement::default());
         match heads.choose(log, |stamp| stamp <= at(LOG_END), now).ok()? {
             Start::OwnEnd => Some(LOG_END),
-            Start::HeadOf(_, head) => Some(head.position.0),
+            Start::Copied(_, head) | Start::HeadOf(_, head) => Some(head.position.0),
         }
     }
 
@@ -417,7 +455,15 @@ mod tests {
         let mut heads = Heads::new(now, true);
         let (address, head, progress) = (Address::from("w0"), at(0), Progress::default());
         heads.hear(
-            CompareHead { address, head, progress, members: 0, shards: 0, has_diverged: false },
+            CompareHead {
+                address,
+                head,
+                progress,
+                members: 0,
+                shards: 0,
+                has_diverged: false,
+                extents: Vec::new(),
+            },
             now,
         );
         assert!(heads.allow_founding(1, now) && !heads.allow_founding(3, now));
@@ -453,24 +499,12 @@ mod tests {
     }
 
     #[test]
-    fn tails_are_shared_only_if_no_position_has_every_shard() {
-        let is_stranded = |workers: &[(_, _, &[_])], is_forced| {
-            let (heads, now) = heard(workers, 2);
-            heads.stranded(at(LOG_END), |stamp| stamp <= at(LOG_END), is_forced, now).is_some()
-        };
-        let with = |fourth| [(30, 30, &[0][..]), (20, 20, &[1]), (0, 0, &[]), fourth];
-        assert!(is_stranded(&with((0, 0, &[])), false));
-        for fourth in [(20, 20, &[0][..]), (9, 9, &[0, 1]), (20, 15, &[0])] {
-            assert!(!is_stranded(&with(fourth), true), "with {fourth:?}");
-        }
-        let three = &with((0, 0, &[]))[..3];
-        assert_eq!([false, true].map(|is_forced| is_stranded(three, is_forced)), [false, true]);
-    }
-
-    #[test]
     fn a_forced_log_keeps_no_less_than_the_operator_is_told() {
         let (mut heads, now) = heard(&[(30, 30, &[0]), (20, 20, &[0, 1])], 60);
-        assert_eq!(heads.source_if_forced(at(LOG_END), now), Some("w1".into()));
+        assert_eq!(
+            heads.start_if_forced(at(LOG_END), now),
+            Some(Start::HeadOf("w1".into(), at(20)))
+        );
         heads.promised = Some(log_id(at(20)));
         let goes_on = [19, 20].map(|start| heads.check_reach(log_id(at(start)), None).is_ok());
         assert_eq!(goes_on, [false, true]);

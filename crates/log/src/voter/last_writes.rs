@@ -1,6 +1,6 @@
 //! Whether the last writes can be missing from every node, when most voters' folders are empty or copies.
 //!
-//! A worker saves its store only every few seconds, so after a crash it lacks entries that it had received, and cannot say which.
+//! A worker saves its store only every few seconds, and its copy of the log ten times a second. So after a crash it lacks entries that it had received, and cannot say which.
 //! If the voters' folders lack them too, they are nowhere, and nothing shows that they ever were. So such a log goes on by
 //! itself only on the word of workers that have kept running or stopped cleanly, and know their [last contact](LastContact):
 //!

@@ -14,7 +14,7 @@ use openraft::type_config::alias::{SnapshotMetaOf, StoredMembershipOf};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::time::{Instant, timeout_at};
-use weir_cluster::{Command, Entry, Stamp};
+use weir_cluster::{Entry, Stamp};
 use weir_commit::{History, Proposal};
 use weir_net::Host;
 use weir_types::Position;
@@ -159,23 +159,15 @@ impl Ledger {
         assert_eq!(id.index, before.id.index + 1, "entries are applied in order");
         let begins_term = id.leader_id != before.id.leader_id;
         assert!(!begins_term || proposal.is_none(), "a leader's first entry is Raft's blank");
-        let entry = match &proposal {
-            Some(proposal) => proposal.entry.decode().expect("a committed entry is intact"),
-            None => {
-                let commands = Vec::from_iter(begins_term.then(|| Command::Lead(stamp(id))));
-                Entry { time: before.time, commands, ..Entry::default() }
-            }
-        };
-        let mut after = Checkpoint { id, time: entry.time, ..before.clone() };
-        if entry.alters_state() {
-            Arc::make_mut(&mut after.state).apply(&entry);
-        }
-        if let Some(voters) = proposal.as_ref().and_then(|proposal| proposal.voters.clone()) {
-            after.voters = voters;
-        }
+        let mut after = before.clone();
+        let entry = after.advance(id, proposal.as_ref()).expect("a committed entry is intact");
         self.0.notes.lock().add(&after, &entry, proposal.as_ref());
         let state = after.state.clone();
         self.0.applied.send_replace(after);
+        if proposal.as_ref().is_some_and(|it| it.is_from_stream) {
+            *history = History::new(Position(id.index), self.0.history_bytes);
+            return;
+        }
         let refused = proposal.as_ref().map_or(&[][..], |proposal| &proposal.refused);
         history.record(&entry, refused, entry.time - before.time, &before.state.catalog, &state);
         proposal.inspect(|it| history.note_locks(it.revokes_locks, it.lock_note.as_ref()));

@@ -5,7 +5,7 @@
 
 mod admission;
 mod backoff;
-mod contents;
+pub(crate) mod contents;
 mod draws;
 mod expiries;
 mod farewell;
@@ -19,14 +19,14 @@ pub(crate) mod last_writes;
 mod later_workers;
 mod leadership;
 mod ledger;
-mod levelling;
 mod loans;
 mod lock_polls;
 mod next_entry;
 mod peers;
 mod raise;
-mod record;
+pub(crate) mod record;
 mod recovery;
+mod restore;
 mod rollback;
 mod sequencer;
 pub(crate) mod stakes;

@@ -35,10 +35,9 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_cluster::Roster;
-use weir_net::{Address, Request};
+use weir_net::Address;
 use weir_planted::Bug;
 
 use super::Shared;
@@ -47,35 +46,14 @@ use super::peers::CANDIDACY_LIFETIME;
 use super::record::Record;
 use super::rollback::{REPLACE_FOLDER, TWO_HISTORIES};
 use super::standing::Standing;
-use super::types::{Checkpoint, LogId, RaftEntry, stamp};
+use super::types::{LogId, stamp};
+use crate::protocol::{Copied, CopyLog};
 
 /// With room for clocks that run at different rates.
 const QUARANTINE: Duration = CANDIDACY_LIFETIME.saturating_add(Duration::from_millis(200));
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 const SURVEY_PAUSE: Duration = Duration::from_millis(50);
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Asks a voter for what follows an entry in its log.
-#[derive(Serialize, Deserialize)]
-pub(super) struct CopyLog {
-    pub after: Option<LogId>,
-    /// The end of its log when it was surveyed. It gives nothing unless it still has that.
-    pub target: LogId,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) enum Copied {
-    Entries(Vec<RaftEntry>),
-    /// It does not have that entry. This is the greatest that it has below it.
-    Diverged(LogId),
-    /// It has nothing that old.
-    Base(Checkpoint),
-}
-
-impl Request for CopyLog {
-    const METHOD: &'static str = "log.copy";
-    type Reply = Option<Copied>;
-}
 
 /// Whether the answers of some of the others are enough for the holder of one of `seats`.
 pub(super) fn suffices(answers: &[Standing], seats: &[Address], quarantined: bool) -> bool {

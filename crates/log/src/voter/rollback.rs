@@ -3,16 +3,16 @@
 //! That is whenever it recovers with no majority that has been running meanwhile: it is the only voter, or
 //! most have restarted, or it was forced. Their disks may all be old, and only the workers can tell.
 //!
-//! **It asks the workers.** A worker's head is committed, so it is a log that may be more up to date than any
-//! voter's. A store cannot go back, so if one is ahead, the log starts anew from there. That is done only at a
-//! head where every shard is durable, since the log will have nothing from before it. Workers that are behind
-//! [leap](super::levelling) there if they can, or else copy their shards, as after any long absence.
+//! **It asks the workers.** What a worker has is committed, so it may be more up to date than any voter's log. A store cannot
+//! go back, so the log must reach the furthest. It [takes the entries](super::restore) from the workers' copies of the log and from their windows.
+//! If those do not reach, it starts anew from a head at which every shard is durable, since it will have nothing from before
+//! that. Workers that are behind then copy their shards, as after any long absence.
 //!
 //! **It waits for every member that it knows of,** since the one that is silent may be the only one that is ahead. Those are
 //! the members at the position that it would go on from, but for any that had been drained or given up on.
 //!
 //! **It gives up nothing that it knows it has acknowledged.** If neither its log nor the workers reach its [watermark](super::watermark), it waits to be forced.
-//! So it does if the furthest head lacks a shard. Not even by force does it go on from such a head, which would strand that shard for good.
+//! So it does if some shard cannot be brought to the furthest entry. Not even by force does it go on from there, which would strand that shard for good.
 //!
 //! **It listens for the full time, whoever has spoken.** The log and any worker may be older than some of the members,
 //! so no list of theirs shows that everyone has been heard. Only time does: a running worker speaks within [`LISTENING`](super::heads::LISTENING).
@@ -30,12 +30,12 @@ use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_cluster::{Entry, Stamp, Term};
-use weir_net::Address;
+use weir_cluster::Term;
 
 use super::heads::Start;
 use super::ledger::proposal_of;
 use super::record::Record;
+use super::restore::Resumption;
 use super::types::{Checkpoint, LogId, Vote, log_id, stamp, term};
 use super::{Member, Shared};
 use crate::protocol::{CompareHead, CopyHead};
@@ -63,15 +63,11 @@ impl Shared {
         // Until there are shards, no worker has anything to lose.
         let placement = Some(end.state.placement.clone()).filter(|it| it.is_placed());
         let (last, placement) = (end.id, placement.unwrap_or_default());
-        let cut = self.storage.contents().purged.map_or(0, |id| id.index);
-        self.heads.lock().cut = cut;
-        self.level_workers(stamp(last)).await;
+        self.examine_copies().await?;
         let has = |stamp| self.storage.contents().descends_from(log_id(stamp));
         let start = self.heads.lock().choose((stamp(last), &placement), has, Instant::now())?;
-        let base = match start {
-            Start::OwnEnd => None,
-            Start::HeadOf(worker, head) => Some(self.copy_head(&worker, head).await?),
-        };
+        let resumption = self.resumption(&start).await?;
+        let base = resumption.as_ref().map(|it| it.end.clone());
         if let Some(base) = &base {
             self.heads.lock().check_all_spoke(&base.state.placement)?;
         }
@@ -87,9 +83,12 @@ impl Shared {
         let known = vote.max(base.as_ref().map(|base| stamp(base.id).term)).unwrap_or_default();
         let Term { number, .. } =
             known.in_new_epoch(self.host.wall_clock_micros(), self.host.random());
-        self.storage.write(Record::Vote(Vote::new(number, seat)));
         let voters = self.voters();
-        base.inspect(|base| self.go_on_from(base));
+        if let Some(resumption) = resumption {
+            self.begin_resuming(&resumption);
+            self.finish_resuming(&resumption).await?;
+        }
+        self.storage.write(Record::Vote(Vote::new(number, seat)));
         self.storage.flush().await;
         if self.voters() == voters {
             Ok(())
@@ -98,79 +97,117 @@ impl Shared {
         }
     }
 
-    /// Gives a blank voter, whose peers are all blank too, the head of workers that name it as theirs.
+    /// Gives a blank voter, whose peers are all blank too, the log of workers that name it as theirs.
     pub(super) async fn revive(&self) -> Option<()> {
-        self.level_workers(Stamp::default()).await;
-        let (worker, head) =
-            self.heads.lock().choose_for_blank(self.is_forced(), Instant::now())?;
-        let base = self.copy_head(&worker, head).await.ok()?;
-        base.voters.seat_of(self.endpoint.address())?;
-        let _one_at_a_time = self.founding.lock();
-        let is_blank = self.storage.contents().base.is_none();
-        is_blank.then(|| self.go_on_from(&base))
+        self.examine_copies().await.ok()?;
+        let start = self.heads.lock().choose_for_blank(self.is_forced(), Instant::now())?;
+        let resumption = self.resumption(&start).await.ok()??;
+        resumption.end.voters.seat_of(self.endpoint.address())?;
+        {
+            let _one_at_a_time = self.founding.lock();
+            let is_blank = self.storage.contents().base.is_none();
+            is_blank.then(|| self.begin_resuming(&resumption))?;
+        }
+        // If this fails, the voter goes on like any whose log is short.
+        let _ = self.finish_resuming(&resumption).await;
+        Some(())
     }
 
-    /// Takes the workers' head if that has newer voters, since those of this log may never answer again. Like any
+    /// Takes the workers' log if that has newer voters, since those of this log may never answer again. Like any
     /// copy of a more up-to-date log that is safe at any time. The voter must still survey the voters that it then knows.
     pub(super) async fn learn_voters_from_workers(&self) -> Option<()> {
         let last = stamp(self.storage.contents().last()?);
-        let (worker, head) = self.heads.lock().unexamined_head(last, Instant::now())?;
-        let base = self.copy_head(&worker, head).await.ok()?;
-        self.heads.lock().examined = Some(head);
-        (base.voters.version() > self.voters().version()).then(|| self.go_on_from(&base))
+        self.examine_copies().await.ok()?;
+        let start = self.heads.lock().unexamined_start(last, Instant::now())?;
+        let resumption = self.resumption(&start).await.ok()??;
+        if resumption.end.voters.version() <= self.voters().version() {
+            self.heads.lock().examined = Some(stamp(resumption.end.id));
+            return None;
+        }
+        self.begin_resuming(&resumption);
+        self.finish_resuming(&resumption).await.ok()
     }
 
-    fn go_on_from(&self, base: &Checkpoint) {
+    /// Writes what comes before the workers' entries.
+    fn begin_resuming(&self, Resumption { end, chain }: &Resumption) {
         let last = self.storage.contents().last().map_or(0, |last| last.index);
         tracing::warn!(
             "the log ended at position {last}, and goes on from the workers' position {}: \
              only writes that were acknowledged after that, if any, are lost",
-            base.position()
+            end.position()
         );
         // No log may be ahead of its voter's vote.
-        let vote = Vote::new(base.id.leader_id.term, base.id.leader_id.node_id);
+        let vote = Vote::new(end.id.leader_id.term, end.id.leader_id.node_id);
         if self.storage.contents().vote < Some(vote) {
             self.storage.write(Record::Vote(vote));
         }
-        self.storage.start_from(base);
+        match chain {
+            None => self.storage.start_from(end),
+            Some((chain, start)) if chain.own.is_none() => self.storage.start_from(start),
+            Some(_) => {}
+        }
     }
 
-    pub(super) async fn copy_head(
-        &self,
-        worker: &Address,
-        wanted: Stamp,
-    ) -> Result<Checkpoint, String> {
-        let reply = self.endpoint.call(worker, CopyHead, COPY_TIMEOUT).await;
-        let (head, time, state) =
-            reply.map_err(|error| format!("its log is behind worker {worker}: {error}"))?;
-        let ours = self.storage.contents().base.as_ref().map(|base| base.cluster);
-        let cluster = state.id.filter(|_| (ours.is_none() || state.id == ours) && head == wanted);
-        let cluster = cluster.ok_or_else(|| format!("worker {worker} has moved on"))?;
+    async fn finish_resuming(&self, Resumption { end, chain }: &Resumption) -> Result<(), String> {
+        match chain {
+            Some((chain, _)) => self.append_chain(chain, stamp(end.id)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// How the log gets to `start`, unless it is there already. It fails if that is of another history.
+    async fn resumption(&self, start: &Start) -> Result<Option<Resumption>, String> {
+        let Some((worker, _)) = start.worker_and_stamp() else { return Ok(None) };
+        let resumption = self.look_up(start).await?;
         let last = self.storage.contents().last().map(stamp).unwrap_or_default();
-        let descent = self.heads.lock().check_descent(&state, last);
+        let descent = self.heads.lock().check_descent(&resumption.end.state, last);
         descent.map_err(|rival| format!("{rival} and worker {worker} have {TWO_HISTORIES}"))?;
-        Ok(Checkpoint { cluster, voters: state.voters.clone(), id: log_id(head), time, state })
+        Ok(Some(resumption))
+    }
+
+    /// What the workers have for a `start` that is beyond the log's end.
+    pub(super) async fn look_up(&self, start: &Start) -> Result<Resumption, String> {
+        let (worker, wanted) = start.worker_and_stamp().ok_or("no worker is ahead")?;
+        let found = match start {
+            Start::Copied(..) => self.heads.lock().replays.iter().find_map(|replay| {
+                let end = replay.stops().find(|stop| stamp(stop.id) == wanted)?.clone();
+                Some(Resumption { end, chain: Some((replay.chain.clone(), replay.start.clone())) })
+            }),
+            _ => {
+                let reply = self.endpoint.call(worker, CopyHead, COPY_TIMEOUT).await;
+                let (head, time, state) =
+                    reply.map_err(|error| format!("its log is behind worker {worker}: {error}"))?;
+                let end = Checkpoint::of(head, time, state).filter(|_| head == wanted);
+                end.map(|end| Resumption { end, chain: None })
+            }
+        };
+        let ours = self.storage.contents().base.as_ref().map(|base| base.cluster);
+        let found = found.filter(|it| ours.is_none_or(|cluster| cluster == it.end.cluster));
+        found.ok_or_else(|| format!("worker {worker} has moved on"))
     }
 
     /// What the whole log adds up to, committed or not.
     pub(super) async fn end_of_log(&self) -> Option<Checkpoint> {
         let last = self.storage.contents().last()?;
-        if let Some(known) = self.heads.lock().end.clone().filter(|end| end.id == last) {
-            return Some(known);
-        }
-        let mut end = self.storage.contents().base.clone()?;
-        while end.id.index < last.index {
-            let entries = self.storage.read(end.id.index + 1..last.index + 1).await.ok()?;
-            end.id = entries.last()?.log_id;
-            for proposal in entries.into_iter().filter_map(proposal_of) {
-                let entry: Entry = proposal.entry.decode()?;
-                Arc::make_mut(&mut end.state).apply(&entry);
-                end.time = end.time.max(entry.time);
-            }
-        }
-        (end.id, end.voters) = (last, self.voters());
+        let end = self.checkpoint_at(last).await?;
         self.heads.lock().end = Some(end.clone());
         Some(end)
+    }
+
+    /// What it adds up to at one of its entries.
+    pub(super) async fn checkpoint_at(&self, id: LogId) -> Option<Checkpoint> {
+        if let Some(known) = self.heads.lock().end.clone().filter(|end| end.id == id) {
+            return Some(known);
+        }
+        let mut reached = self.storage.contents().base.clone()?;
+        while reached.id.index < id.index {
+            let entries = self.storage.read(reached.id.index + 1..id.index + 1).await.ok()?;
+            entries.first()?;
+            for entry in entries {
+                reached.advance(entry.log_id, proposal_of(entry).as_ref())?;
+            }
+        }
+        (reached.id == id).then_some(reached)
     }
 
     /// This voter's parts, unless a message shows that it has diverged: `ids` are in the log of a later

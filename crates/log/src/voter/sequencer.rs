@@ -57,16 +57,8 @@ pub struct Sequencer<'a> {
 impl<'a> Sequencer<'a> {
     /// Waits until all that is in the log has been applied, and nothing more is on its way there.
     pub async fn start(leadership: &'a Leadership) -> Option<Self> {
-        let (entry, nowhere) = (Encoded::default(), Position(0));
-        let barrier = Proposal {
-            position: nowhere,
-            entry,
-            refused: Vec::new(),
-            floor: nowhere,
-            voters: None,
-            revokes_locks: false,
-            lock_note: None,
-        };
+        // It is void, since it is for no position.
+        let barrier = Proposal::bare(Position(0), Encoded::default());
         let id = send(leadership, barrier).await?.await?;
         let end = Some(leadership.member.ledger.applied()).filter(|applied| applied.id == id)?;
         leadership.start_clock(end.time).await;

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use weir_cluster::Stamp;
 use weir_net::{Address, Request};
 
 use super::Shared;
 use super::standing::Inquire;
-use super::types::{Checkpoint, log_id, stamp};
-use crate::protocol::CopyHead;
+use super::types::{Checkpoint, stamp};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A voter may have to read its whole log.
@@ -59,7 +58,7 @@ impl Shared {
         }
         let (furthest, mut silent) = self.furthest_voter().await;
         let last = furthest.as_ref().map(|end| stamp(end.id)).unwrap_or_default();
-        let start = self.head_if_forced(last).await.or(furthest);
+        let start = self.end_if_forced(last).await.or(furthest);
         self.heads.lock().promised = start.as_ref().map(|start| start.id);
         let kept = match start {
             Some(end) => {
@@ -109,10 +108,8 @@ impl Shared {
         (end, answers.into_iter().filter_map(Result::err).collect())
     }
 
-    async fn head_if_forced(&self, last: Stamp) -> Option<Checkpoint> {
-        let worker = self.heads.lock().source_if_forced(last, Instant::now())?;
-        let (head, time, state) = self.endpoint.call(&worker, CopyHead, CALL_TIMEOUT).await.ok()?;
-        let (cluster, voters) = (state.id?, state.voters.clone());
-        Some(Checkpoint { cluster, voters, id: log_id(head), time, state })
+    async fn end_if_forced(&self, last: Stamp) -> Option<Checkpoint> {
+        let start = self.heads.lock().start_if_forced(last, Instant::now())?;
+        Some(timeout(CALL_TIMEOUT, self.look_up(&start)).await.ok()?.ok()?.end)
     }
 }

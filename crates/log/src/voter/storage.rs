@@ -20,7 +20,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use openraft::EntryPayload;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -30,13 +29,12 @@ use weir_planted::Bug;
 use weir_types::shared::Pieces;
 
 use super::backoff::Backoff;
-use super::contents::{Contents, Place, Slot};
+use super::contents::{Contents, Place, Slot, read_entries};
 use super::loans::Loans;
 use super::record::{HEADER, Record, damaged};
 use super::types::{Checkpoint, LogId, RaftEntry, Types, Vote};
 use super::watermark::Watermark;
 use crate::LogDisk;
-use crate::protocol::BATCH_BYTES;
 use crate::size::MAX_COMMIT_REQUEST_BYTES;
 
 const CACHE_BYTES: usize = 8 << 20;
@@ -267,7 +265,7 @@ impl Storage {
     pub async fn read(&self, indexes: Range<u64>) -> io::Result<Vec<RaftEntry>> {
         let slots = {
             let state = self.0.state.lock();
-            let mut slots = state.batch(indexes);
+            let mut slots = state.contents.batch(indexes);
             if let Some(entries) = slots.iter().map(|slot| state.cached(slot)).collect() {
                 return Ok(entries);
             }
@@ -277,16 +275,8 @@ impl Storage {
             slots.truncate(slots.partition_point(on_disk));
             slots
         };
-        let (first, last) = (slots[0].place, slots[slots.len() - 1]);
-        let range = first.offset..last.place.offset + u64::from(last.length);
-        let bytes = Bytes::from(self.0.disk.read(first.segment, range).await?);
-        let decode = |slot: &Slot| match Record::decode(
-            &bytes.slice((slot.place.offset - first.offset) as usize..),
-        ) {
-            Ok(Some((Record::Entry(entry), _))) if entry.log_id == slot.id => entry,
-            _ => panic!("{}", damaged(first.segment)),
-        };
-        Ok(slots.iter().map(decode).collect())
+        let entries = read_entries(&*self.0.disk, &slots).await?;
+        Ok(entries.unwrap_or_else(|| panic!("{}", damaged(slots[0].place.segment))))
     }
 
     async fn write_behind(self, mut watermark: Watermark) {
@@ -407,16 +397,6 @@ impl State {
             }
             _ => self.jobs.push(Job::Append(end, bytes)),
         }
-    }
-
-    fn batch(&self, indexes: Range<u64>) -> Vec<Slot> {
-        let mut bytes = 0;
-        let fits = |slot: &Slot| {
-            let had_room = bytes == 0 || (bytes < BATCH_BYTES && !slot.is_large());
-            bytes += slot.length as usize;
-            had_room
-        };
-        self.contents.slots(indexes).copied().take_while(fits).collect()
     }
 
     fn cached(&self, slot: &Slot) -> Option<RaftEntry> {

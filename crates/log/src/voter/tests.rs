@@ -31,15 +31,7 @@ fn base(id: LogId) -> Checkpoint {
 fn append(storage: &Storage, term: u64, indexes: std::ops::RangeInclusive<u64>) {
     for index in indexes {
         let (position, entry) = (Position(index), Encoded::of(&vec![index; 300]));
-        let proposal = Proposal {
-            position,
-            entry,
-            refused: vec![],
-            floor: Position(0),
-            voters: None,
-            revokes_locks: false,
-            lock_note: None,
-        };
+        let proposal = Proposal::bare(position, entry);
         storage.write(Record::Entry(RaftEntry {
             log_id: id(term, index),
             payload: EntryPayload::Normal(proposal),
@@ -135,15 +127,7 @@ async fn with_large_entries() -> Storage {
     let storage = founded(disk.clone()).await;
     for index in 1..=3 {
         let (position, entry) = (Position(index), Encoded::of(&"x".repeat(2 * BATCH_BYTES)));
-        let proposal = Proposal {
-            position,
-            entry,
-            refused: vec![],
-            floor: Position(0),
-            voters: None,
-            revokes_locks: false,
-            lock_note: None,
-        };
+        let proposal = Proposal::bare(position, entry);
         let payload = EntryPayload::Normal(proposal);
         storage.write(Record::Entry(RaftEntry { log_id: id(1, index), payload }));
     }

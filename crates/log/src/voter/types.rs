@@ -6,10 +6,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use openraft::impls::{EmptyNode, TokioRuntime};
 use openraft::type_config::alias;
-use openraft::{Config, Membership, SnapshotPolicy, StoredMembership};
+use openraft::{Config, EntryPayload, Membership, SnapshotPolicy, StoredMembership};
 use openraft_rt::deterministic_rng::DeterministicRng;
 use serde::{Deserialize, Serialize};
-use weir_cluster::{ClusterState, Roster, Stamp, Term};
+use weir_cluster::{ClusterState, Command, Entry, Roster, Stamp, Term};
 use weir_commit::Proposal;
 use weir_types::Position;
 
@@ -64,6 +64,14 @@ pub fn log_id(Stamp { term, position }: Stamp) -> LogId {
     LogId::new(LeaderId { term: term.number, node_id: term.seat }, position.0)
 }
 
+/// About how many bytes an entry has.
+pub fn size_of(entry: &RaftEntry) -> usize {
+    match &entry.payload {
+        EntryPayload::Normal(proposal) => proposal.entry.size(),
+        _ => 0,
+    }
+}
+
 /// What the log adds up to at one position.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -83,8 +91,39 @@ impl Checkpoint {
         Self { cluster, voters, id, time: 0, state: Arc::default() }
     }
 
+    /// That of a worker whose stream is at `head`, unless it knows of no cluster.
+    pub fn of(head: Stamp, time: i64, state: Arc<ClusterState>) -> Option<Self> {
+        Some(Self {
+            cluster: state.id?,
+            voters: state.voters.clone(),
+            id: log_id(head),
+            time,
+            state,
+        })
+    }
+
     pub fn position(&self) -> Position {
         Position(self.id.index)
+    }
+
+    /// Moves past the next entry, which has this `id` and `proposal`. Gives what that puts in the stream, unless it is damaged.
+    pub fn advance(&mut self, id: LogId, proposal: Option<&Proposal>) -> Option<Entry> {
+        let entry = match proposal {
+            Some(proposal) => proposal.entry.decode()?,
+            None => {
+                let begins_term = id.leader_id != self.id.leader_id;
+                let commands = Vec::from_iter(begins_term.then(|| Command::Lead(stamp(id))));
+                Entry { time: self.time, commands, ..Entry::default() }
+            }
+        };
+        (self.id, self.time) = (id, entry.time);
+        if entry.alters_state() {
+            Arc::make_mut(&mut self.state).apply(&entry);
+        }
+        if let Some(voters) = proposal.and_then(|proposal| proposal.voters.clone()) {
+            self.voters = voters;
+        }
+        Some(entry)
     }
 
     /// Whether this has come past the position of `stamp`, by way of another entry.

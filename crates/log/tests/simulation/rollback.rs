@@ -461,6 +461,7 @@ fn workers_of_one_epoch_and_two_histories_exchange_nothing() {
             voters: vec![address("v0")],
             zone: String::new(),
             window_bytes: 1 << 10,
+            log_copy: None,
         };
         Stream::start(host, endpoint.clone(), config, Some((Position(105), 0, state)));
         endpoint

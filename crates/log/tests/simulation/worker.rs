@@ -44,6 +44,7 @@ pub async fn run(
         zone: String::new(),
         window_bytes: 64 << 10,
         memory_bytes: 64 << 20,
+        log_copy: None,
     };
     let files = record.borrow().marks.get(&name(&address)).cloned();
     let files = files.unwrap_or_else(MarkFiles::simulated);

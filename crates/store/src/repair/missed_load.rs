@@ -13,39 +13,23 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use weir_cluster::{Absorption, MigrationId};
-use weir_log::Step;
-use weir_net::Request;
+use weir_cluster::Absorption;
+use weir_log::{AskLoadedShards, Step};
 use weir_types::{Position, ShardId};
 
 use super::CALL_TIMEOUT;
 use crate::store::Replica;
 use crate::writer::Writer;
 
-/// Asks in which shards a store has all the rows of the load that is absorbed at `position`, staged or applied.
-#[derive(Clone, Serialize, Deserialize)]
-struct AskLoadedShards {
-    position: Position,
-    load: MigrationId,
-    /// How many chunks were staged in each shard.
-    chunks: Vec<u64>,
-}
-
-impl Request for AskLoadedShards {
-    const METHOD: &'static str = "store.loaded_shards";
-    type Reply = Vec<ShardId>;
-}
-
 /// The shards whose staged rows were all found, for the load at a position. Peers ask again and again, and a load may be large.
 type Counted = Mutex<Option<(Position, Vec<ShardId>)>>;
 
-/// Has the stream ask before it takes a load from a peer, and answers the peers that ask.
+/// Has the stream ask before it takes a load from a peer, and answers the peers and the voters that ask.
 pub fn guard_loads(replica: &Arc<Replica>) {
     let (asked, counted) = (replica.clone(), Arc::new(Counted::default()));
     replica.endpoint.serve(move |request: AskLoadedShards| {
         let (replica, counted) = (asked.clone(), counted.clone());
-        async move { replica.write(move |writer| request.answer(writer, &counted)).await }
+        async move { replica.write(move |writer| answer(&request, writer, &counted)).await }
     });
     let asker = Arc::downgrade(replica);
     replica.stream.guard_loads(Box::new(move |step, load| {
@@ -70,20 +54,17 @@ async fn is_loaded_everywhere(replica: &Replica, step: &Step, load: Absorption) 
     shards.is_subset(&replies.into_iter().flatten().flatten().collect())
 }
 
-impl AskLoadedShards {
-    fn answer(&self, writer: &Writer, counted: &Counted) -> Vec<ShardId> {
-        let (progress, count) = (writer.progress(), self.chunks.len() as u16);
-        let is_served = |shard: &ShardId| {
-            shard.heirs(count, progress.shard_count).all(|heir| progress.serving.contains(&heir))
-        };
-        if progress.applied >= self.position {
-            return (0..count).map(ShardId).filter(is_served).collect();
-        } else if progress.applied.next() < self.position {
-            return Vec::new();
-        }
-        let counted = &mut *counted.lock();
-        counted.take_if(|(position, _)| *position != self.position);
-        let count_staged = || (self.position, writer.fully_staged(self.load, &self.chunks));
-        counted.get_or_insert_with(count_staged).1.iter().copied().filter(is_served).collect()
+fn answer(request: &AskLoadedShards, writer: &Writer, counted: &Counted) -> Vec<ShardId> {
+    let &AskLoadedShards { position, load, ref chunks } = request;
+    let (progress, count) = (writer.progress(), chunks.len() as u16);
+    let is_served = |shard: &ShardId| {
+        shard.heirs(count, progress.shard_count).all(|heir| progress.serving.contains(&heir))
+    };
+    if progress.applied >= position {
+        return (0..count).map(ShardId).filter(is_served).collect();
     }
+    let counted = &mut *counted.lock();
+    counted.take_if(|(counted, _)| *counted != position);
+    let count_staged = || (position, writer.fully_staged(load, chunks));
+    counted.get_or_insert_with(count_staged).1.iter().copied().filter(is_served).collect()
 }

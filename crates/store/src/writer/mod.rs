@@ -18,7 +18,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_cluster::{ClusterState, Command, Entry, Progress};
-use weir_log::Step;
 use weir_net::Address;
 use weir_types::{IndexId, Position, ShardId};
 
@@ -52,7 +51,6 @@ pub struct Writer {
     position: Position,
     /// The log's clock there.
     time: i64,
-    quiet_entries: u64,
     state: Arc<ClusterState>,
     schema: Arc<Schema>,
     holdings: Holdings,
@@ -89,7 +87,7 @@ impl Writer {
     ) -> Self {
         let Records { reached, state, holdings, debts, inheritance, cursors, .. } =
             written.clone().unwrap_or_default();
-        let Reached { position, time, quiet_entries } = reached;
+        let Reached { position, time, .. } = reached;
         let writer = Self {
             sorters: Sorters::new(engine.clone()),
             engine,
@@ -97,7 +95,6 @@ impl Writer {
             address,
             position,
             time,
-            quiet_entries,
             schema: Arc::new(Schema::of(&state)),
             state,
             holdings: Holdings::recovered(holdings, position),
@@ -153,7 +150,7 @@ impl Writer {
             unsound: !sound,
             shard_count: self.shard_count(),
             is_dividing: !self.inheritance.is_empty(),
-            quiet_entries: self.quiet_entries,
+            ..Progress::default()
         }
     }
 
@@ -161,8 +158,6 @@ impl Writer {
     pub fn apply(&mut self, position: Position, entry: &Entry, state: &Arc<ClusterState>) {
         assert_eq!(position, self.position.next(), "the stream skipped or repeated an entry");
         (self.position, self.time) = (position, entry.time);
-        self.quiet_entries =
-            if entry.is_quiet(&self.state, state) { self.quiet_entries + 1 } else { 0 };
         if !self.awaits_older_rows() {
             self.written_keys.forget(position);
         }
@@ -212,19 +207,11 @@ impl Writer {
         self.publish();
     }
 
-    /// Goes on from a later `step`, up to which all entries were [quiet](Entry::is_quiet).
-    pub fn leap_to(&mut self, Step { position, entry, state }: &Step) {
-        let skipped = position.0 - self.position.next().0;
-        self.position.0 += skipped;
-        self.quiet_entries += skipped;
-        self.apply(*position, entry, state);
-    }
-
     /// Goes on from a later position, without the entries in between.
     pub fn skip_to(&mut self, position: Position, time: i64, state: &Arc<ClusterState>) {
         assert!(position > self.position, "a gap leads forward");
         (self.condition, self.unsound_since) = (Condition::Stale, position);
-        (self.is_left_behind, self.quiet_entries) = (true, 0);
+        self.is_left_behind = true;
         self.inspections.void_all();
         self.position = self.position.next();
         self.publish();
@@ -360,11 +347,10 @@ impl Writer {
 
     fn commit_with(&mut self, mut batch: Batch, parcel: Option<Box<dyn Parcel>>) -> bool {
         if self.condition != Condition::Stale {
-            let Self { position, time, quiet_entries, .. } = *self;
             Records::update(
                 &mut self.written,
                 self.address.id(),
-                Reached { position, time, quiet_entries },
+                Reached { position: self.position, time: self.time, ..Reached::default() },
                 &self.state,
                 self.holdings.all(),
                 (&self.intake, &self.inheritance),

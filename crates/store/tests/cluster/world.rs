@@ -378,6 +378,7 @@ async fn live(
         zone: String::new(),
         window_bytes: 1 << 20,
         memory_bytes: 64 << 20,
+        log_copy: None,
     };
     let stream = Stream::start(host.clone(), endpoint.clone(), config, store.recovered());
     let memory = weir_types::Budget::new(64 << 20);

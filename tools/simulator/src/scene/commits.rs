@@ -192,7 +192,7 @@ pub fn snapshot_lost(world: &mut World) -> Result<String> {
     execute(world, 0, "UPDATE busy SET n = 1 WHERE id <= 50")?;
     world.run_for(500);
     for name in (0..3).map(Name::Worker) {
-        if let Disk::Store(engine) = &world.nodes[&name].disk {
+        if let Disk::Store(engine, _) = &world.nodes[&name].disk {
             engine.flush()?;
         }
         world.node(name).kill();

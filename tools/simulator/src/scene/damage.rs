@@ -19,7 +19,7 @@ const LOADED_ROWS: usize = 40;
 pub fn rewrite_beside_loads(world: &mut World) -> Result<String> {
     execute(world, 0, &format!("INSERT INTO quiet SELECT g, 1 FROM generate_series(1, {ROWS}) g"))?;
     let damaged = Name::Worker(1);
-    let Disk::Store(engine) = world.node(damaged).disk.clone() else { unreachable!("a worker") };
+    let Disk::Store(engine, _) = world.node(damaged).disk.clone() else { unreachable!("a worker") };
     engine.corrupt();
     engine.report_damage();
     let (network, done) = (world.network.clone(), Rc::new(Cell::new(false)));

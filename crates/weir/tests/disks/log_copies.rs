@@ -1,6 +1,7 @@
 //! Four workers, of which none has every shard, come back at different positions to a voter that has lost its log.
 
 use std::fs;
+use std::io::Write;
 use std::process::Command;
 
 use anyhow::ensure;
@@ -33,11 +34,6 @@ fn await_metric(worker: &Node, name: &str, least: f64) {
 
 fn stop(worker: &mut Node) {
     assert!(worker.stop().unwrap().success());
-}
-
-/// Without these they can only leap.
-fn remove_tails(cluster: &Cluster) {
-    cluster.workers.iter().for_each(|worker| drop(fs::remove_file(worker.dir().join("tail"))));
 }
 
 fn start_with_no_log(cluster: &mut Cluster) {
@@ -80,7 +76,7 @@ fn workers_that_stop_at_different_writes_restart_the_log() {
 }
 
 #[test]
-fn a_restart_does_not_empty_a_workers_tail() {
+fn workers_that_have_restarted_between_their_stops_restart_the_log() {
     end_at_different_writes(false, |worker| {
         stop(worker);
         worker.start().unwrap();
@@ -96,19 +92,12 @@ fn workers_that_crash_at_different_flushes_restart_the_log() {
     end_at_different_writes(true, |worker| {
         let applied = worker.metrics().unwrap().get("weir_store_applied_position").unwrap();
         await_metric(worker, "weir_store_durable_position", applied);
-        let tail = || fs::read(worker.dir().join("tail")).ok();
-        let earlier = tail();
-        wait_for("the tail", || {
-            ensure!(tail() != earlier);
-            Ok(())
-        })
-        .unwrap();
         worker.kill().unwrap();
     });
 }
 
 #[test]
-fn workers_that_stop_during_a_backfill_leap_and_finish_it() {
+fn workers_that_stop_during_a_backfill_finish_it() {
     let mut cluster = with_notes();
     let (mut client, mut maker) = [3, 3].map(|nth| cluster.workers[nth].connect().unwrap()).into();
     client.batch_execute("ALTER SYSTEM SET weir.max_backfill_rate = 1").unwrap();
@@ -124,7 +113,6 @@ fn workers_that_stop_during_a_backfill_leap_and_finish_it() {
         stop(worker);
     }
     making.join().unwrap().unwrap_err();
-    remove_tails(&cluster);
     start_with_no_log(&mut cluster);
     assert_notes(&cluster.workers[0], 1000);
 
@@ -141,19 +129,33 @@ fn workers_that_stop_during_a_backfill_leap_and_finish_it() {
     assert_eq!(found, [[Some("1000".into())]]);
 }
 
-#[test]
-fn force_falls_back_on_a_position_that_the_other_workers_leap_to() {
-    force_past_a_write_of_the_last("INSERT INTO marks VALUES (1)", remove_tails);
+fn count_marks(cluster: &Cluster) -> usize {
+    wait_for("the marks", || text_rows(&mut cluster.workers[0].connect()?, "TABLE marks"))
+        .unwrap()
+        .len()
 }
 
 #[test]
-fn no_tail_takes_the_shards_of_the_position_to_fall_back_on() {
-    let staged = "SET weir.copy = 'staged'; UPDATE notes SET body = ''";
-    force_past_a_write_of_the_last(staged, |_| {});
+fn old_workers_get_a_write_that_only_the_last_has() {
+    let cluster = three_go_back_past(|client| {
+        client.batch_execute("INSERT INTO marks SELECT generate_series(1, 1000)").unwrap();
+    });
+    assert_eq!(count_marks(&cluster), 1000);
+}
+
+#[test]
+fn force_falls_back_on_the_position_before_a_staged_write_whose_rows_are_lost() {
+    let cluster = three_go_back_past(|client| {
+        client.batch_execute("INSERT INTO marks VALUES (0); SET weir.copy = 'staged'").unwrap();
+        let mut copy = client.copy_in("COPY marks FROM STDIN").unwrap();
+        (1..1000).for_each(|id| writeln!(copy, "{id}").unwrap());
+        copy.finish().unwrap();
+    });
+    assert_eq!(count_marks(&cluster), 1);
 }
 
 /// Three workers return on copies from before `write`, and the last on its own folder.
-fn force_past_a_write_of_the_last(write: &str, prepare: fn(&Cluster)) {
+fn three_go_back_past(write: impl FnOnce(&mut postgres::Client)) -> Cluster {
     let (mut cluster, mut copies) = (with_notes(), Vec::new());
     let written = position(&cluster);
     for nth in 0..3 {
@@ -168,13 +170,10 @@ fn force_past_a_write_of_the_last(write: &str, prepare: fn(&Cluster)) {
         worker.start().unwrap();
         cluster.wait_healthy().unwrap();
     }
-    let mut client = cluster.workers[3].connect().unwrap();
-    write.split(';').for_each(|statement| client.batch_execute(statement).unwrap());
-    drop(client);
+    write(&mut cluster.workers[3].connect().unwrap());
     await_metric(&cluster.workers[3], "weir_store_applied_position", position(&cluster));
     cluster.workers.iter_mut().for_each(stop);
     cluster.workers.iter().zip(copies).for_each(|(worker, copy)| restore_folder(worker, &copy));
-    prepare(&cluster);
     start_with_no_log(&mut cluster);
     let voter = cluster.voters[0].listen().to_string();
     wait_for("a forced recovery", || {
@@ -185,4 +184,65 @@ fn force_past_a_write_of_the_last(write: &str, prepare: fn(&Cluster)) {
     })
     .unwrap();
     assert_notes(&cluster.workers[0], 1000);
+    cluster
+}
+
+#[test]
+fn workers_that_stop_many_megabytes_apart_restart_the_log() {
+    let (mut cluster, mut ids, mut acknowledged) = (with_notes(), 0.., 0);
+    let mut client = cluster.workers[3].connect().unwrap();
+    client.batch_execute("CREATE TABLE large (id int PRIMARY KEY, body text)").unwrap();
+    for nth in 0..3 {
+        stop(&mut cluster.workers[nth]);
+        let write = || {
+            let id: i32 = ids.next().unwrap();
+            Ok(client.execute("INSERT INTO large VALUES ($1, repeat('x', 9000000))", &[&id])?)
+        };
+        acknowledged += wait_for("a write", write).unwrap();
+    }
+    stop(&mut cluster.workers[3]);
+    start_with_no_log(&mut cluster);
+    cluster.wait_healthy().unwrap();
+    let count = "SELECT count(*) FROM large WHERE length(body) = 9000000";
+    for worker in &cluster.workers {
+        assert_notes(worker, 1000);
+        let found = wait_for("a count", || text_rows(&mut worker.connect()?, count)).unwrap();
+        assert_eq!(found, [[Some(acknowledged.to_string())]]);
+    }
+}
+
+/// Those that keep the copies may be gone before another has saved its store.
+#[test]
+fn workers_that_all_stop_at_once_beside_writes_restart_the_log() {
+    let mut cluster = with_notes();
+    let mut client = cluster.workers[3].connect().unwrap();
+    let writer = std::thread::spawn(move || {
+        (1001..).find(|&id| client.batch_execute(&insert(id, id)).is_err()).unwrap() - 1
+    });
+    await_metric(&cluster.workers[0], "weir_store_applied_position", position(&cluster) + 50.0);
+    std::thread::scope(|scope| {
+        cluster.workers.iter_mut().for_each(|worker| drop(scope.spawn(|| stop(worker))));
+    });
+    let acknowledged = writer.join().unwrap();
+    start_with_no_log(&mut cluster);
+    cluster.wait_healthy().unwrap();
+    let unknown = format!("DELETE FROM notes WHERE id = {}", acknowledged + 1);
+    cluster.workers[0].connect().unwrap().batch_execute(&unknown).unwrap();
+    cluster.workers.iter().for_each(|worker| assert_notes(worker, acknowledged.into()));
+}
+
+#[test]
+fn the_tail_of_an_earlier_release_is_removed() {
+    let mut cluster = with_notes();
+    let worker = &mut cluster.workers[0];
+    stop(worker);
+    let tail = worker.dir().join("tail");
+    fs::write(&tail, [7; 100]).unwrap();
+    worker.start().unwrap();
+    wait_for("its removal", || {
+        ensure!(!tail.exists());
+        Ok(())
+    })
+    .unwrap();
+    assert_notes(worker, 1000);
 }

@@ -1,0 +1,414 @@
+//! Keeps this worker's [copy of the log](crate::log_copy), and has its store's flushes wait for some copy.
+//!
+//! Entries come from the window, as the bytes that arrived. Only those that have left it are fetched from a voter.
+//!
+//! A worker copies while it is one of the [`copiers`]. So does any other for a while, if none of those has its position
+//! when its store is to be flushed, as when all workers are stopping.
+//!
+//! Nothing of a copy is removed unless the worker has caught up with a leader. Until then it may be all that is left of the log.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use weir_cluster::Stamp;
+use weir_format::Version;
+use weir_planted::Bug;
+use weir_types::Position;
+
+use super::{IN_TOUCH, Shared, Stream};
+use crate::log_copy::policy::{Coverage, Upkeep, copiers, may_grow_to, must_yield};
+use crate::log_copy::{Extent, LogCopy};
+use crate::protocol::{AwaitCopy, BATCH_BYTES, Copied, CopyLog};
+use crate::voter::types::{Checkpoint, RaftEntry, log_id, size_of, stamp};
+
+/// The first format in which there are copies.
+const FORMAT: Version = Version(4);
+
+/// The least time between two appends, unless a flush waits or a batch is full.
+const SYNC_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a flush waits for the copiers, and then for a copy of its worker's own.
+const COPY_WAIT: Duration = Duration::from_millis(500);
+/// How long a worker goes on copying for its own sake. That covers its next flush.
+const VOLUNTEERING: Duration = Duration::from_secs(20);
+/// A copy that has not been appended to for this long does not hold up the voters' cut.
+const STALLED: Duration = Duration::from_secs(5);
+
+/// How often a worker with a copy asks where the voters' log starts, which is as often as that changes.
+const CUT_INTERVAL: Duration = Duration::from_secs(5);
+/// Long enough for a large entry.
+const VOTER_TIMEOUT: Duration = Duration::from_secs(10);
+const FAILURE_PAUSE: Duration = Duration::from_secs(1);
+
+/// A worker's copy, and what the task that keeps it shares with others.
+pub(super) struct Copying {
+    copy: LogCopy,
+    status: watch::Sender<Status>,
+    /// Whether the last flush to ask is still waiting.
+    is_awaited: Notify,
+    notes: Mutex<Notes>,
+}
+
+#[derive(Default)]
+struct Status {
+    is_open: bool,
+    /// Whether its disk is full or has failed.
+    is_stuck: bool,
+    appended_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Notes {
+    /// The last position that a flush has asked this copy for.
+    awaited: Position,
+    /// The last entry that some copy is known to have.
+    confirmed: Stamp,
+    volunteers_until: Option<Instant>,
+    /// A voter's base, until the copy has been brought in line with it.
+    cut: Option<Checkpoint>,
+}
+
+impl Copying {
+    pub fn new(copy: LogCopy) -> Arc<Self> {
+        let (status, is_awaited, notes) = Default::default();
+        Arc::new(Self { copy, status, is_awaited, notes })
+    }
+
+    /// Waits until the disk has been read.
+    pub async fn until_open(&self) {
+        let _ = self.status.subscribe().wait_for(|status| status.is_open).await;
+    }
+
+    fn set_stuck(&self, is_stuck: bool) -> bool {
+        self.status.send_if_modified(|it| std::mem::replace(&mut it.is_stuck, is_stuck) != is_stuck)
+    }
+}
+
+impl Stream {
+    /// Waits, for a second at most, until some worker's copy of the log has the present head. Tells whether one has.
+    ///
+    /// A store that is flushed beyond every copy is of no use to voters that have lost their log.
+    pub async fn await_copy(&self) -> bool {
+        let (shared, head) = (&self.0, self.head());
+        let Some(copying) = shared.copying.as_ref().filter(|_| head.state.format >= FORMAT) else {
+            return false;
+        };
+        let (wanted, placement) = (head.stamp(), head.state.placement.clone());
+        drop(head);
+        if copying.notes.lock().confirmed >= wanted {
+            return true;
+        }
+        let ask = async |copier| match placement.address(copier) {
+            own if own == shared.endpoint.address() => shared.until_copied_here(wanted).await,
+            other => shared.endpoint.call(other, AwaitCopy(wanted), COPY_WAIT).await == Ok(true),
+        };
+        let asked = FuturesUnordered::from_iter(copiers(&placement).into_iter().map(ask));
+        let mut is_copied = asked.any(std::future::ready).await;
+        if !is_copied && !Bug::FlushPastEveryCopy.is_planted() {
+            copying.notes.lock().volunteers_until = Some(Instant::now() + VOLUNTEERING);
+            is_copied = shared.until_copied_here(wanted).await;
+        }
+        let confirmed = &mut copying.notes.lock().confirmed;
+        *confirmed = if is_copied { wanted.max(*confirmed) } else { *confirmed };
+        is_copied
+    }
+}
+
+impl Shared {
+    pub(super) fn start_copying(self: &Arc<Self>) {
+        let shared = self.clone();
+        self.endpoint.serve(move |AwaitCopy(wanted)| {
+            let shared = shared.clone();
+            async move { shared.until_copied_here(wanted).await }
+        });
+        let shared = self.clone();
+        self.endpoint.serve(move |request: CopyLog| {
+            let shared = shared.clone();
+            async move { shared.copy_out(request).await }
+        });
+        if let Some(copying) = self.copying.clone() {
+            tokio::spawn(self.clone().watch_cut(copying.clone()));
+            tokio::spawn(Copier::new(self.clone(), copying).run());
+        }
+    }
+
+    /// What a voter can get from this worker: the extents of its copy and of its window.
+    pub(super) fn extents(&self) -> Vec<Extent> {
+        let may_say = self.window.head().state.format >= FORMAT;
+        let window = self.window.extent().filter(|it| may_say && it.start() < it.end());
+        self.copied().into_iter().chain(window).collect()
+    }
+
+    /// The end of its copy, while that is growing.
+    pub(super) fn growing_copy(&self) -> Option<Position> {
+        let appended_at = self.copying.as_ref()?.status.borrow().appended_at?;
+        Some(self.copied().filter(|_| appended_at.elapsed() < STALLED)?.end().position)
+    }
+
+    /// What its copy has, unless that and the store are of two histories, as after one of them has been restored.
+    fn copied(&self) -> Option<Extent> {
+        let (copy, head) = (&self.copying.as_ref()?.copy, self.window.head());
+        let (extent, base) = (copy.extent()?, copy.base()?);
+        let agrees = match head.position {
+            at if at > extent.end().position => head.state.lineage.has(extent.end()),
+            at if at < extent.start().position => base.state.lineage.has(head.stamp()),
+            _ => extent.has(head.stamp()),
+        };
+        (agrees && head.state.id == Some(base.cluster)).then_some(extent)
+    }
+
+    fn is_copying(&self, copying: &Copying) -> bool {
+        let volunteers =
+            copying.notes.lock().volunteers_until.is_some_and(|it| Instant::now() < it);
+        volunteers || self.is_copier()
+    }
+
+    fn is_copier(&self) -> bool {
+        let state = self.window.head().state.clone();
+        let me = state.placement.worker_at(self.endpoint.address());
+        state.format >= FORMAT && me.is_some_and(|me| copiers(&state.placement).contains(&me))
+    }
+
+    async fn until_copied_here(&self, wanted: Stamp) -> bool {
+        let Some(copying) = &self.copying else { return false };
+        let mut status = copying.status.subscribe();
+        let has_it = || self.copied().is_some_and(|extent| extent.end() >= wanted);
+        if !has_it() {
+            let awaited = &mut copying.notes.lock().awaited;
+            *awaited = wanted.position.max(*awaited);
+            copying.is_awaited.notify_one();
+        }
+        let ended = async { drop(status.wait_for(|status| status.is_stuck || has_it()).await) };
+        let _ = timeout(COPY_WAIT, ended).await;
+        has_it()
+    }
+
+    async fn copy_out(&self, CopyLog { after, target }: CopyLog) -> Option<Copied> {
+        let copy = self.copying.as_ref().map(|copying| &copying.copy);
+        let Some(after) = after.map(stamp) else {
+            let base = copy.and_then(LogCopy::base).filter(|base| base.id == target);
+            return base.or_else(|| self.window.checkpoint_at(stamp(target))).map(Copied::Base);
+        };
+        let entries = match self.window.entries_after(after).filter(|it| !it.is_empty()) {
+            Some(entries) => entries,
+            None => copy?.hold(after)?.next().await?,
+        };
+        Some(Copied::Entries(entries))
+    }
+
+    /// Whether it has all that was committed before it started, and hears from the leader.
+    fn has_caught_up(&self) -> bool {
+        let first_proof = *self.first_proof.lock();
+        self.proofs.any_within(IN_TOUCH)
+            && first_proof.is_some_and(|proved| proved <= self.window.head().position)
+    }
+
+    /// Asks some voter for its base, or for the entries after a stamp. It gives only what leads to this worker's head.
+    async fn ask_voter(&self, after: Option<Stamp>) -> Option<Copied> {
+        let head = self.window.head().outline();
+        let seats = head.state.voters.seats();
+        let voter = &seats[(self.host.random() as usize).checked_rem(seats.len())?];
+        let request = CopyLog { after: after.map(log_id), target: log_id(head.stamp()) };
+        match self.endpoint.call(voter, request, VOTER_TIMEOUT).await.ok()?? {
+            // Later entries may not be committed.
+            Copied::Entries(mut entries) => {
+                entries.retain(|entry| entry.log_id.index <= head.position.0);
+                Some(Copied::Entries(entries))
+            }
+            Copied::Base(base) => {
+                let is_ours = head.state.lineage.has(stamp(base.id));
+                (is_ours && base.position() <= head.position).then_some(Copied::Base(base))
+            }
+            Copied::Diverged(_) => None,
+        }
+    }
+
+    async fn watch_cut(self: Arc<Self>, copying: Arc<Copying>) {
+        loop {
+            sleep(CUT_INTERVAL).await;
+            if copying.copy.extent().is_some()
+                && self.has_caught_up()
+                && let Some(Copied::Base(base)) = self.ask_voter(None).await
+            {
+                copying.notes.lock().cut = Some(base);
+            }
+        }
+    }
+}
+
+/// The one task that changes a copy.
+struct Copier {
+    stream: Arc<Shared>,
+    copying: Arc<Copying>,
+    coverage: Coverage,
+    /// The latest that a voter has been seen to start from.
+    last_cut: Stamp,
+    next_sync: Instant,
+    position: Gauge,
+    bytes: Gauge,
+}
+
+impl Copier {
+    fn new(stream: Arc<Shared>, copying: Arc<Copying>) -> Self {
+        let (host, now) = (&stream.host, Instant::now());
+        Self {
+            position: host
+                .metric("log_copy_position", "The last position in this worker's copy of the log"),
+            bytes: host.metric("log_copy_bytes", "The size of this worker's copy of the log"),
+            coverage: Coverage::new(now),
+            last_cut: Stamp::default(),
+            next_sync: now,
+            stream,
+            copying,
+        }
+    }
+
+    async fn run(mut self) {
+        loop {
+            let opened = self.copying.copy.open().await;
+            self.copying.status.send_modify(|status| status.is_open = true);
+            if let Err(error) = opened {
+                tracing::warn!(kind = %error.kind(), "the copy of the log is damaged, and counts as none");
+            }
+            let error = self.keep_up().await;
+            if self.copying.set_stuck(true) {
+                tracing::warn!(%error, "cannot keep the copy of the log; trying again");
+            }
+            sleep(FAILURE_PAUSE).await;
+        }
+    }
+
+    /// Runs until the disk must be read again.
+    async fn keep_up(&mut self) -> io::Error {
+        let copy = self.copying.copy.clone();
+        while copy.is_unreadable() && !self.stream.has_caught_up() {
+            self.copying.set_stuck(true);
+            sleep(SYNC_INTERVAL).await;
+        }
+        let mut outcome = if copy.is_unreadable() { copy.discard().await } else { Ok(()) };
+        while outcome.is_ok() && !copy.is_unreadable() {
+            outcome = self.tidy().await;
+            if outcome.is_ok() {
+                outcome = self.extend().await;
+            }
+            self.position.set(copy.extent().map_or(0, |it| it.end().position.0 as i64));
+            self.bytes.set(copy.bytes() as i64);
+        }
+        outcome.err().unwrap_or_else(|| io::Error::other("a read has failed"))
+    }
+
+    /// With half of the reserve, a full worker can still copy a log that has only idle entries.
+    fn room(&self) -> u64 {
+        let room = self.stream.news.lock().own.room;
+        room.for_rows.max(room.for_deletes / 2)
+    }
+
+    /// Removes what is no longer needed, or must make way.
+    async fn tidy(&mut self) -> io::Result<()> {
+        let (copy, cut) = (&self.copying.copy, self.copying.notes.lock().cut.take());
+        self.last_cut = cut.as_ref().map_or(self.last_cut, |it| stamp(it.id).max(self.last_cut));
+        if copy.bytes() == 0 || !self.stream.has_caught_up() {
+            return Ok(());
+        }
+        let has = |it: &Extent| self.stream.window.head().state.lineage.has(it.end());
+        let extent = self.stream.copied().filter(has);
+        let Some(extent) = extent.filter(|_| !must_yield(copy.bytes(), self.room())) else {
+            return copy.discard().await;
+        };
+        let Some(base) = cut.filter(|base| !copy.is_held(stamp(base.id))) else { return Ok(()) };
+        match self.coverage.judge(&extent, stamp(base.id), self.stream.is_copier(), Instant::now())
+        {
+            Upkeep::Keep => Ok(()),
+            Upkeep::Cut => copy.cut(base).await,
+            Upkeep::Discard => copy.discard().await,
+            Upkeep::Backfill if Bug::KeepShortCopy.is_planted() => Ok(()),
+            Upkeep::Backfill => copy.begin(base).await,
+        }
+    }
+
+    /// Makes one append, or waits a moment.
+    async fn extend(&mut self) -> io::Result<()> {
+        let (stream, copying) = (self.stream.clone(), self.copying.clone());
+        let (copy, is_copying) = (&copying.copy, stream.is_copying(&copying));
+        let has_room = |more: usize| may_grow_to(copy.bytes() + more as u64, self.room());
+        match copy.extent() {
+            _ if !is_copying || stream.has_diverged() => {}
+            _ if !has_room(1) => self.note_no_room(),
+            None => {
+                // Another copy leads up to the one, and no shard needs what is before the other.
+                let wanted = copying.notes.lock().confirmed.max(self.last_cut);
+                let window = stream.window.extent();
+                let start = window.map(|it| if it.has(wanted) { wanted } else { it.start() });
+                if let Some(base) = start.and_then(|start| stream.window.checkpoint_at(start)) {
+                    self.coverage = Coverage::new(Instant::now());
+                    copy.begin(base).await?;
+                    self.note_append();
+                    return Ok(());
+                }
+            }
+            Some(extent) => match self.gather(extent.end()).await {
+                Some(entries) if entries.is_empty() => return Ok(()),
+                Some(entries) if !has_room(entries.iter().map(size_of).sum()) => {
+                    self.note_no_room();
+                    drop(entries);
+                    sleep(FAILURE_PAUSE).await;
+                }
+                Some(entries) => {
+                    self.next_sync = Instant::now() + SYNC_INTERVAL;
+                    copy.append(entries).await?;
+                    self.note_append();
+                    return Ok(());
+                }
+                None => {}
+            },
+        }
+        let _ = timeout(SYNC_INTERVAL, copying.is_awaited.notified()).await;
+        Ok(())
+    }
+
+    fn note_append(&self) {
+        let status = Status { is_open: true, is_stuck: false, appended_at: Some(Instant::now()) };
+        self.copying.status.send_replace(status);
+    }
+
+    fn note_no_room(&self) {
+        if self.copying.set_stuck(true) {
+            tracing::warn!("the disk has too little room left to keep a copy of the log");
+        }
+    }
+
+    /// The entries that follow `end`, once it is time to sync them. `None` if nobody gives them.
+    async fn gather(&self, end: Stamp) -> Option<Vec<RaftEntry>> {
+        let (stream, copying) = (&self.stream, &self.copying);
+        let (mut entries, mut bytes, mut last) = (Vec::new(), 0, end);
+        let idle_until = Instant::now() + SYNC_INTERVAL;
+        while let Some(more) = stream.window.entries_after(last) {
+            bytes += more.iter().map(size_of).sum::<usize>();
+            last = more.last().map_or(last, |entry| stamp(entry.log_id));
+            entries.extend(more);
+            let is_awaited = copying.notes.lock().awaited > end.position;
+            let due = if entries.is_empty() { idle_until } else { self.next_sync };
+            if bytes >= BATCH_BYTES || Instant::now() >= due || (is_awaited && last != end) {
+                return Some(entries);
+            }
+            tokio::select! {
+                biased;
+                _ = timeout_at(due, stream.window.wait_for(last.position.next())) => {}
+                () = copying.is_awaited.notified() => {}
+            }
+        }
+        if entries.is_empty() && stream.proofs.any_within(IN_TOUCH) {
+            match stream.ask_voter(Some(end)).await? {
+                Copied::Entries(fetched) => entries = fetched,
+                Copied::Base(base) => copying.notes.lock().cut = Some(base),
+                Copied::Diverged(_) => {}
+            }
+        }
+        Some(entries).filter(|entries| !entries.is_empty())
+    }
+}

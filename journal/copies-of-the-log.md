@@ -1,0 +1,51 @@
+# Copies of the log on workers
+
+**Problem.** If most voters lose their disks, the log has to go on from the workers. Stores flush at different positions and cannot go back, and with over three workers none has every shard.
+[Tails](a-tail-of-the-log-on-each-worker.md) and leaps brought the stores together if they had stopped within 8 MiB, five minutes and no move of a shard.
+Four workers that were stopped with 9 MB written in between [needed a backup](bugs/new-uneven-workers-strand-shards.md), though every store was intact.
+
+We had argued that no bound is enough, since a worker would have to keep all that the voters keep, "which makes it a voter". That was wrong. A voter is a node that commits wait for.
+And what the voters keep is bounded already: the log is cut where most replicas of every shard have saved.
+
+**Decision.** Three workers append the stream to files of the voters' own format, from the voters' cut on. Voters whose log is short take the entries back, and each store then replays them as after any restart.
+The stores no longer have to agree before there is a log, so tails, leaps and quiet entries are gone.
+
+## Who keeps a copy
+
+| Option | |
+|---|---|
+| Every worker | Simple, but each would write the whole log, and would have to be sent every entry for ever |
+| The replicas of one shard | It needs no new placement. But a replica is replaced only after a minute, and those three may be the very workers that stop first. The fourth is then ahead of every copy, which is the bug |
+| A list in the cluster's state | One more thing for the controller to keep right, and to race with |
+| **The three oldest members that are up, by zone** | A function of the placement. A copy holds half a minute of entries, so it can be replaced at once |
+
+That still left workers that all get SIGTERM together: no member is up, the copiers exit, and another worker saves a few idle entries more. Leaps used to cover that.
+So a worker for whose position no copier vouches writes a copy itself before it flushes, and a worker that stops first halts its stream. Such copies are short, so the voter chains copies that overlap, and windows too.
+A copy with a gap is then no special case: it is a chain that does not reach the stores.
+
+A new copy starts at the last position that another is known to have, and the cut reaches it within half a minute. Fetching the rest from the voters at once would load them whenever a copier fails, and would be too slow for a worker that is stopping.
+It is fetched only if the cut stands still for 30 s, which is when it matters: most replicas of some shard are then down.
+
+## What is copied
+
+The stream has only a proposal's entry, and not its refusals or its notes on locks. To fetch whole proposals from the voters would send every byte to those workers twice.
+So the copy has the bytes that arrived, marked `is_from_stream`, and a voter's history of verdicts starts after the last such entry. A commit request from before then has an unknown outcome, as it had when the log started anew from a head.
+Without the mark, a request that had been refused could be accepted when a duplicate arrived.
+
+## Where the first argument was wrong
+
+It went: the cut is where most replicas have saved, a copy reaches from the cut to every flush, so every shard can be replayed to the copy's end.
+
+- *It assumed intact workers.* A store on an old disk loses a shard at an entry that moves it to a disk which is lost, or at a staged write whose rows it lacks. The log cannot take entries back, so the voter reads them twice: once to see how far every shard can come (`voter/restore/replay.rs`), and then to append that many.
+- *No wait keeps every flush behind a copy.* Entries go on arriving during the wait, and RocksDB also flushes by itself. So a store that crashes can be up to one sync, 100 ms, ahead of every copy. That is detected, and force gives up those entries. A periodic flush makes it unlikely by having the copy synced again while the engine writes.
+- *The cut need not wait for a copy.* A copy that falls behind the cut has nothing that a shard needs, and starts again. The cut waits all the same, so that a later reader of the copy finds no gap, but only as it would for a slow replica, and not at all for a copy that has stopped growing.
+
+## Room
+
+A copy must not turn writes away on a small disk. It grows to an eighth of the room that is left, and is removed at a quarter. Half of the reserve counts as room, so that full workers, whose log has only idle entries, still have a copy.
+Each cut begins a segment. Otherwise an idle copy would hold 16 MiB of dead entries.
+
+## Tests
+
+`crates/weir/tests/disks/log_copies.rs` has real workers. The scenes are `workers-far-apart`, `failed-copiers`, `stuck-copies`, `given-up-copy` and `gap-in-copies`, and four of them catch a planted bug each.
+One old test expected an `UPDATE` to be lost because it was staged. It never was staged, and is now recovered; the test makes a staged `COPY` instead.

@@ -1,0 +1,187 @@
+//! Scenes in which the voters get their log back from the workers' copies of it.
+//!
+//! There are four workers, so none has every shard. Three keep copies, for as long as they are up, and the *spare* does not.
+
+use std::io;
+
+use anyhow::{Context, Result, ensure};
+use weir_log::{LogDisk, SimulatedDisk};
+
+use super::execute;
+use crate::convergence::{await_equal_replicas, await_health};
+use crate::network::{Millis, Name};
+use crate::node::Disk;
+use crate::rollback::{FLUSHING, back_up, force_past, has_only, insert_through, restore};
+use crate::world::World;
+
+/// A copy has synced an entry within this time.
+const SYNCING: Millis = 300;
+/// A new copy reaches back to the voters' cut within this time, even if that stands still.
+const BACKFILLING: Millis = 40_000;
+
+fn copy_of(world: &World, worker: usize) -> SimulatedDisk {
+    let Disk::Store(_, copy) = &world.nodes[&Name::Worker(worker)].disk else { unreachable!() };
+    copy.clone()
+}
+
+/// The numbers of the workers that keep copies, and that of the spare.
+fn cast(world: &mut World) -> Result<([usize; 3], usize)> {
+    world.run_for(SYNCING);
+    let (copiers, spare): (Vec<_>, Vec<_>) = (0..4).partition(|&it| copy_of(world, it).bytes() > 0);
+    Ok((copiers.try_into().ok().context("there are not three copies")?, spare[0]))
+}
+
+fn lose_all_power(world: &mut World) {
+    world.nodes.values_mut().for_each(|node| node.power_off());
+}
+
+/// Starts every node, and some of them on other `disks`.
+fn start_with(world: &mut World, disks: Vec<(Name, Disk)>) {
+    restore(world, disks);
+    world.workers().into_iter().for_each(|worker| world.start(worker));
+}
+
+fn expect_everywhere(world: &mut World, batches: &[usize]) -> Result<()> {
+    await_health(world)?;
+    (0..4).try_for_each(|worker| execute(world, worker, &has_only(batches)))?;
+    await_equal_replicas(world)
+}
+
+pub fn far_apart(world: &mut World) -> Result<String> {
+    let (copiers, spare) = cast(world)?;
+    execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1h'")?;
+    let old = back_up(world, world.voters());
+    for (batch, worker) in (1..).zip(copiers) {
+        insert_through(world, spare, batch)?;
+        world.run_for(BACKFILLING);
+        world.node(Name::Worker(worker)).power_off();
+    }
+    // The spare has only some of the shards.
+    let update = |id| format!("UPDATE busy SET n = 7 WHERE id = {id}");
+    let id = (1..50).find(|&id| execute(world, spare, &update(id)).is_ok());
+    let id = id.context("the spare can write nothing")?;
+    world.run_for(SYNCING);
+    lose_all_power(world);
+    // Its copy was begun when the first worker stopped, and must do alone.
+    copiers.into_iter().for_each(|worker| copy_of(world, worker).wipe());
+    start_with(world, old);
+    expect_everywhere(world, &[1, 2, 3])?;
+    execute(world, 0, &format!("SELECT 1 / (n = 7)::int FROM busy WHERE id = {id}"))?;
+    Ok("nothing was lost".to_owned())
+}
+
+pub fn failed_copiers(world: &mut World) -> Result<String> {
+    let (copiers, _) = cast(world)?;
+    let old = back_up(world, world.voters());
+    world.run_for(FLUSHING);
+    copiers
+        .into_iter()
+        .for_each(|worker| copy_of(world, worker).set_fault(Some(io::ErrorKind::Other)));
+    insert_through(world, 0, 1)?;
+    world.run_for(FLUSHING);
+    insert_through(world, 0, 2)?;
+    world.run_for(SYNCING);
+    // The spare goes on copying after the others have stopped.
+    copiers.into_iter().for_each(|worker| world.node(Name::Worker(worker)).power_off());
+    world.run_for(SYNCING);
+    lose_all_power(world);
+    copiers.into_iter().for_each(|worker| copy_of(world, worker).set_fault(None));
+    start_with(world, old);
+    expect_everywhere(world, &[1, 2]).map(|()| "another worker kept a copy".to_owned())
+}
+
+pub fn stuck_copies_hold_no_log(world: &mut World) -> Result<String> {
+    let (copiers, spare) = cast(world)?;
+    let copies = Vec::from_iter(copiers.into_iter().chain([spare]).map(|it| copy_of(world, it)));
+    copies[..2].iter().for_each(|copy| copy.set_hung(true));
+    copies[2..].iter().for_each(|copy| copy.set_fault(Some(io::ErrorKind::StorageFull)));
+    insert_through(world, 0, 1)?;
+    let written =
+        world.nodes[&Name::Worker(0)].worker().context("it runs")?.stream().head().position;
+    world.run_for(45_000);
+    let voters = world.voters().len() as u64;
+    ensure!(
+        world.total("weir_log_truncated_position") >= voters * written.0,
+        "the voters have not cut their log"
+    );
+
+    for copy in &copies {
+        copy.set_hung(false);
+        copy.set_fault(None);
+    }
+    world.run_for(BACKFILLING);
+    let sizes = Vec::from_iter(copies.iter().map(SimulatedDisk::bytes));
+    ensure!(!sizes[..3].contains(&0), "the copies have not come back: {sizes:?}");
+    world.run_for(60_000);
+    let later = Vec::from_iter(copies.iter().map(SimulatedDisk::bytes));
+    ensure!(later[0] < 2 * sizes[0] && later[3] == 0, "they are not cut: {sizes:?}, {later:?}");
+    Ok("the log and its copies stayed short".to_owned())
+}
+
+pub fn given_up_copy(world: &mut World) -> Result<String> {
+    let ([copier, second_copier, third_copier], spare) = cast(world)?;
+    let absent = Name::Worker(copier);
+    execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1h'")?;
+    insert_through(world, 0, 1)?;
+    world.run_for(FLUSHING);
+    let others = Vec::from_iter(world.nodes.keys().copied().filter(|&name| name != absent));
+    let [first, mut second] = [(); 2].map(|()| back_up(world, others.clone()));
+    // With the others' stores as they were, each shard could be brought to the end of either history.
+    others.iter().filter(|it| matches!(it, Name::Worker(_))).for_each(|&it| world.node(it).kill());
+    world.run_for(FLUSHING * 2);
+    world.node(absent).kill();
+    let given_up = world.total("weir_log_position") / world.voters().len() as u64;
+
+    restore(world, first);
+    world.run_for(5000);
+    force_past(world, absent)?;
+    world.run_for(5000);
+    insert_through(world, spare, 2)?;
+    world.run_for(SYNCING);
+    let head =
+        world.nodes[&Name::Worker(spare)].worker().context("it runs")?.stream().head().position;
+    ensure!(head.0 < given_up, "the history that was given up is not the longer");
+
+    lose_all_power(world);
+    for (name, disk) in &mut second {
+        if let (Name::Worker(worker), Disk::Store(_, copy)) = (name, disk) {
+            *copy = copy_of(world, *worker);
+        }
+    }
+    start_with(world, second);
+    world.run_for(10_000);
+    [second_copier, third_copier, spare]
+        .into_iter()
+        .try_for_each(|worker| execute(world, worker, &has_only(&[1, 2])))?;
+    Ok(format!("the log went on from position {head}, and not from {given_up}"))
+}
+
+pub fn gap(world: &mut World) -> Result<String> {
+    let (copiers, spare) = cast(world)?;
+    let last = Name::Worker(spare);
+    execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1h'")?;
+    let old = back_up(world, world.voters());
+    insert_through(world, 0, 1)?;
+    copiers.into_iter().for_each(|worker| world.node(Name::Worker(worker)).power_off());
+    world.run_for(BACKFILLING);
+    world.node(last).power_off();
+    let copy = copy_of(world, spare);
+    world.perform(
+        "a segment is lost",
+        async move { copy.remove(copy.list().await?[0].0).await },
+    )??;
+    // It finds the damage, and begins another copy from where its store is.
+    world.start(last);
+    world.run_for(5000);
+    ensure!(world.total("weir_log_copy_position") > 0, "it has begun no other copy");
+
+    lose_all_power(world);
+    let own = back_up(world, world.voters());
+    start_with(world, old);
+    world.run_for(45_000);
+    let status = world.status_since(0).context("there is no status")?;
+    let is_named = status.problems.concat().contains(&format!("{} is at", last.address()));
+    ensure!(status.leader.is_none() && is_named, "the log went on past a gap: {status:?}");
+    restore(world, own);
+    expect_everywhere(world, &[1]).map(|()| "the voters waited for their own disks".to_owned())
+}
