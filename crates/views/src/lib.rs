@@ -1,6 +1,6 @@
 //! Serves reads of views, from two caches.
 //!
-//! What many reads share is *pushed* to: the stream keeps [cells](Cells) exact, each a row or the head of a
+//! What many reads share is *pushed* to: the stream keeps [cells](weir_dataflow::Cells) exact, each a row or the head of a
 //! list. What is personal is *pulled*: an [answer](answers) is computed from cells when it is read, and kept
 //! until one of them changes. What would be dear to compute even so is in materializations, and is read
 //! through cells like any other.
