@@ -69,6 +69,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [2.36](2.36-small-differences-on-the-wire.md): Small things that a driver was given otherwise than by PostgreSQL
 - [7.8](7.8-parted-worker-outlasts-the-lineage.md): A worker of an abandoned history was taken back after 128 elections
 - [16.5](16.5-resumed-migrate-skipped-queries.md): A resumed `weir migrate` skipped its last queries, and exited with 0
+- [16.3](16.3-followed-text-sorts-differently.md): Followed text sorted differently, with no error
 - [16.6](16.6-cursor-gave-a-deleted-row.md): A cursor `FOR UPDATE` gave a row that its transaction had deleted
 - [16.7](16.7-backup-to-a-url.md): `weir backup s3://bucket/x` succeeded, into a local folder named `s3:`
 
@@ -661,7 +662,3 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [wide-entries-pass-memory](new-wide-entries-pass-memory.md): A small `INSERT` beneath an unread view took a replica to six times `--memory`
 - [wide-partner-passes-memory](new-wide-partner-passes-memory.md): One cold read of a join took a worker to six times `--memory`
 - [widened-column-kills-every-worker](new-widened-column-kills-every-worker.md): After a column was widened, one row killed every worker for good
-
-## Found in 0.3
-
-- [16.3](16.3-followed-text-sorts-differently.md): Followed text sorted differently, with no error

@@ -143,14 +143,18 @@ impl Collations {
         self.default.replace(Some(new));
     }
 
+    /// The statement's default.
+    pub fn of_statement(&self) -> DefaultCollation {
+        self.has_used_default.set(true);
+        self.default.borrow().clone().unwrap_or_default()
+    }
+
     /// `collation`, with the statement's default in it if it has no other.
     pub fn resolved(&self, collation: &Collation) -> Collation {
         if collation.strength != Strength::Default {
             return collation.clone();
         }
-        self.has_used_default.set(true);
-        let DefaultCollation { is_ascii, foreign } =
-            self.default.borrow().clone().unwrap_or_default();
+        let DefaultCollation { is_ascii, foreign } = self.of_statement();
         Collation { strength: Strength::Column, foreign, is_ascii }
     }
 

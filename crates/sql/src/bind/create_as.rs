@@ -51,6 +51,6 @@ impl Binder<'_> {
         let node = NodeEnum::CreateTableAsStmt(Box::new(create));
         let ddl =
             Ddl::new(&node, "", &self.resolver.zone, &self.viewpoint).ok_or_else(ast::malformed)?;
-        Ok(Statement::Ddl(ddl.with_query(query)))
+        Ok(Statement::Ddl(ddl.with_query(query, self.collations.of_statement())))
     }
 }

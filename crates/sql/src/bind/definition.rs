@@ -31,6 +31,8 @@ use crate::viewpoint::{Named, Viewpoint};
 pub(crate) enum Text<'a> {
     /// Part of the statement at hand, whose session has this zone and this path.
     New(&'a Node, &'a Zone, &'a SearchPath),
+    /// Another way to write a kept one, which is bound only to see whether it means the same.
+    Trial(&'a Node, &'a Zone, &'a SearchPath),
     /// What the catalog has kept.
     Kept(&'a Definition),
 }
@@ -149,7 +151,10 @@ impl<'a> Binder<'a> {
     pub(super) fn for_text(text: Text<'a>, catalog: &'a Catalog) -> Binder<'a> {
         let mut binder = Binder::new(catalog, None);
         let zone = match text {
-            Text::New(_, zone, path) => {
+            Text::New(_, zone, path) | Text::Trial(_, zone, path) => {
+                if matches!(text, Text::Trial(..)) {
+                    binder.refusals = Refusals::Ignored;
+                }
                 binder.viewpoint = Viewpoint::new(catalog, path.clone());
                 zone
             }
@@ -167,6 +172,11 @@ impl<'a> Binder<'a> {
         binder
     }
 
+    /// The same, to find what a kept `text` means, even if Weir would [refuse](super::foreign) to run it.
+    pub(super) fn for_meaning(text: Text<'a>, catalog: &'a Catalog) -> Binder<'a> {
+        Binder { refusals: Refusals::Ignored, ..Binder::for_text(text, catalog) }
+    }
+
     /// Binds `text` by `bind`, and gives what is to be kept of it.
     pub(super) fn define<T>(
         &mut self,
@@ -175,7 +185,7 @@ impl<'a> Binder<'a> {
     ) -> Result<(T, Definition)> {
         fuel::check_stop()?;
         match text {
-            Text::New(node, zone, _) => {
+            Text::New(node, zone, _) | Text::Trial(node, zone, _) => {
                 let bound = bind(self, node)?;
 
                 let definition = Definition {

@@ -76,7 +76,7 @@ pub(super) fn qualify<T: PartialEq>(
             sites: Some(Sites::new()),
             inlined_before: &definition.inlined,
             ..Binder::for_text(
-                Text::New(&node, &definition.zone, &viewpoint.path),
+                Text::Trial(&node, &definition.zone, &viewpoint.path),
                 viewpoint.catalog,
             )
         };

@@ -143,11 +143,6 @@ fn qualified_query(
     Ok((qualify(sql, definition, viewpoint, &meaning, true)?, query))
 }
 
-/// A binder that tells what `text` means, even if Weir would refuse to run it.
-fn for_text<'a>(text: Text<'a>, catalog: &'a weir_plan::Catalog) -> Binder<'a> {
-    Binder { refusals: super::foreign::Refusals::Ignored, ..Binder::for_text(text, catalog) }
-}
-
 /// A text for the query that `bind` makes of `definition`, and that query.
 fn restate_query(
     definition: &Definition,
@@ -155,12 +150,13 @@ fn restate_query(
     bind: Bind,
 ) -> Option<(String, Query)> {
     let (text, catalog) = (Text::Kept(definition), viewpoint.catalog);
-    let mut binder = Binder { sites: Some(Sites::new()), ..for_text(text, catalog) };
+    let mut binder = Binder { sites: Some(Sites::new()), ..Binder::for_meaning(text, catalog) };
     let (ViewQuery { query: wanted, uses, .. }, sites) =
         (binder.define(text, bind).ok()?.0, binder.sites?);
     // The new text calls the same routines, whose names are not its to resolve.
     let whole = |text: Text| {
-        let mut binder = Binder { inlined_before: &definition.inlined, ..for_text(text, catalog) };
+        let mut binder =
+            Binder { inlined_before: &definition.inlined, ..Binder::for_meaning(text, catalog) };
         Ok(binder.define(text, bind)?.0)
     };
     let meaning = |text: Text| whole(text).map(|bound: ViewQuery| bound.query);
@@ -330,5 +326,5 @@ fn meaning_of<T>(
 ) -> Option<T> {
     let select = crate::parse::query(sql).ok()?;
     let node = Node { node: Some(NodeEnum::SelectStmt(Box::new(select))) };
-    meaning(Text::New(&node, zone, &viewpoint.path)).ok()
+    meaning(Text::Trial(&node, zone, &viewpoint.path)).ok()
 }

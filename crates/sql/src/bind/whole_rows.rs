@@ -21,7 +21,7 @@ pub(crate) fn following_new_column(
     known.columns[number] = Some(name.clone());
     let masked = |definition: &Definition| -> Option<Query> {
         let text = Text::Kept(definition);
-        let mut binder = Binder::for_text(text, catalog);
+        let mut binder = Binder::for_meaning(text, catalog);
         binder.masked_column = Some((table.id, name.clone()));
         Some(binder.define(text, |it, node| it.view_query(node, view.materialized)).ok()?.0.query)
     };

@@ -76,6 +76,11 @@ impl Editor {
             other => return Err(wrong_kind(other.name(), "table or view")),
         };
         super::integrity::check_reads_no_dropped_column(&model, &self.catalog)?;
+        if model.default_collation != Default::default() {
+            self.edit_table(id, |table| {
+                table.default_collation.clone_from(&model.default_collation)
+            });
+        }
         let includes = |what: u32| like.options & what != 0;
         let places =
             model.visible_columns().map(|(number, _)| number).zip(self.table(id).columns.len()..);
@@ -171,6 +176,7 @@ impl Editor {
         &mut self,
         create: &CreateTableAsStmt,
         query: &Query,
+        default_collation: &weir_plan::DefaultCollation,
     ) -> Result<Option<Fill>> {
         let into = ast::required(&create.into)?;
         storage::check_place(&into.table_space_name, &into.access_method)?;
@@ -179,6 +185,7 @@ impl Editor {
             return Ok(None);
         };
         self.set_commit_action(id, into.on_commit())?;
+        self.edit_table(id, |table| table.default_collation.clone_from(default_collation));
         self.add_outputs(id, &query.columns, &ast::names(&into.col_names)?)?;
         self.add_row_id(id, self.table(id).primary)?;
         let row = (0..query.columns.len()).map(Expr::Column).chain([Expr::NULL]).collect();

@@ -107,6 +107,8 @@ pub struct Ddl {
     tolerated: Option<Vec<SqlState>>,
     /// The query of `CREATE TABLE AS`. Like any other query, it was bound to one catalog.
     query: Option<Arc<Query>>,
+    /// The default collation of that query, which its table keeps.
+    default_collation: weir_plan::DefaultCollation,
 }
 
 /// What a statement comes to.
@@ -199,6 +201,7 @@ impl Ddl {
             is_superusers: viewpoint.is_superuser(),
             is_subscriptions: false,
             query: None,
+            default_collation: Default::default(),
             checks_bodies: false,
             tolerated: None,
             origin: Origin::default(),
@@ -219,8 +222,12 @@ impl Ddl {
     }
 
     /// `CREATE TABLE AS`, with its `query` bound.
-    pub(crate) fn with_query(self, query: Query) -> Ddl {
-        Ddl { query: Some(Arc::new(query)), ..self }
+    pub(crate) fn with_query(
+        self,
+        query: Query,
+        default_collation: weir_plan::DefaultCollation,
+    ) -> Ddl {
+        Ddl { query: Some(Arc::new(query)), default_collation, ..self }
     }
 
     /// Whether it is `CREATE TABLE AS`, whose query only a transaction can run.
@@ -362,9 +369,9 @@ impl Ddl {
             NodeEnum::AlterDefaultPrivilegesStmt(alter) => editor.alter_default_privileges(alter),
             NodeEnum::GrantRoleStmt(grant) => editor.grant_roles(grant),
             NodeEnum::CreateStmt(create) => editor.create_table(create),
-            NodeEnum::CreateTableAsStmt(create) if let Some(query) = &self.query => {
-                editor.create_table_as(create, query).map(|rows| fill = rows)
-            }
+            NodeEnum::CreateTableAsStmt(create) if let Some(query) = &self.query => editor
+                .create_table_as(create, query, &self.default_collation)
+                .map(|rows| fill = rows),
             NodeEnum::TruncateStmt(truncate) => editor.truncate_and_restart(truncate),
             NodeEnum::AlterSeqStmt(alter) => editor.alter_sequence(alter),
             NodeEnum::CommentStmt(comment) => editor.comment(comment),

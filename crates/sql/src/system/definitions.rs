@@ -250,8 +250,8 @@ fn include_clause(columns: &str) -> String {
 
 pub(crate) fn view(view: &View, at: &Viewpoint) -> Printed {
     let query = match view.query.plan.failure() {
-        // Its text cannot be bound, and is what its owner needs in order to replace it.
-        Some(_) => view.definition.sql.clone(),
+        // Its owner needs its text in order to replace it, even if that cannot be bound.
+        Some(_) => restate_view(view, at).unwrap_or_else(|_| view.definition.sql.clone()),
         None => restate_view(view, at)?,
     };
     let (mut text, options) = (qualify_calls(query, at), options(view));

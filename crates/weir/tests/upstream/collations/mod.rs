@@ -258,7 +258,6 @@ fn a_subscription_that_asks_for_c_orders_by_code_point() {
     pair.here("ALTER SUBSCRIPTION site SET (collation = 'upstream')");
     pair.assert_views_are_refused();
     assert_eq!(pair.here("SELECT lacking_collations FROM weir_subscriptions"), r#"{"\"en-US\""}"#);
-    assert!(pair.here("SELECT pg_get_viewdef('plain')").contains("ORDER BY"));
     pair.refused("ALTER TABLE users SET (collation = 'C')", "25006");
     pair.here(ASK_FOR_C);
     pair.assert_views_go_by_code_point();
@@ -284,6 +283,20 @@ fn neither_a_cutover_nor_a_backup_changes_the_order() {
         answer(client, "ALTER TABLE users SET (collation = 'C')").unwrap();
         assert_eq!(orders.map(|sql| answer(client, sql).unwrap()), ["Bob", "C"]);
     }
+}
+
+#[test]
+fn a_dump_has_the_definitions_that_are_refused() {
+    let mut pair = Pair::in_locale(small(), ENGLISH);
+    pair.follow_site("WITH (collation = 'C')");
+    pair.here("CREATE VIEW late AS SELECT id FROM users WHERE name > 'b' AND mail = 'f'");
+    pair.here("ALTER SUBSCRIPTION site SET (collation = 'upstream')");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.here("SET search_path = ''");
+    let view = pair.here("SELECT pg_get_viewdef('public.late')");
+    assert!(view.contains("FROM public.users") && view.contains("OPERATOR(public.=)"), "{view}");
+    let index = pair.here("SELECT pg_get_indexdef('public.users_lower_idx'::regclass)");
+    assert!(index.contains("lower(name)"), "{index}");
 }
 
 #[test]

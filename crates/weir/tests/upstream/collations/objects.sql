@@ -1,7 +1,8 @@
 CREATE VIEW names AS SELECT id, name, data ->> 'k' AS k, data, price FROM users;
 CREATE VIEW more_names AS SELECT * FROM names;
 CREATE MATERIALIZED VIEW counts AS SELECT author, count(*) AS n FROM posts GROUP BY author;
-CREATE TABLE copied AS SELECT id, name, data ->> 'k' AS k, price FROM users;
+CREATE TABLE copied AS SELECT id, name, data ->> 'k' AS k, data, price FROM users;
+CREATE TABLE alike (LIKE posts);
 CREATE FUNCTION precedes(a text, b text) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT a < b';
 CREATE FUNCTION name_of(n int) RETURNS text LANGUAGE sql STABLE AS 'SELECT name FROM users WHERE id = n';
 CREATE FUNCTION all_posts() RETURNS SETOF posts LANGUAGE sql STABLE AS 'SELECT * FROM posts';

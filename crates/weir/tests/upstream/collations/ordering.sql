@@ -77,6 +77,9 @@ SELECT id FROM more_names ORDER BY (data ->> 'k')@
 SELECT author FROM counts ORDER BY author@
 SELECT id FROM copied ORDER BY name@
 SELECT id FROM copied ORDER BY k@
+SELECT id FROM copied ORDER BY (data ->> 'k')@
+SELECT min(slug@) FROM alike
+SELECT min(n::text@) FROM alike
 SELECT precedes(name@, 'b') FROM users ORDER BY id
 SELECT n FROM generate_series(1, 3) n ORDER BY name_of(n)@
 SELECT slug FROM all_posts() ORDER BY slug@
