@@ -141,6 +141,9 @@ pub struct Subscription {
     pub is_failing: bool,
     /// Whether it has stopped following, and its tables are being made writable.
     pub is_ending: bool,
+    /// The settings that the upstream's sessions start with, as JSON that only the crate `upstream` reads.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub defaults: Option<Arc<str>>,
 }
 
 /// A change to one subscription.
@@ -189,6 +192,8 @@ pub enum ApplierCommand {
     Copied(u64, u64),
     /// Removes the subscription.
     Remove,
+    /// Sets [`defaults`](Subscription::defaults).
+    NoteDefaults(Arc<str>),
 }
 
 /// Every subscription of a cluster.
@@ -285,6 +290,7 @@ impl Subscription {
             last_error: None,
             is_failing: false,
             is_ending: false,
+            defaults: None,
         }
     }
 
@@ -292,6 +298,7 @@ impl Subscription {
         let unreadable = match command {
             ApplierCommand::Fence | ApplierCommand::Remove => return,
             ApplierCommand::Copied(rows, expected) => return self.copied_rows = (*rows, *expected),
+            ApplierCommand::NoteDefaults(text) => return self.defaults = Some(text.clone()),
             ApplierCommand::Restart(slot, lsn, unreadable) => {
                 (self.slot, self.as_of, self.last_commit) = (Some(slot.clone()), None, None);
                 self.position = UpstreamPosition { lsn: *lsn, changes: 0 };

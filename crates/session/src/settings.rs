@@ -11,8 +11,9 @@ use weir_sql::{ALL_DATABASES, BACKUP_SHARE, unknown_setting};
 use weir_types::datetime::Zone;
 use weir_types::{Budget, Error, Lease, Result, SqlState};
 
-pub(crate) use self::definitions::{canonical, names, spelling};
+pub use self::definitions::canonical;
 use self::definitions::{definition, reported_names};
+pub(crate) use self::definitions::{names, spelling};
 
 /// How many settings of its own, and of what size, an application may keep in a session.
 const MAX_SETTINGS: usize = 256;

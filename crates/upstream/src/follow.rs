@@ -16,7 +16,7 @@ use weir_txn::follow::in_doubt;
 use weir_types::Result;
 
 use crate::apply::{Applier, Feed, Scope, Tables, UNDECODABLE};
-use crate::catalog::{self, Shape};
+use crate::catalog::{self, Defaults, Shape};
 use crate::limits::NEW_SLOT_PAUSE;
 use crate::recopy::Recopies;
 use crate::slot::{self, Lifetime};
@@ -81,6 +81,8 @@ async fn start(
         publication::extend(&mut term.connect_impatiently().await?, &term.definition).await?;
     }
     catalog::check_publications(&mut connection, &term.definition.publications).await?;
+    // It is tried again beside the applier, and is no reason not to follow.
+    let _ = Defaults::refresh(term, &mut connection).await;
     let mut replication = term.connect_for_replication().await?;
     let (history, end) = slot::identify(&mut replication, &mut connection).await?;
     let name = subscription.slot.as_ref().map(|slot| slot.name.as_str());

@@ -10,7 +10,9 @@ use weir_plan::Followed;
 use weir_txn::interrupt::Guard;
 use weir_types::{Error, Result};
 
-use crate::catalog::{DIGEST, Dependents, Shape, UpstreamIndex, qualified};
+use crate::catalog::{
+    DEFAULTS_DIGEST, DIGEST, Defaults, Dependents, Shape, UpstreamIndex, qualified,
+};
 use crate::editor::{self, Editor};
 use crate::limits::{INDEX_INTERVAL, MAX_MEND_PAUSE};
 use crate::publication::{self, BusyTables, Extent};
@@ -31,7 +33,7 @@ pub async fn follow(term: Term) -> Result<Infallible> {
     let (mut connection, mut seen) = (term.connect_impatiently().await?, None);
     // Each try at a table that is in use holds up its other users for a moment, so tries get rarer.
     let (mut mend_at, mut pause) = (None, INDEX_INTERVAL);
-    let mut busy = BusyTables::default();
+    let (mut busy, mut seen_defaults) = (BusyTables::default(), None);
     loop {
         sleep(INDEX_INTERVAL).await;
         let state = term.gateway.stream().head().state.clone();
@@ -39,6 +41,10 @@ pub async fn follow(term: Term) -> Result<Infallible> {
         if let Some(slot) = state.subscriptions.get(term.id).and_then(|it| it.slot.as_ref()) {
             // Somebody may have ended it.
             watchdog::ensure(&term, &mut connection, &slot.name, None).await?;
+        }
+        let defaults = Some((connection.query(DEFAULTS_DIGEST).await?, state.format));
+        if seen_defaults != defaults && Defaults::refresh(&term, &mut connection).await.is_ok() {
+            seen_defaults = defaults;
         }
         // An index may be on a column that the applier has yet to add.
         let shapes =

@@ -49,7 +49,7 @@ use weir_txn::Gateway;
 use weir_types::{Error, Position, SqlState};
 
 pub use self::catalog::literal;
-pub use self::cutover::{CUTOVER_WITHOUT, Waivers};
+pub use self::cutover::{CUTOVER_WITHOUT, SettingCheck, Waivers};
 pub use self::reads::Freshness;
 pub use self::wire::{ConnectionOptions, Server};
 
@@ -63,6 +63,7 @@ pub struct Upstreams(Arc<Parts>);
 struct Parts {
     gateway: Gateway,
     migrations: Migrations,
+    check_setting: SettingCheck,
     /// The appliers that run here.
     appliers: Mutex<BTreeMap<SubscriptionId, mpsc::Sender<Waiter>>>,
     /// The reads here that will share the next call to an applier. There is an entry while any call is under way.
@@ -73,11 +74,21 @@ struct Parts {
 
 impl Upstreams {
     /// Starts doing this worker's share of every subscription.
-    pub fn start(gateway: &Gateway, migrations: &Migrations) -> Upstreams {
+    pub fn start(
+        gateway: &Gateway,
+        migrations: &Migrations,
+        check_setting: SettingCheck,
+    ) -> Upstreams {
         let (appliers, readers, warnings) = Default::default();
         let (gateway, migrations) = (gateway.clone(), migrations.clone());
-        let upstreams =
-            Upstreams(Arc::new(Parts { gateway, migrations, appliers, readers, warnings }));
+        let upstreams = Upstreams(Arc::new(Parts {
+            gateway,
+            migrations,
+            check_setting,
+            appliers,
+            readers,
+            warnings,
+        }));
         upstreams.serve_barriers();
         upstreams.serve_warnings();
         tokio::spawn(upstreams.clone().drive());

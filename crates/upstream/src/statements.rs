@@ -58,9 +58,7 @@ impl Upstreams {
         };
         gateway.stream().everywhere(step.position).await?;
         // It has succeeded, whatever becomes of its notices.
-        notices.extend(
-            guard.run_blocking(|| describe(&step, id, &definition)).await.unwrap_or_default(),
-        );
+        notices.extend(guard.run_blocking(|| describe(self, &step, id)).await.unwrap_or_default());
         Ok((step.position, notices))
     }
 
@@ -287,11 +285,8 @@ async fn examine_tables(
 }
 
 /// What its maker should know of a new subscription.
-fn describe(
-    step: &Arc<Step>,
-    id: SubscriptionId,
-    definition: &SubscriptionDefinition,
-) -> Result<Vec<Notice>> {
+fn describe(upstreams: &Upstreams, step: &Arc<Step>, id: SubscriptionId) -> Result<Vec<Notice>> {
+    let term = Term::join(upstreams, id, step.state.subscriptions.get(id).ok_or_else(superseded)?);
     let mut notices = Vec::new();
     for (name, state) in
         step.state.subscriptions.get(id).into_iter().flat_map(|it| it.unreadable.iter())
@@ -312,10 +307,11 @@ fn describe(
         notices.push(Notice::new(format!(
             "Weir lacks collation {name}, so a query that orders such text is refused unless it says COLLATE \"C\". \
              To order it by code point everywhere, run ALTER SUBSCRIPTION {} SET (collation = 'C')",
-            weir_expr::quote_ident(&definition.name)
+            weir_expr::quote_ident(&term.definition.name)
         )));
     }
-    notices
-        .extend(cutover::foresee(Editor::new(step, definition), id)?.into_iter().map(Notice::new));
+    notices.extend(
+        cutover::foresee(Editor::new(step, &term.definition), &term)?.into_iter().map(Notice::new),
+    );
     Ok(notices)
 }

@@ -20,7 +20,7 @@ use weir_types::{Change, Error, Position, Result, SqlState};
 
 use crate::editor::Editor;
 use crate::wire::{Connection, Server};
-use crate::{POSTPONED, Upstreams};
+use crate::{POSTPONED, SettingCheck, Upstreams};
 
 /// Has a connection's queries fail rather than wait behind the upstream's own migrations.
 pub const IMPATIENCE: &str = "SET lock_timeout = '100ms'";
@@ -30,6 +30,7 @@ pub const IMPATIENCE: &str = "SET lock_timeout = '100ms'";
 pub struct Term {
     pub gateway: Gateway,
     pub migrations: Migrations,
+    pub check_setting: SettingCheck,
     pub id: SubscriptionId,
     pub number: u64,
     pub definition: Arc<SubscriptionDefinition>,
@@ -80,7 +81,14 @@ impl Term {
         let (number, definition) = (subscription.term + 1, subscription.definition.clone());
         let claimed = submit(&gateway, id, SubscriptionCommand::Claim(number)).await?;
         let step = gateway.reach(claimed).await?.outline();
-        let term = Term { gateway, migrations, id, number, definition };
+        let term = Term {
+            gateway,
+            migrations,
+            check_setting: upstreams.0.check_setting,
+            id,
+            number,
+            definition,
+        };
         term.check(&step).map(|()| (term, step))
     }
 
@@ -88,7 +96,14 @@ impl Term {
     pub fn join(upstreams: &Upstreams, id: SubscriptionId, subscription: &Subscription) -> Term {
         let (gateway, migrations) = (upstreams.0.gateway.clone(), upstreams.0.migrations.clone());
         let (number, definition) = (subscription.term, subscription.definition.clone());
-        Term { gateway, migrations, id, number, definition }
+        Term {
+            gateway,
+            migrations,
+            check_setting: upstreams.0.check_setting,
+            id,
+            number,
+            definition,
+        }
     }
 
     /// The latest catalog, to read or to try changes on.

@@ -46,6 +46,7 @@ pub async fn start(
     survey::serve(&gateway);
     let signalled = gateway.clone();
     gateway.endpoint().serve(move |signal| std::future::ready(signalled.deliver(signal)));
-    let upstreams = weir_upstream::Upstreams::start(&gateway, &migrations);
+    let upstreams =
+        weir_upstream::Upstreams::start(&gateway, &migrations, weir_session::settings::canonical);
     Ok(Worker::new(gateway, migrations, upstreams))
 }

@@ -171,7 +171,7 @@ pub(super) fn reported_names() -> impl Iterator<Item = &'static str> {
 }
 
 /// Checks a value for the setting `name`, and spells it as `SHOW` will.
-pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
+pub fn canonical(name: &str, value: &str) -> Result<String> {
     let domain = match definition(name) {
         Some(definition) => definition.domain,
         None if name.contains('.') && !name.starts_with("weir.") => Domain::Text,

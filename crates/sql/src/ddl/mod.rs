@@ -71,6 +71,7 @@ pub use self::restore::{
     MARKER as RESTORE_MARKER, backed_up, fence_of, image, restore_object, superseded,
     unverified_image,
 };
+pub use self::role::MAX_SETTINGS;
 pub(crate) use self::sequence::drawn_by;
 pub use self::size::check_size;
 pub(crate) use self::truncate::with_referrers;

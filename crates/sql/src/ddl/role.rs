@@ -18,7 +18,7 @@ use crate::ast::{self, bail, cast, refuse};
 use crate::{Statement, bind};
 
 /// How many settings a role may have for one database, or for all.
-const MAX_SETTINGS: usize = 64;
+pub const MAX_SETTINGS: usize = 64;
 /// How much a plain role may store for itself. That takes no grant, and counts toward the limit on the whole schema.
 const MAX_OWN_SETTINGS_BYTES: usize = 64 << 10;
 

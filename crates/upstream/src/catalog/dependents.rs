@@ -40,7 +40,7 @@ pub struct Dependents {
     /// The default of each column that has one, or what it is generated from.
     pub expressions: BTreeMap<String, String>,
     pub sequences: Vec<SequenceUse>,
-    /// The things of a kind that Weir lacks, such as triggers.
+    /// The things of a kind that Weir lacks, such as `trigger NAME`. One that has no effect begins with `disabled`.
     pub left_behind: Vec<String>,
 }
 

@@ -66,7 +66,7 @@ WITH RECURSIVE tree AS (
            CASE WHEN k.contype = 'c' AND k.convalidated THEN concat('WHERE ', p.bounds || ' AND ', 'NOT ', pg_get_expr(k.conbin, p.oid)) END,
            k.conbin::text, NULL::oid[]
     FROM part p JOIN pg_constraint k ON k.conrelid = p.oid
-    WHERE (k.contype IN ('c', 'f', 'x', 't') OR k.contype = 'n' AND NOT k.convalidated
+    WHERE (k.contype IN ('c', 'f', 'x') OR k.contype = 'n' AND NOT k.convalidated
            OR k.contype IN ('p', 'u') AND EXISTS (SELECT FROM pg_index WHERE indexrelid = k.conindid AND indisexclusion))
       AND (p.is_root OR k.coninhcount = 0)
       AND NOT EXISTS (SELECT FROM pg_constraint above WHERE above.oid = k.conparentid AND above.conrelid IN (TABLE tree))
@@ -133,9 +133,13 @@ SELECT json_build_object(
         LEFT JOIN expressions e ON e.attnum = a.attnum
         ORDER BY a.attnum, uses.oid),
     'left_behind', ARRAY(
-        SELECT 'trigger ' || quote_ident(tgname) FROM pg_trigger WHERE tgrelid IN (TABLE tree) AND tgconstraint = 0
+        -- One that is enabled only for replicas has no effect on the application's statements.
+        SELECT concat(CASE WHEN tgenabled IN ('D', 'R') THEN 'disabled ' END, 'trigger ', quote_ident(tgname))
+        FROM pg_trigger WHERE tgrelid IN (TABLE tree) AND NOT tgisinternal
         UNION
-        SELECT 'policy ' || quote_ident(polname) FROM pg_policy WHERE polrelid IN (TABLE tree)
+        SELECT concat(CASE WHEN NOT relrowsecurity THEN 'disabled ' END, coalesce('policy ' || quote_ident(polname), 'row security'))
+        FROM pg_class c LEFT JOIN pg_policy ON polrelid = c.oid WHERE c.oid IN (TABLE tree) AND (relrowsecurity OR polname IS NOT NULL)
         UNION
-        SELECT 'rule ' || quote_ident(rulename) FROM pg_rewrite WHERE ev_class IN (TABLE tree)
+        SELECT concat(CASE WHEN ev_enabled IN ('D', 'R') THEN 'disabled ' END, 'rule ', quote_ident(rulename))
+        FROM pg_rewrite WHERE ev_class IN (TABLE tree)
         ORDER BY 1))

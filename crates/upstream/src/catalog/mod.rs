@@ -1,5 +1,6 @@
 //! What the upstream's system catalogs say of its published tables.
 
+mod defaults;
 mod dependents;
 mod shape;
 
@@ -8,6 +9,7 @@ use serde::de::DeserializeOwned;
 use weir_expr::quote_ident;
 use weir_types::{Error, Result, SqlState};
 
+pub use self::defaults::{DEFAULTS_DIGEST, Defaults, ISOLATION, SERVER_SETTINGS};
 pub use self::dependents::{
     Dependents, Meaning, SequenceUse, UpstreamConstraint, UpstreamIndex, UpstreamSequence,
     check_names,

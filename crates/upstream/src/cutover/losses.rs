@@ -20,10 +20,25 @@ pub enum Kind {
     Constraints,
     Defaults,
     Sequences,
+    Triggers,
+    /// Row security too, which hides all rows if there is no policy.
+    Policies,
+    Rules,
+    /// Those that sessions start with.
+    Settings,
 }
 
 impl Kind {
-    const ALL: [Kind; 4] = [Kind::Upstream, Kind::Constraints, Kind::Defaults, Kind::Sequences];
+    const ALL: [Kind; 8] = [
+        Kind::Upstream,
+        Kind::Constraints,
+        Kind::Defaults,
+        Kind::Sequences,
+        Kind::Triggers,
+        Kind::Policies,
+        Kind::Rules,
+        Kind::Settings,
+    ];
 
     fn word(self) -> &'static str {
         match self {
@@ -31,6 +46,10 @@ impl Kind {
             Kind::Constraints => "constraints",
             Kind::Defaults => "defaults",
             Kind::Sequences => "sequences",
+            Kind::Triggers => "triggers",
+            Kind::Policies => "policies",
+            Kind::Rules => "rules",
+            Kind::Settings => "settings",
         }
     }
 
@@ -50,6 +69,17 @@ impl Loss {
     /// That of `what` the table of `shape` has at the upstream.
     pub fn of(kind: Option<Kind>, shape: &Shape, what: impl Display, reason: &str) -> Loss {
         Loss { kind, message: format!("table {} goes without {what}: {reason}", shape.name()) }
+    }
+
+    /// That of one of the things that the table of `shape` [leaves behind](crate::catalog::Dependents::left_behind).
+    pub fn left_behind(shape: &Shape, what: &str) -> Loss {
+        let kind = match what.split(' ').next() {
+            Some("trigger") => Some(Kind::Triggers),
+            Some("policy" | "row") => Some(Kind::Policies),
+            Some("rule") => Some(Kind::Rules),
+            _ => None,
+        };
+        Loss { kind, message: format!("table {} goes without {what}", shape.name()) }
     }
 
     pub fn warning(message: String) -> Loss {

@@ -7,6 +7,7 @@
 mod losses;
 mod rules;
 mod sequences;
+mod settings;
 mod statement;
 
 use weir_cluster::ApplierCommand;
@@ -17,6 +18,7 @@ use weir_types::{Result, SqlState};
 pub use self::losses::{CUTOVER_WITHOUT, Waivers};
 use self::losses::{Kind, Loss};
 use self::sequences::{Positions, Surveyed};
+pub use self::settings::SettingCheck;
 use crate::catalog::{ColumnShape, Dependents, Shape, qualified};
 use crate::editor::Editor;
 use crate::mirror::identity_index;
@@ -66,8 +68,9 @@ pub async fn run(upstreams: &Upstreams, id: SubscriptionId) -> Result<()> {
         .extend(term.alter(Haste::MayWait, |it| Ok(sequences::stage(it, &tables, &drawn))).await?);
     sequences::advance(&term, &drawn).await?;
     losses.extend(crate::marks::reminder(term.editor().await?.catalog(), id).map(Loss::warning));
-    losses
-        .extend(term.alter(Haste::MayWait, |editor| make_writable(editor, &tables, &drawn)).await?);
+    losses.extend(
+        term.alter(Haste::MayWait, |editor| make_writable(editor, &term, &tables, &drawn)).await?,
+    );
     let warnings = Vec::from_iter(losses.into_iter().map(|it| it.message));
     warnings
         .iter()
@@ -92,15 +95,20 @@ async fn leave_upstream(term: &Term, positions: &mut Positions) -> Result<Vec<St
 }
 
 /// What a cutover would lose, as far as that follows from definitions, if every sequence can be read by then.
-pub fn foresee(editor: Editor, id: SubscriptionId) -> Result<Vec<String>> {
-    let tables = tables_of(&editor, id)?;
+pub fn foresee(editor: Editor, term: &Term) -> Result<Vec<String>> {
+    let tables = tables_of(&editor, term.id)?;
     let uses = tables.iter().flat_map(|(_, it)| &it.sequences);
     let drawn = Surveyed::from_iter(uses.map(|used| (used.sequence.clone(), Default::default())));
-    Ok(rehearse(editor, &tables, &drawn)?.into_iter().map(|it| it.message).collect())
+    Ok(rehearse(editor, term, &tables, &drawn)?.into_iter().map(|it| it.message).collect())
 }
 
 /// Takes the steps of [`run`] on a draft.
-fn rehearse(mut editor: Editor, tables: &[Described], drawn: &Surveyed) -> Result<Vec<Loss>> {
+fn rehearse(
+    mut editor: Editor,
+    term: &Term,
+    tables: &[Described],
+    drawn: &Surveyed,
+) -> Result<Vec<Loss>> {
     for (shape, dependents) in tables {
         editor.empty_tables.push(editor.table(shape)?.id);
         for index in rules::partition_keys(dependents) {
@@ -113,7 +121,7 @@ fn rehearse(mut editor: Editor, tables: &[Described], drawn: &Surveyed) -> Resul
         losses.extend(rules::stage(&mut editor, &rules::of(tables, are_foreign_keys)));
     }
     losses.extend(sequences::stage(&mut editor, tables, drawn));
-    losses.extend(make_writable(&mut editor, tables, drawn)?);
+    losses.extend(make_writable(&mut editor, term, tables, drawn)?);
     Ok(losses)
 }
 
@@ -125,9 +133,18 @@ fn tables_of(editor: &Editor, id: SubscriptionId) -> Result<Vec<Described>> {
         .collect()
 }
 
-/// Stages the defaults, and takes the subscription's mark off the tables.
-fn make_writable(editor: &mut Editor, tables: &[Described], drawn: &Surveyed) -> Result<Vec<Loss>> {
+/// Stages the defaults of columns and of sessions, and takes the subscription's mark off the tables.
+fn make_writable(
+    editor: &mut Editor,
+    term: &Term,
+    tables: &[Described],
+    drawn: &Surveyed,
+) -> Result<Vec<Loss>> {
     let mut losses = rules::weakened(tables);
+    // A subscription that leaves no table, as when it could not be created, changes no session.
+    if !tables.is_empty() {
+        losses.extend(settings::stage(editor, term));
+    }
     for (shape, dependents) in tables {
         for column in shape.columns.iter().filter(|column| !column.is_generated) {
             let Some(default) = dependents.expressions.get(&column.name) else { continue };
@@ -161,11 +178,7 @@ fn make_writable(editor: &mut Editor, tables: &[Described], drawn: &Surveyed) ->
                 "it still has the type that release 0.2 gave it",
             ));
         }
-        let left_behind = dependents.left_behind.iter();
-        losses.extend(
-            left_behind
-                .map(|it| Loss::warning(format!("table {} goes without {it}", shape.name()))),
-        );
+        losses.extend(dependents.left_behind.iter().map(|it| Loss::left_behind(shape, it)));
         editor.run(&format!(
             "DROP INDEX IF EXISTS {}",
             qualified(&shape.schema, &identity_index(shape))

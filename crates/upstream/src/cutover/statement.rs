@@ -14,7 +14,7 @@ use weir_types::{Error, Notice, Position, Result, SqlState};
 use super::losses::{Kind, Loss, Waivers};
 use super::sequences::{self, Positions};
 use super::{rehearse, rules, tables_of};
-use crate::catalog::{self, Dependents};
+use crate::catalog::{self, Defaults, Dependents};
 use crate::driver::applier_at;
 use crate::editor::Editor;
 use crate::limits::{LOGIN_TIMEOUT, PROOF_PAUSE, READ_WAITS, RETRY_PAUSE};
@@ -104,7 +104,10 @@ impl Upstreams {
         waivers: &Waivers,
     ) -> Result<Option<(bool, Vec<Notice>)>> {
         // A worker of release 0.3 might be the one to make the cutover, and would lose the upstream's defaults.
-        if self.0.gateway.latest().await?.state.format.0 < FORMAT_AFTER_0_3 {
+        let state = self.0.gateway.latest().await?.state.clone();
+        if state.format.0 < FORMAT_AFTER_0_3
+            && (!waivers.has(Kind::Settings) || upgrade::pending(&state, id).next().is_some())
+        {
             return Err(Error::new(POSTPONED, "some nodes have yet to be upgraded"));
         }
         self.await_comparisons(id).await;
@@ -262,6 +265,7 @@ async fn prepare(term: &Term, subscription: &Subscription, is_drained: bool) -> 
                 format!("the constraints of table {table} cannot be read: {}", error.message);
             return Err(error);
         }
+        Defaults::refresh(term, &mut connection).await?;
         let mut editor = term.editor().await?;
         sequences::read(
             &mut connection,
@@ -292,8 +296,9 @@ async fn prepare(term: &Term, subscription: &Subscription, is_drained: bool) -> 
     let mut editor = term.editor().await?;
     let tables = Guard::default().run_blocking(|| kept(&mut editor)).await?;
     let (drawn, mut losses) = sequences::survey(term, &tables, positions).await?;
-    losses
-        .extend(Guard::default().run_blocking(|| rehearse(editor.clone(), &tables, &drawn)).await?);
+    losses.extend(
+        Guard::default().run_blocking(|| rehearse(editor.clone(), term, &tables, &drawn)).await?,
+    );
     // A rule that Weir cannot have would be named twice.
     if losses.iter().all(|it| it.kind != Some(Kind::Constraints)) {
         losses.extend(rules::broken(term, &tables).await?);

@@ -73,6 +73,14 @@ const LIMITED_OPTIONS: [(&str, &[&str]); 20] = [
     ("tcp_user_timeout", &["0"]),
 ];
 
+/// What a connection is for.
+#[derive(Clone, Copy)]
+struct Mode<'a> {
+    replication: Option<&'a str>,
+    /// The settings that are left as the upstream has them.
+    kept: &'a [&'a str],
+}
+
 /// A database of a PostgreSQL server, and how to log in to it. It prints without its password.
 pub struct Server {
     host: String,
@@ -148,15 +156,33 @@ impl Server {
 
     /// A connection for queries.
     pub(crate) async fn connect(&self, gateway: &Gateway) -> Result<Connection> {
-        self.open(gateway, None).await
+        self.open(gateway, Mode { replication: None, kept: &[] }).await
     }
 
     /// A connection for the commands of logical replication.
     pub(crate) async fn connect_for_replication(&self, gateway: &Gateway) -> Result<Connection> {
-        self.open(gateway, Some(("replication", "database"))).await
+        self.open(gateway, Mode { replication: Some("database"), kept: &[] }).await
     }
 
-    async fn open(&self, gateway: &Gateway, mode: Option<(&str, &str)>) -> Result<Connection> {
+    /// A connection that shows the upstream's own values of the settings that are `kept`.
+    pub(crate) async fn connect_keeping(
+        &self,
+        gateway: &Gateway,
+        kept: &[&str],
+    ) -> Result<Connection> {
+        self.open(gateway, Mode { replication: None, kept }).await
+    }
+
+    /// The same, but no role's or database's setting applies to it. It takes only `SHOW` and the commands of physical replication.
+    pub(crate) async fn connect_to_no_database(
+        &self,
+        gateway: &Gateway,
+        kept: &[&str],
+    ) -> Result<Connection> {
+        self.open(gateway, Mode { replication: Some("true"), kept }).await
+    }
+
+    async fn open(&self, gateway: &Gateway, mode: Mode<'_>) -> Result<Connection> {
         let open = async {
             let mut socket = gateway.host().connect(&self.address).await.map_err(failed)?;
             if !self.encryption.negotiate(&mut socket).await.map_err(failed)? {
@@ -183,7 +209,7 @@ impl Server {
         &self,
         socket: Box<dyn Socket>,
         gateway: &Gateway,
-        mode: Option<(&str, &str)>,
+        mode: Mode<'_>,
     ) -> Result<Connection> {
         let mut parameters = vec![
             ("user", self.user.as_str()),
@@ -191,12 +217,17 @@ impl Server {
             ("application_name", &self.application_name),
         ];
         parameters.extend(self.arguments.as_deref().map(|arguments| ("options", arguments)));
-        parameters.extend(SETTINGS.into_iter().chain(mode));
+        let is_kept = |name: &str| mode.kept.iter().any(|it| it.eq_ignore_ascii_case(name));
+        parameters.extend(SETTINGS.into_iter().filter(|(name, _)| !is_kept(name)));
+        parameters.extend(mode.replication.map(|it| ("replication", it)));
         let mut connection = Connection::new(socket, message_bytes(gateway));
         connection.send(|output| frontend::startup_message(parameters, output)).await?;
         let password = self.password.as_deref().map(str::as_bytes);
         login::log_in(&mut connection, &self.user, password).await?;
-        connection.query(LATER_SETTINGS).await.map(|_| connection)
+        if mode.kept.is_empty() {
+            connection.query(LATER_SETTINGS).await?;
+        }
+        Ok(connection)
     }
 }
 

@@ -266,3 +266,50 @@ fn a_cutover_whose_migration_is_cancelled_runs_it_again() {
     dropping.join().unwrap().unwrap();
     pair.refused("INSERT INTO p VALUES (0, 1)", "23505");
 }
+
+#[test]
+fn it_is_refused_for_triggers_policies_and_rules_until_each_kind_is_named() {
+    let mut pair = Pair::managing(
+        "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+         CREATE TABLE p (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF p DEFAULT;
+         CREATE TABLE t (id int PRIMARY KEY REFERENCES p); CREATE TABLE closed (id int PRIMARY KEY);
+         CREATE TRIGGER of_part BEFORE INSERT ON part FOR EACH ROW EXECUTE FUNCTION f();
+         CREATE CONSTRAINT TRIGGER late AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION f();
+         CREATE RULE kept AS ON DELETE TO t DO INSTEAD NOTHING; CREATE POLICY own ON t USING (id = 1)",
+    );
+    pair.there(
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY; ALTER TABLE closed ENABLE ROW LEVEL SECURITY",
+    );
+    for (named, left) in [
+        ("policies, rules, constraints", &["trigger of_part", "trigger late"][..]),
+        ("triggers, rules", &["policy own", "closed goes without row security"]),
+        ("triggers, policies", &["rule kept"]),
+    ] {
+        pair.here(&format!("SET weir.cutover_without = '{named}'"));
+        let refusal = pair.refused("DROP SUBSCRIPTION site CASCADE", "55000");
+        assert_eq!(refusal.matches("goes without").count(), left.len(), "{refusal}");
+        assert!(left.iter().all(|it| refusal.contains(it)), "{refusal}");
+    }
+    pair.postgres.crash();
+    pair.here("SET weir.cutover_without = 'upstream'");
+    assert!(pair.refused("DROP SUBSCRIPTION site", "55000").contains("trigger late"));
+    pair.here("SET weir.cutover_without = 'upstream, triggers, policies, rules'");
+    pair.here("DROP SUBSCRIPTION site");
+}
+
+#[test]
+fn what_is_disabled_is_no_loss_until_it_is_enabled() {
+    let mut pair = Pair::managing(
+        "CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'; CREATE TABLE t (id int PRIMARY KEY);
+         CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f(); CREATE POLICY own ON t USING (id = 1);
+         CREATE RULE r AS ON DELETE TO t DO INSTEAD NOTHING; ALTER TABLE t DISABLE TRIGGER g, DISABLE RULE r",
+    );
+    for what in ["TRIGGER g", "RULE r", "ROW LEVEL SECURITY"] {
+        // The lock may keep Weir from reading the definitions again.
+        let enable = format!("BEGIN; ALTER TABLE t ENABLE {what}; COMMIT; BEGIN; LOCK t");
+        pair.while_away(|pair| _ = pair.there(&enable));
+        pair.refused("DROP SUBSCRIPTION site", "55000");
+        pair.there(&format!("ALTER TABLE t DISABLE {what}; COMMIT"));
+    }
+    pair.here("DROP SUBSCRIPTION site");
+}

@@ -10,6 +10,7 @@ mod build;
 mod client;
 mod collations;
 mod cutover;
+mod defaults;
 mod failures;
 mod generated;
 mod harm;

@@ -1,0 +1,135 @@
+//! After a cutover, sessions start with the settings that the upstream's did, or it is refused.
+
+use postgres::{Client, NoTls};
+use weir_harness::wait_for;
+
+use crate::{Pair, answer, small};
+
+const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY)";
+const LEVEL: &str = "default_transaction_isolation";
+const SHOWN: &str =
+    "SELECT current_setting('default_transaction_isolation'), current_setting('search_path'),
+    '2020-01-01 00:00+00'::timestamptz, interval '1 day', current_setting('app.tenant', true),
+    current_setting('default_transaction_read_only')";
+
+impl Pair {
+    /// What `sql` gives in a new session of `role`, in Weir and at the upstream.
+    fn in_new_sessions(&self, role: &str, sql: &str) -> [String; 2] {
+        [self.cluster.workers[0].sql(), self.postgres.sql()].map(|at| {
+            let mut client =
+                Client::connect(&format!("postgres://{role}@{at}/weir"), NoTls).unwrap();
+            answer(&mut client, sql).unwrap()
+        })
+    }
+
+    fn level_of_a_new_session(&self) -> String {
+        answer(&mut self.cluster.workers[0].connect().unwrap(), &format!("SHOW {LEVEL}")).unwrap()
+    }
+
+    fn configure(&mut self, name: &str, value: &str) {
+        self.there(&format!("ALTER SYSTEM SET {name} = '{value}'"));
+        self.there("SELECT pg_reload_conf()");
+        self.await_there(&format!("SHOW {name}"), value);
+    }
+}
+
+#[test]
+fn the_isolation_level_is_kept_wherever_it_was_set() {
+    let check = |scope: &str, configured: &str| {
+        let mut pair = Pair::managing(&format!("{TABLE}; CREATE ROLE app LOGIN"));
+        pair.here("CREATE ROLE app LOGIN");
+        pair.configure(LEVEL, configured);
+        if !scope.is_empty() {
+            pair.there(&format!("ALTER {scope} SET {LEVEL} = 'repeatable read'"));
+        }
+        assert_eq!(pair.level_of_a_new_session(), "serializable");
+        pair.here("DROP SUBSCRIPTION site");
+        for role in ["weir", "app"] {
+            let [ours, theirs] = pair.in_new_sessions(role, SHOWN);
+            assert_eq!(ours, theirs, "{role}, after ALTER {scope}");
+        }
+    };
+    std::thread::scope(|threads| {
+        for (scope, configured) in [
+            ("", "read committed"),
+            ("DATABASE weir", "serializable"),
+            ("ROLE ALL", "read committed"),
+            // Weir connects as this role, and so does not see the server's value at first.
+            ("ROLE weir", "serializable"),
+            ("ROLE app IN DATABASE weir", "read committed"),
+            ("ROLE app IN DATABASE postgres", "read committed"),
+        ] {
+            threads.spawn(move || check(scope, configured));
+        }
+    });
+}
+
+#[test]
+fn so_are_other_settings_that_change_what_statements_mean() {
+    let mut pair = Pair::managing(&format!(
+        "{TABLE}; CREATE ROLE app LOGIN; GRANT SELECT ON t TO app;
+         CREATE ROLE stranger LOGIN; ALTER ROLE stranger SET timezone = 'Asia/Kabul';
+         ALTER DATABASE weir SET search_path = \"It's\", public; ALTER DATABASE weir SET app.tenant = 'a=b';
+         ALTER ROLE app SET intervalstyle = postgres; ALTER ROLE app SET timezone = 'Europe/Paris';
+         ALTER ROLE app IN DATABASE weir SET timezone = 'UTC'; ALTER ROLE app SET default_transaction_read_only = true"
+    ));
+    pair.configure("intervalstyle", "iso_8601");
+    pair.there("ALTER DATABASE weir SET timezone = 'Asia/Tokyo'");
+    let refusal = pair.refused("DROP SUBSCRIPTION site", "55000");
+    assert!(refusal.contains("role app") && !refusal.contains("stranger"), "{refusal}");
+    assert_eq!(pair.level_of_a_new_session(), "serializable");
+    pair.here("CREATE ROLE app LOGIN");
+    // That is how its writers are stopped.
+    pair.there("ALTER DATABASE weir SET default_transaction_read_only = on");
+    pair.here("DROP SUBSCRIPTION site");
+    pair.there("ALTER DATABASE weir RESET default_transaction_read_only");
+    for role in ["weir", "app"] {
+        let [ours, theirs] = pair.in_new_sessions(role, SHOWN);
+        assert_eq!(ours, theirs, "{role}");
+    }
+}
+
+#[test]
+fn one_that_weir_lacks_or_has_been_given_otherwise_must_be_given_up() {
+    let mut pair = Pair::managing(&format!(
+        "{TABLE}; ALTER DATABASE weir SET datestyle = 'ISO, DMY'; ALTER DATABASE weir SET timezone = 'Asia/Tokyo'"
+    ));
+    pair.here(&format!("ALTER DATABASE weir SET {LEVEL} = 'repeatable read'"));
+    let refusal = pair.refused("DROP SUBSCRIPTION site", "55000");
+    assert!(refusal.contains("ISO, DMY") && refusal.contains("read committed"), "{refusal}");
+    pair.here("SET weir.cutover_without = 'settings'");
+    pair.here("DROP SUBSCRIPTION site");
+    assert_eq!(pair.level_of_a_new_session(), "repeatable read");
+    assert_eq!(pair.in_new_sessions("weir", "SHOW timezone"), ["Asia/Tokyo"; 2]);
+}
+
+#[test]
+fn the_last_that_were_seen_serve_if_the_upstream_has_died() {
+    let mut pair = Pair::following(small(), TABLE);
+    pair.configure(LEVEL, "repeatable read");
+    // The index shows that Weir has looked at the upstream since.
+    for index in ["first", "second"] {
+        pair.there(&format!("CREATE INDEX {index} ON t (id)"));
+        pair.await_answer(
+            &format!("SELECT count(*) FROM pg_indexes WHERE indexname = '{index}'"),
+            "1",
+        );
+    }
+    pair.postgres.crash();
+    pair.while_away(|_| {});
+    pair.here("SET weir.cutover_without = 'upstream'");
+    pair.here("DROP SUBSCRIPTION site");
+    assert_eq!(pair.level_of_a_new_session(), "repeatable read");
+}
+
+#[test]
+fn no_worker_takes_a_write_before_it_has_the_new_default() {
+    let mut pair = Pair::following(weir_harness::Options { workers: 2, ..small() }, TABLE);
+    let mut other = pair.cluster.workers[1].connect().unwrap();
+    let writer = std::thread::spawn(move || {
+        wait_for("the cutover", || Ok(other.batch_execute("INSERT INTO t VALUES (1)")?)).unwrap();
+        answer(&mut other, "SELECT setconfig::text FROM pg_db_role_setting").unwrap()
+    });
+    pair.here("DROP SUBSCRIPTION site");
+    assert!(writer.join().unwrap().contains("read committed"));
+}
