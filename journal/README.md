@@ -162,6 +162,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [backing-up-the-bound-schema](backing-up-the-bound-schema.md): a backup is one transaction, and keeps the catalog rather than SQL for it. **Partly superseded:** the previous encoding of the schema is still restored, and each run of a restore has a fencing token.
 - [watching-without-cost](watching-without-cost.md): sampled reads, and figures that are gathered only when asked for. **Partly superseded:** lanes are gone, and a view is charged only for its answers.
 - [a-cutover-that-refuses](a-cutover-that-refuses.md): a cutover that refuses.
+- [keeping-the-upstreams-defaults](keeping-the-upstreams-defaults.md): how a cutover learns the settings that the application's sessions had, and whom it gives them to.
 - [following-by-identity](following-by-identity.md): following by identity.
 - [running-a-file-once](running-a-file-once.md): running a file once.
 - [mending-what-0.2-stored](mending-what-0.2-stored.md): the upgrade plans views again, and marks the constraints that are false.

@@ -68,6 +68,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [2.35](2.35-small-differences-in-writes.md): Small differences from PostgreSQL in volatile calls and chains of writes
 - [2.36](2.36-small-differences-on-the-wire.md): Small things that a driver was given otherwise than by PostgreSQL
 - [7.8](7.8-parted-worker-outlasts-the-lineage.md): A worker of an abandoned history was taken back after 128 elections
+- [16.4](16.4-cutover-dropped-triggers.md): A cutover dropped triggers and row policies with only a warning
 - [16.5](16.5-resumed-migrate-skipped-queries.md): A resumed `weir migrate` skipped its last queries, and exited with 0
 - [16.3](16.3-followed-text-sorts-differently.md): Followed text sorted differently, with no error
 - [16.6](16.6-cursor-gave-a-deleted-row.md): A cursor `FOR UPDATE` gave a row that its transaction had deleted
@@ -145,6 +146,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 
 ## Other promises
 
+- [16.9](16.9-cutover-changed-the-isolation-level.md): A cutover changed the default isolation level
 - [16.10](16.10-unreadable-follower-was-healthy.md): A follower whose tables could not be read was healthy
 - [6.1](6.1-idle-time-counted.md): No driver's cursor could outlast `statement_timeout`
 - [6.2](6.2-isolation-level-shown.md): A transaction said that it was `read committed`, and kept one snapshot
