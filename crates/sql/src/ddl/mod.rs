@@ -50,7 +50,9 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use pg_query::protobuf::{AlterRoleSetStmt, DropBehavior, DropStmt, ObjectType, Token};
+use pg_query::protobuf::{
+    AlterRoleSetStmt, AlterTableType, DropBehavior, DropStmt, ObjectType, Token,
+};
 use pg_query::{Node, NodeEnum};
 use weir_plan::{Advice, Catalog, Fill, Query, Reader, SearchPath, View};
 use weir_types::datetime::Zone;
@@ -252,6 +254,15 @@ impl Ddl {
             NodeEnum::IndexStmt(create) => create.concurrent,
             NodeEnum::DropStmt(drop) => drop.concurrent,
             _ => false,
+        }
+    }
+
+    /// Whether it is a `DROP`, or an `ALTER TABLE` that only drops constraints.
+    pub fn only_drops(&self) -> bool {
+        let drops = |node: &Node| matches!(&node.node, Some(NodeEnum::AlterTableCmd(it)) if it.subtype() == AlterTableType::AtDropConstraint);
+        match &*self.node {
+            NodeEnum::AlterTableStmt(alter) => alter.cmds.iter().all(drops),
+            _ => self.tag.starts_with("DROP "),
         }
     }
 

@@ -15,8 +15,7 @@ use super::Binding;
 pub(super) fn check(binding: &Binding) -> Result<()> {
     let needs_no_rows = || match &binding.statement {
         Statement::Ddl(ddl) => {
-            matches!(ddl.tag(), "CREATE VIEW" | "CREATE MATERIALIZED VIEW")
-                || ddl.tag().starts_with("DROP ")
+            matches!(ddl.tag(), "CREATE VIEW" | "CREATE MATERIALIZED VIEW") || ddl.only_drops()
         }
         Statement::Subscription(_) => false,
         _ => binding.relations.is_empty(),

@@ -71,6 +71,7 @@ fn verify_after(first: &Path) -> Result<()> {
 
     let (cluster, mut client) = until_rebuilding(WEIR.as_ref(), dir)?;
     assert_refuses(&mut client, dir)?;
+    assert_eq!(code_of(&mut client, "ALTER TABLE notes DROP CONSTRAINT IF EXISTS none"), None);
     let mut early = connect(port(0))?;
     early.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT FROM pg_class")?;
     client.batch_execute("SET weir.consistency = bounded; SET weir.max_staleness = '1h'")?;
