@@ -19,6 +19,8 @@ That was too dear while it would have lasted for a whole rolling upgrade. Now a 
 The rule is applied when a statement is bound, by a flag of the catalog that it is bound to. The first idea was to look at the worker's latest state instead. That would admit a transaction whose snapshot is from before the rebuild.
 For the same reason the end of the verification counts as a new catalog for the floor of reads, though its version stays, as it must for the nodes of 0.3. A read with a long staleness bound could otherwise get an answer that was cached for a gateway of 0.3.
 
+**Cost.** A crashed cluster of 0.2 with the whole benchmark site at scale 1 (41 tables, 315 views, three workers) was ready 9 s after `weir up`. One with 166 tables and the views of the SQL tests took 6 s. Each is one run of a development build, on four cores of a busy machine. It was not timed at full size.
+
 ## Views
 
 All outdated views are replaced before clients come, so few are ever refused: those whose query no longer binds, and those whose migration fails or is cancelled. The second kind used to be tried again each minute, which would now keep the whole cluster closed.
@@ -46,4 +48,4 @@ The gates that waited for format 3 are gone, since 0.3 reads those values in any
 
 ## The tests of upgrades
 
-They built three other releases: 0.1, 0.2, and a copy of the sources with a made-up format. 0.3 has taken the place of that copy, since a real change of format tests more. What is lost is this build in the part of the older one. `make audit` with `--newer $(scripts/build-release next)` still plays that.
+They built three other releases: 0.1, 0.2, and a copy of the sources with a made-up format. 0.3 has taken the place of that copy, since a real change of format tests more. What is lost is this build's nodes in the part of the older ones; its `weir status` plays that against a mock. `make audit` with `--newer $(scripts/build-release next)` still plays that.

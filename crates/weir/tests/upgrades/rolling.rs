@@ -6,15 +6,18 @@ use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use weir_checker::{Config, Connect, Workload};
 use weir_format::Version;
-use weir_harness::{Cluster, Node, Options, http_get, wait_for};
+use weir_harness::{Cluster, Node, Options, Ports, http_get, wait_for};
+use weir_net::{Address, Endpoint, Host, Request};
 
 use crate::{RELEASE_0_3, WEIR};
 
 /// Three voters, and then three workers.
 const NODES: usize = 6;
+const UNREADABLE: &str = "cannot read the cluster's format";
 
 struct Workers([SocketAddr; 3]);
 
@@ -99,9 +102,12 @@ impl Operator<'_> {
         }
         self.replace(0, new)?;
         ensure!(self.status("cluster/format")? == Version::NEWEST.0);
-        wait_for("the old build's status to blame itself", || {
+        // Whether it can read the status depends on whether that holds anything new.
+        wait_for("the old build's status to be right, or to blame itself", || {
             let said = String::from_utf8(self.cluster.command("status").output()?.stdout)?;
-            ensure!(said.contains("cannot read the cluster's format"), said);
+            let raised = format!("in format {}.", Version::NEWEST.0);
+            let is_right = said.starts_with("The cluster is healthy") && said.contains(&raised);
+            ensure!(is_right || said.contains(UNREADABLE), said);
             Ok(())
         })?;
         for index in [1, NODES - 1] {
@@ -128,6 +134,29 @@ fn nodes_go_to_a_new_format_one_at_a_time_and_can_go_back_until_the_last_has_gon
 #[test]
 fn a_cluster_of_release_0_3_is_upgraded_one_node_at_a_time() -> Result<()> {
     under_load(NODES, |operator| operator.upgrade())
+}
+
+/// A request of `weir status`, with a reply that can be of any format.
+#[derive(Serialize, Deserialize)]
+struct Ask<const IS_OF_LEADER: bool>;
+
+impl<const IS_OF_LEADER: bool> Request for Ask<IS_OF_LEADER> {
+    const METHOD: &'static str = if IS_OF_LEADER { "log.inspect" } else { "log.inquire" };
+    type Reply = Version;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_of_this_build_blames_itself_for_a_voter_of_a_later_format() -> Result<()> {
+    let (ports, later) = (Ports::claim(1)?, Version(Version::NEWEST.0 + 1));
+    let address = ports.address(0).to_string();
+    let listen = Address::from(address.clone());
+    let voter = Endpoint::bind(Host::real(), &listen, listen.clone()).await?;
+    voter.serve(move |_: Ask<false>| std::future::ready(later));
+    voter.serve(move |_: Ask<true>| std::future::ready(later));
+    let status = Command::new(WEIR).args(["status", "--log", &address]).output()?;
+    let said = String::from_utf8(status.stdout)?;
+    assert!(!status.status.success() && said.contains(UNREADABLE), "{said}");
+    Ok(())
 }
 
 /// Starts a cluster of the last release, and checks a load of `least_rounds` or more while `work` is done to it.
