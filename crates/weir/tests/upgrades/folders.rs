@@ -1,7 +1,7 @@
 //! A folder that was written in each format still opens. This holds the encodings that no type describes, such as
 //! those of keys, rows and Raft's records.
 
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::process::Command;
 
 use anyhow::Result;
@@ -15,6 +15,7 @@ use crate::{WEIR, code_of, restore, run, until_flushed, up};
 
 /// The recorded folders have their ports: three for each node, from this one.
 const PORT: u16 = 23990;
+const MOST_NODES: u16 = 7;
 
 pub fn port(offset: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, PORT + offset).into()
@@ -29,6 +30,10 @@ pub struct Recorded {
 impl Recorded {
     fn empty() -> Result<Recorded> {
         let _claim = wait_for("another run to leave the ports", || Ok(UdpSocket::bind(port(0))?))?;
+        // The nodes of a cluster that has been dropped outlive it by a moment.
+        for offset in 0..3 * MOST_NODES {
+            wait_for("the last cluster's nodes to exit", || Ok(TcpListener::bind(port(offset))?))?;
+        }
         Ok(Recorded { dir: tempfile::tempdir()?, _claim })
     }
 
