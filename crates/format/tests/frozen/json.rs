@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crate::describe::members;
 
 const DEFAULT: &str = " #[serde(default)]";
+const DEFAULT_UNWRITTEN: &str = r#" #[serde(default, skip_serializing_if = "Option::is_none")]"#;
 
 /// Whether the `recorded` struct and its namesake among `types` can each read what the other writes.
 pub fn is_kept(recorded: &str, types: &BTreeSet<String>) -> bool {
@@ -31,7 +32,7 @@ fn has_default(field: &str, types: &BTreeSet<String>) -> bool {
         (ty, " #[serde(flatten)]") => {
             fields_of(ty, types).is_some_and(|all| all.iter().all(|it| has_default(it, types)))
         }
-        (_, options) => options == DEFAULT,
+        (_, options) => [DEFAULT, DEFAULT_UNWRITTEN].contains(&options),
     }
 }
 
@@ -42,9 +43,10 @@ fn a_field_keeps_its_name_and_type_and_a_new_one_has_a_default() {
             [format!("A ({fields})"), "Loose (z: Option<u8>)".into(), "Tight (z: u8)".into()];
         is_kept("A (x: u8, y: u8 #[serde(default)])", &types.into())
     };
-    let allows = |field| keeps(&format!("y: u8{DEFAULT}, {field}, x: u8"));
+    let allows = |field: &str| keeps(&format!("y: u8{DEFAULT}, {field}, x: u8"));
     assert!(allows("z: u8 #[serde(default)]"));
     assert!(allows("z: Option<u8>"));
+    assert!(allows(&format!("z: Option<u8>{DEFAULT_UNWRITTEN}")));
     assert!(allows("more: Loose #[serde(flatten)]"));
     assert!(!allows("z: u8"));
     assert!(!allows("more: Tight #[serde(flatten)]"));
