@@ -77,7 +77,8 @@ fn the_types_are_those_that_were_recorded_for_each_version() {
 fn no_message_holds_a_type_that_may_change_as_json_does() {
     let [json_types, all] =
         [JSON_MODULE, JSON_CRATE].map(|path| describe(&sources_in(path), Version::NEWEST.0));
-    let names = BTreeSet::from_iter(json_types.iter().filter_map(|it| it.split(' ').next()));
+    let named = json_types.iter().map(|it| it.strip_prefix("type ").unwrap_or(it));
+    let names = BTreeSet::from_iter(named.filter_map(|it| it.split(' ').next()));
     assert!(names.contains("Shape"));
     for line in all.difference(&json_types) {
         assert!(!line.split(ends_word).any(|word| names.contains(word)), "{line}");
