@@ -39,7 +39,7 @@ metadata: {name: log}
 spec:
   serviceName: weir-nodes
   replicas: 3
-  # No node is ready until the others run. Nor does ready mean that the next may be stopped: `weir status` says that.
+  # No node is ready until the others run. Nor does ready mean that the next may be stopped: `weir status --nodes` says that.
   podManagementPolicy: Parallel
   updateStrategy: {type: OnDelete}
   selector:
@@ -94,7 +94,7 @@ metadata: {name: worker}
 spec:
   serviceName: weir-nodes
   replicas: 3
-  # No node is ready until the others run. Nor does ready mean that the next may be stopped: `weir status` says that.
+  # No node is ready until the others run. Nor does ready mean that the next may be stopped: `weir status --nodes` says that.
   podManagementPolicy: Parallel
   updateStrategy: {type: OnDelete}
   selector:

@@ -70,7 +70,7 @@ impl Term {
         id: SubscriptionId,
         is_ending: bool,
     ) -> Result<(Term, Arc<Step>)> {
-        let (gateway, migrations) = (upstreams.0.gateway.clone(), upstreams.0.migrations.clone());
+        let gateway = &upstreams.0.gateway;
         let latest = gateway.latest().await?;
         let subscription = latest
             .state
@@ -78,17 +78,10 @@ impl Term {
             .get(id)
             .filter(|it| it.is_ending == is_ending && upstreams.applies_at(&latest));
         let subscription = subscription.ok_or_else(superseded)?;
-        let (number, definition) = (subscription.term + 1, subscription.definition.clone());
-        let claimed = submit(&gateway, id, SubscriptionCommand::Claim(number)).await?;
+        let term =
+            Term { number: subscription.term + 1, ..Term::join(upstreams, id, subscription) };
+        let claimed = submit(gateway, id, SubscriptionCommand::Claim(term.number)).await?;
         let step = gateway.reach(claimed).await?.outline();
-        let term = Term {
-            gateway,
-            migrations,
-            check_setting: upstreams.0.check_setting,
-            id,
-            number,
-            definition,
-        };
         term.check(&step).map(|()| (term, step))
     }
 
