@@ -11,6 +11,7 @@ import psycopg
 from aimed import Commit, Exile, Flood, Waiter
 from cluster import attempt, eventually, meanwhile, run
 from disks import flip_bit
+from moves import Moves
 from record import PATIENCE, Hang, alarm, now
 from upgrade import Upgrade
 
@@ -44,7 +45,8 @@ class Faults:
              "suspended-machine": 1, "forced-recovery": 1, "overload": 1, "indexed-write": 0.5, "garbage": 0.5, "init-again": 0.5,
              "broken-link": 1, "broken-links": 2, "reset-links": 1, "lost-large-packets": 1, "cut-off-changes": 1, "waiting-migration": 1,
              "all-disks-full": 1, "write-past-the-disks": 0.5, "damaged-log": 1, "lose-zone": 1, "troubled-replacement": 1,
-             "storm": 0.5, "large-row": 0.5, "idle-strangers": 0.5, "full-disks-again": 1, "drain-and-restart": 1, "outgrow": 0.2}
+             "storm": 0.5, "large-row": 0.5, "idle-strangers": 0.5, "full-disks-again": 1, "drain-and-restart": 1, "outgrow": 0.2,
+             "move-workers": 4, "swap-folders": 2}
     NEED_ROOT = ["isolate", "partial-cut", "lost-replies", "split", "packet-loss", "power-loss", "full-disk", "doubtful-commits",
                  "broken-link", "broken-links", "reset-links", "lost-large-packets", "cut-off-changes", "all-disks-full", "write-past-the-disks",
                  "full-disks-again"]
@@ -60,6 +62,7 @@ class Faults:
         self.old_disks, self.replaced, self.lock = {}, 0, threading.Lock()
         self.lingering = []  # Waits for clients that may outlast their episode.
         self.damaged = {}  # For a worker, a damaged file that it may not have noticed yet.
+        self.moves = Moves(self)
 
     def run(self, until):
         """Returns whether the cluster is healthy at the end."""
@@ -697,6 +700,12 @@ class Faults:
             yield
             node.resume() if paused else self.start(node)
 
+    def move_workers(self):
+        return self.moves.move()
+
+    def swap_folders(self):
+        return self.moves.swap()
+
     def drain_and_restart(self):
         """The voters restart just as a worker that has been drained is destroyed, before they can have missed it."""
         return self.drain("drain-and-restart")
@@ -711,6 +720,8 @@ class Faults:
             if self.wait("drain", lambda: drain.poll() == 0 or drain.poll() and self.cluster.command("drain", node.listen).returncode == 0):
                 self.stop(node)
                 node.wipe()
+                if node in self.moves.moved:  # Its old folder's id is free now, and another worker may get it.
+                    shutil.rmtree(self.old_disks.pop(node, ""), ignore_errors=True)
                 if name != "drain":
                     for step in (self.stop, self.start):
                         for voter in self.cluster.voters:
