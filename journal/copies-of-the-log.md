@@ -45,7 +45,19 @@ It went: the cut is where most replicas have saved, a copy reaches from the cut 
 A copy must not turn writes away on a small disk. It grows to an eighth of the room that is left, and is removed at a quarter. Half of the reserve counts as room, so that full workers, whose log has only idle entries, still have a copy.
 Each cut begins a segment. Otherwise an idle copy would hold 16 MiB of dead entries.
 
+## Measured
+
+Three voters and five workers, under six writers of 20 rows a statement, about 600 statements a second, on four shared cores with a test build. Each time the voters' folders were emptied.
+
+| The workers | Acknowledged statements lost | |
+|---|--:|---|
+| kept running | 0 | no force |
+| all got SIGTERM at once | 0 | no force |
+| were all killed, three times | 17; 13; 3 | forced, since nobody can vouch for the last writes; only the last ones, and no statement in part |
+
+The cost at 50,000 writes a second has not been measured. For each entry a copier takes one more checksum and makes one more copy of the bytes.
+
 ## Tests
 
-`crates/weir/tests/disks/log_copies.rs` has real workers. The scenes are `workers-far-apart`, `failed-copiers`, `stuck-copies`, `given-up-copy` and `gap-in-copies`, and four of them catch a planted bug each.
+`crates/weir/tests/disks/log_copies.rs` has real workers. The scenes are `workers-far-apart`, `failed-copiers`, `stuck-copies`, `given-up-copy`, `gap-in-copies` and `mended-gap`, and four of them catch a planted bug each. `--lose-the-log` ends a run of random faults with such a recovery.
 One old test expected an `UPDATE` to be lost because it was staged. It never was staged, and is now recovered; the test makes a staged `COPY` instead.

@@ -60,6 +60,9 @@ struct Flags {
     /// direction: first one at a time, while the others must serve, and then among the other faults.
     #[arg(long, conflicts_with_all = ["drill", "workers", "scene"])]
     half_alive: bool,
+    /// Ends with a crash of every node, after which the voters have their first disks again. No write may be lost.
+    #[arg(long, conflicts_with_all = ["drill", "workers", "scene"])]
+    lose_the_log: bool,
     /// Forces one way of keeping keys on all of them: streamed, fetched, coarse, costly or churned.
     #[arg(long, default_value = "usual", conflicts_with_all = ["drill", "workers", "scene"])]
     keeping: Keeping,
@@ -124,8 +127,26 @@ impl Flags {
         } else if self.drill {
             drill::run(seed)
         } else {
-            let only = (self.checker_only, self.only_contests);
-            run::run(seed, (&self.faults, self.half_alive), self.keeping, only)
+            let Self {
+                ref faults,
+                half_alive,
+                lose_the_log,
+                keeping,
+                checker_only,
+                only_contests,
+                ..
+            } = *self;
+            run::run(
+                seed,
+                &run::Options {
+                    faults,
+                    half_alive,
+                    lose_the_log,
+                    keeping,
+                    checker_only,
+                    only_contests,
+                },
+            )
         }?;
         println!("seed {seed}: {summary}");
         Ok(())
@@ -138,6 +159,7 @@ impl Flags {
         let flags = flags.chain(self.checker_only.then(|| "--checker-only".into()));
         let flags = flags.chain(self.only_contests.then(|| "--only-contests".into()));
         let flags = flags.chain(self.half_alive.then(|| "--half-alive".into()));
+        let flags = flags.chain(self.lose_the_log.then(|| "--lose-the-log".into()));
         let flags = flags.chain(self.drill.then(|| "--drill".into()));
         let forced = Keeping::ALL[1..].iter().filter(|(_, way)| *way == self.keeping);
         let flags = flags.chain(forced.map(|(name, _)| format!("--keeping={name}")));

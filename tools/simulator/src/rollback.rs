@@ -1,6 +1,8 @@
 //! Scenes in which the log loses entries that were committed.
 
 use anyhow::{Context, Result, ensure};
+use rand::Rng;
+use rand::seq::SliceRandom;
 
 use crate::convergence::{await_equal_replicas, await_health};
 use crate::network::{Millis, Name};
@@ -11,6 +13,8 @@ use crate::world::World;
 
 /// Every store flushes within this time.
 pub const FLUSHING: Millis = 16_000;
+/// A copy of the log has synced an entry within this time.
+pub const SYNCING: Millis = 300;
 const ROWS: usize = 50;
 
 /// Adds rows whose `n` is `batch`.
@@ -96,6 +100,25 @@ fn force(world: &mut World) {
     }
 }
 
+/// Crashes the workers one by one, and then the voters, which start again on `old` disks. One that had none then gets an empty one.
+pub fn take_voters_back(world: &mut World, old: Vec<(Name, Disk)>) -> Result<()> {
+    world.calm_since.set(None);
+    let mut workers = world.workers();
+    workers.shuffle(&mut world.random);
+    for &worker in &workers {
+        let pause = world.random.random_range(SYNCING..3000);
+        world.run_for(pause);
+        world.node(worker).power_off();
+    }
+    let disk_of = |voter| old.iter().find(|(name, _)| *name == voter).map(|(_, disk)| disk.clone());
+    let voters = world.voters().into_iter();
+    let disks =
+        Vec::from_iter(voters.map(|it| (it, disk_of(it).unwrap_or_else(|| Disk::empty(it, 0)))));
+    restore(world, disks);
+    workers.into_iter().for_each(|worker| world.start(worker));
+    await_health(world)
+}
+
 pub fn rolled_back_log(world: &mut World) -> Result<String> {
     world.node(Name::Worker(3)).kill();
     world.run_for(2000);
@@ -123,13 +146,17 @@ pub fn uneven_workers(world: &mut World) -> Result<String> {
         world.workers().into_iter().for_each(|worker| world.start(worker));
         // Snapshots pass for the voters' own disks, but empty ones do not.
         if batch == 2 {
-            expect_wait_for_last_writes(world)?;
-            force(world);
+            force_past_last_writes(world)?;
         }
         await_health(world)?;
         (0..4).try_for_each(|worker| execute(world, worker, &has_only(&[1, 2][..batch])))?;
     }
     await_equal_replicas(world).map(|()| "nothing was lost".to_owned())
+}
+
+/// Checks that voters on empty disks wait, since all workers have crashed, and forces them to go on.
+pub fn force_past_last_writes(world: &mut World) -> Result<()> {
+    expect_wait_for_last_writes(world).map(|()| force(world))
 }
 
 fn expect_wait_for_last_writes(world: &mut World) -> Result<()> {

@@ -13,6 +13,7 @@ use crate::convergence::{await_equal_replicas, await_health};
 use crate::editions::Editions;
 use crate::faults::{Fault, Nemesis, REPORTS_EXPIRE};
 use crate::network::{Millis, Name, Network};
+use crate::rollback::{back_up, take_voters_back};
 use crate::shape::one_of;
 use crate::world::World;
 
@@ -24,13 +25,19 @@ const ROUND_MS: Millis = 5000;
 /// How long the clients go on once the cluster has healed, with no excuse for any error.
 const CALM_MS: Millis = 4000;
 
+/// What a run does, besides what its seed draws. The flags of the same names say more.
+pub struct Options<'a> {
+    pub faults: &'a [Fault],
+    pub half_alive: bool,
+    pub lose_the_log: bool,
+    pub keeping: weir_worker::Keeping,
+    pub checker_only: bool,
+    pub only_contests: bool,
+}
+
 /// Runs a seed, and describes what it did. The description ends in a digest of all that clients saw.
-pub fn run(
-    seed: u64,
-    faults: (&[Fault], bool),
-    keeping: weir_worker::Keeping,
-    (checker_only, only_contests): (bool, bool),
-) -> Result<String> {
+pub fn run(seed: u64, options: &Options) -> Result<String> {
+    let &Options { keeping, checker_only, only_contests, .. } = options;
     let mut world = World::new(seed, |shape| crate::shape::Shape { keeping, ..shape });
     world.editions = (!checker_only).then(Editions::default);
     tracing::info!("{:?}", world.shape);
@@ -42,7 +49,7 @@ pub fn run(
         watched.report().violations.into_iter().next().map_or(Ok(()), |broken| Err(broken.into()))
     });
 
-    let error = match play(&mut world, &workload, faults, only_contests) {
+    let error = match play(&mut world, &workload, options) {
         Err(error) if checker_only => error,
         outcome => return outcome,
     };
@@ -55,9 +62,9 @@ pub fn run(
 fn play(
     world: &mut World,
     workload: &Rc<Workload<Gateways>>,
-    (faults, half_alive): (&[Fault], bool),
-    only_contests: bool,
+    &Options { faults, half_alive, lose_the_log, only_contests, .. }: &Options,
 ) -> Result<String> {
+    let first_disks = lose_the_log.then(|| back_up(world, world.voters()));
     let stop = Rc::new(Cell::new(false));
     world.calm_since.set(Some(world.now()));
     let clients = world.outside.spawn({
@@ -90,6 +97,7 @@ fn play(
     stop.set(true);
     let patched = world.total("weir_view_cells_patched_total");
     world.join("the clients stop", clients)?;
+    first_disks.map_or(Ok(()), |disks| take_voters_back(world, disks))?;
     let (settler, began) = (workload.clone(), world.now());
     let report = world.perform("all is read again", async move { settler.settle().await })?;
     tracing::info!("the last reading took {} ms", world.now() - began);

@@ -169,6 +169,8 @@ pub enum Scene {
     GivenUpCopy,
     /// Nor from copies that have a gap.
     GapInCopies,
+    /// While the voters run, such a gap is filled from their log.
+    MendedGap,
     /// A leader that nobody can connect to gives way to another.
     DeafLeader,
     /// With the leader dead, a follower's disk slow and a dozen clients sending DDL, a small migration ends soon.
@@ -288,6 +290,7 @@ impl Scene {
             Scene::StuckCopies => log_copies::stuck_copies_hold_no_log(world),
             Scene::GivenUpCopy => log_copies::given_up_copy(world),
             Scene::GapInCopies => log_copies::gap(world),
+            Scene::MendedGap => log_copies::mended_gap(world),
             Scene::DeafLeader => deaf_leader(world),
             Scene::MigrationsOnASlowLog => slow_log::migrations(world),
         }

@@ -162,20 +162,23 @@ fn following_wrongly() {
     });
 }
 
-/// These scenes judge for themselves, and each fails at the step that is named.
+/// These scenes judge for themselves, and pass with no bug. It must be the scene that notices, and not a node's assertion.
 #[test]
 fn restoring_the_log_wrongly() {
-    for (bug, scene, step) in [
-        (Bug::KeepShortCopy, "workers-far-apart", "is ahead of its log"),
-        (Bug::FlushPastEveryCopy, "failed-copiers", "is ahead of its log"),
-        (Bug::ChooseLongestCopy, "given-up-copy", "FROM quiet"),
-        (Bug::OverlookGapInCopies, "gap-in-copies", "went on past a gap"),
+    for (bug, scene) in [
+        (Bug::KeepShortCopy, "mended-gap"),
+        (Bug::FlushPastEveryCopy, "failed-copiers"),
+        (Bug::ChooseLongestCopy, "given-up-copy"),
+        (Bug::OverlookGapInCopies, "gap-in-copies"),
     ] {
         let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
         simulate.args(["0", "--log", "off", "--scene", scene]);
         let output = simulate.env("WEIR_PLANTED_BUG", format!("{bug:?}")).output().unwrap();
         let complaint = String::from_utf8(output.stderr).unwrap();
-        assert!(complaint.contains(step), "{bug:?}: {complaint}");
+        assert!(
+            !output.status.success() && !complaint.contains("panicked"),
+            "{bug:?}: {complaint}"
+        );
     }
 }
 

@@ -67,6 +67,11 @@ fn a_folder_is_one_replica_wherever_it_is_started() {
 }
 
 #[test]
+fn a_sample_loses_no_write_with_the_voters_log() {
+    simulate(&["0..4", "--lose-the-log"]);
+}
+
+#[test]
 fn a_sample_of_the_migration_drills_passes() {
     simulate(&["--drill", "0..55"]);
     // In these, a backfill once stayed at its least share.
@@ -105,9 +110,14 @@ fn every_scene_passes() {
 
 #[test]
 fn a_lost_log_comes_back_from_the_workers_copies() {
-    for scene in
-        ["workers-far-apart", "failed-copiers", "stuck-copies", "given-up-copy", "gap-in-copies"]
-    {
+    for scene in [
+        "workers-far-apart",
+        "failed-copiers",
+        "stuck-copies",
+        "given-up-copy",
+        "gap-in-copies",
+        "mended-gap",
+    ] {
         simulate(&["0..2", "--scene", scene]);
     }
 }

@@ -11,11 +11,9 @@ use super::execute;
 use crate::convergence::{await_equal_replicas, await_health};
 use crate::network::{Millis, Name};
 use crate::node::Disk;
-use crate::rollback::{FLUSHING, back_up, force_past, has_only, insert_through, restore};
+use crate::rollback::{FLUSHING, SYNCING, back_up, force_past, has_only, insert_through, restore};
 use crate::world::World;
 
-/// A copy has synced an entry within this time.
-const SYNCING: Millis = 300;
 /// A new copy reaches back to the voters' cut within this time, even if that stands still.
 const BACKFILLING: Millis = 40_000;
 
@@ -156,7 +154,8 @@ pub fn given_up_copy(world: &mut World) -> Result<String> {
     Ok(format!("the log went on from position {head}, and not from {given_up}"))
 }
 
-pub fn gap(world: &mut World) -> Result<String> {
+/// Leaves only the spare running, with a copy that starts long after the others end. Gives it, and the voters' disks from before.
+fn make_gap(world: &mut World) -> Result<(Name, Vec<(Name, Disk)>)> {
     let (copiers, spare) = cast(world)?;
     let last = Name::Worker(spare);
     execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1h'")?;
@@ -174,7 +173,19 @@ pub fn gap(world: &mut World) -> Result<String> {
     world.start(last);
     world.run_for(5000);
     ensure!(world.total("weir_log_copy_position") > 0, "it has begun no other copy");
+    Ok((last, old))
+}
 
+pub fn mended_gap(world: &mut World) -> Result<String> {
+    let (_, old) = make_gap(world)?;
+    world.run_for(BACKFILLING);
+    lose_all_power(world);
+    start_with(world, old);
+    expect_everywhere(world, &[1]).map(|()| "the copy was made again from the cut".to_owned())
+}
+
+pub fn gap(world: &mut World) -> Result<String> {
+    let (last, old) = make_gap(world)?;
     lose_all_power(world);
     let own = back_up(world, world.voters());
     start_with(world, old);
