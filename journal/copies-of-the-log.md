@@ -40,6 +40,12 @@ It went: the cut is where most replicas have saved, a copy reaches from the cut 
 - *No wait keeps every flush behind a copy.* Entries go on arriving during the wait, and RocksDB also flushes by itself. So a store that crashes can be up to one sync, 100 ms, ahead of every copy. That is detected, and force gives up those entries. A periodic flush makes it unlikely by having the copy synced again while the engine writes.
 - *The cut need not wait for a copy.* A copy that falls behind the cut has nothing that a shard needs, and starts again. The cut waits all the same, so that a later reader of the copy finds no gap, but only as it would for a slow replica, and not at all for a copy that has stopped growing.
 
+## During an upgrade
+
+Copies began at format 4 at first, like anything new. An independent test showed that upgraded workers then had neither a tail nor a copy, for as long as one node was kept on 0.3, and that intact workers needed a backup.
+So they are kept in any format: 0.3 ignores the folder, and a copier of 0.3 refuses the request, which makes the asker keep its own copy. The extents go by a request of their own, which 0.3 refuses too.
+Only the entries that a voter makes from the stream need format 4. Before the raise it takes them only if no saved position will do.
+
 ## Room
 
 A copy must not turn writes away on a small disk. It grows to an eighth of the room that is left, and is removed at a quarter. Half of the reserve counts as room, so that full workers, whose log has only idle entries, still have a copy.

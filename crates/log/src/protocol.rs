@@ -175,8 +175,8 @@ pub struct CompareHead {
     pub shards: usize,
     /// Whether it has been told so already.
     pub has_diverged: bool,
-    /// The entries that it can give: those of its copy of the log, and those of its window.
-    #[serde(default, with = "weir_format::Since::<4>")]
+    /// The entries that it can give: those of its copy of the log, and those of its window. They come by [`OfferEntries`].
+    #[serde(skip)]
     pub extents: Vec<Extent>,
 }
 
@@ -202,6 +202,17 @@ impl Request for CompareHead {
     const ANY_NODE: bool = true;
     /// With the voters that it knows of. A worker learns of new ones only from entries, and may have none yet.
     type Reply = (Option<Parting>, Arc<Roster>);
+}
+
+/// A [`CompareHead`] with its extents. A voter of release 0.3 refuses this, and is then sent that alone.
+#[derive(Serialize, Deserialize)]
+pub struct OfferEntries(pub CompareHead, pub Vec<Extent>);
+
+impl Request for OfferEntries {
+    const METHOD: &'static str = "log.offer_entries";
+    const CONTROL: bool = true;
+    const ANY_NODE: bool = true;
+    type Reply = <CompareHead as Request>::Reply;
 }
 
 /// Asks in which shards a store has all the rows of the load that is absorbed at `position`, staged or applied.

@@ -17,6 +17,7 @@ use std::{fmt, io};
 pub use extent::Extent;
 use parking_lot::Mutex;
 use weir_cluster::Stamp;
+use weir_format::Version;
 use weir_net::Host;
 use weir_types::shared::Pieces;
 
@@ -25,6 +26,9 @@ use crate::encoded::process;
 use crate::voter::contents::{Contents, Place, read_entries};
 use crate::voter::record::{HEADER, Record, damaged};
 use crate::voter::types::{Checkpoint, RaftEntry, log_id, size_of, stamp};
+
+/// The first format in which all nodes know of copies. They are kept before that too, in a folder that release 0.3 ignores.
+pub const FORMAT: Version = Version(4);
 
 /// A worker's copy of the log. Clones are the same copy. One task changes it, and any may read it.
 #[derive(Clone)]

@@ -17,18 +17,14 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::Stamp;
-use weir_format::Version;
 use weir_planted::Bug;
 use weir_types::Position;
 
 use super::{IN_TOUCH, Shared, Stream};
 use crate::log_copy::policy::{Coverage, Upkeep, copiers, may_grow_to, must_yield};
-use crate::log_copy::{Extent, LogCopy};
+use crate::log_copy::{Extent, FORMAT, LogCopy};
 use crate::protocol::{AwaitCopy, BATCH_BYTES, Copied, CopyLog};
 use crate::voter::types::{Checkpoint, RaftEntry, log_id, size_of, stamp};
-
-/// The first format in which there are copies.
-const FORMAT: Version = Version(4);
 
 /// The least time between two appends, unless a flush waits or a batch is full.
 const SYNC_INTERVAL: Duration = Duration::from_millis(100);
@@ -95,7 +91,8 @@ impl Stream {
     /// A store that is flushed beyond every copy is of no use to voters that have lost their log.
     pub async fn await_copy(&self) -> bool {
         let (shared, head) = (&self.0, self.head());
-        let Some(copying) = shared.copying.as_ref().filter(|_| head.state.format >= FORMAT) else {
+        let Some(copying) = shared.copying.as_ref().filter(|_| head.state.placement.is_placed())
+        else {
             return false;
         };
         let (wanted, placement) = (head.stamp(), head.state.placement.clone());
@@ -139,13 +136,13 @@ impl Shared {
 
     /// What a voter can get from this worker: the extents of its copy and of its window.
     pub(super) fn extents(&self) -> Vec<Extent> {
-        let may_say = self.window.head().state.format >= FORMAT;
-        let window = self.window.extent().filter(|it| may_say && it.start() < it.end());
+        let window = self.window.extent().filter(|it| it.start() < it.end());
         self.copied().into_iter().chain(window).collect()
     }
 
-    /// The end of its copy, while that is growing.
+    /// The end of its copy, while that is growing and the leader can be told so.
     pub(super) fn growing_copy(&self) -> Option<Position> {
+        (self.window.head().state.format >= FORMAT).then_some(())?;
         let appended_at = self.copying.as_ref()?.status.borrow().appended_at?;
         Some(self.copied().filter(|_| appended_at.elapsed() < STALLED)?.end().position)
     }
@@ -171,7 +168,7 @@ impl Shared {
     fn is_copier(&self) -> bool {
         let state = self.window.head().state.clone();
         let me = state.placement.worker_at(self.endpoint.address());
-        state.format >= FORMAT && me.is_some_and(|me| copiers(&state.placement).contains(&me))
+        state.placement.is_placed() && me.is_some_and(|me| copiers(&state.placement).contains(&me))
     }
 
     async fn until_copied_here(&self, wanted: Stamp) -> bool {

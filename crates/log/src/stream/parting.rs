@@ -9,11 +9,12 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until};
+use weir_net::CallError;
 use weir_types::Position;
 
 use super::Shared;
 use super::uplink::STARVING;
-use crate::protocol::{CompareHead, CopyHead, Parting};
+use crate::protocol::{CompareHead, CopyHead, OfferEntries, Parting};
 
 /// How often a worker without proofs asks around: at most, for each member, and at least. An overload leaves all workers
 /// without, and they must not add to it. The last is a third of the time for which a recovering voter listens.
@@ -50,7 +51,15 @@ impl Shared {
             if !self.proofs.any_within(STARVING) {
                 let (request, mut voters) = (self.describe_head(), std::mem::take(&mut named));
                 voters.extend(self.route.lock().voters());
-                let ask = |voter| self.endpoint.call(voter, request.clone(), COMPARE_TIMEOUT);
+                let ask = async |voter| {
+                    let offer = OfferEntries(request.clone(), request.extents.clone());
+                    match self.endpoint.call(voter, offer, COMPARE_TIMEOUT).await {
+                        Err(CallError::Refused(_)) => {
+                            self.endpoint.call(voter, request.clone(), COMPARE_TIMEOUT).await
+                        }
+                        reply => reply,
+                    }
+                };
                 let replies = join_all(voters.iter().map(ask)).await;
                 for (parting, roster) in replies.into_iter().flatten() {
                     named.extend(roster.seats().iter().cloned());

@@ -12,7 +12,7 @@ use weir_planted::Bug;
 use super::restore::chain::Chain;
 use super::restore::replay::Replay;
 use super::types::{Checkpoint, LogId, stamp};
-use crate::log_copy::Extent;
+use crate::log_copy::{self, Extent};
 use crate::protocol::{AskLoadedShards, CompareHead};
 
 /// Every worker that is running speaks within this long of the first, and goes on doing so.
@@ -56,6 +56,8 @@ pub struct Heads {
     lost_watermark: Option<u64>,
     /// What it last found of the furthest head, if that lacks a shard.
     pub(super) shortfall: Option<Shortfall>,
+    /// The members that a voter with no log waits for.
+    silent_members: Option<String>,
     /// The last position that it has been told to give up.
     may_lose: Option<u64>,
     /// The last entry that the operator has been told is kept.
@@ -142,9 +144,10 @@ impl Heads {
 
     /// What a voter with no log waits for, if the workers [show a cluster](Self::show_a_cluster).
     pub fn obstacle_to_revival(&mut self, now: Instant) -> Option<String> {
-        self.show_a_cluster(now).then(|| match &self.shortfall {
-            Some(shortfall) => format!("{LOG_IS_GONE}: {shortfall}"),
-            None => LOG_IS_GONE.into(),
+        self.show_a_cluster(now).then(|| match (&self.shortfall, &self.silent_members) {
+            (Some(shortfall), _) => format!("{LOG_IS_GONE}: {shortfall}"),
+            (None, Some(silent)) => format!("{LOG_IS_GONE} ({silent})"),
+            (None, None) => LOG_IS_GONE.into(),
         })
     }
 
@@ -202,8 +205,15 @@ impl Heads {
         });
         let saved = furthest_whole(&self.ahead_of(last), shards);
         let saved = saved.map(|it| Start::HeadOf(it.address.clone(), it.head));
-        // Of equals this takes the last. With the entries, workers that are behind need not copy their shards.
-        saved.into_iter().chain(copied).max_by_key(|start| start.stamp().map(rank))
+        let is_preferred =
+            |start: &Start| matches!(start, Start::Copied(..)) == self.prefers_entries();
+        saved.into_iter().chain(copied).max_by_key(|it| (it.stamp().map(rank), is_preferred(it)))
+    }
+
+    /// With the entries, workers that are behind need not copy their shards. But a voter of release 0.3 cannot read
+    /// one that was made from the stream, so they are the last resort for as long as there may be such voters.
+    fn prefers_entries(&self) -> bool {
+        self.replays.iter().any(|replay| replay.end.state.format >= log_copy::FORMAT)
     }
 
     fn chains(&self) -> Vec<Chain> {
@@ -290,7 +300,8 @@ impl Heads {
             self.heads().max_by_key(|it| rank(it.furthest())).filter(|it| it.furthest() > last);
         let lost = furthest.filter(|it| best.as_ref().and_then(Start::stamp) < Some(it.furthest()));
         let is_level = ahead.iter().all(|head| head.head == ahead[0].head && is_saved(head));
-        let is_copied = lost.is_none() && matches!(best, Some(Start::Copied(..)));
+        let is_copied =
+            lost.is_none() && self.prefers_entries() && matches!(best, Some(Start::Copied(..)));
         let is_settled = ((is_level || is_copied) && has_listened) || listened >= SETTLING;
         if furthest.is_some() && !(is_settled && self.chains().iter().all(|it| self.is_read(it))) {
             return Err("its log is behind the workers, which are saving what they have".into());
@@ -338,14 +349,18 @@ impl Heads {
     }
 
     fn check_spoke(&mut self, workers: Vec<Address>) -> Result<(), String> {
+        let Some(silent) = self.name_silent(&workers).filter(|_| !self.is_forced) else {
+            return Ok(());
+        };
+        self.is_stuck = true;
+        Err(format!("{NEEDS_WORKERS} ({silent})"))
+    }
+
+    fn name_silent(&self, workers: &[Address]) -> Option<String> {
         let silent = workers.iter().filter(|it| !self.has_spoken(it));
         let silent = Vec::from_iter(silent.map(Address::to_string));
-        if silent.is_empty() || self.is_forced {
-            return Ok(());
-        }
-        self.is_stuck = true;
         let named = silent[..silent.len().min(MAX_NAMED)].join(", ");
-        Err(format!("{NEEDS_WORKERS} ({} silent: {named})", silent.len()))
+        (!silent.is_empty()).then(|| format!("{} silent: {named}", silent.len()))
     }
 
     /// Checks that a log that goes on from `start` has what was promised, and what was `acknowledged` unless the operator has given that up.
@@ -387,17 +402,21 @@ impl Heads {
         start.ok().filter(|start| start.stamp().is_some_and(|it| self.examined != Some(it)))
     }
 
-    /// Chooses for a voter that has no log. A stray folder or two must not keep a new cluster from being
-    /// created, so that takes every member of the old one, unless it `is_forced`. A few may have lost their disks too.
-    pub(super) fn choose_for_blank(&mut self, is_forced: bool, now: Instant) -> Option<Start> {
+    /// Chooses for a voter that has no log.
+    pub(super) fn choose_for_blank(&mut self, now: Instant) -> Option<Start> {
         let start = self.choose((Stamp::default(), &Placement::default()), |_| false, now);
-        self.is_stuck = false;
-        let start = start.ok()?;
+        (self.is_stuck, self.silent_members) = (false, None);
+        start.ok()
+    }
+
+    /// Whether such a voter may take a log that has this `placement`. A stray folder or two must not keep a new cluster
+    /// from being created, so that takes every member that is awaited. A few may have lost their disks too.
+    pub(super) fn allow_revival(&mut self, placement: &Placement) -> bool {
+        let awaited = Vec::from_iter(placement.awaited().cloned());
         let with_shards = self.latest.iter().filter(|(_, (head, _))| head.shards > 0);
         let with_shards = BTreeSet::from_iter(with_shards.map(|(it, _)| it.id())).len();
-        let members = self.latest.get(start.worker_and_stamp()?.0)?.0.members;
-        let all_spoke = with_shards * 2 > members && self.speakers() >= members;
-        (is_forced || all_spoke).then_some(start)
+        self.silent_members = self.name_silent(&awaited);
+        self.silent_members.is_none() && with_shards * 2 > awaited.len()
     }
 }
 

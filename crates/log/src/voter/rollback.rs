@@ -30,7 +30,7 @@ use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_cluster::Term;
+use weir_cluster::{Roster, Term};
 
 use super::heads::Start;
 use super::ledger::proposal_of;
@@ -38,7 +38,7 @@ use super::record::Record;
 use super::restore::Resumption;
 use super::types::{Checkpoint, LogId, Vote, log_id, stamp, term};
 use super::{Member, Shared};
-use crate::protocol::{CompareHead, CopyHead};
+use crate::protocol::{CompareHead, CopyHead, OfferEntries, Parting};
 
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -47,14 +47,19 @@ pub const REPLACE_FOLDER: &str = "move its folder aside, and start it empty";
 
 impl Shared {
     pub(super) fn serve_heads(self: &Arc<Self>) {
-        self.serve(|voter, head: CompareHead| async move {
-            if voter.member.get().is_none() {
-                voter.heads.lock().hear(head, Instant::now());
-                return (None, voter.voters());
-            }
-            let parting = async { voter.leadership()?.compare(head).await };
-            (parting.await, voter.voters())
+        self.serve(|voter, head: CompareHead| async move { voter.compare_head(head).await });
+        self.serve(|voter, OfferEntries(head, extents)| async move {
+            voter.compare_head(CompareHead { extents, ..head }).await
         });
+    }
+
+    async fn compare_head(&self, head: CompareHead) -> (Option<Parting>, Arc<Roster>) {
+        if self.member.get().is_none() {
+            self.heads.lock().hear(head, Instant::now());
+            return (None, self.voters());
+        }
+        let parting = async { self.leadership()?.compare(head).await };
+        (parting.await, self.voters())
     }
 
     /// Makes this log reach the workers, and begins an epoch. Or says what is in the way.
@@ -100,9 +105,11 @@ impl Shared {
     /// Gives a blank voter, whose peers are all blank too, the log of workers that name it as theirs.
     pub(super) async fn revive(&self) -> Option<()> {
         self.examine_copies().await.ok()?;
-        let start = self.heads.lock().choose_for_blank(self.is_forced(), Instant::now())?;
+        let start = self.heads.lock().choose_for_blank(Instant::now())?;
         let resumption = self.resumption(&start).await.ok()??;
         resumption.end.voters.seat_of(self.endpoint.address())?;
+        let all_spoke = self.heads.lock().allow_revival(&resumption.end.state.placement);
+        (all_spoke || self.is_forced()).then_some(())?;
         {
             let _one_at_a_time = self.founding.lock();
             let is_blank = self.storage.contents().base.is_none();

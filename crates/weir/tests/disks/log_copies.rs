@@ -232,6 +232,27 @@ fn workers_that_all_stop_at_once_beside_writes_restart_the_log() {
 }
 
 #[test]
+fn a_voter_with_no_log_names_a_silent_worker_and_does_not_wait_for_a_drained_one() {
+    let mut cluster = with_notes();
+    let drained = cluster.workers[3].listen().to_string();
+    assert!(cluster.command("drain").arg(&drained).output().unwrap().status.success());
+    cluster.workers[3].kill().unwrap();
+    cluster.workers[..3].iter_mut().for_each(stop);
+    cluster.voters[0].kill().unwrap();
+    fs::remove_dir_all(cluster.voters[0].dir()).unwrap();
+    cluster.workers[1..3].iter_mut().chain(&mut cluster.voters).for_each(|it| it.start().unwrap());
+    let silent = format!("1 silent: {}", cluster.workers[0].listen());
+    wait_for(&silent, || {
+        let status = cluster.status()?;
+        ensure!(status["problems"].to_string().contains(&silent), "{status}");
+        Ok(())
+    })
+    .unwrap();
+    cluster.workers[0].start().unwrap();
+    assert_notes(&cluster.workers[0], 1000);
+}
+
+#[test]
 fn the_tail_of_an_earlier_release_is_removed() {
     let mut cluster = with_notes();
     let worker = &mut cluster.workers[0];

@@ -184,3 +184,29 @@ fn under_load(
     println!("{:?}", report.counts);
     Ok(report.verdict(least_rounds as u64)?)
 }
+
+#[test]
+fn upgraded_workers_that_stop_at_different_writes_restart_a_log_of_the_last_format() {
+    let options = Options { voters: 1, workers: 4, ..Options::new(&**RELEASE_0_3) };
+    let mut cluster = Cluster::start(options).unwrap();
+    for nth in 0..4 {
+        assert!(cluster.workers[nth].stop().unwrap().success());
+        cluster.workers[nth].start_as(Path::new(WEIR)).unwrap();
+        cluster.workers[nth].wait_ready().unwrap();
+        cluster.wait_healthy().unwrap();
+    }
+    let (mut client, mut ids) = (cluster.workers[3].connect().unwrap(), 0..);
+    client.batch_execute("CREATE TABLE marks (id int PRIMARY KEY)").unwrap();
+    for worker in &mut cluster.workers {
+        // The last worker has only some of the shards.
+        let mut write = |id: i32| client.execute("INSERT INTO marks VALUES ($1)", &[&id]);
+        wait_for("a write", || Ok(write(ids.next().unwrap())?)).unwrap();
+        assert!(worker.stop().unwrap().success());
+    }
+    cluster.voters[0].kill().unwrap();
+    std::fs::remove_dir_all(cluster.voters[0].dir()).unwrap();
+    let mut nodes = cluster.workers.iter_mut().chain(&mut cluster.voters);
+    nodes.try_for_each(|node| node.start_as(Path::new(WEIR))).unwrap();
+    let count = || Ok(cluster.workers[0].connect()?.query("TABLE marks", &[])?.len());
+    assert_eq!(wait_for("the marks", count).unwrap(), 4);
+}
