@@ -46,6 +46,10 @@ A cluster of 0.3 can still be in format 2, since one absent member holds up the 
 
 The gates that waited for format 3 are gone, since 0.3 reads those values in any format. Two kinds stay. Entries of format 2 are applied as they were. And a leader notes no holders of locks in format 2: its successor may be of 0.3, which would grant locks without a note, and a third leader would trust the stale ones.
 
+## Backups during an upgrade
+
+A backup's schema had the format of the build that made it. So an upgraded worker's backup could not be restored by 0.3, though its cluster could still go back to that. The audit showed this, with `--newer` on a cluster of 0.3. The schema now has the cluster's format.
+
 ## The tests of upgrades
 
 They built three other releases: 0.1, 0.2, and a copy of the sources with a made-up format. 0.3 has taken the place of that copy, since a real change of format tests more. What is lost is this build's nodes in the part of the older ones; its `weir status` plays that against a mock. `make audit` with `--newer $(scripts/build-release next)` still plays that.

@@ -12,7 +12,7 @@ use weir_plan::{Catalog, Object, Sequence, SequenceState};
 use weir_session::settings::{
     DEFAULT_ISOLATION, GIVE_UP_AFTER, MAX_BACKFILL_RATE, MAX_STALENESS, show_duration,
 };
-use weir_sql::ddl::{image, unverified_image};
+use weir_sql::ddl::image_in;
 use weir_sql::name_in_cluster;
 use weir_txn::schema::draft::Draft;
 use weir_types::{Result, Row, Value};
@@ -40,7 +40,7 @@ pub(crate) fn row(step: &Arc<Step>) -> Result<Row> {
         .sequences()
         .filter_map(|it| Some(resume(catalog, it, state.sequence_state(it.id)?)));
     let statements = sequences.chain(settings(state.settings)).map(Value::from);
-    let image = if state.is_verified() { image(catalog)? } else { unverified_image(catalog)? };
+    let image = image_in(catalog, state.format, state.is_verified())?;
     let position = step.position.0 as i64;
     let (tables, statements) = (Vec::from_iter(tables), Vec::from_iter(statements));
     let cluster = state.id.unwrap_or_default().to_string();

@@ -70,8 +70,7 @@ pub(crate) use self::orphans::acting_owner;
 pub use self::outdated::{outdated, rebind, refuse};
 pub use self::renew::{OldRows, renew, renew_indexes};
 pub use self::restore::{
-    MARKER as RESTORE_MARKER, backed_up, fence_of, image, restore_object, superseded,
-    unverified_image,
+    MARKER as RESTORE_MARKER, backed_up, fence_of, image, image_in, restore_object, superseded,
 };
 pub use self::role::MAX_SETTINGS;
 pub(crate) use self::sequence::drawn_by;

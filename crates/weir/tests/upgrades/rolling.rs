@@ -13,7 +13,8 @@ use weir_format::Version;
 use weir_harness::{Cluster, Node, Options, Ports, http_get, wait_for};
 use weir_net::{Address, Endpoint, Host, Request};
 
-use crate::{RELEASE_0_3, WEIR};
+use crate::releases::{RELEASE_0_1, assert_answers_like};
+use crate::{RELEASE_0_3, WEIR, restore, run};
 
 /// Three voters, and then three workers.
 const NODES: usize = 6;
@@ -134,6 +135,22 @@ fn nodes_go_to_a_new_format_one_at_a_time_and_can_go_back_until_the_last_has_gon
 #[test]
 fn a_cluster_of_release_0_3_is_upgraded_one_node_at_a_time() -> Result<()> {
     under_load(NODES, |operator| operator.upgrade())
+}
+
+#[test]
+fn the_last_release_restores_a_backup_that_this_build_has_made_before_the_raise() -> Result<()> {
+    let small = Options { voters: 1, workers: 1, ..Options::new(&*RELEASE_0_3) };
+    let (mut source, target) = (Cluster::start(small.clone())?, Cluster::start(small)?);
+    let (worker, dir) = (&mut source.workers[0], tempfile::tempdir()?);
+    run(&mut restore(&*RELEASE_0_3, worker.sql()))?;
+    ensure!(worker.stop()?.success());
+    worker.start_as(WEIR.as_ref())?;
+    worker.wait_ready()?;
+    let url = |node: &Node| format!("--url=postgresql://weir@{}/weir", node.sql());
+    run(Command::new(WEIR).args(["backup", &url(worker)]).arg(dir.path()))?;
+    run(Command::new(&*RELEASE_0_3).args(["restore", &url(&target.workers[0])]).arg(dir.path()))?;
+    assert_answers_like(RELEASE_0_1, target.workers[0].sql());
+    Ok(())
 }
 
 /// A request of `weir status`, with a reply that can be of any format.

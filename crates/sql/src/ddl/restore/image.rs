@@ -23,11 +23,16 @@ use weir_types::{Error, Result, SqlState};
 use super::{marker, out_of_turn};
 use crate::limits::{MAX_TEXT_BYTES, RESTORE_CALL_BYTES};
 
-/// An older release would skip what is new in an image. The catalog gains nothing without a new [`Version`], so this follows that.
-const FORMAT: u32 = FIRST_TAGGED + Version::NEWEST.0 - Version::FIRST.0;
+const FORMAT: u32 = format_for(Version::NEWEST);
 const FIRST_TAGGED: u32 = 7;
 const COMPRESSED: &str = "lz4:";
 const MAX_EXPANDED_BYTES: usize = 4 * MAX_TEXT_BYTES;
+
+/// An older release would skip what is new in an image. A catalog gains nothing until its cluster has a new `version`, so
+/// an image's format follows that.
+const fn format_for(version: Version) -> u32 {
+    FIRST_TAGGED + version.0 - Version::FIRST.0
+}
 
 /// All that users have made. Materializations and implicit indexes are left out, and derived again.
 #[derive(Serialize, Deserialize)]
@@ -57,12 +62,14 @@ pub(super) struct Key {
 
 /// The argument with which the two calls restore `catalog`, in which no migration has a part.
 pub fn image(catalog: &Catalog) -> Result<String> {
-    Ok(Image { is_verified: true, ..image_of(catalog)? }.encode())
+    image_in(catalog, Version::NEWEST, true)
 }
 
-/// The same, for a cluster that may still have what an earlier release left wrong. Its restore looks for that.
-pub fn unverified_image(catalog: &Catalog) -> Result<String> {
-    Ok(image_of(catalog)?.encode())
+/// The same, for a cluster in `format`, which can still go back to the last release if that is not the newest.
+/// Unless it `is_verified`, it may have what release 0.2 left wrong, and its restore looks for that.
+pub fn image_in(catalog: &Catalog, format: Version, is_verified: bool) -> Result<String> {
+    let format = format_for(format.max(Version::OLDEST_PEER));
+    Ok(Image { is_verified, ..image_of(catalog)? }.encode(format))
 }
 
 fn image_of(catalog: &Catalog) -> Result<Image> {
@@ -106,14 +113,14 @@ fn image_of(catalog: &Catalog) -> Result<Image> {
 }
 
 impl Image {
-    fn encode(&self) -> String {
+    fn encode(&self, format: u32) -> String {
         let bytes = tagged::encode(self).expect("a catalog can be encoded");
         let (mark, bytes) = match bytes.len().div_ceil(3) * 4 > MAX_TEXT_BYTES - RESTORE_CALL_BYTES
         {
             true => (COMPRESSED, lz4_flex::compress_prepend_size(&bytes)),
             false => ("", bytes),
         };
-        format!("{FORMAT}:{}:{mark}{}", crc32fast::hash(&bytes), BASE64_STANDARD.encode(&bytes))
+        format!("{format}:{}:{mark}{}", crc32fast::hash(&bytes), BASE64_STANDARD.encode(&bytes))
     }
 
     /// Release 0.1 knew only ASCII's cases and classes, and kept no trace of `COLLATE "C"`. So `C` stays the default
@@ -195,7 +202,7 @@ fn an_image_that_has_outgrown_a_statement_is_compressed_to_fit() {
     let sequence = weir_plan::Sequence::new(weir_types::SequenceId(1), "s".repeat(MAX_TEXT_BYTES));
     let mut large = Image::decode(&image(&Catalog::default()).unwrap()).unwrap();
     large.stored.push(Object::Sequence(sequence.into()));
-    let text = large.encode();
+    let text = large.encode(FORMAT);
     assert!(text.len() < MAX_TEXT_BYTES - RESTORE_CALL_BYTES);
     assert!(Image::decode(&text).unwrap().stored == large.stored);
 }

@@ -26,7 +26,7 @@ use weir_plan::{
 use weir_types::{Error, HashMap, IndexId, Result, SequenceId, SqlState, TableId, Type, fuel};
 
 use self::image::{Image, Key};
-pub use self::image::{image, unverified_image};
+pub use self::image::{image, image_in};
 use super::Advise;
 use super::editor::Editor;
 use super::outdated::outdated;
