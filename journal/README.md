@@ -210,6 +210,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [three-hundred-views](three-hundred-views.md): checking 300 views without modelling each.
 - [what-the-fuzzer-found](what-the-fuzzer-found.md): random views against PostgreSQL, and the bugs that they showed.
 - [testing-histories](testing-histories.md): random transactions and migrations against PostgreSQL, and which planted bugs that finds.
+- [judging-statements-that-wait](judging-statements-that-wait.md): how the test of histories judges a reply from before a wait for a lock.
 - [which-checks-to-merge](which-checks-to-merge.md): what each checker and fault injector does that no other can.
 - [second-reading-of-tests](second-reading-of-tests.md): which changed tests had become weaker, and what restores them.
 - [generating-arguments](generating-arguments.md): every function against PostgreSQL on generated arguments, and the parsers that it replaced.

@@ -188,7 +188,7 @@ On `15fe83e6`, 1,057 histories from seed 3100000 gave ten failures, at which the
 
 The simulator passed 999 of the seeds 310000 to 310999. In 310686 a transaction with no rival got `40001` across a `DROP COLUMN`. That is **open.**
 
-On `b223f6a8`, about 950 more gave two, both **open:** a `DELETE` with other rows in [3200201](bugs/history-3200201.txt), and a `0A000` with no cause in 3200934.
+On `b223f6a8`, about 950 more gave two: a `DELETE` with other rows in [3200201](bugs/history-3200201.txt), which [was a false alarm](judging-statements-that-wait.md#history-3200201), and a `0A000` with no cause in 3200934, which is **open.**
 
 ## After release 0.2
 

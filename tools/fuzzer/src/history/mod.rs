@@ -31,8 +31,8 @@
 //!
 //! A history is *undecided*, and judged only up to that point, if PostgreSQL cannot run one of its
 //! statements, as when it will not alter a table whose rows await a deferred check. So is one with a statement
-//! that read its rows before it waited for a lock, if no one place explains both. A query must still give
-//! the rows of a place where it would wait.
+//! that read its rows before it waited for a lock, if PostgreSQL cannot be made to do the same. Its reply is still
+//! judged: PostgreSQL must give it at a place where it would wait, once the holders of the locks are rolled back.
 //!
 //! The same seed gives the same steps as long as it gets the same replies, which races can change.
 //! So a failure is reported as a script, made as short as possible, that can be played again.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use itertools::Itertools;
 
 use weir_harness::Postgres;
@@ -11,7 +11,7 @@ use super::audit::IN_POSTGRES;
 use super::connection::Connection;
 use super::record::{Transaction, is_refused};
 use super::reply::{Reply, show};
-use super::script::{BATCH, Kind, SESSIONS, STRENGTHS, is_load};
+use super::script::{BATCH, Kind, SESSIONS, is_load};
 use super::session::{Exchange, Status};
 use crate::pair::Row;
 
@@ -63,15 +63,23 @@ impl Oracle {
         Ok(Oracle { client, sessions, waiting: BTreeMap::new(), resets: 0, _server: server })
     }
 
-    pub fn reset(&mut self) -> Result<()> {
-        let mut open = Vec::from_iter(0..self.sessions.len());
-        while !open.is_empty() {
-            self.settle()?;
-            self.waiting.retain(|_, it| it.reply.is_none());
-            for session in open.extract_if(.., |it| !self.waiting.contains_key(it)) {
-                self.sessions[session].must("ROLLBACK")?;
+    /// Rolls back the transaction of each session but `kept`, so that their locks are gone.
+    pub fn roll_back_all_but(&mut self, kept: Option<usize>) -> Result<()> {
+        self.settle()?;
+        for (session, Waiting { pid, reply }) in std::mem::take(&mut self.waiting) {
+            if reply.is_none() {
+                self.client.must(&format!("SELECT pg_cancel_backend({pid})"))?;
+                self.sessions[session].last_reply("")?;
             }
         }
+        for (_, session) in self.sessions.iter_mut().enumerate().filter(|it| Some(it.0) != kept) {
+            session.must("ROLLBACK")?;
+        }
+        Ok(())
+    }
+
+    pub fn reset(&mut self) -> Result<()> {
+        self.roll_back_all_but(None)?;
         self.resets += 1;
         if self.resets.is_multiple_of(VACUUM_EVERY_RESETS) {
             self.client.must("VACUUM")?;
@@ -90,10 +98,14 @@ impl Oracle {
         self.client.must(if commits { "COMMIT" } else { "ROLLBACK" }).map(drop)
     }
 
-    /// A text that changes with any row or definition.
-    pub fn digest(&mut self) -> Result<String> {
+    /// A text that changes with any row or definition. There is none while a session has a table to itself.
+    pub fn digest(&mut self) -> Result<Option<String>> {
         self.client.must("RESET SESSION AUTHORIZATION")?;
-        Ok(show(&self.client.must("SELECT oracle.digest()")?.rows()[0]))
+        match self.client.simple("SELECT oracle.digest()")? {
+            Reply::Done { rows, .. } => Ok(Some(show(&rows[0]))),
+            failed if failed.code() == Some(WOULD_WAIT) => Ok(None),
+            failed => bail!("no digest: {failed}"),
+        }
     }
 
     /// Takes the role `guest` for the rest of the transaction.
@@ -110,17 +122,26 @@ impl Oracle {
     pub fn leave_waiting(&mut self, transaction: &Transaction, at: usize) -> Result<bool> {
         let session = &mut self.sessions[transaction.session];
         let sql = translate(&transaction.statements[at].sql);
-        if session.simple("SAVEPOINT trial")?.code().is_some() {
+        let (begin, undo) = match transaction.is_block() {
+            true => ("SAVEPOINT trial", "ROLLBACK TO trial; RELEASE trial"),
+            false => ("BEGIN", "ROLLBACK"),
+        };
+        if session.simple(begin)?.code().is_some() {
             return Ok(false);
         }
         let would_wait = session.simple(&sql)?.code() == Some(WOULD_WAIT);
-        session.must("ROLLBACK TO trial; RELEASE trial")?;
+        session.must(undo)?;
         if would_wait {
             let pid = show(&session.must("SELECT pg_backend_pid()")?.rows()[0]);
             session.send(&format!("{BE_PATIENT}; {sql}"))?;
             self.waiting.insert(transaction.session, Waiting { pid, reply: None });
         }
         Ok(would_wait)
+    }
+
+    /// Whether a statement of `session` has been left waiting, and its reply has not been taken.
+    pub fn has_left_waiting(&self, session: usize) -> bool {
+        self.waiting.contains_key(&session)
     }
 
     /// Returns once each statement that was left waiting has its reply, or waits still.
@@ -175,30 +196,29 @@ impl Oracle {
             if theirs.code().is_some() {
                 return Ok((!agree(ours, &theirs)).then_some(Mismatch { at, theirs }));
             }
-            let mut theirs = translated(session, sql)?;
+            let theirs = translated(session, sql)?;
             if has_failed || !agree(ours, &theirs) {
                 session.must("ROLLBACK TO trial")?;
-            }
-            // A query may have read its rows here and then waited, but only if these are its rows.
-            if let Some(query) =
-                without_locks(sql).filter(|_| !has_failed && theirs.code() == Some(WOULD_WAIT))
-            {
-                let rows = translated(session, query)?;
-                session.must("ROLLBACK TO trial")?;
-                theirs = if agree(ours, &rows) { theirs } else { rows };
             }
             session.must("RELEASE trial")?;
             if !agree(ours, &theirs) {
                 return Ok(Some(Mismatch { at, theirs }));
             }
         }
-        if has_failed {
+        self.end_step(transaction, at).map(|()| None)
+    }
+
+    /// Leaves the session as that statement has left Weir's: it may have failed its block, or ended it.
+    pub fn end_step(&mut self, transaction: &Transaction, at: usize) -> Result<()> {
+        let (session, ours) =
+            (&mut self.sessions[transaction.session], &transaction.statements[at]);
+        if ours.reply.code().is_some() {
             session.simple(FAIL)?;
         }
         if ours.kind() == Kind::Commit {
             session.must("COMMIT")?;
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Runs the first `length` statements of `transaction`, until `accepts` rejects a reply. Those
@@ -248,11 +268,6 @@ impl Oracle {
         }
         Ok(None)
     }
-}
-
-/// The plain query, if `sql` is one that waits for its rows' locks.
-fn without_locks(sql: &str) -> Option<&str> {
-    STRENGTHS.iter().find_map(|strength| sql.strip_suffix(strength)).map(str::trim_end)
 }
 
 fn translated(client: &mut Connection, sql: &str) -> Result<Reply> {
@@ -357,12 +372,8 @@ pub fn same_error(sql: &str, ours: &str, theirs: &str) -> bool {
     let has_two_faults = has_two_faults
         || (has_several(sql) && ours.starts_with("42"))
         || (sql.split(BATCH).any(has_several) && (ours, theirs) == ("42710", "23505"));
-    // Weir runs a statement before it locks, so it can meet an error where PostgreSQL would wait first.
-    let is_unbound = ours.starts_with("42") || (ours == "0A000" && sql.starts_with("TRUNCATE"));
-    let precedes_wait = theirs == WOULD_WAIT && (is_about_rows(ours) || is_unbound);
     ours == theirs
         || has_two_faults
-        || precedes_wait
         || (!is_one_row && is_about_rows(ours) && is_about_rows(theirs))
 }
 

@@ -9,12 +9,15 @@
 //! An item is mostly a whole transaction. At `READ COMMITTED` each statement is one, and runs on a connection
 //! that stands for its session. So PostgreSQL keeps the locks too: a statement does not fit where it would wait.
 //! Before a history is called a failure it is searched again, and a statement may then [start](Role::Wait) at such a place.
+//!
+//! Weir runs a statement before it locks, so its reply may be that of a place where PostgreSQL would wait. No reply is
+//! taken on trust for that: PostgreSQL must give the same there once the holders of the locks have been rolled back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use itertools::Itertools;
 
 use super::catalog;
@@ -26,6 +29,9 @@ use super::reply::Reply;
 use super::script::{BATCH, Kind, is_load, locks_rows};
 use super::session::Exchange;
 use super::tally::{Failure, Tally, is_ignored};
+
+#[cfg(test)]
+mod tests;
 
 /// How often PostgreSQL may be emptied for one history. Most need it once or not at all, but a
 /// commit that takes effect long before its reply can take hundreds.
@@ -67,8 +73,9 @@ struct Search<'a> {
     restarts: usize,
     /// For each item that has had a mismatch, the one that came latest in its transaction.
     mismatches: BTreeMap<usize, Mismatch>,
-    /// The items that have been tried at a place where they would wait for a lock.
-    waiters: BTreeSet<usize>,
+    /// For each item, the places at which it would wait for a lock, as the lasting items before it. Each has the verdict
+    /// on its reply [without the locks](Self::mismatch_without_locks), once that has been asked for.
+    waits: BTreeMap<usize, BTreeMap<Vec<usize>, Option<Option<Mismatch>>>>,
     /// The latest item that was ever the first without a place.
     furthest: usize,
 }
@@ -90,16 +97,23 @@ pub fn explain(
         tally.reordered += ends.tuple_windows().filter(|(first, second)| first > second).count();
         return Ok(());
     }
-    let earlier = tally.failures.len();
-    search.report(tally);
+    let mut verdict = Tally::default();
+    search.report(&mut verdict)?;
     let (mut items, waits) = (search.items, waits(transactions));
-    if tally.failures.len() > earlier && !waits.is_empty() {
+    if !waits.is_empty() {
+        // An autocommit statement that is left waiting must be taken up again after each restart.
+        let may_wait = |it: &&mut Item| waits.iter().any(|wait| wait.transaction == it.transaction);
+        for item in items.iter_mut().filter(may_wait).filter(|it| it.role == Role::Observer) {
+            item.role = Role::Writer;
+        }
         items.extend(waits);
         items.sort_by_key(|item| item.window.end);
-        if Search::new(oracle, transactions, ignored, items).run()? {
-            tally.failures.truncate(earlier);
+        let mut search = Search::new(oracle, transactions, ignored, items);
+        if search.run()? {
+            return Ok(());
         }
     }
+    tally.add(verdict);
     Ok(())
 }
 
@@ -110,7 +124,7 @@ fn waits(all: &[Transaction]) -> Vec<Item> {
         for (at, it) in transaction.statements.iter().enumerate() {
             let takes_locks = it.kind() == Kind::Write || locks_rows(&it.sql);
             let is_one_message = !it.sql.contains(BATCH) && !it.sql.starts_with("COPY");
-            if (transaction.is_block() && transaction.is_read_committed)
+            if transaction.is_read_committed
                 && (takes_locks && is_one_message && it.reply.code().is_none())
                 && all.iter().any(|other| ends_during(other, transaction, it))
             {
@@ -196,6 +210,28 @@ fn skips_a_row(ours: &Exchange) -> bool {
         && count as usize <= ours.sql.matches("), (").count()
 }
 
+/// Why the statement `at` of `transaction` may have its rows from a place where PostgreSQL waits.
+fn why_it_need_not_wait(
+    transaction: &Transaction,
+    at: usize,
+    all: &[Transaction],
+) -> Option<&'static str> {
+    let ours = &transaction.statements[at];
+    // A foreign key's action may update rows too.
+    let may_update = |other: &Transaction| {
+        other.session != transaction.session
+            && overlap(&other.life(), &(ours.sent..ours.answered))
+            && (other.texts().any(|sql| sql.contains(" SET ")) || are_linked(all))
+    };
+    if skips_a_row(ours) && all.iter().any(may_update) {
+        return Some("DO NOTHING skipped a row where PostgreSQL waits");
+    }
+    // It read its rows before the holder ended, and got its locks after.
+    let has_waited =
+        ours.kind() != Kind::Commit && all.iter().any(|it| ends_during(it, transaction, ours));
+    has_waited.then_some("a statement gave the rows from before its wait")
+}
+
 /// The kind of the failure, if PostgreSQL replies `theirs`.
 fn kind_of(ours: &Exchange, theirs: &Reply) -> String {
     let verb = ours.sql.split(' ').next().unwrap_or_default();
@@ -214,7 +250,7 @@ impl<'a> Search<'a> {
         ignored: &'a [String],
         items: Vec<Item>,
     ) -> Self {
-        let (applied, restarts, mismatches, waiters, furthest) = Default::default();
+        let (applied, restarts, mismatches, waits, furthest) = Default::default();
         Search {
             oracle,
             transactions,
@@ -223,7 +259,7 @@ impl<'a> Search<'a> {
             applied,
             restarts,
             mismatches,
-            waiters,
+            waits,
             furthest,
         }
     }
@@ -253,10 +289,13 @@ impl<'a> Search<'a> {
         for item in writers {
             let mut placed = placed.clone();
             placed[item] = true;
-            if let Item { transaction, role: Role::Statement(at), .. } = self.items[item] {
-                let is_its = |it: &Item| (it.transaction, it.role) == (transaction, Role::Wait(at));
-                self.items.iter().positions(is_its).for_each(|wait| placed[wait] = true);
-            }
+            let Item { transaction, role, .. } = self.items[item];
+            let wait = Role::Wait(match role {
+                Role::Statement(at) | Role::Wait(at) => at,
+                _ => 0,
+            });
+            let is_its = |it: &Item| (it.transaction, it.role) == (transaction, wait);
+            self.items.iter().positions(is_its).for_each(|wait| placed[wait] = true);
             if self.place_writer(item, order, &placed)? {
                 return Ok(true);
             }
@@ -276,7 +315,7 @@ impl<'a> Search<'a> {
         let longer = [order, &[item]].concat();
         if self.apply(&longer)? {
             return self.extend(&longer, placed.to_vec());
-        } else if self.items[item].role != Role::Writer {
+        } else if self.items[item].role != Role::Writer || self.is_left_waiting(item) {
             return Ok(false);
         }
         // If it changed nothing after all, it is as free as a reader.
@@ -298,8 +337,7 @@ impl<'a> Search<'a> {
                 return Ok(false);
             }
             self.restarts += 1;
-            self.oracle.reset()?;
-            self.applied.clear();
+            self.restart()?;
         }
         for &item in &order[self.applied.len()..] {
             if !self.fits(item)? {
@@ -311,37 +349,99 @@ impl<'a> Search<'a> {
     }
 
     fn changes_nothing(&mut self, writer: usize) -> Result<bool> {
-        let before = self.oracle.digest()?;
+        let Some(before) = self.oracle.digest()? else { return Ok(false) };
         self.oracle.begin()?;
-        let is_idle = self.compare(writer)?.is_none() && self.oracle.digest()? == before;
+        let is_idle = self.compare(writer)?.is_none() && self.oracle.digest()? == Some(before);
         self.oracle.end(false)?;
         Ok(is_idle)
+    }
+
+    fn is_left_waiting(&self, item: usize) -> bool {
+        self.oracle.has_left_waiting(self.transactions[self.items[item].transaction].session)
     }
 
     /// Runs an item where PostgreSQL is now. One that does not fit leaves no trace there.
     fn fits(&mut self, item: usize) -> Result<bool> {
         let Item { transaction, role, .. } = self.items[item];
+        let transaction = &self.transactions[transaction];
         self.oracle.settle()?;
-        let mismatch = if let Role::Wait(at) = role {
-            return self.oracle.leave_waiting(&self.transactions[transaction], at);
-        } else if let Role::Statement(at) | Role::Query(at) = role {
-            self.oracle.step(&self.transactions[transaction], at)?
-        } else {
-            self.oracle.begin()?;
-            let mismatch = match role {
-                Role::LateError(at) => self.repeat_error(transaction, at)?,
-                Role::Privilege(at) => self.repeat_privilege(transaction, at)?,
-                _ => self.compare(transaction)?,
-            };
-            self.oracle.end(role == Role::Writer && mismatch.is_none())?;
-            mismatch
-        };
-        let Some(mismatch) = mismatch else { return Ok(true) };
-        self.waiters.extend((mismatch.theirs.code() == Some(WOULD_WAIT)).then_some(item));
+        if let Role::Wait(at) = role {
+            return self.oracle.leave_waiting(transaction, at);
+        }
+        let Some(mut mismatch) = self.mismatch(item)? else { return Ok(true) };
+        if mismatch.theirs.code() == Some(WOULD_WAIT) && !self.is_left_waiting(item) {
+            let place = self.applied.clone();
+            self.waits.entry(item).or_default().entry(place.clone()).or_default();
+            // An error leaves no rows and no locks, so the search can go on from one that PostgreSQL has confirmed.
+            if transaction.statements[mismatch.at].reply.code().is_some() && role != Role::Writer {
+                let other = self.mismatch_without_locks(item, &place)?;
+                match (other, role) {
+                    _ if !self.apply(&place)? => return Ok(false),
+                    (Some(other), _) => mismatch = other,
+                    (None, Role::Statement(at)) => {
+                        return self.oracle.end_step(transaction, at).map(|()| true);
+                    }
+                    (None, _) => return Ok(true),
+                }
+            }
+        }
         if self.mismatches.get(&item).is_none_or(|earlier| earlier.at < mismatch.at) {
             self.mismatches.insert(item, mismatch);
         }
         Ok(false)
+    }
+
+    /// Runs an item where PostgreSQL is now, and keeps what it does unless its replies differ.
+    fn mismatch(&mut self, item: usize) -> Result<Option<Mismatch>> {
+        let Item { transaction, role, .. } = self.items[item];
+        if let Role::Statement(at) | Role::Query(at) = role {
+            return self.oracle.step(&self.transactions[transaction], at);
+        } else if self.is_left_waiting(item) {
+            return self.oracle.step(&self.transactions[transaction], 0);
+        }
+        self.oracle.begin()?;
+        let mismatch = match role {
+            Role::LateError(at) => self.repeat_error(transaction, at)?,
+            Role::Privilege(at) => self.repeat_privilege(transaction, at)?,
+            _ => self.compare(transaction)?,
+        };
+        self.oracle.end(role == Role::Writer && mismatch.is_none())?;
+        Ok(mismatch)
+    }
+
+    /// Runs an item at a `place` where it would wait, but with all other open transactions rolled back. PostgreSQL is
+    /// empty afterwards, unless the answer was known.
+    fn mismatch_without_locks(&mut self, item: usize, place: &[usize]) -> Result<Option<Mismatch>> {
+        if let Some(known) = &self.waits[&item][place] {
+            return Ok(known.clone());
+        }
+        if self.applied != place {
+            self.restart()?;
+            ensure!(self.apply(place)?, "PostgreSQL did not repeat its replies");
+        }
+        let session = self.transactions[self.items[item].transaction].session;
+        self.oracle.roll_back_all_but(Some(session))?;
+        let mismatch = self.mismatch(item)?;
+        self.restart()?;
+        self.waits.entry(item).or_default().insert(place.to_vec(), Some(mismatch.clone()));
+        Ok(mismatch)
+    }
+
+    /// Likewise at each place where it would wait, until one gives its replies.
+    fn mismatch_at_every_wait(&mut self, item: usize) -> Result<Option<Mismatch>> {
+        let mut first = None;
+        for place in Vec::from_iter(self.waits[&item].keys().cloned()) {
+            let Some(mismatch) = self.mismatch_without_locks(item, &place)? else {
+                return Ok(None);
+            };
+            first.get_or_insert(mismatch);
+        }
+        Ok(first)
+    }
+
+    fn restart(&mut self) -> Result<()> {
+        self.applied.clear();
+        self.oracle.reset()
     }
 
     fn compare(&mut self, index: usize) -> Result<Option<Mismatch>> {
@@ -392,44 +492,29 @@ impl<'a> Search<'a> {
     }
 
     /// Describes the item that the search could not get past.
-    fn report(&self, tally: &mut Tally) {
-        let transaction = &self.transactions[self.items[self.furthest].transaction];
-        let Some(Mismatch { at, theirs }) = self.mismatches.get(&self.furthest) else {
-            *tally.undecided.entry("the search gave up".into()).or_default() += 1;
-            return;
+    fn report(&mut self, tally: &mut Tally) -> Result<()> {
+        let mut give_up = |why: &str| {
+            *tally.undecided.entry(why.into()).or_default() += 1;
+            Ok(())
         };
-        let ours = &transaction.statements[*at];
-        if let Reply::Failed { code, message } = theirs
+        let (item, all) = (self.furthest, self.transactions);
+        let transaction = &all[self.items[item].transaction];
+        let Some(mut mismatch) = self.mismatches.get(&item).cloned() else {
+            return give_up("the search gave up");
+        };
+        if let Reply::Failed { code, message } = &mismatch.theirs
             && matches!(code.as_str(), "0A000" | "55006")
         {
-            let why = message.replace(char::is_numeric, "");
-            *tally.undecided.entry(format!("PostgreSQL {why}")).or_default() += 1;
-            return;
+            return give_up(&format!("PostgreSQL {}", message.replace(char::is_numeric, "")));
         }
-        // A foreign key's action may update rows too.
-        let may_update = |other: &Transaction| {
-            other.session != transaction.session
-                && overlap(&other.life(), &(ours.sent..ours.answered))
-                && (other.texts().any(|sql| sql.contains(" SET ")) || are_linked(self.transactions))
-        };
-        if theirs.code() == Some(WOULD_WAIT)
-            && skips_a_row(ours)
-            && self.transactions.iter().any(may_update)
+        if self.waits.contains_key(&item)
+            && let Some(why) = why_it_need_not_wait(transaction, mismatch.at, all)
         {
-            let why = "DO NOTHING skipped a row where PostgreSQL waits";
-            *tally.undecided.entry(why.into()).or_default() += 1;
-            return;
+            let Some(other) = self.mismatch_at_every_wait(item)? else { return give_up(why) };
+            mismatch = other;
         }
-        // One that has waited read its rows before the holder ended, and got its locks after. No one place has both.
-        let ends_meanwhile = |other| ends_during(other, transaction, ours);
-        let has_rows = ours.kind() != Kind::Commit;
-        if has_rows
-            && self.waiters.contains(&self.furthest)
-            && self.transactions.iter().any(ends_meanwhile)
-        {
-            *tally.undecided.entry("a statement waited for a lock".into()).or_default() += 1;
-            return;
-        }
+        let Mismatch { at, theirs } = &mismatch;
+        let ours = &transaction.statements[*at];
         let mut detail = format!(
             "{}\nWeir:       {}\nPostgreSQL: {theirs}",
             transaction.transcript(*at),
@@ -449,5 +534,6 @@ impl<'a> Search<'a> {
             detail += "\nThe search did not try every order.";
         }
         tally.failures.push(Failure::new(&kind_of(ours, theirs), detail));
+        Ok(())
     }
 }
