@@ -470,7 +470,8 @@ impl Session {
             self.refuse_in_block(&format!("{} CONCURRENTLY", ddl.tag()))?;
         }
         let (role, needs) = (self.role(), binding.needs.clone());
-        let request = Request { ddl: ddl.clone(), role, needs, statement: None };
+        let mut request = Request { ddl: ddl.clone(), role, needs, statement: None };
+        request.ddl.has_iso_intervals = self.has_iso_intervals();
         if self.transaction.is_some() {
             let query = (&binding.relations, input.params());
             let rows =
@@ -551,8 +552,9 @@ impl Session {
                 Box::pin(self.renew_schema(&target.last_binding())).await?;
             }
         }
+        let (catalog, is_iso) = (self.catalog(), self.has_iso_intervals());
         let arguments =
-            arguments.bind(target.params(), &self.catalog(), self.zone(), self.path())?;
+            arguments.bind(target.params(), &catalog, self.zone(), self.path(), is_iso)?;
         // Only a transaction gives the arguments and the statement the same `now()`.
         if arguments.iter().any(|argument| argument.uses_now()) {
             self.open_implicit();

@@ -82,7 +82,7 @@ impl Resolver {
 
 fn prints_interval(from: &Type, to: &Type) -> bool {
     let to = to.element().unwrap_or(to);
-    from.has_interval() && (to.is_string() || matches!(to, Type::Json | Type::Jsonb))
+    from.has_interval() && (to.is_collatable() || matches!(to, Type::Json | Type::Jsonb))
 }
 
 impl Expr {

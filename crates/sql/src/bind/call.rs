@@ -68,7 +68,8 @@ const EFFECTS: [&str; 8] = [
 ];
 
 /// The functions that write any value as text, besides those of JSON.
-const PRINTING: [&str; 5] = ["concat", "concat_ws", "format", "quote_literal", "quote_nullable"];
+const PRINTING: [&str; 6] =
+    ["array_to_string", "concat", "concat_ws", "format", "quote_literal", "quote_nullable"];
 
 impl Binder<'_> {
     pub(super) fn call(&mut self, call: &FuncCall) -> Result<Typed> {
@@ -162,6 +163,7 @@ impl Binder<'_> {
         operands: Vec<Typed>,
         call: &FuncCall,
     ) -> Result<Typed> {
+        let operands = if name.contains("json") { self.as_printed(operands)? } else { operands };
         let (aggregate, args, ty) = self.aggregate(name, operands, call)?;
         if let Some(window) = &call.over {
             return Ok((self.window_aggregate(aggregate, args, window)?, ty));

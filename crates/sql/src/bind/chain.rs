@@ -79,7 +79,7 @@ impl Binder<'_> {
         {
             for (expr, column) in list.exprs.iter_mut().zip(&mut list.columns) {
                 let value = (std::mem::replace(expr, Expr::NULL), column.ty.clone());
-                (*expr, column.ty) = self.resolver.on_wire(value);
+                (*expr, column.ty) = self.as_sent(value)?;
             }
         }
         self.guard_last_draws(&mut main);

@@ -299,12 +299,14 @@ impl Arguments {
         catalog: &Catalog,
         zone: &datetime::Zone,
         path: &SearchPath,
+        has_iso_intervals: bool,
     ) -> Result<Vec<Expr>> {
         if self.0.len() != params.len() {
             bail!(SYNTAX_ERROR, "wrong number of parameters for prepared statement");
         }
         let mut binder = Binder::new(catalog, None);
-        binder.resolver.zone = zone.clone();
+        (binder.resolver.zone, binder.resolver.has_iso_intervals) =
+            (zone.clone(), has_iso_intervals);
         binder.viewpoint = Viewpoint::new(catalog, path.clone());
         binder.within(Scope::default(), |binder| {
             let argument = |(index, (node, ty)): (usize, (&Node, &Type))| {

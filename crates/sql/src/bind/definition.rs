@@ -392,6 +392,9 @@ impl<'a> Binder<'a> {
     /// The columns of `table`, as the text that is being bound knows them.
     pub(super) fn table_relation(&self, table: &Table) -> Relation {
         self.collations.note_table(table);
+        self.domains_of_columns
+            .borrow_mut()
+            .extend(table.columns.iter().filter_map(|it| it.domain));
         let Some(known) = self.known_names(ObjectId::Table(table.id)) else {
             let schema = self.viewpoint.name_of(table.belongs.schema).to_owned();
             return Relation { schema, ..Relation::of_table(table) };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pg_query::protobuf::AExprKind;
+use pg_query::protobuf::{AExprKind, SubLinkType};
 use pg_query::{Node, NodeEnum};
 use weir_expr::{Expr, Typed};
 use weir_plan::{Catalog, Column, Definition, Domain, ObjectId};
@@ -12,15 +12,30 @@ use super::collation::Collation;
 use super::definition::expression;
 use super::scope::{Relation, Scope};
 use super::{Binder, Text};
-use crate::ast::refuse;
+use crate::ast::{self, refuse};
 
-/// The domain that a value is of. Its type is only the base of that.
+/// The domain that a value is of. Its type is only the base of that. Without one of these, the binder cannot tell.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Declared {
     As(DomainId),
+    /// It is of no domain, and is no array of one.
+    Plain,
     /// Whichever this column of a view has, if any. The catalog does not say.
     InView(ViewId, usize),
 }
+
+/// The functions whose result has the very type of an argument, or of an argument's elements.
+const KEEP_THEIR_TYPE: [&str; 9] = [
+    "any_value",
+    "first_value",
+    "lag",
+    "last_value",
+    "lead",
+    "mode",
+    "nth_value",
+    "percentile_disc",
+    "unnest",
+];
 
 /// A `CHECK` of a domain with this `base`.
 pub(crate) fn domain_check(
@@ -53,44 +68,79 @@ impl<'a> Binder<'a> {
         })
     }
 
-    /// Takes note that `node` has been bound, and its operands' domains have been listed from `first` on.
-    pub(super) fn note_possible_domains(&mut self, node: &Node, first: usize) {
-        use NodeEnum::{AArrayExpr, AExpr, CaseExpr, CoalesceExpr, CollateClause, MinMaxExpr};
-        match &node.node {
-            Some(
-                AArrayExpr(_) | CaseExpr(_) | CoalesceExpr(_) | CollateClause(_) | MinMaxExpr(_),
-            ) => {}
-            Some(AExpr(it)) if it.kind() == AExprKind::AexprNullif => {}
-            _ => self.possible_domains.truncate(first),
+    /// Whether `node`, which has been bound to a value of type `ty`, is sure to be of no domain in PostgreSQL.
+    pub(super) fn has_no_domain(&self, node: &Node, ty: &Type) -> bool {
+        if self.catalog.domains().next().is_none() {
+            return true;
         }
-        self.possible_domains.extend(self.last_domain);
-        self.first_possible_domain = first;
+        // A choice among values has a domain only if all of them have.
+        let any = |nodes: &[Node]| nodes.iter().any(|it| self.has_no_domain(it, ty));
+        let boxed =
+            |it: &Option<Box<Node>>| it.as_ref().is_none_or(|it| self.has_no_domain(it, ty));
+        let is_scalar = ty.element().is_none();
+        match &node.node {
+            Some(NodeEnum::ColumnRef(it)) => ast::names(&it.fields).is_ok_and(|name| {
+                matches!(self.field(&name), Ok(Some((_, it))) if matches!(it.domain, Some(Declared::Plain)))
+            }),
+            Some(NodeEnum::TypeCast(it)) => it.type_name.as_ref().is_some_and(|name| {
+                ast::names(&name.names).is_ok_and(|name| self.domain_named(&name).is_none())
+            }),
+            Some(NodeEnum::CollateClause(it)) => boxed(&it.arg),
+            Some(NodeEnum::CaseExpr(it)) => boxed(&it.defresult) || any(&it.args),
+            Some(NodeEnum::CaseWhen(it)) => boxed(&it.result),
+            Some(NodeEnum::CoalesceExpr(it)) => any(&it.args),
+            Some(NodeEnum::MinMaxExpr(it)) => any(&it.args),
+            Some(NodeEnum::AArrayExpr(it)) => it.elements.is_empty() || any(&it.elements),
+            Some(NodeEnum::AExpr(it)) if it.kind() == AExprKind::AexprNullif => boxed(&it.lexpr),
+            Some(NodeEnum::AExpr(_)) => is_scalar,
+            Some(NodeEnum::FuncCall(it)) => {
+                is_scalar && !ast::builtin_name(&it.funcname).is_ok_and(|it| KEEP_THEIR_TYPE.contains(&it))
+            }
+            Some(NodeEnum::SubLink(it)) => it.sub_link_type() != SubLinkType::ExprSublink && is_scalar,
+            Some(NodeEnum::AIndirection(_)) => false,
+            _ => true,
+        }
     }
 
     /// For `pg_typeof`, the oid of the domain of the last expression, whose base type is `ty`.
     pub(super) fn oid_of_last_domain(&self, ty: &Type) -> Result<Option<u32>> {
-        let Some(id) = self.domain_of(self.last_domain) else {
-            let scalar = |ty: &Type| ty.element().unwrap_or(ty).base();
-            let mut possible = self.possible_domains.iter().skip(self.first_possible_domain);
-            let may_be_it = possible.any(|&it| {
-                let domain = self.domain_of(Some(it)).and_then(|id| self.catalog.domain(id));
-                domain.is_some_and(|it| scalar(&it.base.ty) == scalar(ty))
-            });
-            return refuse(may_be_it, "pg_typeof of a choice among values of a domain")
-                .map(|()| None);
-        };
-        // A definition could not print its name.
-        refuse(self.environment.is_none(), "pg_typeof of a domain in a definition")?;
-        Ok(Some(id.0))
+        match self.resolved(self.last_domain) {
+            Some(Declared::As(id)) => {
+                // A definition could not print its name.
+                refuse(self.environment.is_none(), "pg_typeof of a domain in a definition")?;
+                Ok(Some(id.0))
+            }
+            Some(_) => Ok(None),
+            None => {
+                let what = "pg_typeof of a value that may be of a domain, in this place,";
+                refuse(self.may_meet_domain_over(ty), what).map(|()| None)
+            }
+        }
+    }
+
+    /// Whether what has been named so far could give a value of a domain over `ty`, or over its elements.
+    fn may_meet_domain_over(&self, ty: &Type) -> bool {
+        let scalar = |ty: &Type| ty.element().unwrap_or(ty).base();
+        let mut domains = self.catalog.domains().filter(|it| scalar(&it.base.ty) == scalar(ty));
+        let hides_tables = |id: &ObjectId| matches!(id, ObjectId::View(_) | ObjectId::Routine(_));
+        let may_be_any = self.uses.union(&self.mentions).any(hides_tables);
+        domains.any(|domain| {
+            may_be_any
+                || self.mentions.contains(&ObjectId::Domain(domain.id))
+                || self.domains_of_columns.borrow().contains(&domain.id)
+        })
     }
 
     /// The domain that `declared` comes to.
-    pub(super) fn domain_of(&self, mut declared: Option<Declared>) -> Option<DomainId> {
+    pub(super) fn domain_of(&self, declared: Option<Declared>) -> Option<DomainId> {
+        if let Declared::As(id) = self.resolved(declared)? { Some(id) } else { None }
+    }
+
+    /// `declared`, with any view looked into.
+    fn resolved(&self, mut declared: Option<Declared>) -> Option<Declared> {
         loop {
-            let (view, column) = match declared? {
-                Declared::As(id) => return Some(id),
-                Declared::InView(id, column) => (self.catalog.view(id)?, column),
-            };
+            let Declared::InView(id, column) = declared? else { return declared };
+            let view = self.catalog.view(id)?;
             self.budget.charge(view.definition.sql.len()).ok()?;
             let text = Text::Kept(&view.definition);
             let mut binder =

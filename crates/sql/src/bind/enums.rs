@@ -123,11 +123,6 @@ impl<'a> Binder<'a> {
             _ if ![&value.1, to].contains(&&Type::RegType) || !self.has_own_types() => {
                 self.cast(value, to, context)
             }
-            (Type::RegType, _) if to.is_string() => {
-                let built_in = self.cast(value.clone(), &Type::Text, context)?;
-                let name = self.name_of_type(value.0, built_in)?;
-                self.cast((name, Type::Text), to, context)
-            }
             (from, Type::RegType) if from.is_string() || *from == Type::Unknown => {
                 let name = self.cast(value, &Type::Text, context)?;
                 let built_in = self.cast((name.clone(), Type::Text), to, context)?;
@@ -160,14 +155,12 @@ impl<'a> Binder<'a> {
 
     /// Whether a result of this type is sent as something other than what is held.
     pub(super) fn is_sent_as_text(&self, ty: &Type) -> bool {
-        ty.names_object() || ty.has_enum() || *ty == Type::RegType && self.has_own_types()
+        ty.has_enum() || self.needs_names(ty)
     }
 
     /// Such a result, as it is sent.
     pub(super) fn as_sent(&mut self, value: Typed) -> Result<Typed> {
-        match value.1.has_enum() {
-            true => Ok(self.resolver.on_wire(value)),
-            false => Ok((self.explicit_cast(value, &Type::Text)?, Type::Text)),
-        }
+        let value = self.printable(value)?;
+        Ok(self.resolver.on_wire(value))
     }
 }

@@ -32,7 +32,6 @@ impl Binder<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Typed> {
         crate::depth::check_stack()?;
         self.begin_operand();
-        let first_domain = self.possible_domains.len();
         let value = self.operand(node, |binder| {
             binder.bare_expr(node).map_err(|error| binder.blame(node, error))
         })?;
@@ -43,7 +42,9 @@ impl Binder<'_> {
         ) {
             self.last_domain = None;
         }
-        self.note_possible_domains(node, first_domain);
+        if self.last_domain.is_none() && self.has_no_domain(node, &value.1) {
+            self.last_domain = Some(Declared::Plain);
+        }
         self.end_operand(node, &value);
         Ok(value)
     }
@@ -183,6 +184,8 @@ impl Binder<'_> {
     pub(super) fn resolved_call(&mut self, name: &str, args: Vec<Typed>) -> Result<Typed> {
         let given: usize = args.iter().map(|(arg, _)| limits::size(arg)).sum();
         if let ("pg_typeof", [(value, ty)]) = (name, &args[..]) {
+            // PostgreSQL names the table of a whole row.
+            ast::refuse(ty.has_record(), "pg_typeof of a row")?;
             self.resolver.enums.used.extend(ty.enums());
             if let Some(oid) = self.oid_of_last_domain(ty)? {
                 return Ok(weir_expr::Resolver::type_of(value, oid));
@@ -307,8 +310,12 @@ impl Binder<'_> {
         self.last_domain = None;
         let is_nested = values.iter().any(|(_, ty)| ty.element().is_some());
         let to = if is_nested { &array } else { element };
-        let exprs =
-            values.into_iter().map(|value| self.resolver.cast(value, to, CastContext::Explicit));
+        let exprs = values.into_iter().map(|value| {
+            match value.1.names_object() || value.1 == Type::RegType {
+                true => self.cast(value, to, CastContext::Explicit),
+                false => self.resolver.cast(value, to, CastContext::Explicit),
+            }
+        });
         let exprs = exprs.collect::<Result<Vec<_>>>()?;
         Ok(if is_nested {
             super::introspect::internal("array of arrays(T[]...)", exprs)

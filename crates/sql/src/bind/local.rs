@@ -142,10 +142,8 @@ impl<'a> Binder<'a> {
         let prints = stored.into_iter().any(Expr::prints_interval);
         self.resolver.used_interval_style |= prints;
         // A constant has been printed already, which only a new binding can tell.
-        let may_have_folded =
-            |it: &Definition| it.uses_zone && it.sql.to_ascii_lowercase().contains("interval");
         prints && self.resolver.has_iso_intervals
-            || self.session.is_some() && definition.is_some_and(may_have_folded)
+            || self.session.is_some() && definition.is_some_and(|it| it.uses_zone)
     }
 
     /// Whether what it binds will be run as it is. A plain view leaves the names in bodies to its readers.

@@ -48,6 +48,7 @@ mod session;
 mod share;
 mod sources;
 mod spread;
+mod styles;
 mod subplan;
 mod subquery;
 mod system;
@@ -89,6 +90,7 @@ pub(crate) use self::restate::{
 use self::scope::Scope;
 pub use self::session::unknown_setting;
 use self::share::Sharing;
+pub(crate) use self::styles::{Defined, prints_interval};
 pub(crate) use self::types::{is_bare, time_precision, type_name};
 pub(crate) use self::whole_rows::following_new_column;
 use self::with::Cte;
@@ -294,9 +296,8 @@ struct Binder<'a> {
     refusals: foreign::Refusals,
     /// The domain of the expression that was bound last, if it has one.
     last_domain: Option<domain::Declared>,
-    /// The domains of the operands that `CASE` and the like may pass on, and where those of the last expression begin.
-    possible_domains: Vec<domain::Declared>,
-    first_possible_domain: usize,
+    /// Those of the tables that have been named so far.
+    domains_of_columns: std::cell::RefCell<BTreeSet<weir_types::DomainId>>,
     /// If its implicit casts are being written out, those that it has met.
     implicit_casts: Option<explicit::ImplicitCasts>,
     /// The relations that it takes rows or values from.
@@ -385,8 +386,7 @@ impl<'a> Binder<'a> {
             collations: Collations::default(),
             refusals: Default::default(),
             last_domain: None,
-            possible_domains: Vec::new(),
-            first_possible_domain: 0,
+            domains_of_columns: Default::default(),
             implicit_casts: None,
             uses: BTreeSet::new(),
             mentions: BTreeSet::new(),

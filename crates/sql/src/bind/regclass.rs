@@ -74,21 +74,45 @@ impl Binder<'_> {
         Ok(Expr::Coalesce(vec![name, digits]))
     }
 
-    /// `values`, with each `regclass` or `regnamespace` as its name.
-    pub(super) fn as_printed(&mut self, mut values: Vec<Typed>) -> Result<Vec<Typed>> {
-        for value in values.iter_mut().filter(|(_, ty)| ty.names_object()) {
-            *value = (self.name_of(value.clone())?, Type::Text);
+    /// `values`, fit to be [printed](Self::printable).
+    pub(super) fn as_printed(&mut self, values: Vec<Typed>) -> Result<Vec<Typed>> {
+        values.into_iter().map(|value| self.printable(value)).collect()
+    }
+
+    /// Whether `ty` is or holds an oid that is printed as a name which only the catalog has.
+    pub(super) fn needs_names(&self, ty: &Type) -> bool {
+        ty.any_scalar(&|it| it.names_object() || *it == Type::RegType && self.has_own_types())
+    }
+
+    /// `value`, with its name in place of such an oid. One within an array or a row fails instead of showing a number.
+    pub(super) fn printable(&mut self, value: Typed) -> Result<Typed> {
+        let ty = &value.1;
+        if ty.names_object() {
+            return Ok((self.name_of(value)?, Type::Text));
+        } else if !self.needs_names(ty) {
+            return Ok(value);
         }
-        Ok(values)
+        let text = self.repeat(&value)?;
+        let text = self.resolver.cast(text, &Type::Text, CastContext::Explicit)?;
+        if *ty == Type::RegType {
+            return Ok((self.name_of_type(value.0, text)?, Type::Text));
+        }
+        // The built-in types are printed by name, and the oids of all others have five digits or more.
+        let number = if ty.any_scalar(&Type::names_object) { "[0-9]" } else { "[0-9]{5}" };
+        let operands = vec![(text, Type::Text), (Expr::literal(number), Type::Text)];
+        let (has_number, _) = self.resolver.operator("~", operands)?;
+        let refusal = Error::unsupported("a regclass or a regtype within an array or a row")
+            .with_hint("Cast it to text first.");
+        Ok((Expr::when(has_number, Expr::Fail(refusal), value.0), value.1))
     }
 
     /// Like [`Resolver::cast`](weir_expr::Resolver::cast), which cannot tell names from oids.
     pub(super) fn cast(&mut self, value: Typed, to: &Type, context: CastContext) -> Result<Expr> {
         let is_name = value.1.is_string() || value.1 == Type::Unknown;
         let is_digits = |text: &str| text.parse::<u32>().is_ok();
-        if value.1.names_object() && to.is_string() {
-            let name = self.name_of(value)?;
-            return self.resolver.cast((name, Type::Text), to, context);
+        if to.element().unwrap_or(to).is_collatable() && self.needs_names(&value.1) {
+            let printable = self.printable(value)?;
+            return self.resolver.cast(printable, to, context);
         }
         if !to.names_object()
             || !is_name

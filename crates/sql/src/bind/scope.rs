@@ -38,7 +38,7 @@ impl Field {
     pub fn of_table(column: usize, definition: &Column) -> Field {
         Field {
             collation: Collation::of_column(definition),
-            domain: definition.domain.map(Declared::As),
+            domain: Some(definition.domain.map_or(Declared::Plain, Declared::As)),
             ..Field::new(&definition.name, definition.ty.clone(), column)
         }
     }
@@ -255,7 +255,7 @@ impl Binder<'_> {
     }
 
     /// Its field, unless the name is that of a whole relation.
-    fn field(&self, parts: &[&str]) -> Result<Option<(Level, &Field)>> {
+    pub(super) fn field(&self, parts: &[&str]) -> Result<Option<(Level, &Field)>> {
         let (name, qualifier) = parts.split_last().ok_or_else(ast::malformed)?;
         if !qualifier.is_empty() {
             let (level, relation) = self.qualifier(qualifier)?;

@@ -169,8 +169,12 @@ impl Editor {
         // A failed migration leaves its places behind. Were they not used again, retries would use up all.
         let number = table.published_width();
         let constraints = self.add_column((table.id, number), column)?;
-        let default =
-            self.catalog.default_source(&self.table(table.id).columns[number]).default.clone();
+        let wider = self.table(table.id);
+        let source = self.catalog.default_source(&wider.columns[number]);
+        if let Some(definition) = &source.default_definition {
+            self.check_interval_style(Text::Kept(definition), bind::Defined::Value(table, source))?;
+        }
+        let default = source.default.clone();
         if let Some(default) = default.clone().filter(Expr::is_volatile) {
             self.rewrite_column((table.id, number), default);
         } else if let Some(default) = default {

@@ -273,6 +273,7 @@ impl Editor {
             &self.path,
         );
         let (expr, definition) = bind::check(text, table, &self.catalog)?;
+        self.check_interval_style(text, bind::Defined::Check(table))?;
         check_draws_nothing(&expr)?;
         let columns: Vec<usize> = expr.columns().into_iter().collect();
         let named_after = if columns.len() == 1 { &columns[..] } else { &[] };

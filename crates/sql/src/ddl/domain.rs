@@ -175,6 +175,7 @@ impl Editor {
                     &self.path,
                 );
                 let (expr, definition) = bind::domain_check(text, &domain.base, &self.catalog)?;
+                self.check_interval_style(text, bind::Defined::DomainCheck(&domain.base))?;
                 check_stands_alone(&definition)?;
                 let name = match constraint.conname.as_str() {
                     "" => choose_name(&[&*domain.name], "check", |it| place_of(domain, it).is_ok()),

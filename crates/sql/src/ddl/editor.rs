@@ -13,6 +13,7 @@ use weir_types::{Error, Notice, Result, SqlState, TableId};
 
 use super::Advise;
 use crate::ast::{self, bail};
+use crate::bind;
 use crate::viewpoint::{Named, Viewpoint, no_such_relation, reader_named};
 
 /// PostgreSQL's longest identifier.
@@ -26,6 +27,8 @@ pub(super) struct Editor {
     pub zone: Zone,
     /// The checks that have another, by their names as SQL.
     pub check_zones: std::collections::BTreeMap<String, Zone>,
+    /// Whether the statement's session has `IntervalStyle = iso_8601`.
+    pub has_iso_intervals: bool,
     /// Who sent the statement, and where its names are looked for.
     pub path: SearchPath,
     pub advise: Advise,
@@ -44,6 +47,7 @@ impl Editor {
             now,
             zone,
             check_zones,
+            has_iso_intervals: false,
             path,
             advise,
             notices,
@@ -55,6 +59,25 @@ impl Editor {
 
     pub fn finish(self) -> (Catalog, Vec<Notice>) {
         (self.catalog, self.notices)
+    }
+
+    /// Refuses a `text` that prints an interval, if the session has another style than that of checks, materialized views
+    /// and the rows that a migration makes.
+    pub fn check_interval_style(&self, text: bind::Text, defined: bind::Defined) -> Result<()> {
+        self.refuse_restyled(
+            self.has_iso_intervals && bind::prints_interval(text, defined, &self.catalog)?,
+        )
+    }
+
+    /// Likewise, for what is known to print one or not.
+    pub fn refuse_restyled(&self, prints_interval: bool) -> Result<()> {
+        if !(self.has_iso_intervals && prints_interval) {
+            return Ok(());
+        }
+        Err(Error::unsupported(
+            "making text of an interval in this statement, under IntervalStyle iso_8601,",
+        )
+        .with_hint("Run it under SET IntervalStyle = postgres."))
     }
 
     pub fn zone_of_check(&self, name: &str) -> &Zone {

@@ -125,7 +125,7 @@ impl Editor {
             if new.expr != old.expr && column.hidden {
                 self.rewrite(id);
             } else if new.expr != old.expr {
-                self.require_same_values((id, number), &new.expr);
+                self.require_same_values((id, number), &new.expr)?;
             }
             self.place_column((id, number), Column { ty, generated: Some(new), ..column.clone() });
         }

@@ -105,6 +105,8 @@ pub struct Ddl {
     is_subscriptions: bool,
     /// What that session's `check_function_bodies` said, if it makes a function.
     checks_bodies: bool,
+    /// Whether the session that runs it has `IntervalStyle = iso_8601`. A binding does not say, since sessions share it.
+    pub has_iso_intervals: bool,
     /// If it is in a `DO` block, the errors that this passes over.
     tolerated: Option<Vec<SqlState>>,
     /// The query of `CREATE TABLE AS`. Like any other query, it was bound to one catalog.
@@ -205,6 +207,7 @@ impl Ddl {
             query: None,
             default_collation: Default::default(),
             checks_bodies: false,
+            has_iso_intervals: false,
             tolerated: None,
             origin: Origin::default(),
         })
@@ -345,6 +348,7 @@ impl Ddl {
     fn try_apply(&self, catalog: &Catalog, now: i64, advise: Advise) -> Result<Applied> {
         let mut editor = Editor::new(catalog, now, advise);
         (editor.zone, editor.check_zones) = (self.zone.clone(), zones::of_checks(&self.text)?);
+        editor.has_iso_intervals = self.has_iso_intervals;
         // Nothing may come to depend on another database.
         editor.path = SearchPath { crosses_databases: false, ..self.path.clone() };
         editor.viewpoint().database()?;

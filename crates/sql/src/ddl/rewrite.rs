@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use weir_expr::Expr;
 use weir_plan::{
-    Catalog, Constraint, Definition, Edit, Fill, FillSource, ForeignKey, Index, ObjectId, Returns,
-    Role, Routine, RoutineBody, Sequence, Table, View,
+    Catalog, Column, Constraint, Definition, Edit, Fill, FillSource, ForeignKey, Index, ObjectId,
+    Returns, Role, Routine, RoutineBody, Sequence, Table, View,
 };
-use weir_types::{IndexId, Result, TableId, Value};
+use weir_types::{IndexId, Result, TableId, Type, Value};
 
 use super::dependents::views_above;
 use super::editor::Editor;
@@ -50,15 +50,23 @@ impl Editor {
         &mut self,
         (table, number): (TableId, usize),
         computed: &Expr,
-    ) {
+    ) -> Result<()> {
+        // Equal values can differ in how they are written, as `1.5` and `1.50` do.
+        let (ty, text) =
+            (self.table(table).columns[number].ty.clone(), Column::new("", Type::Text));
+        let spelled = |value| {
+            crate::bind::computed::assigned((value, ty.clone()), &text, &self.zone, &self.catalog)
+        };
+        let spelling = spelled(Expr::Column(0))?;
         let values = &mut self.rewrite(table).values;
         let cast = values.remove(&number).unwrap_or(Expr::Column(number));
         let error = weir_types::Error::unsupported(
             "a new type for a generated column that would give it other values",
         )
         .with_hint("Drop the column, and add it again.");
-        let is_same = cast.clone().not_distinct(computed.clone());
-        values.insert(number, Expr::when(is_same, cast, Expr::Fail(error)));
+        let [old, new] = [&cast, computed].map(|it| spelling.substitute(std::slice::from_ref(it)));
+        values.insert(number, Expr::when(old.not_distinct(new), cast, Expr::Fail(error)));
+        Ok(())
     }
 
     /// Replaces the table that is to be rewritten, if it was there `before` the statement.

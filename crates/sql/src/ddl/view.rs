@@ -110,6 +110,9 @@ impl Editor {
         let source = (request.query, request.statement);
         let (ViewQuery { mut query, key_origins, uses, .. }, definition) =
             bind::new_view(source, (&request.zone, &self.path), key.is_some(), &self.catalog)?;
+        if key.is_some() {
+            self.check_interval_style(bind::Text::Kept(&definition), bind::Defined::View)?;
+        }
         name_columns(&mut query, &ast::names(request.aliases)?)?;
         let mut view = View {
             id: old.as_ref().map_or_else(|| ViewId(self.fresh_id()), |old| old.id),

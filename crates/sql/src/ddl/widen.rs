@@ -127,6 +127,12 @@ impl Editor {
             .with_hint(format!("You might need to specify \"USING {name}::{ty}\".")),
             _ => error,
         })?;
+        match using.map(|node| Text::New(node, &self.zone, &self.path)) {
+            Some(text) => {
+                self.check_interval_style(text, crate::bind::Defined::Value(table, &new))?
+            }
+            None => self.refuse_restyled(value.prints_interval())?,
+        }
         let is_indexed = |it: &&Arc<Index>| !it.implicit && it.columns.contains(&number);
         check_key_types(self.catalog.indexes_of(table.id).iter().filter(is_indexed).map(|_| ty))?;
         self.keep_type_of_default(&self.table(table.id), number)?;

@@ -29,7 +29,8 @@ fn an_interval_has_the_sessions_style_inside_text_json_and_rows() {
     let schema = "CREATE TABLE waits (id int PRIMARY KEY, span interval, note text DEFAULT interval '1 hour'::text);
         INSERT INTO waits VALUES (1, '1 day 2.5 seconds'), (2, NULL);
         CREATE VIEW shown AS SELECT id, span::text, interval '1 year'::text AS most FROM waits;
-        PREPARE kept AS SELECT span::text FROM waits WHERE id = 1";
+        CREATE VIEW folded AS SELECT (time '10:00' - time '09:00')::text; CREATE EXTENSION citext;
+        PREPARE echo (text) AS SELECT $1; PREPARE kept AS SELECT span::text FROM waits WHERE id = 1";
     let reads = [
         "SELECT interval '1 day'::text, ARRAY[interval '1 day 1 hour']::text, ARRAY[interval '1 day']::text[]",
         "SELECT span || '!', concat(span, 1), format('%s', span), quote_literal(span) FROM waits ORDER BY id",
@@ -38,6 +39,8 @@ fn an_interval_has_the_sessions_style_inside_text_json_and_rows() {
         "SELECT span::interval(3), ARRAY[span::interval day to second] FROM waits ORDER BY id",
         "SELECT * FROM shown ORDER BY id",
         "EXECUTE kept",
+        "EXECUTE echo(interval '1 day')",
+        "SELECT span::citext, folded.* FROM waits, folded WHERE id = 1",
         "INSERT INTO waits SELECT max(id) + 1 FROM waits RETURNING note",
         "UPDATE waits SET note = span WHERE id = 1 RETURNING note",
     ];
@@ -84,8 +87,87 @@ fn pg_typeof_names_a_domain() {
             ("SELECT pg_typeof(total) FROM due", false),
             ("SELECT pg_typeof(coalesce(total, total)) FROM bills", true),
             ("SELECT pg_typeof(CASE WHEN total > 0 THEN 1 END) FROM bills", false),
+            ("SELECT pg_typeof(coalesce(total, 0)), pg_typeof(max(total)) FROM bills GROUP BY total", false),
+            ("SELECT pg_typeof(n) FROM generate_series(1, 1) n", false),
+            ("SELECT pg_typeof(n) FROM (SELECT total + 1 FROM bills) sums (n)", false),
+            ("SELECT pg_typeof(total) FROM (TABLE bills UNION TABLE bills) twice", true),
+            ("SELECT pg_typeof(total) FROM bills JOIN due USING (total)", true),
+            ("SELECT pg_typeof(n) FROM (VALUES (1::amount)) given (n)", true),
+            ("SELECT pg_typeof(lag(total) OVER ()) FROM bills", true),
+            ("SELECT pg_typeof(array_agg(total)) FROM bills", true),
+            ("SELECT pg_typeof((bills).total) FROM bills", true),
+            ("SELECT pg_typeof(bills) FROM bills", true),
+            ("WITH w AS (UPDATE bills SET total = 1 RETURNING total) SELECT pg_typeof(total) FROM w", true),
         ],
     );
+}
+
+#[test]
+fn a_type_or_a_relation_is_printed_by_its_name() {
+    compare(
+        "CREATE EXTENSION citext; CREATE DOMAIN amount AS int; CREATE TYPE mood AS ENUM ('glad');
+        CREATE TABLE t (d amount, m mood, note text); INSERT INTO t VALUES (1, 'glad')",
+        &[
+            (
+                "UPDATE t SET note = pg_typeof(d) RETURNING note, pg_typeof(d), pg_typeof(m), 't'::regclass",
+                false,
+            ),
+            (
+                "SELECT 'a ' || pg_typeof(d), format('%s', pg_typeof(m)), to_json(pg_typeof(d)) FROM t",
+                false,
+            ),
+            (
+                "SELECT json_agg(pg_typeof(d)), json_object_agg('t'::regclass, pg_typeof(m)) FROM t",
+                false,
+            ),
+            (
+                "SELECT pg_typeof(d)::citext, 't'::regclass::citext, ARRAY[pg_typeof(m)]::text[] FROM t",
+                false,
+            ),
+            ("SELECT ARRAY[pg_typeof(note)], ROW(pg_typeof(1)), '{}'::regclass[] FROM t", false),
+            ("SELECT array_agg(pg_typeof(d)) FROM t", true),
+            ("SELECT array_to_string(ARRAY[pg_typeof(m)], ',') FROM t", true),
+            ("SELECT to_json(types) FROM (SELECT pg_typeof(d) FROM t) types", true),
+            ("SELECT ARRAY['t'::regclass]", true),
+        ],
+    );
+}
+
+#[test]
+fn a_change_of_the_schema_prints_no_interval_in_another_style() {
+    let changes = [
+        "ALTER TABLE waits ALTER span TYPE text; TABLE waits",
+        "ALTER TABLE waits ALTER id TYPE text USING interval '1 day'; TABLE waits",
+        "ALTER TABLE waits ADD note text DEFAULT interval '1 day'; TABLE waits",
+        "ALTER TABLE waits ADD CHECK (span::text LIKE 'P%')",
+        "CREATE DOMAIN period AS interval CHECK (VALUE::text LIKE 'P%'); SELECT '1 day'::period",
+        "CREATE MATERIALIZED VIEW kept AS SELECT span::text FROM waits; TABLE kept",
+    ];
+    let changes = changes.map(|change| format!("BEGIN; {change}"));
+    let mut cases =
+        Vec::from_iter(changes.iter().flat_map(|it| [(&**it, true), ("ROLLBACK", false)]));
+    cases.push((
+        "ALTER TABLE waits ADD most interval DEFAULT '1 year', ADD CHECK (span > '0'); TABLE waits",
+        false,
+    ));
+    compare(
+        "CREATE TABLE waits (id int, span interval); INSERT INTO waits VALUES (1, '1 day'); SET IntervalStyle = iso_8601",
+        &cases,
+    );
+}
+
+#[test]
+fn a_subquery_takes_no_lock_if_no_row_comes_to_it() {
+    let shared = "WITH locks AS (SELECT n, pg_try_advisory_lock(n) FROM generate_series(1, 2) n)";
+    let queries = [
+        format!("{shared} SELECT x FROM t WHERE x NOT IN (SELECT n FROM locks)"),
+        format!("{shared} SELECT x FROM t WHERE x > (SELECT n FROM locks ORDER BY n LIMIT 1) AND x > ALL (SELECT n FROM locks)"),
+        "SELECT x FROM t WHERE x NOT IN (SELECT n FROM generate_series(1, 2) n WHERE pg_try_advisory_lock(n))".to_owned(),
+    ];
+    let held = ("SELECT pg_advisory_unlock(n) FROM generate_series(1, 2) n", false);
+    let round = || queries.iter().flat_map(|it| [(&**it, false), held]);
+    let cases = round().chain([("INSERT INTO t VALUES (5)", false)]).chain(round());
+    compare("CREATE TABLE t (x int)", &Vec::from_iter(cases));
 }
 
 #[test]
@@ -112,6 +194,9 @@ fn a_generated_column_keeps_its_values_when_its_type_changes() {
             ("ALTER TABLE parts ALTER twice TYPE text; SELECT twice FROM parts ORDER BY id", false),
             ("ALTER TABLE parts ALTER third TYPE numeric(4, 2)", true),
             ("SELECT third::float8 FROM parts ORDER BY id", false),
+            ("ALTER TABLE parts ADD half numeric(10, 2) GENERATED ALWAYS AS (id * 0.5) STORED", false),
+            ("ALTER TABLE parts ALTER half TYPE numeric", true),
+            ("SELECT half FROM parts ORDER BY id", false),
         ],
     );
 }
@@ -143,6 +228,8 @@ fn questions_about_settings_and_the_schema_have_postgresqls_answers() {
             ("CREATE SCHEMA other; CREATE TABLE other.u (id serial)", false),
             ("SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'public' AND relkind = 'r' AND pg_get_serial_sequence(relname::text || substr(nspname, 1, 0), 'id') IS NOT NULL", false),
             ("SELECT own_path(), current_setting('search_path')", false),
+            ("CREATE FUNCTION given(path text DEFAULT current_setting('search_path')) RETURNS text LANGUAGE sql SET search_path = pg_catalog AS 'SELECT path'", false),
+            ("SELECT given()", false),
             ("SELECT domain_name, data_type FROM information_schema.domains WHERE domain_schema = 'public'", false),
             ("COMMENT ON CONSTRAINT k ON DOMAIN d IS 'positive'", false),
             ("SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname = 'k'", false),

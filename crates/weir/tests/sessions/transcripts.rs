@@ -51,6 +51,17 @@ impl Pair {
 }
 
 #[test]
+fn the_last_tag_of_a_writing_query_counts_its_last_part() {
+    let mut pair = Pair::start();
+    let writing = parse(
+        "",
+        "WITH moved AS (UPDATE t SET grp = 9 RETURNING id) SELECT id FROM moved ORDER BY id",
+    );
+    pair.both(&[writing, bind("p", "", &[], 0), execute("p", 4), execute("p", 4), sync()], 1);
+    pair.finish();
+}
+
+#[test]
 fn a_locking_portal_skips_the_rows_that_its_transaction_has_changed() {
     let mut pair = Pair::start();
     let locking = "SELECT id, name FROM t ORDER BY id FOR UPDATE";

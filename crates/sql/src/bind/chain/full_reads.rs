@@ -267,6 +267,16 @@ fn joins_a_value(plan: &Plan) -> bool {
         if on.is_empty() && deciding_part(right).is_none())
 }
 
+/// Whether `plan` may be the value of a subquery, with a test of it. `NOT IN` is joined to one that counts NULLs.
+fn is_tested_value(plan: &Plan) -> bool {
+    match plan {
+        Plan::Filter { input, .. } | Plan::Project { input, .. } => is_tested_value(input),
+        Plan::Aggregate { group, aggregates, .. } => group.is_empty() && !aggregates.is_empty(),
+        Plan::TopK { top, .. } => top.limit == Some(Expr::literal(1_i64)),
+        _ => false,
+    }
+}
+
 /// How many rows of a plan are sure to be asked for.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Demand {
@@ -377,7 +387,9 @@ impl Search<'_> {
         };
         let mut conditions = conditions.to_vec();
         // PostgreSQL may start any other join from its right side.
-        let is_second = matches!(kind, JoinKind::Left | JoinKind::Anti) || joins_a_value(plan);
+        let is_second = matches!(kind, JoinKind::Left | JoinKind::Anti)
+            || joins_a_value(plan)
+            || *kind == JoinKind::Inner && is_tested_value(right);
         match deciding_part(left).filter(|_| is_second) {
             Some(part) if (self.can_be_tested)(part) => {
                 conditions.push(Condition::Rows(part.clone()));

@@ -34,6 +34,8 @@ const MAX_NESTED_CALLS: usize = 10;
 /// A call whose body is being bound.
 pub(in crate::bind) struct Frame {
     routine: RoutineId,
+    /// Whether the routine's own `search_path` is in force, as it is not for the defaults of its parameters.
+    sets_path: bool,
     /// The scope whose fields are the parameters.
     level: Level,
     /// The arguments that the body takes as they are, so that they can be a `LIMIT` or choose an index.
@@ -235,9 +237,8 @@ impl<'a> Binder<'a> {
 
     /// The `search_path` that a routine has set for the body that is being bound.
     pub(in crate::bind) fn path_of_routine(&self) -> Option<&'a str> {
-        let mut callers =
-            self.frames.iter().rev().filter_map(|it| self.catalog.routine(it.routine));
-        callers.find_map(|it| it.own_path.as_deref())
+        let innermost = self.frames.iter().rfind(|it| it.sets_path)?;
+        self.catalog.routine(innermost.routine)?.own_path.as_deref()
     }
 
     /// Where a quoted body looks for names. A definition needs them when it is made, and a dump makes its views under an
@@ -274,7 +275,8 @@ impl<'a> Binder<'a> {
         scopes.push(Scope::of(parameters));
         self.mentions.insert(ObjectId::Routine(routine.id));
 
-        self.frames.push(Frame { routine: routine.id, level, constants, expected });
+        let sets_path = routine.own_path.is_some();
+        self.frames.push(Frame { routine: routine.id, sets_path, level, constants, expected });
         let outer = (
             replace(&mut self.scopes, scopes),
             take(&mut self.ctes),

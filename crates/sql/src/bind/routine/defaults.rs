@@ -175,7 +175,8 @@ impl Binder<'_> {
         text: &str,
     ) -> Result<Expr> {
         self.budget.charge(text.len())?;
-        let (node, bare) = (parse(text)?, Routine { parameters: Vec::new(), ..routine.clone() });
+        let (node, bare) =
+            (parse(text)?, Routine { parameters: Vec::new(), own_path: None, ..routine.clone() });
         let bind = |this: &mut Self| {
             this.in_frame(&bare, (&[], Vec::new()), |it| it.given_default(&node, parameter))
         };
