@@ -48,4 +48,4 @@ A backup of 0.3 has no trace of its subscription, so its tables restore unmarked
 
 **Cost.** An application that orders such text is refused from the raise until `ALTER SUBSCRIPTION`, which needs that format too. A materialized view that was refused meanwhile has lost its indexes, and builds them again.
 
-**Left.** `citext` finds two values equal by the cases of the upstream's default collation, and Weir always by Unicode's. They differ beyond ASCII in a database in `C`, for `İ` and a final sigma under ICU, and for `I` in a Turkic locale. To refuse that would refuse every lookup by a `citext` key.
+`citext` goes by the cases of the default collation, whatever its own. It is [refused where everyday letters differ](bugs/new-citext-goes-by-other-cases.md), and is still wrong for two letters under ICU.

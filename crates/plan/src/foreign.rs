@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use weir_types::Type;
 
 use crate::Table;
 
 /// A collation or a type that Weir lacks. Of two, the one that rules out more is the greater.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Foreign {
-    /// A deterministic collation, so equality is Weir's.
+    /// A deterministic collation, so equality is Weir's, unless it is [that of `citext`](DefaultCollation::lacks_citext).
     Collation {
         /// Whether it orders text otherwise than by code point.
         lacks_order: bool,
@@ -37,6 +38,11 @@ impl Foreign {
     pub fn collation(&self) -> Option<&str> {
         if let Foreign::Collation { name, .. } = self { Some(name) } else { None }
     }
+
+    /// Whether it marks a default collation such as `C`, of which Weir lacks nothing but how it compares `citext`.
+    pub fn is_only_for_citext(&self) -> bool {
+        matches!(self, Foreign::Collation { lacks_order: false, lacks_cases: false, .. })
+    }
 }
 
 /// The collation of text that comes from no column of text, such as a literal or a member of a document.
@@ -48,7 +54,21 @@ pub struct DefaultCollation {
     pub foreign: Option<Arc<Foreign>>,
 }
 
+/// The languages in which `I` is not the capital of `i`.
+const TURKIC: [&str; 7] = ["az", "azerbaijani", "crh", "ku", "tr", "tt", "turkish"];
+
 impl DefaultCollation {
+    /// Its name, if everyday letters have other cases under it than in Unicode.
+    ///
+    /// PostgreSQL compares `citext` by these cases, whatever collation the values have. Weir's values go by Unicode's.
+    pub fn lacks_citext(&self) -> Option<&str> {
+        let mark = self.foreign.as_deref()?;
+        let name = mark.collation()?;
+        let language = name.split(|it: char| !it.is_alphabetic()).find(|it| !it.is_empty());
+        let is_turkic = language.is_some_and(|it| TURKIC.contains(&&*it.to_lowercase()));
+        (self.is_ascii || mark.is_only_for_citext() || is_turkic).then_some(name)
+    }
+
     /// That of a statement which reads tables with both.
     pub fn and(&self, other: &DefaultCollation) -> DefaultCollation {
         let foreign = self.foreign.clone().max(other.foreign.clone());
@@ -57,10 +77,13 @@ impl DefaultCollation {
 }
 
 impl Table {
-    /// The marks of its default collation and of its columns.
+    /// The marks of its columns, and that of its default collation unless it bears on none of them.
     pub fn foreign(&self) -> impl Iterator<Item = &Foreign> {
         let columns = self.visible_columns().map(|(_, column)| &column.foreign);
-        columns.chain([&self.default_collation.foreign]).flatten().map(|it| &**it)
+        let is_citext = |ty: &Type| *ty == Type::Citext;
+        let has_citext = self.visible_columns().any(|(_, it)| it.ty.any_scalar(&is_citext));
+        let all = columns.chain([&self.default_collation.foreign]).flatten().map(|it| &**it);
+        all.filter(move |it| has_citext || !it.is_only_for_citext())
     }
 
     /// Has all its text go by Weir's own order, cases and classes. The marks of types stay.

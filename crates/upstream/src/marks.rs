@@ -30,6 +30,17 @@ fn of_locale(locale: Option<&Locale>, is_default: bool) -> Option<Arc<Foreign>> 
     (lacks_order || lacks_cases).then(|| mark.into())
 }
 
+/// The default collation of the database that has `shape`.
+pub fn default_of(shape: &Shape) -> DefaultCollation {
+    let ascii = shape.locale.as_ref().filter(|it| it.has_ascii_cases);
+    let for_citext = |locale: &Locale| {
+        let (name, lacks_order, lacks_cases) = (locale.name.clone(), false, false);
+        Arc::new(Foreign::Collation { lacks_order, lacks_cases, is_default: true, name })
+    };
+    let foreign = of_locale(shape.locale.as_ref(), true).or_else(|| ascii.map(for_citext));
+    DefaultCollation { is_ascii: ascii.is_some(), foreign }
+}
+
 fn of_column(column: &ColumnShape, shape: &Shape) -> Option<Arc<Foreign>> {
     if column.becomes_text() {
         let (is_composite, name) = (column.may_be_composite(), column.type_name.clone());
@@ -55,10 +66,7 @@ fn marked(table: &Table, shape: &Shape, asks_for_c: bool) -> Table {
             }
         }
     }
-    table.default_collation = DefaultCollation {
-        is_ascii: shape.locale.as_ref().is_some_and(|it| it.has_ascii_cases),
-        foreign: of_locale(shape.locale.as_ref(), true),
-    };
+    table.default_collation = default_of(shape);
     if asks_for_c {
         table.forget_collations();
     }
@@ -114,7 +122,7 @@ pub fn are_needed(shape: &Shape) -> bool {
     let has_own = |it: &ColumnShape| {
         (it.becomes_text() || it.collation.is_some()) && of_column(it, shape).is_some()
     };
-    of_locale(shape.locale.as_ref(), true).is_some() || shape.columns.iter().any(has_own)
+    default_of(shape).foreign.is_some() || shape.columns.iter().any(has_own)
 }
 
 /// Fails unless the cluster can record marks. A new one can in a moment.
@@ -139,8 +147,8 @@ pub fn reminder(catalog: &Catalog, id: SubscriptionId) -> Option<String> {
     })
 }
 
-/// The names of the collations that `tables` are marked with.
+/// The names of the collations whose order or cases `tables` are marked with.
 pub fn collations<'a>(tables: impl Iterator<Item = &'a Arc<Table>>) -> Vec<String> {
-    let names = tables.flat_map(|table| table.foreign()).filter_map(Foreign::collation);
-    names.sorted().dedup().map(str::to_owned).collect()
+    let marks = tables.flat_map(|table| table.foreign()).filter(|it| !it.is_only_for_citext());
+    marks.filter_map(Foreign::collation).sorted().dedup().map(str::to_owned).collect()
 }

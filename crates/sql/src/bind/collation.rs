@@ -121,6 +121,8 @@ pub(super) struct Collations {
     call: RefCell<Call>,
     /// The statement's default, once it has named a table.
     default: RefCell<Option<DefaultCollation>>,
+    /// The name of a default under which one of its tables [compares `citext`](DefaultCollation::lacks_citext) otherwise.
+    lacking_citext: RefCell<Option<String>>,
     has_used_default: Cell<bool>,
     /// Whether a table has changed the default since something went by it.
     is_stale: Cell<bool>,
@@ -129,15 +131,20 @@ pub(super) struct Collations {
 impl Collations {
     /// What to bind the statement with again, if it has named a table too late.
     pub fn for_second_attempt(&self) -> Option<Collations> {
-        let default = || self.default.clone();
-        self.is_stale.get().then(|| Collations { default: default(), ..Collations::default() })
+        self.is_stale.get().then(|| Collations {
+            default: self.default.clone(),
+            lacking_citext: self.lacking_citext.clone(),
+            ..Collations::default()
+        })
     }
 
     /// Takes note that the statement names `table`.
     pub fn note_table(&self, table: &Table) {
         let (old, own) = (self.default.take(), &table.default_collation);
         let new = old.as_ref().map_or_else(|| own.clone(), |old| old.and(own));
-        if self.has_used_default.get() && new != old.unwrap_or_default() {
+        let lacking = own.lacks_citext().map(str::to_owned);
+        let is_first = lacking.is_some() && self.lacking_citext.replace(lacking).is_none();
+        if self.has_used_default.get() && (is_first || new != old.unwrap_or_default()) {
             self.is_stale.set(true);
         }
         self.default.replace(Some(new));
@@ -149,12 +156,19 @@ impl Collations {
         self.default.borrow().clone().unwrap_or_default()
     }
 
+    /// The name of the collation by which the statement would compare `citext`, if Weir cannot.
+    pub fn lacking_citext(&self) -> Option<String> {
+        self.has_used_default.set(true);
+        self.lacking_citext.borrow().clone()
+    }
+
     /// `collation`, with the statement's default in it if it has no other.
     pub fn resolved(&self, collation: &Collation) -> Collation {
         if collation.strength != Strength::Default {
             return collation.clone();
         }
         let DefaultCollation { is_ascii, foreign } = self.of_statement();
+        let foreign = foreign.filter(|it| !it.is_only_for_citext());
         Collation { strength: Strength::Column, foreign, is_ascii }
     }
 

@@ -1,7 +1,8 @@
 //! Refuses whatever would go by a collation or a type that Weir [lacks](Foreign), and so have another meaning here.
 //!
 //! Under such a collation, text can be compared for equality, but not ordered, and perhaps not given another case. A value of
-//! such a type can only be passed along, or cast to text. A refusal too many costs a `COLLATE`. One too few is a wrong answer.
+//! such a type can only be passed along, or cast to text. `citext` is compared by the cases of the default collation, so under
+//! some it cannot be compared at all. A refusal too many costs a `COLLATE`. One too few is a wrong answer.
 
 use std::cell::RefCell;
 
@@ -72,6 +73,9 @@ impl Binder<'_> {
                 }
             }
             let value = value?;
+            if compares(syntax) {
+                operands.iter().try_for_each(|it| self.require_known_citext(&it.ty))?;
+            }
             for compared in ordered(syntax, operands) {
                 let typed = compared.iter().map(|it| &it.ty).find(|ty| **ty != Type::Unknown);
                 self.require_known_order(&strongest(compared), typed.unwrap_or(&Type::Text))?;
@@ -96,21 +100,39 @@ impl Binder<'_> {
         )
     }
 
-    /// Fails unless Weir finds the same values equal as the upstream does.
-    pub(super) fn require_known_equality(&self, collation: &Collation) -> Result<()> {
-        self.require_known_type(collation, "comparing values")
+    /// Fails unless Weir finds the same values of `ty` equal as the upstream does.
+    pub(super) fn require_known_equality(&self, collation: &Collation, ty: &Type) -> Result<()> {
+        self.require_known_type(collation, "comparing values")?;
+        self.require_known_citext(ty)
+    }
+
+    /// Fails if values of `ty` have a `citext`, which the upstream would compare by other cases.
+    pub(super) fn require_known_citext(&self, ty: &Type) -> Result<()> {
+        let has_citext = ty.any_scalar(&|ty| *ty == Type::Citext);
+        let Some(name) = has_citext.then(|| self.collations.lacking_citext()).flatten() else {
+            return Ok(());
+        };
+        self.refusals.raise(
+            Error::unsupported(format_args!("comparing citext by the upstream's collation {name}"))
+                .with_hint(
+                    "Compare lower(value::text COLLATE \"C\") to go by ASCII's cases. To have citext go by Unicode's, \
+                     run ALTER SUBSCRIPTION ... SET (collation = 'C'), \
+                     or ALTER TABLE ... SET (collation = 'C') if the table has no subscription.",
+                ),
+        )
     }
 
     /// A value that is no operand, and is to be compared for equality.
     pub(super) fn compared_value(&mut self, node: &Node) -> Result<Typed> {
         let (value, collation) = self.column_value(node)?;
-        self.require_known_equality(&collation).map_err(|error| self.blame(node, error))?;
+        self.require_known_equality(&collation, &value.1)
+            .map_err(|error| self.blame(node, error))?;
         Ok(value)
     }
 
     /// Fails unless Weir orders the values of `ty` that have this `collation` as the upstream does.
     pub(super) fn require_known_order(&self, collation: &Collation, ty: &Type) -> Result<()> {
-        self.require_known_equality(collation)?;
+        self.require_known_equality(collation, ty)?;
         let lacking = |collation| match self.collations.resolved(collation).foreign.as_deref() {
             Some(Foreign::Collation { lacks_order: true, name, .. }) => Some(name.clone()),
             _ => None,
@@ -178,6 +200,25 @@ fn passes_along(node: &NodeEnum, operand: &Operand) -> bool {
             }
             _ => false,
         },
+        _ => false,
+    }
+}
+
+/// Whether `node` may compare its operands, or their elements, without [ordering](ordered) them.
+fn compares(node: &NodeEnum) -> bool {
+    match node {
+        NodeEnum::AExpr(test) => {
+            let symbol = ast::names(&test.name).ok().and_then(|mut name| name.pop());
+            !symbol.is_some_and(|it| it.contains('~') || it == "||")
+        }
+        NodeEnum::SubLink(link) => link.testexpr.is_some(),
+        NodeEnum::FuncCall(call) => {
+            call.agg_distinct
+                || matches!(
+                    name_of(call),
+                    "array_position" | "array_positions" | "array_remove" | "array_replace"
+                )
+        }
         _ => false,
     }
 }

@@ -151,10 +151,12 @@ impl Binder<'_> {
                 let field = scope.fields.iter().find(|field| field.name == name);
                 field.map(|it| it.collation.clone()).unwrap_or_default()
             });
-            own.iter().try_for_each(|it| self.require_known_equality(it))?;
             let sides = [(&mut left.scope, "left"), (&mut right.scope, "right")];
             let sides = sides.map(|(scope, side)| take_field(scope, &name, side));
             let sides: Vec<Typed> = sides.into_iter().collect::<Result<_>>()?;
+            for (collation, (_, ty)) in own.iter().zip(&sides) {
+                self.require_known_equality(collation, ty)?;
+            }
             let both = self.share(name, sides)?;
             collations.push(self.collations.common(own.each_ref(), &both.ty));
             shared.push(both);

@@ -245,7 +245,7 @@ impl Binder<'_> {
             of_right.extend(both.pop());
             of_left.extend(both.pop());
             if kind.is_some() || !select.all {
-                require_groupable(&ty)?;
+                require_groupable(&ty).and_then(|()| self.require_known_citext(&ty))?;
             }
             types.push(ty);
         }

@@ -394,7 +394,9 @@ impl Binder<'_> {
         match clause {
             [] => Ok(Distinct::No),
             [Node { node: None }] => {
-                targets.collations.iter().try_for_each(|it| self.require_known_equality(it))?;
+                for (collation, (_, ty)) in targets.collations.iter().zip(&targets.values) {
+                    self.require_known_equality(collation, ty)?;
+                }
                 for value in &mut targets.values[..targets.names.len()] {
                     *value = self.groupable(value.clone())?;
                 }
@@ -436,7 +438,10 @@ impl Binder<'_> {
         };
         let value = match listed {
             Some(column) => {
-                self.require_known_equality(&targets.collations[column])?;
+                self.require_known_equality(
+                    &targets.collations[column],
+                    &targets.values[column].1,
+                )?;
                 targets.set_apart(column)
             }
             None => self.compared_value(node)?,

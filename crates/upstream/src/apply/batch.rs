@@ -202,9 +202,10 @@ impl<'a> Batch<'a> {
     /// Looks up the rows that the first of `edits` need.
     async fn fetch(&mut self, edits: &[Routed]) -> Result<()> {
         let (mut owners, mut ranges, mut seen) = (Vec::new(), Vec::new(), HashSet::default());
-        for (nth, edit) in edits.iter().flatten() {
-            if let Some(key) = edit.key()
-                && let Some(range) = self.overlays[*nth].0.unread(key)
+        let keys =
+            edits.iter().flatten().flat_map(|(nth, it)| it.keys().map(move |key| (nth, key)));
+        for (nth, key) in keys {
+            if let Some(range) = self.overlays[*nth].0.unread(key)
                 && (ranges.is_empty() || range.bounds.is_none())
                 && seen.insert((*nth, key))
             {

@@ -30,6 +30,8 @@ pub struct Edit {
     /// The key of the row that it updates or deletes. If that is not enough to tell the row, its values too.
     old: Option<(Key, Vec<Value>)>,
     new: Option<Vec<Value>>,
+    /// The primary key of `new`, if another row [may have it](Shape::may_confuse_keys) here.
+    doubtful_key: Option<Key>,
     /// The columns of `new` that keep their old values.
     unchanged: Vec<usize>,
 }
@@ -43,6 +45,7 @@ pub struct Overlay {
     finder: Arc<Index>,
     order: RowOrder,
     compares_whole_rows: bool,
+    may_confuse_keys: bool,
     /// The generated columns whose values the stream has.
     given: Vec<usize>,
     layouts: Vec<Layout>,
@@ -86,8 +89,9 @@ struct Versions {
 }
 
 impl Edit {
-    pub fn key(&self) -> Option<&Key> {
-        self.old.as_ref().map(|(key, _)| key)
+    /// The keys of the rows that have to be looked up for it.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.old.iter().map(|(key, _)| key).chain(&self.doubtful_key)
     }
 }
 
@@ -111,6 +115,7 @@ impl Overlay {
             finder: finder.clone(),
             order: RowOrder::of(finder, catalog),
             compares_whole_rows: shape.identity() == Identity::WholeRow,
+            may_confuse_keys: finder.id == primary.id && shape.may_confuse_keys(),
             layouts: Vec::new(),
             groups: HashMap::default(),
             bytes: 0,
@@ -182,9 +187,11 @@ impl Overlay {
         if keyed.is_some() && !layout.0.identifies_rows {
             return Err(diverged("it has had another replica identity"));
         }
-        let key = keyed.map(|row| Key::of(self.finder.columns.iter().map(|&column| &row[column])));
+        let key_of = |row: &Vec<Value>| Key::of(self.finder.columns.iter().map(|&it| &row[it]));
+        let key = keyed.map(key_of);
+        let doubtful_key = new.as_ref().filter(|_| self.may_confuse_keys).map(key_of);
         let old = old.filter(|_| self.compares_whole_rows).unwrap_or_default();
-        Ok(Edit { old: key.map(|key| (key, old)), new, unchanged })
+        Ok(Edit { old: key.map(|key| (key, old)), new, doubtful_key, unchanged })
     }
 
     fn values(
@@ -240,6 +247,9 @@ impl Overlay {
 
     /// Applies `edit`, unless it first needs rows that are [`unread`](Self::unread). Says whether it has.
     pub fn apply(&mut self, edit: &mut Edit) -> Result<bool> {
+        if edit.doubtful_key.as_ref().is_some_and(|key| self.unread(key).is_some()) {
+            return Ok(false);
+        }
         let old = match &edit.old {
             Some((key, values)) => match self.take(key, values)? {
                 None => return Ok(false),
@@ -260,7 +270,7 @@ impl Overlay {
         let key = Key::of(self.finder.columns.iter().map(|&column| &row[column]));
         let group = self.groups.entry(key).or_default();
         if self.finder.id == self.primary.id {
-            // The upstream has seen to it that no other row has the key.
+            // The upstream has seen to it that no other row has the key, or else that row has been fetched.
             group.unread = Unread::None;
             if let Some(only) = group.rows.first_mut() {
                 let duplicate = only.after.replace(packed);

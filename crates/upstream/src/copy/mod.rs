@@ -23,7 +23,7 @@ use weir_txn::interrupt::Guard;
 use weir_txn::relation_locks::RelationLocks;
 use weir_txn::size::check_changed_rows;
 use weir_txn::workspace::Observed;
-use weir_types::{Change, Error, Lease, Result};
+use weir_types::{Change, Error, Lease, Result, SqlState};
 
 use crate::apply::check_confirmable;
 use crate::catalog::{Dependents, Shape, check_names, literals, qualified, quoted};
@@ -37,7 +37,7 @@ use crate::rows::{RowMaker, failed_index};
 use crate::snapshot::{Reader, Snapshot};
 use crate::term::{self, Haste, Term};
 use crate::wire::{Connection, DATA_ROW, Message, READY, malformed, number};
-use crate::{POSTPONED, altered, is_passing, mirror};
+use crate::{POSTPONED, altered, is_passing, mirror, unfit};
 
 /// One table is read while another's rows are being sorted at the shards.
 const TABLES_AT_ONCE: usize = 3;
@@ -301,6 +301,10 @@ impl Copier {
         let mut failed = Vec::new();
         loop {
             let Err(mut error) = self.copy_table(job.clone()).await else { return Ok(()) };
+            if error.code == SqlState::UNIQUE_VIOLATION && job.shape.may_confuse_keys() {
+                return Err(unfit("two of its primary keys are equal by Weir's cases of citext")
+                    .with_hint("Change or delete one of them at the upstream."));
+            }
             let index = failed_index(&error).map(str::to_owned);
             let Some(index) = index.filter(|it| !failed.contains(it)) else { return Err(error) };
             tracing::warn!(table = %job.shape.name(), index, "an index is dropped: see weir_subscriptions");
@@ -315,7 +319,8 @@ impl Copier {
     async fn copy_table(&self, job: Arc<Job>) -> Result<()> {
         let ((batches, arriving), job) = (mpsc::channel(2), &job);
         let read = self.read_all(job, batches);
-        if job.source.bytes < MIN_STAGED_BYTES {
+        // Only the shards would notice two rows with one key.
+        if job.source.bytes < MIN_STAGED_BYTES && !job.shape.may_confuse_keys() {
             return tokio::try_join!(biased; read, self.write_to_log(job, arriving)).map(drop);
         }
         let ((), mut load) = tokio::try_join!(biased; read, self.stage(job, arriving))?;

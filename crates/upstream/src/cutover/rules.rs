@@ -74,7 +74,7 @@ pub fn weakened(tables: &[Described]) -> Vec<Loss> {
     };
     let keys = tables.iter().filter_map(|(shape, _)| {
         let names = shape.primary_key.iter().filter_map(|&it| Some(shape.column(it)?.name.clone()));
-        Some(loss(shape, &"its primary key", check_types(shape, &Vec::from_iter(names)).err()?))
+        Some(loss(shape, &"its primary key", check_equality(shape, &Vec::from_iter(names)).err()?))
     });
     let rules =
         [false, true].into_iter().flat_map(|it| of(tables, it)).filter_map(|(shape, rule)| {
@@ -83,7 +83,7 @@ pub fn weakened(tables: &[Described]) -> Vec<Loss> {
                     unfit("Weir lacks its collation or operator class")
                 }
                 meaning => {
-                    check_types(shape, &meaning.columns).err().filter(|_| !rule.is_check())?
+                    check_equality(shape, &meaning.columns).err().filter(|_| !rule.is_check())?
                 }
             };
             Some(loss(shape, &rule, error))
@@ -163,6 +163,15 @@ fn check_types(shape: &Shape, columns: &[String]) -> Result<()> {
             it.name, it.type_name
         ))),
         None => Ok(()),
+    }
+}
+
+/// Fails unless Weir finds the same values of these `columns` equal as the upstream does.
+fn check_equality(shape: &Shape, columns: &[String]) -> Result<()> {
+    let has_citext = shape.columns.iter().any(|it| it.is_citext() && columns.contains(&it.name));
+    match crate::marks::default_of(shape).lacks_citext().filter(|_| has_citext) {
+        Some(name) => Err(unfit(format!("Weir compares citext by Unicode's cases, not by {name}"))),
+        None => check_types(shape, columns),
     }
 }
 

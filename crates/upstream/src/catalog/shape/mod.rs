@@ -307,6 +307,13 @@ impl Shape {
         }
     }
 
+    /// Whether Weir may find two primary keys equal that the upstream tells apart, as it may those of `citext`.
+    pub fn may_confuse_keys(&self) -> bool {
+        let mut key = self.primary_key.iter().filter_map(|&number| self.column(number));
+        key.any(ColumnShape::is_citext)
+            && self.locale.as_ref().is_none_or(|it| it.has_ascii_cases || !it.has_known_cases)
+    }
+
     /// Why it cannot be followed, as far as its definition tells.
     pub fn obstacle(&self) -> Option<Error> {
         let mut keys = self.logged_keys.iter().flatten().chain(&self.primary_key);
@@ -482,6 +489,11 @@ impl ColumnShape {
     /// Whether Weir lacks its type, and keeps its values as text.
     pub fn becomes_text(&self) -> bool {
         self.enumeration.is_none() && self.extension.is_none() && self.builtin_type().is_none()
+    }
+
+    /// Whether it, or each of its elements, is a `citext`.
+    pub fn is_citext(&self) -> bool {
+        self.extension.as_ref().is_some_and(|(name, _)| name == "citext")
     }
 
     /// Whether its values may be rows.

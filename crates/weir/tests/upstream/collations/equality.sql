@@ -1,7 +1,8 @@
 -- None goes by the order or the cases of a collation, or computes with a type that Weir lacks.
 SELECT * FROM users ORDER BY id
 SELECT id FROM users WHERE name = 'Bob' OR nick <> 'a' AND code IN ('É', 'x') ORDER BY id
-SELECT id FROM users WHERE name = ANY (ARRAY['Bob']) AND tags && '{C}' AND data = '{"k": "C"}' AND mail = 'A1'
+SELECT id FROM users WHERE name = ANY (ARRAY['Bob']) AND tags && '{C}' AND data = '{"k": "C"}'
+SELECT id FROM users WHERE mail = 'A1'
 SELECT id FROM users WHERE (id, name) = (2, 'Bob') AND name IS DISTINCT FROM nick
 SELECT id FROM users WHERE name LIKE 'B%' OR name ~ '^c.*l$' OR name SIMILAR TO 'a%' ORDER BY id
 SELECT length(name), nullif(name, 'Bob'), regexp_replace(name, 'l', 'i', 'g') FROM users ORDER BY id

@@ -1,5 +1,7 @@
 //! Text under a collation that Weir lacks, and values of such a type, give the upstream's answer or `0A000`.
 
+mod citext;
+
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
@@ -193,10 +195,15 @@ fn what_goes_by_the_upstreams_collation_is_refused_until_it_says_collate_c() {
 }
 
 #[test]
-fn a_database_that_orders_by_code_point_is_refused_nothing() {
+fn a_database_that_orders_by_code_point_is_refused_nothing_but_citext_in_c() {
     for locale in ["LOCALE 'C'", "LOCALE 'C.UTF-8'"] {
         let mut pair = Pair::following_site(locale);
-        [ORDERING, CASES, EQUALITY].iter().for_each(|it| pair.assert_in_order(&queries(it, "")));
+        let all = [ORDERING, CASES, EQUALITY].into_iter().flat_map(|it| queries(it, ""));
+        let compares_citext = |sql: &String| sql.contains("mail =") || sql.contains("mail >");
+        let (refused, answered): (Vec<_>, Vec<_>) =
+            all.partition(|sql| locale == "LOCALE 'C'" && compares_citext(sql));
+        pair.assert_in_order(&answered);
+        pair.assert_refused(&refused, "lower(");
         assert_eq!(pair.here("SELECT lacking_collations FROM weir_subscriptions"), "{}");
     }
 }

@@ -1,0 +1,29 @@
+# A follower compared `citext` by other cases than its upstream
+
+**Status:** open under ICU and `PG_UNICODE_FAST`. Fixed for `C`, `POSIX` and the Turkic locales, and for keys everywhere.
+
+**Found by** a review of [the rule for collations](../collations-of-an-upstream.md).
+
+**How it showed.** Beside a database in `C`, `mail = 'éA'` found `Éa`. If both were primary keys at the upstream, the second row replaced the first.
+
+**Cause.** PostgreSQL lowers both values by its database's default collation. Weir's values compare, hash and make keys by Unicode's simple cases. The applier took the upstream's word that a new key was free.
+
+**Fix.** A statement that names a table from a database in `C`, `POSIX` or a Turkic locale may not compare `citext`, unless `C` has been asked for. A key over it holds up the cutover.
+Wherever the cases may differ, under ICU too, each new primary key is looked up, and a copy goes through the shards, which find duplicates. So such a pair stops its table.
+
+| Also argued | Why not |
+|---|---|
+| Hold such a column as text | It would lose its type for good, even for a user who has only ASCII, and casts to `citext` would still differ |
+| A second kind of value, with ASCII's cases | It would be exact for `C`, but needs a new format for keys and a rewrite of every such index |
+| Refuse under ICU too | Every lookup by e-mail address in an `en-US` database would fail, for the sake of two letters |
+
+**What is left.**
+
+- ICU and `PG_UNICODE_FAST` lower `İ` to two characters, and a `Σ` that ends a word to `ς`. Weir gives `i` and `σ`. Lithuanian has a few more such letters.
+- An upstream with an older Unicode lacks the newest capitals. Beside glibc 2.36, `upper` differs for `ƛ` and `ɤ`.
+- A locale is taken for Turkic by its name, which is that of `LC_COLLATE` if `LC_CTYPE` differs.
+- A table that 0.3 followed is refused nothing of this until its locale has been read, and a row that 0.3 replaced is missing until the table is copied again.
+
+**Test.** `crates/weir/tests/upstream/collations/citext.rs`.
+
+**Expected failure.** `tests/known-bugs/citext_differs_under_icu.py`.
