@@ -36,7 +36,9 @@ fn values_of_every_type_are_copied_and_followed() {
         pair.here(&format!("SELECT max(t), pg_typeof(min(w::text)) FROM {things}")),
         "high|text"
     );
-    pair.refused(&format!("SELECT min(w) FROM {things}"), "0A000");
+    let held = pair.weir.prepare(&format!("SELECT w FROM {things}")).unwrap();
+    assert_eq!(held.columns()[0].type_().name(), "text");
+    assert!(pair.refused(&format!("SELECT min(w) FROM {things}"), "0A000").contains("type point"));
     assert_eq!(pair.recopies(), 0);
 }
 
