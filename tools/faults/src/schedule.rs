@@ -60,16 +60,19 @@ pub enum Kind {
     NoWayIn,
     /// A node can make no connection, though others can connect to it
     NoWayOut,
+    /// Some or all workers are killed, and return at once on their folders at other addresses
+    Move,
 }
 
 impl Kind {
     fn needs_namespaces(self) -> bool {
-        (Kind::Isolate..=Kind::Lossy).contains(&self) || self >= Kind::NoWayIn
+        (Kind::Isolate..=Kind::Lossy).contains(&self)
+            || matches!(self, Kind::NoWayIn | Kind::NoWayOut)
     }
 
-    /// These are drawn only on request, so that a seed keeps the faults that it had before there were any.
+    /// These and moves are drawn only on request, so that a seed keeps the faults that it had before there were any.
     fn leaves_half_alive(self) -> bool {
-        self >= Kind::SlowDisk
+        (Kind::SlowDisk..=Kind::NoWayOut).contains(&self)
     }
 
     fn needs_whole_cluster(self) -> bool {
@@ -97,7 +100,9 @@ impl Schedule {
         let possible = |kind: &Kind| namespaces || !kind.needs_namespaces();
         ensure!(only.iter().all(possible), "partitions need root, iproute2 and nftables");
         let kinds = if only.is_empty() { Kind::value_variants() } else { only };
-        let is_wanted = |kind: &Kind| half_alive || !only.is_empty() || !kind.leaves_half_alive();
+        let is_wanted = |kind: &Kind| {
+            !only.is_empty() || *kind != Kind::Move && (half_alive || !kind.leaves_half_alive())
+        };
         Ok(Schedule {
             rng: StdRng::seed_from_u64(seed),
             kinds: kinds.iter().copied().filter(possible).filter(is_wanted).collect(),
@@ -198,6 +203,11 @@ impl Schedule {
                 let may_go = |id: &Id| matches!(id, Id::Worker(_)) && Some(*id) != spared;
                 Vec::from_iter(stage.nodes().into_iter().find(may_go))
             }
+            Kind::Move => {
+                let workers = candidates.iter().filter(|id| matches!(id, Id::Worker(_)));
+                let count = *[1, 2, usize::MAX].choose(&mut self.rng).expect("there is a choice");
+                workers.copied().take(count).collect()
+            }
             _ => vec![victim],
         };
         match kind {
@@ -211,6 +221,7 @@ impl Schedule {
             Kind::HungDisk => stage.harm_disk(victim, "hung")?,
             Kind::FullDisk => stage.harm_disk(victim, "full")?,
             Kind::NoWayIn | Kind::NoWayOut => stage.bar(victim, kind == Kind::NoWayIn)?,
+            Kind::Move => stage.relocate(&victims, self.rng.random())?,
             Kind::Pause => stage.pause(victim)?,
             Kind::Terminate => stage.terminate(victim)?,
             Kind::Isolate | Kind::OneWay | Kind::Split | Kind::Partial | Kind::Lossy => {

@@ -181,6 +181,16 @@ impl Stage {
         Ok(fs::rename(dir.with_extension("old"), dir)?)
     }
 
+    /// Kills workers, and starts them at once on new ports, or else `back` on their first ones.
+    pub fn relocate(&mut self, ids: &[Id], back: bool) -> Result<()> {
+        self.kill(ids)?;
+        ids.iter().try_for_each(|&id| {
+            let node = self.node_mut(id);
+            if back { node.relocate_back() } else { node.relocate() }?;
+            node.start()
+        })
+    }
+
     pub fn add_worker(&mut self) -> Result<()> {
         let index = self.cluster.workers.len();
         let sql = self.cluster.add_worker()?.sql();
