@@ -91,7 +91,7 @@ pub(crate) fn refusals(state: &ClusterState, reports: &Reports, now: Duration) -
         match rivals.find(runs).map(|rival| &rival.address) {
             Some(rival) if rival.id() == address.id() => Some(format!(
                 "worker {address} is not let in while worker {rival} runs, since their folders are \
-                 copies of one member: stop one of them, or start one with an empty folder"
+                 copies of one member: stop one of them, and keep both folders until the cluster is healthy"
             )),
             Some(_) => {
                 Some(format!("two workers give the address {address}: see their --advertise"))

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::{MaybeDone, maybe_done};
 use futures::{Stream, stream};
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use weir_format::{Version, Versioned};
 use weir_types::{decode, shared};
 
@@ -122,6 +122,7 @@ struct Shared {
     server: Arc<Server>,
     /// The uptime until which its epoch is known to be the latest.
     proved_until_micros: AtomicU64,
+    withholds_format: watch::Sender<bool>,
 }
 
 impl Endpoint {
@@ -129,7 +130,14 @@ impl Endpoint {
     pub async fn bind(host: Host, listen: &Address, advertise: Address) -> io::Result<Self> {
         let listener = host.listen(listen).await?;
         let endpoint = Self::new(host, advertise);
-        endpoint.serve(|NewestFormat| std::future::ready(Version::NEWEST.0));
+        let is_withheld = endpoint.0.withholds_format.subscribe();
+        endpoint.serve(move |NewestFormat| {
+            let mut is_withheld = is_withheld.clone();
+            async move {
+                let _ = is_withheld.wait_for(|is| !is).await;
+                Version::NEWEST.0
+            }
+        });
         tokio::spawn(endpoint.0.server.clone().listen(listener, endpoint.host().clone()));
         Ok(endpoint)
     }
@@ -141,7 +149,8 @@ impl Endpoint {
 
     fn new(host: Host, address: Address) -> Self {
         let server = Arc::new(Server::new(host.traffic().clone(), address));
-        Self(Arc::new(Shared { host, server, proved_until_micros: AtomicU64::new(0) }))
+        let (proved_until_micros, withholds_format) = Default::default();
+        Self(Arc::new(Shared { host, server, proved_until_micros, withholds_format }))
     }
 
     /// The address by which others know this node.
@@ -152,6 +161,11 @@ impl Endpoint {
     /// Gives a worker the [id](Address::id) that its folder has. Call it once, before anything is served under that.
     pub fn take_id(&self, id: &str) {
         self.0.server.identified.set(self.address().with_id(id)).expect("it has no id yet");
+    }
+
+    /// Sets whether [`NewestFormat`] waits for its answer, which keeps the cluster's format from being raised.
+    pub fn withhold_format(&self, is_withheld: bool) {
+        self.0.withholds_format.send_replace(is_withheld);
     }
 
     /// The machine that this endpoint is on.

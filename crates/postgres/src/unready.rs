@@ -35,6 +35,8 @@ async fn refuse(mut wire: Wire, mut tls: Option<Tls>) -> Result<()> {
         }
     }
     let error = Error::new(SqlState::CANNOT_CONNECT_NOW, "the database system is starting up");
-    wire.output.fatal(&error.with_hint("This worker is waiting to hear from a voter."));
+    wire.output.fatal(
+        &error.with_hint("This worker has an empty folder, and is waiting for the log's leader."),
+    );
     wire.flush().await
 }

@@ -36,9 +36,13 @@ impl Store {
         let held = BTreeSet::from_iter(records.holdings.keys().copied());
         let has_just_those = |worker: &_| placement.shards_of(*worker).eq(held.iter().copied());
         let owners = Vec::from_iter(placement.workers.keys().copied().filter(has_just_those));
-        // With no such member, the store has been run at two addresses already.
+        // A store that an earlier release has run at two addresses may have shards left over, or lack some.
         let is_owner = |worker| owners.is_empty() || owners.contains(&worker);
-        if placement.worker_at(location).is_some_and(is_owner) {
+        let has_all_of = |worker| {
+            let assigned = BTreeSet::from_iter(placement.shards_of(worker));
+            !assigned.is_empty() && assigned.is_subset(&held)
+        };
+        if placement.worker_at(location).is_some_and(|it| is_owner(it) || has_all_of(it)) {
             return Ok(Some(location.clone()));
         }
         let candidates = placement.workers.iter().filter(|(worker, _)| is_owner(**worker));
@@ -100,5 +104,11 @@ mod tests {
         for location in ["c:1", "d:1"] {
             assert!(address_at(&engine, location).unwrap_err().contains("(a:1 or b:1)"));
         }
+
+        // Its first flush records the id, although no entry has come.
+        let records = Store::open(engine.clone()).unwrap().records().cloned();
+        let mut writer = Writer::new(engine.clone(), Arc::default(), "a:1".into(), records);
+        assert!(writer.begin_flush().is_some());
+        assert_eq!(address_at(&engine, "d:1").unwrap(), "a:1@d:1");
     }
 }

@@ -97,6 +97,8 @@ impl Store {
         let schema_bytes = (memory.limit() / SCHEMAS_SHARE).max(MIN_SCHEMA_BYTES);
         tokio::spawn(size_cache(host.clone(), self.engine.clone(), memory.pool().clone()));
         let server = Arc::new(Server::new(host.clone(), history.clone(), threads, memory));
+        let lacks_id = self.records.as_ref().is_some_and(|it| it.worker.is_none());
+        endpoint.withhold_format(lacks_id);
         let writer = Writer::new(
             self.engine.clone(),
             history.clone(),
@@ -125,7 +127,7 @@ impl Store {
         serve(&endpoint, &server, &replica);
         repair::guard_loads(&replica);
         tokio::spawn(replica.clone().follow(follower));
-        tokio::spawn(replica.clone().keep_durable());
+        tokio::spawn(replica.clone().keep_durable(lacks_id));
         tokio::spawn(replica.clone().expire_history(schema_bytes));
         tokio::spawn(replica.clone().reclaim_disk());
         tokio::spawn(replica.clone().watch_space());
@@ -291,11 +293,11 @@ impl Replica {
         }
     }
 
-    /// Flushes at intervals, and at once when a shard has arrived.
-    async fn keep_durable(self: Arc<Self>) {
+    /// Flushes at intervals, and at once when a shard has arrived, or if an earlier release's store `lacks_id`.
+    async fn keep_durable(self: Arc<Self>, lacks_id: bool) {
         let durable: Gauge =
             self.host.metric("store_durable_position", "The last position flushed");
-        let mut due = self.next_flush();
+        let mut due = if lacks_id { Instant::now() } else { self.next_flush() };
         loop {
             sleep(UPKEEP_INTERVAL).await;
             // Writes go to memory, so a worker whose disk has hung looks well in every other way.
@@ -332,12 +334,13 @@ impl Replica {
         let _flushing = self.flushing.lock().await;
         let (position, engine) = (self.write(Writer::begin_flush).await?, self.engine.clone());
         let flushed = self.host.blocking(move || engine.flush()).await;
-        self.write(move |writer| {
+        let finish = move |writer: &mut Writer| {
             flushed.inspect_err(|error| writer.suffer(error, Condition::Stale)).ok()?;
             writer.finish_flush(position);
             Some(position)
-        })
-        .await
+        };
+        // Every flush has the store's id.
+        self.write(finish).await.inspect(|_| self.endpoint.withhold_format(false))
     }
 
     async fn tend_engine(self: Arc<Self>) {

@@ -102,7 +102,7 @@ struct Parts {
 
 impl Gateway {
     /// Starts a worker on what `engine` holds. It joins its cluster in the background. If the engine is empty, it
-    /// first waits for a voter to tell it its id.
+    /// first waits for the log's leader to tell it its id.
     pub async fn start(
         host: Host,
         endpoint: Endpoint,

@@ -42,7 +42,7 @@ pub const SET_ASIDE: &str = "set-aside";
 const RUN_AGAIN: &str = "WEIR_RUN_AGAIN";
 /// On Linux, the program that this process runs, even if it has been deleted.
 const OWN_PROGRAM: &str = "/proc/self/exe";
-/// Clients wait this long for a worker that has yet to hear from a voter, and are then told so.
+/// Clients wait this long for a worker that has yet to learn its id, and are then told so.
 const START_WAIT: Duration = Duration::from_secs(1);
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 
@@ -156,6 +156,8 @@ impl Node {
         let endpoint = Endpoint::bind(host.clone(), &self.listen, address)
             .await
             .with_context(|| format!("cannot bind --listen {}", self.listen))?;
+        // Workers may move once the format is raised, so a worker's store must have saved its id first.
+        endpoint.withhold_format(!self.voters.all()?.contains(endpoint.address()));
         let http = TcpListener::bind(self.http.as_str())
             .await
             .with_context(|| format!("cannot bind --http {}", self.http))?;

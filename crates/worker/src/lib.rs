@@ -26,7 +26,7 @@ pub use weir_txn::sessions::{DRAIN_GRACE, DRAIN_SETTLING};
 pub use weir_views::Keeping;
 
 /// Starts a worker on what `engine` holds. It joins its cluster in the background. If the engine is empty, it first
-/// waits for a voter to tell it its id.
+/// waits for the log's leader to tell it its id.
 pub async fn start(
     host: Host,
     endpoint: Endpoint,

@@ -49,7 +49,19 @@ const SUBMIT_DELAY: Duration = Duration::from_millis(1);
 const SPARE_SUBMITS: usize = 24;
 
 impl Shared {
+    fn warn_of_early_move(&self) {
+        let (address, head) = (self.endpoint.address(), self.window.head());
+        if address.has_moved()
+            && head.state.placement.is_placed()
+            && !head.state.lets_workers_move()
+        {
+            let first = address.id();
+            tracing::warn!("this worker takes no part until the format is 4, except at {first}");
+        }
+    }
+
     pub(super) async fn confirm_periodically(self: Arc<Self>) {
+        self.warn_of_early_move();
         let mut slack = MIN_SLACK;
         loop {
             let peer = self.route.lock().choose(&self.window.head().state);

@@ -142,6 +142,12 @@ impl Heads {
         self.latest.values().filter(|(head, _)| head.shards > 0).count() * 2 > self.latest.len()
     }
 
+    /// Whether every running worker has had time to speak, and none has had shards.
+    pub fn show_no_cluster(&mut self, now: Instant) -> bool {
+        self.forget_silent(now);
+        !self.has_just_started(now) && self.latest.values().all(|(head, _)| head.shards == 0)
+    }
+
     /// What a voter with no log waits for, if the workers [show a cluster](Self::show_a_cluster).
     pub fn obstacle_to_revival(&mut self, now: Instant) -> Option<String> {
         self.show_a_cluster(now).then(|| match (&self.shortfall, &self.silent_members) {

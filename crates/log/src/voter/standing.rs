@@ -4,14 +4,15 @@ use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
-use weir_cluster::{Placement, Roster, Status};
+use tokio::time::{Instant, timeout};
+use weir_cluster::{Roster, Status};
 use weir_net::{Address, Request};
 use weir_types::Position;
 
 use super::Shared;
 use super::types::{Checkpoint, LogId, Vote};
-use crate::enrolment::Enrol;
+use crate::enrolment::{Enrol, Enrolment};
+use crate::protocol::HOLD;
 use crate::reach::{Unreached, unreached};
 
 /// A failure to relay counts for this long. Workers try each voter in turn, well within it.
@@ -97,9 +98,7 @@ impl Shared {
     pub(super) fn serve_standing(self: &Arc<Self>) {
         self.serve(|voter, Inquire| async move { voter.standing() });
         self.serve(|voter, Inspect| async move { voter.leadership()?.status() });
-        self.serve(|voter, request: Enrol| async move {
-            Some(request.answer(voter.newest_placement().await?, voter.host.random()))
-        });
+        self.serve(|voter, request: Enrol| async move { voter.enrol(request).await });
         self.serve(|voter, Unreached| async move {
             unreached(&voter.endpoint, voter.standing().voters.seats()).await
         });
@@ -121,13 +120,24 @@ impl Shared {
         });
     }
 
-    /// The placement as far as this voter knows, unless it cannot read its log.
-    async fn newest_placement(&self) -> Option<Arc<Placement>> {
-        let is_blank = self.storage.contents().base.is_none();
-        match self.member.get() {
-            Some(member) => Some(member.ledger.applied().state.placement.clone()),
-            None if is_blank => Some(Arc::default()),
-            None => Some(self.end_of_log().await?.state.placement.clone()),
+    async fn enrol(&self, request: Enrol) -> Enrolment {
+        match timeout(HOLD, self.find_leader()).await {
+            Ok(Ok(leadership)) => {
+                let applied = leadership.member.ledger.applied();
+                let placement = &applied.state.placement;
+                let address = placement.address_for_empty_folder(&request.0, self.host.random());
+                // Until then it may not have applied all that earlier leaders committed.
+                let has_begun = applied.id.leader_id == leadership.id;
+                if has_begun { Enrolment::At(address) } else { Enrolment::NoLeader }
+            }
+            Ok(Err(leader)) => {
+                self.call_leader(&leader, request, 4 * HOLD).await.unwrap_or(Enrolment::NoLeader)
+            }
+            Err(_) => {
+                let is_blank = self.storage.contents().base.is_none();
+                let is_new = is_blank && self.heads.lock().show_no_cluster(Instant::now());
+                if is_new { Enrolment::NoCluster } else { Enrolment::NoLeader }
+            }
         }
     }
 

@@ -268,7 +268,8 @@ impl Writer {
 
     /// Records the present position for a flush to make durable, unless there is no need.
     pub fn begin_flush(&mut self) -> Option<Position> {
-        let needed = self.durable < self.position || self.holdings.has_unsaved();
+        let lacks_id = self.written.as_ref().is_some_and(|it| it.worker.is_none());
+        let needed = self.durable < self.position || self.holdings.has_unsaved() || lacks_id;
         let mut batch = Batch::default();
         Records::note(self.intake.cursors(), &mut batch);
         (needed && !self.is_provisional() && self.commit(batch)).then(|| {

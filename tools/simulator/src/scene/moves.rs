@@ -69,7 +69,7 @@ pub fn swaps(world: &mut World) -> Result<String> {
     execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1h'")?;
     world.run_for(FLUSHING);
     let [a, b, c, d] = [0, 1, 2, 3].map(Name::Worker);
-    let before = shards(world);
+    let (before, old_voters) = (shards(world), back_up(world, world.voters()));
     [a, b].into_iter().for_each(|name| world.node(name).kill());
     world.swap_locations(a, b);
     [a, b].into_iter().for_each(|name| world.start(name));
@@ -80,6 +80,16 @@ pub fn swaps(world: &mut World) -> Result<String> {
     restore(world, vec![(a, Disk::empty(a, 0))]);
     check_rows(world)?;
     ensure!(shards(world) == before, "the empty folder is a new member");
+
+    // So it does if the voters' logs are from before the swap, or empty.
+    let empty = Vec::from_iter(world.voters().into_iter().map(|it| (it, Disk::empty(it, 0))));
+    for mut disks in [old_voters, empty] {
+        world.run_for(FLUSHING);
+        disks.push((a, Disk::empty(a, 0)));
+        restore(world, disks);
+        check_rows(world)?;
+        ensure!(shards(world) == before, "the empty folder went by an old log");
+    }
 
     // One at an address that a member has left is a new member.
     world.node(c).kill();
