@@ -187,6 +187,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [huge-pages](huge-pages.md): a node takes them only while it has room to spare.
 - [a-core-for-each-thread](a-core-for-each-thread.md): workers that know nothing of each other share out a machine's cores.
 - [guided-builds](guided-builds.md): how a profile reaches the compiler, and the tests.
+- [builds-and-gates-for-parallel-work](builds-and-gates-for-parallel-work.md): the plain profile, shared sites and builds, and a gate for each area.
 - [a-slow-worker](a-slow-worker.md): passing over a peer that is far slower than the rest. **Partly superseded:** it now applies only to lookups in the store.
 - [faults-on-200-workers](faults-on-200-workers.md): two faults of the driver, and too few cores.
 - [noticing-a-cut-off-worker](noticing-a-cut-off-worker.md): each worker probes the next in a ring. **Partly superseded:** such a worker is now marked down, unless half of the workers say the same.
