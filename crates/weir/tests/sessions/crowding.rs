@@ -57,6 +57,19 @@ fn hoard(cluster: &Cluster) -> Client {
     hoarder
 }
 
+/// Gives the memory back once a query has taken the advisory lock 2.
+fn end_hoarding_after_the_first_run(mut hoarder: Client, watcher: &mut Client) {
+    wait_for("its first run", || {
+        let locks = watcher.ask("SELECT FROM pg_locks WHERE objid = 2");
+        anyhow::ensure!(locks.contains("SELECT 1"), "{locks}");
+        Ok(())
+    })
+    .unwrap();
+    // This only gives it the chance to be refused.
+    thread::sleep(std::time::Duration::from_millis(500));
+    hoarder.must("ROLLBACK");
+}
+
 #[test]
 fn a_query_that_waits_for_its_memory_calls_each_advisory_lock_once() {
     let (cluster, mut client) = small_worker();
@@ -69,17 +82,9 @@ fn a_query_that_waits_for_its_memory_calls_each_advisory_lock_once() {
     ];
     for calls in calls {
         client.must("SELECT pg_advisory_unlock_all(), pg_advisory_lock(1), pg_advisory_lock(1)");
-        let mut hoarder = hoard(&cluster);
+        let hoarder = hoard(&cluster);
         client.send(&[query(&format!("{work} {calls}"))]);
-        wait_for("its first run", || {
-            let locks = watcher.ask("SELECT FROM pg_locks WHERE objid = 2");
-            anyhow::ensure!(locks.contains("SELECT 1"), "{locks}");
-            Ok(())
-        })
-        .unwrap();
-        // This only gives it the chance to be refused.
-        thread::sleep(std::time::Duration::from_millis(500));
-        hoarder.must("ROLLBACK");
+        end_hoarding_after_the_first_run(hoarder, &mut watcher);
         assert!(client.receive(1).ends_with("(3000); SELECT 1; ready I"));
         let held = client.ask("SELECT pg_advisory_unlock(n) FROM unnest('{1,1,2,2}'::int[]) n");
         assert!(held.contains("(t); (f); (t); (f)"), "{calls}: {held}");
@@ -91,22 +96,14 @@ fn a_query_that_waits_for_its_memory_keeps_no_lock_that_it_does_not_report() {
     let (cluster, mut client) = small_worker();
     let mut watcher = Client::connect(cluster.workers[0].sql());
     client.must("CREATE SEQUENCE runs");
-    let mut hoarder = hoard(&cluster);
+    let hoarder = hoard(&cluster);
     // Only its first run takes the lock.
     client.send(&[query(
         "SELECT max(got), max(work) FROM (
             SELECT CASE WHEN nextval('runs') = 1 THEN pg_try_advisory_lock(2)::int END AS got, 0 AS work
             UNION ALL SELECT NULL, count(DISTINCT repeat('x', 1000) || n) FROM generate_series(1, 3000) n) parts",
     )]);
-    wait_for("its first run", || {
-        let locks = watcher.ask("SELECT FROM pg_locks WHERE objid = 2");
-        anyhow::ensure!(locks.contains("SELECT 1"), "{locks}");
-        Ok(())
-    })
-    .unwrap();
-    // This only gives it the chance to be refused.
-    thread::sleep(std::time::Duration::from_millis(500));
-    hoarder.must("ROLLBACK");
+    end_hoarding_after_the_first_run(hoarder, &mut watcher);
     let reply = client.receive(1);
     assert!(reply.contains("ERROR 53200") || reply.contains("(1, 3000)"), "{reply}");
 }
