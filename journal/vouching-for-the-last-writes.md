@@ -22,7 +22,10 @@ The record counts only in the folder that wrote it, by [its time of creation](te
 A worker that stops cleanly, starts with no log, and then crashes has lost nothing, but cannot show it. The voters wait, which is safe.
 
 **What is left.** A worker that stops cleanly just before the last writes, when no other worker has flushed since, looks like one that saw the end. The log goes on without those writes, with the warning.
-An entry can also be acknowledged a moment before any worker has received it. If most voters' disks are lost in that moment, so is the write.
+
+**A verdict can outrun its entry.** We first took that for a moment too short to matter. An independent test emptied a lone voter beside eight writers of 1 MB rows, and on the second try 2 of 74 acknowledged rows were gone, with every worker vouching.
+To acknowledge a write only once its gateway has the entry would prevent the loss, but every commit would wait for the stream. So the contact also has the last position that the worker has acknowledged, and a log that ends before it waits to be forced.
+That holds on snapshots too. The position is kept with its epoch, so a loss that has been accepted is not found again. A gateway that has crashed cannot tell, and gets the warning at most.
 
 **Where the warning is kept.** In the log it would need a new format, and the voters decide before there is a leader. So each voter that has gone on in doubt keeps a file, and `weir status` asks every voter.
 `weir force-recovery` removes it: the same command accepts the loss, before or after.

@@ -3,7 +3,7 @@
 use weir_cluster::{Status, WorkerStatus};
 use weir_net::Address;
 
-use crate::voter::last_writes::LAST_WRITES;
+use crate::voter::last_writes::{LAST_WRITES, UNRECEIVED_WRITE};
 use crate::voter::{
     LATER_WORKERS, LOG_IS_GONE, LOG_IS_SHORT, NEEDS_WORKERS, TWO_HISTORIES, UNEVEN_WORKERS,
 };
@@ -16,7 +16,7 @@ pub(crate) const STRANGERS: &str =
     "the voters have a new cluster, and are turning away nodes of another";
 
 /// What a recovering voter may wait for, each with its remedy. Only the first that applies is given.
-const REMEDIES: [(&str, &str); 7] = [
+const REMEDIES: [(&str, &str); 8] = [
     (
         TWO_HISTORIES,
         "The nodes have two histories. Move aside the folders of those whose history has ended, \
@@ -44,6 +44,12 @@ const REMEDIES: [(&str, &str); 7] = [
         "Stop the voters, and start them on the folders that they last ran with: check that their \
          volumes are mounted. Only if those are lost, run `weir force-recovery` on the voters, which \
          gives up the writes that no worker had saved: read docs/failures.md first.",
+    ),
+    (
+        UNRECEIVED_WRITE,
+        "Stop the voters, and start them on the folders that they last ran with. Only if those are \
+         lost, run `weir force-recovery` on the voters, which gives up the writes that no worker has \
+         received: read docs/failures.md first.",
     ),
     (
         LOG_IS_SHORT,

@@ -50,6 +50,20 @@ impl Request for AskProvenance {
     type Reply = Provenance;
 }
 
+/// A position that was committed in this epoch, or a later one. A verdict does not name the entry's term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub epoch: u64,
+    pub position: Position,
+}
+
+impl Commit {
+    /// Whether a log that ends at `end` lacks it. What an earlier epoch lost has been given up already.
+    pub fn is_beyond(self, end: Stamp) -> bool {
+        self > Self { epoch: end.term.epoch(), position: end.position }
+    }
+}
+
 /// How far a worker has followed the log. Only one that has forgotten no entry since it last caught up can tell.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LastContact {
@@ -57,19 +71,24 @@ pub(crate) struct LastContact {
     pub head: Stamp,
     /// The log's clock when it was last known to have caught up.
     pub time: i64,
+    /// The last commit that it has acknowledged to a client. A verdict can arrive before its entry.
+    pub acknowledged: Commit,
 }
 
 impl LastContact {
     fn to_text(self) -> String {
         let Stamp { term, position } = self.head;
-        format!("{} {} {} {}", term.number, term.seat, position.0, self.time)
+        let Commit { epoch, position: last } = self.acknowledged;
+        format!("{} {} {} {epoch} {} {}", term.number, term.seat, position.0, last.0, self.time)
     }
 
     fn from_text(text: &str) -> Option<Self> {
         let mut words = text.split(' ');
         let mut next = || words.next()?.parse().ok();
         let (term, position) = (Term { number: next()?, seat: next()? }, Position(next()?));
-        Some(Self { head: Stamp { term, position }, time: words.next()?.parse().ok()? })
+        let acknowledged = Commit { epoch: next()?, position: Position(next()?) };
+        let time = words.next()?.parse().ok()?;
+        Some(Self { head: Stamp { term, position }, time, acknowledged })
     }
 }
 
@@ -164,7 +183,9 @@ impl FolderMark {
         let time = if has_caught_up { Some(head.entry.time) } else { contact.map(|it| it.time) };
         // A store may have gone back while its node was stopped.
         let head = head.stamp().max(contact.map(|it| it.head).unwrap_or_default());
-        *contact = time.map(|time| LastContact { head, time });
+        let earlier = contact.map(|it| it.acknowledged).unwrap_or_default();
+        let acknowledged = stream.last_verdict().max(earlier);
+        *contact = time.map(|time| LastContact { head, time, acknowledged });
         has_caught_up
     }
 
@@ -246,6 +267,17 @@ mod tests {
         assert_eq!(restored, Provenance { is_original: false, joins: 1 });
     }
 
+    #[test]
+    fn a_commit_of_an_earlier_epoch_is_not_missed_again() {
+        let first = Term::default().in_new_epoch(1_800_000_000_000_000, 0);
+        let later = first.in_new_epoch(1_800_000_100_000_000, 0);
+        let commit = Commit { epoch: first.epoch(), position: Position(90) };
+        let ends = [(first, 89), (first, 90), (later, 89)];
+        let is_lost =
+            ends.map(|(term, at)| commit.is_beyond(Stamp { term, position: Position(at) }));
+        assert_eq!(is_lost, [true, false, false]);
+    }
+
     #[tokio::test]
     async fn a_mark_that_has_outlived_its_data_vouches_for_no_later_data() {
         let folder = tempfile::tempdir().unwrap();
@@ -261,7 +293,8 @@ mod tests {
         let [folder, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let (folder, copy, host) = (folder.path(), copy.path(), Host::real());
         let head = Stamp { term: Term { number: 7, seat: 2 }, position: Position(90) };
-        let contact = LastContact { head, time: 1_800_000_000_000_000 };
+        let acknowledged = Commit { epoch: 3, position: Position(91) };
+        let contact = LastContact { head, time: 1_800_000_000_000_000, acknowledged };
         let mark = FolderMark::open(folder, false).unwrap();
         mark.renew(&host, 1).await;
         mark.write(&host, CLEAN_STOP, contact.to_text()).await.unwrap();

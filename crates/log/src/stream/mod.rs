@@ -41,6 +41,7 @@ pub use window::{Follower, Gap, Step};
 use crate::LogCopy;
 use crate::clock::MAX_LEAD_MICROS;
 use crate::fan_out::FanOut;
+use crate::folder_mark::Commit;
 use crate::freshness::{Proofs, SPREAD};
 use crate::pace::Meter;
 use crate::protocol::{Beat, Confirm, Confirmed, Fetch, Fetched, Parting, Refusal, Submit, Ticket};
@@ -112,6 +113,8 @@ struct Shared {
     latest_time: AtomicI64,
     /// The position of its first proof. A head that has reached this covers all that its earlier lives knew.
     first_proof: Mutex<Option<Position>>,
+    /// The latest commit that the leader has confirmed to this worker.
+    last_verdict: Mutex<Commit>,
     /// Set for good once it is known to have entries that the log has lost.
     parting: watch::Sender<Option<Parting>>,
     route: Mutex<Route>,
@@ -186,6 +189,7 @@ impl Stream {
             rolls: Proofs::new(host.clone()),
             latest_time: AtomicI64::new(i64::MIN),
             first_proof: Mutex::default(),
+            last_verdict: Mutex::default(),
             parting: watch::Sender::new(None),
             route,
             parent: watch::Sender::new(None),

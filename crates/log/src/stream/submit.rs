@@ -13,6 +13,7 @@ use super::{
     TYPICAL_ROW_BYTES,
 };
 use crate::encoded::process;
+use crate::folder_mark::Commit;
 use crate::protocol::{Envelope, Refusal, Ticket, Verdict};
 use crate::size::CommitRequestSize;
 
@@ -66,13 +67,26 @@ impl Stream {
             Some(()) = async { Box::pin(shared.overtaken(id, base?, head.position)).await } => {
                 Err(Refusal::overtaken())
             }
-            verdict = shared.insist(envelope, &lifetime, stop) => verdict,
+            verdict = shared.insist(envelope, &lifetime, stop) => {
+                verdict.inspect(|&position| shared.note_verdict(position))
+            }
             () = shared.out_of_touch(&lifetime) => Err(Refusal::Unknown),
         }
+    }
+
+    /// The latest commit that it has been told of. Its head may have yet to get there.
+    pub(crate) fn last_verdict(&self) -> Commit {
+        *self.0.last_verdict.lock()
     }
 }
 
 impl Shared {
+    fn note_verdict(&self, position: Position) {
+        let commit = Commit { epoch: self.epoch(), position };
+        let last = &mut *self.last_verdict.lock();
+        *last = commit.max(*last);
+    }
+
     async fn insist(
         &self,
         mut envelope: Envelope,

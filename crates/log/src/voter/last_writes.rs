@@ -7,6 +7,9 @@
 //! - If all the members do, no entry that a worker has received is missing.
 //! - If only some do, those may have missed the last entries. The log goes on, and `weir status` warns until an operator accepts that.
 //! - If none does, it waits to be forced. So it does if the log is known to have gone on after they all lost contact.
+//!
+//! A verdict can also outrun its entry, so a write may be acknowledged before any worker has it. Its gateway then knows
+//! that a log which ends earlier has lost it, whatever the voters' folders seem to be. Such a log waits to be forced too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +29,9 @@ const OUTLIVED_MICROS: i64 = 3_000_000;
 
 pub const LAST_WRITES: &str = "the last writes may be on no folder: most voters' are empty or copies, \
     and no worker has kept running or stopped cleanly since the log's last entries";
+
+pub const UNRECEIVED_WRITE: &str =
+    "its log lacks an acknowledged write that no worker has received";
 
 /// Asks a voter for the time after which it may have lost writes, if no operator has accepted that.
 #[derive(Serialize, Deserialize)]
@@ -52,13 +58,24 @@ impl Shared {
 
     /// Checks that the log may go on from `start`, whose members have spoken, and records it if writes may be lost.
     pub(super) async fn vouch_for_last_writes(&self, start: &Checkpoint) -> Result<(), String> {
-        if self.heads.lock().is_forced || self.has_sound_folders().await {
+        if self.heads.lock().is_forced {
             return Ok(());
         }
         let members = self.heads.lock().whereabouts(&start.state.placement);
-        let members = members.iter().filter(|_| start.state.placement.is_placed());
-        let contacts = join_all(members.map(|worker| self.last_contact_of(worker))).await;
+        let members = Vec::from_iter(members.iter().filter(|_| start.state.placement.is_placed()));
+        let contacts = join_all(members.iter().map(|worker| self.last_contact_of(worker))).await;
         let contacts = contacts.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let acknowledged = members.iter().zip(&contacts);
+        let last =
+            acknowledged.filter_map(|(worker, it)| Some(((*it)?.acknowledged, worker))).max();
+        if let Some((commit, worker)) = last.filter(|(it, _)| it.is_beyond(stamp(start.id))) {
+            self.heads.lock().is_stuck = true;
+            let position = commit.position;
+            return Err(format!("{UNRECEIVED_WRITE} (position {position}, through {worker})"));
+        }
+        if self.has_sound_folders().await {
+            return Ok(());
+        }
         match judge(stamp(start.id), start.time, &contacts) {
             Vouching::All => Ok(()),
             Vouching::Some => {
@@ -110,8 +127,10 @@ fn judge(start: Stamp, time: i64, contacts: &[Option<LastContact>]) -> Vouching 
 #[test]
 fn a_worker_vouches_only_for_entries_that_are_kept_and_that_did_not_outlive_it() {
     let at = |position| Stamp { position: weir_types::Position(position), ..Stamp::default() };
-    let contact =
-        |position| Some(LastContact { head: at(position), time: position as i64 * 100_000 });
+    let contact = |position| {
+        let time = position as i64 * 100_000;
+        Some(LastContact { head: at(position), time, acknowledged: Default::default() })
+    };
     let vouching = |contacts: &[_]| judge(at(100), 10_000_000, contacts);
     assert_eq!(vouching(&[contact(100), contact(20)]), Vouching::All);
     assert_eq!(vouching(&[contact(99), None]), Vouching::Some);

@@ -9,11 +9,15 @@ use crate::rollback::force;
 const WORKERS: [&str; 3] = ["w0", "w1", "w2"];
 
 fn expect_waiting(cluster: &mut Cluster) {
+    expect_obstacle(cluster, "the last writes may be on no folder");
+}
+
+fn expect_obstacle(cluster: &mut Cluster, obstacle: &str) {
     cluster.mend();
     cluster.run_for(40 * SECOND);
     let status = cluster.status();
     assert!(status.leader.is_none(), "{status:?}");
-    assert!(status.problems.concat().contains("the last writes may be on no folder"), "{status:?}");
+    assert!(status.problems.concat().contains(obstacle), "{status:?}");
     assert!(status.advice.concat().contains("run `weir force-recovery`"), "{status:?}");
 }
 
@@ -118,6 +122,36 @@ fn if_only_some_workers_vouch_the_status_warns_until_an_operator_accepts_that() 
         cluster.converge();
         force_all(&mut cluster);
         cluster.voters().iter().for_each(|voter| cluster.crash(voter));
+        assert_eq!(warnings(&mut cluster), [""; 0]);
+    }
+}
+
+/// Has writes acknowledged that no worker receives. Gives the voters' own disks, in place of which they get empty ones or snapshots.
+fn lose_unreceived_writes(cluster: &mut Cluster, are_snapshots: bool) -> Vec<SimulatedDisk> {
+    let disks = Vec::from_iter(cluster.voters().iter().map(|it| cluster.disk(it)));
+    let snapshots = Vec::from_iter(disks.iter().map(SimulatedDisk::copy));
+    cluster.record().are_halted = true;
+    cluster.run_for(SECOND / 2);
+    cluster.voters().iter().for_each(|voter| cluster.crash(voter));
+    cluster.record().are_halted = false;
+    let own = Vec::from_iter(disks.iter().map(SimulatedDisk::copy));
+    for (disk, snapshot) in disks.iter().zip(&snapshots) {
+        if are_snapshots { disk.restore(snapshot) } else { disk.wipe() }
+    }
+    own
+}
+
+#[test]
+fn voters_wait_if_a_worker_has_acknowledged_a_write_that_none_has_received() {
+    for (voters, are_snapshots, is_stopped) in
+        [(1, false, false), (3, true, false), (3, false, true)]
+    {
+        let mut cluster = Cluster::running(47, voters, 3);
+        let own = lose_unreceived_writes(&mut cluster, are_snapshots);
+        WORKERS.iter().filter(|_| is_stopped).for_each(|worker| cluster.stop_worker(worker));
+        expect_obstacle(&mut cluster, "an acknowledged write that no worker has received");
+        cluster.nodes().iter().for_each(|node| cluster.crash(node));
+        cluster.voters().iter().zip(&own).for_each(|(it, own)| cluster.disk(it).restore(own));
         assert_eq!(warnings(&mut cluster), [""; 0]);
     }
 }

@@ -25,6 +25,8 @@ pub struct Record {
     pub marks: BTreeMap<String, MarkFiles>,
     /// A worker that has been told to stop, until it has.
     pub stopping: Option<String>,
+    /// While this is set, the workers' streams are halted. They still get verdicts.
+    pub are_halted: bool,
     pub writers: BTreeSet<String>,
     /// A worker whose troubles are not counted.
     pub excused: Option<String>,

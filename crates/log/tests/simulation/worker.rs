@@ -77,6 +77,9 @@ impl Worker {
 
     async fn stop_when_told(&self, mark: FolderMark, files: MarkFiles) {
         while self.record.borrow().stopping.as_ref() != Some(&self.name) {
+            if self.record.borrow().are_halted {
+                self.stream.halt();
+            }
             sleep(Duration::from_millis(20)).await;
         }
         mark.stop(&self.host, &self.stream, async { self.save(&self.stream.head()) }).await;
