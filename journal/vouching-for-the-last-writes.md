@@ -27,6 +27,8 @@ A worker that stops cleanly, starts with no log, and then crashes has lost nothi
 To acknowledge a write only once its gateway has the entry would prevent the loss, but every commit would wait for the stream. So the contact also has the last position that the worker has acknowledged, and a log that ends before it waits to be forced.
 That holds on snapshots too. The position is kept with its epoch, so a loss that has been accepted is not found again. A gateway that has crashed cannot tell, and gets the warning at most.
 
+**A store that is set aside takes the copy of the log along.** At first the copy stayed, and was removed as one of another history. Four stores that had been saved a second apart could then never be put back, since no position had every shard.
+
 **Where the warning is kept.** In the log it would need a new format, and the voters decide before there is a leader. So each voter that has gone on in doubt keeps a file, and `weir status` asks every voter.
 `weir force-recovery` removes it: the same command accepts the loss, before or after.
 

@@ -35,7 +35,7 @@ const SAVE_WAIT: Duration = Duration::from_millis(2500);
 pub const DEFAULT_ZONE: &str = "default";
 pub const LOG_FOLDER: &str = "log";
 pub const STORE_FOLDER: &str = "store";
-const LOG_COPY_FOLDER: &str = "log-copy";
+pub const LOG_COPY_FOLDER: &str = "log-copy";
 /// A file that has the next start set the store aside, under the name that it holds.
 pub const SET_ASIDE: &str = "set-aside";
 /// Set in the environment of a worker that has run itself again.

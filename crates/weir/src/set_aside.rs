@@ -2,6 +2,8 @@
 //!
 //! Such a store may have the only copy of acknowledged writes. So it is flushed and renamed, never deleted, and
 //! `weir status` warns of it until an operator has moved it out of the worker's folder.
+//!
+//! The worker's copy of the log goes with it, and comes back with it. Stores that were saved at different positions are of no use without one.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -13,7 +15,7 @@ use weir_types::Position;
 use weir_worker::Worker;
 
 use crate::folder::Folder;
-use crate::node::{SET_ASIDE, STORE_FOLDER};
+use crate::node::{LOG_COPY_FOLDER, SET_ASIDE, STORE_FOLDER};
 
 const PREFIX: &str = "parted-at-";
 const COUNT_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,16 +30,37 @@ pub async fn prepare(folder: &Folder, worker: &Worker, head: Position) -> anyhow
     Ok(())
 }
 
-/// Renames the store, if the last life has [prepared](prepare) that.
+/// Renames the store, if the last life has [prepared](prepare) that. Or takes up one that an operator has put back.
 pub fn carry_out(folder: &Folder) -> io::Result<()> {
-    let Ok(name) = fs::read_to_string(folder.join(SET_ASIDE)) else { return Ok(()) };
-    let (store, aside) = (folder.join(STORE_FOLDER), folder.join(&name));
+    let store = folder.join(STORE_FOLDER);
+    let (copy, packed) = (folder.join(LOG_COPY_FOLDER), store.join(LOG_COPY_FOLDER));
+    let Ok(name) = fs::read_to_string(folder.join(SET_ASIDE)) else {
+        return move_copy(&packed, &copy);
+    };
+    let aside = folder.join(&name);
     // The last start may have got this far.
     if store.exists() && !aside.exists() {
+        // This fails if the store is a link to another volume.
+        if let Err(error) = move_copy(&copy, &packed) {
+            tracing::warn!(%error, "cannot set the copy of the log aside with the store");
+        }
         fs::rename(store, aside)?;
         fs::File::open(folder.join("."))?.sync_all()?;
     }
     fs::remove_file(folder.join(SET_ASIDE))
+}
+
+/// Moves a copy of the log, if there is one, in place of any other.
+fn move_copy(from: &Path, to: &Path) -> io::Result<()> {
+    if !from.exists() {
+        return Ok(());
+    }
+    if to.exists() {
+        fs::remove_dir_all(to)?;
+    }
+    fs::rename(from, to)?;
+    let mut parents = [to, from].into_iter().filter_map(Path::parent);
+    parents.try_for_each(|parent| fs::File::open(parent)?.sync_all())
 }
 
 /// Tells the leader how many such stores `directory` has, from now until it has none.
