@@ -240,9 +240,18 @@ pub fn staged_rows_outlast_the_log(world: &mut World) -> Result<String> {
     world.run_for(FLUSHING);
     let old = back_up(world, world.voters());
     stage(world, 3)?;
-    let crashed = back_up(world, (0..3).map(Name::Worker).collect());
+    let [first, crashed] = [(); 2].map(|()| back_up(world, (0..3).map(Name::Worker).collect()));
     insert(world, 2)?;
     world.run_for(500);
+    // The voters could take the entry from the last worker themselves, so at first there are none.
+    world.voters().into_iter().for_each(|voter| world.node(voter).kill());
+    restore(world, first);
+    world.until(100, |world| {
+        let head = |name| Some(world.nodes[&name].worker()?.stream().head().position);
+        let heads = Vec::from_iter(world.workers().into_iter().map(head));
+        ensure!(heads.iter().all(|it| *it == heads[3]), "some stop before the load: {heads:?}");
+        Ok(())
+    })?;
     restore(world, old.into_iter().chain(crashed).collect());
     await_health(world)?;
     (0..4).try_for_each(|worker| execute(world, worker, &has_only(&[1, 2, 3])))?;
