@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use weir_cluster::{Placement, SHORT_ROLL_LIFETIME};
-use weir_net::{Address, CallError};
+use weir_net::Address;
 
 use super::Shared;
 use crate::folder_mark::{AskProvenance, Provenance};
@@ -47,11 +47,8 @@ impl Shared {
     }
 
     async fn provenance_of(&self, worker: &Address) -> Result<Provenance, String> {
-        match self.endpoint.call(worker, AskProvenance, ASK_TIMEOUT).await {
-            // A worker of release 0.2 has no mark.
-            Err(CallError::Refused(_)) => Ok(Provenance { is_original: true, joins: 0 }),
-            reply => reply.map_err(|error| format!("{LATER_WORKERS} (worker {worker}: {error})")),
-        }
+        let reply = self.endpoint.call(worker, AskProvenance, ASK_TIMEOUT).await;
+        reply.map_err(|error| format!("{LATER_WORKERS} (worker {worker}: {error})"))
     }
 }
 
