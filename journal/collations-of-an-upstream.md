@@ -48,4 +48,4 @@ A backup of 0.3 has no trace of its subscription, so its tables restore unmarked
 
 **Cost.** An application that orders such text is refused from the raise until `ALTER SUBSCRIPTION`, which needs that format too. A materialized view that was refused meanwhile has lost its indexes, and builds them again.
 
-`citext` goes by the cases of the default collation, whatever its own. It is [refused where everyday letters differ](bugs/new-citext-goes-by-other-cases.md), and is still wrong for two letters under ICU.
+`citext` goes by the cases of the default collation, whatever its own. It is [refused where any letters differ](bugs/new-citext-goes-by-other-cases.md).

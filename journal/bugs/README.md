@@ -591,7 +591,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [replica-identity-is-not-given-back](new-replica-identity-is-not-given-back.md): The upstream refused updates for good once an identity index had been renamed
 - [restart-waits-for-a-dead-worker](new-restart-waits-for-a-dead-worker.md): A restart of most voters waits for a worker that is down
 - [K25](K25-forced-log-refuses-migrations.md): A log that is forced past most workers refuses migrations for up to an hour
-- [citext-goes-by-other-cases](new-citext-goes-by-other-cases.md) (**open**): A follower compared `citext` by other cases than its upstream
+- [citext-goes-by-other-cases](new-citext-goes-by-other-cases.md): A follower compared `citext` by other cases than its upstream
 - [for-update-gives-rows-that-its-with-wrote](new-for-update-gives-rows-that-its-with-wrote.md): `FOR UPDATE` gave rows that its own statement had changed or deleted
 - [load-of-a-parent-fails-its-childs-ddl](new-load-of-a-parent-fails-its-childs-ddl.md): A load of a parent failed a transaction that had altered its child
 - [padded-reference-is-called-an-orphan](new-padded-reference-is-called-an-orphan.md): A reference with trailing spaces was said to break its foreign key

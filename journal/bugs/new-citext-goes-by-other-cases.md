@@ -1,6 +1,6 @@
 # A follower compared `citext` by other cases than its upstream
 
-**Status:** open under ICU and `PG_UNICODE_FAST`. Fixed for `C`, `POSIX` and the Turkic locales, and for keys everywhere.
+**Status:** fixed.
 
 **Found by** a review of [the rule for collations](../collations-of-an-upstream.md).
 
@@ -8,22 +8,18 @@
 
 **Cause.** PostgreSQL lowers both values by its database's default collation. Weir's values compare, hash and make keys by Unicode's simple cases. The applier took the upstream's word that a new key was free.
 
-**Fix.** A statement that names a table from a database in `C`, `POSIX` or a Turkic locale may not compare `citext`, unless `C` has been asked for. A key over it holds up the cutover.
+**Fix.** A statement that names a table from a database in `C` or `POSIX`, or one whose cases Weir lacks (ICU's, `PG_UNICODE_FAST` and the Turkic locales), may not compare `citext`, unless `C` has been asked for. A key over it holds up the cutover.
 Wherever the cases may differ, under ICU too, each new primary key is looked up, and a copy goes through the shards, which find duplicates. So such a pair stops its table.
 
 | Also argued | Why not |
 |---|---|
 | Hold such a column as text | It would lose its type for good, even for a user who has only ASCII, and casts to `citext` would still differ |
 | A second kind of value, with ASCII's cases | It would be exact for `C`, but needs a new format for keys and a rewrite of every such index |
-| Refuse under ICU too | Every lookup by e-mail address in an `en-US` database would fail, for the sake of two letters |
+| Answer under ICU, so that lookups by e-mail address work without asking for `C` | The first fix did. But ICU lowers `İ` to two characters, and a `Σ` that ends a word to `ς`, so `name = 'ipek'` found `İpek` here and not there. `lower` is refused under ICU for the same reason |
 
 **What is left.**
 
-- ICU and `PG_UNICODE_FAST` lower `İ` to two characters, and a `Σ` that ends a word to `ς`. Weir gives `i` and `σ`. Lithuanian has a few more such letters.
 - An upstream with an older Unicode lacks the newest capitals. Beside glibc 2.36, `upper` differs for `ƛ` and `ɤ`.
-- A locale is taken for Turkic by its name, which is that of `LC_COLLATE` if `LC_CTYPE` differs.
 - A table that 0.3 followed is refused nothing of this until its locale has been read, and a row that 0.3 replaced is missing until the table is copied again.
 
 **Test.** `crates/weir/tests/upstream/collations/citext.rs`.
-
-**Expected failure.** `tests/known-bugs/citext_differs_under_icu.py`.

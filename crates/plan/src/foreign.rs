@@ -54,19 +54,14 @@ pub struct DefaultCollation {
     pub foreign: Option<Arc<Foreign>>,
 }
 
-/// The languages in which `I` is not the capital of `i`.
-const TURKIC: [&str; 7] = ["az", "azerbaijani", "crh", "ku", "tr", "tt", "turkish"];
-
 impl DefaultCollation {
-    /// Its name, if everyday letters have other cases under it than in Unicode.
+    /// Its name, if some letters have other cases under it than Unicode's simple ones.
     ///
     /// PostgreSQL compares `citext` by these cases, whatever collation the values have. Weir's values go by Unicode's.
     pub fn lacks_citext(&self) -> Option<&str> {
         let mark = self.foreign.as_deref()?;
-        let name = mark.collation()?;
-        let language = name.split(|it: char| !it.is_alphabetic()).find(|it| !it.is_empty());
-        let is_turkic = language.is_some_and(|it| TURKIC.contains(&&*it.to_lowercase()));
-        (self.is_ascii || mark.is_only_for_citext() || is_turkic).then_some(name)
+        let Foreign::Collation { lacks_cases, name, .. } = mark else { return None };
+        (self.is_ascii || mark.is_only_for_citext() || *lacks_cases).then_some(name)
     }
 
     /// That of a statement which reads tables with both.

@@ -8,7 +8,7 @@ const ASCII: &str = "LOCALE 'C'";
 
 #[test]
 fn it_is_not_compared_beside_a_database_with_other_cases_until_c_is_asked_for() {
-    for locale in [ASCII, "LOCALE_PROVIDER icu ICU_LOCALE 'tr-TR'"] {
+    for locale in [ASCII, ENGLISH, "LOCALE_PROVIDER icu ICU_LOCALE 'tr-TR'"] {
         let mut pair = Pair::following_site(locale);
         pair.assert_refused(&queries(COMPARISONS, ""), "lower(");
         pair.here("CREATE TABLE own (m citext); INSERT INTO own VALUES ('Éa')");
@@ -26,10 +26,8 @@ fn it_is_not_compared_beside_a_database_with_other_cases_until_c_is_asked_for() 
 }
 
 #[test]
-fn it_is_compared_beside_any_other_database() {
-    for locale in [ENGLISH, "LOCALE 'C.UTF-8'"] {
-        Pair::following_site(locale).assert_in_order(&queries(COMPARISONS, ""));
-    }
+fn it_is_compared_beside_a_database_with_the_same_cases() {
+    Pair::following_site("LOCALE 'C.UTF-8'").assert_in_order(&queries(COMPARISONS, ""));
 }
 
 #[test]

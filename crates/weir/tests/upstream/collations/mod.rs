@@ -153,12 +153,22 @@ impl Pair {
     }
 }
 
+/// No `COLLATE` changes how `citext` is compared.
+fn assert_answered_but_for_citext(pair: &mut Pair, all: Vec<String>) {
+    let compares = |sql: &String| {
+        ["mail =", "mail >"].iter().any(|it| sql.replace(r#" COLLATE "C""#, "").contains(it))
+    };
+    let (refused, answered): (Vec<_>, Vec<_>) = all.into_iter().partition(compares);
+    pair.assert_in_order(&answered);
+    pair.assert_refused(&refused, "lower(");
+}
+
 #[test]
 fn what_goes_by_the_upstreams_collation_is_refused_until_it_says_collate_c() {
     let mut pair = Pair::following_site(ENGLISH);
     for file in [ORDERING, CASES] {
         pair.assert_refused(&queries(file, ""), r#"COLLATE "C""#);
-        pair.assert_in_order(&queries(file, r#" COLLATE "C""#));
+        assert_answered_but_for_citext(&mut pair, queries(file, r#" COLLATE "C""#));
     }
     let of_rows_and_documents = [
         "SELECT id FROM users ORDER BY data -> 'k'",
@@ -171,7 +181,7 @@ fn what_goes_by_the_upstreams_collation_is_refused_until_it_says_collate_c() {
         "SELECT id FROM users ORDER BY name::name",
     ];
     pair.assert_refused(&of_rows_and_documents.map(String::from), r#"COLLATE "C""#);
-    pair.assert_in_order(&queries(EQUALITY, ""));
+    assert_answered_but_for_citext(&mut pair, queries(EQUALITY, ""));
     for statement in [
         format!("CREATE VIEW v AS {FIRST}"),
         format!("CREATE MATERIALIZED VIEW v AS {FIRST}"),
@@ -199,11 +209,10 @@ fn a_database_that_orders_by_code_point_is_refused_nothing_but_citext_in_c() {
     for locale in ["LOCALE 'C'", "LOCALE 'C.UTF-8'"] {
         let mut pair = Pair::following_site(locale);
         let all = [ORDERING, CASES, EQUALITY].into_iter().flat_map(|it| queries(it, ""));
-        let compares_citext = |sql: &String| sql.contains("mail =") || sql.contains("mail >");
-        let (refused, answered): (Vec<_>, Vec<_>) =
-            all.partition(|sql| locale == "LOCALE 'C'" && compares_citext(sql));
-        pair.assert_in_order(&answered);
-        pair.assert_refused(&refused, "lower(");
+        match locale {
+            "LOCALE 'C'" => assert_answered_but_for_citext(&mut pair, all.collect()),
+            _ => pair.assert_in_order(&Vec::from_iter(all)),
+        }
         assert_eq!(pair.here("SELECT lacking_collations FROM weir_subscriptions"), "{}");
     }
 }
