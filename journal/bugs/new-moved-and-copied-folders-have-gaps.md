@@ -1,0 +1,13 @@
+# What is left of moved and copied folders
+
+**Status:** open. None of these was seen to lose a write or to give a wrong answer.
+
+**Found by** an independent review of recovery, and an independent record of requests.
+
+| What happens | Seen | Likely cause |
+|---|---|---|
+| While a copy of a worker's folder runs beside its original, a transaction with no rival gets `40001` across `ALTER TABLE ... RENAME` | `simulate 9510001` and `9510002`, with `--faults move-workers,run-a-copy,crash,lose-all-power,drain-a-worker,swap-a-voters-disk,double-the-shards --lose-the-log`, near `8f1e87c2` | The copy is no member, so a migration does not wait for its sessions' locks. It should refuse sessions |
+| A worker that has moved, and then diverges, can lose its id | One of 465 seeds of a random scene that loses the log | The id is in the store, which is set aside |
+| An empty folder can take another member's id, and is then kept out as a copy | By argument | If most voters are blank and no worker with shards runs, it takes its location for its id |
+| Six intact workers stopped in turn, the voters were emptied, and the last worker was 76 entries ahead of what every shard could reach. The voters waited, and no acknowledged row was lost | Once, on an overloaded machine, and not in five more runs | Unknown. That worker had an old, short copy of the log |
+| In that run, `weir force-recovery` on the third voter named an earlier position than was kept | Once | Unknown |
