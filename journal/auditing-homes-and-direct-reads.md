@@ -1,7 +1,7 @@
 # Auditing homes, hints, direct reads and races of plans
 
 The last audit before release 0.2 read the mechanisms that no audit had read, and then the release's last changes. It tried its suspicions on real clusters, mostly with PostgreSQL 15 as the control.
-[The guarantees](../docs/promises.md#the-latest-audit) have its final runs.
+[Past audits](past-audits.md#before-release-02) has its final runs.
 
 ## What it found
 

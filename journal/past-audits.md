@@ -478,3 +478,33 @@ The simulator passed 141 fresh seeds of 141, of which 31 were at `05deece`. The 
 | 37 | In an earlier audit, with a voter's `fsync` at 300 ms and a dozen clients sending DDL, a small migration took over 30 s | Open; not seen again |
 
 [Another file](auditing-subscriptions-and-watches.md) has what else was tried.
+
+## Before release 0.2
+
+An independent audit ran these on release builds, with nodes of 512 MiB and up to 10,000 rows. **In these runs no write was lost or doubled, and no recorded read or notification was wrong or stale.** Seeds 1414, 1416 and 1417 also followed PostgreSQL.
+
+| Commit | Seed | Workers | Flags | Faults | Reads | Writes | Promises broken |
+|---|---|--:|---|--:|--:|--:|---|
+| `15fe83e` | 1414 | 7 | `--keeping forwarded --older` | 69 | 36,767 | 15,826 | 22 and 24, by [known issues](../README.md#known-issues); 45, by the audit's own mistake |
+| `15fe83e` | 1415 | 6 to 18 | `--first outgrow` | 17 | 23,119 | 9,982 | 30, by the audit's own mistake |
+| `15fe83e` | 1416 | 6 | `--newer`, a rolling upgrade | 82 | 44,844 | 22,846 | none |
+| `b223f6a` | 1417 | 7 | `--keeping churned --threads 2` | 36 | 16,614 | 8,961 | none |
+| `b223f6a` | 1418 | 5 | `--newer --keeping forwarded` | 21 | 21,465 | 8,581 | none |
+
+**Just before those, seed 1413 found a loss of data.** A session outlived its temporary table when its worker was given up on, and then wrote to the lasting table of that name. Such a session now ends.
+
+## After workers got ids and copies of the log
+
+These came before [the three runs in the manual](../docs/promises.md#the-latest-audit), with the same flags. None lost a write or gave a wrong answer.
+
+| Commit | Seed | Workers; voters | Faults | Promises broken |
+|---|---|--:|--:|---|
+| `70daf4b6` | 2101 | 5; 3 | 21 | 67, by [an advisory lock beside DDL](bugs/new-advisory-lock-beside-a-change-of-schema.md); 30, by one migration's `40P01`, which is unexplained |
+| 0.3 | 2102 | 5; 3 | 0 | none |
+| `70daf4b6` | 2103 | 3; 5 | 23 | none |
+| 0.3, upgraded to `70daf4b6` | 2104 | 5; 3 | 26 | 21: a backup that was taken during the upgrade had a format that 0.3 refused. `8a8381b4` fixed that |
+| `cc318bd1` | 2105 | 6; 5 | 15 | 21, by one `57P03`. The machine was overloaded, which is the likely cause |
+
+The same tester stopped, moved and emptied nodes at random under a ledger of acknowledged writes. At `70daf4b6`, 66 of 72 runs passed; at `6df9fee2`, 13 of 13; at `723a4028`, 5 of 5.
+Those runs and scripted ones found four faults, all since fixed: two folders could get one id, workers that moved just after the raise to format 4 exited, upgraded workers kept no copy of the log before that raise, and blank voters waited for a drained worker.
+Where every node had crashed and most voters' folders were gone or old, at most 0.08 s of writes were lost in format 4. [What is left](bugs/new-moved-and-copied-folders-have-gaps.md) loses nothing.
