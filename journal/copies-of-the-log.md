@@ -67,3 +67,14 @@ The cost at 50,000 writes a second has not been measured. For each entry a copie
 
 `crates/weir/tests/disks/log_copies.rs` has real workers. The scenes are `workers-far-apart`, `failed-copiers`, `stuck-copies`, `given-up-copy`, `gap-in-copies` and `mended-gap`, and four of them catch a planted bug each. `--lose-the-log` ends a run of random faults with such a recovery.
 One old test expected an `UPDATE` to be lost because it was staged. It never was staged, and is now recovered; the test makes a staged `COPY` instead.
+
+## What the fixes cost
+
+Release 0.3 and `ba544971`, which has the copies, the ids and the split of `Cells`, took turns at `SCALE=50 scripts/site --warm-up 50 --seconds 20`. Both were unguided, on 8 of 32 EPYC cores.
+
+| Reads/s (µs a read) | Warm-up run, on a quiet host | Three runs, on a noisy host |
+|---|--:|--:|
+| 0.3 | 65,400 (122) | 32,387 (243); 51,683 (154); 39,572 (201) |
+| `ba544971` | 60,129 (132) | 40,269 (196); 27,700 (285); 44,958 (177) |
+
+That decides nothing: the medians are equal, and the one quiet pair is 8% slower. No checked answer was wrong or stale, and both sides failed 2 to 7 requests in each run. It should be repeated on a quiet host. The copies' cost at 50,000 writes a second has not been measured.
