@@ -3,17 +3,21 @@
 //! The entry that adds a load to its table deletes the records, of which this disk may have the only readable copy. So the
 //! store stays at the position before, where it is rewritten like any that is damaged, and gives its peers what they cannot read.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use weir_net::Address;
 use weir_types::Position;
 
 use super::vouching::{Holders, inventories};
 use super::{CHECK_INTERVAL, peers};
+use crate::Bucket;
+use crate::messages::Stock;
 use crate::store::Replica;
 use crate::writer::Condition;
 
-/// How long the store holds the stream back while no peer answers.
+/// How long the store holds the stream back while no peer answers for its shards.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// How the wait has ended.
@@ -23,8 +27,8 @@ pub enum Remedy {
     Replaced,
     /// Each unreadable shard is durable at a sound peer, with the load. Such a peer soon forgets the records.
     CopyShards,
-    /// No peer answers. The store goes stale with its records intact, and lets the stream go on. Otherwise this worker
-    /// would never learn of a new epoch or placement, without which none may answer again.
+    /// No peer answers, or a shard has left those that do. The store goes stale with its records intact, and lets the stream
+    /// go on. Otherwise this worker would never learn of a new epoch or placement, and so of the peers that can help.
     FallBehind,
 }
 
@@ -44,12 +48,21 @@ pub async fn await_remedy(replica: &Replica, position: Position) -> Remedy {
         drop(writer);
         let stocks = inventories(replica, &holders).await;
         let ahead = || stocks.values().map(|it| &it.progress).filter(|it| it.durable >= position);
+        let has_peers = !stocks.is_empty() && !holders.iter().any(|it| has_left(it, &stocks));
         if shards.iter().all(|shard| ahead().any(|peer| peer.saved.contains(shard))) {
             return Remedy::CopyShards;
-        } else if !stocks.is_empty() || holders.iter().all(|(_, peers)| peers.is_empty()) {
+        } else if has_peers || holders.iter().all(|(_, peers)| peers.is_empty()) {
             heard = Instant::now();
         } else if heard.elapsed() >= PATIENCE {
             return Remedy::FallBehind;
         }
     }
+}
+
+/// Whether some of a shard's `peers` have answered, and none of those has it any more.
+fn has_left((bucket, peers): &(Bucket, Vec<Address>), stocks: &BTreeMap<Address, Stock>) -> bool {
+    let shard = &bucket.shard();
+    let answers = Vec::from_iter(peers.iter().filter_map(|peer| stocks.get(peer)));
+    let has_it = |stock: &&Stock| stock.missing.contains(shard) || stock.stale.contains(shard);
+    !answers.is_empty() && !answers.iter().any(has_it)
 }
