@@ -89,7 +89,9 @@ impl Binder<'_> {
                     name.join(".")
                 ),
                 (Some(chosen), _) => self.routine_value(chosen),
-                (None, Ok(name)) => self.built_in(name, by_position(name, call, args)?),
+                (None, Ok(name)) => {
+                    self.called_built_in(name, call, by_position(name, call, args)?)
+                }
                 (None, Err(refusal)) if name[0] == "information_schema" => Err(refusal),
                 (None, Err(_)) => {
                     self.viewpoint.qualifier(&qualified_name(&name)?)?;
@@ -129,6 +131,15 @@ impl Binder<'_> {
         reject_aggregate_syntax(name, call)?;
         let args = by_position(name, call, self.arguments(call)?)?;
         self.note_call(call.location, &call.funcname, &args);
+        self.called_built_in(name, call, args)
+    }
+
+    fn called_built_in(&mut self, name: &str, call: &FuncCall, args: Vec<Typed>) -> Result<Typed> {
+        if let ("pg_typeof", [syntax], [(_, ty)]) = (name, &call.args[..], &args[..]) {
+            // PostgreSQL names the table of a whole row. Only `ROW(...)` is surely a `record`.
+            let is_anonymous = matches!(syntax.node, Some(pg_query::NodeEnum::RowExpr(_)));
+            refuse(ty.has_record() && !is_anonymous, "pg_typeof of a row")?;
+        }
         self.built_in(name, args)
     }
 

@@ -184,8 +184,6 @@ impl Binder<'_> {
     pub(super) fn resolved_call(&mut self, name: &str, args: Vec<Typed>) -> Result<Typed> {
         let given: usize = args.iter().map(|(arg, _)| limits::size(arg)).sum();
         if let ("pg_typeof", [(value, ty)]) = (name, &args[..]) {
-            // PostgreSQL names the table of a whole row.
-            ast::refuse(ty.has_record(), "pg_typeof of a row")?;
             self.resolver.enums.used.extend(ty.enums());
             if let Some(oid) = self.oid_of_last_domain(ty)? {
                 return Ok(weir_expr::Resolver::type_of(value, oid));
