@@ -66,6 +66,8 @@ The cost at 50,000 writes a second has not been measured. For each entry a copie
 ## Tests
 
 `crates/weir/tests/disks/log_copies.rs` has real workers. The scenes are `workers-far-apart`, `failed-copiers`, `stuck-copies`, `given-up-copy`, `gap-in-copies` and `mended-gap`, and four of them catch a planted bug each. `--lose-the-log` ends a run of random faults with such a recovery.
+
+`failed-copiers` at first caught `FlushPastEveryCopy` by luck. With four workers in three zones, two have every shard. If one of those flushed last, the others were filled from it, and no copy was needed. In a second round the spare, which lacks shards, now flushes after all others have stopped. That catches the bug in 8 of 8 seeds.
 One old test expected an `UPDATE` to be lost because it was staged. It never was staged, and is now recovered; the test makes a staged `COPY` instead.
 
 ## What the fixes cost

@@ -95,9 +95,20 @@ fn skipping_the_check_of_relations() {
     is_caught(Bug::SkipCheckOfRelations, "delay-commits --only-contests", &[FailedWrite]);
 }
 
+/// The worker must be paused, so that a commit can start before it finds its lease over, and the others must go on meanwhile.
 #[test]
 fn committing_after_the_loss_of_a_lock() {
-    is_caught(Bug::CommitWithoutLocks, "outlast-a-lease --only-contests", &[Exclusion]);
+    is_caught(Bug::CommitWithoutLocks, "delay-commits --only-contests", &[Exclusion]);
+}
+
+/// Here the holder's clocks stand still, so nothing but the leader's check is in the way, whatever the seed.
+#[test]
+fn committing_after_a_suspension() {
+    let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
+    simulate.args(["0", "--log", "off", "--scene", "change-under-lost-lock"]);
+    simulate.env("WEIR_PLANTED_BUG", format!("{:?}", Bug::CommitWithoutLocks));
+    let complaint = String::from_utf8(simulate.output().unwrap().stderr).unwrap();
+    assert!(complaint.contains("was acknowledged"), "{complaint}");
 }
 
 #[test]

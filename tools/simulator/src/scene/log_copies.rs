@@ -1,6 +1,6 @@
 //! Scenes in which the voters get their log back from the workers' copies of it.
 //!
-//! There are four workers, so none has every shard. Three keep copies, for as long as they are up, and the *spare* does not.
+//! There are four workers. Three keep copies, for as long as they are up. The *spare* does not, and has only some of the shards.
 
 use std::io;
 
@@ -70,22 +70,40 @@ pub fn far_apart(world: &mut World) -> Result<String> {
 
 pub fn failed_copiers(world: &mut World) -> Result<String> {
     let (copiers, _) = cast(world)?;
+    outlive_copiers(world, copiers, [1, 2], 0)?;
+    expect_everywhere(world, &[1, 2])?;
+    // If the furthest store has every shard, the others can be filled from it. So now the spare's is the furthest.
+    outlive_copiers(world, copiers, [3, 4], FLUSHING)?;
+    expect_everywhere(world, &[1, 2, 3, 4]).map(|()| "another worker kept a copy".to_owned())
+}
+
+/// Writes two `batches` while the copiers' disks fail, stops every node, and takes the voters back to before that.
+/// The spare stops last, after it has been `alone` for so long.
+fn outlive_copiers(
+    world: &mut World,
+    copiers: [usize; 3],
+    batches: [usize; 2],
+    alone: Millis,
+) -> Result<()> {
     let old = back_up(world, world.voters());
     world.run_for(FLUSHING);
     copiers
         .into_iter()
         .for_each(|worker| copy_of(world, worker).set_fault(Some(io::ErrorKind::Other)));
-    insert_through(world, 0, 1)?;
+    insert_through(world, 0, batches[0])?;
     world.run_for(FLUSHING);
-    insert_through(world, 0, 2)?;
+    insert_through(world, 0, batches[1])?;
     world.run_for(SYNCING);
     // The spare goes on copying after the others have stopped.
     copiers.into_iter().for_each(|worker| world.node(Name::Worker(worker)).power_off());
     world.run_for(SYNCING);
+    // A leader would find the copiers down, and make the spare one of them.
+    world.voters().into_iter().for_each(|voter| world.node(voter).power_off());
+    world.run_for(alone);
     lose_all_power(world);
     copiers.into_iter().for_each(|worker| copy_of(world, worker).set_fault(None));
     start_with(world, old);
-    expect_everywhere(world, &[1, 2]).map(|()| "another worker kept a copy".to_owned())
+    Ok(())
 }
 
 pub fn stuck_copies_hold_no_log(world: &mut World) -> Result<String> {
