@@ -198,7 +198,7 @@ impl Catalog {
 
     /// Every domain.
     pub fn domains(&self) -> impl Iterator<Item = &Arc<Domain>> {
-        self.objects()
+        self.all_like(ObjectId::Domain(DomainId(0)))
             .filter_map(|it| if let Object::Domain(domain) = it { Some(domain) } else { None })
     }
 
