@@ -7,7 +7,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use tokio::runtime::{Builder, RngSeed, Runtime, UnhandledPanic};
 use tokio::time::{advance, sleep, timeout};
-use weir_log::{LogCopy, SimulatedDisk, Voter};
+use weir_log::{FolderMark, LogCopy, MarkFiles, SimulatedDisk, Voter};
 use weir_net::{Address, Endpoint};
 use weir_store::{Engine, MemoryEngine};
 use weir_types::Position;
@@ -182,6 +182,8 @@ async fn start_worker(
     };
     let host = endpoint.host().clone();
     let clients = host.listen(&sql_address(number)).await?;
+    // A voter that restarts asks for this. Every disk passes for the original.
+    FolderMark::open_in(MarkFiles::simulated(), true)?.serve(endpoint);
     let engine = Arc::new(engine.clone());
     let worker = weir_worker::start(host, endpoint.clone(), engine, config)
         .await
