@@ -344,8 +344,13 @@ fn a_disk_that_another_program_fills_after_a_write_is_freed_by_deleting_rows() {
         Ok(())
     })
     .unwrap();
-    disks[0].fill();
-    wait_for_log(&cluster.workers[0], "disk is full");
+    // The worker makes room by removing its copy of the log, and the other program takes that too.
+    wait_for("a full disk", || {
+        disks[0].fill();
+        ensure!(cluster.workers[0].log().contains("disk is full"));
+        Ok(())
+    })
+    .unwrap();
     for n in 0..4 {
         let delete = format!("DELETE FROM noise WHERE id <= {}", 80 * (n + 1));
         wait_for("a deletion", || Ok(client.batch_execute(&delete)?)).unwrap();
