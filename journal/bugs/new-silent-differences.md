@@ -34,3 +34,9 @@ An independent test of those fixes found more, and about 150 further statements 
 
 **Left, and no wrong answer.** A shared query of one row that only draws may leave a gap in its sequence: to refuse it broke plain inserts. `CREATE TABLE AS` gives a column the base type of its domain.
 Some statements are refused that need not be: about 6% of random readers of a shared query with effects, `ON CONFLICT` on an index of 0.2 whose pattern is no constant, and a view of 0.2 that sorts by an `hstore`.
+
+**What the last fix broke.** Only the whole of `make test` showed these.
+
+- To learn whether a value may be of a domain, the binder listed the domains for every expression, and that counted as a read of the whole catalog. So any change of the schema bound every statement again, and failed a transaction that had called `current_schema()`. The list now reads only the domains.
+- A table with a column of records, which 0.2 could store, was refused if a record held a `regtype`. Such a column is printed as it was stored, with the oid.
+- `pg_typeof(ROW(1))` was refused, although `record` is right for it.
