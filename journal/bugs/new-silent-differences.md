@@ -1,6 +1,6 @@
 # Some documented differences gave another result with no error
 
-**Status:** fixed
+**Status:** fixed, but for a `regtype` within a stored array or record
 
 **Found by** reading the documented differences.
 
@@ -38,5 +38,5 @@ Some statements are refused that need not be: about 6% of random readers of a sh
 **What the last fix broke.** Only the whole of `make test` showed these.
 
 - To learn whether a value may be of a domain, the binder listed the domains for every expression, and that counted as a read of the whole catalog. So any change of the schema bound every statement again, and failed a transaction that had called `current_schema()`. The list now reads only the domains.
-- A table with a column of records, which 0.2 could store, was refused if a record held a `regtype`. Such a column is printed as it was stored, with the oid.
+- A table with a column of `regtype[]`, or of records as 0.2 could store, could not be read or backed up if a value named a type of the user's. Values of a type that some column has are now printed with the oid, as in 0.3. **That is still another text than PostgreSQL's.** The fix is to print the names, which needs an expression that maps an array.
 - `pg_typeof(ROW(1))` was refused, although `record` is right for it.

@@ -84,10 +84,11 @@ impl Binder<'_> {
         ty.any_scalar(&|it| it.names_object() || *it == Type::RegType && self.has_own_types())
     }
 
-    /// Whether a table has a column of records of this type, as only release 0.2 allowed. Those are printed as they were stored.
-    fn is_stored_record(&self, ty: &Type) -> bool {
-        let mut columns = self.catalog.tables().flat_map(|table| &table.columns);
-        ty.has_record() && columns.any(|column| column.ty == *ty)
+    /// Whether `ty` is an array or a record that some table has a column of. Those are printed with their oids, since
+    /// to refuse them would keep that table from being read or backed up.
+    fn is_stored_collection(&self, ty: &Type) -> bool {
+        let columns = || self.catalog.tables().flat_map(|table| &table.columns);
+        *ty != Type::RegType && columns().any(|column| column.ty == *ty)
     }
 
     /// `value`, with its name in place of such an oid. One within an array or a row fails instead of showing a number.
@@ -95,7 +96,7 @@ impl Binder<'_> {
         let ty = &value.1;
         if ty.names_object() {
             return Ok((self.name_of(value)?, Type::Text));
-        } else if !self.needs_names(ty) || self.is_stored_record(ty) {
+        } else if !self.needs_names(ty) || self.is_stored_collection(ty) {
             return Ok(value);
         }
         let text = self.repeat(&value)?;
