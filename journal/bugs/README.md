@@ -606,6 +606,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [advisory-lock-beside-a-change-of-schema](new-advisory-lock-beside-a-change-of-schema.md) (**open**): A block that waits for an advisory lock gets `40001` beside unrelated DDL
 - [moved-and-copied-folders-have-gaps](new-moved-and-copied-folders-have-gaps.md) (**open**): What is left of moved and copied folders
 - [damaged-store-waits-at-former-peers](new-damaged-store-waits-at-former-peers.md): A damaged store waited for ever at peers that its shard had left
+- [rewrite-is-as-slow-as-its-store-grows](new-rewrite-is-as-slow-as-its-store-grows.md): A damaged store was rewritten about as slowly as it grew
 - [ordered-distinct-regtype-is-refused](new-ordered-distinct-regtype-is-refused.md) (**open**): An ordered `DISTINCT` aggregate of a `regtype` is refused
 - [last-value-runs-ahead](new-last-value-runs-ahead.md): A sequence showed a `last_value` that nobody had drawn
 - [rights-that-postgresql-does-not-ask](new-rights-that-postgresql-does-not-ask.md): Four statements asked for rights that PostgreSQL does not

@@ -28,7 +28,7 @@ use weir_types::ShardId;
 
 use self::copy::copy_shards;
 pub use self::missed_load::guard_loads;
-use self::rewrite::{Rewrite, begin_rewrite, rewrite_in_part, rewrite_part};
+use self::rewrite::{Rewrite, begin_rewrite, rewrite_in_part, rewrite_parts};
 pub use self::staged::{Remedy, await_remedy};
 pub use self::stranded::until_stranded;
 pub use self::vouching::others_are_ahead;
@@ -145,11 +145,7 @@ async fn replace_unsound_store(
         *rewrite = begin_rewrite(replica, Vec::new()).await?;
     }
     if let Some(parts) = rewrite.take() {
-        let mut left = Rewrite::new();
-        for (part, from) in parts {
-            let stuck_at = rewrite_part(replica, part, from, backfills).await?;
-            left.extend(stuck_at.map(|from| (part, from)));
-        }
+        let left = rewrite_parts(replica, parts, backfills).await?;
         if !left.is_empty() {
             *rewrite = Some(left);
             sleep(RETRY_AFTER).await;

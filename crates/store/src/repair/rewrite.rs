@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 use weir_types::{IndexId, ShardId};
 
@@ -18,6 +19,9 @@ use crate::{Backfills, keys};
 
 /// How often in a row a page is read again at once, if the stream has made it useless meanwhile.
 const OVERTAKEN_RETRIES: u32 = 16;
+
+/// Each page waits for the writer and for the disk in turn. With one at a time, a busy store can grow as fast as it is rewritten.
+const CONCURRENT_PARTS: usize = 4;
 
 /// What a rewrite has yet to do: shards of indexes, each with the key that it has reached.
 pub type Rewrite = Vec<((IndexId, Bucket), Bytes)>;
@@ -79,12 +83,34 @@ pub async fn rewrite_in_part(
     Ok(true)
 }
 
+/// Rewrites `parts`, a few at a time, and gives what is left of them. After an error no more are begun, but those under way
+/// are awaited, so that none writes to a successor that has been abandoned.
+pub async fn rewrite_parts(
+    replica: &Replica,
+    parts: Rewrite,
+    backfills: &Backfills,
+) -> Result<Rewrite, EngineError> {
+    let waiting = Mutex::new(parts.into_iter());
+    let next = || waiting.lock().next();
+    let rewrite_some = || async {
+        let mut left = Rewrite::new();
+        while let Some((part, from)) = next() {
+            let stuck_at = rewrite_part(replica, part, from, backfills).await;
+            let stuck_at = stuck_at.inspect_err(|_| *waiting.lock() = Vec::new().into_iter())?;
+            left.extend(stuck_at.map(|from| (part, from)));
+        }
+        Ok(left)
+    };
+    let outcomes = join_all(Vec::from_iter((0..CONCURRENT_PARTS).map(|_| rewrite_some()))).await;
+    Ok(outcomes.into_iter().collect::<Result<Vec<_>, EngineError>>()?.concat())
+}
+
 /// Gives the successor one shard of one index, from this disk where that can be read and otherwise
 /// from a peer. If no replica has some row, it stops there and gives its key.
 ///
 /// A load that takes a shard back also makes the page useless that is being read. That is no reason to stop:
 /// the shard would then be copied into the damaged store first, until the next load took it back.
-pub async fn rewrite_part(
+async fn rewrite_part(
     replica: &Replica,
     (index, bucket): (IndexId, Bucket),
     mut from: Bytes,
