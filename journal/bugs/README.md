@@ -622,7 +622,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [rewrite-loses-a-grant](new-rewrite-loses-a-grant.md): A committed `GRANT` vanished if a rewrite had waited for it
 - [rollup-passes-memory](new-rollup-passes-memory.md): Nested casts under `ROLLUP` passed the memory limit
 - [root-published-for-a-moment](new-root-published-for-a-moment.md): A followed partition lost writes while its root was published for a moment
-- [silent-differences](new-silent-differences.md) (**open**): Some documented differences gave another result with no error
+- [silent-differences](new-silent-differences.md): Some documented differences gave another result with no error
 - [setval-misses-earlier-calls](new-setval-misses-earlier-calls.md): `setval` and `set_config` missed the calls before them
 - [short-pop-stalls-producers](new-short-pop-stalls-producers.md): A serializable `SKIP LOCKED` that comes up short holds up its queue's producers
 - [skip-locked-skips-a-free-row](new-skip-locked-skips-a-free-row.md): `SKIP LOCKED` passed over a row that nobody had locked

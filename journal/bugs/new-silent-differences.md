@@ -1,6 +1,6 @@
 # Some documented differences gave another result with no error
 
-**Status:** fixed, but for a `regtype` within a stored array or record
+**Status:** fixed
 
 **Found by** reading the documented differences.
 
@@ -25,7 +25,7 @@ An independent test of those fixes found more, and about 150 further statements 
 |---|---|
 | `pg_typeof` of a domain gave the base type through `UNION`, `USING`, `VALUES`, `lag`, arrays, fields and a writing `WITH` | The first fix listed the forms that may hide a domain, and missed twenty. The binder now lists those that surely have none. Any other gets `0A000` if the statement has met a domain over that type (`sql/src/bind/domain.rs`) |
 | `pg_typeof` of a row was `2249` | `0A000` |
-| A user's type or a `regclass` was a number in `RETURNING`, `||`, `format`, JSON and `citext`, or when stored as text | All go through `Binder::printable`. Within an array or a row, a value that would show a number gets `0A000` |
+| A user's type or a `regclass` was a number in `RETURNING`, `||`, `format`, JSON and `citext`, or when stored as text | All go through `Binder::printable`. Within an array or a row they were first refused, and are [now named](#names-within-arrays-and-records) |
 | `iso_8601` was ignored by a cast to `citext`, an argument of `EXECUTE`, and a constant in a view whose text lacks the word `interval` | They follow the session. Any definition that depends on the formats is now bound again for its reader |
 | It was also ignored by `ALTER COLUMN ... TYPE`, `ADD COLUMN ... DEFAULT`, checks and materialized views | `0A000` under that style. To follow it, a statement that waits in the log would have to carry the style |
 | A generated `numeric(10, 2)` that became `numeric` had `1.5` for `1.50` | The rewrite compares the two as text, and so gives `0A000` |
@@ -38,5 +38,18 @@ Some statements are refused that need not be: about 6% of random readers of a sh
 **What the last fix broke.** Only the whole of `make test` showed these.
 
 - To learn whether a value may be of a domain, the binder listed the domains for every expression, and that counted as a read of the whole catalog. So any change of the schema bound every statement again, and failed a transaction that had called `current_schema()`. The list now reads only the domains.
-- A table with a column of `regtype[]`, or of records as 0.2 could store, could not be read or backed up if a value named a type of the user's. Values of a type that some column has are now printed with the oid, as in 0.3. **That is still another text than PostgreSQL's.** The fix is to print the names, which needs an expression that maps an array.
+- A table with a column of `regtype[]`, or of records as 0.2 could store, could not be read or backed up if a value named a type of the user's. For a while such values were printed with the oid again, as in 0.3.
 - `pg_typeof(ROW(1))` was refused, although `record` is right for it.
+
+## Names within arrays and records
+
+A built-in now walks a value beside a constant of the same shape, and looks each oid up in the binder's list. So `regtype`, `regclass` and `regnamespace` have their names at any depth, and an oid that names nothing keeps its digits.
+
+| Also found | Fix |
+|---|---|
+| What `COPY TO` now prints must be read back | `COPY FROM` and a cast to `regtype[]` look the names up |
+| A binary `COPY TO` wrote a `regtype` as text, and `COPY FROM` wanted the oid | Binary copies and backups keep the oids |
+| A view printed a stored `regtype` as its oid, even outside an array, unless its own text named an enum | A definition outlasts any list of names, so that row gets `0A000`. One that an older release planned prints the oid until it is bound again |
+
+The two built-ins are declared volatile, though they are not. That keeps them out of filters sent to stores, and out of stored plans, where a node of 0.3 could not decode them. The cost is that such a query is never cached.
+A cast through a made-up enum would have needed no new built-in, but fails on the oid of a dropped type.

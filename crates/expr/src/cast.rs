@@ -180,7 +180,7 @@ fn check_labels(value: &Value, ty: &Type) -> Result<()> {
 }
 
 /// The array of the same shape that has `f` of each element.
-fn map_elements(array: &[Value], f: &impl Fn(Value) -> Result<Value>) -> Result<Value> {
+pub(crate) fn map_elements(array: &[Value], f: &impl Fn(Value) -> Result<Value>) -> Result<Value> {
     let mut size = 0;
     let items = array.iter().map(|item| {
         let item = match item {

@@ -998,6 +998,29 @@ fn no_regtype_stops_the_backups_of_a_database_that_has_types_of_its_own() -> Res
 }
 
 #[test]
+fn an_array_of_types_is_read_back_from_a_backup_and_from_copy() -> Result<()> {
+    let (dir, expected) = backup_of(&[
+        "CREATE TYPE mood AS ENUM ('glad')",
+        "CREATE TABLE kinds AS SELECT 'mood'::regtype AS one, '{mood,int,NULL}'::regtype[] AS many",
+    ])?;
+    let target = cluster(1)?;
+    succeeds(weir("restore", dir.path(), &addresses(&target)).output());
+    let client = &mut target.workers[0].connect()?;
+    for format in ["text", "csv", "binary"] {
+        let (options, mut data) = (format!("(FORMAT {format})"), Vec::new());
+        let mut reader = client.copy_out(&format!("COPY kinds TO STDOUT {options}"))?;
+        std::io::Read::read_to_end(&mut reader, &mut data)?;
+        drop(reader);
+        client.batch_execute("DELETE FROM kinds")?;
+        let mut writer = client.copy_in(&format!("COPY kinds FROM STDIN {options}"))?;
+        std::io::Write::write_all(&mut writer, &data)?;
+        writer.finish()?;
+        assert_eq!(value(client, "SELECT many FROM kinds"), "{mood,integer,NULL}");
+    }
+    assert_holds(client, &expected)
+}
+
+#[test]
 fn a_check_reads_the_rows_and_the_schema_and_not_only_their_checksums() -> Result<()> {
     use sha2::{Digest, Sha256};
     let (dir, _) = backup_of(&["CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)"])?;

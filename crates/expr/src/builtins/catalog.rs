@@ -5,13 +5,17 @@ use weir_types::datetime::IntervalModifier;
 use weir_types::{Error, Precision, Result, Type, Value, check_size};
 
 use super::{Args, ok};
-use crate::function::{Builtin, lenient, strict};
+use crate::cast::map_elements;
+use crate::function::{Builtin, lenient, strict, volatile};
 
 #[rustfmt::skip]
 pub(super) static TABLE: &[Builtin] = &[
-    strict("entry for(T, T[], T[]) -> T", |a| ok(a.array(1).binary_search(&a.values[0]).ok().and_then(|at| a.array(2).get(at)).cloned())),
+    strict("entry for(T, T[], T[]) -> T", |a| ok(entry(&a.values[0], a.array(1), a.array(2)))),
+    // These two give the same each time. Being volatile keeps them from other nodes, which lack them in release 0.3.
+    volatile("with names(T, T, T[], T[]) -> T", |a| with_names(a.first(), &a.values[1], a.array(2), a.array(3))),
+    volatile("types named(text[], T[], T[]) -> regtype[]", types_named),
     strict("privileges in(text[], T[], T[]) -> T[]", privileges),
-    strict("name parts(text) -> text[]", name_parts),
+    strict("name parts(text) -> text[]", |a| name_parts(a.text(0))),
     strict("numbered elements(T[]) -> T[]", |a| ok(a.array(0).iter().zip(1_i64..).map(|(x, n)| Value::Record([x.clone(), n.into()].into())).collect::<Vec<Value>>())),
     strict("vector subscripts(int2vector, int4) -> int4[]", |a| ok((0..a.array(0).len() as i64).filter(|_| a.int(1) == 1).map(Value::Int).collect::<Vec<_>>())),
     strict("type named(text) -> regtype", type_named),
@@ -19,6 +23,38 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("size name(int8) -> text", |a| ok(pretty_size(a.int(0)))),
     strict("size name(numeric) -> text", pretty_numeric_size),
 ];
+
+/// The answer that goes with `key`, which is sought among the sorted `keys`.
+fn entry(key: &Value, keys: &[Value], answers: &[Value]) -> Option<Value> {
+    answers.get(keys.binary_search(key).ok()?).cloned()
+}
+
+/// `value`, with names for the oids in it. Its `shape` has the same fields, and in place of each oid that of its type.
+fn with_names(value: Value, shape: &Value, oids: &[Value], names: &[Value]) -> Result<Value> {
+    match (&value, shape) {
+        (Value::Null, _) | (_, Value::Null) => Ok(value),
+        (Value::Array(items), _) => map_elements(items, &|it| with_names(it, shape, oids, names)),
+        (Value::Record(fields), Value::Record(shapes)) => {
+            let fields = fields.iter().zip(shapes.iter());
+            let fields = fields.map(|(it, shape)| with_names(it.clone(), shape, oids, names));
+            Ok(Value::Record(fields.collect::<Result<_>>()?))
+        }
+        _ => Ok(entry(&value, oids, names).unwrap_or_else(|| {
+            let ty = shape.as_int().and_then(|oid| Type::from_oid(oid as u32));
+            value.to_text(&ty.unwrap_or(Type::Oid)).into()
+        })),
+    }
+}
+
+/// The oids of an array of types' names, given the spellings and the oids of those that are not built in.
+fn types_named(a: Args) -> Result<Value> {
+    let Some(names) = a.values[0].as_array() else { return Ok(Value::Null) };
+    map_elements(names, &|name| {
+        let Some(text) = name.as_str() else { return Ok(name) };
+        let own = entry(&name_parts(text)?, a.array(1), a.array(2));
+        own.map_or_else(|| Value::parse_text(&Type::RegType, text), Ok)
+    })
+}
 
 /// The rows of `aclexplode` for items such as `web=ar/weir`, given what each role's name and each letter stands for.
 fn privileges(a: Args) -> Result<Value> {
@@ -50,9 +86,9 @@ fn privileges(a: Args) -> Result<Value> {
 }
 
 /// The identifiers in a qualified name, unquoted or folded.
-fn name_parts(a: Args) -> Result<Value> {
+fn name_parts(name: &str) -> Result<Value> {
     let (mut parts, mut part, mut quoted) = (Vec::new(), String::new(), false);
-    let mut chars = a.text(0).trim_ascii().chars().peekable();
+    let mut chars = name.trim_ascii().chars().peekable();
     while let Some(char) = chars.next() {
         match char {
             '"' if quoted && chars.next_if_eq(&'"').is_some() => part.push('"'),

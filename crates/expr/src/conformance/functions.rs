@@ -15,7 +15,9 @@ use crate::{CastContext, Context, Expr, Function, Resolver};
 
 /// The functions that only the binder calls, with what it knows of the catalog. The scripts in
 /// `crates/sql/tests/sql/answers` compare the statements that use them.
-const INTERNAL: [&str; 28] = [
+const INTERNAL: [&str; 30] = [
+    "with names",
+    "types named",
     "iso intervals",
     "plain pattern",
     "privileges in",

@@ -53,7 +53,11 @@ impl Binder<'_> {
             }
             _ => return Err(Error::unsupported("COPY of the rows that a write returns")),
         };
-        let rows = self.with_names_for_oids(rows)?;
+        // What is read back by oid must be written so.
+        let rows = match is_for_backup || is_binary(copy)? {
+            true => self.with_columns_sent(rows, |it, value| Ok(it.resolver.on_wire(value)))?,
+            false => self.with_names_for_oids(rows)?,
+        };
         let query = self.finish(rows)?;
         let format = format(copy, &query.columns)?;
         match self.with_steps(Statement::CopyOut { query, shared: Vec::new(), format })? {
@@ -74,9 +78,14 @@ impl Binder<'_> {
             let column = &table.columns[number];
             let (field, mut ty) =
                 (Expr::Column(fields.len()), column.ty.refreshed(&self.resolver.enums.current));
-            row[number] = if ty == Type::RegType && self.has_own_types() && !is_binary(copy)? {
+            let has_names =
+                *ty.element().unwrap_or(&ty) == Type::RegType && self.has_own_types() && !is_binary(copy)?;
+            row[number] = if has_names && ty == Type::RegType {
                 ty = Type::Text;
                 self.type_named_by(field, is_compact(copy)?)?
+            } else if has_names && !is_compact(copy)? {
+                let oids = std::mem::replace(&mut ty, Type::array(Type::Text));
+                self.explicit_cast((field, ty.clone()), &oids)?
             } else {
                 column.rounded(field)
             };

@@ -7,7 +7,7 @@ use weir_plan::{Catalog, Names, NamespaceId, ObjectId};
 use weir_types::{Enum, Label, Result, Type, Value};
 
 use super::Binder;
-use super::introspect::{internal, search};
+use super::introspect::{internal, search, sorted_lists};
 
 /// The enums that a statement can see in `catalog`.
 pub(super) fn of(catalog: &Catalog) -> Enums {
@@ -54,6 +54,12 @@ impl<'a> Binder<'a> {
 
     /// The name of the type with this `oid`. That of a built-in one is `otherwise`.
     pub(super) fn name_of_type(&mut self, oid: Expr, otherwise: Expr) -> Result<Expr> {
+        let name = Expr::Coalesce(vec![search(oid, self.names_of_types()), otherwise]);
+        self.budget.charge_made(&name).map(|()| name)
+    }
+
+    /// The oid and the name of each type that is not built in.
+    pub(super) fn names_of_types(&self) -> Vec<(u32, String)> {
         if self.environment.is_none() {
             // A definition knows the enums that it depends on, and is bound again when they change. It has no path.
             let names = self
@@ -69,18 +75,15 @@ impl<'a> Binder<'a> {
                     };
                     [(of.id.array_oid(), format!("{name}[]")), (of.id.0, name)]
                 });
-            let name = Expr::Coalesce(vec![search(oid, names), otherwise]);
-            return self.budget.charge_made(&name).map(|()| name);
+            return names.collect();
         }
         let types =
             self.viewpoint.enums().map(|of| of.ty()).chain(self.viewpoint.extension_types());
         let names = types
             .flat_map(|ty| [Type::array(ty.clone()), ty])
             .map(|ty| (ty.oid(), self.viewpoint.type_name(&ty)));
-        let names = names
-            .chain(self.viewpoint.domains().map(|it| (it.id.0, self.viewpoint.domain_name(it))));
-        let name = Expr::Coalesce(vec![search(oid, names), otherwise]);
-        self.budget.charge_made(&name).map(|()| name)
+        let domains = self.viewpoint.domains().map(|it| (it.id.0, self.viewpoint.domain_name(it)));
+        names.chain(domains).collect()
     }
 
     /// The oid of the type with this `name`. That of a built-in one is `otherwise`.
@@ -88,6 +91,13 @@ impl<'a> Binder<'a> {
         if self.environment.is_none() {
             return Ok(otherwise);
         }
+        let own = search(internal("name parts(text)", [name]), self.spellings_of_types());
+        let oid = Expr::Coalesce(vec![own, otherwise]);
+        self.budget.charge_made(&oid).map(|()| oid)
+    }
+
+    /// Each way to name a type that is not built in, and its oid.
+    fn spellings_of_types(&self) -> Vec<(Vec<Value>, u32)> {
         let mut spellings = Vec::new();
         let mut add = |oid: u32, (schema, is_visible): (NamespaceId, bool), name: String| {
             spellings.extend(is_visible.then(|| (vec![Value::text(&name)], oid)));
@@ -109,21 +119,29 @@ impl<'a> Binder<'a> {
                 it.name.clone(),
             );
         }
-        let oid = Expr::Coalesce(vec![
-            search(internal("name parts(text)", [name]), spellings),
-            otherwise,
-        ]);
-        self.budget.charge_made(&oid).map(|()| oid)
+        spellings
     }
 
     /// A cast that the statement asks for.
     pub(super) fn explicit_cast(&mut self, value: Typed, to: &Type) -> Result<Expr> {
         let context = CastContext::Explicit;
+        let is_name = |ty: &Type| ty.is_string() || *ty == Type::Unknown;
         match (&value.1, to) {
+            (from, Type::Array(element))
+                if **element == Type::RegType
+                    && is_name(from.element().unwrap_or(from))
+                    && self.environment.is_some()
+                    && self.has_own_types() =>
+            {
+                let names = self.cast(value, &Type::array(Type::Text), context)?;
+                let [spellings, oids] = sorted_lists(self.spellings_of_types());
+                let oids = internal("types named(text[], T[], T[])", [names, spellings, oids]);
+                self.budget.charge_made(&oids).map(|()| oids)
+            }
             _ if ![&value.1, to].contains(&&Type::RegType) || !self.has_own_types() => {
                 self.cast(value, to, context)
             }
-            (from, Type::RegType) if from.is_string() || *from == Type::Unknown => {
+            (from, Type::RegType) if is_name(from) => {
                 let name = self.cast(value, &Type::Text, context)?;
                 let built_in = self.cast((name.clone(), Type::Text), to, context)?;
                 self.oid_of_type(name, built_in)

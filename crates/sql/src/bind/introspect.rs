@@ -36,11 +36,19 @@ pub(super) fn search<K: Into<Value>, A: Into<Value>>(
     key: Expr,
     answers: impl IntoIterator<Item = (K, A)>,
 ) -> Expr {
+    let [keys, answers] = sorted_lists(answers);
+    internal("entry for(T, T[], T[])", [key, keys, answers])
+}
+
+/// The keys of `answers` in order, and the answers in the same order.
+pub(super) fn sorted_lists<K: Into<Value>, A: Into<Value>>(
+    answers: impl IntoIterator<Item = (K, A)>,
+) -> [Expr; 2] {
     let mut pairs: Vec<(Value, Value)> =
         answers.into_iter().map(|(key, answer)| (key.into(), answer.into())).collect();
     pairs.sort();
     let (keys, answers): (Vec<_>, Vec<_>) = pairs.into_iter().unzip();
-    internal("entry for(T, T[], T[])", [key, Expr::literal(keys), Expr::literal(answers)])
+    [keys, answers].map(Expr::literal)
 }
 
 /// The text that goes with `key`. One that was refused fails only the row that asks for it.

@@ -157,7 +157,16 @@ impl Binder<'_> {
     }
 
     /// `rows` with each `regclass` as its name, which the protocol could not look up.
-    pub(super) fn with_names_for_oids(&mut self, mut rows: Rows) -> Result<Rows> {
+    pub(super) fn with_names_for_oids(&mut self, rows: Rows) -> Result<Rows> {
+        self.with_columns_sent(rows, Self::as_sent)
+    }
+
+    /// `rows`, with what `send` makes of each column that is not sent as it is held.
+    pub(super) fn with_columns_sent(
+        &mut self,
+        mut rows: Rows,
+        send: fn(&mut Self, Typed) -> Result<Typed>,
+    ) -> Result<Rows> {
         let width = rows.plan.width();
         let mut exprs = columns(0..width);
         for (at, column) in rows.columns.iter_mut().enumerate() {
@@ -167,7 +176,7 @@ impl Binder<'_> {
             // The order is still that of the oids or the ranks.
             rows.order = rows.order.map_columns(|c| if c == at { exprs.len() } else { c });
             exprs.push(Expr::Column(at));
-            (exprs[at], column.ty) = self.as_sent((Expr::Column(at), column.ty.clone()))?;
+            (exprs[at], column.ty) = send(self, (Expr::Column(at), column.ty.clone()))?;
         }
         if exprs.len() > width {
             rows.plan = rows.plan.project(exprs);

@@ -6,7 +6,7 @@ use weir_plan::{NamespaceId, Privilege, split_identifiers};
 use weir_types::{Error, Result, RoutineId, SqlState, Type, Value};
 
 use super::Binder;
-use super::introspect::{internal, search};
+use super::introspect::{internal, search, sorted_lists};
 use crate::ast::{self, bail};
 use crate::system::objects::{relations, schema_ids};
 use crate::viewpoint::{Named, no_such_relation, no_such_schema, qualified_name};
@@ -56,22 +56,77 @@ impl Binder<'_> {
         Ok(found.oid())
     }
 
-    /// What a `regclass` or a `regnamespace` is shown as.
-    pub(super) fn name_of(&mut self, (oid, ty): Typed) -> Result<Expr> {
+    /// The oid and the name of each object that a value of the scalar `ty` may stand for, but for the built-in types.
+    fn names_of(&self, ty: &Type) -> Result<Vec<(u32, String)>> {
+        if *ty == Type::RegType {
+            return Ok(self.names_of_types());
+        }
         self.may_introspect(&format!("the name of a {ty}"))?;
-        let digits = (self.budget.repeat_expr(&oid)?, Type::Oid);
-        let digits = self.resolver.cast(digits, &Type::Text, CastContext::Explicit)?;
         let viewpoint = &self.viewpoint;
-        let mut names: Vec<_> = if ty == Type::RegClass {
+        let mut names: Vec<_> = if *ty == Type::RegClass {
             let all = relations(viewpoint).into_iter();
             all.map(|it| (it.oid, viewpoint.short_name(it.belongs.schema, it.name))).collect()
         } else {
             schema_ids(viewpoint).map(|id| (id.0, quote_ident(viewpoint.name_of(id)))).collect()
         };
         names.push((0, "-".to_owned()));
+        Ok(names)
+    }
+
+    /// What a `regclass`, a `regnamespace` or a `regtype` is shown as.
+    fn name_of(&mut self, (oid, ty): Typed) -> Result<Expr> {
+        let names = self.names_of(&ty)?;
+        let plain = (self.budget.repeat_expr(&oid)?, ty.clone());
+        let plain = if ty == Type::RegType { self.unless_unnamed(plain)? } else { plain };
+        let plain = self.resolver.cast(plain, &Type::Text, CastContext::Explicit)?;
+        if names.is_empty() {
+            return Ok(plain);
+        }
         let name = search(oid, names);
         self.budget.charge_made(&name)?;
-        Ok(Expr::Coalesce(vec![name, digits]))
+        Ok(Expr::Coalesce(vec![name, plain]))
+    }
+
+    /// An array or a record, with a name in place of each oid of the scalar type `kind`.
+    fn with_names(&mut self, (value, ty): Typed, kind: &Type) -> Result<Typed> {
+        fn shape(ty: &Type, kind: &Type) -> Value {
+            match ty.element().unwrap_or(ty) {
+                Type::Record(fields) => {
+                    Value::Record(fields.iter().map(|(_, ty)| shape(ty, kind)).collect())
+                }
+                scalar => (scalar == kind).then(|| kind.oid()).into(),
+            }
+        }
+        let [oids, names] = sorted_lists(self.names_of(kind)?);
+        [&oids, &names].into_iter().try_for_each(|it| self.budget.charge_made(it))?;
+        let args = [value, Expr::literal(shape(&ty, kind)), oids, names];
+        let ty = ty.map_scalars(&mut |it| if it == kind { Type::Text } else { it.clone() });
+        Ok((internal("with names(T, T, T[], T[])", args), ty))
+    }
+
+    /// `value`, which in a definition fails instead of showing a number: that outlasts the catalog's list of names.
+    fn unless_unnamed(&mut self, value: Typed) -> Result<Typed> {
+        if self.environment.is_some() {
+            return Ok(value);
+        }
+        let (mut parts, mut tests) = (vec![self.repeat(&value)?], Vec::new());
+        while let Some(part) = parts.pop() {
+            if let Some(fields) = super::record::fields(&part) {
+                fields.iter().try_for_each(|(_, it)| self.budget.charge_made(&it.0))?;
+                parts.extend(fields.into_iter().map(|it| it.1).filter(|it| self.needs_names(&it.1)));
+                continue;
+            }
+            // The built-in types are printed by name, and the oids of all others have five digits or more.
+            let number = if part.1.any_scalar(&Type::names_object) { "[0-9]" } else { "[0-9]{5}" };
+            let text = self.resolver.cast(part, &Type::Text, CastContext::Explicit)?;
+            let operands = vec![(text, Type::Text), (Expr::literal(number), Type::Text)];
+            tests.push(self.resolver.operator("~", operands)?.0);
+        }
+        let refusal = Error::unsupported("the name of such an oid in a view, default or constraint")
+            .with_hint("Select the oid itself, and print it in the query that reads it.");
+        let mut checked = Expr::when(Expr::or(tests), Expr::Fail(refusal), value.0);
+        checked.fold();
+        Ok((checked, value.1))
     }
 
     /// `values`, fit to be [printed](Self::printable).
@@ -81,36 +136,26 @@ impl Binder<'_> {
 
     /// Whether `ty` is or holds an oid that is printed as a name which only the catalog has.
     pub(super) fn needs_names(&self, ty: &Type) -> bool {
-        ty.any_scalar(&|it| it.names_object() || *it == Type::RegType && self.has_own_types())
+        let may_be_own = || self.environment.is_none() || self.has_own_types();
+        ty.any_scalar(&|it| it.names_object() || *it == Type::RegType && may_be_own())
     }
 
-    /// Whether `ty` is an array or a record that some table has a column of. Those are printed with their oids, since
-    /// to refuse them would keep that table from being read or backed up.
-    fn is_stored_collection(&self, ty: &Type) -> bool {
-        let columns = || self.catalog.tables().flat_map(|table| &table.columns);
-        *ty != Type::RegType && columns().any(|column| column.ty == *ty)
-    }
-
-    /// `value`, with its name in place of such an oid. One within an array or a row fails instead of showing a number.
-    pub(super) fn printable(&mut self, value: Typed) -> Result<Typed> {
-        let ty = &value.1;
-        if ty.names_object() {
-            return Ok((self.name_of(value)?, Type::Text));
-        } else if !self.needs_names(ty) || self.is_stored_collection(ty) {
+    /// `value`, with a name in place of each such oid.
+    pub(super) fn printable(&mut self, mut value: Typed) -> Result<Typed> {
+        const KINDS: [Type; 3] = [Type::RegClass, Type::RegNamespace, Type::RegType];
+        if !self.needs_names(&value.1) {
             return Ok(value);
+        } else if KINDS.contains(&value.1) {
+            return Ok((self.name_of(value)?, Type::Text));
+        } else if self.environment.is_none() {
+            return self.unless_unnamed(value);
         }
-        let text = self.repeat(&value)?;
-        let text = self.resolver.cast(text, &Type::Text, CastContext::Explicit)?;
-        if *ty == Type::RegType {
-            return Ok((self.name_of_type(value.0, text)?, Type::Text));
+        for kind in &KINDS {
+            if value.1.any_scalar(&|it| it == kind) && self.needs_names(kind) {
+                value = self.with_names(value, kind)?;
+            }
         }
-        // The built-in types are printed by name, and the oids of all others have five digits or more.
-        let number = if ty.any_scalar(&Type::names_object) { "[0-9]" } else { "[0-9]{5}" };
-        let operands = vec![(text, Type::Text), (Expr::literal(number), Type::Text)];
-        let (has_number, _) = self.resolver.operator("~", operands)?;
-        let refusal = Error::unsupported("a regclass or a regtype within an array or a row")
-            .with_hint("Cast it to text first.");
-        Ok((Expr::when(has_number, Expr::Fail(refusal), value.0), value.1))
+        Ok(value)
     }
 
     /// Like [`Resolver::cast`](weir_expr::Resolver::cast), which cannot tell names from oids.

@@ -125,10 +125,44 @@ fn a_type_or_a_relation_is_printed_by_its_name() {
                 false,
             ),
             ("SELECT ARRAY[pg_typeof(note)], ROW(pg_typeof(1)), '{}'::regclass[] FROM t", false),
-            ("SELECT array_agg(pg_typeof(d)) FROM t", true),
-            ("SELECT array_to_string(ARRAY[pg_typeof(m)], ',') FROM t", true),
-            ("SELECT to_json(types) FROM (SELECT pg_typeof(d) FROM t) types", true),
-            ("SELECT ARRAY['t'::regclass]", true),
+            ("SELECT array_agg(pg_typeof(d)) FROM t", false),
+            ("SELECT array_to_string(ARRAY[pg_typeof(m)], ',') FROM t", false),
+            ("SELECT to_json(types) FROM (SELECT pg_typeof(d) FROM t) types", false),
+            ("SELECT ARRAY['t'::regclass, 0, 4000000, NULL], ARRAY['public'::regnamespace]::text", false),
+            ("SELECT ROW('t'::regclass::oid > 0, 't'::regclass, ROW(ARRAY[pg_typeof(m)], m)) FROM t", false),
+        ],
+    );
+}
+
+#[test]
+fn a_stored_type_is_printed_by_its_name_or_refused() {
+    compare(
+        r#"CREATE SCHEMA other; CREATE TYPE other."Odd one" AS ENUM ('x');
+        CREATE DOMAIN amount AS int; CREATE TYPE mood AS ENUM ('glad');
+        CREATE TABLE kinds (id int PRIMARY KEY, one regtype, many regtype[]);
+        INSERT INTO kinds VALUES (123456, 'int', '{int,"timestamp with time zone"}'), (2, NULL, NULL),
+            (3, 'mood'::regtype, ARRAY[['mood'::regtype, 'amount'::regtype], [NULL, 'mood[]'::regtype]]),
+            (4, 0, ARRAY['other."Odd one"'::regtype, 0, 4000000]);
+        CREATE VIEW plain AS TABLE kinds;
+        CREATE VIEW printed AS SELECT id, one::text, many::text, to_jsonb(kinds) FROM kinds"#,
+        &[
+            ("SELECT * FROM kinds ORDER BY id", false),
+            ("SELECT * FROM plain ORDER BY many", false),
+            ("SELECT many::text, many::text[], to_jsonb(k), k, format('%s', many) FROM kinds k ORDER BY id", false),
+            ("SELECT array_agg(k ORDER BY id), json_agg(many ORDER BY id) FROM kinds k", false),
+            ("SELECT many::text, count(*) FROM kinds WHERE many::text ~ 'mood' GROUP BY many::text", false),
+            ("UPDATE kinds SET many = many[1:1] WHERE id = 4 RETURNING many", false),
+            (r#"SELECT '{mood,int,NULL,"other.\"Odd one\"",amount}'::regtype[]"#, false),
+            ("SELECT id FROM kinds WHERE many = many::text[]::regtype[] ORDER BY id", false),
+            ("SET search_path = other", false),
+            ("SELECT * FROM public.kinds ORDER BY id", false),
+            ("RESET search_path", false),
+            ("SELECT * FROM printed WHERE id = 123456", false),
+            ("SELECT one FROM printed WHERE id = 3", true),
+            ("SELECT many FROM printed WHERE id = 3", true),
+            ("SELECT to_jsonb FROM printed WHERE id = 3", true),
+            ("CREATE MATERIALIZED VIEW kept AS SELECT id, one::text FROM kinds", false),
+            ("SELECT * FROM kept WHERE id = 3", true),
         ],
     );
 }

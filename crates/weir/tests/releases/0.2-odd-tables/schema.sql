@@ -1,4 +1,5 @@
--- Tables that release 0.2 backed up, and could not restore. `answers.txt` has what it answered before the backup.
+-- Tables that release 0.2 backed up, and could not restore. `answers.txt` has what it answered before the backup,
+-- but with the name of a type where it printed the oid within a record.
 CREATE TABLE bare (a int, b int);
 INSERT INTO bare VALUES (1, 1), (2, 2);
 ALTER TABLE bare DROP a, DROP b;
