@@ -603,7 +603,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [lock-lists-pass-the-leaders-memory](new-lock-lists-pass-the-leaders-memory.md): Readers of `pg_locks` took the leader to three times its `--memory`
 - [rerun-repeats-advisory-locks](new-rerun-repeats-advisory-locks.md): A query that waited for memory took or freed its advisory locks twice
 - [short-pause-fails-a-migration](new-short-pause-fails-a-migration.md): A short pause of its worker gave a migration `40001`
-- [advisory-lock-beside-a-change-of-schema](new-advisory-lock-beside-a-change-of-schema.md) (**open**): A block that waits for an advisory lock gets `40001` beside unrelated DDL
+- [advisory-lock-beside-a-change-of-schema](new-advisory-lock-beside-a-change-of-schema.md): A block that waited for an advisory lock got `40001` beside unrelated DDL
 - [moved-and-copied-folders-have-gaps](new-moved-and-copied-folders-have-gaps.md) (**open**): What is left of moved and copied folders
 - [damaged-store-waits-at-former-peers](new-damaged-store-waits-at-former-peers.md): A damaged store waited for ever at peers that its shard had left
 - [rewrite-is-as-slow-as-its-store-grows](new-rewrite-is-as-slow-as-its-store-grows.md): A damaged store was rewritten about as slowly as it grew

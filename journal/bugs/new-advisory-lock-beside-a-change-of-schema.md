@@ -1,11 +1,17 @@
-# A block that waits for an advisory lock gets `40001` beside unrelated DDL
+# A block that waited for an advisory lock got `40001` beside unrelated DDL
 
-**Status:** open. Release 0.3 has it too.
+**Status:** fixed. Release 0.3 has it.
 
-**Found by** an independent record of requests (seed 2101 of the audit).
+**Found by** an independent record of requests (seeds 2101 and 2201 of the audit).
 
-**How it shows.** A serializable block begins with `pg_advisory_xact_lock`, and then reads and writes a row that the last holder wrote. It gets `40001` if another session changes the schema while it waits, even by `CREATE ROLE`. With no such change it succeeds. No answer is wrong, and no write is lost.
+**How it showed.** A serializable block began with `pg_advisory_xact_lock`, and then read and wrote a row that the last holder wrote. It got `40001` if another session changed the schema while it waited, even by `CREATE ROLE`. No answer was wrong, and no write was lost.
 
-**Likely cause.** The block's snapshot does not move to the position of the grant once the catalog has changed. That has not been confirmed in the code.
+**Cause.** Every query of no table counts as a look at the schema, and a commit that has moved past a change of what a look consulted needs its rows unchanged since that look. But every binding consults all roles, schemas, enums and domains.
+The first guess, that the snapshot did not move to the grant, was wrong: it moved, and the commit then went back to the look.
 
-**Expected failure.** `tests/known-bugs/advisory_lock_beside_ddl.py`.
+**Fix.** The commit binds such a query again, under its own snapshot's catalog. If that gives the same plan, the look has shown nothing that is out of date (`session/src/transaction/schema_reads.rs`).
+To skip only the queries that name nothing would have left out a key such as `'t'::regclass::int8`, and a function that takes the lock.
+
+**Cost.** One more binding at the commit, and only if the schema has changed.
+
+**Test.** `the_next_holder_goes_on_though_the_schema_has_changed_while_it_waited` in `crates/weir/tests/sessions/locks/advisory.rs`.

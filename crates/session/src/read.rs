@@ -263,7 +263,7 @@ impl Session {
             }
             let binding = self.current_binding(statement).await?;
             self.check_only_reads(&binding)?;
-            self.note_schema_read(Some(&binding));
+            self.note_schema_read(Some((&statement.source, &binding)));
             let context = Context::new(params, self.now());
             self.note_present_of(&binding);
             return guard.run(self.scratch().query(&binding, &context)).await.map(Rows::streamed);

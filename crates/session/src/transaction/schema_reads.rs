@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use weir_cluster::CommitRequest;
 use weir_log::Step;
-use weir_plan::{Catalog, Consulted, Object};
-use weir_txn::statement::{Binding, Outline};
+use weir_plan::{Catalog, Object};
+use weir_txn::statement::{Binding, Outline, Source, query_of};
 use weir_types::{Position, Result};
 
 use super::expired;
@@ -25,22 +25,21 @@ pub(super) struct SchemaReads {
     bound_from: Option<Arc<Step>>,
 }
 
+#[derive(Clone)]
 struct Look {
     position: Position,
     catalog: Arc<Catalog>,
-    /// What it has read there, if that is known.
-    consulted: Option<Consulted>,
+    /// The query of no table that it has run there, if that was all.
+    query: Option<(Arc<Source>, Arc<Binding>)>,
 }
 
-impl SchemaReads {
-    /// The position of the first look that might have found something else in `catalog`.
-    fn first_outdated_by(&self, catalog: &Catalog) -> Option<Position> {
-        let is_outdated = |look: &&Look| {
-            !look.consulted.as_ref().is_some_and(|it| it.is_alike_in(&look.catalog, catalog))
-                && !look_alike(&look.catalog, catalog)
-        };
-        let older = self.looks.iter().filter(|look| look.catalog.version() != catalog.version());
-        older.filter(is_outdated).map(|look| look.position).next()
+impl Look {
+    /// Whether all that it may have read is the same in `catalog`.
+    fn is_alike_in(&self, catalog: &Catalog) -> bool {
+        let consulted = self.query.as_ref().map(|(_, binding)| &binding.consulted);
+        self.catalog.version() == catalog.version()
+            || consulted.is_some_and(|it| it.is_alike_in(&self.catalog, catalog))
+            || look_alike(&self.catalog, catalog)
     }
 }
 
@@ -74,20 +73,36 @@ impl Session {
         }
     }
 
-    /// Notes that the open transaction, if any, is looking at the schema: at what `binding` has consulted, or else at any of it.
-    pub(crate) fn note_schema_read(&mut self, binding: Option<&Binding>) {
+    /// Notes that the open transaction, if any, is looking at the schema: by a `query` of no table, or else at any of it.
+    pub(crate) fn note_schema_read(&mut self, query: Option<(&Arc<Source>, &Arc<Binding>)>) {
         let Some(open) = &mut self.transaction else { return };
         let SchemaReads { looks, bound_from } = &mut open.schema_reads;
         let head = bound_from.clone().unwrap_or_else(|| self.worker.stream().head());
         let step = open.data.as_ref().map_or(&head, |data| data.workspace.step());
         match looks.get_mut(MAX_LOOKS) {
-            Some(last) => last.consulted = None,
+            Some(_) if query.is_some_and(|(_, it)| !it.needs.names_schema()) => {}
+            Some(last) => last.query = None,
             None => looks.push(Look {
                 position: step.position,
                 catalog: step.state.catalog.clone(),
-                consulted: binding.map(|it| it.consulted.clone()),
+                query: query.map(|(source, binding)| (source.clone(), binding.clone())),
             }),
         }
+    }
+
+    /// The position of the first of `looks` that might have found something else in `catalog`.
+    ///
+    /// A binding consults far more than it shows, such as all roles and types. One that comes out the same has shown nothing else.
+    async fn first_outdated(&mut self, looks: Vec<Look>, catalog: &Arc<Catalog>) -> Option<Position> {
+        for Look { position, query, .. } in looks {
+            let Some((source, old)) = query else { return Some(position) };
+            let new = self.bind_source(&source, catalog).await.ok();
+            let new = new.as_ref().and_then(|it| query_of(&it.statement));
+            if new.is_none() || new != query_of(&old.statement) {
+                return Some(position);
+            }
+        }
+        None
     }
 
     /// Fails with `40001` if a serializable transaction has read an old schema, and rows that have changed since.
@@ -98,7 +113,14 @@ impl Session {
         let Some((open, catalog)) = open.zip(self.snapshot_catalog().cloned()) else {
             return Ok(());
         };
-        let Some(snapshot) = open.schema_reads.first_outdated_by(&catalog) else { return Ok(()) };
+        let looks = open.schema_reads.looks.iter().filter(|look| !look.is_alike_in(&catalog));
+        let doubtful = Vec::from_iter(looks.cloned());
+        if doubtful.is_empty() {
+            return Ok(());
+        }
+        let Some(snapshot) = Box::pin(self.first_outdated(doubtful, &catalog)).await else {
+            return Ok(());
+        };
         let (guard, now) = (self.guard.clone(), self.now());
         guard.run(Box::pin(self.data().account_for_view_reads(now))).await.map_err(expired)?;
         // Its locks vouch for their rows only from their grants on.

@@ -210,3 +210,27 @@ fn a_write_of_one_row_has_unlocked_by_the_time_that_it_waits_for_that() {
     ];
     at_both_levels(&writes.map(script).join("\n\n"));
 }
+
+#[test]
+fn the_next_holder_goes_on_though_the_schema_has_changed_while_it_waited() {
+    let script = |(lock, change): (&str, &str)| {
+        format!(
+            "a: CREATE OR REPLACE FUNCTION take() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_xact_lock(4)'
+             a: BEGIN; SELECT {lock}
+             b: BEGIN
+             b: SELECT {lock}  => waits
+             c: CREATE {change}
+             a: UPDATE t SET n = 1 WHERE id = 1; COMMIT
+             b: => ()
+             b: SELECT n FROM t WHERE id = 1  => (1)
+             b: UPDATE t SET n = 2 WHERE id = 1; COMMIT  => COMMIT
+             c: DROP {}",
+            change.split(" AS").next().unwrap()
+        )
+    };
+    let locks =
+        ["pg_advisory_xact_lock(4)", "pg_advisory_xact_lock('t'::regclass::int8)", "take()"];
+    let changes = ["ROLE other", "SCHEMA other", "DOMAIN other AS int", "TABLE other AS SELECT 1"];
+    let cases = locks.into_iter().flat_map(|lock| changes.map(|change| (lock, change)));
+    at_both_levels(&Vec::from_iter(cases.map(script)).join("\n\n"));
+}
