@@ -11,3 +11,6 @@
 **Fix.** Peers that no longer have a shard count as silent (`store/src/repair/staged.rs`). After 10 s the store goes stale with its records intact, the stream goes on, and the shards are copied from their present replicas.
 
 **Test.** `shards_split_with_nothing_refused_and_among_faults`. That depends on its seed, so the case still needs a scene.
+
+**The first fix missed a case,** which a second reading found. With two unreadable shards, the peers of one kept the store waiting, though those of the other had all been drained and stopped.
+Each shard now needs a peer of its own that answers and has it. A rewrite of only some shards also takes four parts at a time now.

@@ -63,10 +63,8 @@ pub async fn rewrite_in_part(
         return Ok(false);
     }
     let Some(parts) = begin_rewrite(replica, without.clone()).await? else { return Ok(false) };
-    for (part, from) in parts {
-        if rewrite_part(replica, part, from, backfills).await?.is_some() {
-            return Err(EngineError::Failed("some of its rows are not to be had".into()));
-        }
+    if !rewrite_parts(replica, parts, backfills).await?.is_empty() {
+        return Err(EngineError::Failed("some of its rows are not to be had".into()));
     }
     let _no_flush = replica.flushing.lock().await;
     replica.writer.lock().await.set_giving_up(true);

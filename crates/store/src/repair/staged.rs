@@ -12,12 +12,11 @@ use weir_types::Position;
 
 use super::vouching::{Holders, inventories};
 use super::{CHECK_INTERVAL, peers};
-use crate::Bucket;
 use crate::messages::Stock;
 use crate::store::Replica;
 use crate::writer::Condition;
 
-/// How long the store holds the stream back while no peer answers for its shards.
+/// How long the store holds the stream back while no peer answers for one of its shards.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// How the wait has ended.
@@ -27,7 +26,7 @@ pub enum Remedy {
     Replaced,
     /// Each unreadable shard is durable at a sound peer, with the load. Such a peer soon forgets the records.
     CopyShards,
-    /// No peer answers, or a shard has left those that do. The store goes stale with its records intact, and lets the stream
+    /// Some shard's peers do not answer, or it has left those that do. The store goes stale with its records intact, and lets the stream
     /// go on. Otherwise this worker would never learn of a new epoch or placement, and so of the peers that can help.
     FallBehind,
 }
@@ -48,10 +47,9 @@ pub async fn await_remedy(replica: &Replica, position: Position) -> Remedy {
         drop(writer);
         let stocks = inventories(replica, &holders).await;
         let ahead = || stocks.values().map(|it| &it.progress).filter(|it| it.durable >= position);
-        let has_peers = !stocks.is_empty() && !holders.iter().any(|it| has_left(it, &stocks));
         if shards.iter().all(|shard| ahead().any(|peer| peer.saved.contains(shard))) {
             return Remedy::CopyShards;
-        } else if has_peers || holders.iter().all(|(_, peers)| peers.is_empty()) {
+        } else if are_all_heard(&holders, &stocks) {
             heard = Instant::now();
         } else if heard.elapsed() >= PATIENCE {
             return Remedy::FallBehind;
@@ -59,10 +57,27 @@ pub async fn await_remedy(replica: &Replica, position: Position) -> Remedy {
     }
 }
 
-/// Whether some of a shard's `peers` have answered, and none of those has it any more.
-fn has_left((bucket, peers): &(Bucket, Vec<Address>), stocks: &BTreeMap<Address, Stock>) -> bool {
-    let shard = &bucket.shard();
-    let answers = Vec::from_iter(peers.iter().filter_map(|peer| stocks.get(peer)));
-    let has_it = |stock: &&Stock| stock.missing.contains(shard) || stock.stale.contains(shard);
-    !answers.is_empty() && !answers.iter().any(has_it)
+/// Whether each shard that has peers has one that has answered, and still has it.
+fn are_all_heard(holders: &Holders, stocks: &BTreeMap<Address, Stock>) -> bool {
+    holders.iter().all(|(bucket, peers)| {
+        let shard = &bucket.shard();
+        let has_it = |stock: &Stock| stock.missing.contains(shard) || stock.stale.contains(shard);
+        peers.is_empty() || peers.iter().filter_map(|peer| stocks.get(peer)).any(has_it)
+    })
+}
+
+#[test]
+fn the_peers_of_one_shard_do_not_answer_for_another() {
+    use weir_types::ShardId;
+
+    let peers = [1, 2].map(|number| Address::from(format!("worker{number}:1").as_str()));
+    let holders = [0, 1].map(|it| (crate::Bucket::of(ShardId(it), 2), vec![peers[it as usize].clone()]));
+    let stock = |peer: usize, shard| {
+        let (progress, missing) = (Default::default(), vec![ShardId(shard)]);
+        (peers[peer].clone(), Stock { progress, missing, stale: Vec::new(), damaged: Vec::new() })
+    };
+    let holders = holders.to_vec();
+    assert!(are_all_heard(&holders, &[stock(0, 0), stock(1, 1)].into()));
+    assert!(!are_all_heard(&holders, &[stock(0, 0), stock(1, 0)].into()));
+    assert!(!are_all_heard(&holders, &[stock(0, 0)].into()));
 }
