@@ -13,7 +13,7 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("entry for(T, T[], T[]) -> T", |a| ok(entry(&a.values[0], a.array(1), a.array(2)))),
     // These two give the same each time. Being volatile keeps them from other nodes, which lack them in release 0.3.
     volatile("with names(T, T, T[], T[]) -> T", |a| with_names(a.first(), &a.values[1], a.array(2), a.array(3))),
-    volatile("types named(text[], T[], T[]) -> regtype[]", types_named),
+    volatile("types named(T[], T[], T[]) -> regtype[]", types_named),
     strict("privileges in(text[], T[], T[]) -> T[]", privileges),
     strict("name parts(text) -> text[]", |a| name_parts(a.text(0))),
     strict("numbered elements(T[]) -> T[]", |a| ok(a.array(0).iter().zip(1_i64..).map(|(x, n)| Value::Record([x.clone(), n.into()].into())).collect::<Vec<Value>>())),

@@ -93,7 +93,11 @@ impl Session {
     /// The position of the first of `looks` that might have found something else in `catalog`.
     ///
     /// A binding consults far more than it shows, such as all roles and types. One that comes out the same has shown nothing else.
-    async fn first_outdated(&mut self, looks: Vec<Look>, catalog: &Arc<Catalog>) -> Option<Position> {
+    async fn first_outdated(
+        &mut self,
+        looks: Vec<Look>,
+        catalog: &Arc<Catalog>,
+    ) -> Option<Position> {
         for Look { position, query, .. } in looks {
             let Some((source, old)) = query else { return Some(position) };
             let new = self.bind_source(&source, catalog).await.ok();

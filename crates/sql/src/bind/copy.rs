@@ -78,8 +78,9 @@ impl Binder<'_> {
             let column = &table.columns[number];
             let (field, mut ty) =
                 (Expr::Column(fields.len()), column.ty.refreshed(&self.resolver.enums.current));
-            let has_names =
-                *ty.element().unwrap_or(&ty) == Type::RegType && self.has_own_types() && !is_binary(copy)?;
+            let has_names = *ty.element().unwrap_or(&ty) == Type::RegType
+                && self.has_own_types()
+                && !is_binary(copy)?;
             row[number] = if has_names && ty == Type::RegType {
                 ty = Type::Text;
                 self.type_named_by(field, is_compact(copy)?)?

@@ -135,7 +135,7 @@ impl<'a> Binder<'a> {
             {
                 let names = self.cast(value, &Type::array(Type::Text), context)?;
                 let [spellings, oids] = sorted_lists(self.spellings_of_types());
-                let oids = internal("types named(text[], T[], T[])", [names, spellings, oids]);
+                let oids = internal("types named(T[], T[], T[])", [names, spellings, oids]);
                 self.budget.charge_made(&oids).map(|()| oids)
             }
             _ if ![&value.1, to].contains(&&Type::RegType) || !self.has_own_types() => {

@@ -309,8 +309,8 @@ impl Binder<'_> {
         let is_nested = values.iter().any(|(_, ty)| ty.element().is_some());
         let to = if is_nested { &array } else { element };
         let exprs = values.into_iter().map(|value| {
-            match value.1.names_object() || value.1 == Type::RegType {
-                true => self.cast(value, to, CastContext::Explicit),
+            match self.needs_names(&value.1) || self.needs_names(to) {
+                true => self.explicit_cast(value, to),
                 false => self.resolver.cast(value, to, CastContext::Explicit),
             }
         });

@@ -113,7 +113,8 @@ impl Binder<'_> {
         while let Some(part) = parts.pop() {
             if let Some(fields) = super::record::fields(&part) {
                 fields.iter().try_for_each(|(_, it)| self.budget.charge_made(&it.0))?;
-                parts.extend(fields.into_iter().map(|it| it.1).filter(|it| self.needs_names(&it.1)));
+                parts
+                    .extend(fields.into_iter().map(|it| it.1).filter(|it| self.needs_names(&it.1)));
                 continue;
             }
             // The built-in types are printed by name, and the oids of all others have five digits or more.
@@ -122,8 +123,9 @@ impl Binder<'_> {
             let operands = vec![(text, Type::Text), (Expr::literal(number), Type::Text)];
             tests.push(self.resolver.operator("~", operands)?.0);
         }
-        let refusal = Error::unsupported("the name of such an oid in a view, default or constraint")
-            .with_hint("Select the oid itself, and print it in the query that reads it.");
+        let refusal =
+            Error::unsupported("the name of such an oid in a view, default or constraint")
+                .with_hint("Select the oid itself, and print it in the query that reads it.");
         let mut checked = Expr::when(Expr::or(tests), Expr::Fail(refusal), value.0);
         checked.fold();
         Ok((checked, value.1))

@@ -71,7 +71,8 @@ fn the_peers_of_one_shard_do_not_answer_for_another() {
     use weir_types::ShardId;
 
     let peers = [1, 2].map(|number| Address::from(format!("worker{number}:1").as_str()));
-    let holders = [0, 1].map(|it| (crate::Bucket::of(ShardId(it), 2), vec![peers[it as usize].clone()]));
+    let holders =
+        [0, 1].map(|it| (crate::Bucket::of(ShardId(it), 2), vec![peers[it as usize].clone()]));
     let stock = |peer: usize, shard| {
         let (progress, missing) = (Default::default(), vec![ShardId(shard)]);
         (peers[peer].clone(), Stock { progress, missing, stale: Vec::new(), damaged: Vec::new() })

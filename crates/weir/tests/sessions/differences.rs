@@ -128,8 +128,14 @@ fn a_type_or_a_relation_is_printed_by_its_name() {
             ("SELECT array_agg(pg_typeof(d)) FROM t", false),
             ("SELECT array_to_string(ARRAY[pg_typeof(m)], ',') FROM t", false),
             ("SELECT to_json(types) FROM (SELECT pg_typeof(d) FROM t) types", false),
-            ("SELECT ARRAY['t'::regclass, 0, 4000000, NULL], ARRAY['public'::regnamespace]::text", false),
-            ("SELECT ROW('t'::regclass::oid > 0, 't'::regclass, ROW(ARRAY[pg_typeof(m)], m)) FROM t", false),
+            (
+                "SELECT ARRAY['t'::regclass, 0, 4000000, NULL], ARRAY['public'::regnamespace]::text",
+                false,
+            ),
+            (
+                "SELECT ROW('t'::regclass::oid > 0, 't'::regclass, ROW(ARRAY[pg_typeof(m)], m)) FROM t",
+                false,
+            ),
         ],
     );
 }
@@ -148,12 +154,20 @@ fn a_stored_type_is_printed_by_its_name_or_refused() {
         &[
             ("SELECT * FROM kinds ORDER BY id", false),
             ("SELECT * FROM plain ORDER BY many", false),
-            ("SELECT many::text, many::text[], to_jsonb(k), k, format('%s', many) FROM kinds k ORDER BY id", false),
+            (
+                "SELECT many::text, many::text[], to_jsonb(k), k, format('%s', many) FROM kinds k ORDER BY id",
+                false,
+            ),
             ("SELECT array_agg(k ORDER BY id), json_agg(many ORDER BY id) FROM kinds k", false),
-            ("SELECT many::text, count(*) FROM kinds WHERE many::text ~ 'mood' GROUP BY many::text", false),
+            (
+                "SELECT many::text, count(*) FROM kinds WHERE many::text ~ 'mood' GROUP BY many::text",
+                false,
+            ),
             ("UPDATE kinds SET many = many[1:1] WHERE id = 4 RETURNING many", false),
             (r#"SELECT '{mood,int,NULL,"other.\"Odd one\"",amount}'::regtype[]"#, false),
             ("SELECT id FROM kinds WHERE many = many::text[]::regtype[] ORDER BY id", false),
+            ("SELECT ARRAY['mood', 'int']::regtype[], ARRAY['kinds']::regclass[]", false),
+            ("SELECT ARRAY[many]::text[], ARRAY[k]::text[] FROM kinds k WHERE id = 4", false),
             ("SET search_path = other", false),
             ("SELECT * FROM public.kinds ORDER BY id", false),
             ("RESET search_path", false),

@@ -215,7 +215,7 @@ fn a_write_of_one_row_has_unlocked_by_the_time_that_it_waits_for_that() {
 fn the_next_holder_goes_on_though_the_schema_has_changed_while_it_waited() {
     let script = |(lock, change): (&str, &str)| {
         format!(
-            "a: CREATE OR REPLACE FUNCTION take() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_xact_lock(4)'
+            "a: CREATE OR REPLACE FUNCTION take() RETURNS text RETURN pg_advisory_xact_lock(4)::text
              a: BEGIN; SELECT {lock}
              b: BEGIN
              b: SELECT {lock}  => waits
