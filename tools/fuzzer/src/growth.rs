@@ -6,7 +6,6 @@
 
 use anyhow::Result;
 use itertools::Itertools;
-use postgres::Client;
 
 use crate::pair::{Step, Verdict};
 use crate::{Dice, Pair};
@@ -40,9 +39,7 @@ pub fn play(pair: &mut Pair, seed: u64) -> Result<Round> {
     for _ in 0..QUERIES_PER_ROUND {
         let query = query(dice);
         let at = |size: u64| query.replace('@', &format!("rows{size}."));
-        let [_, (_, postgres)] = pair.both();
-        if !is_linear(postgres, &at(SIZES[0]), SIZES[0])?
-            || !is_linear(postgres, &at(SIZES[1]), SIZES[1])?
+        if !is_linear(pair, &at(SIZES[0]), SIZES[0])? || !is_linear(pair, &at(SIZES[1]), SIZES[1])?
         {
             continue;
         }
@@ -79,26 +76,8 @@ fn work_so_far(pair: &Pair) -> Result<u64> {
 }
 
 /// Whether PostgreSQL handles only a few rows for each of a table's.
-fn is_linear(postgres: &mut Client, query: &str, size: u64) -> Result<bool> {
-    let plan = weir_harness::text_rows(
-        postgres,
-        &format!("EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF) {query}"),
-    )?;
-    let (mut work, mut loops) = (0, 1);
-    for line in plan.into_iter().flatten().flatten() {
-        let number = |label: &str| {
-            line.split_once(label)?
-                .1
-                .split(|it: char| !it.is_ascii_digit())
-                .next()?
-                .parse::<u64>()
-                .ok()
-        };
-        loops = number("loops=").unwrap_or(loops);
-        let removed = number("Filter: ").filter(|_| line.contains("Rows Removed"));
-        work += loops * number("rows=").or(removed).map_or(0, |rows| rows.max(1));
-    }
-    Ok(work < LINEAR_WORK / 2 * size)
+fn is_linear(pair: &mut Pair, query: &str, size: u64) -> Result<bool> {
+    Ok(pair.rows_in_plan(query, |_| true)? < LINEAR_WORK / 2 * size)
 }
 
 fn indexes(dice: &Dice) -> Vec<String> {

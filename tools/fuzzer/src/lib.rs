@@ -1,8 +1,9 @@
 //! A differential fuzzer: random schemas, views, keys and writes, put to a real Weir cluster and to
 //! a real PostgreSQL, in which each materialized view is a plain one.
 //!
-//! There are four tests. That of [`history`] has many connections, and changes the schema under them.
-//! That of [`choices`] asks what has several right answers, and that of [`growth`] how work grows with the rows.
+//! There are five tests. That of [`history`] has many connections, and changes the schema under them.
+//! That of [`choices`] asks what has several right answers, that of [`growth`] how the work of joins grows with the rows,
+//! and that of [`cost`] how many rows a statement reads.
 //! The rest of this crate is the test of views, which has one writer and tries the whole language.
 //!
 //! A seed makes one *round*: three tables, a few dozen views over them and over each other, and
@@ -22,6 +23,7 @@
 //! can break several constraints only with one row.
 
 pub mod choices;
+pub mod cost;
 mod dice;
 mod expression;
 pub mod growth;

@@ -123,6 +123,27 @@ impl Pair {
         Ok(lines.into_iter().flatten().flatten().join("\n"))
     }
 
+    /// The rows that PostgreSQL handles for `sql`, in the steps of its plan that are `counted`.
+    pub(crate) fn rows_in_plan(&mut self, sql: &str, counted: fn(&str) -> bool) -> Result<u64> {
+        let explain = format!("EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF) {sql}");
+        let plan = weir_harness::text_rows(&mut self.oracle, &explain)?;
+        let (mut all, mut loops) = (0, 1);
+        for line in plan.into_iter().flatten().flatten() {
+            let number = |label: &str| -> Option<u64> {
+                line.split_once(label)?
+                    .1
+                    .split(|it: char| !it.is_ascii_digit())
+                    .next()?
+                    .parse()
+                    .ok()
+            };
+            loops = number("loops=").map_or(loops, |it| if counted(&line) { it } else { 0 });
+            let removed = number("Filter: ").filter(|_| line.contains("Rows Removed"));
+            all += loops * number("rows=").or(removed).map_or(0, |rows| rows.max(1));
+        }
+        Ok(all)
+    }
+
     /// Runs a step on both. An error means that one of them could not be reached.
     pub(crate) fn run(&mut self, step: &Step) -> Result<Verdict> {
         let ours = ask(&mut self.workers[step.worker], &step.sql, step).context("Weir")?;

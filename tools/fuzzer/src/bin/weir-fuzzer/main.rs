@@ -1,6 +1,7 @@
-//! Runs the tests of histories, of views, of choices and of growth, and fails if Weir ever differs from PostgreSQL.
+//! Runs the tests of histories, of views, of choices, of growth and of cost, and fails if Weir ever differs from PostgreSQL.
 
 mod choices;
+mod cost;
 mod growth;
 mod histories;
 mod views;
@@ -19,7 +20,7 @@ use weir_fuzzer::history::Level;
 /// Compares random histories and random views on real Weir clusters with PostgreSQL.
 #[derive(Parser)]
 struct Flags {
-    /// Run only this test. That of growth, which still finds slow plans, runs only if it is named.
+    /// Run only this test. Those of growth and of cost, which still find slow plans, run only if they are named.
     test: Option<Test>,
     /// Start no history after this many minutes.
     #[arg(long, default_value_t = 10.0)]
@@ -39,6 +40,9 @@ struct Flags {
     /// Stop after this many rounds of queries at two sizes.
     #[arg(long, default_value_t = 40)]
     growth: u64,
+    /// Stop after this many rounds of 50 statements whose rows are counted.
+    #[arg(long, default_value_t = 100)]
+    cost: u64,
     /// The first seed. To play only that one, add `--clusters 1 --histories 1 --views 1`.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -78,6 +82,7 @@ enum Test {
     Views,
     Choices,
     Growth,
+    Cost,
 }
 
 impl Flags {
@@ -123,7 +128,8 @@ fn main() -> Result<ExitCode> {
             let views = skips(Test::Views) || views::run(&flags)?;
             let choices = skips(Test::Choices) || choices::run(&flags)?;
             let growth = flags.test != Some(Test::Growth) || growth::run(&flags)?;
-            histories && views && choices && growth
+            let cost = flags.test != Some(Test::Cost) || cost::run(&flags)?;
+            histories && views && choices && growth && cost
         }
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
