@@ -35,8 +35,8 @@ impl Asker<'_> {
 
 /// How a key of a materialization has been had.
 pub enum Had {
-    /// From a cell, which it may have only just become.
-    Cell(Version),
+    /// From a cell, which it may have only just become, at this cost.
+    Cell(Version, u64),
     /// By an upquery, at this cost.
     Upquery(Prefix, u64),
     /// An expression fails for it.

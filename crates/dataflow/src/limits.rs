@@ -15,8 +15,6 @@ pub const MAX_HEAD_BYTES: usize = 256 << 10;
 /// What fetching a head again costs beyond its rows, if it is in one shard, and if it is merged from all.
 pub const MISS_COST: u64 = 128;
 pub const MERGED_MISS_COST: u64 = 2048 * PATCH_COST;
-/// A cell that is not read outlasts about so many batches that change it, however dear they are.
-pub const LEAST_UNREAD_BATCHES: u64 = 4;
 /// A head that was fetched further behind the cache than this is not worth bringing up to date.
 pub const MAX_BRIDGED_STEPS: u64 = 512;
 /// How often a cell is spared from eviction after a hit has relied on it. That is as for one that is read.
@@ -198,18 +196,21 @@ pub const FREE_TOLL: u64 = 512;
 pub const CACHE_BYTES_PER_SEEN_KEY: usize = 2 << 10;
 pub const LEAST_SEEN_KEYS: usize = 1024;
 
-/// What a new operator may spend before it has saved anything, and the most that it can save up, unless a pass over all
-/// cells costs more.
-pub const FIRST_CREDIT: i64 = 4 << 10;
-pub const MAX_CREDIT: i64 = 1 << 20;
-/// What an operator pays for giving up.
-pub const FINE: u64 = 32 << 10;
-/// The debt of one that has been tried in vain doubles at most so often, and to at most so much.
-pub const MAX_DOUBLINGS: u32 = 5;
-pub const MAX_DOUBLED_DEBT: u64 = 1 << 20;
-/// A pass over all cells is followed by a rest of up to this long for each, and of at least so long.
-pub const RENT_INTERVAL_PER_CELL: Duration = Duration::from_micros(50);
-pub const LEAST_RENT_INTERVAL: Duration = Duration::from_millis(100);
+/// What it costs to begin to follow a shape and to stop, apart from its cells. The graph of operators is made again for each.
+pub const SHAPE_COST: u64 = 1024;
+/// A key has paid for being followed once it has been read after so many changes. With reads at random, a key that is worth
+/// following averages 1.7 or more.
+pub const PAYING_READS: u8 = 2;
+/// So many upqueries are made for a key's changes before it is known what one costs, or as many as it could afford light ones.
+pub const TRIED_UPQUERIES: u64 = 2;
+/// One key or shape is remembered to have been followed in vain for so many bytes of the cache, and at least so many are.
+pub const CACHE_BYTES_PER_BACKOFF: usize = 8 << 10;
+pub const LEAST_BACKOFFS: usize = 4096;
+/// What it then owes doubles at most so often.
+pub const MAX_DOUBLINGS: u8 = 5;
+/// A pass over all cells is followed by a rest of this long for each, and of at least so long.
+pub const SWEEP_INTERVAL_PER_CELL: Duration = Duration::from_micros(50);
+pub const LEAST_SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A key that costs more is heavy. That is a few milliseconds, and many times what asking a keeper takes.
 pub const MAX_LIGHT_COST: u64 = 8 << 10;

@@ -11,7 +11,7 @@ use weir_types::{Key, Value};
 
 use super::toll::Tolls;
 use crate::cells::{CellId, Cells};
-use crate::limits::{CHURNED_CREW, COPY_COST, LEAST_CREW};
+use crate::limits::{CHURNED_CREW, LEAST_CREW};
 use crate::peers::Peers;
 use crate::tuning::Tuning;
 
@@ -44,11 +44,6 @@ impl Crews {
         let placement = &step.state.placement;
         let (crew, me) = (self.crew(id, step, placement)?, self.peers.me(placement));
         Some(me.is_some_and(|me| crew.contains(&me)))
-    }
-
-    /// The most that a light cell like that can save a read, once its key has been computed for the cluster.
-    pub fn max_saving(&self, id: &CellId, step: &Step) -> u64 {
-        if self.is_in_crew(id, step) == Some(false) { COPY_COST } else { u64::MAX }
     }
 
     /// The members from which a key is to be recalled, best first, if it has been had here before and cannot be held.

@@ -1,9 +1,9 @@
 //! Decides which keys become cells. Any choice gives the same answers.
 //!
-//! A key of a table is always admitted, and so is one whose shape is followed already. The first key of another shape of a
-//! materialization makes every write beneath it cost this worker something. It must have paid the operator's [toll], and
-//! any debt from an earlier eviction.
+//! A key of a table is always admitted. One of a materialization is, unless it or its shape has lately been followed in vain, and
+//! must [back off](backoff). The first key of a shape must also have paid the operator's [toll].
 
+mod backoff;
 mod crew;
 mod toll;
 
@@ -11,17 +11,20 @@ use std::sync::Arc;
 
 use weir_log::Step;
 use weir_plan::Range;
-use weir_types::TableId;
 
+use self::backoff::Backoffs;
 use self::crew::Crews;
 use self::toll::Tolls;
+use crate::cache::hash_of;
 use crate::cells::{CellId, Cells, Followed, Hole};
+use crate::keys::ShapeId;
 use crate::limits::MISS_COST;
 use crate::peers::Peers;
 use crate::tuning::Tuning;
 
 pub struct Admission {
     cells: Arc<Cells>,
+    backoffs: Backoffs,
     pub tolls: Arc<Tolls>,
     pub crews: Crews,
     tuning: Tuning,
@@ -32,7 +35,7 @@ impl Admission {
     pub fn new(cells: Arc<Cells>, bytes: usize, peers: Peers, tuning: Tuning) -> Admission {
         let tolls = Arc::new(Tolls::new(bytes, tuning));
         let crews = Crews { cells: cells.clone(), tolls: tolls.clone(), peers, tuning };
-        Admission { cells, tolls, crews, tuning }
+        Admission { cells, backoffs: Backoffs::new(bytes), tolls, crews, tuning }
     }
 
     /// The shape of a cell that has been fetched at `step`, at some `cost`, if that is to be kept. The follower
@@ -42,15 +45,18 @@ impl Admission {
         let index = catalog.index(id.index).filter(|index| index.ready)?;
         let shape = id.shape();
         let known = self.cells.live.read().shape(shape);
-        let price = if cost == 0 { 0 } else { cost.saturating_add(MISS_COST) };
-        let pays_toll =
-            || cost > self.tuning.max_light_cost() || self.tolls.pays_toll(id, step, price);
+        let price = cost.saturating_add(MISS_COST);
+        let is_worth_it = || match known {
+            Some(_) => self.backoffs.pay(hash_of(id), price),
+            None => {
+                self.tolls.pays_toll(id, step, if cost == 0 { 0 } else { price })
+                    & self.pay(shape, cost)
+            }
+        };
         // No upquery could tell an answer when the rows of an index on disk change.
-        let is_worth_it = || catalog.is_on_disk(index) || pays_toll() & self.pay(index.table, cost);
-        known.or_else(|| {
-            let max_saving = is_worth_it().then(|| self.crews.max_saving(id, step))?;
-            self.cells.live.write().add(shape, max_saving)
-        })
+        (catalog.is_on_disk(index) || cost > self.tuning.max_light_cost() || is_worth_it())
+            .then_some(())?;
+        known.or_else(|| self.cells.live.write().add(shape))
     }
 
     /// Begins to gather the changes to the key of `range`, which is about to be computed. If that is to be before the hole's
@@ -60,14 +66,23 @@ impl Admission {
         Some(Hole::open(&self.cells, self.admit(&id, &begun, u64::MAX)?, id, range.rows).awaited())
     }
 
-    /// Counts the `cost` of an upquery of `table` against its debt. Says whether that is now paid.
-    pub fn pay(&self, table: TableId, cost: u64) -> bool {
-        if !self.cells.live.read().debts.contains_key(&table) {
-            return true;
-        }
-        let debts = &mut self.cells.live.write().debts;
-        let Some(debt) = debts.get_mut(&table) else { return true };
-        *debt = debt.saturating_sub(cost);
-        *debt == 0 && debts.remove(&table).is_some()
+    /// What the misses of a `shape` have yet to cost before it is followed again.
+    pub fn owed(&self, shape: ShapeId) -> u64 {
+        self.backoffs.owed(hash_of(&shape))
+    }
+
+    /// Counts a miss whose upquery has had this `cost` against that. Says whether it is now paid.
+    pub fn pay(&self, shape: ShapeId, cost: u64) -> bool {
+        self.backoffs.pay(hash_of(&shape), cost.saturating_add(MISS_COST))
+    }
+
+    /// Notes that a key is no longer followed, with this `loss` unless its reads had paid for it.
+    pub fn note_key_dropped(&self, id: &CellId, loss: Option<u64>) {
+        self.backoffs.note_dropped(hash_of(id), loss);
+    }
+
+    /// Likewise for all the keys of a shape.
+    pub fn note_shape_dropped(&self, shape: ShapeId, loss: Option<u64>) {
+        self.backoffs.note_dropped(hash_of(&shape), loss);
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! A cell saves nothing until its key is wanted again. So a worker remembers the keys that it has had, and follows such an
 //! operator only once those that came again have cost more than its toll. Until then a write costs it nothing. From then
-//! on the operator pays [rent](crate::follow). See `journal/who-follows-an-operator.md`.
+//! on the operator is under the [rule of upkeep](crate::follow). See `journal/who-follows-an-operator.md`.
 
 use std::sync::Arc;
 

@@ -1,10 +1,9 @@
 //! One cell: the [head](crate::cells::head) of one key, with what it costs to keep and to do without.
 //!
-//! A cell that is not read is dropped, once following its key has cost about as much as fetching it again would. A copy of
+//! A cell is dropped once following its key has cost, since it was last read, as much as fetching it again would. A copy of
 //! another worker's cell is cheap to fetch, so a key that is written more than it is read comes to be followed only there.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use weir_plan::{Prefix, Range};
 use weir_types::{Digest, IndexId, Key, Position};
@@ -14,8 +13,8 @@ use super::live::Followed;
 use crate::cache::Weigh;
 use crate::keys::{Part, Patch, Shape, ShapeId};
 use crate::limits::{
-    COST_PER_PAST, LEAST_DEAR_COST, LEAST_PAST_BYTES, LEAST_SPARED_COST, LEAST_UNREAD_BATCHES,
-    MAX_PAST_POSITIONS, MERGED_MISS_COST, MISS_COST, PAST_BYTES_PER_COST, PATCH_COST, REPRIEVES,
+    COST_PER_PAST, LEAST_DEAR_COST, LEAST_PAST_BYTES, LEAST_SPARED_COST, MAX_PAST_POSITIONS,
+    PAST_BYTES_PER_COST, PATCH_COST, PAYING_READS, REPRIEVES,
 };
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -83,13 +82,11 @@ pub struct Cell {
     pub through: Position,
     /// What computing it has cost, if it is of a materialization.
     cost: u32,
-    /// What following has cost since it was last read, and the reads since it was last asked.
+    /// What following has cost since it was last read, and how often it has been read after a change.
     spent: std::cell::Cell<u32>,
     reads: std::cell::Cell<u8>,
     /// How often it has been spared from eviction for its cost, since it was last of use.
     spared: std::cell::Cell<u8>,
-    /// Whether any of its savings have been counted.
-    has_saved: std::cell::Cell<bool>,
 }
 
 impl Cell {
@@ -101,11 +98,12 @@ impl Cell {
         cost: u64,
     ) -> Cell {
         let Followed { shape, operator, .. } = &*interest.followed;
-        let version = interest.followed.begin_version();
-        let (mut head, cost) = (Head::new(version, prefix, at, wanted), cost.min(u32::MAX.into()));
-        if let Some(operator) = operator {
+        let cost = cost.min(u32::MAX.into());
+        let version = interest.followed.begin_version(cost);
+        let mut head = Head::new(version, prefix, at, wanted);
+        if operator.is_some() {
             head = head.with_reserve(&shape.rank);
-            operator.worth.fetch_add(interest.followed.worth(cost), Relaxed);
+            interest.followed.add_cell(cost);
         }
         Cell {
             head,
@@ -115,7 +113,6 @@ impl Cell {
             spent: 0.into(),
             reads: 0.into(),
             spared: 0.into(),
-            has_saved: false.into(),
         }
     }
 
@@ -140,24 +137,15 @@ impl Cell {
     /// Many threads read a hot cell, so it is written only if it must be.
     #[inline]
     pub fn note_read(&self) {
-        if (self.spent.get(), self.spared.get(), self.reads.get()) != (0, 0, u8::MAX) {
-            self.spent.set(0);
+        if (self.spent.get(), self.spared.get()) != (0, 0) {
             self.spared.set(0);
-            self.reads.set(self.reads.get().saturating_add(1));
+            self.forgive_upkeep();
         }
+        self.head.version.pay_shared_cost();
     }
 
-    /// What doing without it would have cost, since it was last asked.
-    pub fn take_savings(&self) -> u64 {
-        let reads = u64::from(self.reads.take()) + u64::from(self.head.version.take_service());
-        // Whoever held it instead would have had to compute it once.
-        let (once, is_first) =
-            (self.cost() - self.worth(), reads > 0 && !self.has_saved.replace(true));
-        (self.price() - once) * reads + if is_first { once } else { 0 }
-    }
-
-    fn worth(&self) -> u64 {
-        self.interest.followed.worth(self.cost())
+    fn forgive_upkeep(&self) {
+        self.reads.set(self.reads.get().saturating_add((self.spent.take() > 0).into()));
     }
 
     /// Whether it is worth replacing `other`, a cell of the same key.
@@ -201,40 +189,40 @@ impl Cell {
     }
 
     fn spend(&self, cost: u64) {
-        self.spent.set(self.spent.get().saturating_add(cost as u32));
+        self.spent.set(self.spent.get().saturating_add(cost.try_into().unwrap_or(u32::MAX)));
     }
 
     /// What fetching it again would cost.
     fn price(&self) -> u64 {
-        let Followed { shape, operator, .. } = &*self.interest.followed;
-        self.cost()
-            + if shape.columns == 0 && operator.is_none() { MERGED_MISS_COST } else { MISS_COST }
+        self.interest.followed.price(self.cost())
     }
 
-    /// Counts the `cost` of working out some changes to its key. Says whether it is still worth keeping.
+    /// What following it may still cost before it is read again.
+    pub fn upkeep_left(&self) -> u64 {
+        if self.head.version.take_service() {
+            self.forgive_upkeep();
+        }
+        self.price().saturating_sub(self.spent.get().into())
+    }
+
+    /// Counts the `cost` of working out some changes to its key. Says whether it is still worth keeping, which goes by the earlier
+    /// changes: this cost cannot be saved any more, and a read may come before the next.
     pub fn pays(&self, cost: u64) -> bool {
-        let price = self.price();
-        // One large write says little of those to come.
-        self.spend(cost.min(price / LEAST_UNREAD_BATCHES));
-        if u64::from(self.spent.get()) <= price {
-            return true;
-        }
-        let service = self.head.version.take_service();
-        self.reads.set(self.reads.get().saturating_add(service));
-        self.spent.set(0);
-        // Its operator is not to be evicted for what this key has cost, which has now stopped.
-        if let Some(operator) = self.interest.followed.operator.as_ref().filter(|_| service == 0) {
-            operator.credit.fetch_add(self.worth() as i64, Relaxed);
-        }
-        service > 0
+        let is_worth_it = self.upkeep_left() > 0;
+        self.spend(cost);
+        is_worth_it
+    }
+
+    /// What keeping it has lost if it is dropped now, unless its reads have paid for that.
+    pub fn loss(&self) -> Option<u64> {
+        (self.reads.get() < PAYING_READS).then(|| self.price())
     }
 }
 
 impl Drop for Cell {
     fn drop(&mut self) {
-        if let Some(operator) = &self.interest.followed.operator {
-            operator.credit.fetch_add(self.take_savings() as i64, Relaxed);
-            operator.worth.fetch_sub(self.worth(), Relaxed);
+        if self.interest.followed.operator.is_some() {
+            self.interest.followed.remove_cell(self.cost());
         }
     }
 }
@@ -261,6 +249,7 @@ impl Weigh for Cell {
 mod tests {
     use super::*;
     use crate::cells::head::tests::{change, shape};
+    use crate::limits::MERGED_MISS_COST;
 
     fn empty(cost: u64) -> Cell {
         let interest = Interest::new(Followed::alone(shape(Part::First)), &Key::EMPTY);
@@ -300,7 +289,7 @@ mod tests {
             [0, 5000].map(|it| (it * PATCH_COST, MERGED_MISS_COST / PATCH_COST + it))
         {
             let mut cell = empty(cost);
-            let insert = |cell: &mut Cell, at| cell.apply(&[insertion(at)], &[]) && cell.pays(0);
+            let insert = |cell: &mut Cell, at| cell.pays(0) && cell.apply(&[insertion(at)], &[]);
             assert!(
                 (1..9000)
                     .all(|at| insert(&mut cell, at) && cell.read(Position(at as u64), 2).is_some())

@@ -1,6 +1,6 @@
 //! What a worker follows: the shapes in which it has cells, and the operators that keep them.
 //!
-//! An operator is *live* from when one of its keys is first kept until it is evicted, with all its cells at once.
+//! An operator is *live* from when one of its keys is first kept until its last shape is evicted, with all its cells at once.
 //! A later read may bring it back, as a new operator that shares nothing with the old.
 //!
 //! A shape ceases to be followed only by the end of its frontier, which at once makes its cells unreadable at every position
@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
@@ -24,8 +24,8 @@ use super::pins::Pin;
 use super::version::{Current, Frontier, Versions};
 use crate::keys::{Family, Filter, Shape, ShapeId};
 use crate::limits::{
-    FIRST_CREDIT, LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DOUBLED_DEBT, MAX_DOUBLINGS, MAX_LIGHT_COST,
-    MAX_PAST_BYTES, PAST_SHARE,
+    LEAST_PAST_BYTES, MAX_BRIDGES, MAX_PAST_BYTES, MERGED_MISS_COST, MISS_COST, PAST_SHARE,
+    PAYING_READS, SHAPE_COST,
 };
 use crate::operators::{Graph, Nodes, Output};
 use crate::planted;
@@ -42,8 +42,9 @@ pub struct Followed {
     versions: Arc<Versions>,
     /// The most that the past versions of one cell may take.
     pub past_bytes: usize,
-    /// The most that one of its light cells saves a read, if another worker would hold the key instead.
-    pub max_saving: u64,
+    /// What fetching all its cells again would cost, and all that they have been charged together. Both are only for an operator's.
+    price_of_cells: AtomicU64,
+    shared_cost: AtomicU64,
     /// How far its cells have come. That is no further than its operator.
     frontier: Frontier,
 }
@@ -52,11 +53,11 @@ impl Followed {
     /// A shape of a table that no follower looks for.
     #[cfg(test)]
     pub fn alone(shape: Shape) -> Arc<Followed> {
-        let (operator, since, holes) = Default::default();
+        let (operator, since, holes, price_of_cells, shared_cost) = Default::default();
         let versions = Arc::<Versions>::default();
         let frontier = versions.frontier(None).expect("it is the first");
         let (shape, filter) = (Arc::new(shape), Arc::new(Filter::new(0)));
-        let (past_bytes, max_saving) = (LEAST_PAST_BYTES, u64::MAX);
+        let past_bytes = LEAST_PAST_BYTES;
         Arc::new(Followed {
             shape,
             operator,
@@ -65,14 +66,47 @@ impl Followed {
             filter,
             versions,
             past_bytes,
-            max_saving,
+            price_of_cells,
+            shared_cost,
             frontier,
         })
     }
 
-    /// What one of its cells that has had this `cost` is worth to its operator.
-    pub fn worth(&self, cost: u64) -> u64 {
-        if cost > MAX_LIGHT_COST { cost } else { cost.min(self.max_saving) }
+    /// What fetching one of its cells again would cost, if computing that has had this `cost`.
+    pub fn price(&self, cost: u64) -> u64 {
+        let is_merged = self.shape.columns == 0 && self.operator.is_none();
+        cost + if is_merged { MERGED_MISS_COST } else { MISS_COST }
+    }
+
+    /// Counts a cell of its operator, which has had this `cost`.
+    pub(super) fn add_cell(&self, cost: u64) {
+        self.price_of_cells.fetch_add(self.price(cost), Relaxed);
+        self.operator.as_ref().map(|it| it.worth.fetch_add(cost, Relaxed));
+    }
+
+    pub(super) fn remove_cell(&self, cost: u64) {
+        self.price_of_cells.fetch_sub(self.price(cost), Relaxed);
+        self.operator.as_ref().map(|it| it.worth.fetch_sub(cost, Relaxed));
+    }
+
+    /// What it would cost to drop it, and then follow it again with the same cells.
+    fn price_of_all(&self) -> u64 {
+        (SHAPE_COST + self.price_of_cells.load(Relaxed)).min((u32::MAX / 2).into())
+    }
+
+    /// Counts a `cost` of following it that no key has been charged for. Says whether it is still worth following. One large write
+    /// never decides that: its cost cannot be saved any more, and says little of those to come.
+    pub fn pays(&self, cost: u64) -> bool {
+        let price = self.price_of_all();
+        self.shared_cost.fetch_add(cost, Relaxed);
+        u64::from(self.frontier.charge(cost.min(price) as u32)) <= price
+            || self.operator.as_ref().is_some_and(|it| it.is_awaited())
+    }
+
+    /// What following it has lost if it is dropped now, unless its reads have paid for most of that.
+    pub fn loss(&self) -> Option<u64> {
+        let unpaid = u64::from(self.frontier.charge(0));
+        (self.shared_cost.load(Relaxed) < u64::from(PAYING_READS + 1) * unpaid).then_some(unpaid)
     }
 
     /// Whether its changes are still looked for.
@@ -80,9 +114,9 @@ impl Followed {
         self.frontier.get().is_some()
     }
 
-    /// Begins the first version of one of its cells.
-    pub fn begin_version(&self) -> Current {
-        self.versions.begin(Some(&self.frontier))
+    /// Begins the first version of one of its cells, which has had this `cost`.
+    pub fn begin_version(&self, cost: u64) -> Current {
+        self.versions.begin(Some(&self.frontier)).priced(self.price(cost))
     }
 }
 
@@ -100,8 +134,6 @@ pub struct Operator {
     pub moved: Notify,
     /// What computing all its cells has cost.
     pub worth: AtomicU64,
-    /// What its cells have saved, less what following has cost. It pays [rent](crate::follow) from this.
-    pub credit: AtomicI64,
     /// What following has cost it since the [lanes](crate::follow) were last divided.
     pub recent_cost: AtomicU64,
     /// Bounds the new cells that wait for lookups in order to catch up.
@@ -132,11 +164,6 @@ impl Operator {
     /// Whether one of its keys is being computed slowly, and so has had no time to save anything.
     pub fn is_awaited(&self) -> bool {
         Arc::strong_count(&self.awaited) > 1
-    }
-
-    /// What it may still lose.
-    pub fn balance(&self) -> i64 {
-        self.credit.load(Relaxed) + self.worth.load(Relaxed) as i64
     }
 
     /// Waits until its cells have reached `position`, or it has been evicted.
@@ -183,10 +210,6 @@ pub struct Live {
     pub begun: Arc<Step>,
     shapes: HashMap<ShapeId, Arc<Followed>>,
     pub operators: BTreeMap<TableId, Arc<Operator>>,
-    /// For each operator that did not pay for itself, what its upqueries must cost before it is tried again.
-    pub debts: HashMap<TableId, u64>,
-    /// How often in a row it has been evicted with one.
-    pub vain_tries: HashMap<TableId, u32>,
     following: Option<Arc<Following>>,
     /// The graph that the follower last went by.
     pub graph: Option<Arc<Graph>>,
@@ -208,14 +231,11 @@ impl Live {
         versions: Arc<Versions>,
         bytes: usize,
     ) -> Live {
-        let (shapes, operators, debts, vain_tries, following, graph, nodes, outputs, private) =
-            Default::default();
+        let (shapes, operators, following, graph, nodes, outputs, private) = Default::default();
         Live {
             begun,
             shapes,
             operators,
-            debts,
-            vain_tries,
             following,
             graph,
             nodes,
@@ -241,11 +261,7 @@ impl Live {
     }
 
     /// Has a shape followed, if it can be. An index that is not ready gains rows without any change.
-    pub fn add(
-        &mut self,
-        id @ (index, columns, part): ShapeId,
-        max_saving: u64,
-    ) -> Option<Arc<Followed>> {
+    pub fn add(&mut self, id @ (index, columns, part): ShapeId) -> Option<Arc<Followed>> {
         if let Some(known) = self.shape(id) {
             return Some(known);
         }
@@ -257,7 +273,6 @@ impl Live {
         };
         let frontier = self.versions.frontier(operator.as_ref().map(|it| &it.frontier))?;
         if let Some(operator) = &operator {
-            self.debts.remove(&index.table);
             self.operators.insert(index.table, operator.clone());
         }
         let followed = Arc::new(Followed {
@@ -268,7 +283,8 @@ impl Live {
             filter: self.filter.clone(),
             versions: self.versions.clone(),
             past_bytes: self.past_bytes,
-            max_saving,
+            price_of_cells: 0.into(),
+            shared_cost: 0.into(),
             frontier,
         });
         self.shapes.insert(id, followed.clone());
@@ -291,13 +307,25 @@ impl Live {
             moved: Notify::new(),
             worth: 0.into(),
             recent_cost: 0.into(),
-            credit: FIRST_CREDIT.into(),
             bridges: Arc::new(Semaphore::new(MAX_BRIDGES)),
             awaited: Arc::default(),
         }))
     }
 
-    /// Makes holes of all the keys of an operator. What it has cost beyond its savings and its worth becomes its debt.
+    /// Makes holes of all the keys of a shape. Says whether it was the last of an operator, which then goes too.
+    pub fn evict_shape(&mut self, followed: &Arc<Followed>) -> bool {
+        self.drop_shapes(|shape| std::ptr::eq(shape, &*followed.shape));
+        let is_idle =
+            |it: &&Arc<Operator>| self.shapes.values().all(|of| of.shape.table != it.table);
+        followed
+            .operator
+            .as_ref()
+            .filter(is_idle)
+            .inspect(|operator| self.evict(operator))
+            .is_some()
+    }
+
+    /// Makes holes of all the keys of an operator.
     pub fn evict(&mut self, operator: &Arc<Operator>) {
         if self.operators.get(&operator.table).is_none_or(|live| !Arc::ptr_eq(live, operator)) {
             return;
@@ -307,12 +335,6 @@ impl Live {
         operator.frontier.end();
         operator.pin.lock().take();
         operator.moved.notify_waiters();
-        if let debt @ 1.. = -operator.balance() {
-            let (debt, tries) =
-                ((debt + FIRST_CREDIT) as u64, self.vain_tries.entry(operator.table).or_default());
-            self.debts.insert(operator.table, (debt << *tries).min(MAX_DOUBLED_DEBT).max(debt));
-            *tries = MAX_DOUBLINGS.min(*tries + 1);
-        }
     }
 
     fn drop_shapes(&mut self, is_dropped: impl Fn(&Shape) -> bool) {
@@ -346,8 +368,6 @@ impl Live {
                 let idle = Vec::from_iter(self.operators.values().filter(is_idle).cloned());
                 idle.iter().for_each(|operator| self.evict(operator));
             }
-            self.debts.retain(|&table, _| catalog.table(table).is_some());
-            self.vain_tries.retain(|&table, _| catalog.table(table).is_some());
             self.private.get_mut().clear();
         }
         self.begun = last.outline();

@@ -30,7 +30,7 @@ pub use self::cell::{Cell, CellId, Interest};
 pub use self::head::Version;
 pub use self::hole::Hole;
 pub use self::live::{Basis, Followed, Following, Live, Operator};
-pub use self::patch::Visit;
+pub use self::patch::{Visit, Visited};
 pub use self::pins::Pin;
 use self::pins::Pins;
 pub use self::read::hashes_of;
@@ -126,6 +126,25 @@ impl Cells {
         let id = CellId::of(range).filter(|_| at <= self.now().0)?;
         fuel::count(CELL_FUEL);
         self.cache.section(&id).get(&id)?.read(at, range.rows)
+    }
+
+    /// Likewise, but that does not count as a read.
+    pub(crate) fn peek(&self, range: &Range, at: Position) -> Option<Prefix> {
+        let id = CellId::of(range).filter(|_| at <= self.now().0)?;
+        fuel::count(CELL_FUEL);
+        let section = self.cache.section(&id);
+        let head = &section.peek(&id).filter(|cell| cell.head.version.has_reached(at))?.head;
+        head.read(at, range.rows).map(|version| version.prefix)
+    }
+
+    /// What following a key may still cost before it is read again. That is nothing for a hole, unless it is open.
+    pub(crate) fn upkeep_left(&self, id: &CellId) -> Option<u64> {
+        let Some(followed) = self.live.read().shape(id.shape()) else { return Some(0) };
+        // A hole closes only after its cell is in the cache.
+        (!followed.holes.is_open(&id.key)).then_some(())?;
+        let section = self.cache.section(id);
+        let cell = section.peek(id).filter(|cell| cell.interest.followed.is_live());
+        Some(cell.map_or(0, Cell::upkeep_left))
     }
 
     /// All that a cell has of `range`, with the last position at which that is known to be true, and what

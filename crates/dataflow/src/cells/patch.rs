@@ -21,34 +21,41 @@ pub struct Visit<'d> {
     pub cost: u64,
 }
 
+/// What has become of the cell.
+pub enum Visited {
+    /// Nothing that calls for more, or there is none.
+    Done,
+    /// It should be computed again before it becomes too short. Its readers want so many rows.
+    Short(usize),
+    /// It has been dropped, with this loss unless its reads had paid for it.
+    Dropped(Option<u64>),
+}
+
 impl Cells {
     /// Patches one cell, and counts it in `patched`. It keeps its versions at the `pinned` positions.
-    /// Gives how many rows its readers want, if the cell should be computed again before it becomes too short.
-    pub(crate) fn visit(
-        &self,
-        visit: &Visit,
-        pinned: &[Position],
-        patched: &mut u64,
-    ) -> Option<usize> {
+    pub(crate) fn visit(&self, visit: &Visit, pinned: &[Position], patched: &mut u64) -> Visited {
         let &Visit { followed, ref id, patches, cost } = visit;
         let mut holes = followed.holes.lock().filter(|_| !patches.is_empty());
         if let Some(holes) = holes.as_mut().filter(|_| !Bug::GatherNothing.is_planted()) {
             holes.gather(patches);
         }
         let mut section = self.cache.section(id);
-        {
-            let mut cell = section.peek_mut(id)?;
+        let loss = {
             // It may be of an operator that has replaced this one, or that this has replaced.
-            Arc::ptr_eq(&cell.interest.followed, followed).then_some(())?;
+            let cell =
+                section.peek_mut(id).filter(|it| Arc::ptr_eq(&it.interest.followed, followed));
+            let Some(mut cell) = cell else { return Visited::Done };
             *patched += u64::from(!patches.is_empty());
             let churns = patches
                 .first()
                 .is_some_and(|it| self.tuning.churns(it.at, cell.interest.digest.0, 8));
-            if cell.apply(patches, pinned) && cell.pays(cost) && !churns {
-                return cell.head.take_shortage().then(|| cell.head.wanted());
+            if cell.pays(cost) && cell.apply(patches, pinned) && !churns {
+                let shortage = cell.head.take_shortage().then(|| cell.head.wanted());
+                return shortage.map_or(Visited::Done, Visited::Short);
             }
-        }
+            cell.loss().filter(|_| !churns)
+        };
         section.remove(id);
-        None
+        Visited::Dropped(loss)
     }
 }

@@ -32,14 +32,16 @@ struct Slot {
     count: AtomicU32,
     /// How many more times its cell is to be spared from eviction, because answers have been served from it.
     reprieves: AtomicU8,
-    /// [`SERVICES`] and [`IS_FLAGGED`].
+    /// [`PRICE`], [`HAS_SERVED`] and [`IS_FLAGGED`].
     marks: AtomicU8,
     /// The number of its frontier, counted from one.
     frontier: AtomicU16,
 }
 
-/// How often answers from the cell have been served at a new position, since it last asked.
-const SERVICES: u8 = 0x1f;
+/// The logarithm of what fetching the cell again would cost.
+const PRICE: u8 = 0x3f;
+/// An answer from the cell has been served at a new position, since it last asked.
+const HAS_SERVED: u8 = 0x40;
 /// Its end is to be reported.
 const IS_FLAGGED: u8 = 0x80;
 
@@ -55,6 +57,19 @@ struct Progress {
     position: AtomicU64,
     /// The number of the frontier that it cannot pass.
     parent: AtomicU16,
+    /// What following its cells has cost that none was charged for, less what their reads have saved since.
+    unpaid: AtomicU32,
+}
+
+impl Progress {
+    /// Counts a read of a cell whose slot has these `marks`. Many threads read this, so it is written only if it must be.
+    #[inline]
+    fn pay(&self, marks: &AtomicU8) {
+        if self.unpaid.load(Relaxed) > 0 {
+            let price = 1 << (marks.load(Relaxed) & PRICE);
+            self.unpaid.update(Relaxed, Relaxed, |unpaid| unpaid.saturating_sub(price));
+        }
+    }
 }
 
 /// All the slots of a worker. There are as many as it has ever had cells at once.
@@ -110,6 +125,7 @@ impl Versions {
         };
         let frontier = Frontier { versions: self.clone(), number: free.pop().or_else(fresh)? };
         frontier.progress().parent.store(parent.map_or(NO_FRONTIER, |it| it.number), Release);
+        frontier.progress().unpaid.store(0, Relaxed);
         frontier.position().store(IN_STEP, Release);
         Some(frontier)
     }
@@ -150,11 +166,10 @@ impl Versions {
             if reprieves.load(Relaxed) < REPRIEVES {
                 reprieves.store(REPRIEVES, Relaxed);
             }
-            // Only an operator asks how often.
-            let operator = self.progress(frontier.load(Relaxed)).map(|it| it.parent.load(Relaxed));
-            let most = if operator == Some(NO_FRONTIER) { 1 } else { SERVICES };
-            let _ =
-                marks.fetch_update(Relaxed, Relaxed, |it| (it & SERVICES < most).then(|| it + 1));
+            if marks.load(Relaxed) & HAS_SERVED == 0 {
+                marks.fetch_or(HAS_SERVED, Relaxed);
+            }
+            self.progress(frontier.load(Relaxed)).inspect(|progress| progress.pay(marks));
         }
     }
 
@@ -221,6 +236,12 @@ impl Frontier {
         self.hold(Position(IN_STEP));
     }
 
+    /// Adds a `cost` to what the reads of its cells have yet to pay. Gives that sum.
+    pub fn charge(&self, cost: u32) -> u32 {
+        let add = |unpaid: u32| unpaid.saturating_add(cost);
+        add(self.progress().unpaid.update(Relaxed, Relaxed, add))
+    }
+
     /// Ends all the versions under it.
     pub fn end(&self) {
         self.hold(Position(ENDED));
@@ -253,17 +274,37 @@ impl Current {
         prefetch_all(std::slice::from_ref(&self.versions.slots[self.dependency.slot as usize]));
     }
 
-    /// How many fills its cell has saved since it was last asked. A watch counts for one.
-    pub fn take_service(&self) -> u8 {
-        let marks =
-            self.versions.slots[self.dependency.slot as usize].marks.fetch_and(!SERVICES, Relaxed);
-        (marks & SERVICES).max((marks & IS_FLAGGED != 0).into())
+    fn marks(&self) -> &AtomicU8 {
+        &self.versions.slots[self.dependency.slot as usize].marks
+    }
+
+    /// The same, for a cell that costs this `price` to fetch again.
+    pub fn priced(self, price: u64) -> Current {
+        let nearest_power = (price + price / 2).clamp(1, u32::MAX.into()).ilog2() as u8;
+        self.marks().update(SeqCst, Relaxed, |marks| marks & !PRICE | nearest_power);
+        self
+    }
+
+    /// Counts a read of its cell against what the cells of its shape [owe together](Frontier::charge).
+    #[inline]
+    pub fn pay_shared_cost(&self) {
+        if let Some(progress) = self.versions.progress(self.frontier)
+            && progress.unpaid.load(Relaxed) > 0
+        {
+            progress.pay(self.marks());
+        }
+    }
+
+    /// Whether its cell has saved a fill since it was last asked. One that is watched always has.
+    pub fn take_service(&self) -> bool {
+        self.marks().fetch_and(!HAS_SERVED, Relaxed) & (HAS_SERVED | IS_FLAGGED) != 0
     }
 
     /// Ends this version, and begins the next.
     pub fn advance(&mut self) {
         if self.dependency.count >= u32::MAX - 1 {
-            return *self = self.versions.begin_under(self.frontier);
+            let price = 1 << (self.marks().load(Relaxed) & PRICE);
+            return *self = self.versions.begin_under(self.frontier).priced(price);
         }
         self.versions.end(self.dependency);
         self.dependency.count += 1;
@@ -279,7 +320,7 @@ impl Current {
 impl Drop for Current {
     fn drop(&mut self) {
         let next = Dependency { count: self.dependency.count + 1, ..self.dependency };
-        self.versions.end(self.dependency).marks.fetch_and(!SERVICES, Relaxed);
+        self.versions.end(self.dependency).marks.fetch_and(!HAS_SERVED, Relaxed);
         // A slot that has run out of counts is retired.
         if next.count < u32::MAX {
             self.versions.free.lock().push(next);

@@ -55,7 +55,7 @@ impl Filler {
             },
             async |ranges| {
                 let keep = |(range, had)| match had {
-                    Had::Cell(version) => Ok(version),
+                    Had::Cell(version, _) => Ok(version),
                     Had::Upquery(prefix, cost) => Ok(self.keep(range, prefix, step, cost)),
                     Had::Failed => Err(unfit()),
                 };
@@ -112,7 +112,7 @@ impl Filler {
         let mut computed = self.compute_for(step, &missing, asker).await?.into_iter();
         Ok(recalled
             .into_iter()
-            .filter_map(|it| it.map(Had::Cell).or_else(|| computed.next()))
+            .filter_map(|it| it.map(|it| Had::Cell(it, 0)).or_else(|| computed.next()))
             .collect())
     }
 
@@ -204,7 +204,7 @@ impl Filler {
         Source::light(self, step).upquerier().extremes(table, nth, keys, None).await
     }
 
-    /// The first rows of some ranges of materializations. Those that cells have, or now have, are given with no cost.
+    /// The first rows of some ranges of materializations. Those that cells had are given with no cost.
     pub(crate) async fn recall_or_compute(
         self: &Arc<Self>,
         step: &Arc<Step>,
@@ -212,7 +212,7 @@ impl Filler {
         asker: Asker<'_>,
     ) -> Result<Vec<Outcome<Prefix>>> {
         let outcome = |had| match had {
-            Had::Cell(version) => Outcome::Done { value: version.prefix, cost: 0 },
+            Had::Cell(version, cost) => Outcome::Done { value: version.prefix, cost },
             Had::Upquery(value, cost) => Outcome::Done { value, cost },
             Had::Failed => Outcome::Failed,
         };

@@ -30,8 +30,13 @@ impl Filler {
         step: &Step,
         cost: u64,
     ) -> Version {
-        let kept = CellId::of(range).and_then(|id| {
-            let followed = self.admission.admit(&id, step, cost)?;
+        let admit = |id| Some((self.admission.admit(&id, step, cost)?, id));
+        let admitted = CellId::of(range).map(admit);
+        // To watch a key that is not admitted would be to follow it after all.
+        if let Some(None) = admitted {
+            return Version { prefix, since: step.position, dependency: None };
+        }
+        let kept = admitted.flatten().and_then(|(followed, id)| {
             let fitting = self.cells.fitting(prefix.clone(), range.rows, &followed)?;
             Some(self.install((followed, id), (fitting, range.rows), step.position, cost))
         });

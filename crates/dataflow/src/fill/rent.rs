@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use weir_exec::Sources;
 use weir_log::Step;
 use weir_plan::{Prefix, Range, unfit};
-use weir_types::{Result, TableId};
+use weir_types::Result;
 
 use super::Filler;
 use crate::cells::CellId;
@@ -15,9 +15,9 @@ use crate::limits::MISS_COST;
 use crate::upquery::Outcome;
 
 impl Filler {
-    /// For each range whose operator is in debt, or would not pay its [toll](crate::admission), its first rows, by an upquery of
+    /// For each range whose shape must back off, or would not pay its [toll](crate::admission), its first rows, by an upquery of
     /// the `snapshot` at `step`. Its key stays a hole, so it is for the snapshot to note what those rows depend on. Any other
-    /// should be [fetched](Self::fetch), as should one that is heavy, that would pay the whole debt, or that its home has.
+    /// should be [fetched](Self::fetch), as should one that is heavy, that would pay all that is owed, or that its home has.
     pub async fn rent(
         &self,
         step: &Step,
@@ -26,20 +26,20 @@ impl Filler {
     ) -> Result<Vec<Option<Prefix>>> {
         let (catalog, mut owing) = (&step.state.catalog, BTreeMap::<_, Vec<usize>>::new());
         for (nth, range) in ranges.iter().enumerate() {
-            if let Some(index) =
-                catalog.index(range.index).filter(|index| !catalog.is_on_disk(index))
-                && let Some(most) = self.most_rent((range, index.table), step)
+            if catalog.index(range.index).is_some_and(|index| !catalog.is_on_disk(index))
+                && let Some(id) = CellId::of(range)
+                && let Some(most) = self.most_rent(&id, step)
                 && !self.owners.is_kept_elsewhere(
                     range,
                     step,
                     &self.upqueries.over(catalog, snapshot, budget),
                 )
             {
-                owing.entry((index.table, most)).or_default().push(nth);
+                owing.entry((id.shape(), most)).or_default().push(nth);
             }
         }
         let mut prefixes = vec![None; ranges.len()];
-        for ((table, most), places) in owing {
+        for ((shape, most), places) in owing {
             let ranges = Vec::from_iter(places.iter().map(|&nth| ranges[nth].clone()));
             let upquerier = self.upqueries.over(catalog, snapshot, budget);
             let outcomes = Box::pin(upquerier.heads(&ranges, Some(most))).await?;
@@ -49,11 +49,11 @@ impl Filler {
                         CellId::of(range).inspect(|id| {
                             _ = self.admission.tolls.pays_toll(id, step, cost + MISS_COST)
                         });
-                        self.admission.pay(table, cost);
+                        self.admission.pay(shape, cost);
                         prefixes[nth] = Some(value);
                     }
                     Outcome::Heavy if most < self.tuning.max_light_cost() => {
-                        _ = self.admission.pay(table, most)
+                        _ = self.admission.pay(shape, most)
                     }
                     Outcome::Heavy => self.owners.directory.note_heavy(range),
                     Outcome::Failed => return Err(unfit()),
@@ -64,14 +64,10 @@ impl Filler {
     }
 
     /// The most that a range of a materialization may cost and yet stay a hole, unless it is to become a cell anyway.
-    fn most_rent(&self, (range, table): (&Range, TableId), step: &Step) -> Option<u64> {
-        let debt = {
-            let live = self.cells.live.read();
-            (!live.operators.contains_key(&table)).then(|| live.debts.get(&table).copied())?
-        };
-        let is_unpaid =
-            CellId::of(range).is_some_and(|id| !self.admission.tolls.pays_toll(&id, step, 0));
-        let most = self.tuning.max_light_cost();
-        if is_unpaid { Some(most) } else { debt.map(|debt| debt.min(most)) }
+    fn most_rent(&self, id: &CellId, step: &Step) -> Option<u64> {
+        (!self.cells.is_followed(id)).then_some(())?;
+        let (owed, most) = (self.admission.owed(id.shape()), self.tuning.max_light_cost());
+        let is_unpaid = !self.admission.tolls.pays_toll(id, step, 0);
+        if is_unpaid { Some(most) } else { (owed > MISS_COST).then(|| most.min(owed - MISS_COST)) }
     }
 }

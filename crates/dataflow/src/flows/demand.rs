@@ -81,6 +81,14 @@ impl Kept for Demand<'_> {
         live.and_then(|it| Some(it.operators.get(&table)?.worth.load(Relaxed))).unwrap_or(0)
     }
 
+    fn upkeep_left(&self, shape: &Shape, key: &Key) -> Option<u64> {
+        self.mode.is_shared().then(|| self.cells.upkeep_left(&CellId::in_shape(shape, key)))?
+    }
+
+    fn own_row(&self, range: &Range, at: Position) -> Option<Prefix> {
+        (at <= self.mode.last_real).then(|| self.cells.peek(range, at))?
+    }
+
     fn prefetch(&self, index: IndexId, keys: &[&Key]) {
         self.cells.cache.prefetch(&hashes_of(index, keys.iter().copied(), Part::First));
     }

@@ -48,7 +48,7 @@ impl Follower {
 
     /// Applies the stream, for ever.
     pub async fn follow(mut self) {
-        tokio::spawn(self.upkeep.rent.clone().collect());
+        tokio::spawn(self.upkeep.evictor.clone().sweep());
         let mut reached = self.filler.cells.reached();
         loop {
             let steps = tokio::select! {
@@ -81,12 +81,12 @@ impl Follower {
         let last = steps.last().expect("there is the first").outline();
         let (following, has_dropped) = self.filler.cells.live.write().begin(&last);
         if has_dropped {
-            self.upkeep.rent.due.notify_one();
+            self.upkeep.evictor.has_dead_cells.notify_one();
         }
         self.prefetch_filter(&following, &steps[1..]);
         self.filler.flows.take_in_hints(&following, &steps);
         steps[1..].iter().for_each(|step| self.filler.admission.tolls.take_in(step));
-        self.lanes.review(&following, self.upkeep.rent.following_cost.get(), last.entry.time);
+        self.lanes.review(&following, self.upkeep.evictor.following_cost.get(), last.entry.time);
         let (began, end) = (Instant::now(), (last.position, self.patience));
         let (mut tasks, mut outcomes) = (self.start_runs(&following, &steps), Vec::new());
         let own = tasks.pop().unwrap_or_default();
@@ -155,7 +155,7 @@ impl Follower {
             let operators = following.operators.values().map(|(operator, _)| operator);
             operators
                 .filter(|it| filler.tuning.churns(end, it.table.0.into(), 32))
-                .for_each(|it| upkeep.rent.evict(it));
+                .for_each(|it| upkeep.evictor.evict_operator(it, &[], None));
         }
         let mut starts = BTreeMap::<Position, Vec<Arc<Operator>>>::new();
         behind.retain(|table| {
@@ -187,7 +187,9 @@ impl Follower {
                 Some(steps[..1].to_vec())
             };
             let Some(mut all) = missed else {
-                operators.iter().for_each(|operator| upkeep.rent.evict(operator));
+                operators
+                    .iter()
+                    .for_each(|operator| upkeep.evictor.evict_operator(operator, &[], None));
                 return None;
             };
             all.extend_from_slice(&steps[1..]);

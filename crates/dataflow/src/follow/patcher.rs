@@ -14,10 +14,10 @@ use weir_types::Key;
 
 use crate::asker::Had;
 use crate::cache::hash_of;
-use crate::cells::{CellId, Cells, Followed, Following, Visit};
+use crate::cells::{CellId, Cells, Followed, Following, Visit, Visited};
 use crate::fill::Filler;
 use crate::flows::Mode;
-use crate::limits::{COST_FUEL, FILTER_FUEL, PATCH_COST, PATCHED_ROWS, PREFETCHED_CELLS};
+use crate::limits::{COST_FUEL, FILTER_FUEL, PATCH_COST, PATCHED_ROWS, PREFETCHED_CELLS, ROW_COST};
 use crate::operators::{Patches, patches_of};
 use crate::tasks::Quantum;
 
@@ -25,20 +25,35 @@ use crate::tasks::Quantum;
 pub struct Delivery<'f> {
     pub followed: &'f Arc<Followed>,
     pub patches: Patches,
-    /// What working out each of its rows has cost.
-    pub row_cost: u64,
 }
 
 impl Delivery<'_> {
     fn add_visits<'d>(&'d mut self, visits: &mut Vec<Visit<'d>>) {
-        let Delivery { followed, patches: Patches { all, below_floor }, row_cost } = self;
+        let Delivery { followed, patches: Patches { all, charges } } = self;
         all.sort_by(|a, b| (&a.key, a.at).cmp(&(&b.key, b.at)));
-        let mut visit = |key: &Key, patches, rows: usize| {
+        charges.sort_unstable();
+        let row_cost = if followed.operator.is_some() { ROW_COST } else { 0 };
+        let mut visit = |key: &Key, patches, cost| {
             let id = CellId::in_shape(&followed.shape, key);
-            visits.push(Visit { followed, id, patches, cost: *row_cost * rows as u64 });
+            visits.push(Visit { followed, id, patches, cost });
         };
-        all.chunk_by(|a, b| a.key == b.key).for_each(|it| visit(&it[0].key, it, it.len()));
-        below_floor.iter().for_each(|(key, rows)| visit(key, &[], *rows));
+        let (mut patches, mut charges) = (&all[..], &charges[..]);
+        while let Some(key) = patches
+            .first()
+            .map(|it| &it.key)
+            .into_iter()
+            .chain(charges.first().map(|it| &it.0))
+            .min()
+        {
+            let own = patches.split_off(..patches.iter().take_while(|it| it.key == *key).count());
+            let charged = charges.split_off(..charges.iter().take_while(|it| it.0 == *key).count());
+            let (own, charged) = (own.unwrap_or_default(), charged.unwrap_or_default());
+            visit(
+                key,
+                own,
+                row_cost * own.len() as u64 + charged.iter().map(|it| it.1).sum::<u64>(),
+            );
+        }
     }
 }
 
@@ -85,11 +100,8 @@ impl Patcher {
                         let (some, mut patches) = ((rows, numbers.clone()), Patches::default());
                         patches_of(&followed.shape, some, step.position, &demand, &mut patches.all);
                         held += patches.rows();
-                        deliveries.extend((patches.rows() > 0).then_some(Delivery {
-                            followed,
-                            patches,
-                            row_cost: 0,
-                        }));
+                        deliveries
+                            .extend((patches.rows() > 0).then_some(Delivery { followed, patches }));
                         if held >= PATCHED_ROWS {
                             self.deliver(std::mem::take(&mut deliveries), quantum).await;
                             held = 0;
@@ -124,8 +136,14 @@ impl Patcher {
         }
         let mut patched = 0;
         for visit in visits {
-            if let Some(rows) = self.cells.visit(visit, &pinned, &mut patched) {
-                tokio::spawn(refill(self.filler.clone(), visit.id.range(rows)));
+            match self.cells.visit(visit, &pinned, &mut patched) {
+                Visited::Short(rows) => {
+                    _ = tokio::spawn(refill(self.filler.clone(), visit.id.range(rows)))
+                }
+                Visited::Dropped(loss) if visit.followed.operator.is_some() => {
+                    self.filler.admission.note_key_dropped(&visit.id, loss)
+                }
+                Visited::Dropped(_) | Visited::Done => {}
             }
         }
         self.cells_patched.inc_by(patched);

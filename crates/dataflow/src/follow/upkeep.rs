@@ -15,19 +15,19 @@ use weir_net::Host;
 use weir_planted::Bug;
 use weir_types::{Position, prefetch_all};
 
+use super::eviction::Evictor;
 use super::patcher::{Delivery, Patcher};
-use super::rent::Rent;
 use crate::cells::{Following, Pin};
 use crate::fill::Filler;
 use crate::flows::Run;
-use crate::limits::{FINE, PATCH_COST};
+use crate::limits::{PATCH_COST, SHAPE_COST};
 use crate::operators::{Finished, Flow, Patches};
 use crate::tasks::{Patience, Quantum};
 
 pub struct Upkeep {
     pub filler: Arc<Filler>,
     pub patcher: Patcher,
-    pub rent: Arc<Rent>,
+    pub evictor: Arc<Evictor>,
     /// Tells the follower that an operator which was left behind can go on.
     pub rested: Notify,
     left_behind: Counter,
@@ -37,7 +37,7 @@ impl Upkeep {
     pub fn new(host: &Host, filler: Arc<Filler>) -> Upkeep {
         Upkeep {
             patcher: Patcher::new(host, filler.clone()),
-            rent: Arc::new(Rent::new(host, filler.cells.clone())),
+            evictor: Arc::new(Evictor::new(host, filler.cells.clone(), filler.admission.clone())),
             filler,
             rested: Notify::new(),
             left_behind: host.metric(
@@ -139,24 +139,19 @@ impl Upkeep {
         }
         let (mut deliveries, mut followed) = (Vec::new(), Vec::with_capacity(all.len()));
         for ((operator, shapes), Finished { patches, cost, .. }) in all {
-            let count =
-                |of: fn(&Patches) -> usize| patches.iter().flatten().map(of).sum::<usize>() as u64;
-            let (row_cost, cost) =
-                (cost / count(Patches::rows).max(1), cost + PATCH_COST * count(|it| it.all.len()));
-            operator.recent_cost.fetch_add(cost, Relaxed);
-            // One that keeps giving up without having saved anything runs into debt, and so is seldom tried.
-            let is_fined = patches.is_none() && !self.filler.tuning.is_churned;
-            self.rent.charge(operator, cost + if is_fined { FINE } else { 0 });
+            let sum = |of: fn(&Patches) -> u64| patches.iter().flatten().map(of).sum::<u64>();
+            let (charged, patching) =
+                (sum(Patches::cost), PATCH_COST * sum(|it| it.all.len() as u64));
+            operator.recent_cost.fetch_add(cost + patching, Relaxed);
+            self.evictor.following_cost.inc_by(cost + patching);
             let Some(patches) = patches else {
-                self.rent.evict(operator);
+                let loss = (!self.filler.tuning.is_churned).then_some(cost.max(SHAPE_COST));
+                self.evictor.evict_operator(operator, shapes, loss);
                 continue;
             };
+            self.evictor.charge(shapes, cost.saturating_sub(charged));
             let some = shapes.iter().zip(patches).filter(|(_, patches)| patches.rows() > 0);
-            deliveries.extend(some.map(|(followed, patches)| Delivery {
-                followed,
-                patches,
-                row_cost,
-            }));
+            deliveries.extend(some.map(|(followed, patches)| Delivery { followed, patches }));
             followed.push(operator);
         }
         self.patcher.deliver(deliveries, quantum).await;

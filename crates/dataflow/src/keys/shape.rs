@@ -11,7 +11,7 @@ use super::difference::Difference;
 use super::filter::{Family, Probe};
 
 /// What a cell has of its key's rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Part {
     First,
     Last,

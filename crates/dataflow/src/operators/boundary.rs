@@ -5,6 +5,7 @@ use weir_plan::{Prefix, Range};
 use weir_types::{Digest, IndexId, Key, PackedRows, Position, TableId, Value};
 
 use crate::keys::{Patch, Probe, Shape};
+use crate::limits::ROW_COST;
 
 /// What a flow needs to know of the cells.
 pub trait Kept {
@@ -21,6 +22,16 @@ pub trait Kept {
     /// What computing the cells of a materialization again would cost.
     fn worth(&self, _: TableId) -> u64 {
         0
+    }
+
+    /// What following a key of `shape` may still cost before it is read again, unless there is no limit.
+    fn upkeep_left(&self, _: &Shape, _: &Key) -> Option<u64> {
+        None
+    }
+
+    /// A group `at` a position, if a cell has it. Its own operator asks, which does not count as a read.
+    fn own_row(&self, _: &Range, _: Position) -> Option<Prefix> {
+        None
     }
 
     /// Says that some keys of an index will soon be asked for.
@@ -71,14 +82,30 @@ pub enum Fact {
 #[derive(Default)]
 pub struct Patches {
     pub all: Vec<Patch>,
-    /// Some keys, and how many changes to each were worked out only to be below its floor.
-    pub below_floor: Vec<(Key, usize)>,
+    /// What some keys have cost besides: for lookups, and for rows that proved to be below their floors.
+    pub charges: Vec<(Key, u64)>,
 }
 
 impl Patches {
-    /// How many rows have been worked out.
+    /// How many visits to cells they make at most.
     pub fn rows(&self) -> usize {
-        self.all.len() + self.below_floor.iter().map(|(_, rows)| rows).sum::<usize>()
+        self.all.len() + self.charges.len()
+    }
+
+    /// What its keys are charged for working them out.
+    pub fn cost(&self) -> u64 {
+        ROW_COST * self.all.len() as u64 + self.charges.iter().map(|(_, cost)| cost).sum::<u64>()
+    }
+
+    /// Adds to the charge of a `key`, whose `place` among them this keeps.
+    pub(super) fn charge(&mut self, key: &Key, place: &mut Option<usize>, cost: u64) {
+        match place.and_then(|place| self.charges.get_mut(place)) {
+            Some((_, sum)) => *sum += cost,
+            None => {
+                *place = Some(self.charges.len());
+                self.charges.push((key.clone(), cost));
+            }
+        }
     }
 }
 

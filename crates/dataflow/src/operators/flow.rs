@@ -175,7 +175,10 @@ impl Flow {
             phase != Phase::Done
         });
         self.bytes = work.bytes;
-        work.cost.max((first > 0).into())
+        let cost = work.cost.max((first > 0).into());
+        let Facts { accounts, known, unasked, is_any_new, .. } = &mut self.facts;
+        *is_any_new = cost == 0 && accounts.settle(known, unasked);
+        cost.max((*is_any_new).into())
     }
 
     /// The tests that it has made since it was last asked, if any.
@@ -195,6 +198,7 @@ impl Flow {
 
     /// Has the operator that takes the answer to `question` pay the `cost` of computing it.
     pub fn bill(&mut self, question: Question, cost: u64) {
+        self.facts.accounts.bill(&question, cost);
         self.facts.bills.insert(question, cost);
     }
 
@@ -202,6 +206,7 @@ impl Flow {
         if let Fact::Rows(pages) = &fact {
             self.bytes += pages.iter().map(PackedRows::heap_size).sum::<usize>();
         }
+        self.facts.accounts.note_answered(&question);
         self.facts.known.insert(question, Some(fact));
         self.facts.is_any_new = true;
     }
@@ -209,9 +214,10 @@ impl Flow {
     /// The outputs that have finished since it was last asked.
     pub fn take_finished(&mut self) -> Vec<Finished> {
         let take = |number: usize| {
-            let patches = std::mem::take(&mut self.states[number].patches);
+            let mut patches = std::mem::take(&mut self.states[number].patches);
+            let lookups = self.facts.accounts.close(number, &mut patches);
             let patches = (!self.states.statuses[number].is_lost).then_some(patches);
-            let cost = cost_of(&self.graph, &self.states, number);
+            let cost = lookups + cost_of(&self.graph, &self.states, number);
             Finished { table: self.graph.nodes.table(number), patches, cost }
         };
         self.finished.drain(..).map(take).collect()

@@ -97,7 +97,16 @@ impl Work<'_> {
         if !self.may_pass(uses.gate(0), (key, around(at)))? {
             return Ok(());
         }
-        match self.sides(source, (at, key), &Sketch::Whole) {
+        // A cell that is found by an aggregate cannot be told from here, and nor can a consumer's.
+        let cell_of = |shape: &Shape, row: &[Value]| {
+            let is_told = shape.key_columns().all(|it| it < plan.key.len());
+            is_told.then(|| Ok(Some(shape.key_of(&plan.key_of(row)?)))).ok_or(Stop::Unknown)?
+        };
+        let sides = match uses.is_consumed {
+            true => self.sides(source, (at, key), &Sketch::Whole),
+            false => self.sides_for_cells((number, source), (at, key), &plan.sketch, cell_of),
+        };
+        match sides {
             Err(Stop::Waiting) => return Err(Stop::Waiting),
             Ok(sides) if self.arena.are_equal(sides) => self.cost += 1,
             Ok(sides) => {

@@ -97,9 +97,13 @@ impl Work<'_> {
 
     /// A node's row before the entries, if that can be had without waiting.
     fn row_at_hand(&self, number: usize, range: &Range) -> Option<PackedRows> {
-        self.kept.at_hand(range, self.start()).map(|prefix| prefix.rows).or_else(|| {
+        let shapes = self.graph.shapes(number);
+        let is_for_itself =
+            !self.graph.uses[number].is_consumed && shapes.iter().all(|it| it.takes_differences());
+        let own = is_for_itself.then(|| self.kept.own_row(range, self.start())).flatten();
+        own.or_else(|| self.kept.at_hand(range, self.start())).map(|it| it.rows).or_else(|| {
             let node = Some(self.graph.node(number)).filter(|node| node.kind.is_groups())?;
-            let mut lists = self.graph.shapes(number).iter().filter(|shape| {
+            let mut lists = shapes.iter().filter(|shape| {
                 !shape.is_single() && shape.key_columns().all(|column| column < node.primary.len())
             });
             lists.find_map(|shape| self.kept.listed_group(shape, &range.key, self.start()))
@@ -150,7 +154,7 @@ impl Work<'_> {
         if let Some(fact) = self.facts.known.get(&question) {
             if fact.is_some() && !self.facts.bills.is_empty() {
                 let bill = self.facts.bills.remove(&question).unwrap_or(0);
-                // A scan is worth giving up for. Any other answer has been had by now, and only adds to the rent.
+                // A scan is worth giving up for. Any other answer has been had by now, and only adds to the cost.
                 *if matches!(question, Question::List(..)) {
                     &mut self.cost
                 } else {

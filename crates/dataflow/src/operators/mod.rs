@@ -10,6 +10,7 @@
 //!
 //! So rows are worked out only on demand, and a change to a hole is dropped at a [gate], before it has cost a lookup.
 
+mod accounts;
 mod arena;
 mod boundary;
 mod columns;
@@ -22,6 +23,7 @@ mod lookups;
 mod nodes;
 mod output;
 mod pairs;
+mod payers;
 mod referrers;
 mod sides;
 mod state;

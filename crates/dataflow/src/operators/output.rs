@@ -5,10 +5,9 @@
 //! to a *floor*, and most changes lie below that both before and after. They make no patch.
 
 use weir_planted::Bug;
-use weir_types::{Key, PackedRow, Position};
+use weir_types::{Key, PackedRow, Position, Value};
 
 use super::arena::Stop;
-use super::columns::Sketch;
 use super::sides::{Sides, around};
 use super::work::Work;
 use crate::keys::{Delta, Patch, Shape};
@@ -32,7 +31,9 @@ impl Work<'_> {
         {
             return Ok(());
         }
-        let (sides, is_known) = match self.sides(number, (at, key), &Sketch::Whole) {
+        let cell_of = |shape: &Shape, row: &[Value]| Ok(chosen(shape).then(|| shape.key_of(row)));
+        let sides = self.sides_for_cells((number, number), (at, key), &output.keys, cell_of);
+        let (sides, is_known) = match sides {
             Err(Stop::Unknown) => (self.sides(number, (at, key), &output.keys)?, false),
             sides => (sides?, true),
         };
@@ -73,7 +74,7 @@ impl Work<'_> {
         if shape.is_single() {
             return false;
         }
-        let next = state.patches_of(nth).below_floor.len();
+        state.patches_of(nth);
         // A floor only ever rises, so the one from before the entries will do for all of them.
         let (floor, place) = state.floors.entry((nth, key.clone())).or_insert_with(|| {
             self.bytes += 2 * (4 * size_of::<Key>() + key.heap_size());
@@ -87,11 +88,7 @@ impl Work<'_> {
         {
             return false;
         }
-        let below_floor = &mut state.patches[nth].below_floor;
-        match below_floor.get_mut(*place.get_or_insert(next)) {
-            Some((_, rows)) => *rows += 1,
-            None => below_floor.push((key.clone(), 1)),
-        }
+        state.patches[nth].charge(key, place, ROW_COST);
         true
     }
 }

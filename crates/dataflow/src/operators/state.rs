@@ -7,6 +7,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use weir_types::{HashMap, HashSet, Key, PackedRows, Position};
 
+use super::accounts::Accounts;
 use super::boundary::{Fact, Patches, Question};
 use super::columns::Columns;
 use super::sides::Known;
@@ -50,6 +51,7 @@ pub(super) struct Facts {
     /// Whether that task has looked anything up.
     pub has_looked_up: bool,
     pub unasked: Vec<Question>,
+    pub accounts: Accounts,
     pub is_any_new: bool,
 }
 
@@ -108,7 +110,7 @@ pub(super) struct State {
     pub newcomers: HashMap<(usize, Key), Vec<Key>>,
     /// Those of each shape, up to the last that has any.
     pub patches: Vec<Patches>,
-    /// By the number of a shape and a key, the floor of that cell, and its place among those with changes below it.
+    /// By the number of a shape and a key, the floor of that cell, and its place among the charges.
     pub floors: HashMap<(usize, Key), (Option<Key>, Option<usize>)>,
     /// What it has cost, and the worth of the cells above it, if that has been asked.
     pub cost: u64,

@@ -89,7 +89,7 @@ impl Owners {
                 hole.fill(&self.cells, head.prefix, head.at, head.cost.min(max_price));
             }
         };
-        let has_come = head.is_some();
+        let (has_come, cost) = (head.is_some(), head.as_ref().map_or(0, |head| head.cost));
         if let Some(head) = head {
             let max_price = if is_keeper { u64::MAX } else { COPY_COST };
             // To be taken back and forth would shorten a head.
@@ -99,8 +99,8 @@ impl Owners {
             // Even if it is of no use to this reader, later ones find it.
             keep(head, max_price);
         }
-        let prefix = match moved {
-            Some(prefix) => prefix,
+        let (prefix, cost) = match moved {
+            Some(prefix) => (prefix, cost),
             None if has_come && matches!(asker, Asker::Fill) => {
                 return Err(Asker::too_early());
             }
@@ -111,11 +111,11 @@ impl Owners {
                     return Ok(Had::Failed);
                 };
                 keep(head.clone(), u64::MAX);
-                head.prefix
+                (head.prefix, head.cost)
             }
         };
         let version = self.cells.get(range, at);
-        Ok(Had::Cell(version.unwrap_or(Version { prefix, since: at, dependency: None })))
+        Ok(Had::Cell(version.unwrap_or(Version { prefix, since: at, dependency: None }), cost))
     }
 
     /// Asks each keeper in turn that has not been `tried`, for as long as it is at work.

@@ -80,6 +80,14 @@ impl Kept for World {
         head.borrow_mut().find(key, at)
     }
 
+    fn upkeep_left(&self, shape: &Shape, key: &Key) -> Option<u64> {
+        let is_held =
+            self.cells.iter().any(|(of, range, _)| of.probe == shape.probe && range.key == *key);
+        // Only where lookups fail is any cell expected to be lost.
+        let left = if self.failures > 0.0 { key.digest().0 % 200 } else { u64::MAX };
+        Some(if is_held { left } else { 0 })
+    }
+
     fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix> {
         let is_cached =
             self.history.len().is_multiple_of(2) && range.key.digest().0.is_multiple_of(2);
@@ -198,7 +206,7 @@ impl World {
     }
 
     fn add_shape(&mut self, index: IndexId, columns: usize, part: Part) -> Arc<Shape> {
-        let followed = self.live.add((index, columns, part), u64::MAX).unwrap();
+        let followed = self.live.add((index, columns, part)).unwrap();
         self.shapes.push_mut(followed.shape.clone()).clone()
     }
 
@@ -206,7 +214,7 @@ impl World {
         let reverse = shape.part == Part::Last;
         let range = Range { reverse, ..Range::head(shape.index, key, wanted + spare) };
         let prefix = self.history[self.reached].1.read(&range, &self.catalog);
-        let version = self.live.shape(shape.id()).unwrap().begin_version();
+        let version = self.live.shape(shape.id()).unwrap().begin_version(0);
         let head = Head::new(version, prefix, Position(self.reached as u64), wanted);
         self.cells.push((shape.clone(), range, head.with_reserve(&shape.rank).into()));
     }
@@ -282,6 +290,7 @@ impl World {
                 if let Question::Row(range) = &question {
                     looked_up.push(range.clone());
                 }
+                flow.bill(question.clone(), self.tally.questions as u64 % 50);
                 flow.answer(question, fact);
             }
             finished.extend(flow.take_finished());
