@@ -241,7 +241,7 @@ fn the_move_of_a_window_costs_the_rows_that_leave_it() -> Result<()> {
         expect(&mut site, posts / 7)?;
         let mut costs = Vec::new();
         for round in 0..3 {
-            costs.push(site.cost([ROWS_READ, "weir_operators_evicted_total"], |site| {
+            costs.push(site.cost([ROWS_READ, "weir_heavy_keys_computed_total"], |site| {
                 for nth in 1..=10 {
                     let (id, due) = (7 * (10 * round + nth), format!("interval '{} ms'", 60 * nth));
                     site.run(&format!("UPDATE posts SET due = now() + {due} WHERE id = {id}"))?;
@@ -251,8 +251,8 @@ fn the_move_of_a_window_costs_the_rows_that_leave_it() -> Result<()> {
             })?);
         }
         // The first change also computes the groups that the keys were made of.
-        let read = costs[1][0].min(costs[2][0]);
-        ensure!(read < 400 && costs.iter().all(|[_, evicted]| *evicted == 0), "{costs:?}");
+        let read = costs[1][0].max(costs[2][0]);
+        ensure!(read < 400 && costs.iter().all(|[_, computed]| *computed == 0), "{costs:?}");
         Ok(read)
     })
 }

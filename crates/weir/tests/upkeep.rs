@@ -184,16 +184,17 @@ fn keys_that_were_read_once_soon_cost_a_write_nearly_nothing() -> Result<()> {
     for (seed, workers) in [(1, 1), (2, 1), (3, 5)] {
         let mut site = Site::start(seed, workers)?;
         let [_, computing] = site.cost(Site::read_each_key)?;
-        let rounds =
-            (0..8).map(|_| site.cost(|site| site.write(WRITES))).collect::<Result<Vec<_>>>()?;
-        println!("seed {seed}: the keys cost {computing}, and rounds of writes {rounds:?}");
-        let ([first, _], [last, last_lookups]) = (rounds[0], rounds[7]);
-        ensure!(first > 20 * WRITES, "no key was followed: {rounds:?}");
+        let mut rounds = vec![site.cost(|site| site.write(WRITES))?];
+        ensure!(rounds[0][0] > 20 * WRITES, "no key was followed: {rounds:?}");
         // A write reads the row that it changes.
-        ensure!(
-            last <= 5 * WRITES && last_lookups <= 25 * WRITES,
-            "seed {seed}: rounds of {WRITES} writes cost {rounds:?}"
-        );
+        while rounds
+            .last()
+            .is_some_and(|&[following, read]| following > 2 * WRITES || read > 20 * WRITES)
+        {
+            ensure!(rounds.len() < 14, "seed {seed}: rounds of {WRITES} writes cost {rounds:?}");
+            rounds.push(site.cost(|site| site.write(WRITES))?);
+        }
+        println!("seed {seed}: the keys cost {computing}, and rounds of writes {rounds:?}");
         site.check()?;
     }
     Ok(())
