@@ -12,15 +12,20 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{collections::BTreeMap, time::Duration};
+use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
+use weir_format::Versioned;
+use weir_types::shared;
 
+use crate::calls::{Calls, News, Opened, Outcome, Review, Terms};
+use crate::endpoint::UNREADABLE;
 use crate::frame::{self, Header};
-use crate::{CallError, MAX_TRANSIT, outbox::Outbox};
+use crate::{CallError, Hedging, Request, outbox::Outbox, period::Period, traffic::Traffic};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// Silent intervals before a ping, and before hanging up. Counting intervals rather than time means
@@ -30,14 +35,13 @@ const HANG_UP_AFTER: u32 = 6;
 /// How long a connection is used after it is found wanting. A wrong name may be only another spelling.
 const RETIRE_AFTER: Duration = Duration::from_secs(2);
 
-pub type Outcome = Result<Bytes, CallError>;
-/// The protocol that uses parts bounds how many bytes they have.
-pub type PartSender = mpsc::UnboundedSender<Bytes>;
-
 pub struct Caller {
     pub outbox: Arc<Outbox>,
+    /// The node's.
+    pub traffic: Traffic,
+    pub epoch: Period,
     has_dialled: bool,
-    calls: Mutex<Calls>,
+    state: Mutex<State>,
     called: Notify,
     has_earlier_deadline: Notify,
     takes_calls: AtomicBool,
@@ -46,35 +50,29 @@ pub struct Caller {
 }
 
 #[derive(Default)]
-struct Calls {
-    next: u64,
-    waiting: BTreeMap<u64, Waiter>,
+struct State {
+    calls: Calls,
     /// Whether a request has gone out since the peer was last heard.
     unanswered: bool,
     silent_intervals: u32,
-    /// How long large frames have been on their way, in either direction.
-    transit: Duration,
-    /// No call has an earlier deadline.
-    next_deadline: Option<Instant>,
     closed: bool,
 }
 
-struct Waiter {
-    reply: oneshot::Sender<Outcome>,
-    /// For the replies that come before the last, if it takes any.
-    parts: Option<PartSender>,
-    deadline: Instant,
-    /// The connection's `transit` when the call began. Any more puts off the deadline.
-    transit: Duration,
+impl State {
+    fn is_owed(&self) -> bool {
+        self.unanswered || self.calls.are_waiting()
+    }
 }
 
 impl Caller {
     /// It takes calls at once. They leave when the connection is [carried](crate::connection).
-    pub fn new(outbox: Outbox, has_dialled: bool) -> Arc<Self> {
+    pub fn new(outbox: Outbox, has_dialled: bool, traffic: Traffic, epoch: Period) -> Arc<Self> {
         Arc::new(Self {
             outbox: outbox.into(),
+            traffic,
+            epoch,
             has_dialled,
-            calls: Mutex::default(),
+            state: Mutex::default(),
             called: Notify::new(),
             has_earlier_deadline: Notify::new(),
             takes_calls: AtomicBool::new(true),
@@ -96,80 +94,98 @@ impl Caller {
         self.is_receiving_bulk.load(Relaxed)
     }
 
-    /// Gives a new call its number, and the place where its outcome will be.
-    pub fn open(
-        &self,
-        parts: Option<PartSender>,
-        deadline: Instant,
-    ) -> Result<(u64, oneshot::Receiver<Outcome>), CallError> {
+    pub fn open(&self, terms: Terms, now: Instant) -> Result<Opened, CallError> {
+        let too_much = || CallError::Unsent("too much is queued for it".into());
         if self.outbox.is_full() {
-            return Err(CallError::Unsent("too much is queued for it".into()));
+            return Err(too_much());
         }
-        let ((reply, outcome), calls) = (oneshot::channel(), &mut *self.calls.lock());
-        if calls.closed {
+        let state = &mut *self.state.lock();
+        if state.closed {
             return Err(CallError::Unsent("the connection has just ended".into()));
         }
-        if !calls.is_owed() {
+        if !state.is_owed() {
             self.called.notify_one();
         }
-        if calls.next_deadline.is_none_or(|next| deadline < next) {
-            calls.next_deadline = Some(deadline);
+        let opened = state.calls.open(terms, now).ok_or_else(too_much)?;
+        if opened.has_earliest_deadline {
             self.has_earlier_deadline.notify_one();
         }
-        (calls.next, calls.unanswered) = (calls.next + 1, true);
-        calls.waiting.insert(calls.next, Waiter { reply, parts, deadline, transit: calls.transit });
-        Ok((calls.next, outcome))
+        state.unanswered = true;
+        Ok(opened)
     }
 
-    /// Forgets a call whose caller has stopped waiting.
+    pub fn poll(&self, call: u64, waker: &Waker) -> Poll<News> {
+        self.state.lock().calls.poll(call, waker)
+    }
+
+    pub fn decode<R: Request>(&self, body: &Bytes) -> Result<R::Reply, CallError> {
+        self.traffic.received::<R>(body.len());
+        shared::decode(body)
+            .map(|reply: Versioned<_>| reply.value)
+            .map_err(|error| CallError::Lost(format!("{UNREADABLE}: {error}")))
+    }
+
     pub fn abandon(&self, call: u64) {
-        self.calls.lock().waiting.remove(&call);
+        self.state.lock().calls.abandon(call);
+    }
+
+    /// Tells the calls that have become slow, and pings the peer if some may be.
+    pub fn review(&self, hedging: &mut Hedging, now: Instant) -> Review {
+        let review = self.state.lock().calls.review(hedging, now);
+        if review.needs_ping {
+            self.ping();
+        }
+        review
+    }
+
+    fn ping(&self) {
+        self.outbox.push(frame::encode(&Header::Ping, &()));
     }
 
     /// Fails each call whose time is up, for ever.
     pub async fn time_out_calls<T>(&self) -> T {
         loop {
-            let (next, earlier) = (self.calls.lock().next_deadline, &self.has_earlier_deadline);
+            let (next, earlier) =
+                (self.state.lock().calls.next_deadline, &self.has_earlier_deadline);
             match next {
                 None => earlier.notified().await,
                 Some(next) if timeout_at(next, earlier.notified()).await.is_ok() => {}
-                Some(_) => self.calls.lock().time_out(Instant::now()),
+                Some(_) => self.state.lock().calls.time_out(Instant::now()),
             }
         }
     }
 
     /// Fails the calls that are still waiting, and takes no more. Gives back the `error`.
     pub fn close(&self, error: CallError) -> CallError {
-        let mut calls = self.calls.lock();
-        calls.closed = true;
+        let mut state = self.state.lock();
+        state.closed = true;
         self.takes_calls.store(false, Relaxed);
         self.note_bulk(false);
         self.outbox.close();
-        for waiter in std::mem::take(&mut calls.waiting).into_values() {
-            let _ = waiter.reply.send(Err(error.clone()));
-        }
+        state.calls.fail_all(&error, Instant::now());
         error
     }
 
-    /// Ends a call, unless it has been abandoned.
-    pub fn end(&self, call: u64, outcome: Outcome) {
-        let waiter = self.calls.lock().waiting.remove(&call);
-        if let Some(waiter) = waiter {
-            let _ = waiter.reply.send(outcome);
-        }
+    /// Ends a call with what its peer has said, unless it has been abandoned.
+    pub fn answer(&self, call: u64, outcome: Outcome, now: Instant) {
+        let waker = self.state.lock().calls.answer(call, outcome, now);
+        waker.into_iter().for_each(Waker::wake);
     }
 
     pub fn give_part(&self, call: u64, body: Bytes) {
-        if let Some(parts) = self.calls.lock().waiting.get(&call).and_then(|it| it.parts.as_ref()) {
-            let _ = parts.send(body);
-        }
+        self.state.lock().calls.give_part(call, body);
     }
 
     /// Notes a sign of life, and that large frames have been on their way for so much longer.
     pub fn note_heard(&self, transit: Duration) {
-        let mut calls = self.calls.lock();
-        calls.transit = calls.transit.saturating_add(transit);
-        (calls.unanswered, calls.silent_intervals) = (false, 0);
+        let state = &mut *self.state.lock();
+        state.calls.transit = state.calls.transit.saturating_add(transit);
+        (state.unanswered, state.silent_intervals) = (false, 0);
+    }
+
+    pub fn note_pong(&self, transit: Duration) {
+        self.note_heard(transit);
+        self.state.lock().calls.note_pong();
     }
 
     pub fn note_bulk(&self, is_arriving: bool) {
@@ -187,7 +203,7 @@ impl Caller {
         self.takes_calls.store(false, Relaxed);
         loop {
             sleep(WATCH_INTERVAL).await;
-            if self.calls.lock().waiting.is_empty() {
+            if !self.state.lock().calls.are_waiting() {
                 return;
             }
         }
@@ -196,36 +212,19 @@ impl Caller {
     /// Returns once the peer has ignored a ping.
     pub async fn silence(&self) {
         loop {
-            while !self.calls.lock().is_owed() {
+            while !self.state.lock().is_owed() {
                 self.called.notified().await;
             }
             sleep(WATCH_INTERVAL).await;
-            let mut calls = self.calls.lock();
-            if calls.is_owed() {
-                calls.silent_intervals += 1;
-                match calls.silent_intervals {
-                    PING_AFTER => self.outbox.push(frame::encode(&Header::Ping, &())),
+            let mut state = self.state.lock();
+            if state.is_owed() {
+                state.silent_intervals += 1;
+                match state.silent_intervals {
+                    PING_AFTER => self.ping(),
                     HANG_UP_AFTER => return,
                     _ => {}
                 }
             }
         }
-    }
-}
-
-impl Calls {
-    fn time_out(&mut self, now: Instant) {
-        let transit = self.transit;
-        let due = |waiter: &Waiter| waiter.deadline + (transit - waiter.transit).min(MAX_TRANSIT);
-        let late = self.waiting.iter().filter(|(_, waiter)| due(waiter) <= now);
-        for call in Vec::from_iter(late.map(|(&call, _)| call)) {
-            let waiter = self.waiting.remove(&call).expect("it was found");
-            let _ = waiter.reply.send(Err(CallError::TimedOut));
-        }
-        self.next_deadline = self.waiting.values().map(due).min();
-    }
-
-    fn is_owed(&self) -> bool {
-        self.unanswered || !self.waiting.is_empty()
     }
 }

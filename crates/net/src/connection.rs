@@ -1,5 +1,5 @@
 //! Carries one connection, at either end: it writes the outbox, hands replies to the [caller](crate::caller) and
-//! requests to the [server](crate::server).
+//! requests to [be answered](crate::answering).
 //!
 //! A peer with too many requests in progress is not read from until that changes. Nor is one that has dialled, while it
 //! has too many replies unread, or while its large request must wait for those of others to arrive. The end that has dialled
@@ -8,12 +8,12 @@
 use std::sync::{Arc, Once};
 use std::{io, time::Duration};
 
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use tokio::io::AsyncRead;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
+use crate::answering::{Answering, Arrived};
 use crate::frame::{self, Frames, Header};
 use crate::server::{PONG_INTERVAL, Server};
 use crate::{Address, CallError, Host, Socket, caller::Caller, release};
@@ -21,14 +21,13 @@ use crate::{Address, CallError, Host, Socket, caller::Caller, release};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A handshake takes two more round trips, and work of a peer that may be busy.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_REQUESTS_IN_PROGRESS: usize = 16_384;
 /// A peer that holds room and sends nothing for this long is hung up on, since others may be waiting.
 /// So is one that reads nothing of a large reply.
 const MAX_STALL: Duration = Duration::from_secs(3);
 
 pub struct Connection<'a> {
     pub caller: &'a Arc<Caller>,
-    pub server: &'a Server,
+    pub server: &'a Arc<Server>,
     /// Whether the peer may send requests.
     pub is_serving: bool,
 }
@@ -84,7 +83,7 @@ impl Connection<'_> {
         let Self { caller, server, is_serving } = *self;
         let (outbox, may_wait) = (&caller.outbox, !caller.has_dialled());
         let reason = |body: &[u8]| postcard::from_bytes::<String>(body).unwrap_or_default();
-        let slots = Arc::new(Semaphore::new(MAX_REQUESTS_IN_PROGRESS));
+        let mut answering = Answering::new(server, outbox);
         let (mut frames, mut room) = (Frames::default(), None);
         let (mut last_pong, mut untold_transit) = (Instant::now(), Duration::ZERO);
         loop {
@@ -95,7 +94,7 @@ impl Connection<'_> {
                 Some(_) => timeout(MAX_STALL, frames.fill(&mut socket)).await??,
                 None => frames.fill(&mut socket).await?,
             }
-            let transit = frames.take_transit();
+            let (transit, now) = (frames.take_transit(), Instant::now());
             caller.note_heard(transit);
             untold_transit += transit;
             while let Some((header, body)) = frames.next()? {
@@ -106,22 +105,7 @@ impl Connection<'_> {
                 }
                 match header {
                     Header::Request { call, method, to } if is_serving => {
-                        let mut reply = server.start((call, outbox), method, to, &body);
-                        // Most requests never wait, and then need no task.
-                        if let Some(frame) = (&mut reply).now_or_never() {
-                            outbox.push(frame);
-                            continue;
-                        }
-                        let slot = slots.clone().acquire_owned().await;
-                        // A slow request must not keep alive the replies that a connection left unsent when it ended.
-                        let outbox = Arc::downgrade(outbox);
-                        tokio::spawn(async move {
-                            let frame = reply.await;
-                            if let Some(outbox) = outbox.upgrade() {
-                                outbox.push(frame);
-                            }
-                            drop(slot);
-                        });
+                        answering.take(Arrived { call, method, to, body }, outbox).await
                     }
                     Header::Request { .. } => {
                         return Err(frame::damaged("a server sent a request"));
@@ -129,15 +113,15 @@ impl Connection<'_> {
                     Header::Reply { call: release::CALL } if release::is_too_old(&body) => {
                         return Ok(release::TOO_OLD.into());
                     }
-                    Header::Reply { call } => caller.end(call, Ok(body)),
+                    Header::Reply { call } => caller.answer(call, Ok(body), now),
                     Header::Refused { call } => {
-                        caller.end(call, Err(CallError::Refused(reason(&body))))
+                        caller.answer(call, Err(CallError::Refused(reason(&body))), now)
                     }
                     Header::Part { call } => caller.give_part(call, body),
                     Header::Unwelcome => return Ok(reason(&body)),
                     Header::Ping => outbox.push(frame::encode(&Header::Pong, &())),
                     Header::Pong => {
-                        caller.note_heard(postcard::from_bytes(&body).unwrap_or_default())
+                        caller.note_pong(postcard::from_bytes(&body).unwrap_or_default())
                     }
                     Header::Seeking { node } if node == server.address().checksum() => {
                         server.consider_offer(&body, caller)
@@ -146,6 +130,7 @@ impl Connection<'_> {
                     Header::Elsewhere => caller.retire(),
                 }
             }
+            answering.finish(outbox, may_wait).await;
             caller.note_bulk(frames.awaits_bulk());
             if is_serving && frames.is_mid_frame() && last_pong.elapsed() > PONG_INTERVAL {
                 outbox.push(frame::encode(&Header::Pong, &std::mem::take(&mut untold_transit)));

@@ -8,25 +8,26 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, ready};
 use std::{io, time::Duration};
 
-use bytes::Bytes;
 use futures::future::{MaybeDone, maybe_done};
 use futures::{Stream, stream};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{mpsc, watch};
 use weir_format::{Version, Versioned};
-use weir_types::{decode, shared};
+use weir_types::decode;
 
-use crate::caller::{Caller, PartSender};
+use crate::caller::Caller;
+use crate::calls::{Patience, Terms};
 use crate::frame::{self, Addressee, GREETING, Header};
 use crate::release::{self, NewestFormat};
 use crate::{
-    Address, Call, Host, Parts, connection::Connection, links::Lane, outbox::Outbox, server::Server,
+    Address, Begun, Call, Host, Parts, connection::Connection, links::Lane, outbox::Outbox,
+    server::Server,
 };
 
 /// The most that large frames add to a call's time. The largest takes this long at about 400 KiB a second.
 pub const MAX_TRANSIT: Duration = Duration::from_secs(600);
 
-const UNREADABLE: &str = "the reply was unreadable";
+pub const UNREADABLE: &str = "the reply was unreadable";
 
 /// A message that one node sends to another, and the reply that it gets.
 pub trait Request: Serialize + DeserializeOwned + Send + 'static {
@@ -49,7 +50,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + 'static {
 }
 
 pub fn method_id<R: Request>() -> u32 {
-    crc32fast::hash(R::METHOD.as_bytes())
+    const { const_crc32::crc32(R::METHOD.as_bytes()) }
 }
 
 /// A [`Request`] without its type, so that all of them can be fuzzed alike.
@@ -222,7 +223,16 @@ impl Endpoint {
     where
         F: Future<Output = R::Reply> + Send + 'static,
     {
-        self.0.server.add(move |request, _| handle(request));
+        self.0.server.add(false, move |request, _| Begun::run(handle(request)));
+    }
+
+    /// Like [`serve`](Self::serve), for requests that come in numbers and mostly need no wait. Those that have arrived
+    /// together are answered together, in any order, and by several threads if they are many.
+    pub fn serve_promptly<R: Request>(
+        &self,
+        handle: impl Fn(R) -> Begun<R::Reply> + Send + Sync + 'static,
+    ) {
+        self.0.server.add(true, move |request, _| handle(request));
     }
 
     /// Like [`serve`](Self::serve), but `handle` may send replies before its last. Nothing holds those back, so it must
@@ -234,7 +244,9 @@ impl Endpoint {
         F: Future<Output = R::Reply> + Send + 'static,
     {
         const { assert!(R::ANY_NODE, "its parts may be of any epoch") };
-        self.0.server.add(move |request, origin| handle(request, Parts::of(origin)));
+        self.0
+            .server
+            .add(false, move |request, origin| Begun::run(handle(request, Parts::of(origin))));
     }
 
     /// From now on, replies are sent once the tasks that are ready have run, so that those which one event causes
@@ -270,8 +282,26 @@ impl Endpoint {
     }
 
     /// Like [`call`](Self::call), but the request is on its way before anything is awaited.
-    pub fn send<R: Request>(&self, peer: &Address, request: &R, timeout: Duration) -> Call<'_, R> {
-        self.send_with(peer, (request, None), timeout)
+    pub fn send<R: Request>(&self, peer: &Address, request: &R, timeout: Duration) -> Call<R> {
+        self.send_on(peer, request, Terms { timeout, patience: None, parts: None })
+    }
+
+    /// Like [`send`](Self::send), for a quick request that could be answered elsewhere. The call
+    /// [says when it is slow](Call::reply_or_slow), so its caller needs no timer. Few calls of a node are ever
+    /// [told so](crate::hedging), unless their peer is silent.
+    pub fn ask<R: Request>(
+        &self,
+        peer: &Address,
+        request: &R,
+        patience: Patience,
+        timeout: Duration,
+    ) -> Call<R> {
+        self.send_on(peer, request, Terms { timeout, patience: Some(patience), parts: None })
+    }
+
+    /// How long this node gives an ordinary call before that is slow.
+    pub fn hedge_delay(&self) -> Duration {
+        self.0.server.lookout.delay()
     }
 
     /// Like [`call`](Self::call), for a request that is [served in parts](Self::serve_in_parts). Gives those in order, and
@@ -283,41 +313,26 @@ impl Endpoint {
         timeout: Duration,
     ) -> impl Stream<Item = Result<R::Reply, CallError>> {
         let (sender, mut parts) = mpsc::unbounded_channel();
-        let mut last =
-            Box::pin(maybe_done(self.send_with(peer, (&request, Some(sender)), timeout)));
+        let call =
+            self.send_on(peer, &request, Terms { timeout, patience: None, parts: Some(sender) });
+        let (caller, mut last) = (call.caller.clone(), Box::pin(maybe_done(call)));
         stream::poll_fn(move |context| {
             if let MaybeDone::Future(_) = *last {
                 let _ = last.as_mut().poll(context);
             }
             // The parts end when the call does, which holds their sender.
             Poll::Ready(match ready!(parts.poll_recv(context)) {
-                Some(body) => Some(self.decode::<R>(&body)),
+                Some(body) => Some(caller.decode::<R>(&body)),
                 None if matches!(*last, MaybeDone::Future(_)) => return Poll::Pending,
                 None => last.as_mut().take_output(),
             })
         })
     }
 
-    fn send_with<R: Request>(
-        &self,
-        peer: &Address,
-        request: (&R, Option<PartSender>),
-        timeout: Duration,
-    ) -> Call<'_, R> {
-        let lane = Lane::of(request.0);
-        let caller = self.0.server.links.to(peer, lane, || self.dial(peer, lane));
-        Call::begin((self, caller), self.addressee(peer, R::ANY_NODE), request, timeout)
-    }
-
-    pub(crate) fn epoch(&self) -> Option<u64> {
-        self.0.server.epoch.get()
-    }
-
-    pub(crate) fn decode<R: Request>(&self, body: &Bytes) -> Result<R::Reply, CallError> {
-        self.0.host.traffic().received::<R>(body.len());
-        shared::decode(body)
-            .map(|reply: Versioned<_>| reply.value)
-            .map_err(|error| CallError::Lost(format!("{UNREADABLE}: {error}")))
+    fn send_on<R: Request>(&self, peer: &Address, request: &R, terms: Terms) -> Call<R> {
+        let (server, lane) = (&self.0.server, Lane::of(request));
+        let caller = server.links.to(peer, lane, || self.dial(peer, lane));
+        Call::begin(caller, self.addressee(peer, R::ANY_NODE), request, terms, &server.lookout)
     }
 
     /// Whether a large reply from `peer` is arriving just now, which any other must wait for.
@@ -339,7 +354,7 @@ impl Endpoint {
             outbox.push(frame::encode(&seeking, &()));
         }
         outbox.push(release::question());
-        let caller = Caller::new(outbox, true);
+        let caller = server.caller(outbox, true);
         let (dialling, peer) = (caller.clone(), peer.clone());
         tokio::spawn(async move {
             Connection { caller: &dialling, server: &server, is_serving }.dial(&host, &peer).await

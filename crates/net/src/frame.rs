@@ -74,22 +74,22 @@ pub struct Addressee {
 
 /// Encodes one frame.
 pub fn encode(header: &Header, body: &impl Serialize) -> Pieces {
-    let mut prefix = Vec::with_capacity(USUAL_FRAME_BYTES);
-    prefix.resize(PREFIX_BYTES, 0);
-    let (mut frame, mut checksum) =
-        (Pieces::encode(prefix, &(header, body)), crc32fast::Hasher::new());
+    encode_measured(header, body).0
+}
+
+/// Likewise, and gives the size of its body.
+pub fn encode_measured(header: &Header, body: &impl Serialize) -> (Pieces, usize) {
+    let mut head = Vec::with_capacity(USUAL_FRAME_BYTES);
+    head.resize(PREFIX_BYTES, 0);
+    let head = postcard::to_extend(header, head).expect("a header can be encoded");
+    let (head_bytes, mut checksum) = (head.len(), crc32fast::Hasher::new());
+    let mut frame = Pieces::encode(head, body);
     frame.after(PREFIX_BYTES).for_each(|stretch| checksum.update(stretch));
     let length = u32::try_from(frame.len() - PREFIX_BYTES).unwrap_or(u32::MAX);
     let words = [length, !length, checksum.finalize()];
     frame.head()[..PREFIX_BYTES].copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
-    frame
-}
-
-/// The size of the body of a frame that [`encode`] made.
-pub fn body_bytes(frame: &Pieces) -> usize {
-    let head = frame.after(PREFIX_BYTES).next().unwrap_or_default();
-    let header = postcard::take_from_bytes::<Header>(head);
-    header.map_or(0, |(_, rest)| frame.len() - PREFIX_BYTES - (head.len() - rest.len()))
+    let body_bytes = frame.len() - head_bytes;
+    (frame, body_bytes)
 }
 
 /// Cuts a byte stream into frames. Its buffer is in proportion to what has arrived, whatever a

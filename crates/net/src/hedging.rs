@@ -12,6 +12,8 @@ use tokio::time::Instant;
 const SLOW_FACTOR: u32 = 4;
 /// It is slow after this long, whatever is usual.
 const MAX_DELAY: Duration = Duration::from_secs(1);
+/// What is usual goes by about so many requests.
+const AVERAGED: u32 = 16;
 
 /// A budget allows one more request for so many ordinary ones, and one in each such interval. So many can be saved up.
 const REQUESTS_PER_EXTRA: u32 = 16;
@@ -73,8 +75,19 @@ impl Hedging {
 
     /// Notes that a request has been answered.
     pub fn answered(&mut self, took: Duration) {
-        self.usual = (self.usual * 15 + took.min(MAX_DELAY)) / 16;
-        self.budget.earn(1);
+        self.answered_all(1, Self::capped(took));
+    }
+
+    /// Likewise for so many, whose [capped](Self::capped) times add up to `took`.
+    pub(crate) fn answered_all(&mut self, requests: u32, took: Duration) {
+        let (mean, weight) = (took / requests.max(1), requests.min(AVERAGED / 2));
+        self.usual = (self.usual * (AVERAGED - weight) + mean * weight) / AVERAGED;
+        self.budget.earn(requests);
+    }
+
+    /// What a request that `took` so long counts for.
+    pub(crate) fn capped(took: Duration) -> Duration {
+        took.min(MAX_DELAY)
     }
 
     /// Whether to hedge a request that has `waited` so long. If so, the hedge is counted.

@@ -8,23 +8,27 @@
 //!
 //! Calls are checksummed and batched, and go under mutual TLS if the host has certificates. A request names
 //! its cluster, node and epoch, and no other answers it. Quick requests between two nodes share one
-//! connection in both directions, and a `Pacer` bounds how often a node sends on those. `Promptness` tells a
-//! caller which peers are failing or slow, and `Hedging` when it may ask another.
+//! connection in both directions, and a `Pacer` bounds how often a node sends on those. One timer finds the
+//! calls that are slow, so that their callers can ask another node, and `Promptness` tells them whom to pass over.
 
 mod address;
+mod answering;
 mod call;
 mod caller;
+mod calls;
 mod connection;
 mod endpoint;
 mod frame;
 mod hedging;
 mod host;
 mod links;
+mod lookout;
 mod names;
 mod outbox;
 mod pacer;
 mod parts;
 mod pending;
+mod period;
 mod presence;
 mod promptness;
 mod release;
@@ -37,6 +41,7 @@ mod traffic;
 
 pub use address::Address;
 pub use call::Call;
+pub use calls::{Patience, Slow};
 pub use endpoint::{CallError, Endpoint, MAX_TRANSIT, Method, Request};
 pub use frame::{GREETING, MAX_FRAME_BYTES};
 pub use hedging::{Hedging, RetryBudget};
@@ -44,7 +49,8 @@ pub use host::{Host, Listener, Machine, Socket};
 pub use parts::Parts;
 pub use pending::{Pending, PendingConnections};
 pub use presence::Client;
-pub use promptness::{Promptness, Stopwatch};
+pub use promptness::{Fate, Promptness};
 pub use release::NewestFormat;
+pub use server::Begun;
 pub use threads::ThreadGroup;
 pub use tls::{Tls, Trust, provider as tls_provider};

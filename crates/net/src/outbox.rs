@@ -28,6 +28,8 @@ pub struct Outbox {
     emptied: Notify,
     gathers: bool,
     is_closed: AtomicBool,
+    /// It is written only under the lock of the frames.
+    is_full: AtomicBool,
     pacer: OnceLock<Arc<Pacer>>,
 }
 
@@ -44,24 +46,32 @@ impl Outbox {
 
     pub fn push(&self, frame: Pieces) {
         let mut frames = self.frames.lock();
-        if self.is_closed.load(Relaxed) {
+        if self.is_closed.load(Relaxed) || frame.is_empty() {
             return;
-        } else if !frames.is_empty() {
-            return frames.append(frame);
         }
-        *frames = frame;
+        let was_empty = frames.is_empty();
+        frames.append(frame);
+        self.is_full.store(frames.len() >= FULL_BYTES, Relaxed);
         drop(frames);
-        self.filled.notify_one();
+        if was_empty {
+            self.filled.notify_one();
+        }
     }
 
     /// Lets go of what will never be sent, now and from now on.
     pub fn close(&self) {
         self.is_closed.store(true, Relaxed);
-        *self.frames.lock() = Pieces::default();
+        self.take();
+    }
+
+    fn take(&self) -> Pieces {
+        let frames = &mut *self.frames.lock();
+        self.is_full.store(false, Relaxed);
+        std::mem::take(frames)
     }
 
     pub fn is_full(&self) -> bool {
-        self.frames.lock().len() >= FULL_BYTES
+        self.is_full.load(Relaxed)
     }
 
     /// Waits for frames, and takes them once the next write is `due`.
@@ -78,7 +88,7 @@ impl Outbox {
             sleep_until(due).await;
         }
         *due = self.pacer.get().map(|pacer| pacer.spend(Instant::now()));
-        std::mem::take(&mut self.frames.lock())
+        self.take()
     }
 
     /// Waits until the outbox is not full. Only one task may wait.

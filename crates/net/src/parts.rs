@@ -12,7 +12,7 @@ use crate::{Request, outbox::Outbox, traffic::Traffic};
 #[derive(Clone, Copy)]
 pub(crate) struct Origin<'a> {
     pub call: u64,
-    pub outbox: &'a Arc<Outbox>,
+    pub outbox: &'a Weak<Outbox>,
     pub traffic: &'a Arc<Traffic>,
 }
 
@@ -26,19 +26,15 @@ pub struct Parts<R> {
 
 impl<R: Request> Parts<R> {
     pub(crate) fn of(Origin { call, outbox, traffic }: Origin) -> Self {
-        Self {
-            call,
-            outbox: Arc::downgrade(outbox),
-            traffic: traffic.clone(),
-            request: PhantomData,
-        }
+        Self { call, outbox: outbox.clone(), traffic: traffic.clone(), request: PhantomData }
     }
 
     /// Sends a reply. Says whether the connection is still there.
     pub fn send(&self, reply: &R::Reply) -> bool {
         let Some(outbox) = self.outbox.upgrade() else { return false };
-        let frame = frame::encode(&Header::Part { call: self.call }, &Versioned::for_peer(reply));
-        self.traffic.sent::<R>(frame::body_bytes(&frame));
+        let (frame, body_bytes) =
+            frame::encode_measured(&Header::Part { call: self.call }, &Versioned::for_peer(reply));
+        self.traffic.sent::<R>(body_bytes);
         outbox.push(frame);
         true
     }

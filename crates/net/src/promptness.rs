@@ -5,10 +5,13 @@
 //! is shunned clears its name by *probes*: copies of real calls, whose answers nobody waits for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{sync::Arc, time::Duration};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+
+use crate::RetryBudget;
 
 /// A laggard takes twice as long as the median peer, and this much more. It recovers at half of that
 /// excess, so that a few lucky probes do not clear it.
@@ -21,9 +24,12 @@ const INTERVAL: Duration = Duration::from_millis(50);
 /// A peer that has not been called for this long is forgotten.
 const MEMORY: Duration = Duration::from_secs(10);
 
-/// How promptly each peer answers one kind of call. Clones share everything.
-#[derive(Clone)]
-pub struct Promptness<P>(Arc<Mutex<Peers<P>>>);
+/// How promptly each peer answers one kind of call.
+pub struct Promptness<P> {
+    peers: Mutex<Peers<P>>,
+    /// Nearly always none is, and then choosing a peer takes no lock.
+    shuns_any: AtomicBool,
+}
 
 struct Peers<P> {
     paces: BTreeMap<P, Pace>,
@@ -31,87 +37,101 @@ struct Peers<P> {
     shunned: BTreeSet<P>,
     median: Duration,
     reviewed: Instant,
+    /// Among hundreds of peers many may be shunned at once, and each is due a probe many times a second.
+    probes: RetryBudget,
 }
 
 struct Pace {
     /// A moving average of how long calls take.
     usual: Duration,
+    /// When the last call that has been noted was made, and when it was last probed.
     called: Instant,
+    probed: Instant,
     lags: bool,
     /// It has failed or fallen silent, and has answered nothing since.
     is_failing: bool,
-    answered: Option<Instant>,
 }
 
-/// Times one call, until it is dropped.
-pub struct Stopwatch<P: Ord + Clone> {
-    peers: Arc<Mutex<Peers<P>>>,
-    peer: P,
-    started: Instant,
-    /// The call counts for one part in this many of the average.
-    parts: u32,
-    /// `None` if the call was given up.
-    was_answered: Option<bool>,
+/// What has come of a call.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fate {
+    /// It has its answer.
+    Answered,
+    /// It was refused or lost, or its peer is [silent](crate::Slow::Silent).
+    Failed,
+    /// It counts for as long as it lasted.
+    GivenUp,
 }
 
 impl<P> Default for Promptness<P> {
     fn default() -> Self {
-        let (paces, shunned) = Default::default();
-        let peers = Peers { paces, shunned, median: LONGEST, reviewed: Instant::now() };
-        Self(Arc::new(Mutex::new(peers)))
+        let (paces, shunned, probes) = Default::default();
+        let peers = Peers { paces, shunned, median: LONGEST, reviewed: Instant::now(), probes };
+        Self { peers: Mutex::new(peers), shuns_any: AtomicBool::new(false) }
     }
 }
 
 impl<P: Ord + Clone> Promptness<P> {
     /// Whether `peer` is failing or a laggard, so that nobody should have to wait for it.
     pub fn shuns(&self, peer: &P) -> bool {
-        self.0.lock().shunned.contains(peer)
+        self.shuns_any.load(Relaxed) && self.peers.lock().shunned.contains(peer)
     }
 
     /// All such peers.
-    pub fn shunned<C: FromIterator<P>>(&self) -> C {
-        self.0.lock().shunned.iter().cloned().collect()
+    pub fn shunned<C: FromIterator<P> + Default>(&self) -> C {
+        match self.shuns_any.load(Relaxed) {
+            true => self.peers.lock().shunned.iter().cloned().collect(),
+            false => C::default(),
+        }
     }
 
-    /// How long the median peer takes.
-    pub fn usual(&self) -> Duration {
-        self.0.lock().median
+    /// Whether `peer` is shunned, and the caller is to probe it now.
+    pub fn claim_probe(&self, peer: &P) -> bool {
+        let (Peers { paces, probes, .. }, now) = (&mut *self.peers.lock(), Instant::now());
+        let Some(pace) = paces.get_mut(peer) else { return false };
+        let is_due =
+            pace.is_shunned() && now - pace.called.max(pace.probed) >= INTERVAL && probes.spend();
+        if is_due {
+            pace.probed = now;
+        }
+        is_due
     }
 
-    /// Whether `peer` is shunned, and it is time to probe it.
-    pub fn is_due(&self, peer: &P) -> bool {
-        let is_due = |pace: &Pace| pace.is_shunned() && pace.called.elapsed() >= INTERVAL;
-        self.0.lock().paces.get(peer).is_some_and(is_due)
-    }
-
-    /// Whether `peer`, which owes an answer, has given none for so `long`. If so it is failing.
-    pub fn is_silent(&self, peer: &P, long: Duration) -> bool {
-        let Peers { paces, shunned, .. } = &mut *self.0.lock();
-        paces.get_mut(peer).is_none_or(|pace| {
-            pace.is_failing |= pace.answered.is_none_or(|at| at.elapsed() >= long);
-            shunned.extend(pace.is_failing.then(|| peer.clone()));
-            pace.is_failing
-        })
-    }
-
-    /// Notes that `peer` is being called. A call that is given up counts for as long as it lasted.
-    pub fn time(&self, peer: P) -> Stopwatch<P> {
-        let now = Instant::now();
-        let mut peers = self.0.lock();
-        let pace = peers.paces.entry(peer.clone()).or_insert(Pace {
+    /// Notes what has come of a call to `peer`, which was `sent` then and `took` so long.
+    pub fn note(&self, peer: P, sent: Instant, took: Duration, fate: Fate) {
+        let peers = &mut *self.peers.lock();
+        let new = Pace {
             usual: Duration::ZERO,
-            called: now,
+            called: sent,
+            probed: sent,
             lags: false,
             is_failing: false,
-            answered: None,
-        });
+        };
+        let pace = peers.paces.entry(peer.clone()).or_insert(new);
         // Rare calls count for more, or a laggard would take many seconds to clear its name.
-        let parts = if now - pace.called < INTERVAL { 32 } else { 8 };
-        pace.called = now;
-        if now - peers.reviewed >= INTERVAL {
-            peers.review(now);
+        let parts = if sent - pace.called < INTERVAL { 32 } else { 8 };
+        let was_shunned = pace.is_shunned();
+        pace.called = pace.called.max(sent);
+        pace.is_failing = fate == Fate::Failed || fate == Fate::GivenUp && pace.is_failing;
+        // A refused connection is quick, and says nothing of how long an answer takes.
+        if fate != Fate::Failed {
+            let took = took.min(LONGEST.max(peers.median * LONGEST_MEDIANS));
+            pace.usual = (pace.usual * (parts - 1) + took) / parts;
+            let excess = (peers.median + MARGIN) / if pace.lags { 2 } else { 1 };
+            pace.lags = pace.usual > peers.median + excess;
         }
-        Stopwatch { peers: self.0.clone(), peer, started: now, parts, was_answered: None }
+        match (was_shunned, pace.is_shunned()) {
+            (false, true) => _ = peers.shunned.insert(peer),
+            (true, false) => _ = peers.shunned.remove(&peer),
+            _ => {}
+        }
+        peers.probes.earn(1);
+        if sent - peers.reviewed >= INTERVAL {
+            peers.review(sent);
+        }
+        if self.shuns_any.load(Relaxed) == peers.shunned.is_empty() {
+            self.shuns_any.store(!peers.shunned.is_empty(), Relaxed);
+        }
     }
 }
 
@@ -132,51 +152,26 @@ impl<P: Ord> Peers<P> {
     }
 }
 
-impl<P: Ord + Clone> Stopwatch<P> {
-    /// Ends the call, with an answer or with a failure.
-    pub fn stop(mut self, was_answered: bool) {
-        self.was_answered = Some(was_answered);
-    }
-}
-
-impl<P: Ord + Clone> Drop for Stopwatch<P> {
-    fn drop(&mut self) {
-        let (now, peers) = (Instant::now(), &mut *self.peers.lock());
-        let Some(pace) = peers.paces.get_mut(&self.peer) else { return };
-        pace.is_failing = self.was_answered.map_or(pace.is_failing, |answered| !answered);
-        if self.was_answered == Some(true) {
-            pace.answered = Some(now);
-        }
-        // A refused connection is quick, and says nothing of how long an answer takes.
-        if self.was_answered != Some(false) {
-            let took = (now - self.started).min(LONGEST.max(peers.median * LONGEST_MEDIANS));
-            pace.usual = (pace.usual * (self.parts - 1) + took) / self.parts;
-            let excess = (peers.median + MARGIN) / if pace.lags { 2 } else { 1 };
-            pace.lags = pace.usual > peers.median + excess;
-        }
-        match pace.is_shunned() {
-            true => peers.shunned.insert(self.peer.clone()),
-            false => peers.shunned.remove(&self.peer),
-        };
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use tokio::time::sleep;
 
     use super::*;
 
     /// For two seconds calls each peer that is in favour and probes the rest, and counts the calls.
-    async fn calls(promptness: &Promptness<usize>, millis: [u64; 3]) -> [u32; 3] {
+    async fn calls(promptness: &Arc<Promptness<usize>>, millis: [u64; 3]) -> [u32; 3] {
         let (mut counts, start) = ([0; 3], Instant::now());
         while start.elapsed() < Duration::from_secs(2) {
-            for peer in (0..3).filter(|peer| !promptness.shuns(peer) || promptness.is_due(peer)) {
+            for peer in
+                (0..3).filter(|peer| !promptness.shuns(peer) || promptness.claim_probe(peer))
+            {
                 counts[peer] += u32::from(!promptness.shuns(&peer));
-                let stopwatch = promptness.time(peer);
+                let (promptness, sent) = (promptness.clone(), Instant::now());
                 tokio::spawn(async move {
                     sleep(Duration::from_millis(millis[peer])).await;
-                    stopwatch.stop(true);
+                    promptness.note(peer, sent, sent.elapsed(), Fate::Answered);
                 });
             }
             sleep(Duration::from_millis(1)).await;
@@ -186,7 +181,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn nobody_waits_for_a_laggard_until_it_recovers() {
-        let promptness = Promptness::default();
+        let promptness = Arc::default();
         calls(&promptness, [1, 1, 10]).await;
         let [prompt, _, laggard] = calls(&promptness, [1, 1, 10]).await;
         assert!(laggard == 0 && prompt > 500, "{prompt} and {laggard}");
@@ -196,7 +191,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_laggard_is_found_among_peers_that_are_all_far_away() {
-        let promptness = Promptness::default();
+        let promptness = Arc::default();
         calls(&promptness, [15, 20, 80]).await;
         let [prompt, _, laggard] = calls(&promptness, [15, 20, 80]).await;
         assert!(laggard == 0 && prompt > 500, "{prompt} and {laggard}");
@@ -204,22 +199,23 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn peers_that_are_slow_alike_stay_in_favour() {
-        let promptness = Promptness::default();
+        let promptness = Arc::default();
         calls(&promptness, [15, 20, 25]).await;
         let [first, second, third] = calls(&promptness, [15, 20, 25]).await;
         assert_eq!((first, second), (third, third));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_peer_that_fails_or_falls_silent_is_shunned_until_it_answers() {
+    async fn a_peer_that_fails_is_shunned_and_probed_now_and_then_until_it_answers() {
         let promptness = Promptness::default();
-        promptness.time(0).stop(false);
-        assert!(promptness.shuns(&0) && !promptness.is_due(&0));
+        let note = |fate| promptness.note(0, Instant::now(), Duration::ZERO, fate);
+        note(Fate::Failed);
+        assert!(promptness.shuns(&0) && !promptness.claim_probe(&0));
         sleep(INTERVAL).await;
-        assert!(promptness.shuns(&0) && promptness.is_due(&0));
-        promptness.time(0).stop(true);
-        assert!(!promptness.is_silent(&0, INTERVAL) && !promptness.shuns(&0));
-        sleep(INTERVAL).await;
-        assert!(promptness.is_silent(&0, INTERVAL) && promptness.shuns(&0));
+        assert!(promptness.claim_probe(&0) && !promptness.claim_probe(&0));
+        note(Fate::GivenUp);
+        assert!(promptness.shuns(&0));
+        note(Fate::Answered);
+        assert!(!promptness.shuns(&0));
     }
 }

@@ -10,7 +10,7 @@ use crate::Request;
 use crate::endpoint::method_id;
 use crate::frame::{self, Addressee, Header};
 
-/// The number of the call that opens each connection. Those of a [`Caller`](crate::caller::Caller) begin at 1.
+/// The number of the call that opens each connection. Those of a [`Caller`](crate::caller::Caller) are greater.
 pub const CALL: u64 = 0;
 
 pub const TOO_OLD: &str = "it runs release 0.2, which cannot share a cluster with this one: \

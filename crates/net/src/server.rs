@@ -1,12 +1,14 @@
 //! The answering side of a node's connections.
 //!
-//! Requests start in the order they arrive and finish in any order. A handler runs to its end even
+//! Requests start in the order they arrive, unless they are served promptly, and finish in any order.
+//! A handler runs to its end even
 //! if its caller has gone, unless that turns out to be of another cluster.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
-use std::{collections::BTreeMap, io, task::Poll, time::Duration};
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::{Context, Poll};
+use std::{collections::BTreeMap, future::poll_fn, io, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -20,8 +22,8 @@ use weir_types::shared::{Pieces, decode};
 use crate::frame::{self, Addressee, Frames, GREETING, Header, MAX_FRAME_BYTES};
 use crate::{
     Address, CallError, Host, Listener, Method, Pending, PendingConnections, Request, Socket, Tls,
-    caller::Caller, connection::Connection, links::Links, outbox::Outbox, pacer::Pacer,
-    parts::Origin, traffic::Traffic,
+    answering::Arrived, caller::Caller, connection::Connection, links::Links, lookout::Lookout,
+    outbox::Outbox, pacer::Pacer, parts::Origin, period::Period, traffic::Traffic,
 };
 
 /// How often to reassure a caller whose ping may be stuck behind a long frame.
@@ -31,20 +33,41 @@ const SMALL_FRAME_BYTES: u32 = 256 << 10;
 /// Accepting fails when the process is out of file descriptors; trying again at once would spin.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
+/// What has become of a request when its handler returns.
+pub enum Begun<T> {
+    /// Its reply.
+    Done(T),
+    /// It has to wait, which it does in a task of its own.
+    Waiting(BoxFuture<'static, T>),
+}
+
+impl<T> Begun<T> {
+    /// Runs `work` until it has to wait.
+    pub fn run(work: impl Future<Output = T> + Send + 'static) -> Self {
+        let mut work = work.boxed();
+        (&mut work).now_or_never().map_or(Begun::Waiting(work), Begun::Done)
+    }
+}
+
 /// Takes a call's number, its connection's outbox and its encoded request, and gives the frame that answers it.
-type Handler = Arc<
-    dyn Fn((u64, &Arc<Outbox>), &Bytes) -> postcard::Result<BoxFuture<'static, Pieces>>
-        + Send
-        + Sync,
->;
+type Handle = dyn Fn(u64, &Weak<Outbox>, &Bytes) -> postcard::Result<Begun<Pieces>> + Send + Sync;
+
+/// What answers one kind of request.
+pub struct Handler {
+    method: Method,
+    /// See [`Endpoint::serve_promptly`](crate::Endpoint::serve_promptly).
+    pub is_prompt: bool,
+    handle: Box<Handle>,
+}
 
 pub struct Server {
     pub traffic: Traffic,
     pub links: Links,
     pub pacer: Arc<Pacer>,
-    handlers: RwLock<BTreeMap<u32, (Method, Handler)>>,
+    pub lookout: Arc<Lookout>,
+    handlers: RwLock<BTreeMap<u32, Arc<Handler>>>,
     /// Zero until this node has joined a cluster.
-    pub cluster: Arc<AtomicU64>,
+    pub cluster: AtomicU64,
     /// When it last refused a node of another.
     pub stranger_refused: Mutex<Option<Instant>>,
     pub epoch: Period,
@@ -56,24 +79,6 @@ pub struct Server {
     pub identified: OnceLock<Address>,
     /// The bytes that large requests may take while they arrive: those that are free, and all.
     arriving: OnceLock<(Semaphore, u32)>,
-}
-
-/// A node's epoch or term, if it has one. Clones are the same.
-#[derive(Clone, Default)]
-pub struct Period(Arc<AtomicU64>);
-
-impl Period {
-    pub fn get(&self) -> Option<u64> {
-        self.0.load(Ordering::SeqCst).checked_sub(1)
-    }
-
-    pub fn set(&self, period: u64) {
-        self.0.store(period + 1, Ordering::SeqCst);
-    }
-
-    fn differs_from(&self, theirs: u64) -> bool {
-        self.get().is_some_and(|ours| ours != theirs)
-    }
 }
 
 /// Handlers usually hold the endpoint that holds them. Breaking that cycle when the runtime ends
@@ -93,8 +98,9 @@ impl Server {
             traffic,
             links: Links::default(),
             pacer: Arc::default(),
+            lookout: Arc::default(),
             handlers: RwLock::default(),
-            cluster: Arc::default(),
+            cluster: AtomicU64::new(0),
             stranger_refused: Mutex::default(),
             epoch: Period::default(),
             term: Period::default(),
@@ -127,30 +133,42 @@ impl Server {
         }
     }
 
-    pub fn add<R: Request, F>(&self, handle: impl Fn(R, Origin) -> F + Send + Sync + 'static)
-    where
-        F: Future<Output = R::Reply> + Send + 'static,
-    {
+    pub fn add<R: Request>(
+        &self,
+        is_prompt: bool,
+        handle: impl Fn(R, Origin) -> Begun<R::Reply> + Send + Sync + 'static,
+    ) {
         let traffic = Arc::new(self.traffic.clone());
-        let handler: Handler = Arc::new(move |(call, outbox), body| {
+        let handle: Box<Handle> = Box::new(move |call, outbox, body| {
             traffic.received::<R>(body.len());
             let origin = Origin { call, outbox, traffic: &traffic };
-            let (reply, traffic) =
-                (handle(decode::<Versioned<R>>(body)?.value, origin), traffic.clone());
-            let answer = move |reply| {
-                let frame = reply_frame(call, &reply);
-                traffic.sent::<R>(frame::body_bytes(&frame));
-                frame
-            };
-            Ok(reply.map(answer).boxed())
+            Ok(match handle(decode::<Versioned<R>>(body)?.value, origin) {
+                Begun::Done(reply) => Begun::Done(reply_frame::<R>(call, &reply, &traffic)),
+                Begun::Waiting(reply) => {
+                    let traffic = traffic.clone();
+                    Begun::Waiting(
+                        reply.map(move |it| reply_frame::<R>(call, &it, &traffic)).boxed(),
+                    )
+                }
+            })
         });
         let method = Method::of::<R>();
-        let earlier = self.handlers.write().insert(method.id, (method, handler));
+        let handler = Arc::new(Handler { method, is_prompt, handle });
+        let earlier = self.handlers.write().insert(method.id, handler);
         assert!(earlier.is_none(), "{} is served twice", R::METHOD);
     }
 
+    pub fn handler(&self, method: u32) -> Option<Arc<Handler>> {
+        self.handlers.read().get(&method).cloned()
+    }
+
     pub fn methods(&self) -> Vec<Method> {
-        self.handlers.read().values().map(|(method, _)| *method).collect()
+        self.handlers.read().values().map(|handler| handler.method).collect()
+    }
+
+    /// The calling side of a new connection.
+    pub fn caller(&self, outbox: Outbox, has_dialled: bool) -> Arc<Caller> {
+        Caller::new(outbox, has_dialled, self.traffic.clone(), self.epoch.clone())
     }
 
     pub async fn listen(self: Arc<Self>, listener: Box<dyn Listener>, host: Host) {
@@ -175,14 +193,14 @@ impl Server {
     }
 
     async fn converse(
-        &self,
+        self: &Arc<Self>,
         socket: Box<dyn Socket>,
         tls: Option<Tls>,
         pending: Pending,
     ) -> io::Result<CallError> {
         let socket = pending.run(greet(socket, tls)).await.ok_or(io::ErrorKind::TimedOut)??;
         drop(pending);
-        let caller = Caller::new(Outbox::new(self.gathers.load(Ordering::Relaxed)), false);
+        let caller = self.caller(Outbox::new(self.gathers.load(Ordering::Relaxed)), false);
         Ok(Connection { caller: &caller, server: self, is_serving: true }.carry(socket).await)
     }
 
@@ -196,51 +214,65 @@ impl Server {
         }
     }
 
+    /// Gives a request to its handler, unless it must be refused. One that has to wait is to be [finished](Self::finish).
     pub fn start(
         &self,
-        (call, outbox): (u64, &Arc<Outbox>),
-        method: u32,
-        Addressee { cluster, node, epoch, term }: Addressee,
-        body: &Bytes,
-    ) -> BoxFuture<'static, Pieces> {
-        let refuse = |reason: &str| std::future::ready(refusal_frame(call, reason)).boxed();
-        let ours = self.cluster.load(Ordering::Relaxed);
-        if let Some(reason) = mismatch(ours, cluster) {
+        &Arrived { call, to, ref body, .. }: &Arrived,
+        handler: Option<&Handler>,
+        outbox: &Weak<Outbox>,
+    ) -> Begun<Pieces> {
+        let refuse = |reason: &str| Begun::Done(refusal_frame(call, reason));
+        if let Some(reason) = self.as_stranger(to) {
             *self.stranger_refused.lock() = Some(Instant::now());
             return refuse(&reason);
         }
-        if node.is_some_and(|node| node != self.address().checksum()) {
+        if to.node.is_some_and(|node| node != self.address().checksum()) {
             return refuse(&format!("that address leads to another node, {:?}", self.address()));
         }
-        let periods = [(&self.epoch, epoch), (&self.term, term)];
-        let periods = periods.map(|(ours, theirs)| theirs.map(|theirs| (ours, theirs)));
-        if periods.iter().flatten().any(|(ours, theirs)| ours.differs_from(*theirs)) {
+        if self.is_in_another_period(to) {
             return refuse("it is in another epoch or term of the log");
         }
-        let Some((_, handler)) = self.handlers.read().get(&method).cloned() else {
-            return refuse("it does not serve that request yet");
+        match handler.map(|handler| (handler.handle)(call, outbox, body)) {
+            None => refuse("it does not serve that request yet"),
+            Some(Err(error)) => refuse(&format!("it could not decode the request: {error}")),
+            Some(Ok(Begun::Done(frame))) => Begun::Done(self.objection(call, to).unwrap_or(frame)),
+            Some(Ok(waiting)) => waiting,
+        }
+    }
+
+    /// The frame that answers a request which has had to wait.
+    pub async fn finish(
+        &self,
+        call: u64,
+        to: Addressee,
+        mut frame: BoxFuture<'_, Pieces>,
+    ) -> Pieces {
+        // A blank node may join some other cluster while the request waits.
+        let unless_strange = |context: &mut Context| match self.as_stranger(to) {
+            Some(_) => Poll::Ready(void_frame(call)),
+            None => frame.poll_unpin(context),
         };
-        let mut reply = handler((call, outbox), body)
-            .unwrap_or_else(|error| refuse(&format!("it could not decode the request: {error}")));
-        for (ours, theirs) in periods.into_iter().flatten() {
-            // A request may wait for a position, and this node may get there by another history.
-            let ours = ours.clone();
-            let void =
-                move |frame| if ours.differs_from(theirs) { void_frame(call) } else { frame };
-            reply = reply.map(void).boxed();
-        }
-        if ours == cluster || cluster == 0 {
-            return reply;
-        }
-        // This node is blank, and may join some other cluster while the request waits.
-        let ours = self.cluster.clone();
-        let stranger = move || mismatch(ours.load(Ordering::Relaxed), cluster);
-        let checked = std::future::poll_fn(move |context| {
-            let reply =
-                if stranger().is_none() { reply.poll_unpin(context) } else { Poll::Pending };
-            stranger().map_or(reply, |reason| Poll::Ready(refusal_frame(call, &reason)))
-        });
-        checked.boxed()
+        let frame = poll_fn(unless_strange).await;
+        self.objection(call, to).unwrap_or(frame)
+    }
+
+    /// The frame to send in place of a reply, if this node is no longer what its request was for.
+    fn objection(&self, call: u64, to: Addressee) -> Option<Pieces> {
+        let refusal = self.as_stranger(to).map(|reason| refusal_frame(call, &reason));
+        // A request may wait for a position, and this node may get there by another history.
+        refusal.or_else(|| self.is_in_another_period(to).then(|| void_frame(call)))
+    }
+
+    /// What to tell the caller, if it is of another cluster.
+    fn as_stranger(&self, to: Addressee) -> Option<String> {
+        let (ours, theirs) = (self.cluster.load(Ordering::Relaxed), to.cluster);
+        (ours != 0 && theirs != 0 && ours != theirs).then(|| {
+            format!("it belongs to cluster {ours:016x}, and the caller to cluster {theirs:016x}")
+        })
+    }
+
+    fn is_in_another_period(&self, to: Addressee) -> bool {
+        self.epoch.differs_from(to.epoch) || self.term.differs_from(to.term)
     }
 }
 
@@ -262,15 +294,14 @@ async fn greet(mut socket: Box<dyn Socket>, tls: Option<Tls>) -> io::Result<Box<
     Err(frame::damaged(&reason))
 }
 
-fn mismatch(ours: u64, theirs: u64) -> Option<String> {
-    (ours != 0 && theirs != 0 && ours != theirs).then(|| {
-        format!("it belongs to cluster {ours:016x}, and the caller to cluster {theirs:016x}")
-    })
-}
-
-fn reply_frame(call: u64, reply: &impl serde::Serialize) -> Pieces {
-    let frame = frame::encode(&Header::Reply { call }, &Versioned::for_peer(reply));
-    if frame.len() > MAX_FRAME_BYTES { void_frame(call) } else { frame }
+fn reply_frame<R: Request>(call: u64, reply: &R::Reply, traffic: &Traffic) -> Pieces {
+    let (frame, body_bytes) =
+        frame::encode_measured(&Header::Reply { call }, &Versioned::for_peer(reply));
+    if frame.len() > MAX_FRAME_BYTES {
+        return void_frame(call);
+    }
+    traffic.sent::<R>(body_bytes);
+    frame
 }
 
 /// An empty body fails to decode, so the caller learns that the request may have had its effect.

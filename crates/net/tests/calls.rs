@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use turmoil::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use turmoil::net::{TcpListener, TcpStream};
-use weir_net::{Address, CallError, Endpoint, GREETING, Host, Request, sim};
+use weir_net::{
+    Address, Begun, Call, CallError, Endpoint, GREETING, Host, Patience, Request, Slow, sim,
+};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const ARRIVING_BYTES: u32 = 400 << 10;
@@ -454,4 +456,138 @@ fn a_busy_link_carries_many_calls_in_a_write_and_is_prompt_again_afterwards() {
         tokio::time::sleep(Duration::from_millis(10)).await;
         assert_eq!([round_trip().await, round_trip().await], [when_idle; 2]);
     });
+}
+
+/// Asks for its number back, after that many milliseconds.
+#[derive(Serialize, Deserialize)]
+struct Linger(u64);
+
+impl Request for Linger {
+    const METHOD: &'static str = "test.linger";
+    type Reply = u64;
+
+    fn is_quick(&self) -> bool {
+        true
+    }
+}
+
+fn linger(Linger(millis): Linger) -> Begun<u64> {
+    match millis {
+        0 => Begun::Done(0),
+        _ => Begun::Waiting(sleep(Duration::from_millis(millis)).map(move |()| millis).boxed()),
+    }
+}
+
+/// Runs `client` with a connection to a server of those, which is a millisecond away.
+fn simulate_lingering(client: impl AsyncFnOnce(Endpoint) + 'static) {
+    let latency = Duration::from_millis(1);
+    let mut builder = turmoil::Builder::new();
+    builder.min_message_latency(latency).max_message_latency(latency).tcp_capacity(1 << 16);
+    let mut simulation = builder.simulation_duration(PATIENCE).build();
+    simulation.host("server", || async {
+        Endpoint::bind(sim::host(1), &server(), server()).await?.serve_promptly(linger);
+        std::future::pending().await
+    });
+    simulation.client("client", async {
+        let endpoint = Endpoint::client(sim::host(2));
+        assert_eq!(endpoint.call(&server(), Linger(0), PATIENCE).await, Ok(0));
+        client(endpoint).await;
+        Ok(())
+    });
+    simulation.run().unwrap();
+}
+
+fn ask(endpoint: &Endpoint, millis: u64, factor: u32) -> Call<Linger> {
+    endpoint.ask(&server(), &Linger(millis), Patience { slack: Duration::ZERO, factor }, PATIENCE)
+}
+
+#[test]
+fn all_calls_to_a_silent_peer_are_soon_slow_after_one_ping_and_may_still_be_answered() {
+    simulate_lingering(async |endpoint| {
+        turmoil::hold("client", "server");
+        let (delay, writes) = (endpoint.hedge_delay(), metric(&endpoint, "weir_net_writes_total"));
+        let mut calls = Vec::from_iter((0..1000).map(|_| ask(&endpoint, 0, 16)));
+        for call in &mut calls {
+            assert_eq!((call.reply_or_slow().await, call.slow()), (Ok(None), Some(Slow::Silent)));
+            assert!((delay..2 * delay).contains(&call.took()), "{:?}", call.took());
+        }
+        assert_eq!(metric(&endpoint, "weir_net_writes_total"), writes + 2);
+        turmoil::release("client", "server");
+        for call in &mut calls {
+            assert_eq!(call.reply_or_slow().await, Ok(Some(0)));
+        }
+    });
+}
+
+#[test]
+fn a_peer_that_answers_its_ping_gets_more_time_for_a_costly_call() {
+    simulate_lingering(async |endpoint| {
+        let delay = endpoint.hedge_delay();
+        let (mut plain, mut patient) = (ask(&endpoint, 200, 1), ask(&endpoint, 200, 16));
+        assert_eq!((plain.reply_or_slow().await, plain.slow()), (Ok(None), Some(Slow::Late)));
+        assert!((delay..2 * delay).contains(&plain.took()), "{:?}", plain.took());
+        assert_eq!(patient.reply_or_slow().await, Ok(Some(200)));
+    });
+}
+
+#[test]
+fn few_calls_are_told_that_they_are_late() {
+    simulate_lingering(async |endpoint| {
+        let mut late = 0;
+        for mut call in Vec::from_iter((0..1000).map(|_| ask(&endpoint, 40, 1))) {
+            late += u32::from(call.reply_or_slow().await.unwrap().is_none());
+        }
+        assert!((1..100).contains(&late), "{late}");
+    });
+}
+
+#[test]
+fn a_reply_that_is_taken_late_says_how_long_it_took_and_one_that_is_abandoned_ends_no_other_call() {
+    simulate_lingering(async |endpoint| {
+        drop(ask(&endpoint, 3, 1));
+        let mut call = ask(&endpoint, 5, 1);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(call.reply_or_slow().await, Ok(Some(5)));
+        assert!(call.took() < endpoint.hedge_delay(), "{:?}", call.took());
+    });
+}
+
+/// Makes so many calls at once, on so many threads. Gives the server's writes, and the tasks that were started meanwhile.
+fn call_together(calls: usize, threads: usize) -> (u32, u64) {
+    let runtime = |threads| {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(threads).enable_all().build().unwrap()
+    };
+    let (serving, asking) = (runtime(threads), runtime(1));
+    let server = serving.block_on(async {
+        loop {
+            let free = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+            let address = Address::from(free.to_string());
+            if let Ok(server) = Endpoint::bind(Host::real(), &address, address.clone()).await {
+                server.serve_promptly(linger);
+                break server;
+            }
+        }
+    });
+    let (home, tasks) = (server.clone(), serving.metrics());
+    let counts = move || (metric(&home, "weir_net_writes_total"), tasks.spawned_tasks_count());
+    let work = asking.spawn(async move {
+        let endpoint = Endpoint::client(Host::real());
+        let send = || endpoint.send(server.address(), &Linger(0), PATIENCE);
+        assert_eq!(send().await, Ok(0));
+        let before = counts();
+        for call in Vec::from_iter((0..calls).map(|_| send())) {
+            assert_eq!(call.await, Ok(0));
+        }
+        (counts().0 - before.0, counts().1 - before.1)
+    });
+    asking.block_on(work).unwrap()
+}
+
+#[test]
+fn requests_that_come_together_get_one_write_and_no_task_unless_they_are_enough_to_share() {
+    assert_eq!(call_together(100, 1), (1, 0));
+    assert_eq!(call_together(10, 4), (1, 0));
+    let (writes, tasks) = call_together(100, 4);
+    assert!((3..=6).contains(&tasks) && u64::from(writes) <= tasks + 1, "{writes} and {tasks}");
 }

@@ -4,18 +4,21 @@
 //! Nothing rests on these being the reads that are really asked for. An answer is used only for the
 //! same query and parameters, and only if it is true at or after the floor that holds when its turn comes.
 //! So that it seldom is not, each is started with the floor that those before it are expected to leave.
+//!
+//! A read that is away at its home needs nothing done for it, so only the first in line is waited for, and the replies
+//! to the others wake nobody. They are looked at now and then, in case their homes have failed them.
 
 use std::collections::VecDeque;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use smallvec::SmallVec;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, Sleep, sleep, timeout, timeout_at};
 use weir_txn::statement::Prepared;
 use weir_types::{Error, Lease, Position, Value};
 use weir_views::{Answer, ReadError, ViewQuery, Views, Wait};
@@ -50,6 +53,10 @@ pub(super) struct ReadsAhead {
     has_refused: bool,
     /// For the reads and their answers, from when the first is started.
     lease: Option<Lease>,
+    /// When those that are away are next looked at, if it has had any.
+    roll_call: Option<Pin<Box<Sleep>>>,
+    /// Whether one has met with trouble since the last time. The others may share it.
+    has_trouble: bool,
 }
 
 struct Started {
@@ -70,6 +77,8 @@ impl Started {
 }
 
 enum State {
+    /// At its home, with the floor that it was sent with.
+    Away(Wait, Position),
     Waiting(AbortHandle),
     Done(Result<Answer, ReadError>),
     /// It was given up, or there was no room to keep its answer. It is to be asked for again in its turn.
@@ -82,6 +91,10 @@ impl State {
             State::Done(Ok(Answer { rows: Ok(rows), .. })) => rows.heap_size(),
             _ => 0,
         }
+    }
+
+    fn is_waiting(&self) -> bool {
+        matches!(self, State::Away(..) | State::Waiting(_))
     }
 
     fn is_behind(&self, floor: Position) -> bool {
@@ -154,7 +167,7 @@ impl Session {
 
     /// Whether the next read has been started, and has yet to be answered.
     pub fn is_read_waiting(&self) -> bool {
-        matches!(self.ahead.queue.front(), Some(Started { state: State::Waiting(_), .. }))
+        self.ahead.queue.front().is_some_and(|next| next.state.is_waiting())
     }
 
     /// The error for a read, if it is next and was shed. It costs about what a hit does.
@@ -183,7 +196,8 @@ impl Session {
     pub async fn await_next_read(&mut self, since: Instant) -> Result<(), Error> {
         if self.is_read_waiting() {
             self.guard.deadline = self.settings.current.statement_timeout.map(|t| since + t);
-            let outcome = self.guard.run(self.ahead.wait_for_next().map(Ok)).await;
+            let outcome =
+                self.guard.run(self.ahead.wait_for_next(self.worker.views()).map(Ok)).await;
             self.waited += since.elapsed();
             outcome?;
             self.worker.traffic().reads.record(since.elapsed());
@@ -229,7 +243,7 @@ impl ReadsAhead {
 
     pub(super) fn clear(&mut self) {
         self.queue.clear();
-        self.lease = None;
+        (self.lease, self.roll_call) = (None, None);
         if !self.running.is_empty() {
             self.running.clear();
         }
@@ -258,6 +272,7 @@ impl ReadsAhead {
                 self.start(0, views, floor);
             }
         }
+        self.look_for(0, views, &mut Context::from_waker(Waker::noop()));
         self.keep_up_with(floor, views);
         let fits = |answer: &Answer| answer.rows.is_ok() && answer.since <= ceiling;
         if !matches!(&self.queue[0].state, State::Done(Ok(answer)) if fits(answer)) {
@@ -269,11 +284,16 @@ impl ReadsAhead {
     /// Asks again for the next read, if an earlier one has raised the floor past its answer. That is mostly a hit.
     /// If it must wait, all that have been overtaken do so together.
     fn keep_up_with(&mut self, floor: Position, views: &Views) {
+        if !self.queue[0].state.is_behind(floor) {
+            return;
+        }
         for index in 0..self.queue.len() {
+            self.look_for(index, views, &mut Context::from_waker(Waker::noop()));
             if self.queue[index].state.is_behind(floor) {
+                views.note_overtaken();
                 self.start(index, views, floor);
             }
-            if !matches!(self.queue[0].state, State::Waiting(_)) {
+            if !self.queue[0].state.is_waiting() {
                 return;
             }
         }
@@ -291,9 +311,9 @@ impl ReadsAhead {
             self.clear();
             return None;
         }
-        self.wait_for_next().await;
+        self.wait_for_next(views).await;
         self.keep_up_with(floor, views);
-        self.wait_for_next().await;
+        self.wait_for_next(views).await;
         self.pop()
     }
 
@@ -317,6 +337,33 @@ impl ReadsAhead {
         let Started { query, params, state, is_alone, .. } = &mut self.queue[index];
         // An answer from a home that is behind might share no position with the rest of its batch.
         let floor = if *is_alone { floor } else { wait.position() };
+        let wait = views.send_off(query, params, floor, wait);
+        if !wait.is_away() {
+            return self.drive(index, wait, views, floor);
+        }
+        *state = State::Away(wait, floor);
+        self.roll_call.get_or_insert_with(|| Box::pin(sleep(views.hedge_delay())));
+    }
+
+    /// Takes the answer of the read at `index`, if that was away and has one. It is driven if it has met with trouble.
+    fn look_for(&mut self, index: usize, views: &Views, context: &mut Context) {
+        let Started { query, params, state, .. } = &mut self.queue[index];
+        let State::Away(wait, _) = state else { return };
+        let Poll::Ready(answer) = views.poll_away(query, params, wait, context) else { return };
+        match (answer, std::mem::replace(state, State::Dropped)) {
+            (None, State::Away(wait, floor)) => {
+                self.has_trouble = true;
+                self.drive(index, wait, views, floor);
+            }
+            (answer, _) => {
+                self.finish(index, answer.map_or(State::Dropped, |it| State::Done(Ok(it))))
+            }
+        }
+    }
+
+    /// Has the read at `index` go on beside the others, whenever the next is waited for.
+    fn drive(&mut self, index: usize, wait: Wait, views: &Views, floor: Position) {
+        let Started { query, params, state, .. } = &mut self.queue[index];
         let (views, query, params, number) =
             (views.clone(), query.clone(), params.clone(), self.served + index);
         let (read, handle) =
@@ -337,26 +384,46 @@ impl ReadsAhead {
         }
     }
 
-    fn give_up_all_but_next(&self) {
-        for started in self.queue.iter().skip(1) {
-            if let State::Waiting(handle) = &started.state {
-                handle.abort();
+    fn give_up_all_but_next(&mut self) {
+        for Started { state, .. } in self.queue.iter_mut().skip(1) {
+            match state {
+                State::Away(..) => *state = State::Dropped,
+                State::Waiting(handle) => handle.abort(),
+                State::Done(_) | State::Dropped => {}
             }
         }
     }
 
     /// Drives every read until the next is done.
-    async fn wait_for_next(&mut self) {
+    async fn wait_for_next(&mut self, views: &Views) {
         std::future::poll_fn(|context| {
+            self.look_for(0, views, context);
+            if self.queue[0].state.is_waiting()
+                && (self.has_trouble || self.is_roll_call_due(context))
+            {
+                self.call_roll(views, context);
+            }
             while let Poll::Ready(Some((number, state))) = self.running.poll_next_unpin(context) {
                 self.finish(number - self.served, state);
             }
-            match self.queue[0].state {
-                State::Done(_) | State::Dropped => Poll::Ready(()),
-                State::Waiting(_) => Poll::Pending,
-            }
+            if self.queue[0].state.is_waiting() { Poll::Pending } else { Poll::Ready(()) }
         })
         .await;
+    }
+
+    fn is_roll_call_due(&mut self, context: &mut Context) -> bool {
+        self.roll_call.as_mut().is_some_and(|timer| timer.poll_unpin(context).is_ready())
+    }
+
+    /// Looks at the reads that are away behind the next.
+    fn call_roll(&mut self, views: &Views, context: &mut Context) {
+        for index in 1..self.queue.len() {
+            self.look_for(index, views, &mut Context::from_waker(Waker::noop()));
+        }
+        self.has_trouble = false;
+        let is_any_away = self.queue.iter().skip(1).any(|it| matches!(it.state, State::Away(..)));
+        self.roll_call = is_any_away.then(|| Box::pin(sleep(views.hedge_delay())));
+        self.is_roll_call_due(context);
     }
 
     /// Takes the next read, which is done.

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 use weir_cluster::{Placement, WorkerId};
-use weir_net::{Address, Hedging, Promptness, RetryBudget, Stopwatch};
+use weir_net::{Address, Hedging, Promptness};
 use weir_plan::Target;
 use weir_types::ShardId;
 
@@ -32,7 +32,7 @@ const COUNTED_WORKERS: usize = 256;
 /// What this worker has learned of its peers.
 #[derive(Default)]
 pub struct Routing {
-    promptness: Promptness<WorkerId>,
+    pub promptness: Promptness<WorkerId>,
     /// Whether its own store cannot keep all that is read in memory, and so presumably nor can theirs.
     pub is_short_of_memory: AtomicBool,
     state: Mutex<State>,
@@ -42,8 +42,6 @@ pub struct Routing {
 struct State {
     suspected_until: BTreeMap<WorkerId, Instant>,
     hedging: [Option<Hedging>; Priority::COUNT],
-    /// Among hundreds of peers many may be passed over at once, and each is due a probe many times a second.
-    probes: RetryBudget,
     /// Rotates the choice among equally good replicas.
     choices: usize,
 }
@@ -69,7 +67,6 @@ impl Routing {
         state.suspected_until.retain(|_, until| *until > Instant::now());
         avoided.extend(state.suspected_until.keys().copied());
         state.choices = state.choices.wrapping_add(1);
-        state.probes.earn(1);
         let keeps_to_homes = self.is_short_of_memory.load(Relaxed);
         let could_answer = [0; COUNTED_WORKERS];
         Chooser { placement, me, avoided, keeps_to_homes, choices: state.choices, could_answer }
@@ -78,11 +75,12 @@ impl Routing {
     /// A replica of `shard` that is being passed over, and is due to be probed.
     pub fn next_probe(&self, chooser: &Chooser, shard: ShardId) -> Option<WorkerId> {
         chooser.avoided.first()?;
-        let is_due = |it: &WorkerId| chooser.avoided.contains(it) && self.promptness.is_due(it);
-        let due = chooser.placement.live_replicas(shard).find(is_due);
-        due.filter(|_| self.state.lock().probes.spend())
+        let is_due =
+            |it: &WorkerId| chooser.avoided.contains(it) && self.promptness.claim_probe(it);
+        chooser.placement.live_replicas(shard).find(is_due)
     }
 
+    /// For the requests that no link watches: those to its own store, and those for scans and backfills.
     pub fn hedging<T>(&self, priority: Priority, ask: impl FnOnce(&mut Hedging) -> T) -> T {
         ask(self.state.lock().hedging[priority as usize].get_or_insert_with(|| {
             Hedging::new(Duration::from_millis(match priority {
@@ -91,17 +89,6 @@ impl Routing {
                 Priority::Backfill => 500,
             }))
         }))
-    }
-
-    /// Times a request to another worker, if it is of a kind that should be answered at once.
-    pub fn time(&self, worker: WorkerId, priority: Priority) -> Option<Stopwatch<WorkerId>> {
-        (priority <= Priority::Miss).then(|| self.promptness.time(worker))
-    }
-
-    /// Whether `worker`, which owes the answer to a timed request, has answered none for so `long`. If so it is passed over
-    /// until it does.
-    pub fn is_silent(&self, worker: WorkerId, long: Duration) -> bool {
-        self.promptness.is_silent(&worker, long)
     }
 
     pub fn suspect(&self, worker: WorkerId) {
@@ -219,9 +206,11 @@ mod tests {
         assert_eq!(choices("w3:1", Some(1)), homes);
         assert_eq!(choices("w2:1", Some(1)), [2; 30]);
 
-        routing.time(WorkerId(0), Priority::Miss).unwrap().stop(false);
+        let note =
+            |fate| routing.promptness.note(WorkerId(0), Instant::now(), Duration::ZERO, fate);
+        note(weir_net::Fate::Failed);
         assert!(homes.contains(&0) && !choices("w3:1", None).contains(&0));
-        routing.time(WorkerId(0), Priority::Miss).unwrap().stop(true);
+        note(weir_net::Fate::Answered);
         assert_eq!(choices("w3:1", None), homes);
     }
 

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::oneshot;
-use weir_net::{Host, ThreadGroup};
+use weir_net::{Begun, Host, ThreadGroup};
 use weir_plan::Target;
 use weir_types::{Account, HashMap, Position, fuel};
 
@@ -165,11 +165,21 @@ impl Server {
     }
 
     /// Answers a peer's request, unless that is [withdrawn](Self::withdraw) first.
-    pub async fn answer_peer(self: Arc<Self>, ask: Ask) -> Answers {
+    pub fn answer_peer(self: &Arc<Self>, ask: Ask) -> Begun<Answers> {
         let Ask { id, at, priority, runs, allowance } = ask;
         let questions = runs.into_iter().flat_map(Run::unpack).collect();
         let answers = self.clone().answer(at, priority, questions, allowance);
-        let Some(id) = id else { return answers.await };
+        match id {
+            None => Begun::run(answers),
+            Some(id) => Begun::run(self.clone().unless_withdrawn(id, answers)),
+        }
+    }
+
+    async fn unless_withdrawn(
+        self: Arc<Self>,
+        id: RequestId,
+        answers: impl Future<Output = Answers>,
+    ) -> Answers {
         let withdrawn = async {
             let (sender, receiver) = oneshot::channel();
             self.waiting.lock().insert(id, sender);
@@ -366,9 +376,11 @@ async fn a_request_that_is_withdrawn_stops_waiting() {
         runs: Vec::new(),
         allowance: Allowance::NOTHING,
     };
-    let [mut first, mut second] =
-        [1, 2].map(|id| server.clone().answer_peer(ask(RequestId(id))).boxed());
-    assert!((&mut first).now_or_never().is_none() && (&mut second).now_or_never().is_none());
+    let [Begun::Waiting(first), Begun::Waiting(mut second)] =
+        [1, 2].map(|id| server.answer_peer(ask(RequestId(id))))
+    else {
+        panic!("they are for a position that it lacks")
+    };
     server.withdraw(RequestId(1));
     assert!(first.now_or_never().is_some() && (&mut second).now_or_never().is_none());
     assert!(matches!(second.await, Err(Declined::Behind)));

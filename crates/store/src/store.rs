@@ -177,7 +177,7 @@ async fn size_cache(host: Host, engine: Arc<dyn Engine>, pool: Memory) {
 
 fn serve(endpoint: &Endpoint, server: &Arc<Server>, replica: &Replica) {
     let reader = server.clone();
-    endpoint.serve(move |request: Ask| reader.clone().answer_peer(request));
+    endpoint.serve_promptly(move |request: Ask| reader.answer_peer(request));
     let reader = server.clone();
     endpoint.serve(move |Withdraw(id)| {
         reader.withdraw(id);

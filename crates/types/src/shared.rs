@@ -145,6 +145,9 @@ impl Pieces {
 
     /// Adds `other` at the end.
     pub fn append(&mut self, other: Self) {
+        if self.is_empty() {
+            return *self = other;
+        }
         let base = self.own.len();
         self.shared.extend(other.shared.into_iter().map(|(offset, bytes)| (base + offset, bytes)));
         self.own.extend_from_slice(&other.own);

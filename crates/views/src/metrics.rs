@@ -13,6 +13,7 @@ pub struct Metrics {
     pub hits: Counter<u64, PerThread>,
     pub misses: Counter,
     pub shed: Counter,
+    pub overtaken: Counter,
     pub fuel: Counter,
     pub slices: Counter,
     pub wasted_fuel: Counter,
@@ -30,6 +31,7 @@ impl Metrics {
             hits: host.metric("view_hits", "Reads whose answer was cached"),
             misses: host.metric("view_misses", "Answers computed"),
             shed: host.metric("view_reads_shed", "Misses refused because their view had too many"),
+            overtaken: host.metric("view_reads_overtaken", "Reads begun again, because one before them in a pipeline was answered at a later position"),
             fuel: host.metric("view_fill_fuel", "About the nanoseconds of all fills"),
             slices: host.metric(
                 "statement_slices",

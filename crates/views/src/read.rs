@@ -11,6 +11,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::sync::watch;
@@ -19,9 +20,9 @@ use weir_dataflow::ENTRY_BYTES;
 use weir_types::{Position, Value};
 
 use crate::answers::{Name, Verdict};
-use crate::forward::Route;
+use crate::forward::{Forward, Route};
 use crate::limits::{MAX_FLIGHTS, MAX_GUEST_LAG, MAX_LAG, MAX_UNREAD_REFRESH};
-use crate::outcome::{Outcome, ReadError, refusal};
+use crate::outcome::{Answer, Outcome, ReadError, refusal};
 use crate::parts::{Departure, Views};
 use crate::query::ViewQuery;
 use crate::scheduler;
@@ -41,18 +42,24 @@ impl Wait {
     pub fn position(&self) -> Position {
         self.position
     }
+
+    /// Whether the read has been [sent](Views::send_off) to its home, and so needs nothing done for it meanwhile.
+    pub fn is_away(&self) -> bool {
+        matches!(self.cause, Cause::Away(..))
+    }
 }
 
 enum Cause {
     Here(Obstacle),
     Home(Route, Claim),
+    Away(Box<Forward>, Claim),
 }
 
 /// A read's floor, and its ceiling.
 type Bounds = (Position, Position);
 const NO_CEILING: Position = Position(u64::MAX);
 
-enum Obstacle {
+pub(crate) enum Obstacle {
     /// The cells are behind its floor.
     Lag,
     Turn(Turn),
@@ -120,23 +127,60 @@ impl Views {
         }
     }
 
+    /// Sends a read to its home, if that is what it waits for.
+    pub fn send_off(
+        &self,
+        query: &ViewQuery,
+        params: &[Value],
+        floor: Position,
+        wait: Wait,
+    ) -> Wait {
+        let Cause::Home(route, claim) = wait.cause else { return wait };
+        self.0.homes.forwarded.inc();
+        Wait { cause: Cause::Away(self.forward(route, query, params, floor).into(), claim), ..wait }
+    }
+
+    /// The answer to a read that [is away](Wait::is_away). `None` means that it is left to [`finish_read`](Self::finish_read).
+    pub fn poll_away(
+        &self,
+        query: &ViewQuery,
+        params: &[Value],
+        wait: &mut Wait,
+        context: &mut Context,
+    ) -> Poll<Option<Answer>> {
+        let Cause::Away(forward, _) = &mut wait.cause else { return Poll::Ready(None) };
+        self.poll_forward(forward, query, params, context)
+    }
+
+    /// Counts a read that is begun again, because one before it in its pipeline was answered at a later position.
+    pub fn note_overtaken(&self) {
+        self.0.metrics.overtaken.inc();
+    }
+
+    /// About how soon a read that is away may need that.
+    pub fn hedge_delay(&self) -> Duration {
+        self.0.shards.endpoint().hedge_delay()
+    }
+
     /// The answer to a read that has had to wait.
     pub async fn finish_read(
         &self,
         query: &Arc<ViewQuery>,
         params: &[Value],
         floor: Position,
-        Wait { cause, position }: Wait,
+        wait: Wait,
     ) -> Outcome {
+        let Wait { cause, position } = self.send_off(query, params, floor, wait);
         let mut waiting = self.0.failures.wait(query.reader);
         let ceiling = position.max(floor);
         let bounds =
             || (floor, if self.0.cells.is_on_trail(ceiling) { ceiling } else { NO_CEILING });
         let outcome = match cause {
             Cause::Here(obstacle) => self.overcome(query, params, bounds, obstacle).await,
-            Cause::Home(route, claim) => {
+            Cause::Home(..) => unreachable!("it has been sent off"),
+            Cause::Away(forward, claim) => {
                 let here = || self.read_here(query, params, bounds, claim);
-                self.forward(route, (query, params, floor), here).await
+                Box::pin(self.see_through(*forward, query, params, here)).await
             }
         };
         waiting.has_failed =
@@ -144,16 +188,30 @@ impl Views {
         outcome.map_err(|error| query.after_failure(error, params))
     }
 
-    /// The answer from this worker's own caches. It is true by the ceiling, unless that is far behind.
-    pub(crate) async fn read_within(
+    /// The answer from this worker's own caches, unless it has to wait. It is true by the ceiling, unless that is far behind.
+    pub(crate) fn attempt_within(
         &self,
         query: &Arc<ViewQuery>,
         params: &[Value],
-        (floor, ceiling): Bounds,
+        bounds: Bounds,
+    ) -> Result<Outcome, Obstacle> {
+        self.attempt(query, params, self.within_reach(bounds), Claim::Weak)
+    }
+
+    /// Goes on from there.
+    pub(crate) async fn finish_within(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        bounds: Bounds,
+        obstacle: Obstacle,
     ) -> Outcome {
-        let is_far = || self.0.cells.now().0.0 > ceiling.0.saturating_add(MAX_GUEST_LAG);
-        let bounds = || (floor, if is_far() { NO_CEILING } else { ceiling });
-        self.read_here(query, params, bounds, Claim::Weak).await
+        self.overcome(query, params, || self.within_reach(bounds), obstacle).await
+    }
+
+    fn within_reach(&self, (floor, ceiling): Bounds) -> Bounds {
+        let is_far = self.0.cells.now().0.0 > ceiling.0.saturating_add(MAX_GUEST_LAG);
+        (floor, if is_far { NO_CEILING } else { ceiling })
     }
 
     async fn read_here(

@@ -4,7 +4,8 @@
 //! the next replica, and the first page to come wins: at one position they are all the same. So a
 //! dead, paused or lagging replica costs a little time and nothing else.
 //!
-//! A call has one timer, for whichever comes first of a hedge, a retry and giving up.
+//! The link to a replica says when a quick request is slow, so most calls need no timer. Any other has one, for whichever
+//! comes first of a hedge, a retry and giving up.
 //!
 //! Each unfinished lookup has exactly one live [`Token`], which is ready, resting, queued for a
 //! worker, or in a request that has not been hedged. No replica is asked twice at once for a page.
@@ -35,10 +36,10 @@ use weir_plan::Lookup;
 use weir_types::{Error, Lease, Position, Result, SqlState};
 
 use self::memory::{Next, ROOM_PATIENCE, crowded};
-use crate::asking::Reply;
+use crate::asking::{News, Reply};
 use crate::client::Shared;
 use crate::large_pages::UnderWay;
-use crate::messages::{Answers, Declined, Question};
+use crate::messages::{Declined, Question};
 use crate::{Page, Priority};
 
 /// How long a call goes on with no page coming. A write is delayed rather than refused.
@@ -91,31 +92,38 @@ struct Batch {
     worker: WorkerId,
     tokens: SmallVec<[Token; 4]>,
     sent: Instant,
-    /// When to consider a hedge, unless there has been one, and how soon again.
-    hedge_at: Option<Instant>,
-    hedge_delay: Duration,
+    hedge: Hedge,
     _under_way: UnderWay,
 }
 
-/// A batch, until its reply has come.
-struct Flight<'a> {
-    batch: Option<Batch>,
-    reply: Reply<'a>,
+/// When a batch's lookups are to be asked of other replicas too.
+#[derive(Clone, Copy, PartialEq)]
+enum Hedge {
+    /// When its link says that it is slow.
+    ByLink,
+    /// That is considered at a time, and again after each further delay.
+    ByTimer { at: Instant, delay: Duration },
+    /// They have been.
+    Made,
 }
 
-impl Future for Flight<'_> {
-    type Output = (Batch, Option<Answers>);
+/// A batch, until there is news of it.
+struct Flight<'a>(Option<(Batch, Reply<'a>)>);
+
+impl<'a> Future for Flight<'a> {
+    type Output = (Batch, Reply<'a>, News);
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Self::Output> {
-        let answers = ready!(self.reply.poll_unpin(context));
-        Poll::Ready((self.batch.take().expect("a flight ends once"), answers))
+        let news = ready!(self.0.as_mut().expect("a flight ends once").1.poll_news(context));
+        Poll::Ready(self.0.take().map(|(batch, reply)| (batch, reply, news)).expect("it was there"))
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is handled at once, and nearly always is news")]
 enum Event<'a> {
     /// `None` means that a read has waited too long for it.
     Room(Option<SemaphorePermit<'a>>),
-    Replied((Batch, Option<Answers>)),
+    News((Batch, Reply<'a>, News)),
     Alarm,
 }
 
@@ -131,6 +139,8 @@ pub struct Fetch<'a> {
     resting: Vec<(Instant, Vec<Token>)>,
     /// Nothing is due before this.
     alarm: Instant,
+    /// Whether it has had a request that no link was watching.
+    needs_timer: bool,
     unfinished: usize,
     /// If it is in bulk, about how many lookups a request can answer.
     bulk_batch: Option<usize>,
@@ -174,6 +184,7 @@ impl<'a> Fetch<'a> {
             flights: FuturesUnordered::new(),
             resting: Vec::new(),
             alarm: now + READ_PATIENCE,
+            needs_timer: false,
             last_progress: now,
             gathered_bytes: 0,
             withheld_bytes: 0,
@@ -211,7 +222,12 @@ impl<'a> Fetch<'a> {
                     (self.room, self.awaited_room) = (Some(room.ok_or_else(crowded)?), None);
                     self.last_progress = Instant::now();
                 }
-                Event::Replied((batch, answers)) => self.receive(batch, answers)?,
+                Event::News((batch, _, News::Ended(answers))) => self.receive(batch, answers)?,
+                Event::News((batch, reply, News::Slow)) => {
+                    self.hedge(batch.worker, &batch.tokens);
+                    self.flights.push(Flight(Some((Batch { hedge: Hedge::Made, ..batch }, reply))));
+                    self.needs_timer = true;
+                }
                 Event::Alarm => self.do_what_is_due()?,
             }
         }
@@ -226,12 +242,15 @@ impl<'a> Fetch<'a> {
         mut timer: Pin<&mut Option<Sleep>>,
         context: &mut Context,
     ) -> Poll<Event<'a>> {
-        if let Poll::Ready(Some(replied)) = self.flights.poll_next_unpin(context) {
-            return Poll::Ready(Event::Replied(replied));
+        if let Poll::Ready(Some(news)) = self.flights.poll_next_unpin(context) {
+            return Poll::Ready(Event::News(news));
         }
         if let Some(Poll::Ready(room)) = self.awaited_room.as_mut().map(|it| it.poll_unpin(context))
         {
             return Poll::Ready(Event::Room(room));
+        }
+        if !self.needs_timer && self.resting.is_empty() {
+            return Poll::Pending;
         }
         if (*timer).as_ref().is_none_or(|timer| timer.deadline() != self.alarm) {
             timer.set(Some(sleep_until(self.alarm)));
@@ -257,30 +276,30 @@ impl<'a> Fetch<'a> {
             self.ready.extend(tokens);
         }
         let mut slow = Vec::new();
-        for Flight { batch, reply } in &mut self.flights {
-            let Some(batch) = batch else { continue };
-            if batch.hedge_at.is_some_and(|at| at <= now) {
-                let is_due = routing.hedging(self.priority, |it| it.is_due(now - batch.sent));
-                batch.hedge_at = (!is_due).then_some(now + batch.hedge_delay);
-                if is_due {
-                    self.ready.extend(&batch.tokens);
-                    slow.push((batch.worker, reply.is_timed().then_some(batch.hedge_delay)));
-                }
+        for (batch, _) in self.flights.iter_mut().filter_map(|flight| flight.0.as_mut()) {
+            let Hedge::ByTimer { at, delay } = &mut batch.hedge else { continue };
+            if *at <= now && routing.hedging(self.priority, |it| it.is_due(now - batch.sent)) {
+                batch.hedge = Hedge::Made;
+                slow.push((batch.worker, batch.tokens.clone()));
+                continue;
             }
-            alarm = batch.hedge_at.map_or(alarm, |at| at.min(alarm));
+            *at = if *at <= now { now + *delay } else { *at };
+            alarm = alarm.min(*at);
         }
         self.alarm = self.resting.iter().fold(alarm, |alarm, (until, _)| alarm.min(*until));
-        for (worker, timed_for) in slow {
-            self.shared.hedges.inc();
-            self.lane(worker).busy -= 1;
-            // One that answers other requests keeps its keys, which no other replica has in memory.
-            match timed_for {
-                Some(long) => _ = routing.is_silent(worker, long),
-                None => routing.suspect(worker),
-            }
-            self.requeue(worker);
+        for (worker, tokens) in slow {
+            routing.suspect(worker);
+            self.hedge(worker, &tokens);
         }
         Ok(())
+    }
+
+    /// Has the `tokens` of a batch that `worker` is slow with sent elsewhere too.
+    fn hedge(&mut self, worker: WorkerId, tokens: &[Token]) {
+        self.shared.hedges.inc();
+        self.ready.extend(tokens);
+        self.lane(worker).busy -= 1;
+        self.requeue(worker);
     }
 
     /// Chooses again for what was queued for `worker`.

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use weir_cluster::WorkerId;
 use weir_types::{Error, Result, SqlState};
 
-use super::{Batch, Fetch, Item, Token};
+use super::{Batch, Fetch, Hedge, Item, Token};
 use crate::messages::{Answers, Declined};
 use crate::{Page, Priority};
 
@@ -16,14 +16,16 @@ const BULK_ROWS: u64 = 4096;
 
 impl Fetch<'_> {
     pub(super) fn receive(&mut self, batch: Batch, answers: Option<Answers>) -> Result<()> {
-        let Batch { worker, tokens, sent, hedge_at, .. } = batch;
-        let (now, hedged) = (Instant::now(), hedge_at.is_none());
+        let Batch { worker, tokens, sent, hedge, .. } = batch;
+        let (now, hedged) = (Instant::now(), hedge == Hedge::Made);
         if !hedged {
             self.lane(worker).busy -= 1;
         }
         let (answers, for_all) = match answers {
             Some(Ok(answers)) => {
-                self.shared.routing.hedging(self.priority, |it| it.answered(now - sent));
+                if hedge != Hedge::ByLink {
+                    self.shared.routing.hedging(self.priority, |it| it.answered(now - sent));
+                }
                 (answers, None)
             }
             Some(Err(declined)) => (Vec::new(), Some(declined)),

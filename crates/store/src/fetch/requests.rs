@@ -8,8 +8,9 @@ use tokio::time::Instant;
 use weir_plan::Target;
 use weir_types::{Error, Position, Result, SqlState};
 
-use super::{Batch, Fetch, Flight, Item, Lane, Round, Token};
+use super::{Batch, Fetch, Flight, Hedge, Item, Lane, Round, Token};
 use crate::Priority;
+use crate::asking::Terms;
 
 /// A large page is slow by nature, and a second copy would have no room.
 const LARGE_HEDGE_DELAY: Duration = Duration::from_millis(500);
@@ -114,7 +115,7 @@ impl Fetch<'_> {
             Some(lookups) => (self.shared.local.cores + 1, lookups.min(MAX_BATCH)),
             None => (1, MAX_BATCH),
         };
-        let (shared, has_room, mut timing) = (self.shared, self.room.is_some(), None);
+        let (shared, has_room, mut now) = (self.shared, self.room.is_some(), None);
         if has_room && self.lanes.values().any(|lane| lane.busy > 0) {
             return;
         }
@@ -134,17 +135,18 @@ impl Fetch<'_> {
                     (item.lookup.clone(), item.resume.clone())
                 });
                 let (allowance, _under_way) = shared.large_pages.allow(self.room_bytes);
-                let (replica, when) = ((worker, &lane.address), (self.at, self.priority));
-                let reply = shared.ask(replica, when, questions, allowance);
-                let (sent, usual) = *timing.get_or_insert_with(|| {
-                    (Instant::now(), shared.routing.hedging(self.priority, |it| it.delay()))
-                });
-                let least = if has_room { LARGE_HEDGE_DELAY } else { Duration::ZERO };
-                let hedge_delay = least.max(usual + TIME_PER_QUESTION * tokens.len() as u32);
-                self.alarm = self.alarm.min(sent + hedge_delay);
-                let hedge_at = Some(sent + hedge_delay);
-                let batch = Batch { worker, tokens, sent, hedge_at, hedge_delay, _under_way };
-                self.flights.push(Flight { batch: Some(batch), reply });
+                let slack = TIME_PER_QUESTION * tokens.len() as u32
+                    + if has_room { LARGE_HEDGE_DELAY } else { Duration::ZERO };
+                let terms = Terms { at: self.at, priority: self.priority, allowance, slack };
+                let reply = shared.ask((worker, &lane.address), questions, terms);
+                let (sent, mut hedge) = (*now.get_or_insert_with(Instant::now), Hedge::ByLink);
+                if !reply.is_watched() {
+                    let delay = shared.routing.hedging(self.priority, |it| it.delay()) + slack;
+                    hedge = Hedge::ByTimer { at: sent + delay, delay };
+                    (self.alarm, self.needs_timer) = (self.alarm.min(sent + delay), true);
+                }
+                let batch = Batch { worker, tokens, sent, hedge, _under_way };
+                self.flights.push(Flight(Some((batch, reply))));
                 if has_room {
                     return;
                 }

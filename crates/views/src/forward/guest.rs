@@ -7,38 +7,80 @@ use std::sync::atomic::AtomicU32;
 
 use futures::FutureExt;
 use tokio::time::timeout;
+use weir_net::Begun;
 use weir_plan::{Catalog, Query};
 use weir_types::blocking;
 
 use super::messages::{ForwardedRead, HostedAnswer, Unhosted};
 use crate::guest_plans::{Fingerprint, GuestPlans};
 use crate::home::limits::*;
-use crate::outcome::{Answer, ReadError};
+use crate::outcome::{Answer, Outcome, ReadError};
 use crate::parts::Views;
 use crate::query::ViewQuery;
 
+type Hosted = Result<HostedAnswer, Unhosted>;
+
 impl Views {
-    pub(super) async fn host(self, read: ForwardedRead) -> Result<HostedAnswer, Unhosted> {
+    /// Answers a read there and then, if its plan and its rows are at hand.
+    pub(super) fn host(&self, read: ForwardedRead) -> Begun<Hosted> {
         self.0.homes.hosted.inc();
-        let _place = self.0.homes.guests.try_acquire().map_err(|_| Unhosted::NotNow)?;
-        timeout(HOME_PATIENCE, self.answer_guest(read)).await.unwrap_or(Err(Unhosted::NotNow))
+        let bounds = (read.floor, read.ceiling);
+        let Some(query) = self.plan_at_hand(&read) else {
+            return self.put_up(self.clone().answer_guest(read));
+        };
+        match self.attempt_within(&query, &read.params, bounds) {
+            Ok(outcome) => Begun::Done(reply_of(&query, outcome)),
+            Err(obstacle) => {
+                let views = self.clone();
+                self.put_up(async move {
+                    reply_of(
+                        &query,
+                        views.finish_within(&query, &read.params, bounds, obstacle).await,
+                    )
+                })
+            }
+        }
     }
 
-    async fn answer_guest(&self, read: ForwardedRead) -> Result<HostedAnswer, Unhosted> {
+    /// The read's program, if that has been planned for its catalog, and the cells have reached its floor.
+    fn plan_at_hand(&self, read: &ForwardedRead) -> Option<Arc<ViewQuery>> {
+        let reached = Some(self.0.cells.now().0).filter(|&reached| reached >= read.floor)?;
+        let step = self.0.homes.stream.at(reached.min(read.ceiling))?;
+        let catalog =
+            Some(&step.state.catalog).filter(|it| it.version() == read.catalog_version)?;
+        self.0
+            .guest_plans
+            .get(&read.fingerprint)
+            .filter(|it| Arc::ptr_eq(it.program.catalog(), catalog))
+    }
+
+    /// Lets a guest wait for its `reply`, if there is a place for it.
+    fn put_up(&self, reply: impl Future<Output = Hosted> + Send + 'static) -> Begun<Hosted> {
+        let Ok(place) = self.0.homes.guests.clone().try_acquire_owned() else {
+            return Begun::Done(Err(Unhosted::NotNow));
+        };
+        Begun::Waiting(Box::pin(async move {
+            let _place = place;
+            timeout(HOME_PATIENCE, reply).await.unwrap_or(Err(Unhosted::NotNow))
+        }))
+    }
+
+    async fn answer_guest(self, read: ForwardedRead) -> Hosted {
         let ForwardedRead { fingerprint, query, catalog_version, params, floor, ceiling } = read;
-        let catalog = self.step_within(floor, ceiling).await.state.catalog.clone();
+        // The gateway is not behind, so it had better compute the answer itself.
+        let patience = self.0.shards.endpoint().hedge_delay().max(LEAST_LAG_PATIENCE);
+        let step = timeout(patience, self.step_within(floor, ceiling)).await;
+        let catalog = step.map_err(|_| Unhosted::NotNow)?.state.catalog.clone();
         if catalog.version() != catalog_version {
             return Err(Unhosted::NotNow);
         }
-        let query = self.guest_plan(fingerprint, query, catalog).await?;
-        match self.read_within(&query, &params, (floor, ceiling)).await {
-            Ok(Answer { rows: Ok(rows), since, upto }) if rows.heap_size() <= MAX_REPLY_BYTES => {
-                let reads_all_shards = query.homing.iter().any(|it| it.costs.reads_all_shards());
-                Ok(HostedAnswer { rows, since, upto, fills: query.take_fills(), reads_all_shards })
-            }
-            Ok(_) | Err(ReadError::TooLarge) => Err(Unhosted::NotThisKey),
-            Err(_) => Err(Unhosted::NotNow),
-        }
+        let (query, bounds) =
+            (self.guest_plan(fingerprint, query, catalog).await?, (floor, ceiling));
+        let outcome = match self.attempt_within(&query, &params, bounds) {
+            Ok(outcome) => outcome,
+            Err(obstacle) => self.finish_within(&query, &params, bounds, obstacle).await,
+        };
+        reply_of(&query, outcome)
     }
 
     /// The program with this `fingerprint`, for `catalog`.
@@ -68,5 +110,16 @@ impl Views {
         let planned = Arc::new(planned.ok_or(Unhosted::NotThisStatement)?);
         plans.write().insert(fingerprint, (planned.clone(), AtomicU32::new(0)));
         Ok(planned)
+    }
+}
+
+fn reply_of(query: &ViewQuery, outcome: Outcome) -> Hosted {
+    match outcome {
+        Ok(Answer { rows: Ok(rows), since, upto }) if rows.heap_size() <= MAX_REPLY_BYTES => {
+            let reads_all_shards = query.homing.iter().any(|it| it.costs.reads_all_shards());
+            Ok(HostedAnswer { rows, since, upto, fills: query.take_fills(), reads_all_shards })
+        }
+        Ok(_) | Err(ReadError::TooLarge) => Err(Unhosted::NotThisKey),
+        Err(_) => Err(Unhosted::NotNow),
     }
 }

@@ -28,19 +28,6 @@ impl Request for ForwardedRead {
     }
 }
 
-/// Asks whether a home's cells have reached a position.
-#[derive(Serialize, Deserialize)]
-pub struct HasReached(pub Position);
-
-impl Request for HasReached {
-    const METHOD: &'static str = "home.has_reached";
-    type Reply = bool;
-
-    fn is_quick(&self) -> bool {
-        true
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 pub struct HostedAnswer {
     pub rows: PackedRows,

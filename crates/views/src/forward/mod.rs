@@ -5,11 +5,9 @@ mod guest;
 mod messages;
 mod route;
 
-use std::future::ready;
-
 use tokio::time::sleep;
 
-use self::messages::HasReached;
+pub use self::gateway::Forward;
 pub use self::route::Route;
 use crate::home::Progress;
 use crate::home::limits::*;
@@ -19,9 +17,7 @@ impl Views {
     /// Answers other workers' reads, and keeps up with the cluster's size and traffic, for ever.
     pub(crate) async fn serve_as_home(self) {
         let (parts, views) = (&*self.0, self.clone());
-        parts.shards.endpoint().serve(move |read| views.clone().host(read));
-        let cells = parts.cells.clone();
-        parts.shards.endpoint().serve(move |HasReached(at)| ready(cells.now().0 >= at));
+        parts.shards.endpoint().serve_promptly(move |read| views.host(read));
         let mut last = Progress::default();
         loop {
             last = parts.homes.review(&parts.cells, &parts.metrics, &last);

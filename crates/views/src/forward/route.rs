@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::FutureExt;
 use tokio::sync::OwnedSemaphorePermit;
 use weir_cluster::{ClusterState, Placement, WorkerId};
 use weir_types::{Key, Position, Value};
@@ -104,15 +103,8 @@ impl Views {
             if !homes.promptness.shuns(&home) {
                 return route(home);
             }
-            if slot.is_some() && homes.promptness.is_due(&home) && homes.probes.lock().spend() {
-                let (views, route, query, params) =
-                    (self.clone(), route(home)?, query.clone(), params.to_vec());
-                let mut probe =
-                    async move { views.ask_home(&route, &query, &params, floor).await }.boxed();
-                // It is timed from now, so that the next read does not probe as well.
-                if (&mut probe).now_or_never().is_none() {
-                    tokio::spawn(probe);
-                }
+            if slot.is_some() && homes.promptness.claim_probe(&home) {
+                self.probe(route(home)?, query, params, floor);
             }
         }
         None

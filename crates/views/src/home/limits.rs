@@ -58,8 +58,10 @@ pub const WARMING_REVIEWS: u64 = 60;
 /// Cells keep their recent versions while more than one read is forwarded or hosted for so many misses.
 pub const MISSES_PER_FORWARD: u64 = 8;
 
-pub const LEAST_HEDGE_DELAY: Duration = Duration::from_millis(15);
-pub const LEAST_SCAN_HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// A home waits at least so long to reach the floor of a read.
+pub const LEAST_LAG_PATIENCE: Duration = Duration::from_millis(15);
+/// A read of all shards may take so much longer than others, before it is slow.
+pub const SCAN_SLACK: Duration = Duration::from_millis(135);
 /// A home that is well gets so many times as long.
 pub const WELL_HOME_FACTOR: u32 = 16;
 /// How long a home works for a read. It is not told if that has been cancelled.

@@ -17,17 +17,16 @@ mod teams;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Semaphore;
 use weir_cluster::WorkerId;
 use weir_dataflow::Cells;
 use weir_log::Stream;
-use weir_net::{Hedging, Host, Promptness, RetryBudget};
+use weir_net::{Host, Promptness};
 use weir_types::Position;
 
+pub use self::limits::MAX_PARAMS_BYTES;
 use self::limits::*;
-pub use self::limits::{COPY_GRACE_MICROS, HOME_PATIENCE, MAX_PARAMS_BYTES, WELL_HOME_FACTOR};
 use self::newcomers::Newcomers;
 use self::policy::Tally;
 pub use self::policy::{Homing, Slot};
@@ -44,12 +43,9 @@ pub(crate) struct Homes {
     /// About how many of a hundred shards are not on this worker.
     pub remote_percent: AtomicU32,
     pub promptness: Promptness<WorkerId>,
-    pub probes: Mutex<RetryBudget>,
-    /// For reads of a key, and for reads of all shards.
-    pub hedging: [Mutex<Hedging>; 2],
     /// A place for each read that may be away at once, and for each guest that may be waiting here.
     pub away: Arc<Semaphore>,
-    pub guests: Semaphore,
+    pub guests: Arc<Semaphore>,
 
     pub forwarded: Counter,
     pub hedged: Counter,
@@ -78,10 +74,8 @@ impl Homes {
             newcomers: Newcomers::default(),
             remote_percent: AtomicU32::new(0),
             promptness: Promptness::default(),
-            probes: Mutex::default(),
-            hedging: [LEAST_HEDGE_DELAY, LEAST_SCAN_HEDGE_DELAY].map(|it| Hedging::new(it).into()),
             away: Arc::new(Semaphore::new(places)),
-            guests: Semaphore::new(places),
+            guests: Arc::new(Semaphore::new(places)),
 
             forwarded: counter("view_reads_forwarded", "Misses that were sent to their key's home"),
             hedged: counter(
