@@ -179,7 +179,8 @@ impl Host {
         AFTER_BLOCKING.set(tidy).expect("it is set once");
     }
 
-    pub(crate) fn has_threads(&self) -> bool {
+    /// Whether [blocking](Self::blocking) work has threads of its own, and so may sleep. A simulation has none.
+    pub fn has_threads(&self) -> bool {
         self.0.machine.has_threads()
     }
 

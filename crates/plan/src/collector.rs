@@ -151,10 +151,10 @@ impl Collector<'_> {
         self.repeats.is_some() && self.wanted.as_ref().is_some_and(|it| it.iter().all(is_known))
     }
 
-    /// Takes in one more row like the latest.
+    /// Takes in so many more `rows` like the latest.
     #[inline]
-    pub fn repeat(&mut self) {
-        *self.repeats.as_mut().expect("it is within a run") += 1;
+    pub fn repeat(&mut self, rows: usize) {
+        *self.repeats.as_mut().expect("it is within a run") += rows as i64;
     }
 
     /// Takes in a row that has a value for every column.

@@ -36,6 +36,16 @@ pub enum Target {
 }
 
 impl Target {
+    /// The values of the leading columns that the rows share, if there are any.
+    pub fn key(&self) -> Option<&Key> {
+        let key = match self {
+            Target::Key(key) => key,
+            Target::Range(_, range) => &range.key,
+            Target::Shard(_) => return None,
+        };
+        (!key.is_empty()).then_some(key)
+    }
+
     /// The one shard, of `count`, that holds the rows.
     pub fn shard(&self, count: u16) -> ShardId {
         match self {

@@ -107,6 +107,22 @@ pub enum Bug {
     TakeSideForPair,
     /// A worker takes its location for its id, whoever its store belongs to.
     TakeLocationForId,
+    /// A segment shows its latest rows, whatever position is asked for.
+    ReadSegmentAsItIsNow,
+    /// A segment is read at a position from before the edits that it can undo.
+    ReadSegmentBeforeItsFloor,
+    /// A segment does not get the changes that come while it is being copied.
+    GatherNoEdits,
+    /// Segments stay resident although the stream has skipped entries.
+    KeepSegmentOverGap,
+    /// Segments stay resident when the shards split.
+    KeepSegmentOverSplit,
+    /// The table of changes is not told of the key that a row leaves.
+    RecordOnlyNewKey,
+    /// The table of changes forgets a change, and goes on vouching for the time before that.
+    ForgetChangeWithoutFloor,
+    /// What was read from a segment is taken to be unchanged, although that is no longer followed.
+    TrustDroppedSegment,
 }
 
 impl Bug {

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use rust_rocksdb::{
     DB, DBRawIteratorWithThreadMode, ErrorKind, ReadOptions, ReadTier, SnapshotWithThreadMode,
 };
-use weir_store::engine::{EngineError, Visitor, through_first_column};
+use weir_store::engine::{self, EngineError, Visitor, through_first_column};
 use weir_types::fuel;
 
 use crate::direct::{Outcome, Span};
 use crate::generations::Generation;
-use crate::resident::{Tick, segment_of};
+use crate::ticks::{Tick, segment_of};
 use crate::{end_of, engine_error};
 
 /// How many of its first rows a backward scan reads forwards: at most, and once they have so many bytes.
@@ -45,7 +45,7 @@ self_cell::self_cell!(
 
 pub struct Files {
     snapshot: Snapshot,
-    pub tick: Option<Tick>,
+    tick: Option<Tick>,
 }
 
 enum Failure {
@@ -60,23 +60,8 @@ impl From<rust_rocksdb::Error> for Failure {
     }
 }
 
-impl Files {
-    pub fn of(generation: Arc<Generation>) -> Self {
-        let take = || Snapshot::new(generation.clone(), |generation| generation.db.snapshot());
-        let (snapshot, tick) = generation.resident.snapshot(take);
-        Files { snapshot, tick }
-    }
-
-    pub fn generation(&self) -> &Generation {
-        self.snapshot.borrow_owner()
-    }
-
-    /// The value of `key`, which is also shown to `keep`, unless the read has given up.
-    pub fn get(
-        &self,
-        key: &[u8],
-        keep: impl FnOnce(Option<&[u8]>),
-    ) -> Result<Option<Vec<u8>>, EngineError> {
+impl engine::Snapshot for Files {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, EngineError> {
         let mut found = None;
         let value = match self.directly((key, &[key, &[0]].concat()), false, &mut |_, value| {
             found = Some(value.to_vec());
@@ -89,38 +74,36 @@ impl Files {
                 self.generation().disk.time(get).map_err(Failure::from)
             }
         };
-        let value = value.inspect(|value| keep(value.as_deref()));
         value.or_else(|failure| end_read(Err(failure)).map(|()| None))
     }
 
-    /// Visits the keys that start with `prefix`, from the key `from` on.
-    pub fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
+    fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
         // The cache should not help a scan of a whole shard.
         let is_cached = through_first_column(prefix).is_some();
         end_read(self.visit_forwards((from, &end_of(prefix)), |it| it.fill_cache(is_cached), visit))
     }
 
-    pub fn forwards(&self, span: Span, visit: Visitor) -> Result<(), EngineError> {
-        end_read(self.visit_forwards(span, |_| {}, visit))
+    fn scan_between(&self, span: Span, reverse: bool, visit: Visitor) -> Result<(), EngineError> {
+        end_read(match reverse {
+            true => self.visit_backwards(span, visit),
+            false => self.visit_forwards(span, |_| {}, visit),
+        })
     }
 
-    /// Like [`forwards`](Self::forwards), for rows that nobody waits for, so it stops at any trouble. Says whether it
-    /// has visited them all.
-    pub fn load(&self, span: Span, is_cached: bool, visit: Visitor) -> bool {
-        let adjust = |options: &mut ReadOptions| {
-            options.set_max_skippable_internal_keys(MAX_SKIPPED_IN_ATTEMPT);
-            options.fill_cache(is_cached);
-        };
-        self.visit_forwards(span, adjust, visit).is_ok_and(|flow| flow.is_continue())
+    fn waits_for_disk(&self) -> bool {
+        self.generation().disk.ends_attempts()
+    }
+}
+
+impl Files {
+    pub fn of(generation: Arc<Generation>) -> Self {
+        let take = || Snapshot::new(generation.clone(), |generation| generation.db.snapshot());
+        let (snapshot, tick) = generation.ticks.snapshot(take);
+        Files { snapshot, tick }
     }
 
-    pub fn backwards(&self, span: Span, visit: Visitor) -> Result<(), EngineError> {
-        end_read(self.visit_backwards(span, visit))
-    }
-
-    /// Like [`load`](Self::load), from the last key to the first.
-    pub fn load_backwards(&self, span: Span, visit: Visitor) -> bool {
-        self.visit_backwards(span, visit).is_ok_and(|flow| flow.is_continue())
+    fn generation(&self) -> &Generation {
+        self.snapshot.borrow_owner()
     }
 
     fn directly(&self, (start, end): Span, reverse: bool, visit: Visitor) -> Outcome {

@@ -3,9 +3,8 @@
 //! Everything is in one column family, whose memtables reach the disk in order and hold whole
 //! batches, so a crash leaves a prefix of the batches.
 //!
-//! The manifest is sealed at each flush, so that damage is never taken for a torn write. The rows that are
-//! being read stay *resident* in front of RocksDB, as packed *chunks* that each write patches, in whatever
-//! memory is spare.
+//! The manifest is sealed at each flush, so that damage is never taken for a torn write. Keys that have not just been
+//! written are read *directly* from its files.
 
 mod ballast;
 mod counts;
@@ -21,16 +20,14 @@ mod manifest;
 mod obsolete;
 mod options;
 mod parcel;
-mod preload;
-mod resident;
 mod scratch;
-mod snapshot;
+mod ticks;
 mod tombstones;
 mod warming;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -39,15 +36,14 @@ use weir_store::engine::{
     Batch, BulkLimits, Engine, EngineError, Parcel, Scratch, Snapshot, Space, Write,
 };
 
+use self::files::Files;
 pub use self::generations::has_store;
 use self::generations::{Generation, Generations, reserve_at};
 use self::level_zero::LevelZero;
 use self::obsolete::Obsolete;
 use self::options::{MEMTABLES, Sizes, memtable_bytes, options};
 use self::parcel::RocksParcel;
-use self::preload::Preload;
 use self::scratch::ScratchFile;
-use self::snapshot::RocksSnapshot;
 use self::warming::{Warming, has_idle_memory};
 
 const MIB: u64 = 1 << 20;
@@ -77,13 +73,10 @@ pub struct RocksEngine {
     max_batch_bytes: usize,
     /// A value that fills half a memtable is very large.
     large_value_bytes: usize,
-    /// The one whose chunks have been given room.
-    cached: Mutex<Weak<Generation>>,
     /// The size of its files, a moment ago.
     stored_bytes: AtomicU64,
     obsolete: Obsolete,
     warming: Mutex<Warming>,
-    preload: Mutex<Preload>,
     level_zero: Arc<LevelZero>,
 }
 
@@ -105,11 +98,9 @@ impl RocksEngine {
             generations,
             max_batch_bytes,
             large_value_bytes,
-            cached: Mutex::default(),
             stored_bytes,
             obsolete: Obsolete::default(),
             warming: Mutex::default(),
-            preload: Mutex::default(),
             level_zero: Arc::default(),
         })
     }
@@ -274,7 +265,7 @@ impl Engine for RocksEngine {
             true => generation.direct.close(),
             false => generation.direct.tend(
                 (&generation.db, &generation.directory.path),
-                generation.resident.settled(),
+                generation.ticks.settled(),
                 self.sizes.direct,
             ),
         }
@@ -282,27 +273,14 @@ impl Engine for RocksEngine {
         generation.seal_compactions();
     }
 
-    fn resize_cache(&self, bytes: usize) -> Option<usize> {
-        let generation = self.generation();
-        let earlier = std::mem::replace(&mut *self.cached.lock(), Arc::downgrade(&generation));
-        if let Some(replaced) = earlier.upgrade().filter(|it| !Arc::ptr_eq(it, &generation)) {
-            replaced.resident.resize(0);
-        }
-        let stored_bytes = self.stored_bytes.load(Ordering::Relaxed) as usize;
-        generation.resident.admission.stored_bytes.store(stored_bytes, Ordering::Relaxed);
-        Some(generation.resident.resize(bytes))
-    }
-
     fn warm(&self) -> bool {
         let generation = self.generation();
         let files = || tombstones::files(&generation).map(|file| (file.name, file.size as u64));
-        self.preload.lock().advance(&generation)
-            || has_idle_memory()
-                && self.warming.lock().advance(&generation.directory.path, files()) > 0
+        has_idle_memory() && self.warming.lock().advance(&generation.directory.path, files()) > 0
     }
 
     fn snapshot(&self) -> Box<dyn Snapshot> {
-        Box::new(RocksSnapshot::of(self.generation()))
+        Box::new(Files::of(self.generation()))
     }
 
     fn flush(&self) -> Result<(), EngineError> {

@@ -11,7 +11,7 @@ use rust_rocksdb::{FlushOptions, IngestExternalFileOptions, Options, SstFileWrit
 use weir_store::engine::{Batch, EngineError, Parcel, Write};
 
 use super::level_zero::LevelZero;
-use super::resident::{Header, header_of};
+use super::ticks::{Header, header_of};
 use super::{Generation, Generations, LEVELS, end_of, engine_error};
 
 /// The folder for the files, inside the database's. It is emptied at every start.

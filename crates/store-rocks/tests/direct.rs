@@ -1,4 +1,4 @@
-//! Direct reads give what RocksDB would, without its help. `resident.rs` has them race with writes and flushes.
+//! Direct reads give what RocksDB would, without its help. `races.rs` has them race with writes and flushes.
 
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};

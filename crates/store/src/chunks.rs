@@ -16,32 +16,44 @@ pub type Pair<'a> = (&'a [u8], &'a [u8]);
 /// Appends an entry to a chunk.
 #[inline]
 pub fn push(chunk: &mut Vec<u8>, key: &[u8], value: &[u8]) {
-    for mut length in [key.len(), value.len()] {
-        while length >= 0x80 {
-            chunk.push(length as u8 | 0x80);
-            length >>= 7;
-        }
-        chunk.push(length as u8);
-    }
+    put_length(chunk, key.len());
+    put_length(chunk, value.len());
     chunk.extend_from_slice(key);
     chunk.extend_from_slice(value);
+}
+
+#[inline]
+pub fn put_length(out: &mut impl Extend<u8>, mut length: usize) {
+    while length >= 0x80 {
+        out.extend([length as u8 | 0x80]);
+        length >>= 7;
+    }
+    out.extend([length as u8]);
+}
+
+#[inline]
+pub fn take_length(bytes: &mut &[u8]) -> Option<usize> {
+    let (mut length, mut shift) = (0, 0);
+    loop {
+        let byte = *bytes.split_off_first()?;
+        length |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(length);
+        }
+        shift += 7;
+    }
 }
 
 /// Takes the key and the value that `chunk` starts with, unless it is empty.
 #[inline]
 pub fn take<'a>(chunk: &mut &'a [u8]) -> Option<Pair<'a>> {
-    let mut length = || {
-        let (mut length, mut shift) = (0, 0);
-        loop {
-            let byte = *chunk.split_off_first()?;
-            length |= usize::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Some(length);
-            }
-            shift += 7;
+    let (key, value) = match **chunk {
+        [key @ ..0x80, value @ ..0x80, ref rest @ ..] => {
+            *chunk = rest;
+            (usize::from(key), usize::from(value))
         }
+        _ => (take_length(chunk)?, take_length(chunk)?),
     };
-    let (key, value) = (length()?, length()?);
     Some(chunk.split_off(..key + value).expect("a whole entry").split_at(key))
 }
 

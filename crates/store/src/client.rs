@@ -1,15 +1,15 @@
 //! Reads any shard of the cluster at an exact position.
 //!
-//! A few rows that are on this worker are read at once, with no waiting and no task. Everything
+//! A few rows that are on this worker, in a segment or on its disk, are read at once, with no waiting and no task. Everything
 //! else becomes a [`Fetch`].
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
 use prometheus_client::metrics::counter::Counter;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use weir_cluster::{ClusterState, MigrationId};
 use weir_log::Stream;
 use weir_net::{Endpoint, Host};
@@ -23,10 +23,10 @@ use crate::messages::Question;
 use crate::ordered::merge;
 use crate::routing::Routing;
 use crate::server::Server;
-use crate::{Backfills, Page, Priority, Shipment};
+use crate::{Backfills, Page, Priority, Residency, Segments, Shipment};
 
-/// How often it looks whether the store is short of memory.
-const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// A call takes so much from segments. The rest of its pages are gathered on a lease.
+const MAX_RESIDENT_BYTES: usize = 256 << 10;
 /// How often work that waits asks for its position to stay readable.
 const KEEP_POLL: Duration = Duration::from_millis(200);
 /// For a range with no key: the rows that each shard is asked for beyond its share, and at most.
@@ -42,11 +42,11 @@ pub struct Shared {
     pub stream: Stream,
     pub local: Arc<Server>,
     pub large_pages: LargePages,
-    backfills: Backfills,
+    pub backfills: Backfills,
     pub routing: Routing,
     /// The line of calls that have been refused a lease. Whoever holds it may do without one.
     pub overdraft: tokio::sync::Mutex<()>,
-    old_positions: Arc<OldPositions>,
+    pub old_positions: Arc<OldPositions>,
     shards_asked: Counter,
     pub next_request: AtomicU64,
     pub remote_requests: Counter,
@@ -62,6 +62,7 @@ impl Shards {
         stream: Stream,
         local: Arc<Server>,
         backfills: Backfills,
+        residency: Residency,
     ) -> Self {
         let shared = Arc::new(Shared {
             old_positions: OldPositions::start(&endpoint, &stream),
@@ -86,7 +87,7 @@ impl Shards {
                 "Batches that had to wait for a replica that was applying a large entry",
             ),
         });
-        tokio::spawn(shared.clone().review());
+        tokio::spawn(shared.clone().keep_segments(residency));
         Self(shared)
     }
 
@@ -99,6 +100,11 @@ impl Shards {
     /// This worker's side of its calls.
     pub fn endpoint(&self) -> &Endpoint {
         &self.0.endpoint
+    }
+
+    /// The indexes that this worker has in memory.
+    pub fn segments(&self) -> &Segments {
+        &self.0.local.segments
     }
 
     /// How many cores reads may keep busy here.
@@ -256,29 +262,63 @@ impl Shared {
         priority: Priority,
     ) -> Result<Vec<Page>> {
         self.shards_asked.inc_by(questions.len() as u64);
+        let (mut pages, mut bytes) = (Vec::new(), 0);
+        while pages.len() < questions.len()
+            && bytes < MAX_RESIDENT_BYTES
+            && priority != Priority::Backfill
+        {
+            if !pages.is_empty() {
+                tokio::task::yield_now().await;
+            }
+            let more = self.local.answer_resident(at, &questions[pages.len()..]);
+            if more.iter().all(Option::is_none) {
+                break;
+            }
+            bytes += more.iter().flatten().map(Page::heap_size).sum::<usize>();
+            if pages.is_empty() { pages = more } else { pages.extend(more) }
+        }
+        if pages.is_empty() {
+            return self.ask_replicas(at, questions, priority).await;
+        }
+        pages.resize_with(questions.len(), || None);
+        let rest = questions.into_iter().zip(&pages).filter(|(_, page)| page.is_none());
+        let rest = Vec::from_iter(rest.map(|(question, _)| question));
+        let rest = if rest.is_empty() {
+            Vec::new()
+        } else {
+            self.ask_replicas(at, rest, priority).await?
+        };
+        let mut rest = rest.into_iter();
+        Ok(pages.into_iter().filter_map(|page| page.or_else(|| rest.next())).collect())
+    }
+
+    async fn ask_replicas(
+        self: &Arc<Self>,
+        at: Position,
+        questions: Vec<Question>,
+        priority: Priority,
+    ) -> Result<Vec<Page>> {
         let inline = match self.local.history.at(at) {
             // The server begins with the same attempt, and one that is likely to fail is not worth making twice.
             Ok(version)
                 if questions.iter().all(|(lookup, _)| version.holds_target(&lookup.target))
                     && !version.rows.waits_for_disk() =>
             {
-                self.local.answer_inline(&version, priority, &questions, Allowance::UNLIMITED)
+                self.local.answer_inline((&version, at), priority, &questions, Allowance::UNLIMITED)
             }
             _ => Vec::new(),
         };
         if inline.len() == questions.len() && inline.iter().all(Result::is_ok) {
             return Ok(inline.into_iter().flatten().collect());
         }
+        // This worker's own server counts the rest.
+        let disk = self.local.history.latest().1;
+        let remote = questions
+            .iter()
+            .filter(|(it, _)| disk.shard_count > 0 && !disk.holds_target(&it.target));
+        remote.for_each(|(lookup, _)| self.local.segments.note_miss(lookup));
+        drop(disk);
         // Boxed, so that the common case above has a small future.
         Box::pin(Fetch::new(self, at, priority, questions).run(inline)).await
-    }
-
-    async fn review(self: Arc<Self>) {
-        loop {
-            sleep(REVIEW_INTERVAL).await;
-            if let Ok(version) = self.local.history.at(self.local.history.applied()) {
-                self.routing.is_short_of_memory.store(version.rows.is_short_of_memory(), Relaxed);
-            }
-        }
     }
 }

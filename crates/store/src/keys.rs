@@ -183,6 +183,15 @@ pub fn leading(columns: &[u8], count: usize, allows_null: bool) -> Option<&[u8]>
     Some(&columns[..end])
 }
 
+/// The first column, as it is stored, of a row's `key` from after its index and its bucket.
+#[inline]
+pub fn first_column(key: &[u8]) -> &[u8] {
+    match key[0] {
+        u8::MAX => leading(&key[1..], 1, true).expect("it may be NULL"),
+        length => &key[1..=usize::from(length)],
+    }
+}
+
 /// As much of `key` as bloom filters go by, if it is that long.
 pub fn through_first_column(key: &[u8]) -> Option<&[u8]> {
     key.get(..HEADER + 1 + usize::from(*key.get(HEADER)?))

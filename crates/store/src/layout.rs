@@ -60,7 +60,7 @@ impl Entry {
 }
 
 impl Layout {
-    fn of(index: &Index, catalog: &Catalog) -> Layout {
+    pub fn of(index: &Index, catalog: &Catalog) -> Layout {
         let table = catalog.table(index.table).expect("an index has a table");
         let order = RowOrder::of(index, catalog);
         let columns = Vec::from_iter(order.columns.iter().map(|by| by.column));
@@ -196,7 +196,18 @@ impl Layout {
     /// The packed row that is stored as `value` under the engine's `key`.
     #[inline]
     pub fn row<'a>(&self, key: &[u8], value: &'a [u8], buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        self.codec.decode(&key[COLUMNS_AT..], value, buffer)
+        self.row_of_columns(&key[COLUMNS_AT..], value, buffer)
+    }
+
+    /// Likewise, given only the `columns` of that key.
+    #[inline]
+    pub fn row_of_columns<'a>(
+        &self,
+        columns: &[u8],
+        value: &'a [u8],
+        buffer: &'a mut Vec<u8>,
+    ) -> &'a [u8] {
+        self.codec.decode(columns, value, buffer)
     }
 
     pub fn missing(&self, column: usize) -> Value {

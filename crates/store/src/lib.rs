@@ -10,6 +10,8 @@
 //! new index for itself. Both end in the *inflow*, which sorts rows outside the engine and ingests them as
 //! files, less the keys that the stream has written since. So does the division of a shard that has split.
 //!
+//! The shards of indexes that are read most are also in memory, as [`Segments`], even some that this disk lacks.
+//!
 //! A `Layout` turns a row into an index's entry. A *narrow* index holds only some columns, and a *computed*
 //! one evaluates a filter and expressions. The rows of a bulk load, or of a large `UPDATE` or `DELETE`, are
 //! *staged* at their replicas, and join the table at one entry.
@@ -43,6 +45,7 @@ mod read;
 mod records;
 mod repair;
 mod routing;
+mod segments;
 mod server;
 mod sorter;
 mod space;
@@ -62,5 +65,6 @@ pub use client::Shards;
 pub use engine::{Engine, EngineError, MemoryEngine};
 pub use keys::{is_record, part_of};
 pub use read::Page;
+pub use segments::{KeyHash, Residency, Resident, Segments};
 pub use staging::{Breach, Rule, Shipment};
 pub use store::Store;

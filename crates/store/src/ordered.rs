@@ -8,40 +8,28 @@ use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
 use weir_plan::{Prefix, Range, RowOrder};
-use weir_types::{Key, Packer, ShardId};
+use weir_types::{Key, Packer};
 
 use self::scan::Scan;
 use crate::engine::EngineError;
-use crate::history::Version;
 use crate::keys;
-use crate::layout::Layout;
-use crate::read::Budget;
+use crate::read::{Budget, Reader};
 
 mod scan;
 
 /// A prefix ends once it has this many bytes.
-const MAX_PREFIX_BYTES: usize = 128 << 10;
+pub const MAX_PREFIX_BYTES: usize = 128 << 10;
 /// But a merged one may have more, if its reader has room for more than so many rows.
 const LONG_PAGE_ROWS: usize = 4096;
 
-impl Version {
-    /// The first rows of `range` in `shard`. There is at least one whatever the budget, unless there are none.
-    pub fn first_rows(
-        &self,
-        range: &Range,
-        layout: &Layout,
-        shard: ShardId,
-        budget: &mut Budget,
-    ) -> Result<Prefix, EngineError> {
+impl Reader<'_> {
+    /// The first rows of `range` here. There is at least one whatever the budget, unless there are none.
+    pub fn first_rows(self, range: &Range, budget: &mut Budget) -> Result<Prefix, EngineError> {
+        let Reader { layout, bucket, .. } = self;
         if !range.key.is_empty() {
-            return self.first_of_length(
-                range,
-                (layout, shard, range.key.stored_order().0),
-                budget,
-            );
+            return self.first_of_length(range, range.key.stored_order().0, budget);
         }
-        let (header, mut stretches) =
-            (keys::shard_prefix(layout.index, self.bucket(shard)), Vec::new());
+        let (header, mut stretches) = (keys::shard_prefix(layout.index, bucket), Vec::new());
         let mut least = Some(0);
         while let Some(from) = least.take() {
             let mut next = None;
@@ -50,7 +38,7 @@ impl Version {
                 ControlFlow::Break(())
             })?;
             if let Some(length) = next {
-                stretches.push(self.first_of_length(range, (layout, shard, length), budget)?);
+                stretches.push(self.first_of_length(range, length, budget)?);
                 least = length.checked_add(1);
             }
         }
@@ -59,13 +47,14 @@ impl Version {
     }
 
     fn first_of_length(
-        &self,
+        self,
         range: &Range,
-        (layout, shard, length): (&Layout, ShardId, u8),
+        length: u8,
         budget: &mut Budget,
     ) -> Result<Prefix, EngineError> {
+        let Reader { layout, bucket, .. } = self;
         let (header, key) =
-            (keys::shard_prefix(layout.index, self.bucket(shard)), keys::stored_form(&range.key).1);
+            (keys::shard_prefix(layout.index, bucket), keys::stored_form(&range.key).1);
         let stored = [&header[..], &[length], &key].concat();
         let (mut packer, mut is_complete) = (Packer::default(), true);
         let most = range.rows.min(self.rows.rows_per_page()).max(1);
@@ -84,7 +73,7 @@ impl Version {
         if !is_one_row {
             let (start, end) = range.span();
             let mut scan = Scan {
-                rows: &*self.rows,
+                rows: self.rows,
                 layout,
                 span: (start.as_bytes(), end.as_bytes()),
                 reverse: range.reverse,

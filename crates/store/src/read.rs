@@ -8,14 +8,14 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use weir_plan::{Collector, Found, Lookup, Prefix, Selection, Target};
-use weir_types::fuel::Meter;
+use weir_types::fuel::{self, Meter};
 use weir_types::{IndexId, ShardId};
 
-use crate::engine::EngineError;
+use crate::engine::{EngineError, Snapshot};
 use crate::history::Version;
-use crate::keys;
 use crate::layout::Layout;
 use crate::range::Range;
+use crate::{Bucket, keys};
 
 /// Finding where to start costs about as much as stepping over this many rows.
 const SEEK_ROWS: usize = 16;
@@ -23,6 +23,9 @@ const SEEK_ROWS: usize = 16;
 const UNPACKING_BYTES: usize = 2 << 10;
 /// The packed row of no columns.
 const NO_COLUMNS: &[u8] = &[0];
+
+/// What is read on a thread that serves clients.
+pub const INLINE: Budget = Budget::new(1024, 128 << 10, fuel::SLICE);
 
 /// Part of the answer to a lookup.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -121,7 +124,7 @@ impl<'a> Selector<'a> {
         let Selector { collector, layout, .. } = self;
         let held = collector.held();
         if self.is_counting == Some(true) {
-            collector.repeat();
+            collector.repeat(1);
             budget.charge_row(0);
             return (NO_COLUMNS, held);
         }
@@ -132,6 +135,15 @@ impl<'a> Selector<'a> {
         budget.charge_row(if made > row.len() + UNPACKING_BYTES { made } else { kept });
         self.is_counting.get_or_insert_with(|| collector.is_decided_by(self.key));
         (row, collector.held())
+    }
+
+    /// Takes in the rest of a list of so many entries, after its first, if those need only be counted. Says whether it did.
+    fn count_rest(&mut self, len: usize) -> bool {
+        let is_counting = self.is_counting == Some(true);
+        if is_counting {
+            self.collector.repeat(len - 1);
+        }
+        is_counting
     }
 
     /// What it has made of a list. It is then ready for the next.
@@ -180,19 +192,39 @@ impl Version {
         if matches!(lookup.target, Target::Shard(_)) && resume.is_some_and(is_of_parent) {
             return Err(ReadError::Incomplete(layout.index, shard));
         }
-        let key = match &lookup.target {
-            Target::Key(key) => key,
-            Target::Range(_, range) => &range.key,
-            Target::Shard(_) => &weir_types::Key::EMPTY,
-        };
-        if let Some(error) = layout.failure(&*self.rows, bucket, key)? {
+        Ok(self.reader(layout, shard).page(lookup, resume, budget)?)
+    }
+
+    pub fn reader<'a>(&'a self, layout: &'a Layout, shard: ShardId) -> Reader<'a> {
+        Reader { rows: &*self.rows, layout, bucket: self.bucket(shard) }
+    }
+}
+
+/// One shard of one index, in an engine or in a [segment](crate::segments).
+#[derive(Clone, Copy)]
+pub struct Reader<'a> {
+    pub rows: &'a dyn Snapshot,
+    pub layout: &'a Layout,
+    pub bucket: Bucket,
+}
+
+impl Reader<'_> {
+    pub fn page(
+        self,
+        lookup: &Lookup,
+        resume: Option<&[u8]>,
+        budget: &mut Budget,
+    ) -> Result<Page, EngineError> {
+        let (Reader { layout, bucket, .. }, no_key) = (self, weir_types::Key::EMPTY);
+        let key = lookup.target.key().unwrap_or(&no_key);
+        if let Some(error) = layout.failure(self.rows, bucket, key)? {
             let found = Found { errors: vec![(error, 1)], ..Found::default() };
             return Ok(Page { found, ..Page::default() });
         }
         let (prefix, is_whole_key) = match &lookup.target {
             Target::Shard(_) => (keys::shard_prefix(layout.index, bucket).to_vec(), false),
             Target::Range(_, range) => {
-                let prefix = Some(self.first_rows(range, layout, shard, budget)?);
+                let prefix = Some(self.first_rows(range, budget)?);
                 return Ok(Page { prefix, ..Page::default() });
             }
             Target::Key(key) => {
@@ -205,6 +237,9 @@ impl Version {
         let scanned = budget.scanned;
         let (mut next, mut room) = (None, self.rows.rows_per_page());
         let mut range = (!is_whole_key).then(|| Range::of(lookup, layout, bucket));
+        let resume = resume.filter(|cursor| !cursor.is_empty());
+        let is_all = resume.is_none() && range.as_ref().is_some_and(Range::is_whole);
+        let mut len = if is_all { self.rows.count(&prefix) } else { None };
         let start = range.as_mut().and_then(|range| range.start.take());
         let skip = std::cell::Cell::new(None);
         let mut visit = |key: &[u8], value: &[u8]| {
@@ -223,10 +258,12 @@ impl Version {
             room -= 1;
             let (row, held) = selector.push((key, value), budget);
             range.iter_mut().for_each(|range| range.reach(row, held));
-            ControlFlow::Continue(())
+            match len.take().is_some_and(|len| selector.count_rest(len)) {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
         };
         if !is_whole_key {
-            let resume = resume.filter(|cursor| !cursor.is_empty());
             let from = resume.map(|cursor| keys::stored_under(&prefix, cursor)).or(start);
             self.rows.scan(&prefix, from.as_ref().unwrap_or(&prefix), &mut visit)?;
             while let Some(later) = skip.take() {

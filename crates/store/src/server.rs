@@ -26,14 +26,14 @@ use crate::history::{Absent, History, Version};
 use crate::large_pages::Allowance;
 use crate::messages::{Answers, Ask, CopyPage, Declined, Question, RequestId, Run};
 use crate::raw_page::RawPage;
-use crate::read::{Budget, Page, ReadError};
+use crate::read::{Budget, INLINE, Page, ReadError};
+use crate::segments::Segments;
 use crate::sorter::Part;
 use crate::{Priority, keys};
 
 /// How long a read waits for the follower to reach its position.
 const PATIENCE: Duration = Duration::from_millis(500);
 
-const INLINE: Budget = Budget::new(1024, 128 << 10, fuel::SLICE);
 const QUEUED: Budget = Budget::new(16 << 10, 512 << 10, fuel::PAGE);
 const BACKGROUND: Budget = Budget::new(2048, 256 << 10, fuel::PAGE);
 
@@ -44,6 +44,7 @@ const COLD_RETRIES: usize = 2;
 
 pub struct Server {
     pub history: Arc<History>,
+    pub segments: Arc<Segments>,
     /// How many cores reads may keep busy.
     pub cores: usize,
     /// For reads that keep a core busy, and for lookups that wait for the disk.
@@ -58,6 +59,7 @@ pub struct Server {
     lookups: Counter,
     rows_scanned: Counter,
     rows_pulled: Counter,
+    rows_sent: Counter,
     shed: Counter,
 }
 
@@ -77,24 +79,28 @@ impl Threads {
 impl Server {
     pub fn new(
         host: Host,
-        history: Arc<History>,
+        (history, segments): (Arc<History>, Arc<Segments>),
         threads: usize,
         memory: weir_types::Budget,
     ) -> Self {
         Self {
             history,
+            segments,
             cores: threads,
             threads: Threads::new(&host, threads + 1),
             disk_threads: Threads::new(&host, DISK_THREADS),
             memory,
             waiting: Mutex::default(),
             corruption: Mutex::default(),
-            lookups: host
-                .metric("store_lookups_served", "Pages of lookups read from this worker's shards"),
-            rows_scanned: host.metric("store_rows_scanned", "Rows read from this worker's shards"),
+            lookups: host.metric("store_lookups_served", "Pages of lookups read on this worker"),
+            rows_scanned: host.metric("store_rows_scanned", "Rows read on this worker for lookups"),
             rows_pulled: host.metric(
                 "store_rows_scanned_for_backfills",
                 "Rows read from this worker's shards for new indexes",
+            ),
+            rows_sent: host.metric(
+                "store_rows_scanned_for_copies",
+                "Rows read from this worker's shards for new replicas and for mirrors",
             ),
             shed: host
                 .metric("store_requests_shed", "Requests refused because their queue was full"),
@@ -115,10 +121,27 @@ impl Server {
         self.corruption.lock().take()
     }
 
+    /// Answers from memory those of the first `questions` that it can, within one budget. The rest of those are `None`.
+    pub fn answer_resident(&self, at: Position, questions: &[Question]) -> Vec<Option<Page>> {
+        let mut budget = INLINE;
+        self.segments.prefetch_questions(questions);
+        let read = || {
+            let page = |(lookup, resume): &Question| {
+                let lookup = (lookup, resume.as_deref());
+                (!budget.is_spent()).then(|| Some(self.segments.page(lookup, at, &mut budget)?.0))
+            };
+            Vec::from_iter(questions.iter().map_while(page))
+        };
+        let pages = fuel::attempt(2 * fuel::SLICE, read).unwrap_or_default();
+        self.lookups.inc_by(pages.iter().flatten().count() as u64);
+        self.rows_scanned.inc_by(budget.scanned);
+        pages
+    }
+
     /// Answers the first few questions at once, if that is cheap. It may answer none.
     pub fn answer_inline(
         &self,
-        version: &Version,
+        version: (&Version, Position),
         priority: Priority,
         questions: &[Question],
         allowance: Allowance,
@@ -140,7 +163,7 @@ impl Server {
         allowance: Allowance,
     ) -> Answers {
         let version = self.version(at).await?;
-        let mut answers = self.answer_inline(&version, priority, &questions, allowance);
+        let mut answers = self.answer_inline((&version, at), priority, &questions, allowance);
         let is_cold = || are_small(priority, &questions) && version.rows.waits_for_disk();
         // That has started the disk on the blocks. A busy thread has other work until they are here, and needs no hop.
         for _ in 0..COLD_RETRIES {
@@ -148,7 +171,7 @@ impl Server {
                 break;
             }
             tokio::task::yield_now().await;
-            answers = self.answer_inline(&version, priority, &questions, allowance);
+            answers = self.answer_inline((&version, at), priority, &questions, allowance);
         }
         if !answers.is_empty() {
             return Ok(answers);
@@ -159,7 +182,7 @@ impl Server {
             _ => (&self.threads, QUEUED),
         };
         let read = move |server: &Self| {
-            server.on_lease(|| server.read(&version, &questions, budget, allowance))
+            server.on_lease(|| server.read((&version, at), &questions, budget, allowance))
         };
         self.in_turn((threads, priority), read).await?
     }
@@ -221,7 +244,7 @@ impl Server {
             if let Some(since) = request.since {
                 server.skip_newer_rows((since, request.at), &mut page.resume);
             }
-            server.rows_scanned.inc_by(page.rows());
+            server.rows_sent.inc_by(page.rows());
             match request.max_bytes {
                 Some(max) if page.bytes() > max => Err(Declined::NeedsRoom(page.bytes())),
                 _ => Ok(page),
@@ -317,12 +340,20 @@ impl Server {
 
     fn read(
         &self,
-        version: &Version,
+        (version, at): (&Version, Position),
         questions: &[Question],
         mut budget: Budget,
         allowance: Allowance,
     ) -> Vec<Result<Page, Declined>> {
-        let pages = version.pages(questions, &mut budget).into_iter();
+        self.segments.prefetch_questions(questions);
+        let resident = |(lookup, resume): &Question, budget: &mut Budget| {
+            let page = self.segments.page((lookup, resume.as_deref()), at, budget);
+            if page.is_none() {
+                self.segments.note_miss(lookup);
+            }
+            page.map(|(page, _)| page)
+        };
+        let pages = version.pages(questions, &mut budget, resident).into_iter();
         let mut answers = Vec::from_iter(pages.map(|it| it.map_err(|error| self.decline(error))));
         let bytes = answers.iter().flatten().map(Page::heap_size).sum::<usize>();
         if bytes > allowance.bytes || bytes.min(budget.largest_bytes) > allowance.row_bytes {
@@ -368,7 +399,8 @@ fn are_small(priority: Priority, questions: &[Question]) -> bool {
 #[tokio::test]
 async fn a_request_that_is_withdrawn_stops_waiting() {
     use futures::FutureExt;
-    let server = Arc::new(Server::new(Host::real(), Arc::default(), 1, weir_types::Budget::new(0)));
+    let rows = (Arc::default(), Arc::new(Segments::of_nothing()));
+    let server = Arc::new(Server::new(Host::real(), rows, 1, weir_types::Budget::new(0)));
     let ask = |id| Ask {
         id: Some(id),
         at: Position(9),

@@ -9,12 +9,11 @@ use std::time::Duration;
 use futures::future::join;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::ClusterState;
 use weir_log::{Follower, Step, Stream};
 use weir_net::{Endpoint, Host};
-use weir_types::{Memory, Position};
+use weir_types::Position;
 
 use crate::engine::{Engine, EngineError};
 use crate::history::History;
@@ -25,16 +24,11 @@ use crate::server::Server;
 use crate::space::Promises;
 use crate::staging::Depot;
 use crate::writer::{Condition, Writer};
-use crate::{Backfills, Shards, repair, split};
+use crate::{Backfills, Residency, Segments, Shards, repair, split};
 
 /// The history's old schemas may take one part in this many of what reads may lease: about a sixteenth of a worker.
 const SCHEMAS_SHARE: usize = 4;
 const MIN_SCHEMA_BYTES: usize = 4 << 20;
-
-/// The engine's cache is sure of this many parts of the room for caches, beside the views' three.
-const CACHE_PARTS: usize = 1;
-/// It leaves this much of its room alone, so a small worker keeps all for statements, which a cache yields to only slowly.
-const UNCACHED_BYTES: usize = 64 << 20;
 
 /// A restart replays about this much of the log. Flushing more often would make many small files.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(10);
@@ -90,13 +84,20 @@ impl Store {
         endpoint: Endpoint,
         stream: Stream,
         threads: usize,
-        memory: weir_types::Budget,
+        (memory, residency): (weir_types::Budget, Residency),
     ) -> Shards {
         let follower = stream.follower();
         let history = Arc::new(History::default());
         let schema_bytes = (memory.limit() / SCHEMAS_SHARE).max(MIN_SCHEMA_BYTES);
-        tokio::spawn(size_cache(host.clone(), self.engine.clone(), memory.pool().clone()));
-        let server = Arc::new(Server::new(host.clone(), history.clone(), threads, memory));
+        let rows_per_page = self.engine.snapshot().rows_per_page();
+        let segments =
+            Arc::new(Segments::new(&host, Some(stream.clone()), &stream.head(), rows_per_page));
+        let server = Arc::new(Server::new(
+            host.clone(),
+            (history.clone(), segments.clone()),
+            threads,
+            memory,
+        ));
         let lacks_id = self.records.as_ref().is_some_and(|it| it.worker.is_none());
         endpoint.withhold_format(lacks_id);
         let writer = Writer::new(
@@ -126,7 +127,7 @@ impl Store {
         replica.report_space(replica.history.applied(), replica.engine.space());
         serve(&endpoint, &server, &replica);
         repair::guard_loads(&replica);
-        tokio::spawn(replica.clone().follow(follower));
+        tokio::spawn(replica.clone().follow(follower, segments));
         tokio::spawn(replica.clone().keep_durable(lacks_id));
         tokio::spawn(replica.clone().expire_history(schema_bytes));
         tokio::spawn(replica.clone().reclaim_disk());
@@ -139,7 +140,7 @@ impl Store {
         Depot::start(replica.clone(), backfills.clone());
         tokio::spawn(split::run(server.clone(), backfills.clone()));
         tokio::spawn(repair::run(replica, server.clone(), backfills.clone()));
-        Shards::new(&host, endpoint, stream, server, backfills)
+        Shards::new(&host, endpoint, stream, server, backfills, residency)
     }
 }
 
@@ -152,26 +153,6 @@ impl Shards {
         let applied = history.wait_for(stream.head().position, CATCH_UP_WAIT);
         let _ = join(applied, stream.await_copy()).await;
         replica.flush().await;
-    }
-}
-
-/// Gives the engine's cache the room that statements and views leave, for ever.
-async fn size_cache(host: Host, engine: Arc<dyn Engine>, pool: Memory) {
-    if engine.resize_cache(0).is_none() {
-        return;
-    }
-    let crowded = Arc::new(Notify::new());
-    let waker = crowded.clone();
-    let mut share = pool.cache(CACHE_PARTS, move || waker.notify_one());
-    let taken: Gauge =
-        host.metric("store_resident_bytes", "Memory of the rows that the store keeps resident");
-    loop {
-        let (engine, room) = (engine.clone(), share.room().saturating_sub(UNCACHED_BYTES));
-        let bytes = host.blocking(move || engine.resize_cache(room)).await.unwrap_or_default();
-        share.report(bytes);
-        taken.set(bytes as i64);
-        sleep(UPKEEP_INTERVAL / 10).await;
-        let _ = timeout(UPKEEP_INTERVAL, crowded.notified()).await;
     }
 }
 
@@ -230,16 +211,17 @@ impl Replica {
         result
     }
 
-    async fn follow(self: Arc<Self>, mut follower: Follower) {
+    async fn follow(self: Arc<Self>, mut follower: Follower, segments: Arc<Segments>) {
         let applied: Gauge =
             self.host.metric("store_applied_position", "The last position applied");
         loop {
             let steps = match follower.next().await {
                 Ok(steps) => steps,
                 Err(gap) => {
-                    let restart = gap.restart;
+                    let (restart, segments) = (gap.restart, segments.clone());
                     tracing::info!(to = %restart.position, "the log no longer reaches back to this store");
                     self.write(move |writer| {
+                        segments.restart(&restart);
                         writer.skip_to(restart.position, restart.entry.time, &restart.state)
                     })
                     .await;
@@ -247,7 +229,8 @@ impl Replica {
                 }
             };
             let last = steps.last().map_or(applied.get(), |step| step.position.0 as i64);
-            self.apply(steps).await;
+            // Segments come first, and take a few rows at once. Only a large entry keeps both at work.
+            tokio::join!(biased; segments.follow(&self.host, &steps), self.apply(steps.clone()));
             applied.set(last);
         }
     }

@@ -24,18 +24,23 @@ const LEAST_ANSWERED: usize = 3;
 const MAX_GAP_ROWS: usize = 40;
 
 impl Version {
-    /// A page for each of the first `questions`, until the budget is spent.
+    /// A page for each of the first `questions`, until the budget is spent. One that is `resident` is not read here.
     pub fn pages(
         &self,
         questions: &[Question],
         budget: &mut Budget,
+        resident: impl Fn(&Question, &mut Budget) -> Option<Page>,
     ) -> Vec<Result<Page, ReadError>> {
         let mut answers = Vec::with_capacity(questions.len());
         // After each sweep that has not paid, twice as many lookups go alone.
         let (mut next_sweep, mut rest) = (0, 1);
-        while let [(lookup, resume), later @ ..] = &questions[answers.len()..]
+        while let [question @ (lookup, resume), later @ ..] = &questions[answers.len()..]
             && !budget.is_spent()
         {
+            if let Some(page) = resident(question, budget) {
+                answers.push(Ok(page));
+                continue;
+            }
             let page = self.page(lookup, resume.as_deref(), budget);
             let shard = || lookup.target.shard(self.shard_count);
             // That page has shown that this shard of the index can be read.

@@ -142,7 +142,7 @@ impl Gateway {
             endpoint.clone(),
             stream.clone(),
             threads,
-            shares.selections.clone(),
+            (shares.selections.clone(), keeping.residency()),
         );
         let (pins, keeper) = (Pins::default(), shards.clone());
         tokio::spawn(pins.clone().renew(move |position| keeper.keep(position)));

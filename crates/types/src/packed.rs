@@ -225,6 +225,19 @@ impl Packer {
         (self.count, self.bytes.len())
     }
 
+    /// Those bytes, as [`PackedRows`] would have them.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Empties it, and keeps its memory.
+    #[inline]
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.count = 0;
+    }
+
     /// The rows, in no more memory than they need.
     pub fn finish(self) -> PackedRows {
         PackedRows { bytes: (self.count > 0).then(|| self.bytes.into()), count: self.count }
@@ -240,6 +253,11 @@ impl<'a> FromIterator<&'a [u8]> for PackedRows {
 }
 
 impl PackedRows {
+    /// Takes back what [`as_bytes`](Self::as_bytes) gave of `count` rows.
+    pub fn from_bytes(bytes: &[u8], count: usize) -> PackedRows {
+        PackedRows { bytes: (count > 0).then(|| bytes.into()), count }
+    }
+
     /// How many rows there are.
     #[inline]
     pub fn len(&self) -> usize {

@@ -1,6 +1,7 @@
 //! The ways in which a key can be kept, so that tests can force each of them.
 
 use weir_dataflow::{MAX_HEAD_BYTES, Tuning};
+use weir_store::Residency;
 
 use crate::limits::{GRACE_FACTOR, MAX_ANSWER_BYTES, MAX_DEPENDENCIES, REFRESH_MICROS};
 
@@ -19,17 +20,21 @@ pub enum Keeping {
     Coarse,
     /// Every answer has a grace of seconds, as if it were very costly.
     Costly,
-    /// Keys and operators are evicted, operators are left behind, and their lookups fail, all at random.
+    /// Keys, operators and segments are evicted, operators are left behind, and their lookups fail, all at random.
     Churned,
     /// Every miss is learned from, as if it were very long. That changes the catalog, so it is not among [`ALL`](Self::ALL).
     Learning,
     /// Every miss is forwarded to its home, as if its key were cold and dear.
     Forwarded,
+    /// Every worker has in memory every shard of each index that it reads.
+    Mirrored,
+    /// No worker has any index in memory.
+    Filed,
 }
 
 impl Keeping {
     /// Each way, with its name.
-    pub const ALL: [(&str, Keeping); 7] = [
+    pub const ALL: [(&str, Keeping); 9] = [
         ("usual", Self::Usual),
         ("streamed", Self::Streamed),
         ("fetched", Self::Fetched),
@@ -37,7 +42,20 @@ impl Keeping {
         ("costly", Self::Costly),
         ("churned", Self::Churned),
         ("forwarded", Self::Forwarded),
+        ("mirrored", Self::Mirrored),
+        ("filed", Self::Filed),
     ];
+
+    /// Which indexes the store is to have in memory.
+    pub fn residency(self) -> Residency {
+        match self {
+            Self::Mirrored => Residency::Everything,
+            Self::Churned => Residency::Churned,
+            // The cells of tables are what this one is for.
+            Self::Filed | Self::Fetched => Residency::Nothing,
+            _ => Residency::ByUse,
+        }
+    }
 
     pub(crate) fn max_answer_bytes(self) -> usize {
         if self == Self::Streamed { 0 } else { MAX_ANSWER_BYTES }

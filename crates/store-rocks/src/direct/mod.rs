@@ -35,7 +35,7 @@ use self::room::Room;
 use self::table::Table;
 pub use self::table::{read_counts, share_of_old_versions};
 use crate::disk_watch::DiskWatch;
-use crate::resident::{Header, Tick};
+use crate::ticks::{Header, Tick};
 
 /// The most keys whose writes are remembered, which may take one part in so many of the memory.
 const MAX_RECENT_KEYS: usize = 1 << 18;

@@ -12,7 +12,7 @@ use weir_types::HashMap;
 use super::Span;
 use crate::end_of;
 use crate::heads::{Head, head_of};
-use crate::resident::{Header, Tick};
+use crate::ticks::{Header, Tick};
 
 const STRIPES: usize = 256;
 /// About what a key takes.

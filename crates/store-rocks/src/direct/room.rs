@@ -9,7 +9,7 @@ use super::Result;
 use super::block::Block;
 use crate::options::BLOCK_BYTES;
 
-/// Rows that are wanted again become resident. Blocks are kept only for lookups of their neighbours, and for the sparse
+/// Rows that are wanted again are kept above the engine. Blocks are kept only for lookups of their neighbours, and for the sparse
 /// files that every scan passes through.
 const MAX_CACHED_BLOCKS: usize = 256;
 const MAX_CACHED_BYTES: usize = BLOCK_BYTES as usize * 3 / 2;

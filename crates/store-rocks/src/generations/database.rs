@@ -8,10 +8,10 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Once, OnceLock};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, ReentrantMutex, ReentrantMutexGuard, RwLock};
+use parking_lot::{Mutex, ReentrantMutex, ReentrantMutexGuard};
 use rust_rocksdb::{DB, FlushOptions, LiveFile, Options, properties};
 use weir_store::engine::{Batch, EngineError, FORMAT, RECORDS, Snapshot};
-use weir_types::{HashSet, fuel};
+use weir_types::fuel;
 
 use super::directory::Directory;
 use super::faults::{FaultListener, Faults};
@@ -19,8 +19,8 @@ use crate::counts::KnownCounts;
 use crate::direct::Direct;
 use crate::disk_watch::DiskWatch;
 use crate::parcel::PARCELS;
-use crate::resident::{Header, Resident};
-use crate::{MAX_DELETED, RocksSnapshot, engine_error, manifest};
+use crate::ticks::{Header, Ticks};
+use crate::{Files, MAX_DELETED, engine_error, manifest};
 
 /// How long there are no compactions after one has failed, unless there is room for them sooner. Each would
 /// fill the disk again for a moment.
@@ -32,10 +32,8 @@ const LARGE_VALUE_POLL: Duration = Duration::from_millis(5);
 
 pub struct Generation {
     pub db: DB,
-    pub resident: Resident,
+    pub ticks: Ticks,
     pub direct: Direct,
-    /// The indexes, by the first bytes of their keys, whose rows are too large to be loaded unasked.
-    pub huge_indexes: RwLock<HashSet<Box<[u8]>>>,
     pub disk: DiskWatch,
     pub counts: KnownCounts,
     /// See [`turn_to_iterate`](Self::turn_to_iterate).
@@ -87,9 +85,8 @@ impl Generation {
         directory.sync_root()?;
         let (deleted, parcel_files, compaction_pause, seal) = Default::default();
         let generation = Arc::new(Self {
-            resident: Resident::default(),
+            ticks: Ticks::default(),
             direct: Direct::default(),
-            huge_indexes: RwLock::default(),
             disk: DiskWatch::default(),
             counts: KnownCounts::default(),
             large_values: OnceLock::new(),
@@ -106,7 +103,7 @@ impl Generation {
             seal,
             directory,
         });
-        let snapshot = RocksSnapshot::of(generation.clone());
+        let snapshot = Files::of(generation.clone());
         snapshot.get(FORMAT)?;
         snapshot.scan(RECORDS, RECORDS, &mut |_, _| ControlFlow::Continue(()))?;
         generation.seal_manifest();
@@ -127,7 +124,7 @@ impl Generation {
 
     pub fn flush_memtables(&self, options: &FlushOptions) -> Result<(), EngineError> {
         let flush = || self.db.flush_opt(options);
-        self.direct.flush(self.resident.settled(), flush).map_err(engine_error)
+        self.direct.flush(self.ticks.settled(), flush).map_err(engine_error)
     }
 
     /// Runs `write`, which gives `db` a batch, and a parcel with keys of some segments. Every change to its rows must
@@ -137,7 +134,7 @@ impl Generation {
         change: (&Batch, &[Header]),
         write: impl FnOnce() -> Result<(), EngineError>,
     ) -> Result<(), EngineError> {
-        self.resident.change(change, |tick| {
+        self.ticks.change(change, |tick| {
             tick.inspect(|&tick| self.direct.note(change, tick));
             write()
         })

@@ -365,11 +365,6 @@ impl Snapshot for MemorySnapshot {
         Ok(())
     }
 
-    /// It comes and goes, so that a simulation meets both.
-    fn is_short_of_memory(&self) -> bool {
-        self.map.len() % 2 == 1
-    }
-
     fn rows_per_page(&self) -> usize {
         self.rows_per_page.unwrap_or(usize::MAX)
     }

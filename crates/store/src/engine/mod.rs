@@ -122,11 +122,6 @@ pub trait Engine: Send + Sync {
     /// Keeps the engine's own work from failing again and again, and writes from waiting for that.
     /// Call it several times a second. It may block.
     fn tend(&self) {}
-    /// Gives its cache of rows so many `bytes`, and says how many that takes, if it has such a cache. Call it
-    /// several times a second. It may block.
-    fn resize_cache(&self, _bytes: usize) -> Option<usize> {
-        None
-    }
     /// Reads some of the disk into memory that nothing else has a use for, and says whether it did. It may block.
     fn warm(&self) -> bool {
         false
@@ -206,12 +201,12 @@ pub trait Snapshot: Send + Sync {
         reverse: bool,
         visit: Visitor,
     ) -> Result<(), EngineError>;
+    /// How many keys start with `prefix`, if that is known without reading them.
+    fn count(&self, _prefix: &[u8]) -> Option<usize> {
+        None
+    }
     /// Whether reads have lately had to wait for the disk, so that more of them could usefully run at once than there are cores.
     fn waits_for_disk(&self) -> bool {
-        false
-    }
-    /// Whether the rows that have been read take most of the memory that there is for them.
-    fn is_short_of_memory(&self) -> bool {
         false
     }
     /// The most rows in a page, whatever its budget. With few, a small simulation turns many pages.

@@ -100,10 +100,6 @@ impl Snapshot for View {
         Ok(())
     }
 
-    fn is_short_of_memory(&self) -> bool {
-        self.disk.is_short_of_memory()
-    }
-
     fn waits_for_disk(&self) -> bool {
         self.disk.waits_for_disk()
     }

@@ -248,52 +248,45 @@ pub fn reading(open: Open) {
     bench.engine.flush().unwrap();
     bench.engine.tend();
     bench.write(10, 50, false, || ids.next().unwrap());
-    for memory_mib in [0, 32, 512] {
-        bench.engine.tend();
-        bench.engine.resize_cache(memory_mib << 20);
-        let (version, mut random) = (bench.history.latest().1, StdRng::seed_from_u64(1));
-        let head = |index, key: Key, reverse, rows| {
-            let target = |key: Key| {
-                let range = Range { reverse, ..Range::head(index, key.clone(), rows) };
-                Target::Range(key.shard(32), Box::new(range))
-            };
-            Lookup { index, target: target(key), selection: Arc::default() }
+    bench.engine.tend();
+    let (version, mut random) = (bench.history.latest().1, StdRng::seed_from_u64(1));
+    let head = |index, key: Key, reverse, rows| {
+        let target = |key: Key| {
+            let range = Range { reverse, ..Range::head(index, key.clone(), rows) };
+            Target::Range(key.shard(32), Box::new(range))
         };
-        let of_list = |key, selection: &Arc<Selection>| Lookup {
-            index: BY_STORY,
-            target: Target::Key(key),
-            selection: selection.clone(),
+        Lookup { index, target: target(key), selection: Arc::default() }
+    };
+    let of_list = |key, selection: &Arc<Selection>| Lookup {
+        index: BY_STORY,
+        target: Target::Key(key),
+        selection: selection.clone(),
+    };
+    let cases: [(_, _, &dyn Fn(Key) -> Lookup); 7] = [
+        ("one row", 0..ROWS, &|key| head(BY_ID, key, false, 1)),
+        ("no row", ROWS..2 * ROWS, &|key| head(BY_ID, key, false, 1)),
+        ("no list", LISTS..ROWS, &|key| head(BY_STORY, key, false, 32)),
+        ("the first 32 of a list", 0..LISTS, &|key| head(BY_STORY, key, false, 32)),
+        ("the last 32", 0..LISTS, &|key| head(BY_STORY, key, true, 32)),
+        ("a count of 64", 0..LISTS, &|key| of_list(key, &count)),
+        ("a filtered sum of 64", 0..LISTS, &|key| of_list(key, &sum)),
+    ];
+    for (what, values, lookup) in cases {
+        let mut read = || {
+            let lookup = lookup(Key::of([Value::Int(random.random_range(values.clone()))]));
+            let read = || version.page(&lookup, None, &mut Budget::new(1024, 1 << 20, u64::MAX));
+            fuel::attempt(fuel::SLICE, read).unwrap_or_else(read).unwrap();
         };
-        let cases: [(_, _, &dyn Fn(Key) -> Lookup); 7] = [
-            ("one row", 0..ROWS, &|key| head(BY_ID, key, false, 1)),
-            ("no row", ROWS..2 * ROWS, &|key| head(BY_ID, key, false, 1)),
-            ("no list", LISTS..ROWS, &|key| head(BY_STORY, key, false, 32)),
-            ("the first 32 of a list", 0..LISTS, &|key| head(BY_STORY, key, false, 32)),
-            ("the last 32", 0..LISTS, &|key| head(BY_STORY, key, true, 32)),
-            ("a count of 64", 0..LISTS, &|key| of_list(key, &count)),
-            ("a filtered sum of 64", 0..LISTS, &|key| of_list(key, &sum)),
-        ];
-        for (what, values, lookup) in cases {
-            let mut read = || {
-                let lookup = lookup(Key::of([Value::Int(random.random_range(values.clone()))]));
-                let read =
-                    || version.page(&lookup, None, &mut Budget::new(1024, 1 << 20, u64::MAX));
-                fuel::attempt(fuel::SLICE, read).unwrap_or_else(read).unwrap();
-            };
-            let [first, then] = [(); 2].map(|()| 1e6 / rate(&mut read));
-            println!("{memory_mib:>4} MiB, {what:<32} {first:>6.2} µs, then {then:>6.2}");
+        let [first, then] = [(); 2].map(|()| 1e6 / rate(&mut read));
+        println!("{what:<32} {first:>6.2} µs, then {then:>6.2}");
+    }
+    for (what, selection) in [("a count of all, a row", &count), ("a sum of all, a row", &sum)] {
+        let start = Instant::now();
+        for target in (0..32).map(ShardId).map(Target::Shard) {
+            let lookup = Lookup { index: BY_ID, target, selection: selection.clone() };
+            version.page(&lookup, None, &mut Budget::new(usize::MAX, 1 << 20, u64::MAX)).unwrap();
         }
-        for (what, selection) in [("a count of all, a row", &count), ("a sum of all, a row", &sum)]
-        {
-            let start = Instant::now();
-            for target in (0..32).map(ShardId).map(Target::Shard) {
-                let lookup = Lookup { index: BY_ID, target, selection: selection.clone() };
-                version
-                    .page(&lookup, None, &mut Budget::new(usize::MAX, 1 << 20, u64::MAX))
-                    .unwrap();
-            }
-            let nanos = start.elapsed().as_nanos() / ROWS as u128;
-            println!("{memory_mib:>4} MiB, {what:<32} {nanos:>6} ns");
-        }
+        let nanos = start.elapsed().as_nanos() / ROWS as u128;
+        println!("{what:<32} {nanos:>6} ns");
     }
 }

@@ -17,10 +17,10 @@ use crate::ordered::merge;
 use crate::read::Budget;
 
 const SHARDS: u16 = 3;
-const TABLE: TableId = TableId(20_000);
+pub(crate) const TABLE: TableId = TableId(20_000);
 
 /// The indexes of `(id, name, score)`, the primary key first.
-fn indexes() -> Vec<Index> {
+pub(crate) fn indexes() -> Vec<Index> {
     let sorted = |column, descending, nulls_first| SortKey { column, descending, nulls_first };
     let shapes = [
         (vec![0], vec![]),
@@ -35,7 +35,7 @@ fn indexes() -> Vec<Index> {
     shapes.into_iter().zip(TABLE.0 + 1..).map(index).collect()
 }
 
-fn state() -> ClusterState {
+pub(crate) fn state() -> ClusterState {
     let columns = [("id", Type::Int8), ("name", Type::Text), ("score", Type::Int8)];
     let table = Table {
         id: TABLE,
@@ -75,7 +75,7 @@ fn a_new_schema_shares_the_layouts_that_did_not_change() {
 }
 
 /// Each column has values of many lengths, some of them too long for the length that a key records.
-fn random_row(random: &mut StdRng, id: i64) -> Row {
+pub(crate) fn random_row(random: &mut StdRng, id: i64) -> Row {
     let letters = ["a", "b", "\u{1}"].choose(random).unwrap();
     let name =
         Value::text(letters.repeat(*[0, 1, 2, 9, 252, 253, 254, 400].choose(random).unwrap()));
@@ -97,7 +97,7 @@ fn read(version: &Version, layout: &Layout, mut range: Range) -> Vec<Row> {
         let shards = (0..SHARDS).map(ShardId);
         let parts =
             shards.filter(|&s| range.key.is_empty() || s == range.key.shard(SHARDS)).map(|shard| {
-                version.first_rows(&range, layout, shard, &mut Budget::new(0, 0, 0)).unwrap()
+                version.reader(layout, shard).first_rows(&range, &mut Budget::new(0, 0, 0)).unwrap()
             });
         let prefix = merge(parts.collect(), &range, &layout.order);
         assert!(prefix.rows.len() <= range.rows);

@@ -35,7 +35,9 @@ pub fn compare(version: &Version, index: &Index, rows: &[Row], random: &mut StdR
     let mut found = Found::default();
     while !questions.is_empty() {
         let mut budget = Budget::new(random.random_range(1..200), usize::MAX, u64::MAX);
-        for page in version.pages(&questions, &mut budget).into_iter().map(Result::unwrap) {
+        for page in
+            version.pages(&questions, &mut budget, |_, _| None).into_iter().map(Result::unwrap)
+        {
             selection.merge(&mut found, page.found);
             if page.resume.is_some() {
                 questions[0].1 = page.resume;

@@ -99,7 +99,8 @@ fn more_shards_are_copied_at_once_while_their_pages_are_small() {
 
     // The next pages are too large for so many. They are withheld, and so are read twice.
     let spare_reads = |world: &mut World| {
-        let read = world.counter(0, "store_rows_scanned") + world.counter(1, "store_rows_scanned");
+        let read = world.counter(0, "store_rows_scanned_for_copies")
+            + world.counter(1, "store_rows_scanned_for_copies");
         read as i64 - world.counter(2, "store_rows_copied") as i64
     };
     let before = spare_reads(&mut world);

@@ -382,7 +382,13 @@ async fn live(
     };
     let stream = Stream::start(host.clone(), endpoint.clone(), config, store.recovered());
     let memory = weir_types::Budget::new(64 << 20);
-    let shards = store.start(host.clone(), endpoint.clone(), stream.clone(), 1, memory.clone());
+    let shards = store.start(
+        host.clone(),
+        endpoint.clone(),
+        stream.clone(),
+        1,
+        (memory.clone(), Default::default()),
+    );
     let node = Node { host, endpoint, stream, shards, memory };
     spawn_local(read_for_ever(node.clone(), machine.clone(), model));
     let (shards, own) = (node.shards.clone(), machine.clone());

@@ -1,4 +1,4 @@
-//! Resident chunks and direct reads change no answer, and spare RocksDB its work.
+//! Direct reads change no answer, whatever writes and flushes they race with.
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -6,14 +6,13 @@ use std::sync::Mutex;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use rust_rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
 use weir_store::engine::{Batch, Snapshot, Write};
 use weir_store::{Engine, MemoryEngine};
 use weir_store_rocks::RocksEngine;
 
 const MEMORY: u64 = 8 << 20;
 
-/// An index, a shard, a first column, and a second that is sometimes too long for a chunk.
+/// An index, a shard, a first column, and a second that is sometimes long.
 fn random_key(random: &mut StdRng) -> Vec<u8> {
     let (shard, list) = ([0, 255][random.random_range(0..2)], random.random_range(0..24) * 11);
     let mut key = vec![0, 0, 1, random.random_range(0..2), 0, shard, 1, list, 0, 0, 0, 0, 0, 0];
@@ -77,9 +76,9 @@ fn read_at_random(snapshot: &dyn Snapshot, seed: u64) -> Vec<(Vec<u8>, Vec<u8>)>
     found
 }
 
-/// One thread writes, and the others read recent snapshots, load chunks, evict them, and flush.
+/// One thread writes, and the others read recent snapshots, and flush.
 #[test]
-fn any_read_of_any_snapshot_is_as_without_chunks() {
+fn any_read_of_any_snapshot_is_as_in_the_model() {
     let root = tempfile::tempdir().unwrap();
     let (engine, model) =
         (RocksEngine::open(root.path(), MEMORY).unwrap(), MemoryEngine::default());
@@ -98,12 +97,9 @@ fn any_read_of_any_snapshot_is_as_without_chunks() {
             ..20 => engine.tend(),
             _ => {}
         }
-        if random.random_bool(0.01) {
-            engine.resize_cache([20 << 10, 100 << 10, 1 << 20, 1 << 20][random.random_range(0..4)]);
-        }
     };
     let write = || {
-        let (mut random, mut most_bytes) = (StdRng::seed_from_u64(0), 0);
+        let mut random = StdRng::seed_from_u64(0);
         for _ in 0..4000 {
             write_at_random([&engine, &model], &mut random);
             let mut snapshots = recent.lock().unwrap();
@@ -111,11 +107,7 @@ fn any_read_of_any_snapshot_is_as_without_chunks() {
             snapshots.truncate(4);
             drop(snapshots);
             (0..6).for_each(|_| read(&mut random));
-            if random.random_bool(0.01) {
-                most_bytes = most_bytes.max(engine.resize_cache(1 << 20).unwrap());
-            }
         }
-        assert!(most_bytes > 50 << 10, "only {most_bytes} bytes were ever resident");
     };
     std::thread::scope(|scope| {
         let writer = scope.spawn(write);
@@ -124,57 +116,4 @@ fn any_read_of_any_snapshot_is_as_without_chunks() {
             read(&mut random);
         }
     });
-    assert_eq!(engine.resize_cache(0), Some(0));
-}
-
-#[test]
-fn rows_that_have_been_read_are_not_sought_in_rocksdb_even_after_writes() {
-    let root = tempfile::tempdir().unwrap();
-    let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
-    let key = |number: u16| [&[0, 0, 1, 0, 0, 0, 2][..], &number.to_be_bytes()].concat();
-    let put =
-        |number, value| engine.write(&Batch::from_iter([Write::Put(&key(number), value)])).unwrap();
-    (0..5000).for_each(|number| put(2 * number, b"old"));
-    engine.resize_cache(1 << 20);
-    let before = engine.snapshot();
-    before.scan(&key(0)[..6], &key(0)[..6], &mut |_, _| ControlFlow::Continue(())).unwrap();
-    put(7, b"new");
-    let after = engine.snapshot();
-
-    set_perf_stats(PerfStatsLevel::EnableCount);
-    let mut counts = PerfContext::default();
-    counts.reset();
-    for number in 0..10_000 {
-        let old = (number % 2 == 0).then(|| b"old".to_vec());
-        assert_eq!(before.get(&key(number)).unwrap(), old);
-        assert_eq!(after.get(&key(number)).unwrap(), old.or((number == 7).then(|| b"new".into())));
-    }
-    assert_eq!(counts.metric(PerfMetric::UserKeyComparisonCount), 0);
-    assert!(engine.resize_cache(10 << 10) <= Some(10 << 10));
-}
-
-#[test]
-fn a_store_that_fits_is_made_resident_as_it_opens_and_a_larger_one_is_not() {
-    let root = tempfile::tempdir().unwrap();
-    let key = |n: u32| [&[0, 0, 1, n as u8 % 3, 0, n as u8 % 2, 4][..], &n.to_be_bytes()].concat();
-    let (engine, mut batch) = (RocksEngine::open(root.path(), MEMORY).unwrap(), Batch::default());
-    (0..50_000).for_each(|number| batch.push(Write::Put(&key(number), &[7; 40])));
-    engine.write(&batch).and_then(|()| engine.flush()).unwrap();
-    drop(engine);
-
-    let engine = RocksEngine::open(root.path(), MEMORY).unwrap();
-    let resident_within = |room| {
-        engine.resize_cache(room);
-        while engine.warm() {}
-        engine.resize_cache(room).unwrap()
-    };
-    assert_eq!(resident_within(64 << 10), 0);
-    assert!(resident_within(16 << 20) > 0);
-    set_perf_stats(PerfStatsLevel::EnableCount);
-    let (snapshot, mut counts) = (engine.snapshot(), PerfContext::default());
-    counts.reset();
-    for number in 0..60_000 {
-        assert_eq!(snapshot.get(&key(number)).unwrap(), (number < 50_000).then(|| vec![7; 40]));
-    }
-    assert_eq!(counts.metric(PerfMetric::UserKeyComparisonCount), 0);
 }

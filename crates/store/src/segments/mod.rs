@@ -1,0 +1,205 @@
+//! Indexes in memory. See `journal/segments.md`.
+//!
+//! A *segment* is one shard of one index, whole. So it also knows which keys are absent. One of a shard that this worker's disk
+//! lacks is a *mirror*, and differs only in whom it is copied from. Segments follow the stream by themselves and owe nothing to the
+//! disk, so a repair or a move of shards does not concern them. They are only a cache: what they cannot answer is read from a replica.
+//!
+//! | | |
+//! |---|---|
+//! | [`lists`], [`held`] | One segment's entries, now and a moment ago |
+//! | [`changes`] | Which keys have changed, and when |
+//! | [`read`], [`pages`] | Lookups: heads that are lent, and any other as a replica would answer it |
+//! | [`follow`] | The one writer. Only it begins, installs, patches and drops a segment |
+//! | [`load`] | Copies a segment from a replica |
+//! | [`rule`], [`upkeep`] | Which segments are worth their memory, and the task that sees to that |
+
+mod changes;
+mod follow;
+mod held;
+mod lists;
+mod load;
+mod pages;
+mod read;
+mod rule;
+#[cfg(test)]
+mod tests;
+mod upkeep;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+
+use arc_swap::ArcSwap;
+use parking_lot::{Mutex, RwLock};
+use prometheus_client::metrics::counter::Counter;
+use weir_log::{Step, Stream};
+use weir_net::Host;
+use weir_plan::Lookup;
+use weir_types::{Digest, HashMap, HashSet, IndexId, Key, Position};
+
+pub use self::changes::KeyHash;
+use self::changes::{Changes, Sets, Table};
+use self::follow::Follower;
+use self::held::Held;
+pub use self::read::Resident;
+use crate::engine::Batch;
+use crate::layout::Layout;
+
+/// Which segments are resident. Tests force the rarer ways, since every one must give the same answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Residency {
+    /// Those that save most for their memory.
+    #[default]
+    ByUse,
+    /// Every shard of each index that has been read.
+    Everything,
+    /// None.
+    Nothing,
+    /// Every one, but they are dropped at random, and the table of changes is tiny.
+    Churned,
+}
+
+/// A worker's segments.
+pub struct Segments {
+    /// Every segment that is resident has had all the entries up to this.
+    applied: AtomicU64,
+    directory: ArcSwap<Directory>,
+    changes: ArcSwap<Changes>,
+    /// By its number, the position since which a segment has been resident, or else the greatest.
+    resident_since: boxcar::Vec<AtomicU64>,
+    follower: Mutex<Follower>,
+    /// The indexes that have been read, and are not in the directory.
+    asked: Mutex<HashSet<IndexId>>,
+    /// What they may still grow by.
+    spare_bytes: AtomicUsize,
+    /// As the engine's, so that a small simulation turns as many pages here.
+    rows_per_page: usize,
+    /// Where to find the entries that the store's own task has not come to.
+    stream: Option<Stream>,
+    lookups: Counter,
+}
+
+/// The indexes that have been read lately.
+type Directory = HashMap<IndexId, Arc<Index>>;
+
+struct Index {
+    layout: Layout,
+    /// The position from which it has had that layout, as far as is known.
+    since: Position,
+    /// By shard.
+    segments: Arc<[Segment]>,
+}
+
+/// A reader writes to its lock and to its count, so those share a cache line with nothing else.
+#[derive(Default)]
+#[repr(align(64))]
+struct Segment {
+    state: RwLock<State>,
+    /// Whether that is anything but absent.
+    is_followed: AtomicBool,
+    /// Since the last review: the lookups that it has answered or could have, and its edits.
+    uses: AtomicU32,
+    edits: AtomicU32,
+    tally: Mutex<rule::Tally>,
+}
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Absent,
+    Loading(Box<Gathered>),
+    Resident(Box<Held>),
+}
+
+/// The edits that have come since the position at which a segment is being copied.
+struct Gathered {
+    /// Names the load.
+    ticket: u64,
+    edits: Batch,
+    /// What the load has made so far.
+    copied_bytes: usize,
+}
+
+impl Segments {
+    /// For a worker that has reached `step`.
+    pub(crate) fn new(
+        host: &Host,
+        stream: Option<Stream>,
+        step: &Step,
+        rows_per_page: usize,
+    ) -> Segments {
+        let latest = Table::new(Sets::within(0), step.position);
+        Segments {
+            applied: step.position.0.into(),
+            directory: ArcSwap::default(),
+            changes: ArcSwap::from_pointee(Changes { latest, earlier: None }),
+            resident_since: boxcar::Vec::new(),
+            follower: Mutex::new(Follower::new(step.state.clone())),
+            asked: Mutex::default(),
+            spare_bytes: AtomicUsize::new(0),
+            rows_per_page,
+            stream,
+            lookups: host
+                .metric("store_lookups_resident", "Lookups that segments answered from memory"),
+        }
+    }
+
+    /// Those of a worker that has no stream, at the start of the log.
+    #[cfg(test)]
+    pub(crate) fn of_nothing() -> Segments {
+        let step = Step { position: Position(0), entry: Default::default(), state: Arc::default() };
+        Segments::new(&Host::real(), None, &step, usize::MAX)
+    }
+
+    /// How far they have followed the stream.
+    #[inline]
+    pub fn applied(&self) -> Position {
+        Position(self.applied.load(Acquire))
+    }
+
+    /// Whether a lookup of `key` would now be answered from memory.
+    pub fn has(&self, index: IndexId, key: &Key) -> bool {
+        let is_resident = |index: &Arc<Index>| {
+            matches!(*index.segment(key.digest()).state.read(), State::Resident(_))
+        };
+        !key.is_empty() && self.directory.load().get(&index).is_some_and(is_resident)
+    }
+
+    /// Counts a lookup that a replica has had to answer.
+    pub(crate) fn note_miss(&self, lookup: &Lookup) {
+        let (index, Some(key)) = (lookup.index, lookup.target.key()) else { return };
+        match self.directory.load().get(&index) {
+            Some(index) => _ = index.segment(key.digest()).uses.fetch_add(1, Relaxed),
+            None => _ = self.asked.try_lock().map(|mut asked| asked.insert(index)),
+        }
+    }
+
+    /// The last position up to which none of `keys` has changed after `since`, unless one may have. Each must have been
+    /// lent at `since`, or be known by this to have lasted until then.
+    #[inline]
+    pub fn unchanged_upto(&self, keys: &[KeyHash], since: Position) -> Option<Position> {
+        // An entry's changes are recorded before its position is published.
+        let applied = self.applied();
+        let has_stayed = |key: &KeyHash| self.resident_since[key.number()].load(Acquire) <= since.0;
+        // A segment is checked last, so that one which is dropped meanwhile is not missed.
+        (self.changes.load().spares(keys, since) && keys.iter().all(has_stayed))
+            .then_some(applied.max(since))
+    }
+}
+
+impl Index {
+    #[inline]
+    fn segment(&self, digest: Digest) -> &Segment {
+        &self.segments[usize::from(digest.shard(self.segments.len() as u16).0)]
+    }
+}
+
+impl State {
+    fn bytes(&self) -> usize {
+        match self {
+            State::Absent => 0,
+            State::Loading(gathered) => gathered.copied_bytes + 2 * gathered.edits.bytes(),
+            State::Resident(held) => held.bytes(),
+        }
+    }
+}

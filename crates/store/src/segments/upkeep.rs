@@ -1,0 +1,285 @@
+//! The tasks that keep the segments as the [rule](super::rule) would have them, within their share of the worker's memory.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+use weir_net::Host;
+use weir_types::{Position, ShardId};
+
+use super::changes::Sets;
+use super::load::Pace;
+use super::rule::{self, Plan, Stage, Standing, Wanted};
+use super::{Residency, Segment, Segments, State};
+use crate::client::Shared;
+use crate::history::Version;
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
+/// A segment can be read at the positions of so many reviews.
+const PAST_REVIEWS: usize = 6;
+
+/// Segments are sure of this many parts of the room for caches, beside the views' three.
+const CACHE_PARTS: usize = 4;
+/// They leave this much of their room alone, so a small worker keeps all for statements, which they yield to only slowly.
+const UNCACHED_BYTES: usize = 64 << 20;
+
+/// The table of changes starts with this, and grows by this factor when it is crowded, up to one part in so many of the room.
+const FIRST_TABLE_BYTES: usize = 64 << 10;
+const TABLE_GROWTH: usize = 4;
+const TABLE_SHARE: usize = 24;
+/// How long the table before the last is kept.
+const EARLIER_TABLE_TIME: Duration = Duration::from_secs(120);
+
+/// The part of a worker's cores that loads may take, and how many are under way for each thread of that.
+const LOAD_SHARE: f32 = 0.5;
+const LOADS_PER_THREAD: usize = 6;
+
+/// The loads that the last review has called for.
+#[derive(Default)]
+struct Queue {
+    wanted: Mutex<VecDeque<Wanted>>,
+    filled: Notify,
+}
+
+/// What the reviews remember.
+struct Reviewer {
+    segments: Arc<Segments>,
+    host: Host,
+    residency: Residency,
+    last: Instant,
+    /// The positions of the last few.
+    past: VecDeque<Position>,
+    table_replaced: Instant,
+    own_bytes: Gauge,
+    mirror_bytes: Gauge,
+    table_bytes: Gauge,
+    resident: Gauge,
+    awaited: Gauge,
+}
+
+impl Shared {
+    /// Loads and drops segments, for ever.
+    pub(crate) async fn keep_segments(self: Arc<Self>, residency: Residency) {
+        let (replica, queue) = (self.backfills.replica(), Arc::<Queue>::default());
+        let mut reviewer = Reviewer::new(self.local.segments.clone(), &replica.host, residency);
+        let cores = self.local.cores as f32 * LOAD_SHARE;
+        for _ in 0..cores.ceil() as usize {
+            let ratio = if replica.host.has_threads() { cores.ceil() / cores - 1.0 } else { 0.0 };
+            let pace = Arc::new(Pace { ratio, turn: Default::default() });
+            for _ in 0..LOADS_PER_THREAD {
+                tokio::spawn(self.clone().load_wanted(queue.clone(), pace.clone()));
+            }
+        }
+        let crowded = Arc::new(Notify::new());
+        let waker = crowded.clone();
+        let mut share = self.local.memory.pool().cache(CACHE_PARTS, move || waker.notify_one());
+        loop {
+            sleep(REVIEW_INTERVAL / 10).await;
+            let _ = timeout(REVIEW_INTERVAL, crowded.notified()).await;
+            let room = match residency {
+                Residency::ByUse => {
+                    share.room().saturating_sub(UNCACHED_BYTES.min(share.room() / 4 * 3))
+                }
+                Residency::Everything | Residency::Churned => share.room(),
+                Residency::Nothing => 0,
+            };
+            let (disk, mut outcome) = (replica.history.latest().1, Default::default());
+            if !reviewer.is_idle() {
+                let review = move || (reviewer.review(room, &disk), reviewer);
+                (outcome, reviewer) = replica.host.blocking(review).await;
+            }
+            let (plan, bytes): (Plan, usize) = outcome;
+            share.report(bytes);
+            self.routing.is_short_of_memory.store(plan.is_short_of_room, Relaxed);
+            *queue.wanted.lock() = plan.loads.into();
+            queue.filled.notify_waiters();
+        }
+    }
+
+    async fn load_wanted(self: Arc<Self>, queue: Arc<Queue>, pace: Arc<Pace>) {
+        loop {
+            let (filled, wanted) = (queue.filled.notified(), queue.wanted.lock().pop_front());
+            match wanted {
+                Some(wanted) => self.load(wanted, &pace).await,
+                None => filled.await,
+            }
+        }
+    }
+}
+
+impl Reviewer {
+    fn new(segments: Arc<Segments>, host: &Host, residency: Residency) -> Reviewer {
+        Reviewer {
+            segments,
+            host: host.clone(),
+            residency,
+            last: Instant::now(),
+            past: VecDeque::new(),
+            table_replaced: Instant::now(),
+            own_bytes: host.metric(
+                "store_resident_bytes",
+                "Memory of the segments of this worker's own shards",
+            ),
+            mirror_bytes: host
+                .metric("store_mirrored_bytes", "Memory of its segments of other shards"),
+            table_bytes: host.metric("store_changes_bytes", "Memory of the table of changes"),
+            resident: host.metric("store_segments", "Shards of indexes that are in memory"),
+            awaited: host.metric(
+                "store_segments_awaited",
+                "Those that are being loaded, or are about to be",
+            ),
+        }
+    }
+
+    /// Whether a review would find nothing, and the last one found nothing either.
+    fn is_idle(&self) -> bool {
+        let segments = &self.segments;
+        segments.directory.load().is_empty()
+            && segments.asked.lock().is_empty()
+            && self.table_bytes.get() == 0
+    }
+
+    /// Drops what should go. Gives the rest of the plan, and the memory that is then taken.
+    fn review(&mut self, room: usize, disk: &Version) -> (Plan, usize) {
+        let segments = self.segments.clone();
+        let asked = std::mem::take(&mut *segments.asked.lock());
+        if room > 0 && !asked.is_empty() {
+            segments.write().add_indexes(asked);
+        }
+        let all = self.survey(disk);
+        let overhead = self.size_table(room, !all.is_empty()) + all.len() * size_of::<Segment>();
+        let mut plan = rule::plan(&all, room.saturating_sub(overhead));
+        if self.residency != Residency::ByUse {
+            self.force(&all, room, &mut plan);
+        }
+        let is_unused = |shards: &&[Standing]| {
+            shards.iter().all(|it| it.stage == Stage::Absent && it.tally.is_blank())
+        };
+        let unused = Vec::from_iter(
+            all.chunk_by(|a, b| a.index == b.index).filter(is_unused).map(|it| it[0].index),
+        );
+        let (mut writing, directory) = (segments.write(), segments.directory.load_full());
+        for (index, shard) in &plan.drops {
+            let segment = directory.get(index).and_then(|it| it.segments.get(usize::from(shard.0)));
+            segment.inspect(|segment| writing.drop_segment(segment));
+        }
+        if !unused.is_empty() {
+            writing.keep_indexes(|id, index| (!unused.contains(&id)).then(|| index.clone()));
+        }
+        let dropped = std::mem::take(&mut writing.follower.dropped);
+        drop(writing);
+        drop(dropped);
+
+        plan.drops.sort_unstable();
+        let kept = all.iter().filter(|it| {
+            it.stage != Stage::Absent && plan.drops.binary_search(&(it.index, it.shard)).is_err()
+        });
+        let bytes = |is_own| {
+            kept.clone()
+                .filter(|it| disk.holds(it.shard) == is_own)
+                .map(|it| it.bytes)
+                .sum::<usize>()
+        };
+        let (own, mirrored) = (bytes(true), bytes(false));
+        let resident = kept.clone().filter(|it| it.stage == Stage::Resident).count();
+        self.own_bytes.set(own as i64);
+        self.mirror_bytes.set(mirrored as i64);
+        self.resident.set(resident as i64);
+        self.awaited.set((kept.count() - resident + plan.loads.len()) as i64);
+        segments.spare_bytes.store(room.saturating_sub(own + mirrored + overhead), Relaxed);
+        (plan, own + mirrored + overhead)
+    }
+
+    /// Brings every tally up to date, and lets go of old edits.
+    fn survey(&mut self, disk: &Version) -> Vec<Standing> {
+        let seconds = std::mem::replace(&mut self.last, Instant::now()).elapsed().as_secs_f32();
+        self.past.push_back(self.segments.applied());
+        let oldest = if self.past.len() > PAST_REVIEWS { self.past.pop_front() } else { None };
+        let mut all = Vec::new();
+        for (&id, index) in &*self.segments.directory.load_full() {
+            for (segment, shard) in index.segments.iter().zip((0..).map(ShardId)) {
+                let (stage, bytes) = segment.look(oldest);
+                let counts = (segment.uses.swap(0, Relaxed), segment.edits.swap(0, Relaxed));
+                let mut tally = segment.tally.lock();
+                tally.advance(seconds, counts, !disk.holds(shard), (stage, bytes));
+                all.push(Standing { index: id, shard, stage, bytes, tally: *tally });
+            }
+        }
+        all
+    }
+
+    /// Gives the table of changes the size that it needs and may have, and says what it takes.
+    fn size_table(&mut self, room: usize, is_needed: bool) -> usize {
+        let (segments, changes) = (&self.segments, self.segments.changes.load_full());
+        let (bytes, most) = (changes.latest.bytes(), room / TABLE_SHARE);
+        let wanted = match changes.latest.is_crowded() {
+            _ if !is_needed || self.residency == Residency::Churned => 0,
+            true if bytes * 2 <= most => {
+                (bytes * TABLE_GROWTH).clamp(FIRST_TABLE_BYTES.min(most), most)
+            }
+            _ if bytes > 4 * most => most,
+            _ => bytes.max(FIRST_TABLE_BYTES.min(most)),
+        };
+        let wanted = Sets::bytes_within(wanted);
+        let is_churned =
+            self.residency == Residency::Churned && self.host.random().is_multiple_of(8);
+        if wanted != bytes || is_churned || changes.latest.is_old_at(segments.applied()) {
+            let sets = Sets::within(wanted);
+            let _old = segments.write().replace_table(sets);
+            self.table_replaced = Instant::now();
+        }
+        if changes.earlier.is_some() && self.table_replaced.elapsed() > EARLIER_TABLE_TIME
+            || wanted < bytes
+        {
+            let _old = segments.write().forget_earlier_table();
+        }
+        let bytes = if is_needed { segments.changes.load().bytes() } else { 0 };
+        self.table_bytes.set(bytes as i64);
+        bytes
+    }
+
+    /// Makes `plan` what a test has asked for.
+    fn force(&self, all: &[Standing], room: usize, plan: &mut Plan) {
+        let taken: usize = all.iter().map(|it| it.bytes).sum();
+        if taken < room {
+            let absent = all.iter().filter(|it| it.stage == Stage::Absent);
+            let max_bytes = room - taken;
+            plan.loads = absent
+                .map(|it| Wanted { index: it.index, shard: it.shard, likely_bytes: 0, max_bytes })
+                .collect();
+            plan.loads.sort_by_cached_key(|_| self.host.random());
+            plan.drops.clear();
+        }
+        let is_unlucky = |_: &&Standing| {
+            self.residency == Residency::Churned && self.host.random().is_multiple_of(8)
+        };
+        plan.drops.extend(all.iter().filter(is_unlucky).map(|it| (it.index, it.shard)));
+    }
+}
+
+impl Segment {
+    /// Its stage and its size, once it has forgotten what came before the `oldest` position.
+    pub(super) fn look(&self, oldest: Option<Position>) -> (Stage, usize) {
+        if !self.is_followed.load(Relaxed) {
+            return (Stage::Absent, 0);
+        }
+        let has_undos = matches!(&*self.state.read(), State::Resident(held) if held.has_undos());
+        if let Some(oldest) = oldest.filter(|_| has_undos)
+            && let State::Resident(held) = &mut *self.state.write()
+        {
+            held.forget_before(oldest);
+        }
+        let state = self.state.read();
+        let stage = match *state {
+            State::Absent => Stage::Absent,
+            State::Loading(_) => Stage::Loading,
+            State::Resident(_) => Stage::Resident,
+        };
+        (stage, state.bytes())
+    }
+}
