@@ -30,6 +30,8 @@ fn start((stories, topics): (u64, u64), hot_votes: u64) -> (Cluster, Client) {
     let options = Options {
         workers: WORKERS,
         memory: "512MiB".into(),
+        // A segment knows the length of each list, so a count is heavy only in files.
+        keeping: (hot_votes > 0).then(|| "filed".into()),
         ..Options::new(env!("CARGO_BIN_EXE_weir"))
     };
     let cluster = Cluster::start(options).unwrap();
