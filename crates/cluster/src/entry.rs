@@ -126,7 +126,7 @@ pub struct CommitRequest {
     pub changes: Vec<Change>,
     /// What listeners are sent if it is accepted.
     pub notifications: Vec<Notification>,
-    /// Rows that the workers would otherwise each look up, in order to follow those. The leader only passes them on.
+    /// Notes of the far keys that those can reach, or a request for such notes. The leader only passes them on.
     #[serde(with = "weir_types::shared")]
     pub hints: Bytes,
     /// The rows whose changes the leader may redo, if they are all that has changed.

@@ -12,25 +12,25 @@
 //! |---|---|---|
 //! | `tasks`, `cache` | The blocking pool and ways to yield; a map of bounded size | Rows |
 //! | `keys` | The shapes in which an index is read, patches, and the filter that drops changes to holes | Cells |
+//! | `far` | The keys that a change can reach through other tables, as its write has noted them | Operators |
 //! | `operators` | How held keys change, worked out with no I/O. A failure affects only its keys | Where rows come from |
 //! | `upquery` | How a batch of keys is computed at one position, with a round trip for each level | Cells, workers' addresses |
 //! | `cells` | The cache: heads, their versions, open holes, and the position reached | Who fills or patches it |
 //! | `admission` | Which keys become cells | How they are computed |
-//! | `hints` | The lookups that writes carry | Flows |
-//! | `flows` | Runs of the operators: for the follower, to replay one key's changes, and for a write | Who answers their lookups |
+//! | `flows` | Runs of the operators: for the follower, to replay one key's changes, and for a transaction's own writes | Who answers their lookups |
 //! | `owners` | Which worker holds a key, and the requests for it | How a key is computed |
 //! | `fill` | The way of a miss: to the store, an owner or an upquery, and then into the cache | The follower |
-//! | `follow`, `serve` | Applying the stream; answering other workers | Each other |
+//! | `follow`, `serve`, `scout` | Applying the stream; answering other workers; looking up a write's far keys | Each other |
 
 mod admission;
 mod asker;
 mod cache;
 mod cells;
 mod dataflow;
+mod far;
 mod fill;
 mod flows;
 mod follow;
-mod hints;
 mod keys;
 #[cfg(test)]
 mod layers;
@@ -39,6 +39,7 @@ mod operators;
 mod owners;
 mod peers;
 mod planted;
+mod scout;
 mod serve;
 mod tasks;
 mod tuning;
@@ -49,9 +50,10 @@ pub use crate::cache::{Cache, Weigh};
 pub use crate::cells::{Cells, Current, Dependency, Pin, Version, Versions};
 pub use crate::dataflow::{Config, Dataflow};
 pub use crate::fill::Filler;
-pub use crate::flows::{amend_head, hints_for};
+pub use crate::flows::amend_head;
 pub use crate::follow::Follower;
 pub use crate::limits::{ENTRY_BYTES, MAX_HEAD_BYTES};
+pub use crate::scout::hints_for;
 pub use crate::serve::Warmer;
 pub use crate::tasks::{BlockingPool, Movable};
 pub use crate::tuning::Tuning;

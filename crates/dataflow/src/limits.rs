@@ -75,10 +75,10 @@ pub const SLICES_PER_ROUND: u32 = 32;
 pub const ROWS_PER_TASK: usize = 512;
 /// Likewise for an operator's, whose lookups are prefetched together.
 pub const CHANGES_PER_TASK: usize = PREFETCHED_CELLS;
-/// So many changed rows of a table are tested before a flow begins, so that it need not visit the operators which want none.
-pub const MAX_FORETESTED_ROWS: usize = 64;
-/// A gate makes at most so many tests of a row, and a flow remembers so many in all.
-pub const MAX_GATE_TESTS: usize = 8;
+/// So many changed rows are tested before a flow begins, so that it need not visit the operators which want none. That takes about a millisecond.
+pub const MAX_SIEVED_ROWS: usize = 4096;
+/// A gate tests a row in at most so many ways, and a flow remembers so many tests in all.
+pub const MAX_GATE_WAYS: usize = 16;
 pub const MAX_NOTED_TESTS: usize = 128 << 10;
 /// A row whose expressions take more than this is not followed: its keys become holes.
 pub const MAX_FOLLOWED_ROW_FUEL: u64 = fuel::SLICE;
@@ -123,33 +123,36 @@ pub const MAX_STRETCH_CHANGES: usize = 32 << 10;
 pub const MAX_STRETCHES: usize = 256;
 pub const MAX_UPCOMING_BYTES: usize = 8 << 20;
 
-/// With fewer workers, their own lookups cost less than a rehearsal: see `journal/hints.md`.
-pub const LEAST_HINTED_WORKERS: usize = 6;
-/// A write is rehearsed unless it has more rows or bytes than this. That may cost an operator so much for each few rows.
-pub const MAX_REHEARSED_ROWS: usize = 1024;
-pub const MAX_REHEARSED_BYTES: usize = 256 << 10;
-pub const REHEARSAL_COST: u64 = 1024;
-/// It holds the write up for as long as so many usual lookups take, within these bounds.
+/// With fewer workers, their own lookups cost no more than a gateway's: see `journal/far-keys.md`.
+pub const LEAST_SCOUTED_WORKERS: usize = 3;
+/// The most hops in a path, and the most tries in a search for one. A hop to a list is taken to cost as much as so many to a row.
+pub const MAX_HOPS: usize = 4;
+pub const MAX_WAY_SEARCHES: usize = 1024;
+pub const LIST_HOP_COST: usize = MAX_HOPS + 1;
+/// A path is asked for again after so long, and lapses after so long. A worker looks for those that are due this often.
+pub const WANT_RENEWAL_MICROS: u64 = 2_000_000;
+pub const WANT_LAPSE_MICROS: u64 = 3 * WANT_RENEWAL_MICROS;
+pub const WANT_REVIEW_MICROS: u64 = 100_000;
+pub const MAX_WANTED_PATHS: usize = 4096;
+/// A hop through more rows than this, or from or to a longer value, is unknown. So is a path that passes more values.
+pub const MAX_HOP_ROWS: usize = FIRST_LIST_ROWS;
+pub const MAX_HOP_VALUE_BYTES: usize = 128;
+pub const MAX_FAR_KEYS: usize = 256;
+/// A write's paths are followed unless it has more rows than this, by so many lookups for each row.
+pub const MAX_SCOUTED_ROWS: usize = 1024;
+pub const SCOUTED_VALUES_PER_ROW: usize = 8;
+/// That holds the write up for as long as so many usual lookups take, within these bounds.
 pub const USUAL_LOOKUPS_WAITED: u32 = 8;
 pub const LOOKUP_WAIT: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(500)];
-/// An operator is left out once so many rehearsals in a row have found no hint by it, but for one position in so many.
-pub const MAX_IDLE_REHEARSALS: u8 = 16;
-pub const FULL_REHEARSAL_ODDS: u64 = 32;
 /// A write's hints take at most so many bytes, and so many more for each of its rows.
-pub const MAX_HINT_BYTES: usize = 2048;
+pub const MAX_HINT_BYTES: usize = 512;
 pub const HINT_BYTES_PER_ROW: usize = 256;
-/// A gateway keeps a group that it has computed for a hint if that has cost this much.
-pub const LEAST_REHEARSED_CELL_COST: u64 = 64;
-/// The recent hints take about one part in so many of the cache's size, within these bounds.
-pub const HINT_SHARE: usize = 32;
-pub const LEAST_HINT_TABLE_BYTES: usize = 256 << 10;
-pub const MAX_HINT_TABLE_BYTES: usize = 16 << 20;
-/// The groups that have been worked out from hints need last only as long as a commit takes.
-pub const DERIVED_HINT_BYTES: usize = 512 << 10;
-/// The most hints that are kept for one key, for the sake of operators that are behind.
-pub const MAX_HINT_VERSIONS: usize = 8;
-/// An entry that changes more rows of a table than this outdates all hints.
-pub const MAX_MARKED_ROWS: usize = 16 << 10;
+/// The changes to the rows on paths that are remembered, in under a megabyte, and in tests. A note is widened by looking at so many.
+pub const RECENT_LINK_CHANGES: usize = 8 << 10;
+pub const CHURNED_LINK_CHANGES: usize = 64;
+pub const MAX_WIDENING_CHANGES: usize = 64;
+/// The most notes that one flow takes in.
+pub const MAX_FLOW_LINKS: usize = 4 * MAX_SIEVED_ROWS;
 
 /// The operators get another thread for each so much that a millisecond of the log costs them. The second is for tests.
 pub const LANE_COST: u64 = 768;

@@ -196,15 +196,14 @@ impl<'a> ChangedRows<'a> {
     /// The digest of `column` in each row.
     #[inline]
     pub fn digests(&self, column: usize) -> &'a [Digest] {
-        let digest = |number| {
-            let mut key = Key::EMPTY;
-            match PackedRow::column_of(self.bytes(number), column) {
-                Some(value) => key.push_packed(value),
-                None => key.push(&self.table.columns[column].missing),
-            }
-            Digest::of(key.as_bytes())
-        };
+        let digest = |number| Digest::of(self.key(number, column).as_bytes());
         self.guide.digests[column].get_or_init(|| self.numbers().map(digest).collect())
+    }
+
+    /// The key of one `column` of a row.
+    #[inline]
+    pub fn key(&self, number: usize, column: usize) -> Key {
+        self.table.key_of_column(self.bytes(number), column)
     }
 
     /// A row, with -1 if it is taken away and 1 if it is added.

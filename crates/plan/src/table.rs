@@ -63,6 +63,17 @@ pub enum OnCommit {
 }
 
 impl Table {
+    /// The key of one `column` of a packed row.
+    #[inline]
+    pub fn key_of_column(&self, row: &[u8], column: usize) -> weir_types::Key {
+        let mut key = weir_types::Key::EMPTY;
+        match weir_types::PackedRow::column_of(row, column) {
+            Some(value) => key.push_packed(value),
+            None => key.push(&self.columns[column].missing),
+        }
+        key
+    }
+
     /// A table with no constraints.
     pub fn new(
         id: TableId,

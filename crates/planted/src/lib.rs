@@ -77,10 +77,32 @@ pub enum Bug {
     OverlookListedGroup,
     /// A bridge skips the entries whose changes to its key the follower has dropped.
     ForgetDroppedChanges,
-    /// A hint is used although its rows had changed before its write committed.
-    TrustStaleHint,
-    /// A hint is used although its rows have changed since it came.
-    KeepOutdatedHint,
+    /// A gateway's note of a hop is used as it came, although rows on that hop have changed since.
+    SkipWidening,
+    /// A value by which a note is widened is not followed any further.
+    WidenByOneHop,
+    /// A note is widened only up to its own write, and not to the end of the flow.
+    WidenOnlyToChange,
+    /// A note is widened only from its own position on, although its flow begins earlier.
+    WidenOnlyFromNote,
+    /// A value with no note is taken to lead nowhere.
+    TakeMissingNoteAsEmpty,
+    /// A note is used although its hop was not yet watched at its position.
+    TrustNoteOlderThanWatch,
+    /// A note is used although changes since its position have been forgotten.
+    TrustNoteOlderThanRing,
+    /// A note is used although the worker has missed entries since its position.
+    TrustNoteOverGap,
+    /// A note is used although its table has been emptied or loaded since.
+    TrustNoteOverLoad,
+    /// The first rows of a long list are noted as if they were all.
+    NotePartOfList,
+    /// A path does not name NULL, which is the key of a row whose partner is missing.
+    OverlookMissingPartner,
+    /// A path crosses an equality that NULL meets.
+    HopFromNull,
+    /// A value that was refused for a whole family of shapes is taken not to have changed.
+    OverlookTestOfFamily,
     /// A keeper's head is taken to be of the position that its asker wants.
     TakeHeadAsItComes,
     /// A portion of an upquery that its worker has not sent back is left out.

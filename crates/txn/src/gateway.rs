@@ -446,8 +446,7 @@ impl Gateway {
             Box::pin(self.reread(&mut commit_request, &self.stream().head().outline())).await;
         }
         if commit_request.commands.is_empty() {
-            commit_request.hints =
-                self.views().hints_for(&commit_request.changes, commit_request.snapshot).await;
+            commit_request.hints = self.views().hints_for(&commit_request.changes).await;
         }
         self.send(commit_request, stop).await
     }

@@ -55,6 +55,9 @@ pub struct Key(Buffer);
 pub struct Digest(pub u64);
 
 impl Digest {
+    /// That of NULL.
+    pub const NULL: Digest = Digest(0x6c19_7e51_b936_4ce3);
+
     /// The digest of one of [`Key::columns`]. That of a long one is of its SHA-256, which the store keeps in its place.
     pub fn of(column: &[u8]) -> Self {
         if column.len() > crate::RowCodec::MAX_KEY_BYTES {
@@ -120,9 +123,15 @@ impl Key {
         cursor.value().map(|()| cursor.at).filter(|&length| length <= bytes.len())
     }
 
+    /// Whether one of [`Key::columns`] is NULL.
+    #[inline]
+    pub fn is_null(column: &[u8]) -> bool {
+        column == [NULL]
+    }
+
     /// Whether any column is NULL.
     pub fn has_null(&self) -> bool {
-        self.0.contains(&NULL) && self.columns().any(|column| column == [NULL])
+        self.0.contains(&NULL) && self.columns().any(Key::is_null)
     }
 
     /// Values equal in SQL to those encoded, but not always identical: `1.50` comes back as `1.5`.
@@ -514,4 +523,9 @@ impl fmt::Debug for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Key{:?}", self.values())
     }
+}
+
+#[test]
+fn the_digest_of_null_is_known() {
+    assert_eq!(Key::of([Value::Null]).digest(), Digest::NULL);
 }

@@ -136,13 +136,9 @@ impl Views {
         self.0.failures.failing()
     }
 
-    /// The hints that a write's `changes`, made at `snapshot`, are to carry.
-    pub async fn hints_for(
-        &self,
-        changes: &[weir_types::Change],
-        snapshot: weir_types::Position,
-    ) -> bytes::Bytes {
-        weir_dataflow::hints_for(&self.0.filler, changes, snapshot).await
+    /// The notes of far keys that a write with these `changes` is to carry.
+    pub async fn hints_for(&self, changes: &[weir_types::Change]) -> bytes::Bytes {
+        weir_dataflow::hints_for(&self.0.filler, changes).await
     }
 
     /// What computes the holes of materializations.

@@ -289,42 +289,47 @@ fn a_window_that_nobody_reads_stops_being_followed() -> Result<()> {
     Ok(())
 }
 
-/// Every worker holds the front page, and so needs the count of each post that gets a vote.
+/// The worker holds the ranking of topic 4 and its count of votes. A vote has neither key: its post has.
 #[test]
-fn the_lookups_for_a_write_are_made_once_however_many_workers_follow_it() -> Result<()> {
-    const COUNTERS: [&str; 3] =
-        ["weir_hints_late_total", "weir_hint_lookups_total", "weir_operator_lookups_total"];
-    // A few workers do without hints.
-    for (workers, most) in [(4, 8), (6, 2), (16, 2)] {
+fn a_write_that_names_no_held_key_works_out_no_row() -> Result<()> {
+    const COUNTERS: [&str; 3] = [FOLLOWED, "weir_operator_lookups_total", "weir_hints_total"];
+    const READS: [&str; 2] = [
+        "SELECT n FROM best WHERE topic = 4 ORDER BY n DESC, id LIMIT 1",
+        "SELECT n FROM busy WHERE topic = 4",
+    ];
+    for workers in [3, 8] {
         let mut site = Site::spread(SIZES[0], workers)?;
-        site.run(VIEWS)?;
-        let mut readers =
-            site.cluster.workers.iter().map(|it| it.connect()).collect::<Result<Vec<_>, _>>()?;
-        let mut read_everywhere = || {
-            let read = "SET weir.consistency = 'strict'; SELECT * FROM front";
-            readers
-                .iter_mut()
-                .try_for_each(|reader| read.split(';').try_for_each(|it| reader.batch_execute(it)))
+        site.run(
+            "CREATE MATERIALIZED VIEW best WITH (key = 'topic') AS
+               SELECT topic, id, (SELECT count(*) FROM votes WHERE post = p.id) AS n FROM posts p;
+             CREATE MATERIALIZED VIEW busy WITH (key = 'topic') AS
+               SELECT topic, count(*) AS n FROM votes JOIN posts p ON p.id = post GROUP BY topic",
+        )?;
+        let mut ids = 1..;
+        // Its counts of work, for a vote on a post of this topic that no lookup has been late for.
+        let mut vote = |site: &mut Site, topic: u64| {
+            weir_harness::wait_for("a vote that carries its far keys", || {
+                READS.iter().try_for_each(|read| site.run(read))?;
+                let id = ids.next().expect("there is no end");
+                let [cost, lookups, hints] = site.cost(COUNTERS, |site| {
+                    site.vote(id..id + 1, 7 * (id % 50) + topic)?;
+                    let strict = "SET weir.consistency = 'strict'; SELECT 1 FROM authors";
+                    site.cluster
+                        .workers
+                        .iter()
+                        .try_for_each(|it| Ok(it.connect()?.batch_execute(strict)?))
+                })?;
+                ensure!(hints > 0, "the gateway has followed no path");
+                Ok(cost + lookups)
+            })
         };
-        read_everywhere()?;
-        let (mut lookups, mut posts) = (Vec::new(), 10..SIZES[0]);
-        while lookups.len() < 15 {
-            let post = posts
-                .next()
-                .ok_or_else(|| anyhow::anyhow!("hardly any write waits for its hints"))?;
-            let [late, at_gateway, at_followers] = site.cost(COUNTERS, |site| {
-                site.vote(post..post + 1, post)?;
-                Ok(read_everywhere()?)
-            })?;
-            // A write does not wait long for a replica that the machine is holding up.
-            lookups.extend((late == 0).then_some(at_followers + at_gateway));
+        vote(&mut site, 4)?;
+        for topic in [1, 4, 2, 3, 4, 5, 6] {
+            let work = vote(&mut site, topic)?;
+            ensure!((work > 0) == (topic == 4), "topic {topic} costs {workers} workers {work}");
         }
-        lookups.sort_unstable();
-        ensure!(
-            (1..=most).contains(&lookups[lookups.len() / 2]),
-            "{workers} workers made {lookups:?}"
-        );
-        ensure!(site.value("SELECT min(n) FROM front")? == "5");
+        let count = "SELECT count(*) FROM votes JOIN posts p ON p.id = post WHERE topic + 0 = 4";
+        ensure!(site.value(READS[1])? == site.value(count)?);
     }
     Ok(())
 }

@@ -25,6 +25,7 @@ use tokio_postgres::error::SqlState;
 use weir_checker::{Config, Workload};
 use weir_worker::Keeping;
 
+use self::following::Spread;
 use crate::convergence::await_health;
 use crate::faults::LEASE;
 use crate::network::{Millis, Name};
@@ -143,6 +144,8 @@ pub enum Scene {
     /// Operators of every kind stay exact beside racing writes, migrations and crashes. With an odd seed, their keys
     /// are also evicted at random.
     Following,
+    /// The same, while each worker holds other keys, and so drops most changes by their far keys.
+    FarKeys,
     /// Every voter comes back on an old disk, and the log goes on from the workers.
     RolledBackLog,
     /// The workers stop one by one after the last write, and the voters come back on old or empty disks. Nothing is lost.
@@ -215,7 +218,7 @@ impl Scene {
             max_blocking: 0,
             ..shape
         };
-        let Scene::Following = self else { return shape };
+        let (Scene::Following | Scene::FarKeys) = self else { return shape };
         let keeping = if seed.is_multiple_of(2) { Keeping::Usual } else { Keeping::Churned };
         Shape { keeping, view_memory_bytes: 16 << 20, rows_per_page: None, ..shape }
     }
@@ -271,7 +274,8 @@ impl Scene {
             Scene::WriteBesideMoves => time::write_beside_moves(world),
             Scene::RaisedBound => raised_bound(world),
             Scene::EveryWayToAnswer => every_way_to_answer(world),
-            Scene::Following => following::following(world),
+            Scene::Following => following::following(world, Spread::Shared),
+            Scene::FarKeys => following::following(world, Spread::Apart),
             Scene::RolledBackLog => crate::rollback::rolled_back_log(world),
             Scene::UnevenWorkers => crate::rollback::uneven_workers(world),
             Scene::VotersOnOtherFolders => crate::rollback::voters_on_other_folders(world),

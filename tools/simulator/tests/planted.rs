@@ -131,15 +131,27 @@ fn taking_the_location_for_the_id() {
     assert!(complaint.contains("no replica of a shard"), "{complaint}");
 }
 
+/// Whether a `bug` makes some kept key of a `scene` differ from its query.
+fn spoils_a_key(bug: Bug, scene: &str) -> bool {
+    (0..SEEDS).any(|seed| {
+        let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
+        simulate.args([&seed.to_string(), "--log", "off", "--scene", scene]);
+        let output = simulate.env("WEIR_PLANTED_BUG", format!("{bug:?}")).output().unwrap();
+        String::from_utf8(output.stderr).unwrap().contains("WrongAnswer: key")
+    })
+}
+
+/// The operators' own tests catch the rarer traps. These show that real gateways and workers go by far keys.
+#[test]
+fn dropping_changes_wrongly() {
+    for bug in [Bug::SkipWidening, Bug::TakeMissingNoteAsEmpty] {
+        assert!(spoils_a_key(bug, "far-keys"), "{bug:?}");
+    }
+}
+
 /// Each step of following the stream has a bug that makes some kept key differ from its query.
 #[test]
 fn following_wrongly() {
-    let is_seen = |bug: Bug, seed: u64| {
-        let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
-        simulate.args([&seed.to_string(), "--log", "off", "--scene", "following"]);
-        let output = simulate.env("WEIR_PLANTED_BUG", format!("{bug:?}")).output().unwrap();
-        String::from_utf8(output.stderr).unwrap().contains("WrongAnswer: key")
-    };
     let bugs = [
         Bug::KeepLostExtreme,
         Bug::KeepKeyThatFailed,
@@ -156,15 +168,13 @@ fn following_wrongly() {
         Bug::IgnoreFallBelowFloor,
         Bug::OverlookListedGroup,
         Bug::ForgetDroppedChanges,
-        Bug::TrustStaleHint,
-        Bug::KeepOutdatedHint,
         Bug::TakeHeadAsItComes,
         Bug::LosePortion,
         Bug::OverlookEdgeOfPortion,
         Bug::TakePartOfHeavyRow,
         Bug::RecallAtAnyPosition,
     ];
-    let check = |&bug: &Bug| assert!((0..SEEDS).any(|seed| is_seen(bug, seed)), "{bug:?}");
+    let check = |&bug: &Bug| assert!(spoils_a_key(bug, "following"), "{bug:?}");
     let cores = std::thread::available_parallelism().unwrap().get();
     std::thread::scope(|scope| {
         for share in bugs.chunks(bugs.len().div_ceil(cores)) {

@@ -92,6 +92,7 @@ fn every_scene_passes() {
         "raised-bound",
         "every-way-to-answer",
         "following",
+        "far-keys",
         "rolled-back-log",
         "uneven-workers",
         "voters-on-other-folders",

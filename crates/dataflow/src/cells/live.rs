@@ -182,7 +182,7 @@ impl Operator {
 pub struct Following {
     pub tables: HashMap<TableId, Vec<Arc<Followed>>>,
     pub operators: HashMap<TableId, (Arc<Operator>, Vec<Arc<Followed>>)>,
-    /// The columns of each table by which its changed rows are tested against the filter.
+    /// The columns of each table by which its changed rows are tested for its own cells.
     pub tested: HashMap<TableId, BTreeSet<(usize, Family)>>,
     /// Absent if there are no operators.
     graph: Option<Arc<Graph>>,
@@ -211,9 +211,7 @@ pub struct Live {
     shapes: HashMap<ShapeId, Arc<Followed>>,
     pub operators: BTreeMap<TableId, Arc<Operator>>,
     following: Option<Arc<Following>>,
-    /// The graph that the follower last went by.
-    pub graph: Option<Arc<Graph>>,
-    /// What of that outlasts a change to other operators.
+    /// What of its graph outlasts a change to other operators.
     nodes: Option<Arc<Nodes>>,
     outputs: HashMap<TableId, Arc<Output>>,
     /// The graphs for one shape each, of the latest catalog.
@@ -231,13 +229,12 @@ impl Live {
         versions: Arc<Versions>,
         bytes: usize,
     ) -> Live {
-        let (shapes, operators, following, graph, nodes, outputs, private) = Default::default();
+        let (shapes, operators, following, nodes, outputs, private) = Default::default();
         Live {
             begun,
             shapes,
             operators,
             following,
-            graph,
             nodes,
             outputs,
             private,
@@ -409,11 +406,10 @@ impl Live {
             });
             Arc::new(Graph::over(nodes.clone(), outputs))
         });
-        self.graph.clone_from(&graph);
         let mut tested = HashMap::<_, BTreeSet<_>>::default();
         let shapes = tables.values().flatten().map(|followed| &followed.shape);
         let own = shapes.filter_map(|it| Some((it.table, it.probe, it.first_column()?)));
-        for (table, probe, column) in own.chain(graph.iter().flat_map(|graph| graph.tests())) {
+        for (table, probe, column) in own {
             tested.entry(table).or_default().insert((column, probe.family));
         }
         Following { tables, operators, tested, graph }

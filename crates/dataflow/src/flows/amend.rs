@@ -41,7 +41,7 @@ pub async fn amend_head(
 }
 
 /// What the next step would be if it had these `changes`, and no time had passed.
-pub fn step_after(step: &Step, changes: Changes) -> Arc<Step> {
+fn step_after(step: &Step, changes: Changes) -> Arc<Step> {
     let mut next = Step {
         position: step.position.next(),
         entry: Default::default(),

@@ -1,17 +1,19 @@
-//! What the operators of a flow may read without waiting: which keys are held, and the rows that cells, hints and
+//! What the operators of a flow may read without waiting: which keys are held, and the rows that cells and
 //! the stretches of windows have.
 //!
 //! To take a key for held when it is not costs a needless row. To take a held key for a hole is a wrong answer.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::RwLock;
+use weir_log::Step;
 use weir_plan::{Prefix, Range};
 use weir_types::{Digest, IndexId, Key, PackedRows, Position, TableId};
 
 use super::upcoming::Upcoming;
 use crate::cells::{CellId, Cells, hashes_of};
-use crate::hints::{Hints, Rehearsal};
+use crate::far::{FarKeys, Links};
 use crate::keys::{Part, Probe, Shape};
 use crate::operators::Kept;
 
@@ -20,31 +22,24 @@ pub struct Mode {
     pub only: Option<Digest>,
     /// The flow's entries after this are not the log's, so nothing can be looked up there.
     pub last_real: Position,
-    /// Present if the flow is only to find what a write will need.
-    pub rehearsal: Option<Rehearsal>,
 }
 
 /// All that the operators of one flow can read without waiting.
 pub struct Demand<'a> {
     pub(super) cells: &'a Cells,
-    pub(super) hints: &'a RwLock<Hints>,
+    pub(super) far: &'a RwLock<FarKeys>,
     pub(super) upcoming: &'a Upcoming,
     pub(super) mode: &'a Mode,
 }
 
 impl Mode {
     pub fn new(only: Option<Digest>) -> Mode {
-        Mode { only, last_real: Position(u64::MAX), rehearsal: None }
-    }
-
-    /// That of a write which is rehearsed `at` a position.
-    pub fn rehearsing(at: Position) -> Mode {
-        Mode { only: None, last_real: at, rehearsal: Some(Rehearsal::default()) }
+        Mode { only, last_real: Position(u64::MAX) }
     }
 
     /// Whether it is the follower's.
     pub fn is_shared(&self) -> bool {
-        self.only.is_none() && self.rehearsal.is_none()
+        self.only.is_none()
     }
 }
 
@@ -53,10 +48,19 @@ impl Kept for Demand<'_> {
     fn may_have(&self, probe: Probe, digest: Digest, at: Position) -> bool {
         match self.mode.only {
             Some(only) => only == digest,
-            // A key that is not held here is held by few, whose own lookups cost no more than a hint.
-            None if self.mode.rehearsal.is_some() => self.cells.filter.has(probe, digest),
             None => self.cells.filter.test(probe, digest, at),
         }
+    }
+
+    #[inline]
+    fn prefetch_test(&self, probe: Probe, digest: Digest) {
+        self.cells.filter.prefetch(probe.family, &[digest]);
+    }
+
+    fn links(&self, steps: &[Arc<Step>]) -> Links {
+        // The changes of a transaction that has not committed widen no note.
+        let is_real = steps.last().is_some_and(|last| last.position <= self.mode.last_real);
+        if is_real { self.far.read().links(steps) } else { Links::default() }
     }
 
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key> {
@@ -93,10 +97,6 @@ impl Kept for Demand<'_> {
         self.cells.cache.prefetch(&hashes_of(index, keys.iter().copied(), Part::First));
     }
 
-    fn is_rehearsal(&self) -> bool {
-        self.mode.rehearsal.is_some()
-    }
-
     fn is_private(&self) -> bool {
         self.mode.only.is_some()
     }
@@ -105,14 +105,7 @@ impl Kept for Demand<'_> {
         if at > self.mode.last_real {
             return None;
         }
-        let hinted = self.hints.read().get(range, at);
-        let prefix = hinted
-            .map(|rows| Prefix { rows, is_complete: true })
-            .or_else(|| self.cells.get(range, at).map(|version| version.prefix))
-            .or_else(|| self.upcoming.get(range, at))?;
-        if let Some(rehearsal) = self.mode.rehearsal.as_ref().filter(|_| prefix.is_complete) {
-            rehearsal.note(range, &prefix.rows);
-        }
-        Some(prefix)
+        let prefix = self.cells.get(range, at).map(|version| version.prefix);
+        prefix.or_else(|| self.upcoming.get(range, at))
     }
 }

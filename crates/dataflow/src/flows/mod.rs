@@ -1,13 +1,13 @@
 //! Runs the operators over entries of the stream.
 //!
 //! A flow is the follower's, or [replays](replay) the changes to one key, or takes a write that is not committed yet through the
-//! operators: to [amend] a head for its transaction, or to [rehearse] it for hints. A [run] drives each kind. The operators read only a
+//! operators, to [amend] a head for its transaction. A [run] drives each kind. The operators read only a
 //! [demand], and get the rest through [lookups].
 
 mod amend;
+mod asking;
 mod demand;
 mod lookups;
-mod rehearse;
 mod replay;
 mod run;
 mod upcoming;
@@ -21,17 +21,20 @@ use weir_net::Host;
 use weir_types::{Budget, Memory, Position};
 
 pub use self::amend::amend_head;
+use self::asking::Asking;
 use self::demand::Demand;
 pub use self::demand::Mode;
 pub use self::lookups::{Answer, Kind, LookupLimits, Lookups};
-pub use self::rehearse::hints_for;
 pub use self::replay::{Effort, Replayer};
 pub use self::run::Run;
 use self::upcoming::Upcoming;
-use crate::cells::{Cells, Following};
-use crate::hints::Hints;
+use crate::cells::{Basis, Cells, Following};
+use crate::far::FarKeys;
 use crate::keys::Tested;
-use crate::limits::{FLOW_SHARE, FOLLOWED_FLOWS, LEAST_FLOW_BYTES, MAX_FLOW_BYTES};
+use crate::limits::{
+    CHURNED_LINK_CHANGES, FLOW_SHARE, FOLLOWED_FLOWS, LEAST_FLOW_BYTES, MAX_FLOW_BYTES,
+    RECENT_LINK_CHANGES,
+};
 use crate::operators::Flow;
 use crate::tasks::Patience;
 
@@ -40,7 +43,8 @@ pub struct Flows {
     pub cells: Arc<Cells>,
     pub stream: Stream,
     pub upcoming: Upcoming,
-    hints: RwLock<Hints>,
+    pub far: RwLock<FarKeys>,
+    asking: Asking,
     tested: RwLock<Tested>,
     /// How long their lookups take, when they take any time.
     pub lookup_patience: Mutex<Patience>,
@@ -50,15 +54,15 @@ pub struct Flows {
     following_budget: Budget,
     /// For all other flows.
     private_budget: Budget,
-    metrics: Metrics,
+    pub metrics: Metrics,
 }
 
-struct Metrics {
+pub struct Metrics {
     private_cost: Counter,
     lookups: Counter,
-    hints: Counter,
-    hint_lookups: Counter,
-    late_hints: Counter,
+    pub hints: Counter,
+    pub hint_lookups: Counter,
+    pub late_hints: Counter,
 }
 
 impl Flows {
@@ -78,16 +82,20 @@ impl Flows {
             ),
             lookups: host
                 .metric("operator_lookups", "What operators needed for either, and no cell had"),
-            hints: host.metric("hints", "Lookups that this worker's writes have carried to all"),
+            hints: host
+                .metric("hints", "Hops to far keys that this worker's writes have carried to all"),
             hint_lookups: host.metric("hint_lookups", "What it needed for those, and no cell had"),
             late_hints: host
                 .metric("hints_late", "Writes that went without waiting for all their hints"),
         };
+        let recent =
+            if cells.tuning.is_churned { CHURNED_LINK_CHANGES } else { RECENT_LINK_CHANGES };
         Flows {
             cells,
             upcoming: Upcoming::new(stream.clone()),
             stream,
-            hints: RwLock::new(Hints::new(bytes)),
+            far: RwLock::new(FarKeys::new(recent)),
+            asking: Asking::default(),
             tested: RwLock::new(Tested::new(bytes)),
             lookup_patience: Mutex::default(),
             max_bytes,
@@ -105,7 +113,7 @@ impl Flows {
     /// What the operators of a flow in this `mode` may read.
     #[inline]
     pub fn demand<'a>(&'a self, mode: &'a Mode) -> Demand<'a> {
-        Demand { cells: &self.cells, hints: &self.hints, upcoming: &self.upcoming, mode }
+        Demand { cells: &self.cells, far: &self.far, upcoming: &self.upcoming, mode }
     }
 
     fn budget(&self, mode: &Mode) -> &Budget {
@@ -126,16 +134,16 @@ impl Flows {
         flow.take_tests().into_iter().for_each(|tests| self.tested.write().add(tests));
     }
 
-    /// Takes in the hints of all `steps` but the first, if there is an operator to use them.
+    /// Takes in what all `steps` but the first tell of far keys, and asks for those that the operators lack. Must be called for
+    /// each step before the follower's flow of it begins.
     pub fn take_in_hints(&self, following: &Following, steps: &[Arc<Step>]) {
-        let (oldest, mut hints) =
-            (self.cells.pinned()[0].min(steps[0].position), self.hints.write());
-        let [first, last] = [0, steps.len() - 1].map(|nth| &steps[nth].state.unverified_tables);
-        if following.graph().is_none() || first != last {
-            return hints.clear();
+        let mut far = self.far.write();
+        for (before, step) in steps.iter().zip(&steps[1..]) {
+            far.take_in(step, Basis::may_differ(&before.state, &step.state));
         }
-        steps[1..]
-            .iter()
-            .for_each(|it| hints.take_in(it, oldest, self.cells.tuning.churns(it.position, 1, 8)));
+        let written = steps[1..].iter().rfind(|step| !step.entry.changes.is_empty());
+        if let Some((graph, step)) = following.graph().zip(written) {
+            self.asking.review((graph, &far), step, &self.stream, self.cells.tuning);
+        }
     }
 }

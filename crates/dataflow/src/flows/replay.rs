@@ -136,7 +136,7 @@ impl<'a, L: Lookups> Replayer<'a, L> {
         self.flows.tested.read().changes_within(
             span,
             covered,
-            shape.probe.fingerprint(key.digest()),
+            shape.probe.fingerprints(key.digest()),
         )
     }
 

@@ -15,11 +15,9 @@ use weir_types::{Digest, Lease, PackedRows, Position};
 
 use super::demand::Mode;
 use super::lookups::{Answer, Kind, LookupLimits, Lookups};
-use crate::hints::Rehearsal;
 use crate::limits::{
-    FOLLOWING_FUEL, LEAST_LEARNED_COST, LEAST_REHEARSED_CELL_COST, LOOKUP_ALLOWANCE_FACTOR,
-    LOOKUP_ATTEMPTS, MAX_LEARNED_ROWS, PRIVATE_FLOW_BYTES, PRIVATE_LOOKUP_ATTEMPTS, SLICE_COST,
-    SLICES_PER_ROUND,
+    FOLLOWING_FUEL, LEAST_LEARNED_COST, LOOKUP_ALLOWANCE_FACTOR, LOOKUP_ATTEMPTS, MAX_LEARNED_ROWS,
+    PRIVATE_FLOW_BYTES, PRIVATE_LOOKUP_ATTEMPTS, SLICE_COST, SLICES_PER_ROUND,
 };
 use crate::operators::{Fact, Flow, Kept, Question};
 use crate::tasks::Quantum;
@@ -40,10 +38,7 @@ pub struct Run<L> {
 
 impl<L: Lookups> Run<L> {
     pub fn new(source: Arc<L>, flow: Flow, only: Option<Digest>) -> Self {
-        Run::with(source, flow, Mode::new(only))
-    }
-
-    pub fn with(source: Arc<L>, flow: Flow, mode: Mode) -> Self {
+        let mode = Mode::new(only);
         let (lookups, learned, allowance, slices) = Default::default();
         let lease = source.flows().budget(&mode).lease();
         Run {
@@ -57,11 +52,6 @@ impl<L: Lookups> Run<L> {
             slices,
             quantum: Quantum::new(),
         }
-    }
-
-    /// What it has gone by, if it is a rehearsal.
-    pub fn take_rehearsal(&mut self) -> Rehearsal {
-        self.mode.rehearsal.take().unwrap_or_default()
     }
 
     /// The same, if the entries after `position` are a transaction's own.
@@ -124,16 +114,9 @@ impl<L: Lookups> Run<L> {
     }
 
     fn ask(&mut self) {
-        let (mut questions, mut kinds) = (self.flow.take_questions(), BTreeMap::<_, Vec<_>>::new());
+        let (questions, mut kinds) = (self.flow.take_questions(), BTreeMap::<_, Vec<_>>::new());
         let (first, flows) = (&self.flow.steps()[0], self.source.flows());
-        if self.mode.rehearsal.is_some() {
-            let is_useless = |it: &mut Question| !Rehearsal::has_use_for(it, &first.state.catalog);
-            let useless = Vec::from_iter(questions.extract_if(.., is_useless));
-            self.lookups.extend((!useless.is_empty()).then(|| unanswered(useless)));
-            flows.metrics.hint_lookups.inc_by(questions.len() as u64);
-        } else {
-            flows.metrics.lookups.inc_by(questions.len() as u64);
-        }
+        flows.metrics.lookups.inc_by(questions.len() as u64);
         let materialization = |range: &Range| {
             let index = first.state.catalog.index(range.index);
             index.filter(|index| !first.state.catalog.is_on_disk(index)).map(|index| index.table)
@@ -191,42 +174,15 @@ impl<L: Lookups> Run<L> {
 
     fn take(&mut self, answers: Vec<Answer>) {
         for (question, fact, cost) in answers {
-            if let Some(rehearsal) = &self.mode.rehearsal {
-                if let (Question::Row(range) | Question::List(range, ..), Fact::Rows(pages)) =
-                    (&question, &fact)
-                    && let [rows] = &pages[..]
-                {
-                    rehearsal.note(range, rows);
-                    if let Some(cost @ LEAST_REHEARSED_CELL_COST..) = cost {
-                        let prefix = Prefix { rows: rows.clone(), is_complete: true };
-                        self.source.offer(range, prefix, &self.flow.steps()[0], cost);
-                    }
-                }
-            } else if let (Question::Row(range), Fact::Rows(pages), Some(cost)) =
-                (&question, &fact, cost)
+            if let (Question::Row(range), Fact::Rows(pages), Some(cost)) = (&question, &fact, cost)
                 && self.learned.len() < MAX_LEARNED_ROWS
             {
                 self.learned.push((range.clone(), pages[0].clone(), cost));
             }
-            if let Some(cost @ 1..) = cost.filter(|_| self.mode.rehearsal.is_none()) {
+            if let Some(cost @ 1..) = cost {
                 self.flow.bill(question.clone(), cost);
             }
             self.flow.answer(question, fact);
-        }
-    }
-
-    /// Keeps the groups that it has worked out as hints, as they are after its entries.
-    pub fn derive_hints(&self) {
-        let (flows, [first, .., last]) = (self.source.flows(), self.flow.steps()) else { return };
-        if flows.hints.read().is_empty() || !Arc::ptr_eq(&first.state.catalog, &last.state.catalog)
-        {
-            return;
-        }
-        let changed =
-            self.flow.last_rows(|index, length| flows.hints.read().are_sent_for(index, length));
-        let (oldest, mut hints) = (flows.cells.pinned()[0], flows.hints.write());
-        for (index, key, rows) in changed {
-            hints.derive((last.position, index, key, rows), oldest);
         }
     }
 

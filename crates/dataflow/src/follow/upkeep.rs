@@ -73,9 +73,6 @@ impl Upkeep {
         for mut run in runs {
             let late = (!run.flow.is_done()).then(|| self.leave_behind(following, &mut run));
             self.conclude(following, &mut run.flow, None, quantum).await;
-            if late.is_none() {
-                run.derive_hints();
-            }
             outcomes.push((run, late));
         }
         outcomes
@@ -112,9 +109,6 @@ impl Upkeep {
         }
         while !run.flow.is_done() {
             run.progress().await;
-            if run.flow.is_done() {
-                run.derive_hints();
-            }
             self.conclude(&following, &mut run.flow, Some(&end), &mut quantum).await;
         }
         run.keep_learned();

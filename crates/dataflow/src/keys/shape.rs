@@ -134,7 +134,7 @@ impl Shape {
             table: table.id,
             probe: Probe::new(
                 Family { table: origin, is_dear },
-                index.id,
+                (index.id, table.derivation.is_some()),
                 columns << 2 | part as usize,
             ),
             key: sorted[..columns].into(),

@@ -53,12 +53,13 @@ impl Tested {
         }
     }
 
-    /// The parts of a span in which the key with this `fingerprint` may have changed, in order. All its changes have been
+    /// The parts of a span in which the key whose fingerprints are `ours` may have changed, in order. All its changes have been
     /// tested in the span that is `covered`.
-    pub fn changes_within(&self, (from, to): Span, covered: Span, fingerprint: u32) -> Vec<Span> {
+    pub fn changes_within(&self, (from, to): Span, covered: Span, ours: [u32; 2]) -> Vec<Span> {
         let first = self.all.partition_point(|(last, _)| *last <= from);
         let found = self.all.range(first..).filter(|(_, FlowTests { span, fingerprints })| {
-            span.0 < to && fingerprints.as_ref().is_none_or(|all| all.contains(&fingerprint))
+            span.0 < to
+                && fingerprints.as_ref().is_none_or(|all| ours.iter().any(|it| all.contains(it)))
         });
         let uncovered = [(from, covered.0.max(self.forgotten)), (covered.1, to)];
         let spans = found.map(|(_, tests)| tests.span).chain(uncovered);
@@ -81,7 +82,7 @@ fn it_gives_the_spans_that_have_a_key_and_those_that_it_cannot_vouch_for() {
         let fingerprints = (at != 70).then(|| [u32::from(at == 40 || at == 42)].into());
         tested.add(FlowTests { span: span(at, at + 1), fingerprints });
     }
-    let changes = |tested: &Tested| tested.changes_within(span(5, 99), span(10, 90), 1);
+    let changes = |tested: &Tested| tested.changes_within(span(5, 99), span(10, 90), [2, 1]);
     assert_eq!(changes(&tested), [span(5, 10), span(40, 43), span(70, 71), span(90, 99)]);
     tested.add(FlowTests {
         span: span(3, 4),

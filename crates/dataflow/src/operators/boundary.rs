@@ -1,9 +1,13 @@
 //! What passes between a flow and its caller: what it reads of the cells, the lookups that it asks for, and its patches.
 
+use std::sync::Arc;
+
 use smallvec::SmallVec;
+use weir_log::Step;
 use weir_plan::{Prefix, Range};
 use weir_types::{Digest, IndexId, Key, PackedRows, Position, TableId, Value};
 
+use crate::far::Links;
 use crate::keys::{Patch, Probe, Shape};
 use crate::limits::ROW_COST;
 
@@ -11,6 +15,12 @@ use crate::limits::ROW_COST;
 pub trait Kept {
     /// Whether a key with this digest may have a cell, in the shape with this `probe`. It may have changed up to `at`.
     fn may_have(&self, probe: Probe, digest: Digest, at: Position) -> bool;
+
+    /// Says that a value will soon be [tested](Self::may_have).
+    fn prefetch_test(&self, _: Probe, _: Digest) {}
+
+    /// Where hops lead throughout the entries of all `steps` but the first.
+    fn links(&self, steps: &[Arc<Step>]) -> Links;
 
     /// The last place in the order of `shape` at which anything wants the rows of a key that it [may have](Self::may_have).
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key>;
@@ -40,11 +50,6 @@ pub trait Kept {
     /// Whether it is one key that is being moved to another position. Its own groups are then not looked up for
     /// their extremes, which would take moving it.
     fn is_private(&self) -> bool {
-        false
-    }
-
-    /// Whether only the lookups are wanted, and no patch.
-    fn is_rehearsal(&self) -> bool {
         false
     }
 

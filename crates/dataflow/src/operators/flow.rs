@@ -5,20 +5,19 @@
 //! patches: a cell is exact at every position, and not only at the last.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use weir_log::Step;
 use weir_planted::Bug;
-use weir_types::{IndexId, Key, PackedRows, Packer, Position, TableId, prefetch_all};
+use weir_types::{Key, PackedRows, Packer, Position, TableId, prefetch_all};
 
 use super::arena::Arena;
 use super::boundary::{Allowance, Fact, Finished, Kept, Question};
-use super::gate::{Tester, Tests};
-use super::graph::Graph;
+use super::gate::Tester;
+use super::graph::{Graph, Outlets};
+use super::sieve::Sieved;
 use super::state::{Facts, History, Phase, State, States, Status};
 use super::work::Work;
 use crate::keys::FlowTests;
-use crate::limits::MAX_FORETESTED_ROWS;
 use crate::planted;
 
 pub struct Flow {
@@ -30,6 +29,9 @@ pub struct Flow {
     arena: Arena,
     facts: Facts,
     tester: Tester,
+    sieved: Sieved,
+    /// Whether the tester has been told the far keys.
+    has_links: bool,
 
     /// The nodes that have work left, sources first.
     open: Vec<usize>,
@@ -72,7 +74,11 @@ impl Flow {
     ) -> Flow {
         let mut tester = Tester::new(steps[steps.len() - 1].position);
         let mut statuses = vec![Status::default(); graph.uses.len()];
-        let mut open = affected(&graph, &steps, (kept, &mut tester), &mut statuses);
+        let sieved = kept.map_or_else(Sieved::default, |kept| {
+            tester.links = graph.links(&steps, kept);
+            Sieved::of(&graph, &steps, kept, &mut tester)
+        });
+        let mut open = affected(&graph, &steps, &sieved, &mut statuses);
         let is_output =
             |&it: &usize| graph.uses[it].output.is_some() && is_wanted(graph.nodes.table(it));
         let mut unvisited = Vec::from_iter(open.iter().copied().filter(is_output));
@@ -97,6 +103,8 @@ impl Flow {
             arena,
             facts,
             tester,
+            sieved,
+            has_links: kept.is_some(),
 
             open,
             turn,
@@ -122,7 +130,7 @@ impl Flow {
 
     /// About the memory that it holds.
     pub fn size(&self) -> usize {
-        self.bytes + size_of_val(&self.steps[..])
+        self.bytes + size_of_val(&self.steps[..]) + self.sieved.size() + self.tester.links.size()
     }
 
     /// What its entries may cost an operator, beyond the worth of its cells.
@@ -143,7 +151,10 @@ impl Flow {
     /// Does about so `much` work, of which the operators get as much in turn. Says what that has cost, which is nothing once
     /// all must wait.
     pub fn advance(&mut self, kept: &dyn Kept, much: u64) -> u64 {
-        let Flow { graph, steps, states, arena, facts, tester, .. } = self;
+        let Flow { graph, steps, states, arena, facts, tester, sieved, .. } = self;
+        if !std::mem::replace(&mut self.has_links, true) {
+            tester.links = graph.links(steps, kept);
+        }
         if std::mem::take(&mut facts.is_any_new) {
             for &number in &self.open {
                 if !states[number].waiting.is_empty() {
@@ -153,8 +164,19 @@ impl Flow {
             }
         }
         let (allowance, bytes) = (self.allowance, self.bytes);
-        let mut work =
-            Work { graph, steps, kept, allowance, states, arena, facts, tester, cost: 0, bytes };
+        let mut work = Work {
+            graph,
+            steps,
+            kept,
+            allowance,
+            states,
+            arena,
+            facts,
+            tester,
+            sieved,
+            cost: 0,
+            bytes,
+        };
         let first = std::mem::take(&mut self.turn);
         self.open.retain(|&number| {
             if work.cost >= much && self.turn == 0 {
@@ -223,25 +245,6 @@ impl Flow {
         self.finished.drain(..).map(take).collect()
     }
 
-    /// Notes which of the outputs that have finished were of use to it, as a rehearsal.
-    pub fn note_idle_outputs(&self) {
-        for &number in &self.finished {
-            let idle = &self.graph.nodes.idle_rehearsals[number];
-            let count =
-                if self.has_looked_up(number) { 0 } else { idle.load(Relaxed).saturating_add(1) };
-            if idle.load(Relaxed) != count {
-                idle.store(count, Relaxed);
-            }
-        }
-    }
-
-    /// Whether a node has, or any beneath it that would not have run for its own cells.
-    fn has_looked_up(&self, number: usize) -> bool {
-        let mut sources = self.graph.uses[number].needs.iter().map(|&source| source as usize);
-        self.states[number].has_looked_up
-            || sources.any(|it| !self.states.statuses[it].is_output && self.has_looked_up(it))
-    }
-
     /// The outputs that have not finished.
     pub fn unfinished(&self) -> impl Iterator<Item = TableId> {
         let open = self.open.iter().filter(|&&number| self.states.statuses[number].is_output);
@@ -264,31 +267,6 @@ impl Flow {
         row.inspect(|&row| packer.pack(&self.arena[row]));
         Some(packer.finish())
     }
-
-    /// Likewise, all that have changed, of the groups that have no gate and are `wanted` by their primary key and its length.
-    pub fn last_rows(
-        &self,
-        wanted: impl Fn(IndexId, usize) -> bool,
-    ) -> Vec<(IndexId, Key, PackedRows)> {
-        let mut all = Vec::new();
-        for (number, state) in
-            self.states.iter().filter(|(_, it)| !it.differences.is_empty() && !it.rows.is_empty())
-        {
-            let node = self.graph.node(number);
-            if self.graph.uses[number].gate(0).is_some()
-                || !wanted(node.primary_index, node.primary.len())
-            {
-                continue;
-            }
-            for (key, history) in state.rows.iter().filter(|(_, it)| !it.later.is_empty()) {
-                all.extend(
-                    self.last_of(number, key, history)
-                        .map(|it| (node.primary_index, key.clone(), it)),
-                );
-            }
-        }
-        all
-    }
 }
 
 /// What following has cost an output, with its share of what its sources have.
@@ -307,33 +285,27 @@ fn cost_of(graph: &Graph, states: &States, number: usize) -> u64 {
 fn affected(
     graph: &Graph,
     steps: &[Arc<Step>],
-    (kept, tester): (Option<&dyn Kept>, &mut Tester),
+    sieved: &Sieved,
     statuses: &mut [Status],
 ) -> Vec<usize> {
     let mut all = Vec::with_capacity(64);
-    let mut add = |number: usize, is_affected: &mut dyn FnMut() -> bool| {
-        if statuses[number].phase == Phase::Done && is_affected() {
-            statuses[number].phase = Phase::Fresh;
+    let mut add = |number: usize| {
+        if std::mem::replace(&mut statuses[number].phase, Phase::Fresh) == Phase::Done {
             all.push(number);
             prefetch_all(&graph.uses[number..=number]);
         }
     };
-    for step in &steps[1..] {
-        let number_of = |table| graph.nodes.number_of(table).filter(|&it| graph.uses[it].is_table);
-        for rows in step.entry.changes.by_table(&step.state.catalog, |it| number_of(it).is_some()) {
-            let number = number_of(rows.table.id).expect("it was wanted");
-            let kept = kept.filter(|_| rows.numbers().len() <= MAX_FORETESTED_ROWS);
-            let mut admits = |(kept, tests): (_, &Tests)| {
-                rows.numbers().any(|nth| tester.admits_packed(kept, tests, (rows, nth)))
-            };
-            add(number, &mut || true);
-            for (consumer, tests) in &graph.outlets[number] {
-                add(*consumer as usize, &mut || kept.zip(tests.as_ref()).is_none_or(&mut admits));
-            }
+    for (nth, step) in steps.iter().enumerate().skip(1) {
+        for (number, _) in graph.changed_tables(step) {
+            let Outlets { open, gated, .. } = &graph.outlets[number];
+            let untested = if sieved.has(nth) { &[] } else { &gated[..] };
+            add(number);
+            open.iter().chain(untested).for_each(|&consumer| add(consumer as usize));
         }
     }
+    sieved.inputs().for_each(|input| add(graph.inputs[input as usize] as usize));
     if steps.iter().any(|it| it.window_time() != steps[0].window_time()) {
-        graph.windows.iter().for_each(|&number| add(number, &mut || true));
+        graph.windows.iter().copied().for_each(add);
     }
     let mut visited = 0;
     while let Some(uses) = all.get(visited).map(|&number| &graph.uses[number]) {

@@ -5,25 +5,28 @@
 use std::collections::BTreeMap;
 use std::slice::from_ref;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
 use weir_log::Step;
-use weir_plan::Catalog;
+use weir_plan::{Catalog, ChangedRows};
 use weir_planted::Bug;
 use weir_types::{TableId, prefetch_all};
 
+use super::boundary::Kept;
 use super::columns::Sketch;
-use super::gate::{Gate, Tests, union};
+use super::gate::{Branch, Gate, Tests, union};
 use super::nodes::{GroupsPlan, Kind, Node, Nodes};
-use crate::keys::{Probe, Shape};
-use crate::limits::{CHANGES_PER_COST, MAX_IDLE_REHEARSALS, ROW_COST, TESTS_PER_COST};
+use super::paths::Way;
+use crate::far::{Links, Path};
+use crate::keys::Shape;
+use crate::limits::{CHANGES_PER_COST, ROW_COST, TESTS_PER_COST};
 
 /// How the changes of one node reach its cells.
 pub struct Output {
     number: usize,
     pub(super) shapes: SmallVec<[Arc<Shape>; 2]>,
-    /// Absent if one of those has all rows under one key.
+    /// Both are absent if one of those has all rows under one key.
+    tests: Option<Tests>,
     pub(super) gate: Option<Gate>,
     /// What tells which cells a row is in.
     pub(super) keys: Sketch,
@@ -34,10 +37,12 @@ impl Output {
     pub fn new(nodes: &Nodes, shapes: impl IntoIterator<Item = Arc<Shape>>) -> Arc<Output> {
         let shapes = SmallVec::<[Arc<Shape>; 2]>::from_iter(shapes);
         let number = nodes.number_of(shapes[0].table).expect("it is one of these");
-        let tests = shapes.iter().map(|shape| Some((shape.probe, shape.first_column()?)));
-        let gate = tests.collect::<Option<_>>().map(|tests| nodes.gate(number, tests));
+        let test =
+            |it: &Arc<Shape>| Some((Way { column: it.first_column()?, hops: None }, it.probe));
+        let tests: Option<Tests> = shapes.iter().map(test).collect();
+        let gate = tests.as_ref().map(|tests| nodes.gate(number, tests));
         let columns = Vec::from_iter(shapes.iter().flat_map(|it| it.key_columns()));
-        Arc::new(Output { number, shapes, gate, keys: nodes.get(number).sketch(&columns) })
+        Arc::new(Output { number, shapes, tests, gate, keys: nodes.get(number).sketch(&columns) })
     }
 }
 
@@ -50,11 +55,13 @@ pub(super) struct Use {
     pub needs: SmallVec<[u32; 4]>,
     /// The gate for the changes of each source.
     gates: Box<[Option<Gate>]>,
+    /// The number of its first source among all the graph's inputs. The others follow it.
+    pub first_input: u32,
     /// Whether any node asks it for rows.
     pub is_consumed: bool,
     pub is_table: bool,
     pub is_window: bool,
-    /// Whether its changes may take lookups: those of its own cells, or for a table, those of any above it.
+    /// Whether the changes of its own cells may take lookups.
     takes_lookups: bool,
 }
 
@@ -70,11 +77,25 @@ impl Use {
     }
 }
 
+/// Where the changed rows of one table go.
+#[derive(Default)]
+pub(super) struct Outlets {
+    /// The consumers that have no gate for them, and those that have one.
+    pub open: SmallVec<[u32; 4]>,
+    pub gated: Vec<u32>,
+    /// The tests of all those gates.
+    pub branches: Box<[Branch]>,
+}
+
 pub struct Graph {
     pub nodes: Arc<Nodes>,
     pub(super) uses: Vec<Use>,
-    /// For each table, its consumers and the tests of their gates, side by side.
-    pub(super) outlets: Vec<Vec<(u32, Option<Tests>)>>,
+    /// Those of each table.
+    pub(super) outlets: Vec<Outlets>,
+    /// The node that each input is of.
+    pub(super) inputs: Vec<u32>,
+    /// The paths that the gates at tables have.
+    pub paths: Vec<Path>,
     /// For each node, the tests of its own columns that any wanted row passes, unless all rows are wanted.
     pub(super) demands: Vec<Option<Tests>>,
     /// The groups that have a window of time.
@@ -94,45 +115,63 @@ impl Graph {
     pub fn over(nodes: Arc<Nodes>, outputs: impl Iterator<Item = Arc<Output>>) -> Graph {
         let mut graph = Graph {
             uses: (0..nodes.count()).map(|_| Use::default()).collect(),
-            outlets: vec![Vec::new(); nodes.count()],
+            outlets: (0..nodes.count()).map(|_| Outlets::default()).collect(),
+            inputs: Vec::new(),
+            paths: Vec::new(),
             demands: vec![Some(Tests::new()); nodes.count()],
             windows: Vec::new(),
             nodes: nodes.clone(),
         };
         for output in outputs {
             let number = output.number;
-            if output.shapes.iter().any(|shape| shape.is_dear) {
-                let takers = nodes.get(number).tables.iter().chain([&number]);
-                takers.for_each(|&it| graph.uses[it].takes_lookups = true);
-            }
-            graph.demands[number] = output.gate.as_ref().map(|gate| gate.tests.clone());
+            graph.uses[number].takes_lookups = output.shapes.iter().any(|shape| shape.is_dear);
+            graph.demands[number].clone_from(&output.tests);
             graph.uses[number].output = Some(output);
         }
+        let mut gated = Vec::new();
         for number in (0..nodes.count()).rev() {
             if graph.uses[number].output.is_some() || !graph.uses[number].consumers.is_empty() {
-                graph.connect(&nodes, number);
+                graph.connect(&nodes, number, &mut gated);
             }
+        }
+        gated.sort_by_key(|&(table, ..)| table);
+        for inputs in gated.chunk_by(|a, b| a.0 == b.0) {
+            let tests = inputs.iter().flat_map(|(_, input, tests)| {
+                tests.iter().map(move |(way, probe)| (way, *input, *probe))
+            });
+            let (number, branches) = (inputs[0].0, Branch::all(tests.collect()));
+            graph
+                .paths
+                .extend(branches.iter().filter_map(|it| it.way.path_from(nodes.table(number))));
+            graph.outlets[number].branches = branches;
         }
         graph
     }
 
-    /// Tells the sources of a node what it asks of them, once all its consumers have told it.
-    fn connect(&mut self, nodes: &Nodes, number: usize) {
+    /// Tells the sources of a node what it asks of them, once all its consumers have told it. Adds the tests of its gates at tables
+    /// to `gated`, each with the numbers of the table and the input.
+    fn connect(&mut self, nodes: &Nodes, number: usize, gated: &mut Vec<(usize, u32, Tests)>) {
         let (node, mut gates, mut needs) = (nodes.get(number), Vec::new(), SmallVec::new());
+        self.uses[number].first_input = self.inputs.len() as u32;
         for (nth, &source) in node.sources.iter().enumerate() {
-            let lower = |&(probe, column)| Some((probe, nodes.lower(number, nth, column)?));
+            let lower = |(way, probe): &_| Some((nodes.lower(number, nth, way)?, *probe));
             let tests: Option<Tests> =
                 self.demands[number].as_ref().and_then(|it| it.iter().map(lower).collect());
+            gates.push(tests.as_ref().map(|tests| nodes.gate(source, tests)));
             let is_table = matches!(nodes.get(source).kind, Kind::Table);
-            if is_table {
-                self.outlets[source].push((number as u32, tests.clone()));
-            } else if self.uses[source].output.is_none() || !Bug::GateGroupsByOwnCells.is_planted()
-            {
-                self.demands[source] = union(self.demands[source].take(), tests.as_ref());
+            match tests {
+                Some(tests) if is_table => {
+                    self.outlets[source].gated.push(number as u32);
+                    gated.push((source, self.inputs.len() as u32, tests));
+                }
+                None if is_table => self.outlets[source].open.push(number as u32),
+                _ if self.uses[source].output.is_some()
+                    && Bug::GateGroupsByOwnCells.is_planted() => {}
+                _ => self.demands[source] = union(self.demands[source].take(), tests.as_ref()),
             }
+            self.inputs.push(number as u32);
             self.uses[source].consumers.push(number as u32);
             needs.extend((!is_table || !node.kind.is_groups()).then_some(source as u32));
-            gates.push(tests.map(|tests| nodes.gate(source, tests)));
         }
         if let Kind::Groups(GroupsPlan { timelines: Some(timelines), .. }) = &node.kind {
             let paths = timelines.iter().flat_map(|timeline| &timeline.path);
@@ -167,7 +206,7 @@ impl Graph {
     pub fn least_cost(&self, steps: &[Arc<Step>]) -> u64 {
         let tests = |(table, changes): (TableId, usize)| {
             let number = self.nodes.number_of(table)?;
-            let is_gated = self.outlets[number].iter().all(|(_, tests)| tests.is_some());
+            let is_gated = self.outlets[number].open.is_empty();
             let each = match (is_gated, self.uses[number].is_consumed) {
                 (true, false) => 1,
                 (true, true) => TESTS_PER_COST / CHANGES_PER_COST,
@@ -181,35 +220,29 @@ impl Graph {
 
     /// The tables that have a consumer with no gate.
     pub fn ungated(&self) -> impl Iterator<Item = TableId> {
-        let is_open =
-            |&number: &usize| self.outlets[number].iter().any(|(_, tests)| tests.is_none());
+        let is_open = |&number: &usize| !self.outlets[number].open.is_empty();
         (0..self.outlets.len()).filter(is_open).map(|number| self.nodes.table(number))
     }
 
-    /// The tests that gates make of the changed rows of tables: a table, a probe and a column.
-    pub fn tests(&self) -> impl Iterator<Item = (TableId, Probe, usize)> {
-        self.outlets.iter().enumerate().flat_map(move |(number, outlets)| {
-            let tests = outlets.iter().flat_map(|(_, tests)| tests).flatten();
-            tests.map(move |&(probe, column)| (self.nodes.table(number), probe, column))
-        })
+    /// The far keys of the entries of all `steps` but the first, if any gate goes by those.
+    pub(super) fn links(&self, steps: &[Arc<Step>], kept: &dyn Kept) -> Links {
+        if self.paths.is_empty() { Links::default() } else { kept.links(steps) }
+    }
+
+    /// The changed rows of each of its tables in a `step`, with the table's number.
+    pub(super) fn changed_tables<'s>(
+        &'s self,
+        step: &'s Step,
+    ) -> impl Iterator<Item = (usize, ChangedRows<'s>)> {
+        let number_of = |table| self.nodes.number_of(table).filter(|&it| self.uses[it].is_table);
+        let changed =
+            step.entry.changes.by_table(&step.state.catalog, move |it| number_of(it).is_some());
+        changed.filter_map(move |rows| Some((number_of(rows.table.id)?, rows)))
     }
 
     /// Sorts operators so that those over the same tables come together.
     pub fn kinship(&self, table: TableId) -> &[usize] {
         &self.node(self.nodes.number_of(table).expect("it is an output")).tables
-    }
-
-    /// Whether following the changes of `table` may take lookups. Most groups of a table take none.
-    pub fn takes_lookups(&self, table: TableId) -> bool {
-        self.nodes.number_of(table).is_some_and(|number| self.uses[number].takes_lookups)
-    }
-
-    /// Whether rehearsing an operator has lately found a lookup that the others had not.
-    pub fn adds_hints(&self, table: TableId) -> bool {
-        let idle = |number: usize| self.nodes.idle_rehearsals[number].load(Relaxed);
-        self.nodes
-            .number_of(table)
-            .is_some_and(|it| self.uses[it].takes_lookups && idle(it) < MAX_IDLE_REHEARSALS)
     }
 
     #[inline]

@@ -13,7 +13,6 @@ use weir_types::{Key, Position, Value};
 use super::arena::{Region, RowRef, Stop, evaluated, passes};
 use super::boundary::{Fact, Question};
 use super::columns::Sketch;
-use super::gate::digest_of;
 use super::nodes::{GroupsPlan, Kind};
 use super::sides::around;
 use super::state::{History, State};
@@ -80,8 +79,10 @@ impl Work<'_> {
     /// Whether a whole `row` of the source passes the gate, if it took that to tell.
     fn may_count(&mut self, number: usize, row: RowRef) -> bool {
         self.graph.uses[number].gate(0).filter(|it| it.digesters.is_none()).is_none_or(|gate| {
-            let (mut tests, row) = (gate.tests.iter(), &self.arena[row]);
-            tests.any(|&(probe, it)| self.tester.admits(self.kept, probe, digest_of(&row[it])))
+            gate.branches.iter().any(|branch| {
+                let value = self.arena.key(row, &[branch.way.column]);
+                self.tester.admits_value(self.kept, branch, value.as_bytes())
+            })
         })
     }
 

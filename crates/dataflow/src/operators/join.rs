@@ -9,7 +9,7 @@ use weir_types::{Key, Position};
 
 use super::arena::{Arena, Load, RowRef, Stop, passes};
 use super::nodes::{JoinPlan, PartPlan};
-use super::sides::{Sides, both};
+use super::sides::{Sides, around, both};
 use super::work::Work;
 
 impl PartPlan {
@@ -82,7 +82,15 @@ impl Work<'_> {
         plan: &JoinPlan,
         (nth, at, key): (usize, Position, &Key),
     ) -> Result<(), Stop> {
-        let part = &plan.parts[nth];
+        let (part, uses) = (&plan.parts[nth], &self.graph.uses);
+        // A table's row has passed the gate already. An operator's may have been wanted only by others.
+        if !uses[part.source].is_table {
+            match self.may_pass(uses[number].gate(nth), (key, around(at))) {
+                Ok(false) => return Ok(()),
+                Err(Stop::Waiting) => return Err(Stop::Waiting),
+                Ok(true) | Err(Stop::Unknown) => {}
+            }
+        }
         if part.is_compared {
             let visible =
                 part.visible.as_deref().filter(|_| self.graph.uses[number].output.is_none());

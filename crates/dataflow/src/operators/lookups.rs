@@ -9,7 +9,7 @@ use weir_types::{Key, PackedRows, Position};
 use super::arena::{Region, Stop};
 use super::boundary::{Fact, Question};
 use super::columns::{Columns, Sketch};
-use super::gate::{Digester, Gate, digest_in, digest_of};
+use super::gate::{Digester, Gate, column_in};
 use super::nodes::Kind;
 use super::sides::{Sides, around, both, distinct};
 use super::state::{History, Pages};
@@ -75,7 +75,6 @@ impl Work<'_> {
     /// Begins the history of a row with what it was before the entries.
     pub(super) fn look_up(&mut self, number: usize, key: &Key) -> Result<&mut History, Stop> {
         let node = self.graph.node(number);
-        self.facts.has_looked_up = true;
         let question = Question::Row(Range::head(node.primary_index, key.clone(), 1));
         let Question::Row(range) = &question else { unreachable!("it has just been made") };
         let is_new = self.facts.known.is_empty() || !self.facts.known.contains_key(&question);
@@ -133,7 +132,6 @@ impl Work<'_> {
         range: Range,
         at: Position,
     ) -> Result<Pages, Stop> {
-        self.facts.has_looked_up = true;
         if let Some(prefix) = self.kept.at_hand(&range, at).filter(|prefix| prefix.is_complete) {
             return Ok([prefix.rows].into());
         }
@@ -177,13 +175,16 @@ impl Work<'_> {
         gate: Option<&Gate>,
         (key, positions): (&Key, [Position; 2]),
     ) -> Result<bool, Stop> {
-        let Some(Gate { tests, digesters: Some(digesters) }) = gate else { return Ok(true) };
-        for (&(probe, _), digester) in tests.iter().zip(digesters) {
+        let Some(Gate { branches, digesters: Some(digesters) }) = gate else { return Ok(true) };
+        for (branch, digester) in branches.iter().zip(digesters) {
             let is_held = match digester {
-                Digester::Key(nth) => self.tester.admits(self.kept, probe, digest_in(key, *nth)),
+                Digester::Key(nth) => {
+                    self.tester.admits_value(self.kept, branch, column_in(key, *nth))
+                }
                 Digester::Column(node, column, sketch) => {
                     distinct(self.sketches(*node, (key, positions), sketch)?).any(|row| {
-                        self.tester.admits(self.kept, probe, digest_of(&self.arena[row][*column]))
+                        let value = self.arena.key(row, &[*column]);
+                        self.tester.admits_value(self.kept, branch, value.as_bytes())
                     })
                 }
             };

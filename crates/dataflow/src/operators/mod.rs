@@ -23,9 +23,11 @@ mod lookups;
 mod nodes;
 mod output;
 mod pairs;
+mod paths;
 mod payers;
 mod referrers;
 mod sides;
+mod sieve;
 mod state;
 mod table;
 #[cfg(test)]

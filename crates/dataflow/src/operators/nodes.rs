@@ -3,19 +3,23 @@
 //! A plan is made from the plans of its sources, so all kinds are here together. The operators' own files run them.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicU8;
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use weir_expr::{Aggregate, Expr, SortKey};
 use weir_plan::{Catalog, Derivation, Groups, Index, Origin, Pairs, Part, StoredJoin, Table};
 use weir_planted::Bug;
-use weir_types::{IndexId, Key, PackedRows, Packer, TableId};
+use weir_types::{HashMap, IndexId, Key, TableId};
 
 use super::arena::Load;
 use super::columns::{Columns, Picker, Sketch};
 use super::visible::visible;
+use crate::far::Hops;
 use crate::planted;
+
+/// A column, and the hops from there.
+pub(super) type FarWay = (usize, Hops);
 
 /// The operators of one catalog, and their tables. A materialization is younger than its sources, so changes flow
 /// in the order of their numbers.
@@ -23,8 +27,8 @@ pub struct Nodes {
     pub catalog: Arc<Catalog>,
     tables: Vec<TableId>,
     nodes: Box<[OnceLock<Box<Node>>]>,
-    /// For each, in how many rehearsals in a row it has needed only rows that an earlier operator had looked up.
-    pub(super) idle_rehearsals: Box<[AtomicU8]>,
+    /// For a node, one of its sources and one of its columns: the column of that source from which hops lead to it, if any.
+    pub(super) far_ways: Mutex<HashMap<[usize; 3], Option<FarWay>>>,
 }
 
 pub(super) struct Node {
@@ -66,8 +70,7 @@ impl Nodes {
     pub(super) fn of(catalog: &Arc<Catalog>, tables: impl Iterator<Item = TableId>) -> Nodes {
         let tables = Vec::from_iter(BTreeSet::from_iter(tables));
         let nodes = tables.iter().map(|_| OnceLock::new()).collect();
-        let idle_rehearsals = tables.iter().map(|_| 0.into()).collect();
-        Nodes { catalog: catalog.clone(), tables, nodes, idle_rehearsals }
+        Nodes { catalog: catalog.clone(), tables, nodes, far_ways: Mutex::default() }
     }
 
     pub(super) fn count(&self) -> usize {
@@ -124,21 +127,6 @@ impl Nodes {
             picker,
             kind,
         }
-    }
-
-    /// Some `rows` of `index`, with only the columns that any of the operators reads.
-    pub fn narrowed(&self, index: IndexId, rows: &PackedRows) -> PackedRows {
-        let table = self.catalog.index(index).and_then(|index| self.number_of(index.table));
-        let Some(node) = table.map(|it| self.get(it)).filter(|it| it.sources.is_empty()) else {
-            return rows.clone();
-        };
-        let (mut packer, mut row) = (Packer::with_capacity(rows.heap_size()), Vec::new());
-        for packed in rows.iter() {
-            row.clear();
-            node.picker.append(packed, &mut row);
-            packer.pack(&row);
-        }
-        packer.finish()
     }
 }
 

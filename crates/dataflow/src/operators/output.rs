@@ -38,7 +38,7 @@ impl Work<'_> {
             sides => (sides?, true),
         };
         self.cost += 1;
-        if self.kept.is_rehearsal() || is_known && self.arena.are_equal(sides) {
+        if is_known && self.arena.are_equal(sides) {
             return Ok(());
         }
         for (nth, shape) in output.shapes.iter().enumerate().filter(|(_, shape)| chosen(shape)) {

@@ -48,8 +48,6 @@ pub(super) struct Facts {
     pub bills: HashMap<Question, u64>,
     /// What the task at hand has paid of that.
     pub paid: u64,
-    /// Whether that task has looked anything up.
-    pub has_looked_up: bool,
     pub unasked: Vec<Question>,
     pub accounts: Accounts,
     pub is_any_new: bool,
@@ -117,8 +115,6 @@ pub(super) struct State {
     pub worth: Option<u64>,
     /// What the upqueries for its questions have cost besides.
     pub paid: u64,
-    /// Whether it was the first to need some row or list.
-    pub has_looked_up: bool,
     /// The memory that its tasks have taken.
     pub bytes: usize,
 }
@@ -166,12 +162,6 @@ impl States {
         let mut all = Vec::with_capacity(expected + 1);
         all.push(State::default());
         States { statuses, all }
-    }
-
-    /// Those that have been touched, with their numbers.
-    pub fn iter(&self) -> impl Iterator<Item = (usize, &State)> {
-        let touched = self.statuses.iter().enumerate().filter(|(_, it)| it.place > 0);
-        touched.map(|(number, it)| (number, &self.all[it.place as usize]))
     }
 
     #[cold]

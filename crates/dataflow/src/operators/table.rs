@@ -11,6 +11,7 @@ use weir_types::{Key, Position, fuel};
 use super::arena::{Region, Stop};
 use super::boundary::Kept;
 use super::nodes::Kind;
+use super::sieve::Passed;
 use super::state::{Action, History, Task};
 use super::work::Work;
 use crate::keys::{Delta, Patch, Shape};
@@ -64,7 +65,7 @@ impl<'a> Work<'a> {
         let some = first..rows.numbers().end.min(first + ROWS_PER_TASK);
         let next = match node.kind {
             Kind::Table => self.gather_rows(number, (rows, some), at),
-            _ => self.admit_rows((number, nth), (rows, some), at)?,
+            _ => self.admit_rows((number, nth), (rows, some), step)?,
         };
         if next < rows.numbers().end {
             self.states[number].tasks.push_front(Task::Rows(nth, step, next));
@@ -76,18 +77,22 @@ impl<'a> Work<'a> {
     fn admit_rows(
         &mut self,
         (number, nth): (usize, usize),
-        (rows, mut some): (ChangedRows, std::ops::Range<usize>),
-        at: Position,
+        (rows, some): (ChangedRows, std::ops::Range<usize>),
+        step: usize,
     ) -> Result<usize, Stop> {
-        let (node, gate) = (self.graph.node(number), self.graph.uses[number].gate(nth));
-        let (first, queued, meter) =
-            (some.start, self.states[number].tasks.len(), fuel::Meter::start());
+        let (node, at) = (self.graph.node(number), self.steps[step].position);
+        let passed = self.passed((number, nth), step);
+        let gate = self.graph.uses[number].gate(nth).filter(|_| matches!(passed, Passed::Untested));
+        let (queued, meter) = (self.states[number].tasks.len(), fuel::Meter::start());
         let (end, mut edges, mut last) = (self.cost + 4 * CHANGES_PER_TASK as u64, None, None);
-        while self.cost < end
-            && let Some(row) = some.next()
-        {
-            if gate.is_some_and(|it| !self.tester.admits_packed(self.kept, &it.tests, (rows, row)))
-            {
+        let (mut next, mut tests) = (some.start, 0);
+        while self.cost < end && next < some.end {
+            let Some(row) = passed.next_from(next) else {
+                next = rows.numbers().end;
+                break;
+            };
+            (next, tests) = (row + 1, tests + 1);
+            if gate.is_some_and(|it| !self.tester.admits_packed(self.kept, it, (rows, row))) {
                 continue;
             }
             if let Kind::Groups(plan) = &node.kind {
@@ -111,8 +116,8 @@ impl<'a> Work<'a> {
             }
         }
         self.prefetch_referrers(number, queued);
-        self.cost += (some.start - first) as u64 / TESTS_PER_COST;
-        Ok(some.start)
+        self.cost += tests / TESTS_PER_COST;
+        Ok(next)
     }
 
     /// Lays `some` changed `rows` over a table. Says at which it has stopped.

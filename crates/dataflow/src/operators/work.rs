@@ -3,6 +3,7 @@
 //! Its work is a list of tasks. One that lacks an answer asks for it, changes nothing, and is tried again later,
 //! while the others go on.
 
+use smallvec::SmallVec;
 use weir_log::Step;
 use weir_types::{Key, Position, fuel};
 
@@ -11,6 +12,7 @@ use super::boundary::{Allowance, Kept};
 use super::gate::Tester;
 use super::graph::Graph;
 use super::nodes::Kind;
+use super::sieve::{Passed, Sieved};
 use super::state::{Action, Facts, History, Phase, State, States, Task};
 use crate::limits::{CHANGES_PER_COST, CHANGES_PER_TASK, COST_FUEL, SPARED_FLOW_SHARE};
 
@@ -24,6 +26,7 @@ pub(super) struct Work<'a> {
     pub arena: &'a mut Arena,
     pub facts: &'a mut Facts,
     pub tester: &'a mut Tester,
+    pub sieved: &'a Sieved,
     pub cost: u64,
     pub bytes: usize,
 }
@@ -51,7 +54,6 @@ impl<'a> Work<'a> {
             (state.cost, state.bytes) =
                 (state.cost + self.cost - before, state.bytes + self.bytes - held);
             state.paid += std::mem::take(&mut self.facts.paid);
-            state.has_looked_up |= std::mem::take(&mut self.facts.has_looked_up);
             let Allowance { cost, bytes } = self.allowance;
             let is_full = self.bytes > bytes && state.bytes > bytes / SPARED_FLOW_SHARE;
             // Trying again is no fault of the operator's.
@@ -133,9 +135,12 @@ impl<'a> Work<'a> {
         for (nth, &source) in sources.iter().enumerate() {
             if self.graph.uses[source].is_table {
                 let table = self.graph.nodes.table(source);
-                let has_rows =
-                    |&it: &usize| self.steps[it].entry.changes.tables().any(|it| it == table);
+                let has_rows = |&step: &usize| match self.passed((number, nth), step) {
+                    Passed::Some(rows) => !rows.is_empty(),
+                    _ => self.steps[step].entry.changes.tables().any(|it| it == table),
+                };
                 let tasks = steps.clone().filter(has_rows).map(|step| Task::Rows(nth, step, 0));
+                let tasks = SmallVec::<[_; 4]>::from_iter(tasks);
                 self.states[number].tasks.extend(tasks);
             } else if !self.states[source].touched.is_empty() {
                 self.states[number].tasks.push_back(Task::Each(Action::Change(nth), source, 0));
@@ -146,6 +151,13 @@ impl<'a> Work<'a> {
             let ticks = steps.filter(|&step| time(step - 1) != time(step));
             self.states[number].tasks.extend(ticks.map(Task::Tick));
         }
+    }
+
+    /// Which of a step's changed rows of its source `nth` a node gets.
+    pub(super) fn passed(&self, (number, nth): (usize, usize), step: usize) -> Passed<'a> {
+        let uses = &self.graph.uses[number];
+        uses.gate(nth)
+            .map_or(Passed::All, |_| self.sieved.passed(uses.first_input + nth as u32, step))
     }
 
     /// Does a task, or sets it aside until some answers have come. Says which.

@@ -4,7 +4,7 @@
 //! version. If many were left behind just because the worker is busy, it would become busier still. So the wait goes by
 //! how long a usual batch takes, and only an operator that is slow beside the others is left.
 //!
-//! Likewise a write waits for its hints, and a read for an operator that is behind, by how long a usual lookup takes. Doing
+//! Likewise a write waits for its far keys, and a read for an operator that is behind, by how long a usual lookup takes. Doing
 //! without either takes more lookups.
 
 use std::time::Duration;

@@ -62,6 +62,15 @@ const KEYS: i32 = 4;
 const STORIES: i32 = 48;
 const ROUNDS: usize = 12;
 
+/// Which keys each worker reads.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Spread {
+    /// All of them.
+    Shared,
+    /// One of its own. Stories then move among as many topics.
+    Apart,
+}
+
 fn create_views(world: &mut World) -> Result<()> {
     for (name, columns) in TABLES {
         execute(world, 0, &format!("CREATE TABLE {name} ({columns})"))?;
@@ -84,7 +93,7 @@ fn create_views(world: &mut World) -> Result<()> {
     Ok(())
 }
 
-fn write(random: &mut StdRng) -> String {
+fn write(random: &mut StdRng, spread: Spread) -> String {
     let story = if random.random() { KEYS } else { STORIES };
     let [story, id, a, b] = [story, 60, KEYS, KEYS].map(|end| random.random_range(0..end));
     let weight = if random.random_ratio(1, 60) { 0 } else { random.random_range(1..20) };
@@ -93,9 +102,10 @@ fn write(random: &mut StdRng) -> String {
             Vec::from_iter(columns.iter().map(|it| format!("{it} = excluded.{it}"))).join(", ");
         format!("INSERT INTO {table} VALUES ({id}, {values}) ON CONFLICT (id) DO UPDATE SET {sets}")
     };
+    let topic = if spread == Spread::Apart { b } else { b / 3 };
     match random.random_range(0..20) {
         0 => put("authors", a, &["region"], b.to_string()),
-        1..5 => put("stories", story, &["author", "topic"], format!("{a}, {}", b / 3)),
+        1..5 => put("stories", story, &["author", "topic"], format!("{a}, {topic}")),
         5..9 => put("taggings", id, &["tag", "story"], format!("{a}, {story}")),
         9 => format!("DELETE FROM {} WHERE id = {id}", TABLES.choose(random).expect("some").0),
         10 => format!("UPDATE votes SET weight = weight % 19 + 1 WHERE story = {story}"),
@@ -106,9 +116,10 @@ fn write(random: &mut StdRng) -> String {
     }
 }
 
-/// Reads one key of one view, and says whether it could.
-async fn compare(client: &Client, random: &mut StdRng) -> Result<bool> {
+/// Reads one key of one view, which may be `given`, and says whether it could.
+async fn compare(client: &Client, given: Option<i32>, random: &mut StdRng) -> Result<bool> {
     let (nth, key) = (random.random_range(0..VIEWS.len()), random.random_range(0..KEYS));
+    let key = given.unwrap_or(key);
     let [kept, twin] = ["kept", "twin"].map(|kind| {
         format!("(SELECT a, b FROM {kind}_{nth} WHERE k = {key} ORDER BY a DESC, b LIMIT 3)")
     });
@@ -129,14 +140,20 @@ fn excuse(error: anyhow::Error) -> Result<()> {
 }
 
 /// Writes or reads through one worker until it is `done`. Says how many reads it has compared.
-async fn visit(network: Network, number: usize, seed: u64, done: Rc<Cell<bool>>) -> Result<usize> {
+async fn visit(
+    network: Network,
+    (number, spread): (usize, Spread),
+    seed: u64,
+    done: Rc<Cell<bool>>,
+) -> Result<usize> {
     let (mut random, mut compared) = (StdRng::seed_from_u64(seed), 0);
+    let own = (spread == Spread::Apart).then_some(number as i32 % KEYS);
     while !done.get() {
         let client = sql::connect(&network, Name::Worker(number % 4)).await;
         while let Some(client) = client.as_ref().ok().filter(|it| !it.is_closed() && !done.get()) {
             if number < 8 {
-                compared += usize::from(compare(client, &mut random).await?);
-            } else if let Err(error) = client.batch_execute(&write(&mut random)).await {
+                compared += usize::from(compare(client, own, &mut random).await?);
+            } else if let Err(error) = client.batch_execute(&write(&mut random, spread)).await {
                 excuse(error.into())?;
             }
             sleep(Duration::from_millis(random.random_range(0..20))).await;
@@ -146,12 +163,12 @@ async fn visit(network: Network, number: usize, seed: u64, done: Rc<Cell<bool>>)
     Ok(compared)
 }
 
-pub fn following(world: &mut World) -> Result<String> {
+pub fn following(world: &mut World, spread: Spread) -> Result<String> {
     create_views(world)?;
     let done = Rc::new(Cell::new(false));
     let visitors = Vec::from_iter((0..16).map(|number| {
         let (network, seed) = (world.network.clone(), world.random.random());
-        world.outside.spawn(visit(network, number, seed, done.clone()))
+        world.outside.spawn(visit(network, (number, spread), seed, done.clone()))
     }));
     for round in 0..ROUNDS {
         let victim = Name::Worker(world.random.random_range(1..4));

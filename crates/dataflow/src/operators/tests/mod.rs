@@ -1,6 +1,7 @@
 //! The operators against recomputation, with keys that are kept and evicted at random, and answers that come late,
 //! out of order or not at all. Indexes may be dropped and tables emptied meanwhile.
 
+mod far;
 mod model;
 mod store;
 
@@ -24,7 +25,7 @@ use super::flow::Flow;
 use super::graph::Graph;
 use crate::cells::Live;
 use crate::cells::head::{Effect, Head, Retention};
-use crate::hints::Hints;
+use crate::far::{FORMAT, FarKeys, Links};
 use crate::keys::{Filter, Part, Patch, Probe, Shape};
 use crate::planted;
 use crate::upquery::Upqueries;
@@ -39,6 +40,9 @@ struct World {
     /// Tells which shapes are followed, by the catalogs of the steps. Those lack the indexes that have been dropped.
     live: Live,
     upqueries: Arc<Upqueries>,
+    far: FarKeys,
+    /// How often a write carries far keys.
+    scouted: f64,
     /// Where the cells are.
     reached: usize,
     shapes: Vec<Arc<Shape>>,
@@ -61,7 +65,12 @@ struct Tally {
 
 impl Kept for World {
     fn may_have(&self, probe: Probe, digest: Digest, _: Position) -> bool {
-        self.cells.iter().any(|(of, range, _)| of.probe == probe && range.key.digest() == digest)
+        let mut held = self.cells.iter().filter(|(_, range, _)| range.key.digest() == digest);
+        held.any(|(of, ..)| of.probe.counted().any(|it| it == probe))
+    }
+
+    fn links(&self, steps: &[Arc<Step>]) -> Links {
+        self.far.links(steps)
     }
 
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key> {
@@ -109,6 +118,8 @@ impl World {
             history,
             live,
             upqueries,
+            far: FarKeys::new(16),
+            scouted: 0.0,
             reached,
             shapes,
             cells,
@@ -124,6 +135,7 @@ impl World {
         let catalog = self.history.last().map_or(&self.catalog, |(step, _)| &step.state.catalog);
         let mut step = step_at(self.history.len(), catalog);
         step.entry.time = database.window_time;
+        step.entry.hints = self.hints_at_random(&changes);
         step.entry.changes = changes.into_iter().collect();
         self.history.push((Arc::new(step), database));
     }
@@ -169,7 +181,7 @@ impl World {
         self.write(writes, time);
     }
 
-    /// Appends an entry that drops an index with cells, or empties a table beneath it as `TRUNCATE` and a load do.
+    /// Appends an entry that drops an index with cells, or replaces the rows of a table beneath it as `TRUNCATE` and a load do.
     fn migrate_at_random(&mut self) {
         let (mut database, mut catalog) =
             (self.latest().clone(), Catalog::clone(&self.history.last().unwrap().0.state.catalog));
@@ -186,7 +198,10 @@ impl World {
                 (catalog.table(table).unwrap(), IndexId(10_000 + self.history.len() as u32));
             let index = Index::new(primary, table.id, catalog.primary_key(table).columns.clone());
             edits.extend([index.into(), Table { primary, ..Table::clone(table) }.into()]);
-            database.tables.remove(&table.id);
+            let loaded = self.history.choose(&mut self.rng).unwrap().1.tables[&table.id].clone();
+            database
+                .tables
+                .insert(table.id, if self.scouted > 0.0 { loaded } else { BTreeMap::new() });
             catalog.apply(&edits);
         }
         self.append(database, Vec::new());
@@ -269,6 +284,7 @@ impl World {
     fn follow(&mut self, allowance: u64) {
         self.live.begin(&self.history.last().unwrap().0);
         self.check_abandoned_cells();
+        self.take_in_hints();
         let graph = Arc::new(Graph::new(&self.catalog, self.shapes.iter().cloned()));
         let steps = self.history[self.reached..].iter().map(|(step, _)| step.clone()).collect();
         let outputs = Vec::from_iter(self.shapes.iter().map(|shape| shape.table));
@@ -387,7 +403,8 @@ impl World {
 fn step_at(position: usize, catalog: &Arc<Catalog>) -> Step {
     let position = Position(position as u64);
     let mut step = Step { position, entry: Default::default(), state: Arc::default() };
-    Arc::make_mut(&mut step.state).catalog = catalog.clone();
+    let state = Arc::make_mut(&mut step.state);
+    (state.catalog, state.format) = (catalog.clone(), FORMAT);
     step
 }
 
@@ -410,7 +427,10 @@ fn shown(prefix: &Prefix, is_groups: bool) -> Vec<Vec<Value>> {
 /// `migrations` is how often a write is followed by one.
 fn play(seed: u64, failures: f64, migrations: f64) -> Tally {
     println!("seed {seed}");
-    let mut world = World::new(seed, failures);
+    play_in(World::new(seed, failures), migrations)
+}
+
+fn play_in(mut world: World, migrations: f64) -> Tally {
     for _ in 0..24 {
         if world.shapes.is_empty() {
             world.add_shapes_at_random();
@@ -558,57 +578,4 @@ fn a_large_write_is_followed_unless_that_costs_more_than_is_allowed() {
         world.follow(allowance);
         assert_eq!((world.tally.lost, world.tally.changed), (lost, 1 - lost));
     }
-}
-
-/// Hints of any age, for keys of every index, beside writes to the same few keys.
-#[test]
-fn a_hint_is_given_only_at_positions_where_it_is_true() {
-    let (mut given, mut withheld) = (0, 0);
-    for seed in 0..12 {
-        let (mut world, mut hints, mut hinted) = (World::new(seed, 0.0), Hints::new(0), Vec::new());
-        for _ in 0..60 {
-            world.write_at_random();
-            let World { rng, catalog, history, .. } = &mut world;
-            let (now, mut bytes) = (history.len() - 1, Vec::new());
-            for index in catalog.indexes().choose_multiple(rng, 20) {
-                let length = rng.random_range(1..=index.key_columns().len());
-                let key = Key::of((0..length).map(|_| Value::Int(rng.random_range(0..5))));
-                let (range, at) = (
-                    Range::head(index.id, key, 1000),
-                    rng.random_range(now.saturating_sub(4)..now),
-                );
-                let rows = history[at].1.read(&range, catalog).rows;
-                bytes = postcard::to_extend(
-                    &(Position(at as u64), index.id, range.key.as_bytes(), rows),
-                    bytes,
-                )
-                .unwrap();
-                hinted.push(range);
-            }
-            let step = Arc::get_mut(&mut history[now].0).unwrap();
-            step.entry.hints = bytes.into();
-            hints.take_in(step, Position(0), false);
-            for range in hinted.iter().rev().take(100) {
-                let at = rng.random_range(now.saturating_sub(6)..=now);
-                match hints.get(range, Position(at as u64)) {
-                    Some(rows) => {
-                        let is_groups =
-                            is_groups(catalog.index(range.index).unwrap().table, catalog);
-                        let [held, truth] = [
-                            Prefix { rows, is_complete: true },
-                            history[at].1.read(range, catalog),
-                        ];
-                        assert_eq!(
-                            shown(&held, is_groups),
-                            shown(&truth, is_groups),
-                            "{range:?} at {at}"
-                        );
-                        given += 1;
-                    }
-                    None => withheld += 1,
-                }
-            }
-        }
-    }
-    assert!(given > 3000 && withheld > 3000, "{given} given, {withheld} withheld");
 }
