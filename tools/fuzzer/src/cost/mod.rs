@@ -2,7 +2,8 @@
 //!
 //! The tables are well indexed and skewed, and come in two sizes. A statement is one way to [choose](statements) rows, put in
 //! one shape. Rows are counted, and never timed: those that the scans of PostgreSQL's plan meet, and those that Weir's stores
-//! read, in the cheaper of two runs. The answers must be the same too.
+//! read. That is in a transaction which has written, where no cached answer hides the plan. A costly query is also counted on
+//! its second run by itself. The answers must be the same too.
 
 mod statements;
 
@@ -29,6 +30,8 @@ const LEAST_ROWS: u64 = 10;
 struct Rows {
     weir: [u64; 2],
     postgres: [u64; 2],
+    /// Whether it is costly even when it is repeated, and nothing has been written.
+    stays_costly: bool,
 }
 
 impl Rows {
@@ -53,6 +56,7 @@ struct Count {
     all: usize,
     costly: usize,
     growing: usize,
+    staying: usize,
     /// The one with the widest gap.
     worst: Option<(Rows, String)>,
 }
@@ -62,6 +66,7 @@ impl Count {
         self.all += 1;
         self.costly += usize::from(rows.is_costly());
         self.growing += usize::from(rows.grows_faster());
+        self.staying += usize::from(rows.stays_costly);
         if self.worst.as_ref().is_none_or(|(worst, _)| rows.times(1) > worst.times(1)) {
             self.worst = Some((rows, sql.to_owned()));
         }
@@ -97,14 +102,14 @@ impl fmt::Display for Costs {
         for (title, kinds) in [("rows chosen by", &self.choices), ("shape", &self.shapes)] {
             writeln!(
                 f,
-                "{title:<32}    all  costly  growing  the worst: rows in Weir; in PostgreSQL"
+                "{title:<32}    all  costly  growing  if repeated  the worst: rows in Weir; in PostgreSQL"
             )?;
             let share = |it: &Count| std::cmp::Reverse(1000 * (it.costly + it.growing) / it.all);
             for (name, count) in kinds.iter().sorted_by_key(|(_, count)| share(count)) {
-                let Count { all, costly, growing, worst } = count;
-                write!(f, "{name:<32} {all:>6} {costly:>7} {growing:>8}")?;
+                let Count { all, costly, growing, staying, worst } = count;
+                write!(f, "{name:<32} {all:>6} {costly:>7} {growing:>8} {staying:>12}")?;
                 match worst.as_ref().filter(|(rows, _)| rows.is_costly()) {
-                    Some((Rows { weir, postgres }, sql)) => {
+                    Some((Rows { weir, postgres, .. }, sql)) => {
                         writeln!(f, "  {weir:?}; {postgres:?}\n    {sql}")?
                     }
                     None => writeln!(f)?,
@@ -112,10 +117,10 @@ impl fmt::Display for Costs {
             }
             writeln!(f)?;
         }
-        let Count { all, costly, growing, .. } = self.total;
+        let Count { all, costly, growing, staying, .. } = self.total;
         write!(
             f,
-            "of {all} statements, {costly} read over {MOST_TIMES} times PostgreSQL's rows, and {growing} of those grow faster"
+            "of {all} statements, {costly} read over {MOST_TIMES} times PostgreSQL's rows; {growing} of those grow faster, and {staying} stay costly if repeated"
         )
     }
 }
@@ -139,26 +144,34 @@ pub fn play(pair: &mut Pair, seed: u64) -> Result<Round> {
     for seed in seed * STATEMENTS_PER_ROUND..(seed + 1) * STATEMENTS_PER_ROUND {
         let statements = SIZES.map(|size| statement(&Dice::new(seed), size));
         let mut rows = Rows::default();
-        for (nth, Statement { sql, .. }) in statements.iter().enumerate() {
-            rows.postgres[nth] = undone(pair, sql, |pair| pair.rows_in_plan(sql, is_scan))?;
-            let mut run = || undone(pair, sql, |pair| rows_in_weir(pair, sql, &mut round.failures));
-            rows.weir[nth] = run()?.min(run()?);
+        let failures = &mut round.failures;
+        for (nth, (Statement { sql, .. }, size)) in statements.iter().zip(SIZES).enumerate() {
+            rows.postgres[nth] = undone(pair, size, |pair| pair.rows_in_plan(sql, is_scan))?;
+            rows.weir[nth] = undone(pair, size, |pair| rows_in_weir(pair, sql, failures))?;
         }
         let [_, larger] = statements;
+        let mut repeated = rows;
+        if rows.is_costly()
+            && !larger.sql.starts_with("UPDATE")
+            && !larger.sql.starts_with("DELETE")
+        {
+            rows_in_weir(pair, &larger.sql, failures)?;
+            repeated.weir[1] = rows_in_weir(pair, &larger.sql, failures)?;
+        }
+        rows.stays_costly = repeated.is_costly();
         round.measured.push((larger, rows));
     }
     round.failures.dedup();
     Ok(round)
 }
 
-/// Does `work`, in a transaction that is rolled back unless `sql` is a query.
-fn undone(pair: &mut Pair, sql: &str, work: impl FnOnce(&mut Pair) -> Result<u64>) -> Result<u64> {
-    if !sql.starts_with("UPDATE") && !sql.starts_with("DELETE") {
-        return work(pair);
-    }
-    pair.run(&Step::new("BEGIN"))?;
+/// Does `work` in a transaction that has written to the tables of this `size`, and rolls that back.
+fn undone(pair: &mut Pair, size: u64, work: impl FnOnce(&mut Pair) -> Result<u64>) -> Result<u64> {
+    let begin = format!("BEGIN; DELETE FROM posts{size}.users WHERE id = 0");
+    pair.both().into_iter().try_for_each(|(_, client)| client.batch_execute(&begin))?;
     let rows = work(pair)?;
-    pair.run(&Step::new("ROLLBACK")).map(|_| rows)
+    pair.both().into_iter().try_for_each(|(_, client)| client.batch_execute("ROLLBACK"))?;
+    Ok(rows)
 }
 
 fn rows_in_weir(pair: &mut Pair, sql: &str, failures: &mut Vec<String>) -> Result<u64> {
