@@ -81,6 +81,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [large-queries](large-queries.md): scans stay packed, partial groups stop when they do not reduce, and a deep page reads each row once.
 - [racing-plans](racing-plans.md): plans that only the data can choose between run by turns; and what two more schemas showed.
 - [sampling-for-joins](sampling-for-joins.md): a query that joins whole tables samples them, and a fuzzer looks for quadratic plans.
+- [counting-rows-beside-postgresql](counting-rows-beside-postgresql.md): a fuzzer counts the rows that statements read, and the first figures.
 - [a-table-to-prefetch](a-table-to-prefetch.md): the caches have a table of our own, in which a batch of lookups waits for memory twice.
 - [work-aside](work-aside.md): costly rows, large plans and long statements move to threads that serve no client.
 - [ordered-cursors](ordered-cursors.md): one planner and one evaluator for views and one-off queries, with no statistics. **Partly superseded:** a statement's last `LIMIT` now breaks its ties too, unless it reads a materialized view.

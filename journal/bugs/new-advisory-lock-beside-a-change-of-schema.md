@@ -15,3 +15,4 @@ To skip only the queries that name nothing would have left out a key such as `'t
 **Cost.** One more binding at the commit, and only if the schema has changed.
 
 **Test.** `the_next_holder_goes_on_though_the_schema_has_changed_while_it_waited` in `crates/weir/tests/sessions/locks/advisory.rs`.
+The audit then passed with seed 2201 and 20 faults, in one run without scenes on a busy machine. A seed does not repeat the timing.
