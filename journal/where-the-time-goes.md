@@ -1,0 +1,46 @@
+# Where the time goes at full size
+
+## Before segments, owners and links
+
+**The questions,** which one machine cannot answer, since it has neither the disk for 3 billion rows nor dear packets:
+
+1. In each phase of the main job, how far is Weir from what the machines could do, and are they then computing, sending, on disk or waiting?
+2. Which machines are last, and why?
+3. What grows in a lasting overload?
+
+The last full run was of release 0.2, and recorded none of this.
+
+It had 40 workers of 5 cores, 4 threads and `--memory 11GiB`, three voters of 2 cores, and four machines of 8 cores for the load, with 9,600 connections at most four deep.
+They were virtual machines whose traffic passes through a tunnel that uses their own cores. Their hosts took 5% of their time on average, and up to 43% of one's.
+This is one run of `71981ead`, built with no link-time optimization or profile, and it took 158 core-hours. `scripts/cluster/phases` made the table from samples every 5 s. None of the 45 million answers in the three trials that we merged was wrong or stale.
+
+| Phase | Took | The limit | Half; 90%; all workers done | Computing; kernel; network; disk; host; idle, % | Why the last were last |
+|---|--:|--:|--:|---|---|
+| Loading 3.0 billion rows | 303 s | 45 s | 201; 202; 302 s | 50; 9; 6; 1; 4; 30 | **More work.** One replica took in 2.15 times the usual bytes, and was 91% busy |
+| Backfills for 315 views | 629 s | 110 s | 553; 553; 554 s | 39; 5; 7; 0; 5; 43 | **Waiting for others.** A convoy goes at the pace of its slowest. For minutes all scanned 1,700 rows a second, while three with 5 GB more than the rest stored what they had gathered |
+| First reads of all views | 99 s, and 9 views still failed | 2 s | 84; 92; 98 s | 21; 4; 5; 0; 5; 65 | **Waiting** for heavy keys. One worker scanned 2.9 times the usual rows |
+| A backfill of the votes, beside 120,000 reads a second | 380 s | 8 s | 217; 219; 224 s, for its scan | 39; 8; 19; 0; 6; 28 | A worker was destroyed during it. It began on a standing queue, which took two minutes to clear |
+| Rebuilding a destroyed worker | at most 275 s | 65 s | | 31; 5; 12; 0; 5; 46 | It is given up only after 60 s |
+
+| Reads a second, offered | Answered | The limit | Read p50; p99, ms | A worker's µs for a read | Computing; kernel; network; disk; host; idle, % |
+|--:|--:|--:|--:|--:|---|
+| 120,000 | all but 16 | 4,000,000 | 25; 569 | 660 | 31; 9; 21; 0; 7; 32 |
+| 200,000 | all but 56 | | 27; 309 | 520 | 42; 11; 19; 0; 5; 23 |
+| 280,000 | 212,000 | | 3,000 to 9,000; over 10,000 | 600 | 55; 10; 16; 0; 6; 13 |
+
+"Network" is all that the machine did outside Weir's process, which is nearly all the tunnel. The bare round trip beside the load was 3.6 ms at the median machine, with a p99 of 78. At the worst it was 124 and 2,540.
+
+**How the limits were counted.** They are arguments, for 200 cores.
+
+- An index entry takes about 1 µs to encode, sort and write, and has three replicas. The rows are 3.0 billion entries, the views' indexes 7.2 billion, and the votes' new one 0.5.
+- The first reads scanned 3.7 billion rows, at 0.1 µs each from memory.
+- A rebuild is the 60 s of waiting, and 13 GB shared by 39 machines.
+- A read is 50 µs: 13 if it is cold and 5 if not, a fortieth of a write's 600, clients' packets of eight reads, and a fifth of a packet between workers. A packet costs these machines 30 µs at each end.
+
+**What a read waits for.** At 200,000 a second, 54% of reads missed and 79% were forwarded. A read made ten lookups in 2.4 requests, and 1.6 sends between workers.
+So nearly every read waits for two or three other machines, and the slowest few set everyone's p99. At 280,000 the slowest worker answered 3,100 reads a second, and the fastest 6,800.
+
+A saturated worker's profile was 38% the store and upqueries, and 25% keepers, against 6% at 120,000. That is mostly flows that carry a recalled key to its asker's position, so the overload feeds itself.
+Sessions, following, messages, answers and fills took 4 to 6% each. No worker passed 6 GB in these short overloads, so the third question has no answer yet.
+
+**So the machines are busy, and each must do less:** lookups in memory, fewer requests, and fewer packets. Loading and backfills have a tail instead, of one long key.
