@@ -28,6 +28,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [many-workers-on-one-machine](many-workers-on-one-machine.md): runs of 48 to 1,000 workers, and twelve costs that grew with the cluster or fed themselves.
 - [the-cost-of-a-cold-miss](the-cost-of-a-cold-miss.md): what a miss asks of other workers, why little of it can be spared, and when a home is hedged.
 - [the-first-design-at-scale](the-first-design-at-scale.md): runs on 200 and 1,000 workers before partial state, real and simulated. **Superseded.**
+- [where-the-time-goes](where-the-time-goes.md): each phase of the run at full size, beside its limit, and what the machines did meanwhile.
 - [on-separate-machines](on-separate-machines.md): every run of the hard site on 6 to 50 machines, and what each broke.
 - [referrals](referrals.md): when all workers turn to the leader, it passes most of them on to each other.
 - [formats-and-upgrades](formats-and-upgrades.md): backups are read by name, old folders go through the old binary, and each value is written in the oldest format that holds it.
@@ -80,6 +81,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [batches-of-packed-fields](batches-of-packed-fields.md): cursors pass a page's rows together and still packed, and joins share their rounds of misses.
 - [large-queries](large-queries.md): scans stay packed, partial groups stop when they do not reduce, and a deep page reads each row once.
 - [racing-plans](racing-plans.md): plans that only the data can choose between run by turns; and what two more schemas showed.
+- [reaching-the-index](reaching-the-index.md): optional filters, ranges under a limit, lists of pairs, `EXISTS`, and tests before lookups.
 - [sampling-for-joins](sampling-for-joins.md): a query that joins whole tables samples them, and a fuzzer looks for quadratic plans.
 - [counting-rows-beside-postgresql](counting-rows-beside-postgresql.md): a fuzzer counts the rows that statements read, and the first figures.
 - [a-table-to-prefetch](a-table-to-prefetch.md): the caches have a table of our own, in which a batch of lookups waits for memory twice.

@@ -64,6 +64,8 @@ pub const TYPICAL_PROBE_BYTES: usize = 2 << 10;
 /// The most plans in a race, and the fuel of one turn.
 pub const MAX_RACED_PLANS: usize = 4;
 pub const RACE_TURN_FUEL: u64 = 16 << 10;
+/// A favourite that reads a range from every shard has so many turns for that before the others start.
+pub const RANGE_TURNS: u64 = 16;
 /// What a plan may spend on each row that it gives, before that counts as waste.
 pub const RACED_ROW_FUEL: u64 = 1 << 10;
 /// The favourite may waste so many times what each of the others does.
@@ -122,6 +124,8 @@ pub const MAX_ESTIMATES: usize = 20_000;
 
 /// Comparing ways to join can take exponential time, so it stops after this many operators.
 pub const MAX_OPERATORS_TRIED: usize = 5_000;
+/// After those, so many subqueries that would scan a table for each row are still planned whole as well.
+pub const MAX_RESCUES: usize = 32;
 /// An operator with `n` times so many tests counts as `n * n` more.
 pub const TESTS_PER_TRY: usize = 16;
 /// The most joins that are reordered together, and the most sources that are tried as the first.

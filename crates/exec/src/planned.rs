@@ -22,7 +22,7 @@ use crate::limits::{
     TYPICAL_ANSWER_BYTES, UNCHARGED_BYTES, WASTE_FACTOR,
 };
 use crate::planner::query::{QueryPlans, materializations_read, tables_of};
-use crate::planner::{Compiled, Constant, Planner, bound, check_argument, foresee};
+use crate::planner::{Compiled, Constant, Planner, Switches, bound, check_argument, foresee};
 use crate::sample::Samples;
 use crate::scope::{Scope, Shared};
 use crate::step::Step;
@@ -35,6 +35,7 @@ pub struct Program {
     pub(crate) compiled: Arc<Compiled>,
     /// Present if it names no view. `compiled` is then the general one of these.
     pub(crate) plans: Option<Arc<QueryPlans>>,
+    switches: Switches,
     /// Where that is in memory. Of hundreds of programs, each has left the processor's cache before it is run again.
     footprint: Arc<[usize]>,
     catalog: Arc<Catalog>,
@@ -103,6 +104,7 @@ impl Program {
         Some(Program {
             lacks_columns,
             is_guessed,
+            switches: Switches::of(&query.plan, &compiled),
             footprint: compiled.step.footprint().into(),
             params: compiled.params,
             reads_clock: compiled.constants.iter().any(|constant| constant.is_of_view),
@@ -125,7 +127,9 @@ impl Program {
     }
 
     /// Its plan for these parameters. A query of tables that would scan has none, and is planned with their values.
+    /// So is any whose keys they decide.
     pub(crate) fn compiled_for(&self, params: &[Value]) -> Option<&Arc<Compiled>> {
+        self.switches.are_off(params).then_some(())?;
         self.plans.as_ref().map_or(Some(&self.compiled), |plans| plans.keyed_for(params))
     }
 
@@ -273,9 +277,10 @@ impl Program {
         room @ (budget, _): (&Budget, usize),
         context: &Context<'_>,
     ) -> Result<Option<PackedRows>> {
+        let Some(plans) = &self.plans else { return Ok(None) };
+        let Query { plan, order, .. } = &plans.query;
         let scope =
             Scope::new(Shared::new(snapshot.clone(), self.catalog.clone(), budget.clone(), false));
-        let Query { plan, order, .. } = &self.plans.as_ref().expect("it is of tables").query;
         let Planned { compiled, .. } =
             &scope.plan_after(have_failed, (plan, order), context).await?;
         match self.run_step((compiled, &compiled.step, u64::MAX), snapshot, room, context).await {

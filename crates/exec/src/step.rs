@@ -11,7 +11,7 @@ use weir_expr::{Aggregate, Expr, SortKey};
 use weir_plan::{JoinKind, Numbering, Over, RowOrder, Sorting, TableFunction, WindowCall};
 use weir_types::{CACHE_LINE, IndexId, TableId};
 
-use crate::limits::{MAX_PREFETCHED_PLAN_LINES, MAX_RACED_PLANS, RACE_TURN_FUEL};
+use crate::limits::{MAX_PREFETCHED_PLAN_LINES, MAX_RACED_PLANS, RACE_TURN_FUEL, RANGE_TURNS};
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) enum Step {
@@ -326,7 +326,11 @@ impl Step {
             return plans.remove(0);
         }
         plans.truncate(MAX_RACED_PLANS);
-        let head_start = RACE_TURN_FUEL * plans[0].all().filter_map(Step::access).count() as u64;
+        let turns = |step: &Step| match step {
+            Step::Pushdown(it) if it.access.key.is_empty() && it.edges.is_some() => RANGE_TURNS,
+            _ => u64::from(step.access().is_some()),
+        };
+        let head_start = RACE_TURN_FUEL * plans[0].all().map(turns).sum::<u64>();
         Step::Race(Box::new(Race { plans, head_start, record: Record::default() }))
     }
 

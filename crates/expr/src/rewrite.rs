@@ -180,6 +180,44 @@ impl Expr {
         }
     }
 
+    /// Leaves out the operands that constants have made idle, as in `false OR id = 7` or `coalesce(7, id)`.
+    pub fn prune(&mut self) {
+        self.visit_mut(&mut Self::prune_node);
+    }
+
+    fn prune_node(&mut self) {
+        match self {
+            Self::And(all) => all.retain(|it| *it != Self::TRUE),
+            Self::Or(all) => all.retain(|it| *it != Self::FALSE),
+            Self::Coalesce(all) => {
+                all.retain(|it| *it != Self::NULL);
+                let last = all.iter().position(|it| it.as_literal().is_some());
+                all.truncate(last.map_or(all.len(), |at| at + 1));
+            }
+            Self::Case { branches, otherwise } => {
+                branches.retain(|(when, _)| *when != Self::FALSE && *when != Self::NULL);
+                if let Some(at) = branches.iter().position(|(when, _)| *when == Self::TRUE) {
+                    **otherwise = branches.split_off(at).swap_remove(0).1;
+                }
+            }
+            _ => {}
+        }
+        *self = match self {
+            Self::And(all) | Self::Or(all) | Self::Coalesce(all) if all.len() == 1 => all.remove(0),
+            Self::Case { branches, otherwise } if branches.is_empty() => {
+                std::mem::replace(otherwise, Self::NULL)
+            }
+            Self::And(all) if all.is_empty() || all.contains(&Self::FALSE) => {
+                Self::literal(all.is_empty())
+            }
+            Self::Or(all) if all.is_empty() || all.contains(&Self::TRUE) => {
+                Self::literal(!all.is_empty())
+            }
+            Self::Coalesce(all) if all.is_empty() => Self::NULL,
+            _ => return,
+        };
+    }
+
     /// The parts that must all be true.
     pub fn conjuncts(&self) -> Vec<&Expr> {
         match self {

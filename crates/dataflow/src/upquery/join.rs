@@ -1,17 +1,18 @@
 //! The upquery of a many-to-one join: a batch of the root's rows, and then their partners by primary key.
 //!
 //! Partners that do not depend on each other are looked up together, and each row of one only once for a batch.
+//! Between rounds, it drops the rows that are already known to fail the route's pins or tests.
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::future::try_join_all;
-use weir_expr::{Context, evaluate_into};
+use weir_expr::{Context, Expr, evaluate_into};
 use weir_plan::{Derivation, Joining, Route, StoredJoin, Way};
 use weir_types::{HashMap, Key, Lease, Result, Row, Value, blocking, fuel};
 
 use super::allowance::Allowance;
-use super::limits::BATCH_ROWS;
+use super::limits::{BATCH_ROWS, EARLY_TEST_FUEL};
 use super::replay::{Pieces, Probe, Replay, Rows};
 
 pub(super) fn open(route: Arc<Route>, probes: Arc<[Probe]>, replay: &Replay) -> Box<dyn Rows> {
@@ -76,6 +77,38 @@ impl Batch {
             partners: std::mem::take(&mut self.partners),
             ..*self
         })
+    }
+
+    /// Drops the rows that `route` would, of which that can be told from the parts that they have so far.
+    fn sift(&mut self, route: &Route, probes: &[Probe]) {
+        let (join, joining) = parts_of(route);
+        let awaited = joining.rounds[self.rounds..].iter().flatten().map(|(nth, _)| nth);
+        let is_there =
+            |nth: &usize| *nth < join.parts.len() && !awaited.clone().any(|it| it == nth);
+        let mut tests = join.early_tests(&route.selection);
+        tests.retain(|(_, parts)| parts.iter().all(is_there));
+        let pinned =
+            route.pins.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_column()?)));
+        let pinned = Vec::from_iter(pinned.filter(|(_, column)| is_there(&join.part_of(*column))));
+        let mut kept = 0;
+        for at in 0..self.probes.len() {
+            let (row, wanted) = (self.row(at), &probes[self.probes[at].0].values);
+            // A test that is too costly to make here is left to the selection.
+            let fails = |test: &Expr| {
+                fuel::attempt(EARLY_TEST_FUEL, || test.holds(row, &Context::default()))
+                    .is_some_and(|holds| holds == Ok(false))
+            };
+            if pinned.iter().all(|&(pin, column)| row[column].sql_cmp(&wanted[pin]).is_eq())
+                && !tests.iter().any(|(test, _)| fails(test))
+            {
+                self.probes.swap(kept, at);
+                (0..self.width)
+                    .for_each(|it| self.values.swap(kept * self.width + it, at * self.width + it));
+                kept += 1;
+            }
+        }
+        self.probes.truncate(kept);
+        self.values.truncate(kept * self.width);
     }
 
     async fn look_up(
@@ -148,6 +181,10 @@ impl Join {
         let mut batch = self.begun.pop().unwrap_or_else(|| self.batch(replay));
         let (join, joining) = parts_of(&self.route);
         for round in &joining.rounds[batch.rounds..] {
+            // The first part's own route has made its tests.
+            if batch.rounds > 0 {
+                batch.sift(&self.route, &self.probes);
+            }
             self.begun.extend(batch.split_for(round.iter().map(|(nth, _)| &join.parts[*nth].key)));
             batch.rounds += 1;
             let mut lookups = Vec::new();

@@ -81,3 +81,6 @@ pub const RACED_ROWS_PER_ROUND: usize = 2 * MAX_RACED_ROWS;
 pub const EXTREME_ROWS: usize = 16;
 /// Routes are kept for so many versions of the catalog.
 pub const MAX_CATALOGS: usize = 4;
+
+/// The most that a test of a join's row may cost, if it is made between two rounds of partners.
+pub(super) const EARLY_TEST_FUEL: u64 = 1 << 10;

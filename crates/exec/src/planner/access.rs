@@ -1,6 +1,6 @@
 //! Chooses the index by which to read a table, and what to leave to the store.
 //!
-//! Guesses cannot tell `org_id = $1` from `assignee_id = $2`. So indexes that are keyed by different columns are all used, in a
+//! Guesses cannot tell `org_id = $1` from `assignee_id = $2`. So indexes that are keyed or bounded by different columns are all used, in a
 //! [race](crate::step::Race).
 
 use std::cmp::Reverse;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use weir_expr::{Expr, SortKey};
-use weir_plan::{Derivation, Index, RowOrder, Table};
+use weir_plan::{Derivation, Index, RowOrder, StoredJoin, Table};
 use weir_types::{Error, Result, SqlState, TableId, Type, Value, fuel};
 
 use super::estimate::{
@@ -52,6 +52,8 @@ struct Fit {
     /// How many of its columns are pinned, and what is known of the next.
     key: usize,
     bounds: Option<Bounds>,
+    /// That column, if its bounds have an edge.
+    ranged: Option<usize>,
     ties: [Vec<(Expr, bool)>; 2],
     /// How many keys of the wanted order it gives, if it is read in this direction.
     ordered: usize,
@@ -97,6 +99,11 @@ impl Planner<'_> {
         let Fit { cost, ordered, is_single, .. } = fit;
         let mut rivals = self.rival_fits(&request, &fit);
         rivals.retain(|_| !risky.iter().any(Expr::is_volatile));
+        // A range between two edges is mostly narrow, so it has the first turn against a walk of everything.
+        let is_between =
+            |fit: &Fit| fit.bounds.iter().any(|it| it.least.is_some() && it.most.is_some());
+        let first =
+            rivals.iter().position(is_between).filter(|_| fit.key == 0 && fit.ranged.is_none());
         let (step, columns) = self.step_for((&request, &risky), fit, used.clone());
         let planned = Planned { step, rows, cost, startup: 1.0, ordered, is_single };
         if rivals.is_empty() {
@@ -115,33 +122,38 @@ impl Planner<'_> {
             sorted(Planned { ordered, ..Planned::leaf(step, rows) }, by).step
         };
         let rivals = rivals.into_iter().map(rival).collect();
-        let raced =
-            planned.wrap(|step| Step::race([vec![only_used((*step, columns))], rivals].concat()));
-        Ok((raced, Vec::from_iter(used)))
+        let race = |step: Box<Step>| {
+            let mut plans = [vec![only_used((*step, columns))], rivals].concat();
+            plans.swap(0, first.map_or(0, |at| at + 1));
+            Step::race(plans)
+        };
+        Ok((planned.wrap(race), Vec::from_iter(used)))
     }
 
-    /// The other indexes whose keys may have far fewer rows than that of the `best`.
+    /// The other indexes whose keys or ranges may have far fewer rows than that of the `best`.
     fn rival_fits(&self, request: &Request, best: &Fit) -> Vec<Fit> {
         let is_open = self.advisor.is_none() && request.table.derivation.is_none();
-        if !is_open || best.seems_single || best.key == 0 || best.key == request.pins.len() {
+        if !is_open || best.seems_single || request.tests.len() <= best.key {
             return Vec::new();
         }
-        let key_of = |fit: &Fit| {
+        // A walk of a whole index only hopes to end soon, so anything that narrows the rows may beat it.
+        let most_rows = if best.key == 0 { TABLE_ROWS } else { CATEGORY_ROWS };
+        // A range of all shards is not tried for each row of a join, or in a view, whose answer would depend on it.
+        let may_scatter = self.is_run_once() && (self.is_query || !self.reads_views);
+        let narrowing = |fit: &Fit| {
             let is_selective = |column: &usize| {
-                request
-                    .pins
-                    .iter()
-                    .any(|(pin, rows)| pin.column == *column && *rows < CATEGORY_ROWS)
+                request.pins.iter().any(|(pin, rows)| pin.column == *column && *rows < most_rows)
             };
-            BTreeSet::from_iter(fit.index.columns[..fit.key].iter().copied().filter(is_selective))
+            let key = fit.index.columns[..fit.key].iter().copied().filter(is_selective);
+            BTreeSet::from_iter(key.chain(fit.ranged.filter(|_| fit.key > 0 || may_scatter)))
         };
         let indexes = self.catalog.indexes_of(request.table.id).iter();
         let fits = indexes.filter(|it| self.is_complete(it)).map(|it| self.fit(request, it));
-        let (mut keys, mut rivals) = (vec![key_of(best)], Vec::new());
+        let (mut known, mut rivals) = (vec![narrowing(best)], Vec::new());
         for fit in fits.sorted_by_key(|fit| Reverse((fit.key, fit.ordered, fit.covers))) {
-            let key = key_of(&fit);
-            if !keys.iter().any(|known| key.is_subset(known)) {
-                keys.push(key);
+            let columns = narrowing(&fit);
+            if !known.iter().any(|known| columns.is_subset(known)) {
+                known.push(columns);
                 rivals.push(fit);
             }
         }
@@ -166,6 +178,7 @@ impl Planner<'_> {
         };
         tests.retain(|test| !as_pin(test).is_some_and(is_in_key));
         tests.extend_from_slice(risky);
+        let mut tests = super::long_lists::halved(tests);
         let key = key.into_iter().map(|pin| (pin.value, pin.null_safe)).collect();
         let is_virtual = self.catalog.is_virtual(id);
         let access = Access { table: id, index: fit.index.id, is_virtual, key };
@@ -313,6 +326,7 @@ impl Planner<'_> {
                 index,
                 key,
                 bounds,
+                ranged: None,
                 ties,
                 ordered,
                 reverse: false,
@@ -344,6 +358,7 @@ impl Planner<'_> {
             index,
             key,
             bounds,
+            ranged: has_edge.then(|| rest[0].column),
             ties,
             ordered,
             reverse: reverse && ordered > 0,
@@ -401,12 +416,14 @@ impl Request<'_> {
 
     /// How much shorter a list of this table is than one of its source, given the `pins` beyond the first.
     fn materialized_share(&self, pins: &[(Pin, f64)]) -> f64 {
-        let has_flag = pins.iter().any(|(_, rows)| *rows == FLAG_ROWS);
+        let is_narrowed = |join: &StoredJoin| {
+            let is_computed = |pin: &Pin| pin.column >= join.start_of(join.parts.len());
+            join.parts[0].filter.is_some()
+                || pins.iter().any(|(pin, rows)| *rows == FLAG_ROWS || is_computed(pin))
+        };
         match self.table.derivation.as_deref() {
             Some(Derivation::Groups(_)) => FILTER_SHARE,
-            Some(Derivation::Join(join)) if has_flag || join.parts[0].filter.is_some() => {
-                MATERIALIZED_SHARE
-            }
+            Some(Derivation::Join(join)) if is_narrowed(join) => MATERIALIZED_SHARE,
             _ => 1.0,
         }
     }

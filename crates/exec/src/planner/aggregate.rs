@@ -12,13 +12,13 @@ use super::{Planner, can_send, union};
 use crate::step::{Access, Grouping, Limit, Step};
 
 impl Planner<'_> {
+    /// If it `is_existence`, any one row of a group may stand for all.
     pub(super) fn aggregate(
         &mut self,
-        input: &Plan,
-        group: &[usize],
-        aggregates: &[Aggregate],
+        (input, group, aggregates): (&Plan, &[usize], &[Aggregate]),
         tests: Vec<Expr>,
         want: &Want,
+        is_existence: bool,
     ) -> Result<Planned> {
         let read = group.iter().copied().chain(aggregates.iter().flat_map(Aggregate::columns));
         let read = Vec::from_iter(BTreeSet::from_iter(read));
@@ -28,7 +28,8 @@ impl Planner<'_> {
             let place = |column: usize| read.partition_point(|&known| known < column);
             let group = Vec::from_iter(group.iter().copied().map(place));
             let aggregates = Vec::from_iter(aggregates.iter().map(|it| it.map_columns(place)));
-            return self.aggregate(&input.clone().select(read), &group, &aggregates, tests, want);
+            let pruned = (&input.clone().select(read), &group[..], &aggregates[..]);
+            return self.aggregate(pruned, tests, want, is_existence);
         }
         // With no group columns there is a row even for no input, so no test may move below.
         let (below, above) = match group {
@@ -42,6 +43,7 @@ impl Planner<'_> {
         let is_reduced = aggregates.iter().all(|a| a.is_linear() && a.exprs().all(can_send));
 
         let extremes = match group {
+            _ if is_single && is_existence => self.extremes(input, group, &[], &below)?,
             _ if self.tries_left == 0 => None,
             _ if is_single => self.extremes(input, group, aggregates, &below)?,
             &[column] if !is_lazy => self.extremes_of_listed(input, column, aggregates, &below)?,

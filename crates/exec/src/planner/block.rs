@@ -8,13 +8,17 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use itertools::Itertools;
-use weir_expr::{Expr, SortKey};
+use weir_expr::{Comparison, Expr, SortKey};
 use weir_plan::{Catalog, JoinKind, Plan};
 use weir_types::{Error, HashSet, Result, SqlState};
 
 use super::check_constants;
-use super::facts::{as_equality, as_pin, equality, nodes, shared_equalities, where_true};
+use super::facts::{
+    as_equality, as_pin, bounds, equality, is_known, nodes, reads_only_sign, shared_equalities,
+    where_true,
+};
 use crate::limits::{MAX_BLOCK_JOINS, MAX_BLOCK_TESTS, MAX_INLINED_NODES};
+use crate::step::Bounds;
 
 /// A set of sources, with a bit for each.
 pub(super) type Sources = u128;
@@ -324,6 +328,28 @@ impl<'p> Block<'p> {
         [column].into_iter().chain(others.copied().filter(move |&other| other != column))
     }
 
+    /// Tests of `column` that follow from the bounds of other sources' columns which equal it, where it lacks its own.
+    pub fn bounds_through_class(&self, column: usize) -> Vec<Expr> {
+        let tests = self.tests.iter().filter(|test| test.owner.is_none() && test.is_leakproof);
+        let of = |column: usize| {
+            let own = tests.clone().filter(|test| test.after == 1 << self.source_of(column));
+            bounds(own.map(|test| &test.expr), column)
+        };
+        let Some(theirs) = self.equals(column).skip(1).filter_map(of).reduce(Bounds::or) else {
+            return Vec::new();
+        };
+        let own = of(column).unwrap_or_default();
+        let edges = [
+            (theirs.least.filter(|_| own.least.is_none()), [Comparison::Gt, Comparison::Ge]),
+            (theirs.most.filter(|_| own.most.is_none()), [Comparison::Lt, Comparison::Le]),
+        ];
+        let test = |(edge, by): (Option<(Expr, bool)>, [Comparison; 2])| {
+            let (value, is_included) = edge.filter(|(value, _)| is_known(value))?;
+            Some(Expr::Column(column).compare(by[usize::from(is_included)], value))
+        };
+        edges.into_iter().filter_map(test).collect()
+    }
+
     /// Whether `expr` is the same for all rows.
     pub fn is_fixed(&self, expr: &Expr) -> bool {
         let has_value = |column| self.class_of(column).is_some_and(|class| class.value.is_some());
@@ -401,6 +427,13 @@ impl<'p> Block<'p> {
     pub fn keep_outputs(&mut self, read: &[usize]) {
         let unread = self.outputs.iter_mut().enumerate().filter(|(at, _)| !read.contains(at));
         unread.for_each(|(_, output)| *output = Expr::NULL);
+    }
+
+    /// Whether all that matters of the count in `column` is whether it is above zero, as for an `EXISTS`.
+    pub fn reads_only_sign(&self, column: usize) -> bool {
+        let exprs = self.outputs.iter().chain(self.order.iter().map(|(expr, _)| expr));
+        let mut exprs = exprs.chain(self.tests.iter().map(|test| &test.expr));
+        self.class_of(column).is_none() && exprs.all(|expr| reads_only_sign(expr, column))
     }
 
     /// The columns that anything in it reads.

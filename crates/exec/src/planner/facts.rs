@@ -7,6 +7,7 @@ use itertools::{Either, Itertools};
 use weir_expr::{Comparison, Expr, SortKey};
 pub(super) use weir_plan::is_unique;
 use weir_plan::{Catalog, Column, Derivation, JoinKind, Plan, TableFunction, TableFunctionKind};
+use weir_types::Value;
 
 use crate::limits::MAX_VARIANTS;
 use crate::step::Bounds;
@@ -60,6 +61,20 @@ pub(super) fn where_true(test: Expr) -> Expr {
             value.clone().compare(*comparison, Expr::clone(b))
         }
         _ => test,
+    }
+}
+
+/// Whether `expr` is the same for all the values of `column` that are above zero.
+pub(super) fn reads_only_sign(expr: &Expr, column: usize) -> bool {
+    let is_zero = |it: &Expr| it.as_literal().and_then(Value::as_int) == Some(0);
+    let is_count = |it: &Expr| match it {
+        Expr::Coalesce(all) => all[0] == Expr::Column(column) && all[1..].iter().all(is_zero),
+        _ => *it == Expr::Column(column),
+    };
+    match expr {
+        Expr::Compare(_, a, b) if is_count(a) && is_zero(b) => true,
+        Expr::Column(read) => *read != column,
+        _ => expr.children().all(|child| reads_only_sign(child, column)),
     }
 }
 
@@ -136,6 +151,21 @@ pub(super) fn lists(test: &Expr) -> Vec<(usize, Plan)> {
         }
         _ => Vec::new(),
     }
+}
+
+/// If `test` limits several columns to one of a few combinations, those columns, and a plan that lists those once.
+pub(super) fn list_of_rows(test: &Expr) -> Option<(Vec<usize>, Plan)> {
+    let Expr::Or(branches) = test else { return None };
+    let columns = Vec::from_iter(lists(test).into_iter().map(|(column, _)| column).unique());
+    let row = |branch: &Expr| {
+        let pins = Vec::from_iter(branch.conjuncts().into_iter().filter_map(as_pin));
+        let value =
+            |&column: &usize| Some(pins.iter().find(|it| it.column == column)?.value.clone());
+        columns.iter().map(value).collect()
+    };
+    let width = Some(columns.len()).filter(|&width| width > 1)?;
+    let rows = branches.iter().map(row).collect::<Option<_>>()?;
+    Some((columns, Plan::Constant { rows, width }.aggregate((0..width).collect(), Vec::new())))
 }
 
 /// A plan that [`lists`] the values which `column` can have in the rows of `plan` that pass `tests`, and perhaps others.

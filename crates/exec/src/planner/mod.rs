@@ -19,10 +19,12 @@ mod facts;
 mod held;
 mod indexed;
 mod join;
+mod long_lists;
 mod materialize;
 mod narrow;
 mod needs;
 mod order;
+mod own_groups;
 mod pages;
 mod pattern;
 mod prefix;
@@ -33,6 +35,7 @@ mod sampled;
 mod seek;
 mod sequence;
 mod simplify;
+mod switches;
 mod top;
 mod variants;
 mod views;
@@ -50,9 +53,10 @@ pub(crate) use self::advice::{advised, read_of};
 use self::block::Block;
 use self::estimate::{FILTER_SHARE, KEY_ROWS, LIST_ROWS, MOST, Planned, Want};
 pub use self::pattern::pattern_of;
+pub(crate) use self::switches::Switches;
 use crate::limits::{
-    MAX_AGGREGATES_TRIED, MAX_ARGUMENT_FUEL, MAX_ESTIMATES, MAX_OPERATORS_TRIED, MAX_SENT_BYTES,
-    MAX_TEST_CONSTANTS, PLANNED_NODE_FUEL, PLANNED_OPERATOR_FUEL, TESTS_PER_TRY,
+    MAX_AGGREGATES_TRIED, MAX_ARGUMENT_FUEL, MAX_ESTIMATES, MAX_OPERATORS_TRIED, MAX_RESCUES,
+    MAX_SENT_BYTES, MAX_TEST_CONSTANTS, PLANNED_NODE_FUEL, PLANNED_OPERATOR_FUEL, TESTS_PER_TRY,
 };
 use crate::sample::Samples;
 use crate::scope::Scope;
@@ -93,6 +97,8 @@ pub(crate) struct Planner<'a> {
     /// While a [rival](rivals) is planned, the columns that are taken to have few values, each with its table.
     distrusted: Vec<(TableId, usize)>,
     tries_left: usize,
+    /// How many more subqueries may be planned a second time after those, to spare a scan for each row.
+    rescues_left: usize,
     aggregates_left: usize,
     /// Present if its tables have been sampled.
     pub samples: Option<&'a Samples>,
@@ -168,6 +174,7 @@ impl<'a> Planner<'a> {
             working_tables: Vec::new(),
             distrusted: Vec::new(),
             tries_left: MAX_OPERATORS_TRIED,
+            rescues_left: MAX_RESCUES,
             aggregates_left: MAX_AGGREGATES_TRIED,
             samples: None,
             estimates_left: MAX_ESTIMATES,
@@ -205,16 +212,16 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Likewise, but gives none whose cost is thought to grow with the size of a table.
+    /// Likewise, but gives none whose cost is thought to grow with the size of a table, or to depend on a [switch](switches).
     pub fn compile_if_keyed(&mut self, plan: Plan, order: &[SortKey]) -> Option<Compiled> {
-        let (compiled, is_keyed) = panics::contain(|| self.statement(plan, order)).ok()?;
-        is_keyed.then_some(compiled)
+        let (compiled, is_keyed) = panics::contain(|| self.statement(plan.clone(), order)).ok()?;
+        (is_keyed && !Switches::of(&plan, &compiled).may_give_keys()).then_some(compiled)
     }
 
     /// Also says whether its cost is thought not to grow with the size of a table.
     fn statement(&mut self, mut plan: Plan, order: &[SortKey]) -> Result<(Compiled, bool)> {
         (self.params, self.tries_left) = (0, MAX_OPERATORS_TRIED);
-        self.aggregates_left = MAX_AGGREGATES_TRIED;
+        (self.rescues_left, self.aggregates_left) = (MAX_RESCUES, MAX_AGGREGATES_TRIED);
         self.param_rows.clear();
         self.hoisted.clear();
         for operator in plan.operators() {
@@ -271,7 +278,7 @@ impl<'a> Planner<'a> {
                 Ok(Planned { is_single: rows.len() <= 1, ..values }.filter(tests))
             }
             Plan::Aggregate { input, group, aggregates } => {
-                self.aggregate(input, group, aggregates, tests, want)
+                self.aggregate((input, group, aggregates), tests, want, false)
             }
             // A fence keeps the order of its rows, so that nothing need sort them after their effects.
             Plan::TopK { input, top } if *top == Top::fence() && self.has_effect(input) => {
@@ -509,7 +516,7 @@ impl Planned {
 
     fn filter(mut self, tests: Vec<Expr>) -> Planned {
         self.rows *= if tests.is_empty() { 1.0 } else { FILTER_SHARE };
-        self.wrap(|input| input.filter(tests))
+        self.wrap(|input| input.filter(long_lists::halved(tests)))
     }
 }
 

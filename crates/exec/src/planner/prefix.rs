@@ -14,12 +14,8 @@ pub(super) fn bounds_of_prefix(test: &Expr, table: &Table) -> Vec<Expr> {
         return Vec::new();
     };
     let is_text = matches!(table.columns[*number].ty, Type::Text | Type::Varchar(_));
-    let prefix = match (function.name(), pattern.as_str().filter(|_| is_text)) {
-        ("~~", Some(pattern)) => of_like(pattern),
-        ("~" | "ascii ~", Some(pattern)) => of_regular_expression(pattern),
-        ("starts_with" | "^@", Some(prefix)) => prefix.to_owned(),
-        _ => String::new(),
-    };
+    let reader = reader_of(function.name()).zip(pattern.as_str().filter(|_| is_text));
+    let prefix = reader.map(|(read, pattern)| read(pattern)).unwrap_or_default();
     let prefix = String::from_iter(prefix.chars().take(MAX_PREFIX_CHARS));
     if prefix.is_empty() {
         return Vec::new();
@@ -27,6 +23,16 @@ pub(super) fn bounds_of_prefix(test: &Expr, table: &Table) -> Vec<Expr> {
     let bound = |comparison, edge: &str| column.clone().compare(comparison, Expr::literal(edge));
     let below = after(&prefix).map(|edge| bound(Comparison::Lt, &edge));
     [bound(Comparison::Ge, &prefix)].into_iter().chain(below).collect()
+}
+
+/// What finds the prefix in a pattern of that function.
+pub(super) fn reader_of(function: &str) -> Option<fn(&str) -> String> {
+    match function {
+        "~~" => Some(of_like),
+        "~" | "ascii ~" => Some(of_regular_expression),
+        "starts_with" | "^@" => Some(str::to_owned),
+        _ => None,
+    }
 }
 
 /// More would hardly narrow the range.

@@ -16,9 +16,7 @@ use crate::step::{Access, Limit, Step};
 impl Planner<'_> {
     /// The best plan for `block`, in a race with its rivals if it has any.
     pub(super) fn with_rivals(&mut self, block: Block, want: &Want) -> Result<Planned> {
-        let is_open =
-            self.advisor.is_none() && self.samples.is_none() && self.distrusted.is_empty();
-        if !(is_open && self.is_run_once() && ways_in(&block) > 1 && is_repeatable(&block)) {
+        if !(ways_in(&block) > 1 && self.may_race(&block)) {
             return self.best_variant(block, want);
         }
         let best = self.best_variant(block.clone(), want)?;
@@ -29,6 +27,13 @@ impl Planner<'_> {
         self.distrusted.clear();
         let rivals = rivals?;
         Ok(best.wrap(|step| Step::race([*step].into_iter().chain(rivals).collect())))
+    }
+
+    /// Whether several plans for `block` may be run by turns.
+    pub(super) fn may_race(&self, block: &Block) -> bool {
+        let is_open =
+            self.advisor.is_none() && self.samples.is_none() && self.distrusted.is_empty();
+        is_open && self.is_run_once() && is_repeatable(block)
     }
 
     fn rivals(&mut self, block: &Block, want: &Want, best: &Planned) -> Result<Vec<Step>> {

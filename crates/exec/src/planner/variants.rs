@@ -10,10 +10,11 @@ use weir_types::Result;
 
 use super::block::{Block, Test, members};
 use super::estimate::{PAGE_ROWS, Planned, Want};
-use super::facts::{equality, lists, where_true};
+use super::facts::{equality, list_of_rows, lists, where_true};
 use super::seek::whole_reads;
 use super::{Planner, union};
 use crate::limits::{MAX_BLOCK_JOINS, MAX_BRANCHES, MAX_VARIANTS};
+use crate::step::{Access, Step};
 
 impl Planner<'_> {
     pub(super) fn best_variant(&mut self, mut block: Block, want: &Want) -> Result<Planned> {
@@ -25,7 +26,7 @@ impl Planner<'_> {
         }
         let mut sampled = self.samples.map(|_| block.clone());
         for _ in 0..MAX_VARIANTS {
-            let mut chosen = None;
+            let (mut chosen, mut crossed) = (None, None);
             if best.is_single && best.is_keyed()
                 || self.tries_left == 0
                 || block.sources.len() > MAX_BLOCK_JOINS
@@ -55,9 +56,15 @@ impl Planner<'_> {
                 planned.rows = best.rows;
                 if planned.effort(want) < 0.9 * best.effort(want) {
                     (best, chosen) = (planned, Some(variant));
+                } else if nth < lists && lengthens_key(&planned, &best) {
+                    crossed = Some(planned);
                 }
             }
-            let Some(chosen) = chosen else { break };
+            let Some(chosen) = chosen else {
+                // Guesses cannot tell whether each pair of two lists costs less than all the rows of one.
+                let Some(crossed) = crossed.filter(|_| self.may_race(&block)) else { break };
+                return Ok(best.wrap(|step| Step::race(vec![crossed.step, *step])));
+            };
             block = chosen;
         }
         let is_repeatable = !block.sources.iter().any(|source| self.is_volatile(&source.plan));
@@ -86,6 +93,20 @@ impl Planner<'_> {
     }
 }
 
+/// Whether `variant` reads a table's index by more of its columns than the `best` plan does, and keeps its order.
+fn lengthens_key(variant: &Planned, best: &Planned) -> bool {
+    let usual = best.step.accesses();
+    let is_longer = |access: &&Access| {
+        let is_shorter = |it: &&Access| {
+            it.index == access.index && (1..access.key.len()).contains(&it.key.len())
+        };
+        !access.is_virtual && usual.iter().any(is_shorter)
+    };
+    variant.is_keyed()
+        && variant.ordered >= best.ordered
+        && variant.step.accesses().iter().any(is_longer)
+}
+
 /// Tests that might each be served by another index.
 struct Split {
     /// The place of the block's test that they stand for, if they do.
@@ -107,10 +128,16 @@ fn with_test<'p>(block: &Block<'p>, replaced: Option<usize>, test: Expr) -> Opti
 fn from_lists<'p>(block: &Block<'p>) -> Result<Vec<Block<'p>>> {
     let mut variants = Vec::new();
     let tests = block.tests.iter().filter(|test| test.owner.is_none());
-    for (column, list) in tests.flat_map(|test| lists(&test.expr)).take(MAX_VARIANTS) {
+    let of_test = |test: &Test| {
+        let single = lists(&test.expr).into_iter().map(|(column, list)| (vec![column], list));
+        single.chain(list_of_rows(&test.expr))
+    };
+    for (columns, list) in tests.flat_map(of_test).take(MAX_VARIANTS) {
+        let column = columns[0];
         let is_listed = block.sources.iter().any(|source| *source.plan == list);
-        let is_inner = block.sources[block.source_of(column)].kind == JoinKind::Inner;
-        if is_inner && !is_listed && !block.is_fixed(&Expr::Column(column)) {
+        let is_inner = |&it: &usize| block.sources[block.source_of(it)].kind == JoinKind::Inner;
+        let is_fixed = |&it: &usize| block.is_fixed(&Expr::Column(it));
+        if columns.iter().all(is_inner) && !is_listed && !columns.iter().all(is_fixed) {
             let mut variant = block.clone();
             // The join does all that a plain `IN` would, since NULL then matches nothing.
             let is_same = |test: &mut Test| {
@@ -125,12 +152,11 @@ fn from_lists<'p>(block: &Block<'p>) -> Result<Vec<Block<'p>>> {
                 test.after |=
                     if test.after >> block.source_of(column) & 1 == 1 { added } else { 0 };
             }
-            let item = variant.add_source(Cow::Owned(list), JoinKind::Inner).start;
-            variant.add_test(
-                equality(Expr::Column(column), Expr::Column(item), null_safe),
-                0,
-                None,
-            )?;
+            for (item, column) in variant.add_source(Cow::Owned(list), JoinKind::Inner).zip(columns)
+            {
+                let test = equality(Expr::Column(column), Expr::Column(item), null_safe);
+                variant.add_test(test, 0, None)?;
+            }
             variant.settle();
             variants.push(variant);
         }

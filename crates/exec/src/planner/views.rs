@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use weir_expr::{Aggregate, Expr, SortKey};
-use weir_plan::{Numbering, Plan, Top};
+use weir_plan::{Groups, Numbering, Plan, Top};
 use weir_types::{Error, Result, SqlState, Value};
 
 use super::estimate::{CATEGORY_ROWS, PART_OF_KEY_ROWS};
@@ -19,7 +19,9 @@ use crate::limits::{MAX_PLAN_DEPTH, MAX_PLAN_OPERATORS};
 impl Planner<'_> {
     /// Gets `plan` ready. If no order is wanted of it, it `is_in_sequence`.
     pub(super) fn prepare(&mut self, plan: &mut Plan, is_in_sequence: bool) -> Result<()> {
+        prune_tests(plan);
         self.join_totals(plan);
+        self.join_own_groups(plan);
         // A query's order is cut short as a view's is, so that it finds the same rankings.
         let is_sorted =
             |plan: &Plan| matches!(plan, Plan::TopK { top, .. } if !top.order.is_empty());
@@ -30,7 +32,8 @@ impl Planner<'_> {
             // A parameter cannot fail, whatever it stands for.
             self.hoist(plan, false);
             plan.raise_barriers(&self.catalog, &|_| true);
-            self.expand(plan, None, Place { is_in_sequence, ..Place::default() }, 0, &mut 0)?;
+            let all = (0..plan.width()).collect();
+            self.expand(plan, Some(all), Place { is_in_sequence, ..Place::default() }, 0, &mut 0)?;
             self.forget_unread_times(plan);
         }
         Ok(())
@@ -172,10 +175,29 @@ impl Planner<'_> {
         *expr = Expr::Param(*number);
     }
 
+    /// Whether `plan` has an aggregate that takes all the rows of its group, as `string_agg` does.
+    fn gathers_rows(&self, plan: &Plan) -> bool {
+        let (mut unvisited, mut seen) = (vec![plan], BTreeSet::new());
+        while let Some(plan) = unvisited.pop() {
+            for operator in plan.operators() {
+                match operator {
+                    Plan::Aggregate { aggregates, .. } if aggregates.iter().any(gathers) => {
+                        return true;
+                    }
+                    Plan::View { id, .. } if seen.insert(*id) => {
+                        unvisited.extend(self.catalog.view(*id).map(|view| &view.query.plan));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        false
+    }
+
     /// Replaces each view by its definition, and the aggregates in those by materializations.
     ///
-    /// Within a view, only some columns of `plan` are `read`. A statement is taken to read all of a view's, since
-    /// what was built for the view must serve it.
+    /// Only some columns of `plan` are `read`. A statement is taken to read all of a view's, since what was built for
+    /// the view must serve it, unless some are aggregates that nothing can be built for.
     fn expand(
         &mut self,
         plan: &mut Plan,
@@ -195,9 +217,11 @@ impl Planner<'_> {
             super::foresee(&view.query.plan)?;
             let mut definition = view.query.plan.clone();
             self.join_totals(&mut definition);
+            self.join_own_groups(&mut definition);
             self.settle_ties(&mut definition, false);
             self.hoist(&mut definition, true);
             definition.settle_barriers(&view, &self.catalog);
+            let read = read.filter(|_| place.in_view || self.gathers_rows(&definition));
             let read = read.unwrap_or_else(|| (0..definition.width()).collect());
             self.expand(
                 &mut definition,
@@ -210,6 +234,10 @@ impl Planner<'_> {
                 if definition.width() == width { definition } else { definition.select(0..width) };
             return Ok(());
         }
+        // The statement's own operators are pruned already, but for what has effects.
+        let computes = matches!(plan, Plan::Project { .. } | Plan::Aggregate { .. });
+        let read =
+            if computes && !place.in_view { Some((0..plan.width()).collect()) } else { read };
         let mut reads = read.iter().flat_map(|read| narrow(plan, read)).collect_vec().into_iter();
         let reads_view = matches!(plan, Plan::Aggregate { .. })
             && plan.operators().any(|below| matches!(below, Plan::View { .. }));
@@ -257,6 +285,18 @@ impl Planner<'_> {
         }
         Ok(())
     }
+}
+
+fn gathers(aggregate: &Aggregate) -> bool {
+    !(aggregate.is_linear() || aggregate.distinct || Groups::is_extreme(aggregate))
+}
+
+/// Leaves out of the filters of `plan` what constants have made idle.
+fn prune_tests(plan: &mut Plan) {
+    if let Plan::Filter { predicate: test, .. } | Plan::Join { residual: Some(test), .. } = plan {
+        test.prune();
+    }
+    plan.children_mut().into_iter().for_each(prune_tests);
 }
 
 /// Where an operator is in a statement.

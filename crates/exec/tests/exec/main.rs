@@ -19,6 +19,7 @@ mod random_keys;
 mod random_plans;
 mod random_reads;
 mod random_views;
+mod reach;
 mod recheck;
 mod reference;
 mod shapes;

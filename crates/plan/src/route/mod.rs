@@ -7,6 +7,7 @@
 
 mod access;
 mod computed;
+mod early;
 mod origin;
 mod pairs;
 
@@ -364,12 +365,12 @@ impl Router<'_> {
         known: &[usize],
     ) -> Arc<Route> {
         let way = match first {
-            0 => Way::Join(Box::new(self.joining(join, &pins, known))),
+            0 => Way::Join(Box::new(self.joining(join, (&pins, &selection), known))),
             nth => {
                 let part = &join.parts[nth];
                 let primary = &self.0.primary_key(&self.table(part.table)).columns;
                 let project = primary.iter().copied().map(Expr::Column).chain(part.columns.clone());
-                let kept = kept(part.filter.clone(), project.collect());
+                let kept = kept(join.filter_of_first(nth, &selection), project.collect());
                 let partner = self.carry(part.table, &pins, |pin| join.carried_to(nth, pin), kept);
                 let others =
                     Vec::from_iter((0..pins.len()).filter(|it| !partner.places.contains(it)));
@@ -402,24 +403,29 @@ impl Router<'_> {
         weighed.rev().max_by_key(|(weight, _)| *weight).map_or(0, |(_, nth)| nth)
     }
 
-    fn joining(self, join: &StoredJoin, pins: &[Expr], known: &[usize]) -> Joining {
-        let kept =
-            |nth: usize| kept(join.parts[nth].filter.clone(), join.parts[nth].columns.clone());
-        let root = self.carry(join.parts[0].table, pins, |pin| join.carried_to(0, pin), kept(0));
-        // How many rounds come before each part's columns are there.
-        let (mut depths, mut rounds) = (vec![0], Vec::<Vec<_>>::new());
-        for (nth, part) in join.parts.iter().enumerate().skip(1) {
-            if known.contains(&nth) {
-                depths.push(0);
-                continue;
-            }
-            let round = part.key.iter().map(|&it| depths[join.part_of(it)]).max().unwrap_or(0);
-            depths.push(round + 1);
-            rounds.resize_with(rounds.len().max(round + 1), Vec::new);
+    fn joining(
+        self,
+        join: &StoredJoin,
+        (pins, selection): (&[Expr], &Selection),
+        known: &[usize],
+    ) -> Joining {
+        let first = kept(join.filter_of_first(0, selection), join.parts[0].columns.clone());
+        let root = self.carry(join.parts[0].table, pins, |pin| join.carried_to(0, pin), first);
+        // A partner that must be computed waits for those on disk that may drop its row.
+        let is_computed = |nth: usize| self.0.is_virtual(join.parts[nth].table);
+        let soonest = join.depths(known, |_| 0);
+        let sieves = (1..join.parts.len()).filter(|&it| !is_computed(it));
+        let sieves = sieves.filter(|&it| join.is_selective(it, selection));
+        let sifted = sieves.map(|nth| soonest[nth]).max().unwrap_or(0);
+        let depths = join.depths(known, |nth| if is_computed(nth) { sifted } else { 0 });
+        let mut rounds = vec![Vec::new(); depths.iter().copied().max().unwrap_or(0)];
+        for (nth, part) in join.parts.iter().enumerate().filter(|(nth, _)| depths[*nth] > 0) {
             let primary = self.0.primary_key(&self.table(part.table)).columns.iter();
             let pins = primary.copied().map(Expr::Column).collect();
-            rounds[round].push((nth, self.route(part.table, pins, Arc::new(kept(nth)))));
+            let kept = Arc::new(kept(part.filter.clone(), part.columns.clone()));
+            rounds[depths[nth] - 1].push((nth, self.route(part.table, pins, kept)));
         }
+        rounds.retain(|round| !round.is_empty());
         Joining { root, rounds, known: known.to_vec() }
     }
 }
@@ -445,6 +451,17 @@ impl StoredJoin {
     pub fn part_of(&self, column: usize) -> usize {
         let ends = (1..=self.parts.len()).map(|nth| self.start_of(nth));
         ends.take_while(|&end| end <= column).count()
+    }
+
+    /// How many rounds come before each part's columns are there, if each partner `waits` for at least so many.
+    fn depths(&self, known: &[usize], waits: impl Fn(usize) -> usize) -> Vec<usize> {
+        let mut depths = vec![0];
+        for (nth, part) in self.parts.iter().enumerate().skip(1) {
+            let before = part.key.iter().map(|&it| depths[self.part_of(it)]);
+            let depth = 1 + before.fold(waits(nth), usize::max);
+            depths.push(if known.contains(&nth) { 0 } else { depth });
+        }
+        depths
     }
 
     /// A part whose row alone decides `pin`, and the expression over that row. A partner that is missing gives NULL.

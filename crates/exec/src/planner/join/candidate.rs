@@ -1,7 +1,7 @@
 //! Chooses the method by which one more source is joined: lookups, a merge of lists, or hashing.
 
 use itertools::Itertools;
-use weir_expr::{Expr, SortKey};
+use weir_expr::{Aggregate, Expr, SortKey};
 use weir_plan::{JoinKey, JoinKind, Plan, is_system_table};
 use weir_types::{Result, fuel};
 
@@ -105,7 +105,8 @@ impl Planner<'_> {
         }
         if !arguments.is_empty() {
             if is_settled && is_subquery {
-                return Ok(candidate);
+                let Some(left) = self.rescues_left.checked_sub(1) else { return Ok(candidate) };
+                self.rescues_left = left;
             }
             let leakproof = [&due.own[..], &due.known].concat();
             let tests = Tests { leakproof, risky: due.own_risky, ..Tests::default() };
@@ -218,6 +219,12 @@ impl Planner<'_> {
                     // Beneath a join it was left whole, but on its own it may be flattened.
                     plan @ Plan::Project { .. } if task.block.sources.len() > 1 => {
                         self.plan(plan, tests.leakproof, want)
+                    }
+                    Plan::Aggregate { input, group, aggregates }
+                        if aggregates[..] == [Aggregate::count_rows()]
+                            && task.block.reads_only_sign(start + group.len()) =>
+                    {
+                        self.aggregate((input, group, aggregates), tests.leakproof, want, true)
                     }
                     plan => self.source(plan, tests.leakproof, want),
                 };

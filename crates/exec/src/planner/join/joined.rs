@@ -80,6 +80,7 @@ impl Joined {
                 (Some(value), _) => (value.clone(), &mut due.own),
                 (None, Some(&earlier)) => (Expr::Column(earlier), &mut due.linking),
                 (None, None) if let Some(first) = ours.next() => {
+                    due.own.extend(block.bounds_through_class(first));
                     (Expr::Column(first), &mut due.own)
                 }
                 (None, None) => continue,

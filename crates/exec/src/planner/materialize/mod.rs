@@ -34,16 +34,16 @@ use crate::limits::{MAX_COPIED_OPERATORS, MAX_MATERIALIZED_NODES};
 
 /// Rows that are each computed from one row of a table.
 #[derive(Clone)]
-struct Mapped {
-    table: TableId,
+pub(super) struct Mapped {
+    pub table: TableId,
     /// What that row must pass, in turn.
-    tests: Vec<Expr>,
-    columns: Vec<Expr>,
+    pub tests: Vec<Expr>,
+    pub columns: Vec<Expr>,
 }
 
 impl Mapped {
     /// `plan`, if it is only filters and projections of a table.
-    fn of(plan: &Plan) -> Option<Mapped> {
+    pub fn of(plan: &Plan) -> Option<Mapped> {
         match plan {
             &Plan::Table { id, width } if !is_system_table(id) => {
                 Some(Mapped { table: id, tests: Vec::new(), columns: columns(0..width) })

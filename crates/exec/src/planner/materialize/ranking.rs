@@ -42,6 +42,8 @@ struct Ranking {
     layout: Vec<Option<usize>>,
     /// The block's tests that its root must pass, over the root's own columns.
     tests: Vec<Expr>,
+    /// Whether it is thorough, and some of those can fail. One without them is better than none.
+    has_risky_tests: bool,
     join: StoredJoin,
 }
 
@@ -90,7 +92,7 @@ impl Planner<'_> {
                 let found = self.find_join(source, |join| ranking.is_served_by(join, true));
                 let found = found.or_else(|| match self.advisor {
                     Some(_) => self.add_materialized(Derivation::Join(ranking.join.clone())),
-                    None if is_thorough => None,
+                    None if is_thorough && !ranking.has_risky_tests => None,
                     None => self.find_join(source, |join| ranking.is_served_by(join, false)),
                 });
                 let Some(id) = found else { continue };
@@ -225,24 +227,17 @@ impl Planner<'_> {
         }
         let exprs = exprs.into_iter().unique().collect_vec();
 
-        // Only the partners that give something are kept, with those that they are found through.
-        let mut read = exprs.iter().flat_map(Expr::columns).collect_vec();
-        for at in (0..partners.len()).rev() {
-            let source = &block.sources[partners[at].nth];
-            match !source.kind.keeps_right() || read.iter().any(|c| source.columns.contains(c)) {
-                true => read.extend(partners[at].key.iter().flat_map(Expr::columns)),
-                false => _ = partners.remove(at),
-            }
-        }
+        let mut read = keep_useful(&mut partners, &exprs, block);
         // There is nothing to gain if the root has it all.
         let mut tests = storable_tests(block, root);
-        let is_own = |expr: &Expr| expr.as_column().is_some();
-        if partners.is_empty() && exprs.iter().all(is_own) && (tests.is_empty() || !is_thorough) {
+        let has_risky_tests = is_thorough && risky_tests(block, root).next().is_some();
+        let filters = is_thorough && !tests.is_empty() || has_risky_tests;
+        if partners.is_empty() && exprs.iter().all(|expr| expr.as_column().is_some()) && !filters {
             return None;
         }
-
-        if exprs.iter().any(Expr::can_fail) {
-            tests.extend(guards(block, root));
+        match exprs.iter().any(Expr::can_fail) {
+            true => tests.extend(guards(block, root)),
+            false => tests.extend(risky_tests(block, root).filter(|_| is_thorough)),
         }
 
         let looked_up = block.classes.iter().flat_map(|class| class.columns.iter().copied());
@@ -278,6 +273,7 @@ impl Planner<'_> {
             verdict,
             layout,
             tests,
+            has_risky_tests,
             join,
         })
     }
@@ -307,6 +303,19 @@ impl Partner {
         let filter = in_turn(mapped.tests.clone());
         Some(Part { table: mapped.table, key, null_safe: *null_safe, filter, columns })
     }
+}
+
+/// Keeps only the partners that give something to `exprs`, and those that they are found through. Gives the columns read.
+fn keep_useful(partners: &mut Vec<Partner>, exprs: &[Expr], block: &Block) -> Vec<usize> {
+    let mut read = exprs.iter().flat_map(Expr::columns).collect_vec();
+    for at in (0..partners.len()).rev() {
+        let source = &block.sources[partners[at].nth];
+        match !source.kind.keeps_right() || read.iter().any(|c| source.columns.contains(c)) {
+            true => read.extend(partners[at].key.iter().flat_map(Expr::columns)),
+            false => _ = partners.remove(at),
+        }
+    }
+    read
 }
 
 /// The columns of `partners` that lead to the rows of `root`: those that have a value, or get one from
@@ -345,18 +354,24 @@ fn storable_tests(block: &Block, root: usize) -> Vec<Expr> {
     storable.map(|test| test.expr.map_columns(|c| c - start)).collect()
 }
 
+/// Likewise for those that can fail. They are made again on the rows that it gives.
+fn risky_tests(block: &Block, root: usize) -> impl Iterator<Item = Expr> {
+    let start = block.sources[root].columns.start;
+    let risky = block.tests.iter().filter(|test| test.owner.is_none() && !test.is_leakproof);
+    let own = risky.flat_map(|test| test.expr.conjuncts());
+    let own = own.filter(move |it| block.sources_of(it) == 1 << root && is_storable(it));
+    own.map(move |test| test.map_columns(|c| c - start))
+}
+
 /// The other tests of source `root` alone, which may be all that keeps an expression of its rows from failing.
 fn guards(block: &Block, root: usize) -> Vec<Expr> {
     let own = &block.sources[root].columns;
-    let risky = block.tests.iter().filter(|test| test.owner.is_none() && !test.is_leakproof);
-    let risky =
-        risky.flat_map(|test| test.expr.conjuncts()).filter(|it| block.sources_of(it) == 1 << root);
     let pinned = block.classes.iter().filter_map(|class| {
         let column = class.columns.iter().find(|column| own.contains(column))?;
         Some(equality(Expr::Column(*column), class.value.clone()?, class.null_safe))
     });
-    let guards = pinned.chain(risky.cloned()).filter(is_storable);
-    guards.map(|test| test.map_columns(|c| c - own.start)).collect()
+    let pinned = pinned.filter(is_storable).map(|test| test.map_columns(|c| c - own.start));
+    pinned.chain(risky_tests(block, root)).collect()
 }
 
 /// An expression over a block's columns as one over those of the parts of `join`, if they have them all.

@@ -143,7 +143,7 @@ impl Program {
 
     /// Whether it is such a one, and with these parameters may read as many rows as a table has.
     pub fn scans(&self, params: &[Value]) -> bool {
-        self.compiled_for(params).is_none()
+        self.plans.is_some() && self.compiled_for(params).is_none()
     }
 
     /// Whether it is such a one, and only ever looks keys up in the indexes of its tables.

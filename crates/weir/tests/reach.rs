@@ -1,0 +1,142 @@
+//! A read costs about the rows that it needs, on a real store. Each test counts the rows that the store reads.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use postgres::Client;
+use weir_harness::{Cluster, Options, text_rows};
+
+const ROWS: u64 = 60_000;
+
+struct Depot {
+    cluster: Cluster,
+    client: Client,
+}
+
+impl Depot {
+    fn start() -> Result<Depot> {
+        let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+        let cluster = Cluster::start(Options { voters: 1, workers: 1, ..options })?;
+        let mut client = cluster.workers[0].connect()?;
+        client.batch_execute(&format!(
+            "SET weir.consistency = 'strict';
+             CREATE TABLE parcels (id int PRIMARY KEY, depot int NOT NULL, code text NOT NULL, sent int NOT NULL, notes jsonb);
+             CREATE INDEX ON parcels (depot, code);
+             CREATE INDEX ON parcels (code);
+             CREATE INDEX ON parcels (sent);
+             INSERT INTO parcels SELECT i, i % 3, 'c' || i, {ROWS} - i, jsonb_build_object('lost', i % 30000 = 1)
+               FROM generate_series(1, {ROWS}) i"
+        ))?;
+        Ok(Depot { cluster, client })
+    }
+
+    fn count(&self, metric: &str) -> Result<u64> {
+        Ok(self.cluster.metrics()?.get(metric)? as u64)
+    }
+
+    /// Checks that `sql` gives `rows`, and says by how much it raised `metric`.
+    fn cost(&mut self, metric: &str, sql: &str, rows: &[&str]) -> Result<u64> {
+        let before = self.count(metric)?;
+        let line = |row: Vec<Option<String>>| Vec::from_iter(row.into_iter().flatten()).join("|");
+        let given = Vec::from_iter(text_rows(&mut self.client, sql)?.into_iter().map(line));
+        ensure!(given == rows, "{sql} gave {given:?}");
+        Ok(self.count(metric)? - before)
+    }
+
+    /// Reads after each `write`, until Weir has learned to do that cheaply.
+    fn learns(&mut self, write: &str, read: &str, rows: &[&str]) -> Result<()> {
+        let mut costs = Vec::new();
+        while costs.len() < 2 || costs[costs.len() - 1] > ROWS / 20 {
+            ensure!(costs.len() < 200, "{read} read {costs:?}");
+            self.client.batch_execute(write)?;
+            costs.push(self.cost(ROWS_READ, read, rows)?);
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Ok(())
+    }
+}
+
+const ROWS_READ: &str = "weir_store_rows_scanned_total";
+
+#[test]
+fn a_narrow_range_beats_a_walk_in_the_order_of_the_limit() -> Result<()> {
+    let mut depot = Depot::start()?;
+    depot.client.batch_execute(
+        "PREPARE search (text) AS SELECT id FROM parcels WHERE code LIKE $1 ORDER BY id LIMIT 5",
+    )?;
+    for (sql, rows, most) in [
+        (
+            "SELECT id FROM parcels WHERE sent < 2 ORDER BY id LIMIT 5",
+            &["59999", "60000"][..],
+            ROWS / 3,
+        ),
+        (
+            "SELECT id FROM parcels WHERE depot = 0 AND sent < 4 ORDER BY code LIMIT 5",
+            &["59997", "60000"],
+            ROWS / 6,
+        ),
+        ("SELECT id FROM parcels WHERE sent BETWEEN 3 AND 4 LIMIT 5", &["59996", "59997"], 100),
+        (
+            "SELECT id FROM parcels WHERE sent BETWEEN 0 AND 99999 ORDER BY id LIMIT 2",
+            &["1", "2"],
+            ROWS / 3,
+        ),
+        ("EXECUTE search('c59999%')", &["59999"], 100),
+    ] {
+        let read = depot.cost(ROWS_READ, sql, rows)?;
+        ensure!(read < most, "{sql} read {read} rows");
+    }
+    Ok(())
+}
+
+#[test]
+fn rows_that_fail_a_test_get_no_partners() -> Result<()> {
+    let mut depot = Depot::start()?;
+    depot.client.batch_execute(
+        "CREATE TABLE bins (id int PRIMARY KEY, parcel int NOT NULL, lane int NOT NULL, age int NOT NULL);
+         CREATE TABLE scans (id int PRIMARY KEY, bin int NOT NULL, weight int NOT NULL);
+         INSERT INTO bins SELECT i, i, i % 100, i FROM generate_series(1, 30000) i;
+         INSERT INTO scans SELECT i, i, 2 FROM generate_series(1, 30000) i;
+         CREATE VIEW weights AS SELECT bin AS id, sum(weight) AS weight FROM scans GROUP BY bin;
+         CREATE MATERIALIZED VIEW of_root WITH (key = 'lane') AS SELECT lane, avg(weight)::int
+           FROM bins LEFT JOIN weights USING (id) WHERE age <= 500 GROUP BY lane;
+         CREATE MATERIALIZED VIEW of_partner WITH (key = 'lane') AS SELECT lane, depot, avg(weight)::int
+           FROM bins b JOIN parcels p ON p.id = parcel LEFT JOIN weights w ON w.id = b.id
+           WHERE sent >= 59900 GROUP BY lane, depot",
+    )?;
+    // A lane has 300 bins.
+    for (sql, row, most) in [
+        ("SELECT * FROM of_root WHERE lane = 7", "7|2", 50),
+        ("SELECT * FROM of_partner WHERE lane = 8", "8|2|2", 350),
+    ] {
+        let lookups = depot.cost("weir_store_lookups_served_total", sql, &[row])?;
+        ensure!(lookups < most, "{sql} made {lookups} lookups");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_filter_with_an_operator_is_learned() -> Result<()> {
+    let mut depot = Depot::start()?;
+    depot.client.batch_execute(
+        "CREATE MATERIALIZED VIEW lost WITH (key = 'depot') AS
+           SELECT depot, id, sent FROM parcels WHERE notes->>'lost' = 'true'",
+    )?;
+    let read = "SELECT id, sent > 0 FROM lost WHERE depot = 1 ORDER BY id DESC LIMIT 9";
+    depot.learns("UPDATE parcels SET sent = sent + 1 WHERE id = 1", read, &["30001|t", "1|t"])
+}
+
+#[test]
+fn the_first_row_for_each_computed_value_is_learned() -> Result<()> {
+    let mut depot = Depot::start()?;
+    depot.client.batch_execute(
+        "CREATE MATERIALIZED VIEW firsts WITH (key = 'depot') AS SELECT DISTINCT ON (depot, id / 100)
+           depot, id / 100 AS batch, id, sent FROM parcels ORDER BY depot, id / 100, id",
+    )?;
+    let read = "SELECT id, sent > 0 FROM firsts WHERE depot = 1 ORDER BY batch DESC LIMIT 2";
+    depot.learns(
+        "UPDATE parcels SET sent = sent + 1 WHERE id = 59902",
+        read,
+        &["59902|t", "59800|t"],
+    )
+}
