@@ -70,7 +70,7 @@ impl Dataflow {
             admission,
             flows: Flows::new(host, cells.clone(), stream, cache_bytes, pool),
             owners: Owners::new(host, parts, pool, flow_bytes / 2),
-            background: Background::new(shards.cores(), blocking),
+            background: Background::new(host, shards.cores(), blocking),
             peers,
             shards,
             budget,

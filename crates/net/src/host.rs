@@ -13,8 +13,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::Instant;
 
+use crate::idle::IdleTime;
 use crate::presence::{Client, Pulse};
-use crate::{Address, Tls, names::Names, traffic::Traffic};
+use crate::{Address, Job, Tls, names::Names, traffic::Traffic};
 
 /// Enough for every client of a dead worker to reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -83,6 +84,7 @@ struct Shared {
     traffic: Traffic,
     tls: Option<Tls>,
     max_pending: OnceLock<usize>,
+    idle: OnceLock<Arc<IdleTime>>,
 }
 
 impl Host {
@@ -111,6 +113,7 @@ impl Host {
             metrics: Mutex::new(metrics),
             tls,
             max_pending: OnceLock::new(),
+            idle: OnceLock::new(),
         }))
     }
 
@@ -206,6 +209,36 @@ impl Host {
             // The runtime is shutting down, and is about to drop this task too.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// Lets background work have threads that run only on a core with nothing else to do. `start_thread` makes one.
+    /// To be called before there is any such work.
+    pub fn use_idle_threads(&self, start_thread: fn(Job)) {
+        assert!(self.0.idle.set(IdleTime::new(self, Some(start_thread))).is_ok(), "it is set once");
+    }
+
+    fn idle(&self) -> &Arc<IdleTime> {
+        self.0.idle.get_or_init(|| IdleTime::new(self, None))
+    }
+
+    /// Like [`blocking`](Self::blocking), for background work, which gets idle time and a floor so that it ends.
+    ///
+    /// A piece should take a few milliseconds. It may be stopped for long at any point, so it must hold no lock
+    /// that a read or the stream takes.
+    pub async fn when_idle<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match self.has_threads() {
+            true => self.idle().run(self, work).await,
+            false => self.blocking(work).await,
+        }
+    }
+
+    /// Waits until the caller's thread has no other task to run, or background work is due its floor. To be called
+    /// before each slice of background work that runs in a task, as it must if it takes the locks of reads.
+    pub async fn idle_turn(&self) {
+        self.idle().turn().await;
     }
 
     /// Registers a new metric as `weir_{name}`; a counter also gets `_total`.

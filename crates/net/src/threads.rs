@@ -16,10 +16,35 @@ use crate::host::{Host, tidy_thread};
 /// How long a thread stays in its group with nothing to do.
 const LINGER: Duration = Duration::from_millis(50);
 
+/// Something for a thread to do.
+pub type Job = Box<dyn FnOnce() + Send>;
+
 /// Some of a host's threads for blocking work. Clones share them.
 #[derive(Clone)]
 pub struct ThreadGroup {
     host: Host,
+    pool: Pool,
+}
+
+impl ThreadGroup {
+    /// At most `count` threads.
+    pub fn new(host: &Host, count: usize) -> Self {
+        Self { host: host.clone(), pool: Pool::ordinary(count) }
+    }
+
+    /// Like [`Host::blocking`]. If every thread is taken, the first that is done goes on with `work`.
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        match self.host.has_threads() {
+            true => self.pool.run(work).await,
+            false => self.host.blocking(work).await,
+        }
+    }
+}
+
+/// Real threads, and the jobs that wait for them.
+#[derive(Clone)]
+pub(crate) struct Pool {
+    start_thread: fn(Job),
     queue: Arc<Mutex<Queue>>,
     has_job: Arc<Condvar>,
 }
@@ -27,21 +52,21 @@ pub struct ThreadGroup {
 struct Queue {
     /// How many more threads may be taken.
     spare: usize,
-    jobs: VecDeque<Box<dyn FnOnce() + Send>>,
+    jobs: VecDeque<Job>,
 }
 
-impl ThreadGroup {
-    /// At most `count` threads.
-    pub fn new(host: &Host, count: usize) -> Self {
+impl Pool {
+    pub fn new(count: usize, start_thread: fn(Job)) -> Self {
         let queue = Queue { spare: count, jobs: VecDeque::new() };
-        Self { host: host.clone(), queue: Arc::new(Mutex::new(queue)), has_job: Arc::default() }
+        Self { start_thread, queue: Arc::new(Mutex::new(queue)), has_job: Arc::default() }
     }
 
-    /// Like [`Host::blocking`]. If every thread is taken, the first that is done goes on with `work`.
+    /// At most `count` of the runtime's threads.
+    pub fn ordinary(count: usize) -> Self {
+        Self::new(count, |job| drop(tokio::task::spawn_blocking(job)))
+    }
+
     pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        if !self.host.has_threads() {
-            return self.host.blocking(work).await;
-        }
         let (sender, receiver) = oneshot::channel();
         self.push(Box::new(move || {
             let outcome = catch_unwind(AssertUnwindSafe(work));
@@ -52,7 +77,7 @@ impl ThreadGroup {
         outcome.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
-    fn push(&self, job: Box<dyn FnOnce() + Send>) {
+    fn push(&self, job: Job) {
         let mut queue = self.queue.lock();
         queue.jobs.push_back(job);
         if self.has_job.notify_one() || queue.spare == 0 {
@@ -60,16 +85,16 @@ impl ThreadGroup {
         }
         queue.spare -= 1;
         drop(queue);
-        let group = self.clone();
-        tokio::task::spawn_blocking(move || {
-            while let Some(job) = group.next_job() {
+        let pool = self.clone();
+        (self.start_thread)(Box::new(move || {
+            while let Some(job) = pool.next_job() {
                 job();
             }
-        });
+        }));
     }
 
-    /// If none comes, the caller's thread leaves the group.
-    fn next_job(&self) -> Option<Box<dyn FnOnce() + Send>> {
+    /// If none comes, the caller's thread leaves the pool.
+    fn next_job(&self) -> Option<Job> {
         let mut queue = self.queue.lock();
         self.has_job.wait_while_for(&mut queue, |queue| queue.jobs.is_empty(), LINGER);
         let job = queue.jobs.pop_front();

@@ -2,9 +2,6 @@
 //!
 //! Each priority has a bounded queue of its own, so a storm of one kind is refused quickly and
 //! leaves room for the others.
-//!
-//! Repairs, backfills and builds also have threads of their own, which clients cannot take. They read a
-//! page at a time, so if each page waited behind the clients' queue, they would be slower with every client.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,9 +15,6 @@ const MAX_WAITING: usize = 1024;
 /// One turn in this many goes to whoever has waited longest, so that nothing starves.
 const FAIR_TURN: u64 = 16;
 
-/// For every so many threads that all reads share, there is one more for background work.
-const THREADS_PER_RESERVED: usize = 4;
-
 /// What a read is for, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Priority {
@@ -30,7 +24,7 @@ pub enum Priority {
     Miss,
     /// A read of whole shards.
     Scan,
-    /// Building an index or a replica.
+    /// Building an index, a replica or a heavy key. It is read in idle time.
     Backfill,
 }
 
@@ -46,22 +40,13 @@ struct Waiter {
 #[derive(Default)]
 struct Queues {
     idle: usize,
-    /// The idle threads that only [`Priority::Backfill`] may have.
-    idle_reserved: usize,
     tickets: u64,
     turns: u64,
     waiting: [VecDeque<Waiter>; Priority::COUNT],
 }
 
 impl Queues {
-    fn idle(&mut self, is_reserved: bool) -> &mut usize {
-        if is_reserved { &mut self.idle_reserved } else { &mut self.idle }
-    }
-
-    fn next(&mut self, is_reserved: bool) -> Option<Waiter> {
-        if is_reserved {
-            return self.waiting[Priority::Backfill as usize].pop_front();
-        }
+    fn next(&mut self) -> Option<Waiter> {
         self.turns += 1;
         let mut queues = self.waiting.iter_mut().filter(|queue| !queue.is_empty());
         if self.turns.is_multiple_of(FAIR_TURN) {
@@ -77,19 +62,11 @@ pub struct Admission(Arc<Mutex<Queues>>);
 /// The right to run, until it is dropped.
 pub struct Turn {
     queues: Option<Arc<Mutex<Queues>>>,
-    is_reserved: bool,
 }
 
 impl Admission {
     pub fn new(at_once: usize) -> Self {
-        let idle_reserved = at_once.div_ceil(THREADS_PER_RESERVED);
-        Self(Arc::new(Mutex::new(Queues { idle: at_once, idle_reserved, ..Queues::default() })))
-    }
-
-    /// How many more reads could run now.
-    pub fn free_turns(&self) -> usize {
-        let queues = self.0.lock();
-        queues.idle + queues.idle_reserved
+        Self(Arc::new(Mutex::new(Queues { idle: at_once, ..Queues::default() })))
     }
 
     /// Waits for a turn. `None` means that the queue is full.
@@ -97,10 +74,9 @@ impl Admission {
         let (wake, woken) = oneshot::channel();
         {
             let mut queues = self.0.lock();
-            let is_reserved = priority == Priority::Backfill && queues.idle_reserved > 0;
-            if *queues.idle(is_reserved) > 0 {
-                *queues.idle(is_reserved) -= 1;
-                return Some(Turn { queues: Some(self.0.clone()), is_reserved });
+            if queues.idle > 0 {
+                queues.idle -= 1;
+                return Some(Turn { queues: Some(self.0.clone()) });
             }
             queues.tickets += 1;
             let ticket = queues.tickets;
@@ -117,16 +93,15 @@ impl Admission {
 impl Drop for Turn {
     fn drop(&mut self) {
         let Some(shared) = self.queues.take() else { return };
-        let is_reserved = self.is_reserved;
         let mut queues = shared.lock();
-        while let Some(waiter) = queues.next(is_reserved) {
-            match waiter.wake.send(Turn { queues: Some(shared.clone()), is_reserved }) {
+        while let Some(waiter) = queues.next() {
+            match waiter.wake.send(Turn { queues: Some(shared.clone()) }) {
                 Ok(()) => return,
                 // It gave up waiting.
                 Err(mut unwanted) => unwanted.queues = None,
             }
         }
-        *queues.idle(is_reserved) += 1;
+        queues.idle += 1;
     }
 }
 
@@ -148,24 +123,6 @@ mod tests {
         assert!((&mut scan).now_or_never().is_none());
         drop(miss.now_or_never().unwrap().unwrap());
         assert!(scan.now_or_never().unwrap().is_some());
-    }
-
-    #[test]
-    fn background_work_goes_on_however_many_clients_wait() {
-        let admission = Admission::new(1);
-        let _running = admission.turn(Priority::Scan).now_or_never().unwrap();
-        let mut scans = Vec::from_iter((0..100).map(|_| admission.turn(Priority::Scan).boxed()));
-        assert!(scans.iter_mut().all(|scan| scan.now_or_never().is_none()));
-        let mut page = admission.turn(Priority::Backfill).now_or_never().unwrap();
-        for _ in 0..2 * FAIR_TURN {
-            let mut next = admission.turn(Priority::Backfill).boxed();
-            assert!((&mut next).now_or_never().is_none());
-            drop(page);
-            page = next.now_or_never().unwrap();
-        }
-        drop(page);
-        assert!(scans.iter_mut().all(|scan| scan.now_or_never().is_none()));
-        assert!(admission.turn(Priority::Write).now_or_never().is_none());
     }
 
     #[test]

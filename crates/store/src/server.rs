@@ -35,7 +35,6 @@ use crate::{Priority, keys};
 const PATIENCE: Duration = Duration::from_millis(500);
 
 const QUEUED: Budget = Budget::new(16 << 10, 512 << 10, fuel::PAGE);
-const BACKGROUND: Budget = Budget::new(2048, 256 << 10, fuel::PAGE);
 
 /// How many lookups may wait for the disk at once. It takes many to keep an SSD busy.
 const DISK_THREADS: usize = 16;
@@ -50,6 +49,8 @@ pub struct Server {
     /// For reads that keep a core busy, and for lookups that wait for the disk.
     threads: Threads,
     disk_threads: Threads,
+    /// For background work, which waits behind no client's read and holds none up.
+    idle_threads: Threads,
     /// For the large values that selections compute, and for the pages that this worker's calls gather.
     pub memory: weir_types::Budget,
     /// The peers' requests that are waiting. Dropping a sender ends its request.
@@ -65,14 +66,23 @@ pub struct Server {
 
 /// Some blocking threads, and the queues for them.
 struct Threads {
-    group: ThreadGroup,
+    runner: Runner,
     admission: Admission,
+}
+
+enum Runner {
+    Group(ThreadGroup),
+    WhenIdle(Host),
 }
 
 impl Threads {
     fn new(host: &Host, at_once: usize) -> Self {
-        let admission = Admission::new(at_once);
-        Self { group: ThreadGroup::new(host, admission.free_turns()), admission }
+        let runner = Runner::Group(ThreadGroup::new(host, at_once));
+        Self { runner, admission: Admission::new(at_once) }
+    }
+
+    fn idle(host: &Host, at_once: usize) -> Self {
+        Self { runner: Runner::WhenIdle(host.clone()), admission: Admission::new(at_once) }
     }
 }
 
@@ -89,6 +99,7 @@ impl Server {
             cores: threads,
             threads: Threads::new(&host, threads + 1),
             disk_threads: Threads::new(&host, DISK_THREADS),
+            idle_threads: Threads::idle(&host, threads + 1),
             memory,
             waiting: Mutex::default(),
             corruption: Mutex::default(),
@@ -150,7 +161,7 @@ impl Server {
             return Vec::new();
         }
         // The budget ends a page between rows. This ends it within a costly one, with no answer.
-        let read = || self.read(version, questions, INLINE, allowance);
+        let read = || self.read(version, priority, questions, INLINE, allowance);
         fuel::attempt(2 * fuel::SLICE, read).unwrap_or_default()
     }
 
@@ -177,12 +188,12 @@ impl Server {
             return Ok(answers);
         }
         let (threads, budget) = match priority {
-            Priority::Backfill => (&self.threads, BACKGROUND),
+            Priority::Backfill => (&self.idle_threads, QUEUED),
             _ if is_cold() => (&self.disk_threads, INLINE),
             _ => (&self.threads, QUEUED),
         };
         let read = move |server: &Self| {
-            server.on_lease(|| server.read((&version, at), &questions, budget, allowance))
+            server.on_lease(|| server.read((&version, at), priority, &questions, budget, allowance))
         };
         self.in_turn((threads, priority), read).await?
     }
@@ -237,20 +248,18 @@ impl Server {
     }
 
     pub async fn copy_page(self: Arc<Self>, request: CopyPage) -> Result<RawPage, Declined> {
-        let version = self.version(request.at).await?;
-        let read = move |server: &Self| {
-            let page = version.raw_page(request.shard, &request.from, request.full_bytes);
-            let mut page = page.map_err(|error| server.decline(error))?;
-            if let Some(since) = request.since {
-                server.skip_newer_rows((since, request.at), &mut page.resume);
-            }
-            server.rows_sent.inc_by(page.rows());
-            match request.max_bytes {
-                Some(max) if page.bytes() > max => Err(Declined::NeedsRoom(page.bytes())),
-                _ => Ok(page),
-            }
-        };
-        self.in_turn((&self.threads, Priority::Backfill), read).await?
+        let CopyPage { at, shard, from, full_bytes, max_bytes, since } = request;
+        let version = self.version(at).await?;
+        let mut page =
+            self.in_idle_time(move || version.raw_page(shard, &from, full_bytes)).await?;
+        if let Some(since) = since {
+            self.skip_newer_rows((since, at), &mut page.resume).await;
+        }
+        self.rows_sent.inc_by(page.rows());
+        match max_bytes {
+            Some(max) if page.bytes() > max => Err(Declined::NeedsRoom(page.bytes())),
+            _ => Ok(page),
+        }
     }
 
     /// Like [`copy_page`](Self::copy_page), of one `part` alone and for this worker, which has followed it `since`.
@@ -261,14 +270,11 @@ impl Server {
         (since, at): (Position, Position),
     ) -> Result<RawPage, Declined> {
         let version = self.version(at).await?;
-        let read = move |server: &Self| {
-            version.is_complete(part).then_some(()).ok_or(Declined::NotHeld)?;
-            let page = RawPage::of(&*version.rows, part, &from);
-            let mut page = page.map_err(|error| server.decline(error.into()))?;
-            server.skip_newer_rows((since, at), &mut page.resume);
-            Ok(page)
-        };
-        self.in_turn((&self.threads, Priority::Backfill), read).await?
+        version.is_complete(part).then_some(()).ok_or(Declined::NotHeld)?;
+        let read = move || Ok(RawPage::of(&*version.rows, part, &from)?);
+        let mut page = self.in_idle_time(read).await?;
+        self.skip_newer_rows((since, at), &mut page.resume).await;
+        Ok(page)
     }
 
     /// Reads a page for a backfill at the last position: one of `shared_bytes` for every shard, or else one for the asker's.
@@ -280,36 +286,47 @@ impl Server {
         if self.history.wait_for(pull.not_before, PATIENCE).await.err() == Some(Absent::Behind) {
             return Err(Declined::Behind);
         }
-        let read = move |server: &Self| {
-            let (at, version) = server.history.latest();
+        let (since, (at, version)) = (pull.since, self.history.latest());
+        let read = move || {
             let wanted =
                 |shard| shared_bytes.is_some() || pull.shards.binary_search(&shard).is_ok();
-            let rows = version.rows_for(at, &pull, shared_bytes.unwrap_or(PAGE_BYTES), wanted);
-            let mut rows = rows.map_err(|error| server.decline(error))?;
-            rows.baseline =
-                server.skip_newer_rows((pull.since, at), &mut rows.resume).unwrap_or(at);
-            server.rows_pulled.inc_by(rows.scanned);
-            Ok(rows)
+            version.rows_for(at, &pull, shared_bytes.unwrap_or(PAGE_BYTES), wanted)
         };
-        self.in_turn((&self.threads, Priority::Backfill), read).await?
+        let mut rows = self.in_idle_time(read).await?;
+        rows.baseline = self.skip_newer_rows((since, at), &mut rows.resume).await.unwrap_or(at);
+        self.rows_pulled.inc_by(rows.scanned);
+        Ok(rows)
     }
 
     /// Moves `resume` on to the next row of a [baseline](History::baseline), and gives the position of that, if there is one.
-    fn skip_newer_rows(
-        &self,
+    async fn skip_newer_rows(
+        self: &Arc<Self>,
         positions: (Position, Position),
         resume: &mut Option<Bytes>,
     ) -> Option<Position> {
-        let from = resume.as_mut()?;
-        let (part, header) = (keys::part_of(from), &from[..keys::HEADER]);
+        let from = resume.clone()?;
+        let part = keys::part_of(&from);
         let (position, baseline) = self.history.baseline(positions, |it| it.is_complete(part))?;
-        let mut next = keys::past_part(header);
-        let scanned = baseline.rows.scan_once(header, from, &mut |key, _| {
-            next = key.to_vec();
-            ControlFlow::Break(())
-        });
-        *from = scanned.ok().map(|()| next.into())?;
+        let seek = move || {
+            let header = &from[..keys::HEADER];
+            let mut next = keys::past_part(header);
+            baseline.rows.scan_once(header, &from, &mut |key, _| {
+                next = key.to_vec();
+                ControlFlow::Break(())
+            })?;
+            Ok(next)
+        };
+        *resume = Some(self.in_idle_time(seek).await.ok()?.into());
         Some(position)
+    }
+
+    /// `read` must not use the history, whose lock the stream takes.
+    async fn in_idle_time<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce() -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Declined> {
+        let outcome = self.in_turn((&self.idle_threads, Priority::Backfill), |_| read()).await?;
+        outcome.map_err(|error| self.decline(error))
     }
 
     async fn version(&self, at: Position) -> Result<Arc<Version>, Declined> {
@@ -335,18 +352,26 @@ impl Server {
             let _turn = turn;
             work(&server)
         };
-        Ok(threads.group.run(work).await)
+        Ok(match &threads.runner {
+            Runner::Group(group) => group.run(work).await,
+            Runner::WhenIdle(host) => host.when_idle(work).await,
+        })
     }
 
     fn read(
         &self,
         (version, at): (&Version, Position),
+        priority: Priority,
         questions: &[Question],
         mut budget: Budget,
         allowance: Allowance,
     ) -> Vec<Result<Page, Declined>> {
-        self.segments.prefetch_questions(questions);
+        if priority != Priority::Backfill {
+            self.segments.prefetch_questions(questions);
+        }
         let resident = |(lookup, resume): &Question, budget: &mut Budget| {
+            // An idle thread must not take the segments' locks.
+            (priority != Priority::Backfill).then_some(())?;
             let page = self.segments.page((lookup, resume.as_deref()), at, budget);
             if page.is_none() {
                 self.segments.note_miss(lookup);

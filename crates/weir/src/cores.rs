@@ -105,6 +105,40 @@ pub fn shorten_slices() {
     }
 }
 
+/// Starts a thread that runs only while a core has nothing else to do. Without privileges that cannot be undone.
+pub fn start_idle_thread(job: weir_net::Job) {
+    let thread = std::thread::Builder::new().name("idle".into()).stack_size(crate::STACK_BYTES);
+    let run = || {
+        unpin();
+        set_idle(gettid());
+        job();
+    };
+    thread.spawn(run).expect("a thread can be started");
+}
+
+/// Whether the system allows [such threads](start_idle_thread), and an operator has not turned them off.
+pub fn allows_idle_threads() -> bool {
+    // The thread's end is not waited for, since on a busy machine that may take long.
+    let (sender, answer) = std::sync::mpsc::channel();
+    let thread = std::thread::spawn(move || {
+        let _ = sender.send(gettid());
+        std::thread::park();
+    });
+    let is_allowed = answer.recv().is_ok_and(set_idle);
+    thread.thread().unpark();
+    is_allowed && std::env::var_os(UNPINNED).is_none()
+}
+
+#[expect(unsafe_code, reason = "the system has only a C interface for this")]
+fn set_idle(thread: Pid) -> bool {
+    // SAFETY: the structure is all integers, and the system only reads it.
+    unsafe {
+        let priority: libc::sched_param = std::mem::zeroed();
+        let id = thread.as_raw_nonzero().get();
+        libc::syscall(libc::SYS_sched_setscheduler, id, libc::SCHED_IDLE, &raw const priority) == 0
+    }
+}
+
 /// Gives the slice that the calling thread had, unless the system refuses or an operator has chosen another policy.
 #[expect(unsafe_code, reason = "the system has only a C interface for this")]
 fn set_slice(slice: Duration) -> Option<Duration> {

@@ -152,6 +152,10 @@ impl Node {
         let stop = crate::stop_requested()?;
         let (host, role) = (self.voters.security.host()?, Arc::new(OnceLock::new()));
         hangups.on_each(self.voters.security.reloader(&host, &address))?;
+        #[cfg(target_os = "linux")]
+        if crate::cores::allows_idle_threads() {
+            host.use_idle_threads(crate::cores::start_idle_thread);
+        }
         host.limit_pending(connections(&memory).pending);
         let endpoint = Endpoint::bind(host.clone(), &self.listen, address)
             .await

@@ -1,10 +1,11 @@
 //! Keeps long computations from crowding out reads.
 //!
-//! Heavy keys and portions run here. Together they get one slice of fuel in each round of the worker's tasks.
+//! Heavy keys and portions run here. They read cells, so they stay on the threads that serve clients, in [idle time](Host::idle_turn).
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use weir_net::Host;
 use weir_types::Budget;
 
 use super::turns::{Turn, Turns};
@@ -14,19 +15,17 @@ pub struct Background {
     pub turns: Turns,
     /// For the costly rows of portions.
     pub blocking: Arc<BlockingPool>,
-    /// Taken after each slice, so that all computations together have one slice in a round of tasks.
-    slice: tokio::sync::Mutex<()>,
+    host: Host,
 }
 
 impl Background {
-    pub fn new(cores: usize, blocking: Arc<BlockingPool>) -> Background {
-        Background { turns: Turns::new(cores), blocking, slice: tokio::sync::Mutex::default() }
+    pub fn new(host: &Host, cores: usize, blocking: Arc<BlockingPool>) -> Background {
+        Background { turns: Turns::new(cores), blocking, host: host.clone() }
     }
 
     /// Lets other tasks run, between two slices of a heavy computation. One that is a portion has a `turn`.
     pub async fn pause(&self, turn: &Mutex<Option<Turn>>, budget: &Budget) {
         self.turns.give_way(turn, budget).await;
-        let _slice = self.slice.lock().await;
-        tokio::task::yield_now().await;
+        self.host.idle_turn().await;
     }
 }

@@ -89,7 +89,11 @@ impl Snapshot for Source<'_> {
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         let is_scan = lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_)));
-        let priority = if is_scan || self.is_heavy { Priority::Scan } else { Priority::Miss };
+        let priority = match (self.is_heavy, is_scan) {
+            (true, true) => Priority::Backfill,
+            (false, false) => Priority::Miss,
+            _ => Priority::Scan,
+        };
         self.filler.metrics.upqueries.inc_by(lookups.len() as u64);
         let pages = self.filler.shards.pages(self.step.position, lookups, priority).await?;
         Ok(pages

@@ -174,7 +174,7 @@ impl Packing {
             if replica.is_short_of_room().await {
                 return Err(None);
             }
-            let step = replica.host.blocking(move || self.advance().map(|more| (more, self)));
+            let step = replica.host.when_idle(move || self.advance().map(|more| (more, self)));
             (has_more, self) = rest.after(pace, step).await?;
         }
         busy.fetch_sub(1, Relaxed);

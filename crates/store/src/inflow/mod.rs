@@ -248,7 +248,7 @@ impl Inflow {
             Purpose::Backfill(_) => Sorter::add,
             Purpose::Copy | Purpose::Division(_) => Sorter::add_in_order,
         };
-        let pile = backfills.replica().host.blocking(move || {
+        let pile = backfills.replica().host.when_idle(move || {
             let piled = chunks.iter().try_for_each(|(shard, index, it)| {
                 add(&mut gathered.rows, (index, Bucket::of(shard, count)), it)
             });
