@@ -33,6 +33,8 @@ pub const FILLS_FOR_A_SHAPE: usize = 64;
 pub const SETTLING: Duration = Duration::from_millis(1);
 /// How often the topics look for a new catalog, if no version ends.
 pub const CATALOG_POLL: Duration = Duration::from_millis(50);
+/// How often they look whether the worker can still prove the staleness bound.
+pub const PROOF_POLL: Duration = Duration::from_millis(250);
 /// An answer is computed again no sooner than this, or than it took last time.
 pub const LEAST_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a topic waits after a fill that the worker could not make.

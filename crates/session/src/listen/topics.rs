@@ -16,7 +16,7 @@ use weir_types::{Error, HashMap, Position, Result, SqlState};
 use weir_views::{Dependency, ReadError};
 
 use super::delta::JsonRows;
-use super::limits::{CATALOG_POLL, LEAST_INTERVAL, RETRY_AFTER, SETTLING};
+use super::limits::{CATALOG_POLL, LEAST_INTERVAL, PROOF_POLL, RETRY_AFTER, SETTLING};
 use super::mailbox::Mailbox;
 use super::shapes::Shape;
 use crate::configure::VisibleSettings;
@@ -57,6 +57,14 @@ struct Topic {
     latest: Option<Latest>,
     arming: Option<Arming>,
     not_before: Instant,
+}
+
+impl Topic {
+    /// Whether all its watchers have been given an error.
+    fn has_ended(&self) -> bool {
+        self.latest.as_ref().is_some_and(|latest| latest.rows.is_err())
+            && self.watchers.last().is_none_or(|newest| newest.number <= self.served)
+    }
 }
 
 struct Watcher {
@@ -136,6 +144,17 @@ impl Tables {
         true
     }
 
+    /// Gives all watchers of a topic an `error`, unless they have been given one.
+    fn end(&mut self, id: u64, position: Position, error: &Error) {
+        let Some(topic) = self.topics.get_mut(&id).filter(|it| !it.has_ended()) else { return };
+        topic.latest = Some(Latest { position, rows: Err(error.clone()), change: None });
+        topic.served = self.count;
+        let mailboxes = topic.watchers.iter().filter_map(|it| it.mailbox.as_ref());
+        mailboxes.for_each(|(mailbox, watch)| mailbox.mark(*watch));
+        self.disarm(id);
+        self.close(id);
+    }
+
     /// Lets no further watcher join a topic.
     fn close(&mut self, id: u64) {
         let Topic { shape, text, .. } = &*self.topics[&id];
@@ -185,7 +204,10 @@ impl Topics {
         mailbox: (Arc<Mailbox>, i64),
         floor: Position,
     ) -> Subscription {
-        self.started.call_once(|| drop(tokio::spawn(self.clone().wake_topics())));
+        self.started.call_once(|| {
+            tokio::spawn(self.clone().wake_topics());
+            tokio::spawn(self.clone().end_unproved());
+        });
         let tables = &mut *self.tables.lock();
         tables.count += 1;
         let number = tables.count;
@@ -232,6 +254,25 @@ impl Topics {
             let step = views.reach(Position(0)).await.outline();
             if std::mem::replace(&mut schema, schema_at(&step)) != schema {
                 self.follow_catalog(&step).await;
+            }
+        }
+    }
+
+    /// Ends all topics whenever a read would be refused. Their silence would say that nothing has changed.
+    async fn end_unproved(self: Arc<Self>) {
+        let stream = self.gateway.stream();
+        loop {
+            sleep(PROOF_POLL).await;
+            if self.tables.lock().topics.is_empty() {
+                continue;
+            }
+            let max_staleness = stream.head().state.settings.max_staleness;
+            if let Err(error) = self.gateway.await_proof(max_staleness).await {
+                let ids = Vec::from_iter(self.tables.lock().topics.keys().copied());
+                for id in ids {
+                    self.tables.lock().end(id, stream.head().position, &error);
+                    tokio::task::consume_budget().await;
+                }
             }
         }
     }
@@ -313,7 +354,7 @@ impl Topics {
             Ok((rows, arming)) => (Ok(Arc::new(rows)), arming),
             Err(error) => (Err(error), None),
         };
-        // Only this task replaces it.
+        // Nothing else replaces it, but to end the topic.
         let before = self.tables.lock().topics.get(&id)?.latest.clone();
         let (mut change, mut has_changed) = (None, true);
         if let (Ok(new), Some(Latest { rows: Ok(old), change: last, .. })) = (&mut rows, before) {
@@ -324,7 +365,8 @@ impl Topics {
         }
 
         let tables = &mut *self.tables.lock();
-        let (topic, has_failed) = (tables.topics.get_mut(&id)?, rows.is_err());
+        let (topic, has_failed) =
+            (tables.topics.get_mut(&id).filter(|it| !it.has_ended())?, rows.is_err());
         let change = change.filter(|_| topic.watchers.len() > 1);
         topic.latest = Some(Latest { position: step.position, rows, change });
         let first = topic.watchers.partition_point(|it| !has_changed && it.number <= topic.served);

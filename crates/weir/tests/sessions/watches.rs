@@ -194,6 +194,27 @@ fn a_watch_follows_migrations_and_ends_with_the_error_that_its_query_would_get()
 }
 
 #[test]
+fn a_watch_ends_when_its_worker_cannot_prove_the_bound_and_can_be_made_again() {
+    let (cluster, mut writer) = site(|_| {});
+    let (mut watcher, query) = (Watcher::at(&cluster.workers[0]), "TABLE scores");
+    let first = watcher.watch(query);
+    watcher.next();
+    // The error is of the last position that the worker has, which must be a later one.
+    writer.batch_execute("UPDATE stories SET title = NULL").unwrap();
+    watcher.client.batch_execute("SET weir.consistency = 'strict'; TABLE stories").unwrap();
+    cluster.voters[0].pause().unwrap();
+    let last = watcher.next();
+    assert_eq!((&last["watch"], &last["error"]["code"]), (&json!(first), &json!("57P03")));
+
+    cluster.voters[0].resume().unwrap();
+    cluster.wait_healthy().unwrap();
+    writer.batch_execute("DELETE FROM votes WHERE id < 50").unwrap();
+    let second = watcher.watch(query);
+    assert_eq!(watcher.next()["watch"], second);
+    assert!(watcher.has(second, &answer(&mut writer, query)));
+}
+
+#[test]
 fn rows_that_leave_a_window_of_time_are_removed() {
     let (cluster, mut writer) = site(|_| {});
     let mut run = |statement| writer.batch_execute(statement).unwrap();
