@@ -172,6 +172,11 @@ impl Host {
         self.0.machine.busy_time()
     }
 
+    /// The processor time that the calling thread has had. Simulated work takes none.
+    pub fn thread_time(&self) -> Duration {
+        if self.has_threads() { crate::idle::thread_time() } else { Duration::ZERO }
+    }
+
     /// A random number.
     pub fn random(&self) -> u64 {
         self.0.random.lock().next_u64()

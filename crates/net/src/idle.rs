@@ -214,7 +214,7 @@ impl IdleTime {
 }
 
 /// The processor time that the calling thread has had.
-fn thread_time() -> Duration {
+pub(crate) fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 

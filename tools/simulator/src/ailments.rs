@@ -40,9 +40,15 @@ pub enum Ailment {
     Mute,
     /// All that they send to it is.
     Deaf,
+    /// It runs for a tenth of each period of this length. This and the next are drawn only for leaders.
+    Stutters(Millis),
+    LosesPackets,
 }
 
 impl Ailment {
+    /// The ways in which a leader can be slow.
+    pub const SLOW: [Ailment; 3] = [Self::Stutters(20), Self::Stutters(100), Self::LosesPackets];
+
     pub fn draw(world: &mut World) -> Self {
         use Ailment::*;
         let all =
@@ -90,6 +96,16 @@ impl Ailment {
                     engine.set_room(Room::Ample);
                     log.set_fault(None);
                 })
+            }
+            (Ailment::Stutters(period), _) => {
+                world.node(name).stutter = Some(period);
+                Box::new(move |world| {
+                    _ = world.nodes.entry(name).and_modify(|it| it.stutter = None)
+                })
+            }
+            (Ailment::LosesPackets, _) => {
+                world.network.set_lossy(name, true);
+                Box::new(move |world| world.network.set_lossy(name, false))
             }
             (Ailment::TakesNoConnections, _) => {
                 world.network.deafen(name);

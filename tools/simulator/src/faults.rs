@@ -78,6 +78,8 @@ pub enum Fault {
     /// Nor the moves of workers, which came later too.
     MoveWorkers,
     RunACopy,
+    /// Nor this.
+    SlowTheLeader,
 }
 
 pub struct Nemesis {
@@ -102,7 +104,7 @@ pub struct Nemesis {
 impl Nemesis {
     /// One that does only the `chosen` faults, or with none chosen, a random selection.
     pub fn new(world: &mut World, chosen: &[Fault]) -> Self {
-        let (all, _) = Fault::value_variants().split_last_chunk::<4>().expect("there are many");
+        let (all, _) = Fault::value_variants().split_last_chunk::<5>().expect("there are many");
         let size = world.random.random_range(2..=all.len());
         let drawn = all
             .choose_multiple(&mut world.random, size)
@@ -292,6 +294,7 @@ impl Nemesis {
             Fault::MoveWorkers => self.move_workers(world),
             Fault::RunACopy => self.run_a_copy(world),
             Fault::Ail => self.ail(world),
+            Fault::SlowTheLeader => self.slow_the_leader(world),
             Fault::DoubleTheShards => {
                 let name = worker(world);
                 info!("{name} asks for the shards to be split");
@@ -420,6 +423,15 @@ impl Nemesis {
             let remedy = ailment.inflict(world, name);
             self.later(world, duration, remedy);
         }
+    }
+
+    fn slow_the_leader(&mut self, world: &mut World) {
+        let Some(name) = leader(world) else { return };
+        let (ailment, duration) =
+            (one_of(&mut world.random, &Ailment::SLOW), 2 * Self::duration(world));
+        info!("{name} has {ailment:?} for {duration} ms");
+        let remedy = ailment.inflict(world, name);
+        self.later(world, duration, remedy);
     }
 
     fn step_a_clock(&mut self, world: &mut World) {
@@ -606,7 +618,7 @@ impl Nemesis {
     }
 }
 
-fn leader(world: &World) -> Option<Name> {
+pub fn leader(world: &World) -> Option<Name> {
     world.voters().into_iter().find(|voter| world.nodes[voter].leads())
 }
 

@@ -23,6 +23,7 @@ use xxhash_rust::xxh3::Xxh3;
 pub type Millis = u64;
 
 const RETRANSMIT_AFTER: Range<Millis> = 20..300;
+const LOSS_PERCENT: u32 = 30;
 
 /// Names a machine.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,6 +86,7 @@ struct Wires {
     deaf: BTreeSet<Name>,
     confined: BTreeSet<Name>,
     congestion: BTreeMap<Name, Millis>,
+    lossy: BTreeSet<Name>,
     garbling: BTreeSet<Name>,
     seen_outside: Xxh3,
 }
@@ -125,6 +127,7 @@ impl Network {
             deaf: BTreeSet::new(),
             confined: BTreeSet::new(),
             congestion: BTreeMap::new(),
+            lossy: BTreeSet::new(),
             garbling: BTreeSet::new(),
             seen_outside: Xxh3::new(),
         })))
@@ -253,6 +256,12 @@ impl Network {
         self.0.lock().congestion.insert(name, extra);
     }
 
+    /// Sets whether [some](LOSS_PERCENT) of the packets that a machine sends are lost, and so come only when they are sent again.
+    pub fn set_lossy(&self, name: Name, is_lossy: bool) {
+        let lossy = &mut self.0.lock().lossy;
+        _ = if is_lossy { lossy.insert(name) } else { lossy.remove(&name) };
+    }
+
     /// Flips a bit in the next packet that a node sends to another.
     pub fn garble(&self, name: Name) {
         self.0.lock().garbling.insert(name);
@@ -302,7 +311,10 @@ impl Wires {
             let at = self.random.random_range(0..bytes.len());
             bytes[at] ^= 1 << self.random.random_range(0..8);
         }
-        let due = self.now + self.latency(from, to);
+        let mut due = self.now + self.latency(from, to);
+        if self.lossy.contains(&from) && self.random.random_ratio(LOSS_PERCENT, 100) {
+            due += self.random.random_range(RETRANSMIT_AFTER);
+        }
         let in_flight = &mut self.pipes.get_mut(&number).expect("it was just seen").in_flight;
         if in_flight.is_empty() {
             self.arrivals.insert((due, number));

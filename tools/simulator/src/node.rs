@@ -71,6 +71,8 @@ pub struct Node {
     pub last_address: Address,
     life: Option<Life>,
     pub paused: bool,
+    /// If it runs for only a tenth of the time: how long its period is.
+    pub stutter: Option<Millis>,
 }
 
 impl Node {
@@ -85,6 +87,7 @@ impl Node {
             last_address: name.address(),
             life: None,
             paused: false,
+            stutter: None,
         }
     }
 
@@ -179,7 +182,9 @@ impl Node {
     }
 
     pub fn run(&mut self, now: Millis) {
-        if let Some(life) = self.life.as_mut().filter(|_| !self.paused) {
+        let is_stopped =
+            self.paused || self.stutter.is_some_and(|period| now % period >= period / 10);
+        if let Some(life) = self.life.as_mut().filter(|_| !is_stopped) {
             life.process.run(now);
         }
     }

@@ -8,6 +8,7 @@ mod moves;
 mod outages;
 mod precedence;
 mod silent_holder;
+mod slow_leaders;
 mod slow_log;
 mod table_locks;
 mod time;
@@ -176,6 +177,10 @@ pub enum Scene {
     MendedGap,
     /// A leader that nobody can connect to gives way to another.
     DeafLeader,
+    /// A leader that runs a tenth of the time, or loses packets, gives way within 5 s. None does if all are as slow.
+    SlowLeaders,
+    /// If the leader dies with a worker, only the tables in which that may have locks wait for its lease.
+    LeaderDiesWithAWorker,
     /// With the leader dead, a follower's disk slow and a dozen clients sending DDL, a small migration ends soon.
     MigrationsOnASlowLog,
     /// Every worker moves, and crashes and moves again before its store is flushed. Each keeps its shards.
@@ -296,6 +301,8 @@ impl Scene {
             Scene::GapInCopies => log_copies::gap(world),
             Scene::MendedGap => log_copies::mended_gap(world),
             Scene::DeafLeader => deaf_leader(world),
+            Scene::SlowLeaders => slow_leaders::give_way(world),
+            Scene::LeaderDiesWithAWorker => silent_holder::beside_a_dead_leader(world),
             Scene::MigrationsOnASlowLog => slow_log::migrations(world),
         }
     }

@@ -102,6 +102,8 @@ fn every_scene_passes() {
         "diverged-worker",
         "rewrite-beside-loads",
         "deaf-leader",
+        "slow-leaders",
+        "leader-dies-with-a-worker",
     ] {
         simulate(&["0..2", "--scene", scene]);
     }

@@ -1,7 +1,7 @@
 //! A leader that cannot do its job gives it up, and one that can takes no more writes than the disks have room for.
 //!
 //! Raft replaces only a leader that has fallen silent. One that still sends heartbeats keeps its followers from
-//! voting, though it may have no majority, be out of the workers' reach, or have a disk that hangs.
+//! voting, though it may have no majority, be out of the workers' reach, have a disk that hangs, or be [slow](super::slowness).
 //!
 //! Giving up is Raft's transfer of leadership, after which it sends no heartbeats even if the heir fails. That is an
 //! ordinary election, only sooner. Recovery does not depend on when elections happen. Nor do proofs of
@@ -22,12 +22,13 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const CHECKS: u32 = 12;
 /// A leader whose disk has taken this long over one write gives way to a voter whose disk is quick.
 const HUNG_DISK: Duration = Duration::from_secs(3);
-const QUICK_DISK: Duration = Duration::from_millis(500);
+pub(super) const QUICK_DISK: Duration = Duration::from_millis(500);
 
 impl Shared {
     /// Runs for as long as this voter leads.
     pub(super) async fn watch_fitness(&self, leadership: &Leadership) {
-        tokio::join!(biased; self.watch_majority(&leadership.member), self.watch_others(leadership));
+        let member = &leadership.member;
+        tokio::join!(biased; self.watch_majority(member), self.watch_others(leadership), self.watch_delay(member));
     }
 
     async fn watch_majority(&self, member: &Member) {
@@ -109,7 +110,7 @@ impl Member {
         others.max_by_key(|(_, matched)| *matched).map(|(heir, _)| heir)
     }
 
-    async fn give_up(&self, heir: u64, reason: &str) {
+    pub(super) async fn give_up(&self, heir: u64, reason: &str) {
         tracing::warn!("this voter gives up leading: {reason}");
         let _ = self.raft.trigger().transfer_leader(heir).await;
     }

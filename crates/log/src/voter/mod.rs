@@ -29,6 +29,7 @@ mod recovery;
 mod restore;
 mod rollback;
 mod sequencer;
+mod slowness;
 pub(crate) mod stakes;
 pub(crate) mod standing;
 mod storage;
@@ -218,6 +219,7 @@ impl Voter {
         shared.serve_possible_loss();
         shared.mark.serve(&shared.endpoint);
         shared.serve_raft();
+        shared.serve_timings();
         shared.serve_workers();
         tokio::spawn(Runtime::scope(shared.host.random(), shared.clone().run(memory_bytes)));
         Ok(Self(shared))

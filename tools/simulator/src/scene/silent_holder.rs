@@ -7,7 +7,7 @@ use tokio_postgres::Client;
 
 use super::execute;
 use crate::convergence::await_health;
-use crate::faults::LEASE;
+use crate::faults::{LEASE, leader};
 use crate::network::Name;
 use crate::sql;
 use crate::world::World;
@@ -97,4 +97,44 @@ pub fn change_under_a_lost_lock(world: &mut World) -> Result<String> {
         execute(world, 0, &format!("SELECT 1 / ({still_holds})::int")).context(change)?;
     }
     Ok("no change took effect".to_owned())
+}
+
+/// The new leader cannot tell the two runs apart until the worker speaks. See `journal/locks-after-an-election.md`.
+pub fn beside_a_dead_leader(world: &mut World) -> Result<String> {
+    let mut waits = Vec::new();
+    for is_dead in [false, true] {
+        let holder = session_after(world, "BEGIN; UPDATE busy SET n = -1 WHERE id = 1".to_owned())?;
+        let (old, began) = (leader(world).context("nobody leads")?, world.now());
+        world.node(old).power_off();
+        if is_dead {
+            world.node(SILENT).power_off()
+        } else {
+            world.node(SILENT).paused = true
+        }
+        let write = "BEGIN; UPDATE busy SET n = n - 1 WHERE id = 1; COMMIT".to_owned();
+        let rival =
+            world.outside.spawn(sql::execute(world.network.clone(), Name::Worker(1), write));
+        let row = usize::from(is_dead);
+        execute(
+            world,
+            0,
+            &format!(
+                "BEGIN; INSERT INTO quiet VALUES ({row}, 0); SELECT FROM quiet FOR UPDATE; COMMIT"
+            ),
+        )?;
+        ensure!(world.now() - began <= 3000, "another table waited {} ms", world.now() - began);
+        if !is_dead {
+            world.run_for(began + 6000 - world.now());
+            world.node(SILENT).paused = false;
+            world.perform("the holder commits", async move {
+                holder.batch_execute("COMMIT").await
+            })??;
+        }
+        world.join("the rival commits", rival)??;
+        waits.push(world.now() - began);
+        execute(world, 1, &format!("SELECT 1 / (n = -2 - {row})::int FROM busy WHERE id = 1"))?;
+        world.start(old);
+    }
+    ensure!(waits[1] <= LEASE + 2000, "the dead worker's lock lasted {} ms", waits[1]);
+    Ok(format!("the rival waited {waits:?} ms"))
 }
