@@ -17,6 +17,7 @@ mod admission;
 mod advice;
 mod answers;
 mod config;
+mod crowd;
 mod failures;
 mod fill;
 mod forward;

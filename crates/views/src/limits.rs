@@ -89,6 +89,13 @@ pub const STORM_LULL: Duration = Duration::from_millis(250);
 /// Their wait is reckoned from how fast the queue was served in the last such period. A shorter queue than this takes all.
 pub const STORM_DRAIN_PERIOD: Duration = Duration::from_millis(40);
 pub const LEAST_STORM_QUEUE: usize = 32;
+/// A view has a crowd once most of its misses have gone unanswered in so many periods in a row. Each lasts at least so long,
+/// and has at least so many misses. With none for two periods the crowd has left.
+pub const CROWD_PERIODS: u32 = 3;
+pub const CROWD_PERIOD: Duration = Duration::from_secs(1);
+pub const LEAST_CROWD_MISSES: usize = 4;
+/// It may then have as many fills as it answers in a period, and at least so many more than there are threads.
+pub const SPARE_FLIGHTS: usize = 2;
 /// Another worker's read is filled at most so many positions behind the cells. Their versions must outlast the fill.
 pub const MAX_GUEST_LAG: u64 = 12;
 /// How long a read waits for the cache to reach its floor.

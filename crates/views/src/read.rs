@@ -26,7 +26,7 @@ use crate::outcome::{Answer, Outcome, ReadError, refusal};
 use crate::parts::{Departure, Views};
 use crate::query::ViewQuery;
 use crate::scheduler;
-use crate::scheduler::{Turn, Work};
+use crate::scheduler::{Claim, Turn, Work};
 
 /// Where the outcome of a fill that is under way will be. The fill lasts for as long as anyone has this.
 type Flight = watch::Receiver<Option<Outcome>>;
@@ -66,16 +66,6 @@ pub(crate) enum Obstacle {
     Flight(Flight),
 }
 
-/// What a read's fill may do if it does not fit in this round.
-#[derive(Clone, Copy, PartialEq)]
-enum Claim {
-    /// Wait, unless its view has a storm.
-    Weak,
-    Wait,
-    /// Start, since it has waited.
-    Turn,
-}
-
 impl Views {
     /// The answer, if it is cached or can be computed without waiting.
     #[inline]
@@ -88,8 +78,8 @@ impl Views {
         self.begin(query, params, floor, Claim::Wait)
     }
 
-    /// Likewise, for a read that is behind another of its connection. A client that waits for each answer cannot
-    /// overload a view, so it is only these that a [storm](crate::storm) loses.
+    /// Likewise, for a read that is behind another of its connection. Only these are lost in a [storm](crate::storm)
+    /// of cheap fills, since a client that waits for each answer cannot make one.
     pub fn begin_read_ahead(
         &self,
         query: &Arc<ViewQuery>,
@@ -351,7 +341,7 @@ impl Views {
         }
         let (work, fuel) = (Work::Fill(query.reader), query.usual_fuel.load(Relaxed));
         let held_by_writes = || self.0.shards.held_by_writes();
-        if claim == Claim::Weak && self.0.scheduler.is_excess(query.reader, held_by_writes) {
+        if self.0.scheduler.is_excess(query.reader, claim, held_by_writes) {
             self.0.metrics.shed.inc();
             return Ok(Err(ReadError::Shed));
         }
@@ -382,6 +372,7 @@ impl Views {
                     Some(Err(ReadError::Shed))
                 }
             };
+            in_flight.end(!matches!(outcome, None | Some(Err(ReadError::Shed))));
             let mut flights = views.0.flights.lock();
             if flights.get(&name[..]).is_some_and(|listed| listed.0.same_channel(&sender)) {
                 flights.remove(&name[..]);

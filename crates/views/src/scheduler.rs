@@ -16,9 +16,10 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 use weir_types::{HashMap, ReaderId};
 
+use crate::crowd::{Crowd, Verdict};
 use crate::limits::{
     MAX_FLIGHTS, MAX_FLIGHTS_PER_VIEW, MAX_OVERDRAWING_FUEL, MAX_QUEUE_AGE, MAX_SHORT_QUEUE_AGE,
-    OVERDRAFT_FUEL, ROUND_FUEL, SHORT_QUEUE,
+    OVERDRAFT_FUEL, ROUND_FUEL, SHORT_QUEUE, SPARE_FLIGHTS,
 };
 use crate::storm::Storm;
 
@@ -56,10 +57,17 @@ struct FairQueue<W> {
     /// What the queue that was last served had had by then. A queue that was idle starts from here.
     virtual_time: u64,
     /// The fills that have started and not ended, for each view and in all.
-    flights: HashMap<ReaderId, usize>,
+    flights: HashMap<ReaderId, Flights>,
     all_flights: usize,
     /// Whether the process is past its limit of memory, so that each view may have only one.
     is_overdrawn: bool,
+}
+
+/// The fills of one view that are under way.
+#[derive(Default)]
+struct Flights {
+    count: usize,
+    crowd: Crowd,
 }
 
 struct Queue<W> {
@@ -86,10 +94,9 @@ impl<W: Waiter> FairQueue<W> {
     fn has_room_for(&self, work: Work) -> bool {
         let Work::Fill(view) = work else { return true };
         // A view with none may always start one, or a few slow views together would stop all others.
-        let has_room = |&own: &usize| {
-            own < MAX_FLIGHTS_PER_VIEW && self.all_flights < MAX_FLIGHTS && !self.is_overdrawn
-        };
-        self.flights.get(&view).is_none_or(has_room)
+        let own = self.flights.get(&view).map_or(0, |flights| flights.count);
+        own == 0
+            || own < MAX_FLIGHTS_PER_VIEW && self.all_flights < MAX_FLIGHTS && !self.is_overdrawn
     }
 
     /// Lets `work` through, if it fits in what is left of this round and overtakes none of its kind.
@@ -144,15 +151,18 @@ impl<W: Waiter> FairQueue<W> {
         Some(waiter)
     }
 
-    fn begin_flight(&mut self, view: ReaderId) {
-        *self.flights.entry(view).or_default() += 1;
-        self.all_flights += 1;
+    /// Gives how many the view then has.
+    fn begin_flight(&mut self, view: ReaderId) -> usize {
+        let flights = self.flights.entry(view).or_default();
+        (flights.count, self.all_flights) = (flights.count + 1, self.all_flights + 1);
+        flights.count
     }
 
-    fn end_flight(&mut self, view: ReaderId) {
-        let count = self.flights.get_mut(&view).expect("it had begun");
+    fn end_flight(&mut self, view: ReaderId, has_answered: bool) {
+        let Flights { count, crowd } = self.flights.get_mut(&view).expect("it had begun");
         (*count, self.all_flights) = (*count - 1, self.all_flights - 1);
-        if *count == 0 {
+        crowd.note_answers(has_answered.into());
+        if *count == 0 && crowd.limit().is_none() {
             self.flights.remove(&view);
         }
     }
@@ -164,8 +174,10 @@ pub struct Scheduler {
     storms: Mutex<(HashMap<ReaderId, Storm>, u64)>,
     /// Is told when another round may be of use.
     wanted: Notify,
-    /// Is told each time that the process is found past its limit of memory.
-    overdrawn: Notify,
+    /// Is told each time that the process is found past its limit of memory, or a view to have a crowd.
+    must_shed: Notify,
+    /// So many fills of one view keep all threads busy, though some wait for rows.
+    least_flights: usize,
 }
 
 /// A place in a queue. It is ready when its turn has come.
@@ -178,26 +190,50 @@ pub struct Turn {
 pub struct InFlight {
     scheduler: Arc<Scheduler>,
     view: ReaderId,
-    /// Whether its view had no other when it began.
-    was_first: bool,
+    /// How many its view had, once it had begun.
+    place: usize,
+    has_answered: bool,
 }
 
 impl InFlight {
-    /// Waits until the fill must be given up for lack of memory. One of each view never is.
+    /// Ends a fill that `has_answered` its readers, or has been given up.
+    pub fn end(mut self, has_answered: bool) {
+        self.has_answered = has_answered;
+    }
+
+    /// Waits until the fill must be given up, for lack of memory or because of a [crowd](Crowd). One of each view never is.
     pub async fn until_shed(&self) {
-        match self.was_first {
-            true => std::future::pending().await,
-            false => self.scheduler.overdrawn.notified().await,
+        if self.place == 1 {
+            return std::future::pending().await;
+        }
+        loop {
+            self.scheduler.must_shed.notified().await;
+            let queue = self.scheduler.queue.lock();
+            let limit = queue.flights[&self.view].crowd.limit();
+            if queue.is_overdrawn || limit.is_some_and(|limit| self.place > limit) {
+                return;
+            }
         }
     }
+}
+
+/// How a read comes to ask for a fill.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Claim {
+    /// It is behind another of its connection. It may wait, unless its view has a [storm](Storm).
+    Weak,
+    Wait,
+    /// It has waited, and may start.
+    Turn,
 }
 
 impl Scheduler {
     /// Starts one that gives out a round at a time for each of so many threads.
     pub fn start(threads: usize) -> Arc<Scheduler> {
-        let (queue, (storms, wanted, overdrawn)) =
+        let (queue, (storms, wanted, must_shed)) =
             (Mutex::new(FairQueue::new()), Default::default());
-        let scheduler = Arc::new(Scheduler { queue, storms, wanted, overdrawn });
+        let least_flights = threads + SPARE_FLIGHTS;
+        let scheduler = Arc::new(Scheduler { queue, storms, wanted, must_shed, least_flights });
         (0..threads).for_each(|_| _ = tokio::spawn(scheduler.clone().give_rounds()));
         scheduler
     }
@@ -221,12 +257,28 @@ impl Scheduler {
         Some(Turn { signal, place })
     }
 
-    /// Whether one more fill of `view` would be the excess of a [storm](Storm). None is while `held_by_writes` rises.
-    pub fn is_excess(&self, view: ReaderId, held_by_writes: impl FnOnce() -> u64) -> bool {
-        let queues = self.queue.lock();
-        let Some(Queue { waiters, .. }) = queues.queues.get(&Work::Fill(view)) else {
-            return false;
-        };
+    /// Whether one more fill of `view` would be the excess of a [crowd](Crowd) or a [storm](Storm). None is while `held_by_writes` rises.
+    pub fn is_excess(
+        &self,
+        view: ReaderId,
+        claim: Claim,
+        held_by_writes: impl Fn() -> u64,
+    ) -> bool {
+        let mut queues = self.queue.lock();
+        let flights = queues.flights.get_mut(&view).filter(|it| it.count >= self.least_flights);
+        if let Some(Flights { count, crowd }) = flights {
+            if claim != Claim::Turn
+                && crowd.arrive(Instant::now(), self.least_flights, held_by_writes())
+                    == Verdict::Shed
+            {
+                self.must_shed.notify_waiters();
+            }
+            if crowd.refuses(*count) {
+                return true;
+            }
+        }
+        let queue = (claim == Claim::Weak).then(|| queues.queues.get(&Work::Fill(view))).flatten();
+        let Some(Queue { waiters, .. }) = queue else { return false };
         let (waiters, now) = (waiters.len(), Instant::now());
         drop(queues);
         let (holds, (storms, known_holds)) = (held_by_writes(), &mut *self.storms.lock());
@@ -239,16 +291,15 @@ impl Scheduler {
 
     /// Notes that a fill of `view` has outlasted its turn.
     pub fn begin_flight(self: &Arc<Self>, view: ReaderId) -> InFlight {
-        let mut queue = self.queue.lock();
-        queue.begin_flight(view);
-        InFlight { scheduler: self.clone(), view, was_first: queue.flights[&view] == 1 }
+        let place = self.queue.lock().begin_flight(view);
+        InFlight { scheduler: self.clone(), view, place, has_answered: false }
     }
 
     /// Takes in whether the process is past its limit of memory.
     pub fn observe_memory(&self, is_overdrawn: bool) {
         let was_overdrawn = std::mem::replace(&mut self.queue.lock().is_overdrawn, is_overdrawn);
         if is_overdrawn {
-            self.overdrawn.notify_waiters();
+            self.must_shed.notify_waiters();
         } else if was_overdrawn {
             self.wanted.notify_one();
         }
@@ -289,7 +340,7 @@ pub async fn comes_in_time(
 impl Drop for InFlight {
     fn drop(&mut self) {
         let mut queue = self.scheduler.queue.lock();
-        queue.end_flight(self.view);
+        queue.end_flight(self.view, self.has_answered);
         if !queue.queues.is_empty() {
             self.scheduler.wanted.notify_one();
         }
@@ -320,6 +371,25 @@ mod tests {
         assert!(timeout(Duration::from_secs(1), &mut turn.signal).await.is_err());
         scheduler.observe_memory(false);
         assert!(comes_in_time(turn, || 0).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_loses_its_youngest_fills_and_another_view_loses_none() {
+        use futures::FutureExt;
+        let (scheduler, mut flights) = (Scheduler::start(1), Vec::new());
+        let quiet = [QUIET; 9].map(|view| scheduler.begin_flight(view));
+        let mut last = Box::pin(quiet[8].until_shed());
+        assert!((&mut last).now_or_never().is_none());
+        while !scheduler.is_excess(BUSY, Claim::Wait, || 0) {
+            let flight = scheduler.begin_flight(BUSY);
+            flights.push(tokio::spawn(async move { flight.until_shed().await }));
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            assert!(flights.len() < 100, "none is refused");
+        }
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let kept = Vec::from_iter((0..flights.len()).filter(|&nth| !flights[nth].is_finished()));
+        assert_eq!(kept, [0, 1, 2]);
+        assert!(last.now_or_never().is_none() && !scheduler.is_excess(QUIET, Claim::Wait, || 0));
     }
 
     impl Waiter for i32 {
@@ -429,20 +499,21 @@ mod tests {
     #[test]
     fn a_view_with_its_share_in_flight_starts_no_more_but_finishes_those() {
         let mut queue = FairQueue::new();
-        (0..MAX_FLIGHTS_PER_VIEW).for_each(|_| queue.begin_flight(BUSY));
+        (0..MAX_FLIGHTS_PER_VIEW).for_each(|_| _ = queue.begin_flight(BUSY));
         assert!(!queue.try_start(Work::Fill(BUSY), 1));
         queue.wait(Work::Fill(BUSY), 1, "start");
         queue.wait(Work::Slice(Some(BUSY)), 1, "go on");
         assert!(queue.try_start(Work::Fill(QUIET), 1));
         assert_eq!(queue.round(), ["go on"]);
-        queue.end_flight(BUSY);
+        queue.end_flight(BUSY, true);
         assert_eq!(queue.round(), ["start"]);
     }
 
     #[test]
     fn slow_views_together_leave_another_a_flight() {
         let mut queue = FairQueue::<i32>::new();
-        (0..MAX_FLIGHTS as u32).for_each(|flight| queue.begin_flight(ReaderId(10 + flight % 8)));
+        (0..MAX_FLIGHTS as u32)
+            .for_each(|flight| _ = queue.begin_flight(ReaderId(10 + flight % 8)));
         assert!(!queue.try_start(Work::Fill(ReaderId(10)), 1));
         assert!(queue.try_start(Work::Fill(QUIET), 1));
     }
