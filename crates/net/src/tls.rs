@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::frame::{self, Header};
-use crate::{Address, Socket};
+use crate::{Address, Expiry, Socket};
 
 /// The first byte of every handshake.
 const HANDSHAKE: u8 = 0x16;
@@ -56,12 +56,14 @@ struct Credentials {
     connector: TlsConnector,
     roots: Arc<RootCertStore>,
     chain: Vec<CertificateDer<'static>>,
+    expiry: Option<Expiry>,
 }
 
 impl Credentials {
     fn read(folder: &Path) -> io::Result<Credentials> {
-        let roots = roots_of(read(folder, Tls::AUTHORITY)?)?;
+        let authorities = read(folder, Tls::AUTHORITY)?;
         let chain = read::<CertificateDer>(folder, Tls::CERTIFICATE)?;
+        let (expiry, roots) = (Expiry::of(&chain, &authorities), roots_of(authorities)?);
         let key = read::<PrivateKeyDer>(folder, Tls::KEY)?.swap_remove(0);
         let provider = provider();
         let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
@@ -84,6 +86,7 @@ impl Credentials {
             connector: Arc::new(client.map_err(io::Error::other)?).into(),
             roots,
             chain,
+            expiry,
         })
     }
 
@@ -126,6 +129,18 @@ impl Tls {
         new.check(&self.current().roots, address)?;
         *self.credentials.lock() = Arc::new(new);
         Ok(())
+    }
+
+    /// When the certificates that are in use will stop working.
+    pub fn expiry(&self) -> Option<Expiry> {
+        self.current().expiry
+    }
+
+    /// Likewise for those that `peer` shows in a handshake on `socket`.
+    pub async fn expiry_of(&self, socket: Box<dyn Socket>, peer: &Address) -> Option<Expiry> {
+        let name = ServerName::try_from(peer.host().to_owned()).ok()?;
+        let socket = self.current().connector.connect(name, socket).await.ok()?;
+        Expiry::of(socket.get_ref().1.peer_certificates()?, &[])
     }
 
     fn current(&self) -> Arc<Credentials> {

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio::time::timeout;
-use weir_log::LogStatus;
+use weir_log::{LogStatus, VoterRole};
 use weir_net::{Address, Endpoint};
 
 use crate::output::{err, out};
-use crate::security::Security;
+use crate::security::{Security, expiry_warnings};
 
 const POLL: Duration = Duration::from_millis(50);
 const SETTLING: Duration = Duration::from_secs(3);
@@ -139,7 +139,15 @@ pub struct Status {
 
 impl Status {
     pub async fn run(self) -> Result<()> {
-        let status = self.voters.client()?.status().await;
+        let client = self.voters.client()?;
+        let mut status = client.status().await;
+        if let Some(cluster) = &mut status.cluster {
+            let voters =
+                status.voters.iter().filter(|it| it.role != VoterRole::Down).map(|it| &it.address);
+            let workers = cluster.workers.iter().filter(|it| it.up).map(|it| &it.address);
+            let nodes = voters.chain(workers).cloned().collect();
+            cluster.warnings.extend(expiry_warnings(client.endpoint.host(), nodes).await);
+        }
         let status = if self.nodes { status } else { status.with_subscriptions() };
         match self.json {
             true => out!("{}", serde_json::to_string_pretty(&status)?)?,

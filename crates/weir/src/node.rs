@@ -152,6 +152,7 @@ impl Node {
         let stop = crate::stop_requested()?;
         let (host, role) = (self.voters.security.host()?, Arc::new(OnceLock::new()));
         hangups.on_each(self.voters.security.reloader(&host, &address))?;
+        tokio::spawn(crate::security::watch_expiry(host.clone()));
         #[cfg(target_os = "linux")]
         if crate::cores::allows_idle_threads() {
             host.use_idle_threads(crate::cores::start_idle_thread);

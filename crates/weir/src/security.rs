@@ -4,9 +4,20 @@
 use std::ffi::OsStr;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream};
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::time::{sleep, timeout};
 use weir_net::{Address, Host, Tls};
+
+/// How often a node looks at the end of its certificate, which may have been reloaded, and after how many looks it warns again.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);
+const LOOKS_PER_WARNING: usize = 360;
+/// `weir status` looks at so many nodes' certificates at once, and gives each so long.
+const HANDSHAKES_AT_ONCE: usize = 64;
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args, Default)]
 pub struct Security {
@@ -66,6 +77,37 @@ impl Security {
             Some(Err(error)) => tracing::error!(%error, "SIGHUP: keeping the old certificates"),
         }
     }
+}
+
+/// Keeps a metric of when the certificates of `host` end, and warns of that in the log once it is near.
+pub async fn watch_expiry(host: Host) -> Option<()> {
+    let tls = host.tls()?;
+    let help = "When this node's certificate or its authority ends, in seconds since 1970";
+    let ends: Gauge = host.metric("certificate_expiry_seconds", help);
+    for look in (0..LOOKS_PER_WARNING).cycle() {
+        if let Some(expiry) = tls.expiry() {
+            ends.set(expiry.ends);
+            let warning = expiry.warning("this node or its authority", host.wall_clock_micros());
+            warning.filter(|_| look == 0).inspect(|warning| tracing::warn!("{warning}"));
+        }
+        sleep(EXPIRY_INTERVAL).await;
+    }
+    None
+}
+
+/// A warning for each certificate that is near its end: those of `host`, and those that the `nodes` show.
+pub async fn expiry_warnings(host: &Host, nodes: Vec<Address>) -> Vec<String> {
+    let Some(tls) = host.tls() else { return Vec::new() };
+    let of_node = async |node: Address| {
+        let shown = async { tls.expiry_of(host.connect(&node).await.ok()?, &node).await };
+        let expiry = timeout(HANDSHAKE_PATIENCE, shown).await.ok()??;
+        expiry.warning(&format!("node {node}"), host.wall_clock_micros())
+    };
+    let of_nodes = stream::iter(nodes).map(of_node).buffered(HANDSHAKES_AT_ONCE);
+    let own = tls
+        .expiry()
+        .and_then(|it| it.warning("--certs or its authority", host.wall_clock_micros()));
+    own.into_iter().chain(of_nodes.collect::<Vec<_>>().await.into_iter().flatten()).collect()
 }
 
 /// The certificates in a `--certs` folder.

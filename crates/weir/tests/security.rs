@@ -178,6 +178,35 @@ fn a_foreign_certificate_is_refused_and_so_is_none() {
     .unwrap();
 }
 
+#[test]
+fn a_certificate_that_is_near_its_end_is_warned_of() {
+    let ours = Certs::new();
+    let cluster = ours.cluster();
+    let warnings = || cluster.status().unwrap()["cluster"]["warnings"].to_string();
+    assert_eq!(warnings(), "[]");
+    let (worker, folder) = (&cluster.workers[0], ours.path("127.0.0.1"));
+
+    let key = rcgen::KeyPair::generate().unwrap();
+    let mut params = rcgen::CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+    let (now, day) = (std::time::SystemTime::now(), std::time::Duration::from_secs(86_400));
+    (params.not_before, params.not_after) = ((now - 90 * day).into(), (now + 7 * day / 2).into());
+    let mut authority = rcgen::CertificateParams::default();
+    authority.distinguished_name.push(rcgen::DnType::CommonName, "Weir cluster authority");
+    let signer = rcgen::KeyPair::from_pem(&std::fs::read_to_string(ours.path("ca.key")).unwrap());
+    let certificate =
+        params.signed_by(&key, &rcgen::Issuer::new(authority, signer.unwrap())).unwrap();
+    std::fs::write(folder.join("weir.crt"), certificate.pem()).unwrap();
+    std::fs::write(folder.join("weir.key"), key.serialize_pem()).unwrap();
+    kill_process(Pid::from_raw(worker.pid().unwrap() as i32).unwrap(), Signal::HUP).unwrap();
+    wait_for("the warning", || {
+        let expected = format!("node {} expires in 3 days", worker.listen());
+        anyhow::ensure!(warnings().contains(&expected), "{}", warnings());
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(warnings().matches("of node").count(), 1);
+}
+
 #[tokio::test]
 async fn sighup_reloads_the_certificates_unless_they_are_bad() {
     let (ours, theirs) = (Certs::new(), Certs::new());
