@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator
 from typing import ClassVar
 
+import psycopg
 import schema
 from clients import IN_DOUBT
 from locks import BEGINS, READ_COMMITTED, Crowd
@@ -63,6 +64,8 @@ class Watcher(Trial):
 
     def apply(self, watch: Watch, news: dict) -> None:
         if "error" in news:
+            if (error := dict(news["error"]))["code"] == "57P03":
+                raise psycopg.errors.CannotConnectNow(error["message"])  # It is judged as the refusal of a read is.
             self.observe(77, f"the end of a watch of {watch.sql}", news["error"], None)
             raise Abandoned
         removed, added = (
