@@ -305,6 +305,7 @@ impl<'a> Binder<'a> {
     /// The rows of `view`. A plain one, too, is a leaf until the plan around it has been optimized.
     pub(super) fn view_item(&mut self, view: &'a View, alias: Option<&Alias>) -> Result<Source> {
         self.check_populated(view)?;
+        self.check_prints_names(view)?;
         self.note_tables_under(view);
         let (width, mut order) = if view.materialized {
             // A view's rows end with what it only sorts by. If that changes, the views above are bound again.

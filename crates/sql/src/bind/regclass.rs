@@ -2,7 +2,7 @@
 
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Typed, quote_ident};
-use weir_plan::{NamespaceId, Privilege, split_identifiers};
+use weir_plan::{NamespaceId, Plan, Privilege, View, split_identifiers};
 use weir_types::{Error, Result, RoutineId, SqlState, Type, Value};
 
 use super::Binder;
@@ -10,6 +10,27 @@ use super::introspect::{internal, search, sorted_lists};
 use crate::ast::{self, bail};
 use crate::system::objects::{relations, schema_ids};
 use crate::viewpoint::{Named, no_such_relation, no_such_schema, qualified_name};
+
+fn unnamed() -> Error {
+    Error::unsupported("the name of such an oid in a view, default or constraint")
+        .with_hint("Select the oid itself, and print it in the query that reads it.")
+}
+
+/// Whether `plan` prints a `regtype` with no [test](Binder::unless_unnamed) that it has a name, as those of release 0.3 do.
+fn prints_any_type(plan: &Plan) -> bool {
+    // This is `pg_typeof`, whose type the binder knew.
+    let is_known = |ty: &Expr| matches!(ty, Expr::Case { branches, otherwise } if otherwise.is_constant() && branches.iter().all(|it| it.1.is_constant()));
+    let prints = |node: &Expr| {
+        let Expr::Cast(cast, value) = node else { return false };
+        let to = cast.to.element().unwrap_or(&cast.to);
+        cast.from.any_scalar(&|it| *it == Type::RegType)
+            && (to.is_collatable() || matches!(to, Type::Json | Type::Jsonb))
+            && !is_known(value)
+    };
+    let is_test = |node: &Expr| matches!(node, Expr::Fail(it) if it.message == unnamed().message);
+    let exprs = || plan.operators().flat_map(Plan::exprs);
+    exprs().any(|it| it.contains(&prints)) && !exprs().any(|it| it.contains(&is_test))
+}
 
 impl Binder<'_> {
     /// The oid of the object of this kind that a string such as `'public."Votes"'` names, or NULL.
@@ -123,12 +144,23 @@ impl Binder<'_> {
             let operands = vec![(text, Type::Text), (Expr::literal(number), Type::Text)];
             tests.push(self.resolver.operator("~", operands)?.0);
         }
-        let refusal =
-            Error::unsupported("the name of such an oid in a view, default or constraint")
-                .with_hint("Select the oid itself, and print it in the query that reads it.");
-        let mut checked = Expr::when(Expr::or(tests), Expr::Fail(refusal), value.0);
+        let mut checked = Expr::when(Expr::or(tests), Expr::Fail(unnamed()), value.0);
         checked.fold();
         Ok((checked, value.1))
+    }
+
+    /// Fails if a statement might get the oid of a type for its name, from `view` or one beneath it.
+    pub(super) fn check_prints_names(&self, view: &View) -> Result<()> {
+        if self.environment.is_some()
+            && self.has_own_types()
+            && let Some(old) =
+                self.catalog.views_from(view).find(|it| prints_any_type(&it.query.plan))
+        {
+            let what =
+                format!("the view \"{}\", which prints a regtype as release 0.3 did,", old.name);
+            return Err(Error::unsupported(what).with_hint("Create it again."));
+        }
+        Ok(())
     }
 
     /// `values`, fit to be [printed](Self::printable).

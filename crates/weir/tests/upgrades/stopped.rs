@@ -161,3 +161,32 @@ fn what_release_0_2_has_computed_by_the_c_library_goes_on_working() -> Result<()
     assert_eq!(client.execute(&format!("UPDATE posts SET rank = rank {test}"), &[])?, found);
     Ok(())
 }
+
+#[test]
+fn a_view_of_0_3_that_would_print_a_type_as_its_oid_is_refused_until_it_is_replaced() -> Result<()>
+{
+    let views = ["VIEW plain", "MATERIALIZED VIEW kept"];
+    let create = |view| format!("CREATE OR REPLACE {view} AS SELECT id, kind::text FROM kinds");
+    let mut cluster =
+        Cluster::start(Options { workers: 1, voters: 1, ..Options::new(&*RELEASE_0_3) })?;
+    cluster.workers[0].connect()?.batch_execute(&format!(
+        "CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE kinds (id int PRIMARY KEY, kind regtype);
+        INSERT INTO kinds VALUES (1, 'int'), (2, 'mood'::regtype); {};
+        CREATE VIEW above AS TABLE kept; CREATE VIEW known AS SELECT pg_typeof(id)::text FROM kinds",
+        views.map(create).join("; ")
+    ))?;
+    restart_all(&mut cluster, WEIR)?;
+    cluster.wait_healthy()?;
+    let mut client = cluster.workers[0].connect()?;
+    client.batch_execute("TABLE known")?;
+    for is_replaced in [false, true] {
+        for (view, id) in ["plain", "kept", "above"].into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+            let error =
+                client.batch_execute(&format!("SELECT kind FROM {view} WHERE id = {id}")).err();
+            let code = error.as_ref().and_then(|it| it.code()).map(|it| it.code());
+            assert_eq!(code, (!is_replaced || id == 2).then_some("0A000"), "{view}, {id}");
+        }
+        views.into_iter().try_for_each(|view| client.batch_execute(&create(view)))?;
+    }
+    Ok(())
+}
