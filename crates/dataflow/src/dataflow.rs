@@ -8,6 +8,7 @@ use weir_store::Shards;
 use weir_types::Budget;
 
 use crate::admission::Admission;
+use crate::at_hand::AtHand;
 use crate::cells::Cells;
 use crate::fill::{Background, Filler, Metrics};
 use crate::flows::Flows;
@@ -52,6 +53,7 @@ impl Dataflow {
         let backlog_budget = pool.assured_budget(flow_bytes, LEAST_FLOW_BYTES);
         let cells =
             Arc::new(Cells::new(stream.head().outline(), cache_bytes, backlog_budget, tuning));
+        let at_hand = Arc::new(AtHand::new(cells.clone(), shards.clone()));
         let peers = Peers { endpoint: shards.endpoint().clone(), stream: stream.clone() };
         let admission = Arc::new(Admission::new(cells.clone(), cache_bytes, peers.clone(), tuning));
         let upqueries = Arc::<Upqueries>::default();
@@ -68,7 +70,8 @@ impl Dataflow {
             metrics: Metrics::register(host),
             upqueries,
             admission,
-            flows: Flows::new(host, cells.clone(), stream, cache_bytes, pool),
+            flows: Flows::new(host, at_hand.clone(), stream, cache_bytes, pool),
+            at_hand,
             owners: Owners::new(host, parts, pool, flow_bytes / 2),
             background: Background::new(host, shards.cores(), blocking),
             peers,

@@ -16,6 +16,7 @@
 //! | `operators` | How held keys change, worked out with no I/O. A failure affects only its keys | Where rows come from |
 //! | `upquery` | How a batch of keys is computed at one position, with a round trip for each level | Cells, workers' addresses |
 //! | `cells` | The cache: heads, their versions, open holes, and the position reached | Who fills or patches it |
+//! | `at_hand` | Cells and the store's resident rows, read as one | How a miss is filled |
 //! | `admission` | Which keys become cells | How they are computed |
 //! | `flows` | Runs of the operators: for the follower, to replay one key's changes, and for a transaction's own writes | Who answers their lookups |
 //! | `owners` | Which worker holds a key, and the requests for it | How a key is computed |
@@ -24,6 +25,7 @@
 
 mod admission;
 mod asker;
+mod at_hand;
 mod cache;
 mod cells;
 mod dataflow;
@@ -46,6 +48,7 @@ mod tuning;
 mod upquery;
 
 pub use crate::asker::Asker;
+pub use crate::at_hand::{AtHand, Ground};
 pub use crate::cache::{Cache, Weigh};
 pub use crate::cells::{Cells, Current, Dependency, Pin, Version, Versions};
 pub use crate::dataflow::{Config, Dataflow};

@@ -26,6 +26,13 @@ pub const CELL_FUEL: u64 = 512;
 /// How many cells are prefetched together, and what reading one of those costs.
 pub const PREFETCHED_CELLS: usize = 32;
 pub const PREFETCHED_CELL_FUEL: u64 = 96;
+/// What finding a resident key costs, and decoding each of its rows.
+pub const RESIDENT_KEY_FUEL: u64 = 128;
+pub const RESIDENT_ROW_FUEL: u64 = 32;
+/// A resident list earns a cell once so many of its rows have been decoded so many times, among about so many such lists.
+pub const LONG_LIST_ROWS: usize = 16;
+pub const HOT_LIST_READS: u16 = 8;
+pub const TALLIED_LISTS: usize = 16 << 10;
 /// How much of a head is prefetched before it is patched.
 pub const PREFETCHED_HEAD_BYTES: usize = 1024;
 /// After it has yielded, patching goes on for as long as it waited, up to so much fuel.

@@ -37,6 +37,8 @@ pub const TYPICAL_ANSWER_FIELDS: usize = 512;
 pub const FIRST_ROWS: usize = 64;
 /// If a limit does, it asks for so many more. That leaves a cached head some rows to lose.
 pub const SPARE_ROWS: usize = 12;
+/// Of a list that it can read on in without waiting, a merge first takes so many times its share of the rows.
+pub const MERGED_SHARES: usize = 2;
 /// Each time that a scan wants more, it asks for this many times as much.
 pub const HEAD_GROWTH: usize = 4;
 /// The longest head of a list that a scan asks for, and so that is cached.

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use weir_plan::{Catalog, Found, Heads, Lookup, Prefix, Range};
+use weir_plan::{Catalog, Found, Heads, Lent, Lookup, Prefix, Range};
 use weir_types::{Error, Result, Row, SequenceId};
 
 /// The database at one position, and the sources of values that belong to no position.
@@ -22,12 +22,12 @@ pub trait Snapshot: Send + Sync {
     /// Says that `heads` will soon be asked for. It changes no result.
     fn prefetch(&self, _heads: Heads) {}
 
-    /// Shows `take` each of `heads` that is [at hand](Self::at_hand), with its number, in order. That may be under
+    /// Shows `take` each of `heads` that is [at hand](Self::at_hand), with its number, in any order. That may be under
     /// a lock, so `take` must be quick.
-    fn lend(&self, heads: Heads, take: &mut dyn FnMut(usize, &Prefix)) {
+    fn lend(&self, heads: Heads, take: &mut dyn FnMut(usize, Lent)) {
         self.prefetch(heads);
         for nth in 0..heads.keys.len() {
-            self.at_hand(&heads.range(nth)).inspect(|head| take(nth, head));
+            self.at_hand(&heads.range(nth)).inspect(|head| take(nth, head.lent()));
         }
     }
 

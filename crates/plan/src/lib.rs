@@ -75,7 +75,7 @@ pub use plan::{
     JoinKey, JoinKind, KeyOrigin, Numbering, OutputColumn, Plan, Query, Sorting, SourceColumn,
     Subplan, Top,
 };
-pub use range::{Heads, KeyRange, Prefix, Range, RowOrder};
+pub use range::{Heads, KeyRange, Lent, Prefix, Range, RowOrder};
 pub use recursion::Recursion;
 pub use redo::{Redo, Revision};
 pub use relations::{LockMode, Relations};

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_expr::SortKey;
-use weir_types::{IndexId, Key, PackedRow, PackedRows, Value};
+use weir_types::{BorrowedRows, IndexId, Key, PackedRow, PackedRows, Value};
 
 use crate::{Catalog, Index};
 
@@ -115,6 +115,13 @@ impl Range {
         Range { index, key, reverse: false, bounds: None, rows }
     }
 
+    /// The same as a batch of one, unless it has bounds.
+    #[inline]
+    pub fn as_heads(&self) -> Option<Heads<'_>> {
+        let heads = Heads::new(self.index, std::slice::from_ref(&self.key), self.rows);
+        self.bounds.is_none().then_some(Heads { reverse: self.reverse, ..heads })
+    }
+
     /// The sort keys that it covers: from the first, and below the second.
     pub fn span(&self) -> (Key, Key) {
         self.bounds.as_deref().cloned().unwrap_or_else(|| (self.key.clone(), self.key.past()))
@@ -139,9 +146,17 @@ pub struct Heads<'a> {
     pub reverse: bool,
     /// How many rows of each are wanted.
     pub rows: usize,
+    /// How many will do at first, for a key whose others can be had without waiting. Most lists of a merge give no row.
+    pub first_rows: usize,
 }
 
-impl Heads<'_> {
+impl<'a> Heads<'a> {
+    /// The first `rows` rows with each of `keys`.
+    #[inline]
+    pub fn new(index: IndexId, keys: &'a [Key], rows: usize) -> Heads<'a> {
+        Heads { index, keys, reverse: false, rows, first_rows: rows }
+    }
+
     /// One of them.
     pub fn range(&self, nth: usize) -> Range {
         Range {
@@ -158,4 +173,29 @@ pub struct Prefix {
     pub rows: PackedRows,
     /// Whether those are known to be all.
     pub is_complete: bool,
+}
+
+impl Prefix {
+    /// The same rows, borrowed.
+    #[inline]
+    pub fn lent(&self) -> Lent<'_> {
+        Lent { rows: self.rows.borrowed(), is_complete: self.is_complete }
+    }
+}
+
+/// A [`Prefix`] that is borrowed: from a cache, or from the buffer that it has just been decoded into.
+#[derive(Clone, Copy)]
+pub struct Lent<'a> {
+    /// Its first rows.
+    pub rows: BorrowedRows<'a>,
+    /// Whether those are known to be all.
+    pub is_complete: bool,
+}
+
+impl Lent<'_> {
+    /// The same rows, to keep.
+    #[inline]
+    pub fn kept(self) -> Prefix {
+        Prefix { rows: self.rows.kept(), is_complete: self.is_complete }
+    }
 }

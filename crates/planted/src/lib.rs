@@ -145,6 +145,16 @@ pub enum Bug {
     ForgetChangeWithoutFloor,
     /// What was read from a segment is taken to be unchanged, although that is no longer followed.
     TrustDroppedSegment,
+    /// An answer lasts for as long as its cells do, whatever becomes of the resident rows that it has read.
+    OverlookResidentRows,
+    /// The groups of a segment are added up later than the position from which their changes are gathered.
+    CopyGroupsLate,
+    /// A resident group keeps its `min` or `max` when the row with that value goes.
+    KeepLostExtremeInMirror,
+    /// A resident group that is unknown is taken to have no rows.
+    TakeUnknownGroupAsAbsent,
+    /// The groups of a window are held as a segment.
+    MirrorWindow,
 }
 
 impl Bug {

@@ -27,6 +27,7 @@ use crate::large_pages::Allowance;
 use crate::messages::{Answers, Ask, CopyPage, Declined, Question, RequestId, Run};
 use crate::raw_page::RawPage;
 use crate::read::{Budget, INLINE, Page, ReadError};
+use crate::segments::CopyGroups;
 use crate::segments::Segments;
 use crate::sorter::Part;
 use crate::{Priority, keys};
@@ -260,6 +261,15 @@ impl Server {
             Some(max) if page.bytes() > max => Err(Declined::NeedsRoom(page.bytes())),
             _ => Ok(page),
         }
+    }
+
+    pub async fn copy_groups(self: Arc<Self>, request: CopyGroups) -> Result<Bytes, Declined> {
+        if !self.segments.catch_up(request.at) {
+            self.version(request.at).await?;
+        }
+        // It must be quick, since a segment can go back only a little.
+        let copy = move |server: &Self| server.segments.copy_of_groups(&request, &server.memory);
+        self.in_turn((&self.threads, Priority::Miss), copy).await?
     }
 
     /// Like [`copy_page`](Self::copy_page), of one `part` alone and for this worker, which has followed it `since`.

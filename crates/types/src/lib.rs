@@ -51,7 +51,7 @@ pub use json::{Json, JsonText};
 pub use key::{Digest, Key};
 pub use memory::{Account, Budget, Cache, Headroom, Lease, Memory, Shortfall};
 pub use numeric::{Numeric, Rounding};
-pub use packed::{Change, PackedRow, PackedRows, PackedValue, Packer, RowCodec};
+pub use packed::{BorrowedRows, Change, PackedRow, PackedRows, PackedValue, Packer, RowCodec};
 pub use prefetch::{CACHE_LINE, prefetch, prefetch_all, prefetch_to_write, prefetch_value};
 pub use range::{Bound, Range};
 pub use row::Row;

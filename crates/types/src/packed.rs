@@ -244,6 +244,50 @@ impl Packer {
     }
 }
 
+/// Some [`PackedRows`], or those that a [`Packer`] has so far.
+#[derive(Clone, Copy)]
+pub struct BorrowedRows<'a> {
+    bytes: &'a [u8],
+    count: usize,
+    owner: Option<&'a PackedRows>,
+}
+
+impl<'a> BorrowedRows<'a> {
+    /// So many rows, whose `bytes` are laid out as [`PackedRows::as_bytes`] are.
+    #[inline]
+    pub fn new(bytes: &'a [u8], count: usize) -> Self {
+        BorrowedRows { bytes, count, owner: None }
+    }
+
+    /// How many rows there are.
+    #[inline]
+    pub fn len(self) -> usize {
+        self.count
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(self) -> bool {
+        self.count == 0
+    }
+
+    /// Each row.
+    #[inline]
+    pub fn iter(self) -> impl Iterator<Item = &'a [u8]> {
+        let mut rest = self.bytes;
+        std::iter::from_fn(move || {
+            let length = (!rest.is_empty()).then(|| take_varint(&mut rest))?;
+            rest.split_off(..length as usize)
+        })
+    }
+
+    /// The same rows, to keep. They are copied only if they are a packer's.
+    #[inline]
+    pub fn kept(self) -> PackedRows {
+        let BorrowedRows { bytes, count, owner } = self;
+        owner.cloned().unwrap_or_else(|| PackedRows::from_bytes(bytes, count))
+    }
+}
+
 impl<'a> FromIterator<&'a [u8]> for PackedRows {
     fn from_iter<I: IntoIterator<Item = &'a [u8]>>(rows: I) -> Self {
         let mut packer = Packer::default();
@@ -267,6 +311,12 @@ impl PackedRows {
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.count == 0
+    }
+
+    /// The same rows, with no count of references written.
+    #[inline]
+    pub fn borrowed(&self) -> BorrowedRows<'_> {
+        BorrowedRows { bytes: self.as_bytes(), count: self.count, owner: Some(self) }
     }
 
     /// The bytes that they take.

@@ -1,11 +1,12 @@
-//! A cached answer: the packed rows of one statement, and the versions of the cells that they came from.
+//! A cached answer: the packed rows of one statement, and the [grounds](crate::grounds) that they rest on.
 //!
 //! Nothing is done to an answer when its rows change. It is checked when it is read, at most once for each
 //! position, and computed again if it is out of date.
 
-use weir_dataflow::{Dependency, Versions, Weigh};
+use weir_dataflow::Weigh;
 use weir_types::{PackedRows, Position, ReaderId, Result};
 
+use crate::grounds::{Grounds, Witnesses};
 use crate::limits::REFRESH_MICROS;
 use crate::outcome::Answer;
 
@@ -18,8 +19,8 @@ pub struct Cached {
     /// The positions at which they are known to be true.
     pub since: Position,
     pub upto: Position,
-    /// They are true after that for as long as these versions last, unless they are outdated already.
-    pub dependencies: Box<[Dependency]>,
+    /// They are true after that for as long as these last, unless they are outdated already.
+    pub grounds: Grounds,
     pub is_outdated: bool,
     /// Whether it has been read again.
     pub has_served: bool,
@@ -48,12 +49,16 @@ impl Cached {
         &mut self,
         floor: Position,
         (position, time): (Position, i64),
-        versions: &Versions,
+        witnesses: Witnesses,
     ) -> Verdict {
         if !std::mem::replace(&mut self.has_served, true) || self.upto < position {
-            let upto = self.lasts_upto(position, versions);
+            let upto = self.lasts_upto(position, witnesses);
             (self.upto, self.is_outdated) = (upto.unwrap_or(self.upto), upto.is_none());
-            versions.note_use(if self.is_outdated { &[] } else { &self.dependencies });
+            witnesses.versions.note_use(if self.is_outdated {
+                &[]
+            } else {
+                &self.grounds.versions
+            });
         }
         // The clock may have been set back since.
         let has_grace = (self.computed_at..self.grace_ends).contains(&time);
@@ -76,15 +81,13 @@ impl Cached {
     }
 
     /// The last position at which it is known to be true, when the cells have reached `position`.
-    pub fn true_upto(&self, position: Position, versions: &Versions) -> Position {
-        self.lasts_upto(position, versions).unwrap_or(self.upto)
+    pub fn true_upto(&self, position: Position, witnesses: Witnesses) -> Position {
+        self.lasts_upto(position, witnesses).unwrap_or(self.upto)
     }
 
-    /// The same, unless one of its versions has ended.
-    fn lasts_upto(&self, position: Position, versions: &Versions) -> Option<Position> {
-        let upto =
-            (!self.is_outdated).then(|| versions.true_upto(&self.dependencies, position))??;
-        Some(upto.max(self.upto))
+    /// The same, unless its rows may have changed.
+    fn lasts_upto(&self, position: Position, witnesses: Witnesses) -> Option<Position> {
+        (!self.is_outdated).then(|| self.grounds.last_upto(self.upto, position, witnesses))?
     }
 
     pub fn answer(&self) -> Option<Answer> {
@@ -99,7 +102,7 @@ impl Weigh for Cached {
             Some(Err(error)) => error.message.len() + size_of::<[usize; 16]>(),
             None => 0,
         };
-        rows + size_of_val(&*self.dependencies)
+        rows + self.grounds.heap_size()
     }
 
     fn address(&self) -> Option<usize> {
@@ -110,6 +113,9 @@ impl Weigh for Cached {
 
 #[cfg(test)]
 mod tests {
+    use weir_dataflow::Versions;
+    use weir_store::Segments;
+
     use super::*;
 
     /// What becomes of reads of an answer that was computed at position 5 and time 0, whose one cell
@@ -118,13 +124,15 @@ mod tests {
         let versions = std::sync::Arc::new(Versions::default());
         let frontier = versions.frontier(None);
         let mut version = Some(versions.begin(frontier.as_ref()));
-        let dependencies = version.iter().map(|version| version.dependency).collect();
+        let grounds =
+            Grounds { versions: version.iter().map(|it| it.dependency).collect(), keys: [].into() };
+        let witnesses = Witnesses { versions: &versions, segments: &Segments::of_nothing() };
         let (rows, since, upto) = (Some(Ok(PackedRows::default())), Position(3), Position(5));
         let mut cached = Cached {
             rows,
             since,
             upto,
-            dependencies,
+            grounds,
             computed_at: 0,
             refreshed_at: 0,
             grace_ends,
@@ -134,7 +142,7 @@ mod tests {
         };
         let read = |&(floor, position, time): &(u64, u64, i64)| {
             version.take_if(|_| position >= 8);
-            match cached.read(Position(floor), (Position(position), time), &versions) {
+            match cached.read(Position(floor), (Position(position), time), witnesses) {
                 Verdict::Hit(answer) => format!("hit {}..{}", answer.since, answer.upto),
                 Verdict::Aging(answer) => format!("aging {}..{}", answer.since, answer.upto),
                 other => format!("{other:?}").to_lowercase(),

@@ -1,90 +1,32 @@
-//! Computes an answer from cells, and notes which versions of them it used.
+//! Computes an answer, and caches it with what it [rests on](crate::grounds).
 
-use std::borrow::Borrow;
-use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
-use async_trait::async_trait;
-use bytes::Bytes;
 use futures::FutureExt;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use weir_dataflow::{Asker, Dependency, Version};
-use weir_exec::{Materializations, Page, Snapshot, Sources};
+use weir_dataflow::Asker;
 use weir_expr::Context;
 use weir_log::Step;
-use weir_plan::{Heads, Lookup, Prefix, Range, Target};
-use weir_store::Priority;
 use weir_types::fuel::{self, Meter};
-use weir_types::{
-    Account, IndexId, Key, PackedRows, Position, ReaderId, Result, Row, SqlState, blocking,
-};
+use weir_types::{Key, PackedRows, Position, Result, Row, SqlState, blocking};
 
 use crate::advice::IndexAdvice;
 use crate::answers::{Cached, Name};
 use crate::config::Config;
 use crate::keeping::Keeping;
 use crate::limits::{
-    CROWDED_PAUSE, FETCH_FUEL, FETCHED_ROW_FUEL, FILL_FUEL, LONG_FILL_ROWS, LONG_PAGING_FILL_ROWS,
-    MAX_LAG, RESTART_PATIENCE, RESTARTS_BEFORE_INSISTING,
+    CROWDED_PAUSE, FETCHED_ROW_FUEL, FILL_FUEL, LONG_FILL_ROWS, MAX_LAG, RESTART_PATIENCE,
+    RESTARTS_BEFORE_INSISTING,
 };
 use crate::outcome::{Outcome, ReadError, refusal};
 use crate::parts::Views;
 use crate::query::ViewQuery;
+use crate::recorder::{Purpose, Recorder};
 use crate::restart::Restart;
-
-/// The rows of an answer, unless they are too many to cache, and what was used for them.
-type Computed = (Result<Option<PackedRows>>, Used);
-
-/// The cells at one step, as one fill reads them.
-struct Recorder {
-    views: Views,
-    reader: ReaderId,
-    step: Arc<Step>,
-    used: Mutex<Used>,
-    memory: Account,
-    asker: Asker<'static>,
-}
-
-impl Recorder {
-    fn sources(&self) -> Sources<'_> {
-        Sources { catalog: &self.step.state.catalog, snapshot: self, budget: self.memory.budget() }
-    }
-
-    async fn pages_on_disk(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
-        let (parts, mut priority) = (&self.views.0, Priority::Miss);
-        for (lookup, _) in lookups.iter().filter(|(_, resume)| resume.is_none()) {
-            let used = &mut *self.used.lock();
-            match &lookup.target {
-                Target::Key(key) => {
-                    _ = used.add(lookup.index, parts.filler.watch(lookup.index, key, &self.step))
-                }
-                _ => _ = used.whole.insert(lookup.index),
-            }
-        }
-        if lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_))) {
-            priority = Priority::Scan;
-        }
-        parts.filler.metrics.upqueries.inc_by(lookups.len() as u64);
-        let pages = parts.shards.pages(self.step.position, lookups, priority).await?;
-        let used = &mut *self.used.lock();
-        (used.fetched, used.has_scanned) =
-            (used.fetched + pages.len(), used.has_scanned || priority == Priority::Scan);
-        // The rows that the store has dropped or added up were read all the same.
-        let read = pages.iter().map(|page| page.found.rows.len().max(page.scanned as usize));
-        used.rows += read.sum::<usize>();
-        used.fuel +=
-            pages.iter().map(|page| FETCH_FUEL + FETCHED_ROW_FUEL * page.scanned).sum::<u64>();
-        Ok(pages
-            .into_iter()
-            .map(|page| Page { found: page.found, resume: page.resume, scanned: page.scanned })
-            .collect())
-    }
-}
 
 /// Judges a fill when it is dropped, so that one which is given up, as after a timeout, teaches what it has wasted too.
 struct Review<'a> {
@@ -123,8 +65,9 @@ impl Review<'_> {
 
 impl Drop for Review<'_> {
     fn drop(&mut self) {
-        let (parts, used) = (&self.recorder.views.0, self.recorder.used.lock());
-        let (rows, fuel) = (used.rows, FILL_FUEL + used.fuel + self.spent);
+        let (parts, mut used) = (&self.recorder.views.0, self.recorder.used.lock());
+        used.fuel += self.spent;
+        let (rows, fuel) = (used.rows, FILL_FUEL + used.fuel);
         // It may have been stopped while it waited for the first pages of a scan.
         let was_scanning = self.kept.is_none() && !used.whole.is_empty();
         let is_wasteful =
@@ -144,131 +87,6 @@ impl Drop for Review<'_> {
         if advice.is_some_and(|it| parts.advice.lock().note(it, fuel, spent)) {
             parts.has_advice.notify_one();
         }
-    }
-}
-
-#[derive(Default)]
-struct Used {
-    /// Where the youngest version began.
-    since: Position,
-    dependencies: Vec<Dependency>,
-    max_dependencies: usize,
-    /// Whether some version had ended already.
-    is_outdated: bool,
-    /// The indexes that were read once the dependencies had become too many, or from end to end.
-    whole: BTreeSet<IndexId>,
-    rows: usize,
-    /// How many cells and pages were not at hand, and whether any drew on all shards.
-    fetched: usize,
-    has_scanned: bool,
-    /// Whether it has asked for rows past the head of a materialization's key. Each such page may cost the whole key.
-    has_paged: bool,
-    /// Whether it was given up, because a better plan had come.
-    is_overtaken: bool,
-    /// What has been spent on it, here and at the store.
-    fuel: u64,
-}
-
-impl Used {
-    fn new(max_dependencies: usize) -> Used {
-        Used {
-            dependencies: Vec::with_capacity(max_dependencies / 32),
-            max_dependencies,
-            ..Used::default()
-        }
-    }
-
-    fn is_long(&self) -> bool {
-        self.rows >= if self.has_paged { LONG_PAGING_FILL_ROWS } else { LONG_FILL_ROWS }
-    }
-
-    #[inline]
-    fn add<P: Borrow<Prefix>>(&mut self, index: IndexId, version: Version<P>) -> P {
-        let Version { prefix, since, dependency } = version;
-        (self.since, self.rows) = (self.since.max(since), self.rows + prefix.borrow().rows.len());
-        match dependency {
-            None => self.is_outdated = true,
-            Some(dependency) if self.dependencies.len() < self.max_dependencies => {
-                self.dependencies.push(dependency)
-            }
-            Some(_) => _ = self.whole.insert(index),
-        }
-        prefix
-    }
-}
-
-#[async_trait]
-impl Snapshot for Recorder {
-    fn shard_count(&self) -> u16 {
-        self.step.state.placement.shard_count()
-    }
-
-    /// It is asked for when a window is computed from its tables, whose cells do not end as the time passes.
-    fn window_time(&self) -> i64 {
-        let used = &mut *self.used.lock();
-        (used.since, used.is_outdated) = (self.step.position, true);
-        self.step.window_time()
-    }
-
-    fn at_hand(&self, range: &Range) -> Option<Prefix> {
-        let version = self.views.0.cells.get(range, self.step.position)?;
-        Some(self.used.lock().add(range.index, version))
-    }
-
-    fn prefetch(&self, heads: Heads) {
-        self.views.0.cells.prefetch(heads);
-    }
-
-    fn lend(&self, heads: Heads, take: &mut dyn FnMut(usize, &Prefix)) {
-        let used = &mut *self.used.lock();
-        let add = |nth, version: Version<&Prefix>| take(nth, used.add(heads.index, version));
-        self.views.0.cells.lend(heads, self.step.position, add);
-    }
-
-    async fn ranges(&self, mut ranges: Vec<Range>) -> Result<Vec<Prefix>> {
-        let filler = &self.views.0.filler;
-        let catalog = &self.step.state.catalog;
-        let mut paged =
-            ranges.iter().filter(|it| it.bounds.is_some()).filter_map(|it| catalog.index(it.index));
-        if paged.any(|index| !catalog.is_on_disk(index)) {
-            self.used.lock().has_paged = true;
-        }
-        let rented = filler.rent(&self.step, self.sources(), &ranges).await?;
-        let mut is_rented = rented.iter().map(Option::is_some);
-        ranges.retain(|_| is_rented.next() == Some(false));
-        let mut fetched =
-            ranges.iter().zip(filler.fetch_for(&self.step, &ranges, self.asker).await?);
-        let used = &mut *self.used.lock();
-        // A range with no key is merged from all shards.
-        let shards =
-            |range: &Range| if range.key.is_empty() { self.shard_count().into() } else { 1 };
-        used.fuel += FETCH_FUEL + FETCHED_ROW_FUEL * ranges.iter().map(shards).sum::<u64>();
-        used.fetched += ranges.len();
-        used.has_scanned |= ranges.iter().any(|range| range.key.is_empty());
-        let mut next = || fetched.next().map(|(range, version)| used.add(range.index, version));
-        Ok(rented.into_iter().filter_map(|prefix| prefix.or_else(&mut next)).collect())
-    }
-
-    async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
-        self.sources().pages(lookups, |lookups| self.pages_on_disk(lookups)).await
-    }
-
-    fn materializations(&self) -> Option<&dyn Materializations> {
-        Some(self.views.upqueries())
-    }
-
-    async fn pause(&self) -> Result<()> {
-        self.views.0.shards.keep(self.step.position);
-        self.views.pause(Some(self.reader)).await;
-        Ok(())
-    }
-
-    fn random(&self) -> u64 {
-        unreachable!("a program is not volatile")
-    }
-
-    fn clock(&self) -> i64 {
-        unreachable!("a program is not volatile")
     }
 }
 
@@ -297,14 +115,16 @@ impl Views {
         query: &ViewQuery,
         params: &Row,
         step: &Arc<Step>,
-        restart: Restart,
+        purpose: Purpose,
     ) -> Result<Cached, ReadError> {
         let parts = &*self.0;
         parts.metrics.misses.inc();
         parts.metrics.meter.missed(query.reader, 1);
-        let (rows, mut used) = self.compute(query, params, step, restart).await;
-        let rows = match rows.transpose() {
-            _ if used.is_overtaken => return Err(ReadError::Outdated),
+        let recorder = Arc::new(Recorder::new(self.clone(), query.reader, step.clone(), purpose));
+        let now = query.own_time(params).unwrap_or_else(|| query.time_at(step));
+        let rows = self.compute(query, &Context::new(params, now), &recorder).await;
+        let used = &mut *recorder.used.lock();
+        let rows = match rows.ok_or(ReadError::Outdated)?.transpose() {
             Some(Err(error)) if error.is_crowded_out() => {
                 return Err(ReadError::Unavailable(error));
             }
@@ -324,19 +144,17 @@ impl Views {
         let (fuel, usual) = (FILL_FUEL + used.fuel, query.usual_fuel.load(Relaxed));
         query.usual_fuel.store((7 * usual + fuel.min(fuel::SLICE)) / 8, Relaxed);
         for index in std::mem::take(&mut used.whole) {
-            let Version { since, dependency, .. } = parts.filler.watch(index, &Key::EMPTY, step);
-            (used.since, used.is_outdated) =
-                (used.since.max(since), used.is_outdated || dependency.is_none());
-            used.dependencies.extend(dependency);
+            used.rest_on(parts.filler.watch(index, &Key::EMPTY, step).ground());
         }
         // An answer that reads the time is true at one position only.
         let is_timed = query.program.reads_clock();
-        let computed_at = step.entry.time;
+        let (computed_at, grounds) = (step.entry.time, used.grounds());
+        let since = used.since.max(grounds.keys_since(step.position, self.witnesses()));
         Ok(Cached {
             rows,
-            since: if is_timed { step.position } else { used.since },
+            since: if is_timed { step.position } else { since },
             upto: step.position,
-            dependencies: used.dependencies[..].into(),
+            grounds,
             is_outdated: is_timed || used.is_outdated,
             has_served: false,
             computed_at,
@@ -365,47 +183,35 @@ impl Views {
         }
     }
 
+    /// The rows of an answer, unless they are too many to cache. Gives nothing if a better plan has come meanwhile.
     async fn compute(
         &self,
         query: &ViewQuery,
-        params: &Row,
-        step: &Arc<Step>,
-        restart: Restart,
-    ) -> Computed {
+        context: &Context<'_>,
+        recorder: &Arc<Recorder>,
+    ) -> Option<Result<Option<PackedRows>>> {
         let Config { fills, keeping, .. } = &self.0.config;
-        let now = query.own_time(params).unwrap_or_else(|| query.time_at(step));
-        let context = Context::new(params, now);
-        let (step, used) = (step.clone(), Mutex::new(Used::new(keeping.max_dependencies())));
-        let asker = if restart == Restart::ForPlanOrKey { Asker::Fill } else { Asker::Snapshot };
-        let (views, memory) = (self.clone(), Account::unattended(fills));
-        let recorder =
-            Arc::new(Recorder { views, reader: query.reader, step, used, memory, asker });
-        let mut review = Review { query, recorder: &recorder, spent: 0, kept: None, advised: None };
+        let mut review = Review { query, recorder, spent: 0, kept: None, advised: None };
         let most = keeping.max_answer_bytes().min(fills.limit() / 16);
         let mut run =
-            pin!(query.program.run(recorder.clone(), (recorder.memory.budget(), most), &context));
+            pin!(query.program.run(recorder.clone(), (recorder.memory.budget(), most), context));
         // A meter is the thread's, so it is read around each poll.
         let metered = poll_fn(|context| {
             let (meter, poll) = (Meter::start(), run.poll_unpin(context));
             review.spent += meter.spent();
-            match poll.is_pending() && review.is_overtaken() && restart != Restart::Never {
+            match poll.is_pending() && review.is_overtaken() && recorder.purpose != Purpose::Watch {
                 true => Poll::Ready(None),
                 false => poll.map(Some),
             }
         });
-        let Some(rows) = blocking::once_long(pin!(metered)).await else {
-            return (Ok(None), Used { is_overtaken: true, ..Used::default() });
-        };
+        let rows = blocking::once_long(pin!(metered)).await?;
         review.kept = match &rows {
             Ok(Some(rows)) => Some(rows.len()),
             Err(error) if error.code == SqlState::OUT_OF_MEMORY => None,
             // An answer that is too large, or a row that fails, is no fault of the plan's.
             Ok(None) | Err(_) => Some(recorder.used.lock().rows),
         };
-        let spent = review.spent;
-        drop(review);
-        let used = std::mem::take(&mut *recorder.used.lock());
-        (rows, Used { fuel: used.fuel + spent, ..used })
+        Some(rows)
     }
 
     /// Computes an answer at the latest position of the cells. Its first attempt is at `ceiling`, if that is earlier.
@@ -424,7 +230,7 @@ impl Views {
             }
             let restart =
                 if insistence.is_some() { Restart::ForPlan } else { Restart::ForPlanOrKey };
-            let why = match self.answer_at(query, &params, &step, restart).await {
+            let why = match self.answer_at(query, &params, &step, Purpose::Read(restart)).await {
                 Err(ReadError::Unavailable(error)) if error.is_crowded_out() => {
                     // A query of tables is better off as a one-off query, which has other memory.
                     if query.admission.is_some() {

@@ -21,6 +21,7 @@ mod crowd;
 mod failures;
 mod fill;
 mod forward;
+mod grounds;
 mod guest_plans;
 mod home;
 mod keeping;
@@ -30,6 +31,7 @@ mod outcome;
 mod parts;
 mod query;
 mod read;
+mod recorder;
 mod restart;
 mod scheduler;
 mod storm;
@@ -112,14 +114,14 @@ impl Views {
         views
     }
 
-    /// The first rows of `range` as they are `at` a position, if a cell has them.
-    pub fn cell(&self, range: &Range, at: Position) -> Option<Prefix> {
-        self.0.cells.get(range, at).map(|version| version.prefix)
+    /// The first rows of `range` as they are `at` a position, if they can be had without waiting.
+    pub fn at_hand(&self, range: &Range, at: Position) -> Option<Prefix> {
+        self.0.filler.at_hand.get(range, at).map(|(prefix, _)| prefix)
     }
 
-    /// Starts to load the cells of `heads` from memory.
-    pub fn prefetch_cells(&self, heads: weir_plan::Heads) {
-        self.0.cells.prefetch(heads);
+    /// Starts to load `heads` from memory.
+    pub fn prefetch(&self, heads: weir_plan::Heads) {
+        self.0.filler.at_hand.prefetch(heads);
     }
 
     /// What a transaction's `changes` would make of the first rows of a range, which are given as they are at `step`.
@@ -228,7 +230,7 @@ impl Views {
                 Some((
                     name.clone(),
                     Answer {
-                        upto: cached.true_upto(position, &self.0.cells.versions),
+                        upto: cached.true_upto(position, self.witnesses()),
                         ..cached.answer()?
                     },
                 ))

@@ -12,6 +12,7 @@ use crate::advice::AdviceQueue;
 use crate::answers::{Cached, Name};
 use crate::config::Config;
 use crate::failures::Failures;
+use crate::grounds::Witnesses;
 use crate::guest_plans::GuestPlans;
 use crate::home::Homes;
 use crate::metrics::Metrics;
@@ -22,6 +23,14 @@ use crate::scheduler::Scheduler;
 /// The views of one worker. Clones share everything.
 #[derive(Clone)]
 pub struct Views(pub(crate) Arc<Parts>);
+
+impl Views {
+    /// What tells whether an answer is still true.
+    #[inline]
+    pub(crate) fn witnesses(&self) -> Witnesses<'_> {
+        Witnesses { versions: &self.0.cells.versions, segments: self.0.shards.segments() }
+    }
+}
 
 pub struct Parts {
     pub cells: Arc<Cells>,

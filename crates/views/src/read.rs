@@ -315,7 +315,7 @@ impl Views {
     fn judge(&self, name: &[u8], floor: Position) -> Verdict {
         let (now, mut section) = (self.0.cells.now(), self.0.answers.section(name));
         let cached = section.get_mut(name);
-        cached.map_or(Verdict::Miss, |mut cached| cached.read(floor, now, &self.0.cells.versions))
+        cached.map_or(Verdict::Miss, |mut cached| cached.read(floor, now, self.witnesses()))
     }
 
     async fn await_turn(&self, turn: Turn) -> Result<(), ReadError> {

@@ -16,7 +16,6 @@ use crate::limits::MAX_INSISTENT_FILLS;
 /// For what a fill is given up, so that it can begin again.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Restart {
-    Never,
     /// What it has advised has been learned.
     ForPlan,
     /// That, or a heavy key has become a cell only at a later position.

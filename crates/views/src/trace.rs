@@ -10,7 +10,7 @@ use weir_types::{PackedRows, Position, Result, Value};
 use crate::outcome::ReadError;
 use crate::parts::Views;
 use crate::query::ViewQuery;
-use crate::restart::Restart;
+use crate::recorder::Purpose;
 
 /// The rows of an answer, and the versions for as long as which they last. It has none if one has ended already.
 pub type Traced = (Result<PackedRows>, Option<Box<[Dependency]>>);
@@ -25,9 +25,9 @@ impl Views {
     ) -> Result<Traced, ReadError> {
         let (views, own, params, step) = (self.clone(), query.clone(), params.into(), step.clone());
         let fill =
-            async move { views.answer_at(&own, &params, &step, Restart::Never).await }.boxed();
+            async move { views.answer_at(&own, &params, &step, Purpose::Watch).await }.boxed();
         let cached = self.0.config.blocking.movable(Some(query.reader), fill).await?;
-        let dependencies = (!cached.is_outdated).then_some(cached.dependencies);
+        let dependencies = (!cached.is_outdated).then_some(cached.grounds.versions);
         dependencies.iter().for_each(|used| self.versions().note_use(used));
         Ok((cached.rows.ok_or(ReadError::TooLarge)?, dependencies))
     }

@@ -4,7 +4,7 @@
 
 use anyhow::{Result, ensure};
 use postgres::Client;
-use weir_harness::{Cluster, Options, text_rows};
+use weir_harness::{Cluster, Options, text_rows, wait_for};
 
 const TABLES: &str = "
     CREATE TABLE authors (id int PRIMARY KEY, karma int NOT NULL);
@@ -168,6 +168,45 @@ fn a_key_that_is_no_longer_read_stops_being_followed() -> Result<()> {
                 == site.value(expected)?
         );
     }
+    Ok(())
+}
+
+/// With four workers a quarter of the shards are mirrors. The view of a join reads a list, rows, and counts.
+#[test]
+fn a_cold_read_of_resident_rows_makes_no_cell_and_no_request() -> Result<()> {
+    const WORK: [&str; 4] =
+        ["weir_store_shards_asked_total", COMPUTED, FOLLOWED, "weir_view_misses_total"];
+    let mut site = Site::spread(8000, 4)?;
+    site.run(
+        "CREATE MATERIALIZED VIEW pages WITH (key = 'post') AS
+           SELECT post, v.id, topic, karma, (SELECT count(*) FROM votes WHERE post = p.id) AS n
+           FROM votes v JOIN posts p ON p.id = post JOIN authors a ON a.id = author",
+    )?;
+    let count =
+        |site: &mut Site, post| site.value(&format!("SELECT n FROM pages WHERE post = {post}"));
+    let mut cold = (1..8000).cycle();
+    let mut read_cold = |site: &mut Site| {
+        for post in cold.by_ref().take(100) {
+            ensure!(count(site, post)? == "4");
+        }
+        Ok(())
+    };
+    wait_for("all that is read to be resident", || {
+        let [asked, computed, ..] = site.cost(WORK, &mut read_cold)?;
+        ensure!((asked, computed) == (0, 0), "{asked} lookups, {computed} keys computed");
+        Ok(())
+    })?;
+    let cells = site.cluster.metrics()?.get("weir_view_cells")?;
+    let work = site.cost(WORK, &mut read_cold)?;
+    ensure!(work == [0, 0, 0, 100], "{work:?}");
+    ensure!(site.cluster.metrics()?.get("weir_view_cells")? <= cells);
+
+    // Its answer lasts while other keys change, and no longer than its own.
+    ensure!(count(&mut site, 8000)? == "4");
+    site.vote(1..20, 7)?;
+    let [.., fills] = site.cost(WORK, |site| count(site, 8000).map(drop))?;
+    site.vote(20..21, 8000)?;
+    ensure!(fills == 0 && count(&mut site, 8000)? == "5" && count(&mut site, 7)? == "23");
     Ok(())
 }
 

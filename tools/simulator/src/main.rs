@@ -64,7 +64,7 @@ struct Flags {
     #[arg(long, conflicts_with_all = ["drill", "workers", "scene"])]
     lose_the_log: bool,
     /// Forces one way of keeping keys on all of them: streamed, fetched, coarse, costly or churned.
-    #[arg(long, default_value = "usual", conflicts_with_all = ["drill", "workers", "scene"])]
+    #[arg(long, default_value = "usual", conflicts_with_all = ["drill", "workers"])]
     keeping: Keeping,
     /// Kills nodes at one step of one migration instead. 275 seeds in a row try each combination.
     #[arg(long, conflicts_with = "faults")]
@@ -123,7 +123,7 @@ impl Flags {
         let summary = if let Some(workers) = self.workers {
             size::run(seed, workers.into(), self.zones.into())
         } else if let Some(scene) = self.scene {
-            scene.run(seed)
+            scene.run(seed, self.keeping)
         } else if self.drill {
             drill::run(seed)
         } else {

@@ -196,8 +196,12 @@ pub enum Scene {
 }
 
 impl Scene {
-    pub fn run(self, seed: u64) -> Result<String> {
-        let world = &mut World::new(seed, |shape| self.adjust(shape, seed));
+    /// Plays it. Any way of `keeping` keys but the usual is forced on it.
+    pub fn run(self, seed: u64, keeping: Keeping) -> Result<String> {
+        let world = &mut World::new(seed, |shape| match self.adjust(shape, seed) {
+            shape if keeping == Keeping::Usual => shape,
+            shape => Shape { keeping, ..shape },
+        });
         world.create_cluster()?;
         await_health(world)?;
         SCHEMA.iter().try_for_each(|text| execute(world, 0, text))?;

@@ -33,7 +33,6 @@ pub use self::live::{Basis, Followed, Following, Live, Operator};
 pub use self::patch::{Visit, Visited};
 pub use self::pins::Pin;
 use self::pins::Pins;
-pub use self::read::hashes_of;
 pub use self::version::{Current, Dependency, Versions};
 use crate::cache::Cache;
 use crate::keys::Filter;

@@ -26,6 +26,7 @@ pub use self::background::Background;
 pub use self::metrics::Metrics;
 pub use self::source::Source;
 use crate::admission::Admission;
+use crate::at_hand::AtHand;
 use crate::cells::Cells;
 use crate::flows::Flows;
 use crate::owners::Owners;
@@ -36,6 +37,8 @@ use crate::upquery::Upqueries;
 /// Fills one worker's holes.
 pub struct Filler {
     pub(crate) cells: Arc<Cells>,
+    /// What need not be filled.
+    pub at_hand: Arc<AtHand>,
     /// What it counts.
     pub metrics: Metrics,
     /// The routes of upqueries.

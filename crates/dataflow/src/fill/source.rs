@@ -1,6 +1,6 @@
 //! The database at one position, as an upquery reads it.
 //!
-//! Rows that cells have are taken from those. Other rows of tables come from the store, and are not cached. Keys of
+//! Rows that are [at hand](crate::at_hand) are read in place. Other rows of tables come from the store, and are not cached. Keys of
 //! materializations are fetched as any reader's are.
 
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use weir_exec::{Page, Snapshot};
 use weir_log::Step;
-use weir_plan::{Heads, Lookup, Prefix, Range, Target};
+use weir_plan::{Heads, Lent, Lookup, Prefix, Range, Target};
 use weir_store::Priority;
 use weir_types::{Account, Result};
 
@@ -62,15 +62,15 @@ impl Snapshot for Source<'_> {
     }
 
     fn at_hand(&self, range: &Range) -> Option<Prefix> {
-        self.filler.cells.get(range, self.step.position).map(|version| version.prefix)
+        self.filler.at_hand.get(range, self.step.position).map(|(prefix, _)| prefix)
     }
 
     fn prefetch(&self, heads: Heads) {
-        self.filler.cells.prefetch(heads);
+        self.filler.at_hand.prefetch(heads);
     }
 
-    fn lend(&self, heads: Heads, take: &mut dyn FnMut(usize, &Prefix)) {
-        self.filler.cells.lend(heads, self.step.position, |nth, version| take(nth, version.prefix));
+    fn lend(&self, heads: Heads, take: &mut dyn FnMut(usize, Lent)) {
+        self.filler.at_hand.lend(heads, self.step.position, |nth, head, _| take(nth, head));
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {

@@ -1,4 +1,4 @@
-//! What the operators of a flow may read without waiting: which keys are held, and the rows that cells and
+//! What the operators of a flow may read without waiting: which keys are held, and the rows that segments, cells and
 //! the stretches of windows have.
 //!
 //! To take a key for held when it is not costs a needless row. To take a held key for a hole is a wrong answer.
@@ -8,11 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::RwLock;
 use weir_log::Step;
-use weir_plan::{Prefix, Range};
+use weir_plan::{Heads, Prefix, Range};
 use weir_types::{Digest, IndexId, Key, PackedRows, Position, TableId};
 
 use super::upcoming::Upcoming;
-use crate::cells::{CellId, Cells, hashes_of};
+use crate::at_hand::AtHand;
+use crate::cells::{CellId, Cells};
 use crate::far::{FarKeys, Links};
 use crate::keys::{Part, Probe, Shape};
 use crate::operators::Kept;
@@ -27,6 +28,7 @@ pub struct Mode {
 /// All that the operators of one flow can read without waiting.
 pub struct Demand<'a> {
     pub(super) cells: &'a Cells,
+    pub(super) at_hand: &'a AtHand,
     pub(super) far: &'a RwLock<FarKeys>,
     pub(super) upcoming: &'a Upcoming,
     pub(super) mode: &'a Mode,
@@ -93,8 +95,8 @@ impl Kept for Demand<'_> {
         (at <= self.mode.last_real).then(|| self.cells.peek(range, at))?
     }
 
-    fn prefetch(&self, index: IndexId, keys: &[&Key]) {
-        self.cells.cache.prefetch(&hashes_of(index, keys.iter().copied(), Part::First));
+    fn prefetch(&self, index: IndexId, keys: &[Key]) {
+        self.at_hand.prefetch(Heads::new(index, keys, 1));
     }
 
     fn is_private(&self) -> bool {
@@ -105,7 +107,7 @@ impl Kept for Demand<'_> {
         if at > self.mode.last_real {
             return None;
         }
-        let prefix = self.cells.get(range, at).map(|version| version.prefix);
+        let prefix = self.at_hand.get(range, at).map(|(prefix, _)| prefix);
         prefix.or_else(|| self.upcoming.get(range, at))
     }
 }

@@ -28,6 +28,7 @@ pub use self::lookups::{Answer, Kind, LookupLimits, Lookups};
 pub use self::replay::{Effort, Replayer};
 pub use self::run::Run;
 use self::upcoming::Upcoming;
+use crate::at_hand::AtHand;
 use crate::cells::{Basis, Cells, Following};
 use crate::far::FarKeys;
 use crate::keys::Tested;
@@ -41,6 +42,7 @@ use crate::tasks::Patience;
 /// What all the flows of one worker share.
 pub struct Flows {
     pub cells: Arc<Cells>,
+    at_hand: Arc<AtHand>,
     pub stream: Stream,
     pub upcoming: Upcoming,
     pub far: RwLock<FarKeys>,
@@ -66,10 +68,10 @@ pub struct Metrics {
 }
 
 impl Flows {
-    /// For some `cells`, whose cache has so many `bytes`. The flows take their memory from `pool`.
+    /// For the rows `at_hand`, whose cache has so many `bytes`. The flows take their memory from `pool`.
     pub fn new(
         host: &Host,
-        cells: Arc<Cells>,
+        at_hand: Arc<AtHand>,
         stream: Stream,
         bytes: usize,
         pool: &Memory,
@@ -88,10 +90,14 @@ impl Flows {
             late_hints: host
                 .metric("hints_late", "Writes that went without waiting for all their hints"),
         };
-        let recent =
-            if cells.tuning.is_churned { CHURNED_LINK_CHANGES } else { RECENT_LINK_CHANGES };
+        let recent = if at_hand.cells.tuning.is_churned {
+            CHURNED_LINK_CHANGES
+        } else {
+            RECENT_LINK_CHANGES
+        };
         Flows {
-            cells,
+            cells: at_hand.cells.clone(),
+            at_hand,
             upcoming: Upcoming::new(stream.clone()),
             stream,
             far: RwLock::new(FarKeys::new(recent)),
@@ -113,7 +119,13 @@ impl Flows {
     /// What the operators of a flow in this `mode` may read.
     #[inline]
     pub fn demand<'a>(&'a self, mode: &'a Mode) -> Demand<'a> {
-        Demand { cells: &self.cells, far: &self.far, upcoming: &self.upcoming, mode }
+        Demand {
+            cells: &self.cells,
+            at_hand: &self.at_hand,
+            far: &self.far,
+            upcoming: &self.upcoming,
+            mode,
+        }
     }
 
     fn budget(&self, mode: &Mode) -> &Budget {

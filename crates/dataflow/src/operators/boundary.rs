@@ -45,7 +45,7 @@ pub trait Kept {
     }
 
     /// Says that some keys of an index will soon be asked for.
-    fn prefetch(&self, _: IndexId, _: &[&Key]) {}
+    fn prefetch(&self, _: IndexId, _: &[Key]) {}
 
     /// Whether it is one key that is being moved to another position. Its own groups are then not looked up for
     /// their extremes, which would take moving it.

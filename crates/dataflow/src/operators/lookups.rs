@@ -119,7 +119,7 @@ impl Work<'_> {
         };
         let (known, touched) = (&self.states[root].rows, &self.states[number].touched[some]);
         let keys = touched.iter().map(|(_, key)| key).filter(|key| !known.contains_key(*key));
-        let keys = SmallVec::<[_; CHANGES_PER_TASK]>::from_iter(keys);
+        let keys = SmallVec::<[_; CHANGES_PER_TASK]>::from_iter(keys.cloned());
         if keys.len() > 1 {
             self.kept.prefetch(self.graph.node(root).primary_index, &keys);
         }

@@ -119,7 +119,8 @@ impl Work<'_> {
                 Task::One(_, _, key) => Some(key),
                 _ => None,
             });
-            self.kept.prefetch(list.index, &SmallVec::<[_; CHANGES_PER_TASK]>::from_iter(keys));
+            self.kept
+                .prefetch(list.index, &SmallVec::<[_; CHANGES_PER_TASK]>::from_iter(keys.cloned()));
         }
     }
 

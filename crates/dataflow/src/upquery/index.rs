@@ -1,25 +1,28 @@
 //! The end of every route: lookups in an index on disk.
 //!
 //! A replica applies the selection, so a group is sent as its aggregates and never as its rows. That is done here
-//! instead if a cell has all the rows, or if a transaction has written to the table.
+//! instead if all the rows are at hand, or if a transaction has written to the table.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use smallvec::SmallVec;
 use weir_exec::Uncommitted;
-use weir_plan::{Access, Derivation, Found, Lookup, Range, Route, Selection, Target, Way};
-use weir_types::{Key, Lease, Result, Row, ShardId, blocking};
+use weir_plan::{Access, Derivation, Found, Heads, Lookup, Route, Selection, Target, Way};
+use weir_types::{Key, Lease, PackedRows, Result, Row, ShardId, Value, blocking};
 
 use super::helpers::Portion;
-use super::limits::{FIRST_SHARDS, LEAST_SORTED_LOOKUPS, LOOKUP_COST, MAX_LOOKUPS, ROUND_BYTES};
+use super::limits::{
+    FIRST_SHARDS, LEAST_SORTED_LOOKUPS, LENT_ROWS, LOOKUP_COST, MAX_LOOKUPS, ROUND_BYTES,
+};
 use super::replay::{Lane, Piece, Pieces, Probe, Replay, pinned, select, selection_of};
 
 pub(super) struct Lookups {
     route: Arc<Route>,
-    /// The lookups whose rows a cell had, with those rows.
-    cached: Vec<(Unread, Vec<Row>)>,
+    /// The lookups whose rows were all at hand, with those rows.
+    cached: Vec<(Unread, PackedRows)>,
     unread: VecDeque<Unread>,
     /// Whether the transaction has written to the table, and so needs whole rows.
     is_written: bool,
@@ -45,7 +48,8 @@ impl Lookups {
     pub fn new(route: Arc<Route>, probes: Vec<Probe>, replay: &Replay) -> Lookups {
         let (access, snapshot) = (access_of(&route), replay.sources.snapshot);
         let (selection, shards) = (selection_of(&route, replay.sources), snapshot.shard_count());
-        let (mut cached, mut unread) = (Vec::new(), VecDeque::with_capacity(probes.len()));
+        let (mut keyed, mut unread) = (Vec::with_capacity(probes.len()), VecDeque::new());
+        let mut keys = SmallVec::<[Key; 8]>::new();
         for (probe, Probe { owner, values, portion }) in probes.into_iter().enumerate() {
             let key = access.key_for(&values);
             replay.transaction.inspect(|transaction| transaction.record(access.index, &key));
@@ -62,23 +66,26 @@ impl Lookups {
             if key.is_empty() {
                 for shard in (0..shards).map(ShardId).filter(|&shard| portion.has(shard)) {
                     replay.charge(owner, LOOKUP_COST);
-                    unread.push_back(lookup(cached.len() + unread.len(), Target::Shard(shard)));
+                    unread.push_back(lookup(keyed.len() + unread.len(), Target::Shard(shard)));
                 }
                 continue;
             }
             if matches!(portion, Portion::Shard(shard) if shard != key.shard(shards)) {
                 continue;
             }
-            let all = Range::head(access.index, key, usize::MAX);
-            let cell = snapshot.at_hand(&all).filter(|head| head.is_complete);
-            let lookup = lookup(cached.len() + unread.len(), Target::Key(all.key));
-            replay.charge(owner, cell.as_ref().map_or(LOOKUP_COST, |it| 1 + it.rows.len() as u64));
-            match cell {
-                Some(head) => cached
-                    .push((lookup, head.rows.iter().map(|row| route.table.unpack(row)).collect())),
-                None => unread.push_back(lookup),
-            }
+            keys.push(key.clone());
+            keyed.push(Some(lookup(keyed.len() + unread.len(), Target::Key(key))));
         }
+        let mut cached = Vec::new();
+        let heads = Heads { first_rows: LENT_ROWS, ..Heads::new(access.index, &keys, usize::MAX) };
+        snapshot.lend(heads, &mut |nth, head| {
+            if let Some(lookup) = keyed[nth].take_if(|_| head.is_complete) {
+                replay.charge(lookup.owner, 1 + head.rows.len() as u64);
+                cached.push((lookup, head.rows.kept()));
+            }
+        });
+        unread
+            .extend(keyed.into_iter().flatten().inspect(|it| replay.charge(it.owner, LOOKUP_COST)));
         if unread.len() >= LEAST_SORTED_LOOKUPS {
             // In this order a round goes to few workers, and those read neighbours in one scan.
             unread.make_contiguous().sort_by_cached_key(|lookup| match &lookup.target {
@@ -92,6 +99,21 @@ impl Lookups {
             (replay.sources.budget.limit() / ROUND_BYTES).clamp(MAX_LOOKUPS / 4, MAX_LOOKUPS);
         let at_once = if access.key.is_empty() { FIRST_SHARDS } else { first };
         Lookups { route, cached, unread, is_written, at_once, lease: replay.sources.budget.lease() }
+    }
+
+    /// What the selection of `lookup` makes of all its `rows`, of which it unpacks only the columns that it reads.
+    fn select_packed(&self, lookup: &Unread, rows: &PackedRows, replay: &Replay) -> Found {
+        if self.is_written {
+            let rows = Vec::from_iter(rows.iter().map(|row| self.route.table.unpack(row)));
+            return self.select(lookup, &rows, true, replay);
+        } else if rows.is_empty() {
+            return Found::default();
+        }
+        let missing = self.route.table.columns.iter().map(|column| column.missing.clone());
+        let (missing, mut collector) =
+            (SmallVec::<[Value; 8]>::from_iter(missing), lookup.selection.collector());
+        rows.iter().for_each(|row| _ = collector.push_packed(row, &missing));
+        collector.finish()
     }
 
     /// What the selection of `lookup` makes of its whole `rows`, and of the transaction's own if it `has_ended`.
@@ -156,7 +178,7 @@ impl Pieces for Lookups {
     async fn next(&mut self, replay: &Replay) -> Result<Option<Vec<Piece>>> {
         let mut pieces = Vec::new();
         for (lookup, rows) in std::mem::take(&mut self.cached) {
-            let found = blocking::if_long(|| self.select(&lookup, &rows, true, replay)).await;
+            let found = blocking::if_long(|| self.select_packed(&lookup, &rows, replay)).await;
             pieces.push(self.piece(&lookup, found, replay));
             replay.pace(1 + rows.len()).await?;
         }

@@ -2,18 +2,24 @@
 //!
 //! Partners that do not depend on each other are looked up together, and each row of one only once for a batch.
 //! Between rounds, it drops the rows that are already known to fail the route's pins or tests.
+//! A partner that is at hand is copied straight into its place.
 
+use std::mem::replace;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::future::try_join_all;
+use smallvec::SmallVec;
 use weir_expr::{Context, Expr, evaluate_into};
-use weir_plan::{Derivation, Joining, Route, StoredJoin, Way};
-use weir_types::{HashMap, Key, Lease, Result, Row, Value, blocking, fuel};
+use weir_plan::{Derivation, Heads, Joining, Route, StoredJoin, Way};
+use weir_types::{HashMap, Key, Lease, PackedRow, Result, Row, Value, blocking, fuel};
 
 use super::allowance::Allowance;
-use super::limits::{BATCH_ROWS, EARLY_TEST_FUEL};
+use super::limits::{BATCH_ROWS, EARLY_TEST_FUEL, MAX_COPIED_PARTNER_BYTES};
 use super::replay::{Pieces, Probe, Replay, Rows};
+
+/// In place of the number of a row whose partner has been copied.
+const COPIED: usize = usize::MAX;
 
 pub(super) fn open(route: Arc<Route>, probes: Arc<[Probe]>, replay: &Replay) -> Box<dyn Rows> {
     let root = &parts_of(&route).1.root;
@@ -50,10 +56,11 @@ struct Batch {
     partners: Vec<Partners>,
 }
 
-/// The rows that were found of one partner, and for each row of a batch, which of those it refers to.
+/// The rows that were found of one partner, and some rows of a batch, each with which of those it refers to.
 struct Partners {
+    nth: usize,
     rows: Vec<Option<Row>>,
-    places: Vec<Option<usize>>,
+    places: Vec<(usize, usize)>,
     _lease: Lease,
 }
 
@@ -111,22 +118,76 @@ impl Batch {
         self.values.truncate(kept * self.width);
     }
 
+    /// Fills in partner `nth`, to which `route` leads, of each row for which that is at hand. Gives the other rows.
+    fn copy_partners(
+        &mut self,
+        (join, nth): (&StoredJoin, usize),
+        route: &Route,
+        replay: &Replay,
+    ) -> Vec<usize> {
+        let (part, primary) = (&join.parts[nth], replay.sources.catalog.primary_key(&route.table));
+        let may_match =
+            |&at: &usize| part.null_safe || !part.key.iter().any(|&it| self.row(at)[it].is_null());
+        let mut open = Vec::from_iter((0..self.probes.len()).filter(may_match));
+        let is_copy = |expr: &Expr| matches!(expr, Expr::Column(_) | Expr::Literal(_));
+        if replay.transaction.is_some()
+            || part.filter.is_some()
+            || !part.columns.iter().all(is_copy)
+        {
+            return open;
+        }
+        // Each key, with where its run of rows starts among the open ones.
+        let (mut keys, mut starts) = (SmallVec::<[Key; 16]>::new(), SmallVec::<[usize; 16]>::new());
+        for (place, &at) in open.iter().enumerate() {
+            let key = Key::of(part.key.iter().map(|&column| &self.row(at)[column]));
+            if keys.last() != Some(&key) {
+                keys.push(key);
+                starts.push(place);
+            }
+        }
+        starts.push(open.len());
+        let start = join.start_of(nth);
+        replay.sources.snapshot.lend(Heads::new(primary.id, &keys, 1), &mut |nth, head| {
+            let partner = head.rows.iter().next();
+            if !head.is_complete || partner.is_some_and(|it| it.len() > MAX_COPIED_PARTNER_BYTES) {
+                return;
+            }
+            for at in open[starts[nth]..starts[nth + 1]].iter_mut().map(|at| replace(at, COPIED)) {
+                replay.charge(self.probes[at].1, 1);
+                let Some(partner) = partner else { continue };
+                for (value, expr) in
+                    self.values[at * self.width + start..].iter_mut().zip(&part.columns)
+                {
+                    *value = match expr {
+                        &Expr::Column(column) => PackedRow::value_of(partner, column)
+                            .unwrap_or_else(|| route.table.columns[column].missing.clone()),
+                        literal => literal.as_literal().expect("it is a copy").clone(),
+                    };
+                }
+            }
+        });
+        open.retain(|&at| at != COPIED);
+        open
+    }
+
+    /// Finds partner `nth` of the `open` rows.
     async fn look_up(
         &self,
         (join, nth): (&StoredJoin, usize),
-        route: &Arc<Route>,
+        (route, open): (&Arc<Route>, Vec<usize>),
         replay: &Replay<'_>,
     ) -> Result<Partners> {
         let (part, mut probes, mut known) = (&join.parts[nth], Vec::new(), HashMap::default());
-        let place = |(at, &(_, owner)): (usize, &(usize, usize))| {
-            let values = || part.key.iter().map(|&column| &self.row(at)[column]);
-            (part.null_safe || !values().any(Value::is_null)).then_some(())?;
-            Some(*known.entry((owner, Key::of(values()))).or_insert_with(|| {
+        let place = |at: usize| {
+            let (owner, values) =
+                (self.probes[at].1, || part.key.iter().map(|&column| &self.row(at)[column]));
+            let place = known.entry((owner, Key::of(values()))).or_insert_with(|| {
                 probes.push(Probe::new(owner, values().cloned().collect()));
                 probes.len() - 1
-            }))
+            });
+            (at, *place)
         };
-        let places = self.probes.iter().enumerate().map(place).collect();
+        let places = open.into_iter().map(place).collect();
         let (mut rows, mut lease) = (vec![None; probes.len()], replay.sources.budget.lease());
         let mut found = replay.open(route, probes);
         while let Some(pieces) = found.next(replay).await? {
@@ -139,7 +200,7 @@ impl Batch {
             }
             lease.grow(bytes)?;
         }
-        Ok(Partners { rows, places, _lease: lease })
+        Ok(Partners { nth, rows, places, _lease: lease })
     }
 }
 
@@ -187,15 +248,19 @@ impl Join {
             }
             self.begun.extend(batch.split_for(round.iter().map(|(nth, _)| &join.parts[*nth].key)));
             batch.rounds += 1;
-            let mut lookups = Vec::new();
+            let mut rest = Vec::new();
             for (nth, route) in round {
-                lookups.push(batch.look_up((join, *nth), route, replay));
+                let open = batch.copy_partners((join, *nth), route, replay);
+                rest.extend((!open.is_empty()).then_some((*nth, (route, open))));
             }
-            for ((nth, _), partners) in round.iter().zip(try_join_all(lookups).await?) {
-                let start = join.start_of(*nth);
-                for (row, place) in batch.values.chunks_mut(batch.width).zip(&partners.places) {
-                    if let Some(partner) = place.and_then(|at| partners.rows[at].as_ref()) {
-                        row[start..][..partner.len()].clone_from_slice(partner);
+            let lookups =
+                rest.into_iter().map(|(nth, open)| batch.look_up((join, nth), open, replay));
+            for partners in try_join_all(Vec::from_iter(lookups)).await? {
+                let start = join.start_of(partners.nth);
+                for &(at, place) in &partners.places {
+                    if let Some(partner) = &partners.rows[place] {
+                        batch.values[at * batch.width + start..][..partner.len()]
+                            .clone_from_slice(partner);
                     }
                 }
                 batch.partners.push(partners);

@@ -24,6 +24,11 @@ pub const FIRST_SHARDS: usize = 8;
 /// A round that brings more than this is followed by a smaller one.
 pub const ROUND_BYTES: usize = 1 << 20;
 
+/// A longer resident list is read as the store reads one, a page at a time.
+pub const LENT_ROWS: usize = 64;
+/// A partner of up to so many bytes is copied for each row that refers to it. A wider one is shared.
+pub const MAX_COPIED_PARTNER_BYTES: usize = 256;
+
 /// So many lookups are put in the order of the store.
 pub const LEAST_SORTED_LOOKUPS: usize = 16;
 

@@ -1,6 +1,6 @@
 //! Does for a materialization's rows what a replica does for a table's: tests the pins and applies the selection.
 //!
-//! A row that is wanted by its primary key is taken from its cell if it has one. That is how a ranking is computed
+//! A row that is wanted by its primary key is taken from its cell or its mirror if it has one. That is how a ranking is computed
 //! without scanning the lists behind its hottest counts. A group that has no cell and proves heavy is asked of its keepers, so
 //! it is computed once however many keys are above it.
 
@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::future::try_join_all;
+use smallvec::SmallVec;
 use weir_expr::Expr;
-use weir_plan::{Found, Range, Route, Selection, Way};
+use weir_plan::{Found, Heads, Range, Route, Selection, Way};
 use weir_planted::Bug;
 use weir_types::{Key, PackedRow, Result, Row, SqlState, blocking};
 
@@ -52,18 +53,24 @@ impl Selecting {
             && replay.transaction.is_none()
             && route.pins.iter().map(Expr::as_column).eq(columns);
         let (mut missing, mut places, mut cached) = (Vec::new(), Vec::new(), Vec::new());
-        for (at, probe) in probes.into_iter().enumerate() {
-            let range = || Range::head(primary.id, Key::of(&probe.values[..route.pins.len()]), 1);
-            let uses_cells = uses_cells && matches!(probe.portion, Portion::All);
-            let cell = uses_cells.then(|| replay.sources.snapshot.at_hand(&range())).flatten();
-            let Some(head) = cell.filter(|head| head.is_complete) else {
-                missing.push(probe);
-                places.push(at);
-                continue;
-            };
-            replay.charge(probe.owner, 1);
-            let rows = head.rows.iter().map(|row| PackedRow::values_of(row).collect());
-            cached.extend(rows.map(|row| (at, probe.owner, row)));
+        let is_sought = |&at: &usize| uses_cells && matches!(probes[at].portion, Portion::All);
+        let sought = SmallVec::<[usize; 8]>::from_iter((0..probes.len()).filter(is_sought));
+        let keys = sought.iter().map(|&at| Key::of(&probes[at].values[..route.pins.len()]));
+        let keys = SmallVec::<[Key; 8]>::from_iter(keys);
+        let mut is_lent = SmallVec::<[bool; 32]>::from_elem(false, probes.len());
+        replay.sources.snapshot.lend(Heads::new(primary.id, &keys, 1), &mut |nth, head| {
+            let (at, owner) = (sought[nth], probes[sought[nth]].owner);
+            if head.is_complete {
+                is_lent[at] = true;
+                replay.charge(owner, 1);
+                cached.extend(
+                    head.rows.iter().map(|row| (at, owner, PackedRow::values_of(row).collect())),
+                );
+            }
+        });
+        for (at, probe) in probes.into_iter().enumerate().filter(|(at, _)| !is_lent[*at]) {
+            missing.push(probe);
+            places.push(at);
         }
         let may_be_kept = uses_cells
             && reuse == Reuse::Keepers

@@ -197,7 +197,7 @@ impl Scan {
     /// What it first asks for, at each of `keys`.
     #[inline]
     pub(super) fn heads<'k>(&self, keys: &'k [Key]) -> Heads<'k> {
-        Heads { index: self.access.index, keys, reverse: self.reverse, rows: self.first_rows }
+        Heads { reverse: self.reverse, ..Heads::new(self.access.index, keys, self.first_rows) }
     }
 }
 

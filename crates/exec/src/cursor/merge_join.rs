@@ -1,6 +1,7 @@
 //! An inner join of some rows to a list each, in the order of the lists' rows.
 
 use weir_expr::SortKey;
+use weir_plan::Heads;
 use weir_types::{Key, Result, Row};
 
 use super::batch::{Queue, Rows};
@@ -9,7 +10,7 @@ use super::join::{Keys, Listing, Right};
 use super::merge::{List, Merge};
 use super::scan::Reading;
 use super::{Batch, Cursor, Input, Next, Run, row};
-use crate::limits::{PASSED_ROW_FUEL, PULLED_ROWS};
+use crate::limits::{MERGED_SHARES, PASSED_ROW_FUEL, PULLED_ROWS};
 use crate::step::{Join, Lists, Scan};
 
 pub(super) struct MergeJoin<'a> {
@@ -117,10 +118,14 @@ impl<'a> MergeJoin<'a> {
             count += 1;
         }
         let (merge, mut bytes) = (&mut self.merge, 0);
-        run.lend(scan, &keys, &mut |nth, head| {
+        let share = MERGED_SHARES * scan.first_rows / merge.len().max(1);
+        let first_rows = share.max(MERGED_SHARES).min(scan.first_rows);
+        run.lend(Heads { first_rows, ..scan.heads(&keys) }, &mut |nth, head| {
             let List::Scan(reading) = merge.list(lists[nth]) else { unreachable!("it has a key") };
+            let head = head.kept();
             bytes += head.rows.heap_size();
-            reading.receive(head.clone());
+            reading.is_short = head.rows.len() == first_rows && first_rows < scan.first_rows;
+            reading.receive(head);
         });
         run.take_in(bytes);
         Ok(count)

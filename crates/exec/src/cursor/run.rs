@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use weir_expr::{Context, Expr};
-use weir_plan::{Lookup, Prefix, Range, SystemRead};
+use weir_plan::{Heads, Lent, Lookup, Prefix, Range, SystemRead};
 use weir_types::fuel::{self, Meter};
 use weir_types::{Budget, HashMap, Key, Lease, Result, Row, SequenceId, TableId, Value};
 
@@ -18,7 +18,7 @@ use crate::limits::{
     REQUEST_FUEL, ROW_FUEL, STORE_LOOKUP_FUEL, TYPICAL_PROBE_BYTES, UNCHARGED_BYTES,
 };
 use crate::scope::Scope;
-use crate::step::{Access, Scan};
+use crate::step::Access;
 use crate::{Page, Snapshot, effects};
 
 /// Where the answer to a request will be, by the time that the next slice begins.
@@ -271,9 +271,9 @@ impl<'a> Run<'a> {
 
     /// See [`Snapshot::lend`].
     #[inline]
-    pub fn lend(&self, scan: &Scan, keys: &[Key], take: &mut dyn FnMut(usize, &Prefix)) {
-        if !keys.is_empty() {
-            self.snapshot.lend(scan.heads(keys), take);
+    pub fn lend(&self, heads: Heads, take: &mut dyn FnMut(usize, Lent)) {
+        if !heads.keys.is_empty() {
+            self.snapshot.lend(heads, take);
         }
     }
 

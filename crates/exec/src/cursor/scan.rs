@@ -41,6 +41,8 @@ pub(super) struct Reading {
     passed: usize,
     offset: usize,
     last_offset: usize,
+    /// Whether that is only the [first rows](weir_plan::Heads::first_rows) of what was asked for.
+    pub is_short: bool,
     /// The sort keys that the bounds allow: from the first, and below the second.
     span: Option<Box<(Key, Key)>>,
     /// Whether a row within that span has been seen.
@@ -168,6 +170,7 @@ impl Reading {
             passed: 0,
             offset: 0,
             last_offset: 0,
+            is_short: false,
             span: None,
             has_entered: false,
             is_overlaid: false,
@@ -296,6 +299,9 @@ impl Reading {
 
     /// Asks for the rows after those that have come, all of which have been read.
     fn ask_for_more(&mut self, scan: &Scan, run: &mut Run) {
+        if std::mem::take(&mut self.is_short) {
+            return self.ask(scan, run);
+        }
         let has_started = self.span.is_none() || self.has_entered;
         let rows = self.prefix.rows.len().max(self.range.rows) * HEAD_GROWTH;
         if self.range.bounds.is_none() && has_started && self.range.rows < MAX_HEAD_ROWS {

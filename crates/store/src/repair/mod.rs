@@ -43,7 +43,7 @@ use crate::store::Replica;
 use crate::writer::{Condition, Writer};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The wait after a replacement of the store has failed, or has got stuck.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How long a damaged store with no room waits before each attempt to rewrite a part of itself. An attempt has

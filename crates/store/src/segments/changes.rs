@@ -117,6 +117,19 @@ impl Table {
         way.store(tag | offset, Release);
     }
 
+    /// The last position at which any of `keys` may have changed, of the changes that it has been told and those before its time.
+    pub fn last_change(&self, keys: &[KeyHash]) -> Position {
+        keys.iter().for_each(|&key| prefetch_value(self.set(key)));
+        let offset = |&key: &KeyHash| {
+            let Set { ways, floor } = self.set(key);
+            let own = |way: u64| if way & !SPAN == key.0 << 32 { way & SPAN } else { 0 };
+            ways.iter()
+                .fold(0, |last, way| last.max(own(way.load(Acquire))))
+                .max(floor.load(Acquire))
+        };
+        Position(self.since.0 + keys.iter().map(offset).max().unwrap_or(0))
+    }
+
     /// Whether it is sure that none of `keys` has changed after `since`, of the changes that it has been told.
     #[inline]
     fn spares(&self, keys: &[KeyHash], since: Position) -> bool {

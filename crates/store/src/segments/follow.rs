@@ -18,6 +18,7 @@ use weir_planted::Bug;
 use weir_types::{HashMap, IndexId, Position, ShardId, TableId};
 
 use super::changes::{Changes, KeyHash, MAX_SEGMENTS, Sets, Table};
+use super::grouping::Grouping;
 use super::held::Held;
 use super::lists::{Lists, Name};
 use super::{Directory, Gathered, Index, Segment, Segments, State};
@@ -172,7 +173,10 @@ impl Writing<'_> {
             return;
         }
         self.keep_indexes(|id, index| {
-            let layout = layout_to_hold(id, state)?;
+            let source = |it: &Arc<Grouping>| {
+                it.is_of(state.catalog.index(id)?, &state.catalog).then_some(it.source)
+            };
+            let layout = layout_to_hold(index.grouping.as_ref().map_or(Some(id), source)?, state)?;
             let is_same =
                 layout.index == index.layout.index && layout.columns == index.layout.columns;
             (is_same && !has_split && !loaded.contains(&layout.source)).then(|| {
@@ -180,6 +184,7 @@ impl Writing<'_> {
                     true => index.clone(),
                     false => Arc::new(Index {
                         layout,
+                        grouping: index.grouping.clone(),
                         since: *position,
                         segments: index.segments.clone(),
                     }),
@@ -189,8 +194,7 @@ impl Writing<'_> {
     }
 
     fn patch(&mut self, index: &Index, rows: ChangedRows, position: Position) {
-        let (layout, count) = (&index.layout, index.segments.len() as u16);
-        let digests = layout.shard_column.map(|column| rows.digests(column));
+        let digests = index.layout.shard_column.map(|column| rows.digests(column));
         let is_followed = |&row: &usize| {
             digests.is_none_or(|it| index.segment(it[row]).is_followed.load(Relaxed))
         };
@@ -198,30 +202,30 @@ impl Writing<'_> {
         for change in rows.changes(rows.numbers().filter(is_followed)) {
             let sides =
                 [&change.before, &change.after].map(|it| it.as_ref().map(|row| row.as_bytes()));
-            layout.edit(sides, count, &mut self.follower.entries, |entry, is_put| {
-                let Entry { key, value, .. } = &*entry;
-                let (name, rest) = parts(&key[keys::HEADER..]);
+            let is_worked_out = index.edits(sides, &mut self.follower.entries, |key, value| {
+                let (name, rest) = parts(key);
                 let segment = index.segment(name.digest);
                 match &mut *segment.state.write() {
                     State::Absent => return,
                     State::Loading(_) if Bug::GatherNoEdits.is_planted() => {}
                     State::Loading(gathered) => {
-                        let key = &key[keys::HEADER..];
-                        gathered.edits.push(if is_put {
-                            Write::Put(key, value)
-                        } else {
-                            Write::Delete(key)
-                        });
+                        gathered
+                            .edits
+                            .push(value.map_or(Write::Delete(key), |it| Write::Put(key, it)));
                     }
                     State::Resident(held) => {
-                        if is_put || !Bug::RecordOnlyNewKey.is_planted() {
+                        if value.is_some() || !Bug::RecordOnlyNewKey.is_planted() {
                             changes.latest.record(KeyHash::of(held.number, name.digest), position);
                         }
-                        held.edit(position, name, rest, is_put.then_some(value));
+                        let value = index.value_after(&held.lists, (name, rest), value);
+                        held.edit(position, name, rest, value.as_deref());
                     }
                 }
                 segment.edits.fetch_add(1, Relaxed);
             });
+            if !is_worked_out {
+                return index.segments.iter().for_each(|segment| self.drop_segment(segment));
+            }
         }
     }
 
@@ -241,15 +245,27 @@ impl Writing<'_> {
     pub fn add_indexes(&mut self, ids: impl IntoIterator<Item = IndexId>) {
         let (state, since) = (&self.follower.state, self.segments.applied());
         let count = state.placement.shard_count();
-        let mut added =
-            ids.into_iter().filter_map(|id| Some((id, layout_to_hold(id, state)?))).peekable();
+        let to_hold = |id| {
+            let grouping = Grouping::of(state.catalog.index(id)?, &state.catalog).map(Arc::new);
+            Some((
+                id,
+                layout_to_hold(grouping.as_ref().map_or(id, |it| it.source), state)?,
+                grouping,
+            ))
+        };
+        let mut added = ids.into_iter().filter_map(to_hold).peekable();
         if count > 0 && added.peek().is_some() {
             let mut directory = Directory::clone(&self.segments.directory.load());
-            for (id, layout) in added {
+            for (id, layout, grouping) in added {
                 let segments: Arc<[_]> = (0..count).map(|_| Segment::default()).collect();
                 // The lookup that asked for it was counted for no shard.
                 segments[0].uses.store(1, Relaxed);
-                directory.entry(id).or_insert(Arc::new(Index { layout, since, segments }));
+                directory.entry(id).or_insert(Arc::new(Index {
+                    layout,
+                    grouping,
+                    since,
+                    segments,
+                }));
             }
             self.publish(directory);
         }
@@ -359,7 +375,8 @@ impl Load {
                 Write::Put(key, value) => (parts(key), Some(value)),
                 Write::Delete(key) | Write::DeletePrefix(key) => (parts(key), None),
             };
-            lists.edit(name, rest, value);
+            let value = self.index.value_after(lists, (name, rest), value);
+            lists.edit(name, rest, value.as_deref());
         }
         Some(edits.len())
     }

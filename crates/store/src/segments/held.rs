@@ -144,6 +144,13 @@ impl Held {
         (at >= self.floor).then(|| later.filter(is_its))
     }
 
+    /// The lists that have been edited since `at`, with repeats, unless some may have been forgotten.
+    pub fn edited_since(&self, at: Position) -> Option<impl Iterator<Item = Name<'_>>> {
+        let later = self.undos.iter().rev().take_while(move |it| it.position > at);
+        (at >= self.floor)
+            .then(|| later.map(|it| Name { column: &it.key[..it.rest_at], digest: it.digest }))
+    }
+
     /// How many entries a list had at `at`, if that is known. The segment must have been followed that far.
     #[inline]
     pub fn len_at(&self, name: Name, at: Position) -> Option<usize> {

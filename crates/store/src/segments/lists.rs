@@ -90,8 +90,7 @@ impl Lists {
 
     #[inline]
     fn place(&self, digest: Digest) -> usize {
-        // The low bits chose the shard.
-        let (hash, mask) = ((digest.0 >> 24) as usize, self.pages.len().next_power_of_two() - 1);
+        let (hash, mask) = (hash_of(digest), self.pages.len().next_power_of_two() - 1);
         if hash & mask < self.pages.len() { hash & mask } else { hash & mask >> 1 }
     }
 
@@ -110,9 +109,33 @@ impl Lists {
     /// The list of `name`. Most are empty.
     #[inline]
     pub fn get(&self, name: Name) -> List<'_> {
-        match find(&self.pages[self.place(name.digest)], name.column) {
-            (_, len, Record::Short(chunk)) => List { len, entries: Entries::Short(chunk) },
-            (_, len, Record::Long(at)) => List { len, entries: Entries::Long(&self.long[at]) },
+        let (_, len, record) = find(&self.pages[self.place(name.digest)], name.column);
+        List { len, entries: self.entries(record) }
+    }
+
+    /// Into how many parts its lists can be divided, however it grows from now on.
+    pub fn parts(&self) -> usize {
+        1 << self.pages.len().ilog2()
+    }
+
+    /// Which of so many `parts` has the list of `name`.
+    pub fn part_of(name: Name, parts: usize) -> usize {
+        hash_of(name.digest) & (parts - 1)
+    }
+
+    /// The first column and the entries of each list in one of so many `parts`.
+    pub fn in_part(&self, part: usize, parts: usize) -> impl Iterator<Item = (&[u8], Entries<'_>)> {
+        let pages = self.pages[part..].iter().step_by(parts);
+        pages
+            .flat_map(|page| chunks::entries(page))
+            .map(|(column, body)| (column, self.entries(record_in(body).1)))
+    }
+
+    #[inline]
+    fn entries<'a>(&'a self, record: Record<'a>) -> Entries<'a> {
+        match record {
+            Record::Short(chunk) => Entries::Short(chunk),
+            Record::Long(at) => Entries::Long(&self.long[at]),
         }
     }
 
@@ -236,18 +259,31 @@ impl Lists {
 #[inline]
 fn find<'a>(page: &'a [u8], column: &[u8]) -> (Range<usize>, usize, Record<'a>) {
     let mut rest = page;
-    while let (from, Some((other, mut body))) = (rest, chunks::take(&mut rest)) {
+    while let (from, Some((other, body))) = (rest, chunks::take(&mut rest)) {
         // Numbers differ at their ends, and most columns are then not compared.
         if other.last() == column.last() && other == column {
-            let head = chunks::take_length(&mut body).expect("a record has a length");
-            let record = match head % 2 {
-                0 => Record::Short(body),
-                _ => Record::Long(chunks::take_length(&mut body).expect("and a long one a place")),
-            };
-            return (page.len() - from.len()..page.len() - rest.len(), head / 2, record);
+            let (len, record) = record_in(body);
+            return (page.len() - from.len()..page.len() - rest.len(), len, record);
         }
     }
     (0..0, 0, Record::Short(&[]))
+}
+
+/// The length and the record of a list, from what its page has after its first column.
+#[inline]
+fn record_in(mut body: &[u8]) -> (usize, Record<'_>) {
+    let head = chunks::take_length(&mut body).expect("a record has a length");
+    let record = match head % 2 {
+        0 => Record::Short(body),
+        _ => Record::Long(chunks::take_length(&mut body).expect("and a long one a place")),
+    };
+    (head / 2, record)
+}
+
+/// The bits of a digest that choose a page. The low ones chose the shard.
+#[inline]
+fn hash_of(digest: Digest) -> usize {
+    (digest.0 >> 24) as usize
 }
 
 /// Appends to `out` a sorted `chunk` in which `key` has `value`, or is gone. Gives the value that it had.

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::FairMutex;
 
+use super::Segments;
 use super::follow::Load;
 use super::lists::Builder;
 use super::rule::{Outcome, Wanted};
@@ -42,7 +43,7 @@ pub struct Pace {
 
 impl Pace {
     /// It blocks.
-    fn work<T>(&self, slice: impl FnOnce() -> T) -> T {
+    pub fn work<T>(&self, slice: impl FnOnce() -> T) -> T {
         let (_turn, began) = (self.turn.lock(), Instant::now());
         let result = slice();
         if self.ratio > 0.0 {
@@ -73,7 +74,7 @@ impl Copy {
 
     /// Adds the next entry. Its key is from after the index and the bucket.
     #[inline]
-    fn push(&mut self, key: &[u8], value: &[u8]) {
+    pub fn push(&mut self, key: &[u8], value: &[u8]) {
         // No column is the start of another.
         let latest = self.builder.column();
         if latest.is_empty() || !key[1..].starts_with(latest) {
@@ -83,7 +84,7 @@ impl Copy {
     }
 
     /// Has what it takes counted, and says whether it may go on.
-    fn account(&self) -> Result<(), Outcome> {
+    pub fn account(&self) -> Result<(), Outcome> {
         let bytes = self.builder.bytes();
         self.load.gathered(|gathered| gathered.copied_bytes = bytes).ok_or(Outcome::Failed)?;
         if bytes > self.max_bytes { Err(Outcome::LargerThan(bytes)) } else { Ok(()) }
@@ -108,6 +109,13 @@ impl Copy {
     fn take(&mut self, page: RawPage, pace: &Pace) -> Result<(), Outcome> {
         let (part, mut rest) = (self.part, &[][..]);
         page.chunks.iter().filter(|(_, index, _)| *index == part.0).for_each(|(.., it)| rest = it);
+        let prefix = keys::shard_prefix(part.0, part.1);
+        self.next = page.resume.clone().filter(|next| next.starts_with(&prefix));
+        self.take_chunk(rest, pace)
+    }
+
+    /// Takes some next entries.
+    pub fn take_chunk(&mut self, mut rest: &[u8], pace: &Pace) -> Result<(), Outcome> {
         while !rest.is_empty() {
             let end = rest.len().saturating_sub(SLICE_BYTES);
             pace.work(|| {
@@ -117,9 +125,21 @@ impl Copy {
                 }
             });
         }
-        let prefix = keys::shard_prefix(part.0, part.1);
-        self.next = page.resume.filter(|next| next.starts_with(&prefix));
         self.account()
+    }
+
+    /// Makes its segment resident if it has had all, and otherwise tells the rule why not. It blocks.
+    pub fn finish(self, mut outcome: Result<(), Outcome>, segments: &Segments) {
+        let Copy { load, builder, .. } = self;
+        if outcome.is_ok() {
+            let mut lists = builder.finish();
+            while load.replay(&mut lists).is_some_and(|edits| edits > LAST_EDITS) {}
+            outcome = segments.write().install(&load, lists).then_some(()).ok_or(Outcome::Failed);
+        }
+        if let Err(outcome) = outcome {
+            load.segment().tally.lock().note(outcome);
+            segments.write().give_up(&load);
+        }
     }
 }
 
@@ -135,7 +155,9 @@ impl Shared {
             let version = replica.history.wait_for(at, PATIENCE).await.ok();
             disk = version.filter(|version| version.is_complete(copy.part));
         }
-        if disk.is_none() {
+        if copy.load.index.grouping.is_some() {
+            return self.load_groups((copy, disk), wanted, pace.clone()).await;
+        } else if disk.is_none() {
             (outcome, copy) = self.copy_from_peers(copy, wanted.likely_bytes, pace).await;
         }
         let pace = pace.clone();
@@ -147,21 +169,7 @@ impl Shared {
                 let read = pace.work(|| copy.read(disk)).map_err(|error| server.note(error));
                 outcome = read.map_err(|()| Outcome::Failed).and_then(|()| copy.account());
             }
-            let Copy { load, builder, .. } = copy;
-            if outcome.is_ok() {
-                let mut lists = builder.finish();
-                while load.replay(&mut lists).is_some_and(|edits| edits > LAST_EDITS) {}
-                outcome = server
-                    .segments
-                    .write()
-                    .install(&load, lists)
-                    .then_some(())
-                    .ok_or(Outcome::Failed);
-            }
-            if let Err(outcome) = outcome {
-                load.segment().tally.lock().note(outcome);
-                server.segments.write().give_up(&load);
-            }
+            copy.finish(outcome, &server.segments);
         };
         replica.host.blocking(finish).await;
     }

@@ -11,10 +11,14 @@
 //! | [`read`], [`pages`] | Lookups: heads that are lent, and any other as a replica would answer it |
 //! | [`follow`] | The one writer. Only it begins, installs, patches and drops a segment |
 //! | [`load`] | Copies a segment from a replica |
+//! | [`grouping`], [`groups`], [`group_loads`] | Segments of a materialization, with an entry for each group of an index's rows |
 //! | [`rule`], [`upkeep`] | Which segments are worth their memory, and the task that sees to that |
 
 mod changes;
 mod follow;
+mod group_loads;
+mod grouping;
+mod groups;
 mod held;
 mod lists;
 mod load;
@@ -40,6 +44,8 @@ use weir_types::{Digest, HashMap, HashSet, IndexId, Key, Position};
 pub use self::changes::KeyHash;
 use self::changes::{Changes, Sets, Table};
 use self::follow::Follower;
+pub(crate) use self::group_loads::CopyGroups;
+use self::grouping::Grouping;
 use self::held::Held;
 pub use self::read::Resident;
 use crate::engine::Batch;
@@ -84,6 +90,8 @@ type Directory = HashMap<IndexId, Arc<Index>>;
 
 struct Index {
     layout: Layout,
+    /// Present if its entries are not the rows of that layout, but their groups.
+    grouping: Option<Arc<Grouping>>,
     /// The position from which it has had that layout, as far as is known.
     since: Position,
     /// By shard.
@@ -145,8 +153,8 @@ impl Segments {
     }
 
     /// Those of a worker that has no stream, at the start of the log.
-    #[cfg(test)]
-    pub(crate) fn of_nothing() -> Segments {
+    #[cfg(any(test, feature = "testing"))]
+    pub fn of_nothing() -> Segments {
         let step = Step { position: Position(0), entry: Default::default(), state: Arc::default() };
         Segments::new(&Host::real(), None, &step, usize::MAX)
     }
@@ -170,8 +178,12 @@ impl Segments {
         let (index, Some(key)) = (lookup.index, lookup.target.key()) else { return };
         match self.directory.load().get(&index) {
             Some(index) => _ = index.segment(key.digest()).uses.fetch_add(1, Relaxed),
-            None => _ = self.asked.try_lock().map(|mut asked| asked.insert(index)),
+            None => self.ask_for(index),
         }
+    }
+
+    fn ask_for(&self, index: IndexId) {
+        self.asked.try_lock().map(|mut asked| asked.insert(index));
     }
 
     /// The last position up to which none of `keys` has changed after `since`, unless one may have. Each must have been
@@ -184,6 +196,14 @@ impl Segments {
         // A segment is checked last, so that one which is dropped meanwhile is not missed.
         (self.changes.load().spares(keys, since) && keys.iter().all(has_stayed))
             .then_some(applied.max(since))
+    }
+
+    /// A position from which all of `keys` have been as they were `at` the one where they were lent.
+    pub fn unchanged_since(&self, keys: &[KeyHash], at: Position) -> Position {
+        let changed = self.changes.load().latest.last_change(keys);
+        let loaded =
+            keys.iter().map(|key| Position(self.resident_since[key.number()].load(Acquire)));
+        loaded.fold(changed, Position::max).min(at)
     }
 }
 

@@ -117,7 +117,8 @@ impl Segments {
     ) -> Option<(Page, KeyHash)> {
         let key = lookup.target.key().filter(|_| self.catch_up(at))?;
         let directory = self.directory.load();
-        let index = directory.get(&lookup.index).filter(|index| index.since <= at)?;
+        let index =
+            directory.get(&lookup.index).filter(|it| it.since <= at && it.grouping.is_none())?;
         let (digest, count) = (key.digest(), index.segments.len() as u16);
         let segment = Some(index.segment(digest)).filter(|it| it.is_followed.load(Relaxed))?;
         let (bucket, first) = (Bucket::of(digest.shard(count), count), key.columns().next()?);

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
 use weir_plan::{Heads, Prefix};
+use weir_planted::Bug;
 use weir_types::{Digest, Key, Packer, Position};
 
 use super::held::{Piece, Seek};
@@ -261,6 +262,7 @@ impl Segments {
         let span = (start, (!start.is_empty()).then_some(&end[..]));
         let (most, mut is_complete, mut is_long) =
             (heads.rows.min(self.rows_per_page), true, false);
+        let mut is_unknown = false;
         rows.clear();
         whole.clear();
         whole.extend_from_slice(column);
@@ -272,11 +274,14 @@ impl Segments {
             }
             whole.truncate(column.len());
             whole.extend_from_slice(rest);
-            rows.push(index.layout.row_of_columns(whole, value, row));
+            match index.row(whole, value, row) {
+                Some(row) => rows.push(row),
+                None => is_unknown = !Bug::TakeUnknownGroupAsAbsent.is_planted(),
+            }
             ControlFlow::Continue(())
         })?;
         let total = if start.is_empty() { Some(len) } else { is_complete.then_some(rows.size().0) };
-        (!is_long).then(|| Resident {
+        (!is_long && !is_unknown).then(|| Resident {
             rows: rows.as_bytes(),
             len: rows.size().0,
             is_complete,

@@ -12,6 +12,8 @@ const EDIT_COST: f32 = 1.5;
 /// A load costs this much, and this much more for each byte.
 const LOAD_COST: f32 = 1500.0;
 const BYTE_COST: f32 = 0.01;
+/// A segment of groups also costs as much as so many bytes for each row that is added up.
+const BYTES_PER_ROW: f32 = 16.0;
 /// The seconds in which savings fade to about a third, and those for what is known of a segment that is absent.
 const SAVINGS_TIME: f32 = 30.0;
 const KNOWLEDGE_TIME: f32 = 900.0;
@@ -36,6 +38,8 @@ pub struct Tally {
     upkeep: f32,
     /// Its size when that was last seen, or a guess from a part of it. Zero if neither.
     bytes: f32,
+    /// Likewise the rows beneath it, if it is of groups.
+    rows: f32,
     /// The seconds until it may be loaded.
     wait: f32,
 }
@@ -73,6 +77,8 @@ pub struct Wanted {
     /// It is thought to have the first, and is given up if it has more than the second.
     pub likely_bytes: usize,
     pub max_bytes: usize,
+    /// Likewise if its groups have more rows than this.
+    pub max_rows: usize,
 }
 
 #[derive(Default)]
@@ -100,6 +106,7 @@ impl Tally {
         self.upkeep = self.upkeep * fade(time) + edits as f32 * EDIT_COST;
         self.bytes =
             if stage == Stage::Resident { bytes as f32 } else { self.bytes * fade(KNOWLEDGE_TIME) };
+        self.rows *= fade(KNOWLEDGE_TIME);
         self.wait = (self.wait - seconds).max(0.0);
     }
 
@@ -108,6 +115,16 @@ impl Tally {
             Outcome::LargerThan(bytes) => self.bytes = 3.0 * bytes as f32,
             Outcome::Failed => self.wait = RETRY_TIME,
         }
+    }
+
+    /// Notes that a load has added up so many `rows`, which were all of them or not.
+    pub fn note_scan(&mut self, rows: usize, were_all: bool) {
+        self.rows = rows as f32 * if were_all { 1.0 } else { 3.0 };
+    }
+
+    /// The uses that would save a replica what this saves between one failed load and the next.
+    pub fn uses_between_loads(&self) -> u32 {
+        (self.savings * RETRY_TIME / SAVINGS_TIME / LOCAL_SAVING).ceil() as u32
     }
 
     /// Whether it has had no use for so long that nothing is lost by forgetting it.
@@ -139,6 +156,7 @@ pub fn plan(all: &[Standing], room: usize) -> Plan {
     for shards in all.chunk_by(|a, b| a.index == b.index) {
         let known = shards.iter().map(|it| it.tally.bytes).filter(|&bytes| bytes > 0.0);
         let usual = known.clone().sum::<f32>() / known.count().max(1) as f32;
+        let scan = BYTES_PER_ROW * shards.iter().map(|it| it.tally.rows).fold(0.0, f32::max);
         let mut is_tried = shards.iter().any(|it| it.stage == Stage::Loading);
         for standing @ Standing { tally, stage, .. } in shards {
             let guess = if tally.bytes > 0.0 { tally.bytes } else { usual };
@@ -149,7 +167,7 @@ pub fn plan(all: &[Standing], room: usize) -> Plan {
                     plan.drops.push((standing.index, standing.shard))
                 }
                 Stage::Resident | Stage::Loading => held.push(Ranked { standing, bytes, density }),
-                Stage::Absent if tally.wait > 0.0 || tally.paid_bytes() < guess => {}
+                Stage::Absent if tally.wait > 0.0 || tally.paid_bytes() < guess + scan => {}
                 Stage::Absent if guess == 0.0 && std::mem::replace(&mut is_tried, true) => {}
                 Stage::Absent => wanted.push(Ranked { standing, bytes, density }),
             }
@@ -188,6 +206,7 @@ pub fn plan(all: &[Standing], room: usize) -> Plan {
             index: standing.index,
             shard: standing.shard,
             likely_bytes: bytes,
+            max_rows: 2 * paid / BYTES_PER_ROW as usize,
             max_bytes,
         });
         taken += bytes;

@@ -1,5 +1,7 @@
 //! Segments against a replica that is given the same entries.
 
+mod groups;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -141,7 +143,7 @@ impl Rig {
     fn lend(&self, range: &Range, at: Position) -> Option<KeyHash> {
         let Range { index, reverse, rows, .. } = *range;
         let (heads, mut hash) =
-            (Heads { index, keys: std::slice::from_ref(&range.key), reverse, rows }, None);
+            (Heads { reverse, ..Heads::new(index, std::slice::from_ref(&range.key), rows) }, None);
         self.segments.lend(heads, at, |_, resident| {
             let all = self.expected(range.clone(), at);
             assert!(resident.iter().eq(&all[..resident.len]), "{range:?} at {at}");

@@ -250,7 +250,13 @@ impl Reviewer {
             let absent = all.iter().filter(|it| it.stage == Stage::Absent);
             let max_bytes = room - taken;
             plan.loads = absent
-                .map(|it| Wanted { index: it.index, shard: it.shard, likely_bytes: 0, max_bytes })
+                .map(|it| Wanted {
+                    index: it.index,
+                    shard: it.shard,
+                    likely_bytes: 0,
+                    max_bytes,
+                    max_rows: usize::MAX,
+                })
                 .collect();
             plan.loads.sort_by_cached_key(|_| self.host.random());
             plan.drops.clear();

@@ -110,14 +110,16 @@ impl Snapshot for StoreAt {
     fn at_hand(&self, range: &Range) -> Option<Prefix> {
         self.share.get().is_none().then_some(())?;
         let prefetched = self.prefetched.get().and_then(|rows| rows.answer(range));
-        prefetched.or_else(|| self.worker.views().cell(range, self.step.position)).or_else(|| {
-            self.follows_a_grant.load(Ordering::Relaxed).then_some(())?;
-            just_written(range, &self.step, self.worker.stream())
-        })
+        prefetched.or_else(|| self.worker.views().at_hand(range, self.step.position)).or_else(
+            || {
+                self.follows_a_grant.load(Ordering::Relaxed).then_some(())?;
+                just_written(range, &self.step, self.worker.stream())
+            },
+        )
     }
 
     fn prefetch(&self, heads: weir_plan::Heads) {
-        self.worker.views().prefetch_cells(heads);
+        self.worker.views().prefetch(heads);
     }
 
     async fn ranges(&self, ranges: Vec<Range>) -> Result<Vec<Prefix>> {

@@ -267,7 +267,7 @@ impl Views {
             rows: Some(answer.rows.clone()),
             since: answer.since,
             upto: answer.upto,
-            dependencies: Box::default(),
+            grounds: Default::default(),
             is_outdated: true,
             has_served: false,
             computed_at: time,

@@ -165,25 +165,26 @@ impl<'a> Side<'a> {
             }
             keys.truncate(left);
         }
-        let (keys, owners, mut next) = (&keys[..], &owners[..], 0);
-        run.lend(scan, if has_asked { &[] } else { keys }, &mut |nth, head| {
-            for missed in std::mem::replace(&mut next, nth + 1)..nth {
-                lack(owners[missed].into(), Partner::Unasked(keys[missed].clone()));
-            }
-            let owner = usize::from(owners[nth]);
-            match head.rows.next_at(&mut 0) {
+        let mut unlent = keys.len();
+        run.lend(scan.heads(if has_asked { &[] } else { &keys }), &mut |nth, head| {
+            let owner = usize::from(std::mem::replace(&mut owners[nth], NO_ROW));
+            unlent -= 1;
+            match head.rows.iter().next() {
                 Some(row) if row.len() > MAX_COPIED_BYTES && self.width > 0 => {
-                    lack(owner, Partner::Held(head.clone()))
+                    lack(owner, Partner::Held(head.kept()))
                 }
                 Some(row) => self.place(row, (out, rows.at(owner + 1)), found),
                 None => {}
             }
         });
-        for missed in next..keys.len() {
-            lack(owners[missed].into(), Partner::Unasked(keys[missed].clone()));
+        for (key, &owner) in keys.iter().zip(&owners).filter(|(_, it)| **it != NO_ROW).take(unlent)
+        {
+            lack(owner.into(), Partner::Unasked(key.clone()));
         }
     }
 }
+
+const NO_ROW: u16 = u16::MAX;
 
 /// The numbers of some rows of a batch.
 type Numbers = SmallVec<[u16; 32]>;
