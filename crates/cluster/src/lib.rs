@@ -15,6 +15,7 @@ mod doubt;
 mod entry;
 mod followed;
 mod grants;
+mod homes;
 mod layout;
 mod lineage;
 mod locks;

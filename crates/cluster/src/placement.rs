@@ -13,6 +13,7 @@ use weir_types::{Error, Key, Position, Result, ShardId, SqlState};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Attendance;
+use crate::homes::Homes;
 use crate::tree::Tree;
 
 /// Copies of each shard, given enough workers.
@@ -34,7 +35,7 @@ impl WorkerId {
         self.0 % Self::SLOTS + 1
     }
 
-    /// Of the replicas of a key's shard, that with the greatest affinity is its [home](Placement::home).
+    /// Of the homes of a key's shard, that with the greatest affinity is [its own](Placement::home).
     pub fn affinity(self, key: &Key) -> u64 {
         xxh3_64_with_seed(key.columns().next().unwrap_or_default(), self.0.into())
     }
@@ -127,6 +128,8 @@ pub struct Placement {
     next_worker: u32,
     /// The largest commit request that each worker and voter can hold, as it last said.
     pub(crate) capacities: Arc<BTreeMap<Address, u64>>,
+    #[serde(skip)]
+    homes: Homes,
 }
 
 impl Placement {
@@ -325,19 +328,32 @@ impl Placement {
         self.shards().filter(move |(_, replicas)| held(replicas)).map(|(shard, _)| shard)
     }
 
-    /// Where a client that routes by key sends its reads of one: a live replica of its shard, if
-    /// there is any. Keys that agree in their first column share a home.
-    ///
-    /// Rendezvous hashing spreads a shard's keys evenly over its replicas, and moves only the keys
-    /// of a replica that comes or goes.
+    /// Whether `worker` is one of those that are asked for the keys of `shard`, and so have it in memory. Most shards have one.
+    /// While all of a shard's are down, its other replicas stand in for them.
+    pub fn is_home(&self, shard: ShardId, worker: WorkerId) -> bool {
+        let is_chosen = |worker| self.homes.has(&self.shards, shard.0.into(), worker);
+        let mut live = self.live_replicas(shard);
+        live.any(|it| it == worker)
+            && (is_chosen(worker) || !self.live_replicas(shard).any(is_chosen))
+    }
+
+    /// Of the live replicas of a key's `shard`, that for which this is greatest is the key's [home](Self::home).
+    pub fn claim(&self, (shard, key): (ShardId, &Key), worker: WorkerId) -> (bool, u64) {
+        (self.homes.has(&self.shards, shard.0.into(), worker), worker.affinity(key))
+    }
+
+    /// Where the reads of a key are sent: a [home](Self::is_home) of its shard, if that has a live replica. Keys that agree
+    /// in their first column share it. Rendezvous hashing spreads a shard's keys evenly over its homes.
     pub fn home(&self, key: &Key) -> Option<WorkerId> {
-        self.live_replicas(key.shard(self.shard_count())).max_by_key(|worker| worker.affinity(key))
+        let shard = key.shard(self.shard_count());
+        self.live_replicas(shard).max_by_key(|&worker| self.claim((shard, key), worker))
     }
 
     /// All the live replicas of a key's shard, in the order in which they would be its [home](Self::home).
     pub fn homes(&self, key: &Key) -> Vec<WorkerId> {
-        let mut homes = Vec::from_iter(self.live_replicas(key.shard(self.shard_count())));
-        homes.sort_by_key(|worker| std::cmp::Reverse(worker.affinity(key)));
+        let shard = key.shard(self.shard_count());
+        let mut homes = Vec::from_iter(self.live_replicas(shard));
+        homes.sort_by_key(|&worker| std::cmp::Reverse(self.claim((shard, key), worker)));
         homes
     }
 
@@ -423,6 +439,7 @@ impl Placement {
 
     pub(crate) fn adjust(&mut self, adjustments: &[Adjustment]) {
         self.version += 1;
+        self.homes = Homes::default();
         let earlier_tree = self.tree.clone();
         for adjustment in adjustments {
             match adjustment {

@@ -4,13 +4,10 @@
 //! over a second to call a worker down; a worker that has just been slow is avoided at once,
 //! and one that is far slower than its peers for as long as it stays so.
 //!
-//! A key is asked of its home, so that only one replica of three reads it from the disk and keeps it in memory. While the
-//! stores have memory to spare, it joins the lookups that another replica is being sent instead, which saves a request.
-//! If there is none, it goes to the replica that could take most of the call's other keys, as in the greedy cover of a set.
+//! A key is asked of its home, which has it in memory. A lookup with no key joins those that another replica is being sent.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -26,15 +23,10 @@ use crate::Priority;
 /// How long a worker that was slow or failed is asked last.
 const SUSPICION: Duration = Duration::from_secs(1);
 
-/// Workers whose ids are equal modulo this are counted together.
-const COUNTED_WORKERS: usize = 256;
-
 /// What this worker has learned of its peers.
 #[derive(Default)]
 pub struct Routing {
     pub promptness: Promptness<WorkerId>,
-    /// Whether its own store cannot keep all that is read in memory, and so presumably nor can theirs.
-    pub is_short_of_memory: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -52,10 +44,7 @@ pub struct Chooser<'a> {
     /// This worker, and its zone.
     me: Option<(WorkerId, &'a str)>,
     avoided: SmallVec<[WorkerId; 8]>,
-    keeps_to_homes: bool,
     choices: usize,
-    /// For each worker, how many of the lookups that are [yet to come](Self::expect) it could answer.
-    could_answer: [u8; COUNTED_WORKERS],
 }
 
 impl Routing {
@@ -67,9 +56,7 @@ impl Routing {
         state.suspected_until.retain(|_, until| *until > Instant::now());
         avoided.extend(state.suspected_until.keys().copied());
         state.choices = state.choices.wrapping_add(1);
-        let keeps_to_homes = self.is_short_of_memory.load(Relaxed);
-        let could_answer = [0; COUNTED_WORKERS];
-        Chooser { placement, me, avoided, keeps_to_homes, choices: state.choices, could_answer }
+        Chooser { placement, me, avoided, choices: state.choices }
     }
 
     /// A replica of `shard` that is being passed over, and is due to be probed.
@@ -97,24 +84,6 @@ impl Routing {
 }
 
 impl Chooser<'_> {
-    /// Notes that a replica of `shard` is about to be chosen.
-    pub fn expect(&mut self, shard: ShardId) {
-        self.count(shard, 1);
-    }
-
-    fn count(&mut self, shard: ShardId, change: i8) {
-        let replicas = self.placement.replicas(shard);
-        if self.keeps_to_homes
-            || self.me.is_some_and(|(me, _)| replicas.iter().any(|it| it.worker == me))
-        {
-            return;
-        }
-        for replica in replicas {
-            let count = &mut self.could_answer[replica.worker.0 as usize % COUNTED_WORKERS];
-            *count = count.saturating_add_signed(change);
-        }
-    }
-
     /// The best replica of `shard` for `target` that is not among `tried`. Work in bulk goes where least is `queued`.
     pub fn choose(
         &mut self,
@@ -122,20 +91,13 @@ impl Chooser<'_> {
         tried: &[WorkerId],
         (is_bulk, queued): (bool, impl Fn(WorkerId) -> usize),
     ) -> Option<WorkerId> {
-        let key = match target {
-            Target::Key(key) => Some(key),
-            Target::Range(_, range) => Some(&range.key).filter(|key| !key.is_empty()),
-            Target::Shard(_) => None,
-        };
         self.choices = self.choices.wrapping_add(1);
-        self.count(shard, -1);
-        let (replicas, may_join) =
-            (self.placement.replicas(shard), key.is_none() || !self.keeps_to_homes);
+        let (replicas, key) = (self.placement.replicas(shard), target.key());
         let rotated = replicas.iter().cycle().skip(self.choices % replicas.len().max(1));
         let untried = rotated.take(replicas.len()).filter(|r| !tried.contains(&r.worker));
         let best = untried.min_by_key(|replica| {
             let (worker, member) = (replica.worker, &self.placement.workers[&replica.worker]);
-            let is_new = may_join && queued(worker) == 0;
+            let is_new = key.is_none() && queued(worker) == 0;
             (
                 !(replica.serving && member.up),
                 self.avoided.contains(&worker),
@@ -143,8 +105,7 @@ impl Chooser<'_> {
                 self.me.is_none_or(|(me, _)| me != worker),
                 is_new,
                 self.me.is_none_or(|(_, zone)| zone != member.zone),
-                Reverse(self.could_answer[worker.0 as usize % COUNTED_WORKERS] * u8::from(is_new)),
-                Reverse(key.map(|key| worker.affinity(key))),
+                Reverse(key.map(|key| self.placement.claim((shard, key), worker))),
             )
         });
         best.map(|replica| replica.worker)
@@ -162,11 +123,6 @@ impl Chooser<'_> {
         let serving = replicas.filter(|replica| replica.serving).map(|replica| replica.worker);
         let untried = serving.filter(|it| self.placement.is_up(*it) && !tried.contains(it));
         untried.min_by_key(|worker| self.avoided.contains(worker))
-    }
-
-    /// Whether the keys of one shard must each have a choice of their own.
-    pub fn keeps_to_homes(&self) -> bool {
-        self.keeps_to_homes
     }
 }
 
@@ -190,7 +146,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_key_goes_to_its_home_unless_there_is_memory_to_spare_or_that_is_failing() {
+    async fn a_key_goes_to_its_home_unless_that_is_failing() {
         let (placement, routing) = (placed(4, &[[0, 1, 2]]), Routing::default());
         let keys = Vec::from_iter((0..30).map(|n| Key::of([Value::Int(n)])));
         let choices = |asker: &str, busy: Option<u32>| {
@@ -201,8 +157,6 @@ mod tests {
         };
         let homes = Vec::from_iter(keys.iter().map(|key| placement.home(key).unwrap().0));
         assert_eq!(choices("w3:1", None), homes);
-        assert_eq!(choices("w3:1", Some(1)), [1; 30]);
-        routing.is_short_of_memory.store(true, Relaxed);
         assert_eq!(choices("w3:1", Some(1)), homes);
         assert_eq!(choices("w2:1", Some(1)), [2; 30]);
 
@@ -212,16 +166,5 @@ mod tests {
         assert!(homes.contains(&0) && !choices("w3:1", None).contains(&0));
         note(weir_net::Fate::Answered);
         assert_eq!(choices("w3:1", None), homes);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn keys_go_to_the_replica_that_they_have_in_common() {
-        let placement = placed(6, &[[0, 1, 2], [2, 3, 4]]);
-        for key in (0..30).map(|n| Target::Key(Key::of([Value::Int(n)]))) {
-            let mut chooser = Routing::default().chooser(&placement, &"w5:1".into());
-            let shards = [0, 1].map(ShardId);
-            shards.into_iter().for_each(|shard| chooser.expect(shard));
-            assert_eq!(chooser.choose((shards[0], &key), &[], (false, |_| 0)), Some(WorkerId(2)));
-        }
     }
 }

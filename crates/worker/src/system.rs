@@ -74,8 +74,9 @@ fn homes(worker: &Gateway, step: &Step) -> Vec<Row> {
     let (me, shards) = (placement.worker_at(worker.endpoint().address()), placement.shard_count());
     let rows = placement.shards().flat_map(|(shard, _)| {
         placement.live_replicas(shard).map(move |id| {
+            let is_home = placement.is_home(shard, id).into();
             let [shard, shards] = [shard.0, shards].map(|number| u32::from(number).into());
-            [shard, shards, id.0.into(), (Some(id) == me).into()].into()
+            [shard, shards, id.0.into(), (Some(id) == me).into(), is_home].into()
         })
     });
     rows.collect()

@@ -44,20 +44,27 @@ pub enum Route {
 pub struct Homes {
     /// The live replicas of each shard.
     replicas: Vec<Vec<i32>>,
+    /// Those of them that are its homes.
+    homes: Vec<Vec<i32>>,
     workers: Vec<i32>,
 }
 
 impl Homes {
     /// Asks any worker for it.
     pub fn read(client: &mut Client) -> Result<Homes> {
-        let rows = client.query("SELECT shard, shards, worker FROM weir_homes", &[])?;
+        let rows = client.query("SELECT * FROM weir_homes", &[])?;
         let shards: i32 = rows.first().context("no shard has a replica")?.get(1);
         let mut replicas = vec![Vec::new(); shards as usize];
         rows.iter().for_each(|row| replicas[row.get::<_, i32>(0) as usize].push(row.get(2)));
+        let mut homes = vec![Vec::new(); shards as usize];
+        // Up to 0.3 every replica is a home.
+        for row in rows.iter().filter(|row| row.try_get("is_home").unwrap_or(true)) {
+            homes[row.get::<_, i32>(0) as usize].push(row.get(2));
+        }
         let mut workers = replicas.concat();
         workers.sort_unstable();
         workers.dedup();
-        Ok(Homes { replicas, workers })
+        Ok(Homes { replicas, homes, workers })
     }
 
     /// The id of the worker that `client` is connected to. It fails while that one serves no shard.
@@ -69,7 +76,7 @@ impl Homes {
     pub fn of(&self, id: u64) -> Option<i32> {
         let key = encode(id);
         let lot = |&worker: &i32| xxh3_64_with_seed(&key, worker as u64);
-        self.replicas_of(&key).iter().copied().max_by_key(lot)
+        self.homes[self.shard_of(&key)].iter().copied().max_by_key(lot)
     }
 
     /// The workers that have the rows of those keys.
@@ -78,7 +85,11 @@ impl Homes {
     }
 
     fn replicas_of(&self, key: &[u8]) -> &[i32] {
-        &self.replicas[(xxh3_64(key) % self.replicas.len() as u64) as usize]
+        &self.replicas[self.shard_of(key)]
+    }
+
+    fn shard_of(&self, key: &[u8]) -> usize {
+        (xxh3_64(key) % self.replicas.len() as u64) as usize
     }
 }
 

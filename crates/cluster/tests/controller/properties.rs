@@ -152,11 +152,16 @@ proptest! {
 }
 
 #[test]
-fn the_keys_of_one_shard_are_shared_among_its_replicas() {
-    let placement = spread(12, 3).placement().clone();
-    let keys = (0..100_000).map(|n| Key::of([Value::Int(n)]));
-    let of_one_shard = keys.filter(|key| key.shard(placement.shard_count()).0 == 0);
-    let homes = tally(of_one_shard.map(|key| placement.home(&key)));
-    let (least, most) = range(homes.values().copied());
-    assert!(homes.len() == 3 && most * 4 <= least * 5, "{homes:?}");
+fn most_shards_have_one_home_and_yet_workers_have_even_shares_of_the_keys() {
+    for workers in [4, 7, 12, 16, 25, 31, 40] {
+        let placement = spread(workers, 1).placement().clone();
+        let (least, most) = range(tally(homes(&placement, 200_000)).into_values());
+        let of_shard = |(shard, _)| {
+            placement.live_replicas(shard).filter(|&it| placement.is_home(shard, it)).count()
+        };
+        let (in_memory, shards) =
+            (placement.shards().map(of_shard).sum::<usize>(), placement.shard_count());
+        println!("{workers} workers: {least} to {most} keys, {in_memory} homes of {shards} shards");
+        assert!(most * workers <= 225_000 && in_memory * 4 <= usize::from(shards) * 5);
+    }
 }

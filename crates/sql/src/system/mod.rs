@@ -70,7 +70,7 @@ static WEIR: &[Declaration] = &[
     Declaration(
         12501,
         "weir_homes",
-        "shard:int4 shards:int4 worker:int4 is_here:bool",
+        "shard:int4 shards:int4 worker:int4 is_here:bool is_home:bool",
         Source::Worker,
     ),
     Declaration(

@@ -25,9 +25,6 @@ const MAX_BACKOFF: Duration = Duration::from_millis(400);
 /// Larger batches are split, so that none is sent again and again as budgets run out.
 const MAX_BATCH: usize = 512;
 
-/// The replicas for up to so many lookups are chosen together. More need most workers anyway.
-const MAX_COVERED: usize = 255;
-
 impl Fetch<'_> {
     /// Queues each ready token for a replica, or rests it if all have been tried.
     pub(super) fn route(&mut self) -> Result<()> {
@@ -48,10 +45,6 @@ impl Fetch<'_> {
             let replica = (worker, placement.address(worker).clone());
             shared.clone().probe(replica, (self.at, self.priority), (lookup.clone(), None));
         }
-        if self.priority <= Priority::Miss && (2..=MAX_COVERED).contains(&self.ready.len()) {
-            let targets = self.ready.iter().map(|token| &self.items[token.item].lookup.target);
-            targets.for_each(|target| chooser.expect(target.shard(placement.shard_count())));
-        }
         let (mut resting, mut last_choice) = (Vec::new(), None);
         for token in self.ready.drain(..) {
             let Item { lookup, is_answered, round, .. } = &mut self.items[token.item];
@@ -66,8 +59,7 @@ impl Fetch<'_> {
                     .map_or(0, |lane| lane.queue.len() + usize::from(is_bulk) * lane.busy)
             };
             // A build asks for thousands of rows of one shard, which need only one choice.
-            let is_new = round.tried.is_empty()
-                && (self.priority > Priority::Miss || !chooser.keeps_to_homes());
+            let is_new = round.tried.is_empty() && self.priority > Priority::Miss;
             let worker = match last_choice {
                 Some((known, worker)) if is_new && known == shard => worker,
                 _ => chooser.choose((shard, &lookup.target), &round.tried, (is_bulk, queued)),

@@ -86,8 +86,6 @@ pub struct Plan {
     pub drops: Vec<(IndexId, ShardId)>,
     /// The best first.
     pub loads: Vec<Wanted>,
-    /// Whether one that would pay has no room.
-    pub is_short_of_room: bool,
 }
 
 impl Tally {
@@ -196,7 +194,6 @@ pub fn plan(all: &[Standing], room: usize) -> Plan {
             Some(*freed)
         }));
         let Some(victims) = freed.position(|freed| freed >= needed) else {
-            plan.is_short_of_room = true;
             continue;
         };
         (0..victims).for_each(|_| taken -= drop_worst(&mut held));

@@ -95,7 +95,6 @@ impl Shared {
             }
             let (plan, bytes): (Plan, usize) = outcome;
             share.report(bytes);
-            self.routing.is_short_of_memory.store(plan.is_short_of_room, Relaxed);
             *queue.wanted.lock() = plan.loads.into();
             queue.filled.notify_waiters();
         }
