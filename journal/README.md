@@ -43,9 +43,10 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 ## The store
 
 - [reading-at-a-position](reading-at-a-position.md): three ways to read rows as of one exact position.
+- [segments](segments.md): the shards of indexes that are read most, in memory and on any worker; the table of changes; and one home for each shard.
 - [direct-reads](direct-reads.md): a reader of our own for RocksDB's files, when it may be used, and what it gained.
 - [cold-reads](cold-reads.md): what a store beyond memory keeps resident, RocksDB's settings that were tried, and why reads from a disk stay at two fifths of the rate.
-- [resident-chunks](resident-chunks.md): RocksDB was nine tenths of a lookup, so the rows in use are kept merged in front of it; and how scans spread, and disks are kept off serving threads.
+- [resident-chunks](resident-chunks.md): RocksDB was nine tenths of a lookup, so the rows in use are kept merged in front of it; and how scans spread, and disks are kept off serving threads. **Superseded** by segments.
 - [copying-a-shard](copying-a-shard.md): a new replica becomes exact under writes, with no spool. **Partly superseded:** a damaged store is now rewritten beside itself, and a disk keeps a reserve.
 - [computed-indexes](computed-indexes.md): replicas compute an index's rows, and a row that fails is recorded in its place.
 - [narrow-indexes](narrow-indexes.md): what an index stores, what an account takes on disk, and the settings that were tried.

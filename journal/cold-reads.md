@@ -1,6 +1,6 @@
 # Cold reads, in a store that is larger than memory
 
-**Partly superseded:** most cold reads are now [direct](direct-reads.md).
+**Partly superseded:** most cold reads are now [direct](direct-reads.md), and [segments](segments.md) have replaced the chunks.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Resident chunks
 
-**Partly superseded:** [cold-reads](cold-reads.md) changed what is loaded, and when reads leave a serving thread.
+**Superseded:** [segments](segments.md) have replaced the chunks, whose code is in `71981ead`. Before that, [cold-reads](cold-reads.md) changed what was loaded, and when reads leave a serving thread.
 
 ## The problem
 
