@@ -263,10 +263,7 @@ impl Shared {
     ) -> Result<Vec<Page>> {
         self.shards_asked.inc_by(questions.len() as u64);
         let (mut pages, mut bytes) = (Vec::new(), 0);
-        while pages.len() < questions.len()
-            && bytes < MAX_RESIDENT_BYTES
-            && priority != Priority::Backfill
-        {
+        while pages.len() < questions.len() && bytes < MAX_RESIDENT_BYTES {
             if !pages.is_empty() {
                 tokio::task::yield_now().await;
             }

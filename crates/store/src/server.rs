@@ -35,6 +35,8 @@ use crate::{Priority, keys};
 /// How long a read waits for the follower to reach its position.
 const PATIENCE: Duration = Duration::from_millis(500);
 
+/// About as long as [`INLINE`] takes in files.
+const RESIDENT: Budget = Budget::new(8 << 10, 128 << 10, fuel::SLICE);
 const QUEUED: Budget = Budget::new(16 << 10, 512 << 10, fuel::PAGE);
 
 /// How many lookups may wait for the disk at once. It takes many to keep an SSD busy.
@@ -135,7 +137,7 @@ impl Server {
 
     /// Answers from memory those of the first `questions` that it can, within one budget. The rest of those are `None`.
     pub fn answer_resident(&self, at: Position, questions: &[Question]) -> Vec<Option<Page>> {
-        let mut budget = INLINE;
+        let mut budget = RESIDENT;
         self.segments.prefetch_questions(questions);
         let read = || {
             let page = |(lookup, resume): &Question| {
@@ -162,7 +164,7 @@ impl Server {
             return Vec::new();
         }
         // The budget ends a page between rows. This ends it within a costly one, with no answer.
-        let read = || self.read(version, priority, questions, INLINE, allowance);
+        let read = || self.read(version, false, questions, INLINE, allowance);
         fuel::attempt(2 * fuel::SLICE, read).unwrap_or_default()
     }
 
@@ -188,13 +190,21 @@ impl Server {
         if !answers.is_empty() {
             return Ok(answers);
         }
-        let (threads, budget) = match priority {
-            Priority::Backfill => (&self.idle_threads, QUEUED),
-            _ if is_cold() => (&self.disk_threads, INLINE),
-            _ => (&self.threads, QUEUED),
+        let is_resident = |(lookup, _): &Question| {
+            lookup.target.key().is_some_and(|key| self.segments.has(lookup.index, key))
+        };
+        // An idle thread must not take the segments' locks.
+        let is_idle = priority == Priority::Backfill && !questions.first().is_some_and(is_resident);
+        if is_idle {
+            questions.iter().for_each(|(lookup, _)| self.segments.note_miss(lookup));
+        }
+        let (threads, budget) = match is_idle {
+            true => (&self.idle_threads, QUEUED),
+            false if is_cold() => (&self.disk_threads, INLINE),
+            false => (&self.threads, QUEUED),
         };
         let read = move |server: &Self| {
-            server.on_lease(|| server.read((&version, at), priority, &questions, budget, allowance))
+            server.on_lease(|| server.read((&version, at), is_idle, &questions, budget, allowance))
         };
         self.in_turn((threads, priority), read).await?
     }
@@ -371,17 +381,16 @@ impl Server {
     fn read(
         &self,
         (version, at): (&Version, Position),
-        priority: Priority,
+        is_idle: bool,
         questions: &[Question],
         mut budget: Budget,
         allowance: Allowance,
     ) -> Vec<Result<Page, Declined>> {
-        if priority != Priority::Backfill {
+        if !is_idle {
             self.segments.prefetch_questions(questions);
         }
         let resident = |(lookup, resume): &Question, budget: &mut Budget| {
-            // An idle thread must not take the segments' locks.
-            (priority != Priority::Backfill).then_some(())?;
+            (!is_idle).then_some(())?;
             let page = self.segments.page((lookup, resume.as_deref()), at, budget);
             if page.is_none() {
                 self.segments.note_miss(lookup);

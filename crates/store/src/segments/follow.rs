@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::MutexGuard;
@@ -302,7 +302,7 @@ impl Writing<'_> {
         let (ticket, at) = (self.follower.loads, self.segments.applied());
         let gathered = Gathered { ticket, edits: Batch::default(), copied_bytes: 0 };
         *segment.state.write() = State::Loading(Box::new(gathered));
-        Some(Load { index, shard, ticket, at })
+        Some(Load { index, shard, ticket, at, spare_bytes: self.segments.spare_bytes.clone() })
     }
 
     /// Makes a segment resident, given its `lists` with all the edits that `load` has taken, unless that has been given up.
@@ -352,6 +352,8 @@ pub struct Load {
     ticket: u64,
     /// They are those after this.
     pub at: Position,
+    /// What all segments may still grow by.
+    pub spare_bytes: Arc<AtomicUsize>,
 }
 
 impl Load {

@@ -8,14 +8,15 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::FairMutex;
 
 use super::Segments;
 use super::follow::Load;
 use super::lists::Builder;
+use super::pace::Pace;
 use super::rule::{Outcome, Wanted};
 use crate::client::Shared;
 use crate::history::Version;
@@ -29,29 +30,12 @@ const FIRST_PAGE_BYTES: usize = 4 << 10;
 const MAX_PAGE_BYTES: usize = 2 << 20;
 /// So much is taken in between two rests. It is about a millisecond's work.
 const SLICE_BYTES: usize = 128 << 10;
+/// A peer takes longer to read a page than this worker does to take it in. Each worker answers for both.
+const MIRROR_COST: f32 = 2.5;
 /// How long this worker's disk may take to reach the position.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// With no more edits than this left to replay, the stream is held up for the rest.
 const LAST_EDITS: usize = 64;
-
-/// Keeps some loads to one core, or to a part of one.
-pub struct Pace {
-    /// The rest for each unit of work.
-    pub ratio: f32,
-    pub turn: FairMutex<()>,
-}
-
-impl Pace {
-    /// It blocks.
-    pub fn work<T>(&self, slice: impl FnOnce() -> T) -> T {
-        let (_turn, began) = (self.turn.lock(), Instant::now());
-        let result = slice();
-        if self.ratio > 0.0 {
-            std::thread::sleep(began.elapsed().mul_f32(self.ratio));
-        }
-        result
-    }
-}
 
 /// A copy that is under way.
 pub struct Copy {
@@ -86,8 +70,15 @@ impl Copy {
     /// Has what it takes counted, and says whether it may go on.
     pub fn account(&self) -> Result<(), Outcome> {
         let bytes = self.builder.bytes();
-        self.load.gathered(|gathered| gathered.copied_bytes = bytes).ok_or(Outcome::Failed)?;
-        if bytes > self.max_bytes { Err(Outcome::LargerThan(bytes)) } else { Ok(()) }
+        let before = self.load.gathered(|it| std::mem::replace(&mut it.copied_bytes, bytes));
+        let growth = bytes.saturating_sub(before.ok_or(Outcome::Failed)?);
+        if bytes > self.max_bytes {
+            return Err(Outcome::LargerThan(bytes));
+        }
+        // Several loads may each have been allowed all the room that was free.
+        let taken =
+            self.load.spare_bytes.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(growth));
+        taken.map(drop).map_err(|_| Outcome::Failed)
     }
 
     /// Takes a slice from this worker's disk.
@@ -118,7 +109,7 @@ impl Copy {
     pub fn take_chunk(&mut self, mut rest: &[u8], pace: &Pace) -> Result<(), Outcome> {
         while !rest.is_empty() {
             let end = rest.len().saturating_sub(SLICE_BYTES);
-            pace.work(|| {
+            pace.work_costing(MIRROR_COST, || {
                 while rest.len() > end {
                     let (key, value) = chunks::take(&mut rest).expect("a chunk has whole entries");
                     self.push(key, value);
@@ -189,7 +180,9 @@ impl Shared {
             let full_bytes =
                 likely_bytes.saturating_sub(read_bytes).max(read_bytes / 2).max(FIRST_PAGE_BYTES);
             let full_bytes = full_bytes.min(MAX_PAGE_BYTES).min(copy.max_bytes);
-            let request = CopyPage { full_bytes, ..CopyPage::new(at, shard, from) };
+            // A page has at least one row, however large.
+            let max_bytes = Some(copy.max_bytes.saturating_add(full_bytes));
+            let request = CopyPage { full_bytes, max_bytes, ..CopyPage::new(at, shard, from) };
             let page = repair::ask(replica, peer, request).await;
             let Some(page) = page.filter(|page| !page.lacking.contains(&copy.part.0)) else {
                 peers.remove(0);

@@ -10,7 +10,7 @@
 //! | [`changes`] | Which keys have changed, and when |
 //! | [`read`], [`pages`] | Lookups: heads that are lent, and any other as a replica would answer it |
 //! | [`follow`] | The one writer. Only it begins, installs, patches and drops a segment |
-//! | [`load`] | Copies a segment from a replica |
+//! | [`load`], [`pace`] | Copies a segment from a replica, in a part of the time |
 //! | [`grouping`], [`groups`], [`group_loads`] | Segments of a materialization, with an entry for each group of an index's rows |
 //! | [`rule`], [`upkeep`] | Which segments are worth their memory, and the task that sees to that |
 
@@ -22,6 +22,7 @@ mod groups;
 mod held;
 mod lists;
 mod load;
+mod pace;
 mod pages;
 mod read;
 mod rule;
@@ -77,7 +78,7 @@ pub struct Segments {
     /// The indexes that have been read, and are not in the directory.
     asked: Mutex<HashSet<IndexId>>,
     /// What they may still grow by.
-    spare_bytes: AtomicUsize,
+    spare_bytes: Arc<AtomicUsize>,
     /// As the engine's, so that a small simulation turns as many pages here.
     rows_per_page: usize,
     /// Where to find the entries that the store's own task has not come to.
@@ -144,7 +145,7 @@ impl Segments {
             resident_since: boxcar::Vec::new(),
             follower: Mutex::new(Follower::new(step.state.clone())),
             asked: Mutex::default(),
-            spare_bytes: AtomicUsize::new(0),
+            spare_bytes: Arc::default(),
             rows_per_page,
             stream,
             lookups: host

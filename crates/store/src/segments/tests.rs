@@ -1,6 +1,7 @@
 //! Segments against a replica that is given the same entries.
 
 mod groups;
+mod measurements;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -304,6 +305,22 @@ fn whatever_changes_rows_behind_the_stream_drops_segments_and_loads() {
         assert!(rig.lend(&absent, rig.position).is_none() && !rig.finish(load));
         assert_eq!(rig.segments.unchanged_upto(&[hash], since), None);
     }
+}
+
+#[test]
+fn loads_together_take_no_more_than_is_spare() {
+    let mut rig = Rig::new(3);
+    rig.write(700, 0.0);
+    let copy = |shard| {
+        let load = rig.segments.write().begin_load(indexes()[0].id, ShardId(shard)).unwrap();
+        let (version, mut copy) = (rig.history.at(load.at).unwrap(), Copy::of(load, usize::MAX));
+        copy.read(&version).unwrap();
+        copy
+    };
+    let copies = [0, 1].map(copy);
+    let most = copies.iter().map(|copy| copy.builder.bytes()).max().unwrap();
+    rig.segments.spare_bytes.store(most, std::sync::atomic::Ordering::Relaxed);
+    assert_eq!(copies.map(|copy| copy.account().is_ok()), [true, false]);
 }
 
 /// A segment of `bytes` that has had so many `uses` a second for a minute.

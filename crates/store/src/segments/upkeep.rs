@@ -13,13 +13,15 @@ use weir_net::Host;
 use weir_types::{Position, ShardId};
 
 use super::changes::Sets;
-use super::load::Pace;
+use super::pace::{Pace, Paces};
 use super::rule::{self, Plan, Stage, Standing, Wanted};
 use super::{Residency, Segment, Segments, State};
 use crate::client::Shared;
 use crate::history::Version;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
+/// A review takes about half a millisecond for so many segments, resident or not. With more, they are further apart.
+const SEGMENTS_PER_INTERVAL: usize = 16 << 10;
 /// A segment can be read at the positions of so many reviews.
 const PAST_REVIEWS: usize = 6;
 
@@ -35,8 +37,7 @@ const TABLE_SHARE: usize = 24;
 /// How long the table before the last is kept.
 const EARLIER_TABLE_TIME: Duration = Duration::from_secs(120);
 
-/// The part of a worker's cores that loads may take, and how many are under way for each thread of that.
-const LOAD_SHARE: f32 = 0.5;
+/// How many loads are under way for each core that they may take.
 const LOADS_PER_THREAD: usize = 6;
 
 /// The loads that the last review has called for.
@@ -51,7 +52,9 @@ struct Reviewer {
     segments: Arc<Segments>,
     host: Host,
     residency: Residency,
+    /// When the last was, and how many segments it saw.
     last: Instant,
+    surveyed: usize,
     /// The positions of the last few.
     past: VecDeque<Position>,
     table_replaced: Instant,
@@ -67,10 +70,8 @@ impl Shared {
     pub(crate) async fn keep_segments(self: Arc<Self>, residency: Residency) {
         let (replica, queue) = (self.backfills.replica(), Arc::<Queue>::default());
         let mut reviewer = Reviewer::new(self.local.segments.clone(), &replica.host, residency);
-        let cores = self.local.cores as f32 * LOAD_SHARE;
-        for _ in 0..cores.ceil() as usize {
-            let ratio = if replica.host.has_threads() { cores.ceil() / cores - 1.0 } else { 0.0 };
-            let pace = Arc::new(Pace { ratio, turn: Default::default() });
+        let mut paces = Paces::new(&replica.host, self.local.cores);
+        for pace in &paces.all {
             for _ in 0..LOADS_PER_THREAD {
                 tokio::spawn(self.clone().load_wanted(queue.clone(), pace.clone()));
             }
@@ -80,7 +81,10 @@ impl Shared {
         let mut share = self.local.memory.pool().cache(CACHE_PARTS, move || waker.notify_one());
         loop {
             sleep(REVIEW_INTERVAL / 10).await;
-            let _ = timeout(REVIEW_INTERVAL, crowded.notified()).await;
+            let interval =
+                REVIEW_INTERVAL * reviewer.surveyed.div_ceil(SEGMENTS_PER_INTERVAL).max(1) as u32;
+            let _ = timeout(interval, crowded.notified()).await;
+            paces.adjust(&replica.host);
             let room = match residency {
                 Residency::ByUse => {
                     share.room().saturating_sub(UNCACHED_BYTES.min(share.room() / 4 * 3))
@@ -118,6 +122,7 @@ impl Reviewer {
             host: host.clone(),
             residency,
             last: Instant::now(),
+            surveyed: 0,
             past: VecDeque::new(),
             table_replaced: Instant::now(),
             own_bytes: host.metric(
@@ -151,6 +156,7 @@ impl Reviewer {
             segments.write().add_indexes(asked);
         }
         let all = self.survey(disk);
+        self.surveyed = all.len();
         let overhead = self.size_table(room, !all.is_empty()) + all.len() * size_of::<Segment>();
         let mut plan = rule::plan(&all, room.saturating_sub(overhead));
         if self.residency != Residency::ByUse {

@@ -118,6 +118,32 @@ fn a_read_waits_for_replicas_that_are_applying_a_large_entry() {
 }
 
 #[test]
+fn a_worker_mirrors_the_shards_that_it_reads_and_keeps_them_true_under_writes() {
+    let mut world = World::new(5, 5);
+    let lookup = |id| {
+        let target = Target::Key(Key::of([Value::Int(id)]));
+        Lookup { index: BY_ID, target, selection: Arc::default() }
+    };
+    let mut resident_after = |reads: i64| {
+        let at = world.position();
+        world.on(1, async move |node| {
+            node.lookup(at, (0..reads).map(lookup).collect(), Priority::Miss).await.unwrap()
+        });
+        world.run_for(2 * SECOND);
+        let (at, contents) = world.model.borrow().latest().unwrap();
+        let pages = world.on(1, async move |node| {
+            node.stream.wait_for(at).await;
+            Vec::from_iter((0..model::IDS).map(|id| node.shards.segments().select(&lookup(id), at)))
+        });
+        let resident = (0..).zip(pages).filter_map(|(id, page)| Some((id, page?.0.found.rows)));
+        resident.map(|(id, rows)| assert_eq!(rows, contents.expected(&lookup(id)))).count()
+    };
+    // It has a replica of three shards in five.
+    let counts = [model::IDS, model::IDS, 0].map(&mut resident_after);
+    assert_eq!(counts[1..], [model::IDS as usize; 2]);
+}
+
+#[test]
 fn a_position_is_forgotten_unless_a_scan_is_using_it() {
     let mut world = World::new(5, 4);
     let idle = world.position();

@@ -1,0 +1,87 @@
+//! Keeps loads to their part of a worker's cores.
+//!
+//! They take some of what clients leave, so as not to show in their latency. But a worker that has nothing left may be overloaded for
+//! lack of those very segments, and idle time would never come. There they take as much as on one that is idle.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::FairMutex;
+use weir_net::Host;
+
+/// The least and the most of a worker's cores, and otherwise the part of what is spare.
+const LEAST_SHARE: f32 = 0.125;
+const MOST_SHARE: f32 = 0.5;
+const SHARE_OF_SPARE: f32 = 0.6;
+/// A worker whose threads have had work for so much of the time is overloaded.
+const OVERLOADED: f32 = 0.9;
+/// A slice that seems long has most likely waited for the disk or for its core.
+const MAX_REST: Duration = Duration::from_millis(50);
+
+/// The turn on one core, which several loads share.
+#[derive(Default)]
+pub struct Pace {
+    /// The bits of an `f32`: how many times as long as its work a slice takes, with its rest. It is zero for no rest.
+    slowness: AtomicU32,
+    turn: FairMutex<()>,
+}
+
+impl Pace {
+    /// Does a `slice` of a load, and rests. It blocks.
+    pub fn work<T>(&self, slice: impl FnOnce() -> T) -> T {
+        self.work_costing(1.0, slice)
+    }
+
+    /// Likewise, for one that costs the cluster so many `times` what it takes here.
+    pub fn work_costing<T>(&self, times: f32, slice: impl FnOnce() -> T) -> T {
+        let (_turn, began) = (self.turn.lock(), Instant::now());
+        let (result, rests) = (slice(), f32::from_bits(self.slowness.load(Relaxed)) * times - 1.0);
+        if rests > 0.0 {
+            std::thread::sleep(began.elapsed().mul_f32(rests).min(MAX_REST));
+        }
+        result
+    }
+}
+
+/// Those of all a worker's loads.
+pub struct Paces {
+    pub all: Vec<Arc<Pace>>,
+    cores: usize,
+    /// When they were last adjusted, and how long the worker had been busy by then.
+    last: (Instant, Duration),
+}
+
+impl Paces {
+    pub fn new(host: &Host, cores: usize) -> Paces {
+        let all =
+            (0..(cores as f32 * MOST_SHARE).ceil() as usize).map(|_| Arc::default()).collect();
+        Paces { all, cores, last: (Instant::now(), host.busy_time()) }
+    }
+
+    /// Sets them by how busy the worker has been since the last call.
+    pub fn adjust(&mut self, host: &Host) {
+        if host.has_threads() {
+            let (then, before) =
+                std::mem::replace(&mut self.last, (Instant::now(), host.busy_time()));
+            let busy = self.last.1.saturating_sub(before).div_duration_f32(self.last.0 - then);
+            let slowness = self.all.len() as f32 / (share(busy) * self.cores as f32);
+            self.all.iter().for_each(|pace| pace.slowness.store(slowness.to_bits(), Relaxed));
+        }
+    }
+}
+
+fn share(busy: f32) -> f32 {
+    match busy < OVERLOADED {
+        true => ((1.0 - busy) * SHARE_OF_SPARE).clamp(LEAST_SHARE, MOST_SHARE),
+        false => MOST_SHARE,
+    }
+}
+
+#[test]
+fn loads_overload_no_worker_that_clients_do_not() {
+    for busy in (0..=85).map(|percent| percent as f32 / 100.0) {
+        assert!(share(busy) >= LEAST_SHARE && busy + share(busy) < 1.0, "at {busy}");
+    }
+    assert_eq!([0.0, 1.0, f32::NAN].map(share), [MOST_SHARE; 3]);
+}
