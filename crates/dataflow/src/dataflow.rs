@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_log::Stream;
+use weir_log::{LogDisk, Stream};
 use weir_net::Host;
 use weir_store::Shards;
 use weir_types::Budget;
@@ -29,6 +29,8 @@ pub struct Config {
     pub budget: Budget,
     /// Where costly rows are computed.
     pub blocking: Arc<BlockingPool>,
+    /// Where heavy keys are checkpointed.
+    pub checkpoints: Arc<dyn LogDisk>,
     /// What tests change.
     pub tuning: Tuning,
 }
@@ -48,14 +50,14 @@ pub struct Dataflow {
 impl Dataflow {
     /// An empty one at the head of `stream`. It answers other workers from now on.
     pub fn new(host: &Host, stream: Stream, shards: Shards, config: Config) -> Dataflow {
-        let Config { cache_bytes, budget, blocking, tuning } = config;
+        let Config { cache_bytes, budget, blocking, checkpoints, tuning } = config;
         let (pool, flow_bytes) = (budget.pool(), Flows::max_bytes_for(cache_bytes));
         let backlog_budget = pool.assured_budget(flow_bytes, LEAST_FLOW_BYTES);
         let cells =
             Arc::new(Cells::new(stream.head().outline(), cache_bytes, backlog_budget, tuning));
         let at_hand = Arc::new(AtHand::new(cells.clone(), shards.clone()));
         let peers = Peers { endpoint: shards.endpoint().clone(), stream: stream.clone() };
-        let admission = Arc::new(Admission::new(cells.clone(), cache_bytes, peers.clone(), tuning));
+        let admission = Arc::new(Admission::new(cells.clone(), cache_bytes));
         let upqueries = Arc::<Upqueries>::default();
         let parts = Parts {
             cells: cells.clone(),
@@ -64,6 +66,8 @@ impl Dataflow {
             peers: peers.clone(),
             shards: shards.clone(),
             blocking: blocking.clone(),
+            disk: checkpoints,
+            cache_bytes,
         };
         let filler = Arc::new(Filler {
             cells: cells.clone(),

@@ -57,7 +57,7 @@ pub use crate::flows::amend_head;
 pub use crate::follow::Follower;
 pub use crate::limits::{ENTRY_BYTES, MAX_HEAD_BYTES};
 pub use crate::scout::hints_for;
-pub use crate::serve::Warmer;
+pub use crate::serve::{Preparation, Warmer};
 pub use crate::tasks::{BlockingPool, Movable};
 pub use crate::tuning::Tuning;
 pub use crate::upquery::{Outcome, Upquerier, Upqueries};

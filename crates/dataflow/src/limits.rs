@@ -199,13 +199,6 @@ pub const MISSED_KEYS: usize = 16;
 /// The most new cells of an operator that may be catching up at once.
 pub const MAX_BRIDGES: usize = 64;
 
-/// Tolls, and what would have paid them, are remembered for about so long. One of up to so much need not be paid.
-pub const TOLL_MEMORY_SECONDS: u64 = 8;
-pub const FREE_TOLL: u64 = 512;
-/// One key is remembered to have been had for so many bytes of the cache, and at least so many are.
-pub const CACHE_BYTES_PER_SEEN_KEY: usize = 2 << 10;
-pub const LEAST_SEEN_KEYS: usize = 1024;
-
 /// What it costs to begin to follow a shape and to stop, apart from its cells. The graph of operators is made again for each.
 pub const SHAPE_COST: u64 = 1024;
 /// A key has paid for being followed once it has been read after so many changes. With reads at random, a key that is worth
@@ -222,16 +215,13 @@ pub const MAX_DOUBLINGS: u8 = 5;
 pub const SWEEP_INTERVAL_PER_CELL: Duration = Duration::from_micros(50);
 pub const LEAST_SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A key that costs more is heavy. That is a few milliseconds, and many times what asking a keeper takes.
+/// A key that costs more is heavy. That is a few milliseconds, and many times what asking an owner takes.
 pub const MAX_LIGHT_COST: u64 = 8 << 10;
 /// The same in tests that force the rarer ways on small tables.
 pub const CHURNED_LIGHT_COST: u64 = 40;
-/// A crew has the root of the number of workers, and at least so many. The second is for tests.
-pub const LEAST_CREW: usize = 3;
-pub const CHURNED_CREW: usize = 2;
-/// What a recall costs both workers, and what doing without a copy of a heavy key is taken to, since its keepers may lose it.
-pub const RECALL_COST: u64 = 192;
-pub const COPY_COST: u64 = 512;
+/// What asking an owner costs both workers, and what doing without a copy of a heavy key is taken to, since it has only two owners.
+pub const COPY_COST: u64 = 192;
+pub const HEAVY_COPY_COST: u64 = 512;
 /// How long a worker waits to reach the position of a head or of a pass.
 pub const POSITION_PATIENCE: Duration = Duration::from_secs(2);
 

@@ -28,7 +28,12 @@ impl Tuning {
         cost >= if self.is_churned { CHURNED_DEAR_COST } else { LEAST_DEAR_COST }
     }
 
-    /// The most that a key may cost before it is left to its keepers.
+    /// Whether a heavy key that has cost so much is held by two owners, also while nobody reads it.
+    pub(crate) fn is_worth_two_owners(&self, cost: u64) -> bool {
+        cost > 2 * self.max_light_cost()
+    }
+
+    /// The most that a key may cost before it is left to its owners.
     pub(crate) fn max_light_cost(&self) -> u64 {
         if self.is_churned { CHURNED_LIGHT_COST } else { MAX_LIGHT_COST }
     }

@@ -57,7 +57,7 @@ pub use materializations::{Materializations, Sources, Uncommitted};
 pub use memory::MemorySnapshot;
 pub use plan_cache::PlanCache;
 pub use planned::{Planned, Program};
-pub use planner::{advise, pattern_of};
+pub use planner::{KeysRead, advise, keys_read, pattern_of};
 pub use recheck::Recheck;
 pub use skipping_cursor::SkippingCursor;
 pub use snapshot::{Page, Snapshot};

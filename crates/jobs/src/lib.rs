@@ -24,6 +24,7 @@ mod driver;
 mod fill;
 mod load;
 mod pace;
+mod prepare;
 mod progress;
 mod rebind;
 mod renewal;
@@ -56,6 +57,7 @@ use weir_views::BlockingPool;
 pub use self::fill::{Filled, Filling};
 pub use self::load::Load;
 pub use self::pace::{Relief, pace_backfills};
+pub use self::prepare::Preparations;
 pub use self::progress::{MigrationFacts, progress};
 pub use self::staging::Provisional;
 
@@ -79,11 +81,12 @@ struct Parts {
     /// How many reads are being learned.
     learning: AtomicUsize,
     due_split: split::DueSplit,
+    preparations: Preparations,
 }
 
 impl Migrations {
     /// Starts doing the share of the worker at `endpoint` in every migration.
-    pub fn start(gateway: &weir_txn::Gateway) -> Migrations {
+    pub fn start(gateway: &weir_txn::Gateway, preparations: Preparations) -> Migrations {
         let shares = gateway.shares();
         let (turn, held, learning, due_split) = Default::default();
         let parts = Parts {
@@ -98,6 +101,7 @@ impl Migrations {
             held,
             learning,
             due_split,
+            preparations,
         };
         let migrations = Migrations(Arc::new(parts));
         migrations.serve_checks();

@@ -103,7 +103,7 @@ pub enum Bug {
     HopFromNull,
     /// A value that was refused for a whole family of shapes is taken not to have changed.
     OverlookTestOfFamily,
-    /// A keeper's head is taken to be of the position that its asker wants.
+    /// An owner's head is taken to be of the position that its asker wants.
     TakeHeadAsItComes,
     /// A portion of an upquery that its worker has not sent back is left out.
     LosePortion,
@@ -113,6 +113,10 @@ pub enum Bug {
     TakePartOfHeavyRow,
     /// A home gives a key as it is now, whatever position was asked for.
     RecallAtAnyPosition,
+    /// A checkpoint is used although its position is not in this log's history.
+    TrustCheckpointOfOtherHistory,
+    /// A checkpoint is used although a table beneath its key has been truncated or loaded since.
+    TrustCheckpointOverTruncate,
     /// The half of a shard that has split shows the other half's rows too, until they are divided.
     InheritBothHalves,
     /// The stream stops writing to a shard that has split, although its halves are still read from there.

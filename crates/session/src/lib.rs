@@ -494,7 +494,15 @@ impl Session {
         self.note_present();
         self.horizon = None;
         self.notices.extend(notices);
+        self.prepare_views(position).await;
         Ok(())
+    }
+
+    /// Waits until the views that it has published `at` a position answer at once, unless it is set not to.
+    pub(crate) async fn prepare_views(&mut self, at: Position) {
+        if self.settings.current.prepares_views() {
+            self.notices.extend(self.worker.migrations().prepare_views(at, &self.guard).await);
+        }
     }
 
     /// A `TRUNCATE` that is a transaction of its own, and so need not name any row.

@@ -36,6 +36,7 @@ pub const MAX_BACKFILL_RATE: &str = "weir.max_backfill_rate";
 /// The name of the time after which a worker that is down is replaced.
 pub const GIVE_UP_AFTER: &str = "weir.give_up_after";
 const COPY: &str = "weir.copy";
+const PREPARE_VIEWS: &str = "weir.prepare_views";
 /// The run of a restore that the session's `setval` and `ALTER SYSTEM` are steps of, if any.
 pub(crate) const RESTORE_RUN: &str = "weir.restore_run";
 /// The level of transactions that name none.
@@ -146,6 +147,11 @@ impl Values {
         self.path.role = role.id;
         self.assign(setting, Some(value.to_owned()));
         self.assign(IS_SUPERUSER, Some(on_off(role.superuser).to_owned()));
+    }
+
+    /// Whether a statement that makes views waits until their heavy keys have been computed.
+    pub(crate) fn prepares_views(&self) -> bool {
+        self.assigned.get(PREPARE_VIEWS).is_none_or(|value| value == "on")
     }
 
     /// Whether every `COPY` is to be staged at the shards, and not only one too large for memory.

@@ -39,7 +39,7 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(5);
 const HAND_OVER_LINGER: Duration = Duration::from_millis(250);
 
 /// How a worker is set up.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Config {
     /// Where the voters are.
     pub voters: Vec<Address>,
@@ -57,6 +57,8 @@ pub struct Config {
     pub keeping: weir_views::Keeping,
     /// Where it keeps a copy of the log, when it is to.
     pub log_copy: weir_log::LogCopy,
+    /// Where it checkpoints the heavy keys of views.
+    pub checkpoints: Arc<dyn weir_log::LogDisk>,
 }
 
 /// Makes the rows of the system tables, which show much that this crate does not know.
@@ -119,6 +121,7 @@ impl Gateway {
             threads,
             keeping,
             log_copy,
+            checkpoints,
         } = config;
         let shares = Shares::of(memory_bytes as usize);
         let store = Store::open(engine)?;
@@ -155,6 +158,7 @@ impl Gateway {
             threads,
             blocking: blocking.clone(),
             fills: shares.fills.clone(),
+            checkpoints,
         };
         let views = Views::start(&host, stream.clone(), shards.clone(), serving);
         let metrics = Metrics::new(&host);
@@ -213,7 +217,10 @@ impl Gateway {
                 stream.submit(CommitRequest::new(stream.next_id(), stream.head().position)).await;
         };
         tokio::join!(biased; end_lease, stream.withdraw());
-        tokio::time::sleep(HAND_OVER_LINGER).await;
+        // A disk that is too slow for this costs only some catching up.
+        let checkpoint =
+            tokio::time::timeout(4 * HAND_OVER_LINGER, self.views().write_checkpoint());
+        _ = tokio::join!(biased; checkpoint, tokio::time::sleep(HAND_OVER_LINGER));
     }
 
     /// Waits until it has to be started again for its store's sake: see [`Shards::until_stranded`].

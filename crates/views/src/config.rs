@@ -23,4 +23,6 @@ pub struct Config {
     pub blocking: Arc<BlockingPool>,
     /// For the rows of answers that are being computed.
     pub fills: Budget,
+    /// Where heavy keys are checkpointed.
+    pub checkpoints: Arc<dyn weir_log::LogDisk>,
 }

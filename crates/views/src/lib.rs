@@ -47,7 +47,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 pub use weir_dataflow::Dependency;
-pub use weir_dataflow::{BlockingPool, Movable};
+pub use weir_dataflow::{BlockingPool, Movable, Preparation};
 use weir_dataflow::{Cache, Dataflow, ENTRY_BYTES, Weigh};
 use weir_log::{Step, Stream};
 use weir_net::Host;
@@ -85,6 +85,7 @@ impl Views {
             cache_bytes: config.cell_bytes + config.view_memory,
             budget: config.fills.clone(),
             blocking: config.blocking.clone(),
+            checkpoints: config.checkpoints.clone(),
             tuning: config.keeping.tuning(),
         };
         let Dataflow { cells, filler, follower, warmer } =
@@ -142,6 +143,21 @@ impl Views {
     /// The notes of far keys that a write with these `changes` is to carry.
     pub async fn hints_for(&self, changes: &[weir_types::Change]) -> bytes::Bytes {
         weir_dataflow::hints_for(&self.0.filler, changes).await
+    }
+
+    /// Has the heaviest of the keys that are `read` computed ahead of their first reads.
+    pub async fn prepare(
+        &self,
+        step: &Arc<Step>,
+        read: &[weir_exec::KeysRead],
+        progress: &Preparation,
+    ) {
+        self.0.filler.prepare(step, read, progress).await;
+    }
+
+    /// Writes this worker's heavy keys to disk now, as before it stops.
+    pub async fn write_checkpoint(&self) {
+        self.0.filler.write_checkpoint().await;
     }
 
     /// What computes the holes of materializations.

@@ -215,9 +215,9 @@ impl Snapshot for Recorder {
         if paged.any(|index| !catalog.is_on_disk(index)) {
             self.used.lock().has_paged = true;
         }
-        let rented = filler.rent(&self.step, self.sources(), &ranges).await?;
-        let mut is_rented = rented.iter().map(Option::is_some);
-        ranges.retain(|_| is_rented.next() == Some(false));
+        let computed = filler.compute_unfollowed(&self.step, self.sources(), &ranges).await?;
+        let mut is_computed = computed.iter().map(Option::is_some);
+        ranges.retain(|_| is_computed.next() == Some(false));
         let may_restart = self.purpose == Purpose::Read(Restart::ForPlanOrKey);
         let asker = if may_restart { Asker::Fill } else { Asker::Snapshot };
         let mut fetched = ranges.iter().zip(filler.fetch_for(&self.step, &ranges, asker).await?);
@@ -237,7 +237,7 @@ impl Snapshot for Recorder {
             );
             Some(version.prefix)
         };
-        Ok(rented.into_iter().filter_map(|prefix| prefix.or_else(&mut next)).collect())
+        Ok(computed.into_iter().filter_map(|prefix| prefix.or_else(&mut next)).collect())
     }
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {

@@ -1,6 +1,6 @@
 //! Begins a fill again, when that is cheaper for everyone than to go on.
 //!
-//! A heavy key comes from its keeper at a later position than a fill that has waited for it. To compute it again at each such
+//! A heavy key comes from its owner at a later position than a fill that has waited for it. To compute it again at each such
 //! fill's own position would multiply a storm by its readers. So they begin again where the key is a cell, and only a few that
 //! have done so in vain may *insist* on their position.
 //!

@@ -36,6 +36,8 @@ pub const DEFAULT_ZONE: &str = "default";
 pub const LOG_FOLDER: &str = "log";
 pub const STORE_FOLDER: &str = "store";
 pub const LOG_COPY_FOLDER: &str = "log-copy";
+/// A worker's checkpoint of heavy keys, which can always be deleted.
+const CHECKPOINT_FOLDER: &str = "heavy-keys";
 /// A file that has the next start set the store aside, under the name that it holds.
 pub const SET_ASIDE: &str = "set-aside";
 /// Set in the environment of a worker that has run itself again.
@@ -115,7 +117,7 @@ impl Node {
         // Its files hold the rows and the passwords' verifiers.
         umask(Mode::RWXG | Mode::RWXO);
         crate::upgrade::adopt(&folder)?;
-        folder.keep_private(&[LOG_FOLDER, STORE_FOLDER, LOG_COPY_FOLDER]);
+        folder.keep_private(&[LOG_FOLDER, STORE_FOLDER, LOG_COPY_FOLDER, CHECKPOINT_FOLDER]);
         crate::block_on(self.threads(&address)?, self.serve(address, &folder, memory, hangups))?;
         // Without unlocking the folder or running C++ destructors under threads that still write.
         signal_hook::low_level::exit(0)
@@ -253,6 +255,10 @@ impl Node {
             threads,
             keeping: forced_keeping()?,
             log_copy: LogCopy::new(host.clone(), Box::new(copy_disk)),
+            checkpoints: Arc::new(FileDisk::for_copy(
+                host.clone(),
+                &folder.join(CHECKPOINT_FOLDER),
+            )),
         };
         let turn_away = async {
             tokio::time::sleep(START_WAIT).await;

@@ -12,7 +12,7 @@ use weir_harness::{Cluster, Metrics, Options, text_rows, wait_for};
 const WORKERS: usize = 5;
 const COMPUTED: &str = "weir_heavy_keys_computed_total";
 const PORTIONS: &str = "weir_upquery_portions_total";
-const SLOW_HOMES: &str = "weir_recalls_hedged_total";
+const SLOW_HOMES: &str = "weir_key_fetches_hedged_total";
 const ROWS_READ: &str = "weir_store_rows_scanned_total";
 const HEDGES: &str = "weir_store_hedges_total";
 const REMOTE_REQUESTS: &str = "weir_store_remote_requests_total";
@@ -37,6 +37,7 @@ fn start((stories, topics): (u64, u64), hot_votes: u64) -> (Cluster, Client) {
     let cluster = Cluster::start(options).unwrap();
     let mut client = cluster.workers[0].connect().unwrap();
     for statement in [
+        "SET weir.prepare_views = off",
         "CREATE TABLE stories (id bigint PRIMARY KEY, topic bigint NOT NULL)",
         "CREATE TABLE votes (story bigint, account bigint, PRIMARY KEY (story, account))",
         &format!("INSERT INTO stories SELECT n, n % {topics} FROM generate_series(0, {stories} - 1) n"),
@@ -167,7 +168,7 @@ fn heavy_keys_survive_the_loss_of_each_worker_in_turn() {
     };
     // Only one worker reads them, and it is lost first.
     reads.iter().for_each(|sql| drop(strict_read(&cluster, 0, sql)));
-    wait_for("the second keepers to have copies", || {
+    wait_for("the second owners to have copies", || {
         let sent = total(&cluster, "weir_heavy_keys_backed_up_total");
         (sent == 2).then_some(()).ok_or_else(|| anyhow::anyhow!("{sent} have"))
     })
@@ -189,6 +190,125 @@ fn heavy_keys_survive_the_loss_of_each_worker_in_turn() {
         computed[lost] = 0;
         assert_eq!(each(&cluster, COMPUTED), computed, "after the loss of worker {lost}");
     }
+}
+
+#[test]
+fn a_new_view_has_its_heavy_keys_ready_when_its_statement_returns() {
+    const VOTES: u64 = 300_000;
+    let (cluster, mut client) = start((20_000, 1), VOTES);
+    client
+        .batch_execute("DROP MATERIALIZED VIEW score, front, best; RESET weir.prepare_views")
+        .unwrap();
+    let mut watcher = cluster.workers[0].connect().unwrap();
+    let views = format!(
+        "CREATE MATERIALIZED VIEW score WITH (key = 'id') AS {SCORES}; CREATE MATERIALIZED VIEW front AS {SCORES} {BEST};
+         CREATE MATERIALIZED VIEW best WITH (key = 'topic') AS {SCORES} ORDER BY votes DESC, id"
+    );
+    let shown = std::thread::scope(|scope| {
+        let (creating, mut shown) =
+            (scope.spawn(|| client.batch_execute(&views).unwrap()), Vec::new());
+        while !creating.is_finished() {
+            shown.extend(
+                text_rows(
+                    &mut watcher,
+                    "SELECT objects FROM weir_migrations WHERE phase = 'preparing'",
+                )
+                .unwrap(),
+            );
+        }
+        shown
+    });
+    assert_eq!(shown.first(), Some(&vec![Some("score, front, best".to_owned())]));
+    assert_eq!(total(&cluster, COMPUTED), 3);
+    let best = expected_best(&mut client, |_| true);
+    let reads = [
+        "SELECT * FROM score WHERE id = 0".into(),
+        format!("SELECT * FROM best WHERE topic = 0 {BEST}"),
+        format!("SELECT * FROM front {BEST}"),
+    ];
+    let read = || {
+        assert_eq!(
+            read_together(&cluster, &reads),
+            [best[..1].to_vec(), best.clone(), best.clone()]
+        )
+    };
+    assert_eq!(cost(&cluster, [COMPUTED], read), [0]);
+}
+
+/// Waits until so many heavy keys are in the checkpoints of both their owners.
+fn wait_for_checkpoints(cluster: &Cluster, keys: u64) {
+    wait_for("the checkpoints", || {
+        let saved = total(cluster, "weir_heavy_keys_saved");
+        anyhow::ensure!(saved >= 2 * keys, "{saved} are saved");
+        Ok(())
+    })
+    .unwrap();
+}
+
+/// Kills all workers at once, so that none can copy from another.
+fn restart_all(cluster: &mut Cluster) {
+    cluster.workers.iter_mut().for_each(|worker| worker.kill().unwrap());
+    cluster.workers.iter_mut().for_each(|worker| worker.start().unwrap());
+    cluster.wait_healthy().unwrap();
+}
+
+#[test]
+fn heavy_keys_outlast_a_crash_of_all_workers_with_the_writes_since_their_checkpoint() {
+    let (mut cluster, mut client) = start((20_000, 2), 40_000);
+    let reads = [
+        "SELECT * FROM score WHERE id = 0".into(),
+        format!("SELECT * FROM best WHERE topic = 1 {BEST}"),
+        format!("SELECT * FROM front {BEST}"),
+    ];
+    let check = |cluster: &Cluster| {
+        let mut client = wait_for("a connection", || cluster.workers[0].connect()).unwrap();
+        let answers = read_together(cluster, &reads);
+        client.batch_execute("SET weir.consistency = strict").unwrap();
+        let all = expected_best(&mut client, |_| true);
+        let hot = Vec::from_iter(all.iter().filter(|row| row[0].as_deref() == Some("0")).cloned());
+        assert_eq!(answers, [hot, expected_best(&mut client, |it| it == 1), all]);
+    };
+    check(&cluster);
+    wait_for_checkpoints(&cluster, 3);
+    for write in [
+        "INSERT INTO votes SELECT story, n FROM generate_series(101, 140) story, generate_series(1, story % 9) n",
+        "DELETE FROM votes WHERE story = 0 AND account % 100 = 1",
+        "UPDATE stories SET topic = 1 - topic WHERE id IN (0, 107, 116)",
+        "DELETE FROM stories WHERE id = 125",
+        "DELETE FROM votes WHERE story = 107 AND account > 6",
+    ] {
+        client.batch_execute(write).unwrap();
+    }
+    restart_all(&mut cluster);
+    check(&cluster);
+    assert!(
+        total(&cluster, COMPUTED) == 0 && total(&cluster, "weir_heavy_keys_restored_total") >= 3
+    );
+
+    // No entry tells which rows this takes away.
+    wait_for_checkpoints(&cluster, 3);
+    let mut client = cluster.workers[0].connect().unwrap();
+    client.batch_execute("TRUNCATE votes").unwrap();
+    client.batch_execute("INSERT INTO votes SELECT 0, generate_series(1, 20000)").unwrap();
+    restart_all(&mut cluster);
+    check(&cluster);
+    assert_eq!(total(&cluster, "weir_heavy_keys_restored_total"), 0);
+}
+
+#[test]
+fn a_heavy_key_that_nobody_reads_stays_ready_while_it_is_written() {
+    const VOTES: u64 = 20_000;
+    let (cluster, mut client) = start((10, 1), VOTES);
+    let read = || strict_read(&cluster, 0, "SELECT votes FROM score WHERE id = 0");
+    assert_eq!(read(), [[Some(VOTES.to_string())]]);
+    // Its owners look after it once a second, and following these votes costs three times what it did.
+    let [computed, followed] = cost(&cluster, [COMPUTED, "weir_operator_cost_total"], || {
+        for account in 1..=8000 {
+            client.batch_execute(&format!("INSERT INTO votes VALUES (0, -{account})")).unwrap();
+        }
+        assert_eq!(read(), [[Some((VOTES + 8000).to_string())]]);
+    });
+    assert!(computed == 0 && followed > 2 * 2 * VOTES, "{computed} keys, and a cost of {followed}");
 }
 
 #[test]

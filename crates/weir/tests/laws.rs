@@ -114,6 +114,7 @@ fn expect_flat(slack: u64, measure: impl Fn(u64) -> Result<u64>) -> Result<()> {
 fn a_view_whose_indexes_exist_is_made_without_reading_a_row() -> Result<()> {
     expect_flat(4096, |posts| {
         let mut site = Site::start(posts)?;
+        site.run("SET weir.prepare_views = off")?;
         let [read, backfilled, logged] =
             site.cost([ROWS_READ, BACKFILLED, LOGGED], |site| site.run(VIEWS))?;
         ensure!((read, backfilled) == (0, 0), "{read} rows read, {backfilled} backfilled");

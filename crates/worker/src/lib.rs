@@ -33,8 +33,10 @@ pub async fn start(
     engine: Arc<dyn Engine>,
     config: Config,
 ) -> Result<Worker, EngineError> {
-    let gateway = Gateway::start(host, endpoint, engine, config, Box::new(system::Tables)).await?;
-    let migrations = Migrations::start(&gateway);
+    let preparations = weir_jobs::Preparations::default();
+    let tables = Box::new(system::Tables(preparations.clone()));
+    let gateway = Gateway::start(host, endpoint, engine, config, tables).await?;
+    let migrations = Migrations::start(&gateway, preparations);
     migrations.learn_from(gateway.views());
     let relief = Relief {
         views: gateway.views().clone(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_jobs::{MigrationFacts, progress};
+use weir_jobs::{MigrationFacts, Preparations, progress};
 use weir_log::Step;
 use weir_plan::{Catalog, SystemRead};
 use weir_sql::SystemTable;
@@ -12,7 +12,7 @@ use weir_types::{Result, Row, Value};
 use crate::{backup, survey};
 
 /// Every system table.
-pub(crate) struct Tables;
+pub(crate) struct Tables(pub Preparations);
 
 #[async_trait::async_trait]
 impl weir_txn::SystemTables for Tables {
@@ -53,9 +53,11 @@ impl weir_txn::SystemTables for Tables {
             "weir_health" => survey::health(worker, step).await,
             "weir_homes" => homes(worker, step),
             "weir_hot_keys" => survey::hot_keys(worker, step).await,
-            "weir_migrations" => {
-                progress(&step.state).into_iter().map(MigrationFacts::row).collect()
-            }
+            "weir_migrations" => progress(&step.state)
+                .into_iter()
+                .chain(self.0.progress())
+                .map(MigrationFacts::row)
+                .collect(),
             "weir_operators" => survey::operators(step),
             "weir_queries" => survey::queries(worker, catalog).await,
             "weir_subscription_tables" => weir_upstream::status::tables(step),

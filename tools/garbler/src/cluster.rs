@@ -179,6 +179,7 @@ async fn start_worker(
         threads: 1,
         keeping: Default::default(),
         log_copy: LogCopy::new(endpoint.host().clone(), Box::new(SimulatedDisk::new(0))),
+        checkpoints: Arc::new(SimulatedDisk::new(0)),
     };
     let host = endpoint.host().clone();
     let clients = host.listen(&sql_address(number)).await?;

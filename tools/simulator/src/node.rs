@@ -67,6 +67,8 @@ pub struct Node {
     network: Network,
     pub quirks: Arc<Quirks>,
     pub disk: Disk,
+    /// A worker's checkpoints outlast every wipe and rollback of its disk, so it finds those of other stores and histories.
+    checkpoints: SimulatedDisk,
     /// Its location, with the id that it had when it last stopped.
     pub last_address: Address,
     life: Option<Life>,
@@ -84,6 +86,7 @@ impl Node {
             network,
             quirks,
             disk,
+            checkpoints: SimulatedDisk::new(seed),
             last_address: name.address(),
             life: None,
             paused: false,
@@ -104,7 +107,14 @@ impl Node {
         self.network.power_on(self.name);
         let process = Process::new(self.name, &self.network, &self.quirks, seed);
         let (host, location) = (process.host().clone(), self.last_address.location());
-        let started = boot(self.name, location, host, self.disk.clone(), shape.clone());
+        let started = boot(
+            self.name,
+            location,
+            host,
+            self.disk.clone(),
+            self.checkpoints.clone(),
+            shape.clone(),
+        );
         let role = Arc::new(OnceLock::new());
         let slot = role.clone();
         process.spawn(async move { _ = slot.set(started.await.expect("the node starts")) });
@@ -233,6 +243,7 @@ async fn boot(
     location: Address,
     host: Host,
     disk: Disk,
+    checkpoints: SimulatedDisk,
     shape: Shape,
 ) -> anyhow::Result<Role> {
     let endpoint = Endpoint::bind(host.clone(), &location, location.clone()).await?;
@@ -254,6 +265,7 @@ async fn boot(
                 threads: shape.lanes,
                 keeping: shape.keeping,
                 log_copy: LogCopy::new(host.clone(), Box::new(log)),
+                checkpoints: Arc::new(checkpoints),
             };
             engine.limit_pages(shape.rows_per_page);
             engine.gather(shape.rows_per_page.map_or(1 << 20, |rows| 1024 * rows as u64));

@@ -1,11 +1,9 @@
 //! Decides which keys become cells. Any choice gives the same answers.
 //!
 //! A key of a table is always admitted. One of a materialization is, unless it or its shape has lately been followed in vain, and
-//! must [back off](backoff). The first key of a shape must also have paid the operator's [toll].
+//! must [back off](backoff).
 
 mod backoff;
-mod crew;
-mod toll;
 
 use std::sync::Arc;
 
@@ -13,29 +11,20 @@ use weir_log::Step;
 use weir_plan::Range;
 
 use self::backoff::Backoffs;
-use self::crew::Crews;
-use self::toll::Tolls;
 use crate::cache::hash_of;
 use crate::cells::{CellId, Cells, Followed, Hole};
 use crate::keys::ShapeId;
 use crate::limits::MISS_COST;
-use crate::peers::Peers;
-use crate::tuning::Tuning;
 
 pub struct Admission {
     cells: Arc<Cells>,
     backoffs: Backoffs,
-    pub tolls: Arc<Tolls>,
-    pub crews: Crews,
-    tuning: Tuning,
 }
 
 impl Admission {
     /// For some `cells`, whose cache has so many `bytes`.
-    pub fn new(cells: Arc<Cells>, bytes: usize, peers: Peers, tuning: Tuning) -> Admission {
-        let tolls = Arc::new(Tolls::new(bytes, tuning));
-        let crews = Crews { cells: cells.clone(), tolls: tolls.clone(), peers, tuning };
-        Admission { cells, backoffs: Backoffs::new(bytes), tolls, crews, tuning }
+    pub fn new(cells: Arc<Cells>, bytes: usize) -> Admission {
+        Admission { cells, backoffs: Backoffs::new(bytes) }
     }
 
     /// The shape of a cell that has been fetched at `step`, at some `cost`, if that is to be kept. The follower
@@ -45,16 +34,13 @@ impl Admission {
         let index = catalog.index(id.index).filter(|index| index.ready)?;
         let shape = id.shape();
         let known = self.cells.live.read().shape(shape);
-        let price = cost.saturating_add(MISS_COST);
         let is_worth_it = || match known {
-            Some(_) => self.backoffs.pay(hash_of(id), price),
-            None => {
-                self.tolls.pays_toll(id, step, if cost == 0 { 0 } else { price })
-                    & self.pay(shape, cost)
-            }
+            _ if self.cells.tuning.churns(step.position, hash_of(id), 8) => false,
+            Some(_) => self.backoffs.pay(hash_of(id), cost.saturating_add(MISS_COST)),
+            None => self.pay(shape, cost),
         };
         // No upquery could tell an answer when the rows of an index on disk change.
-        (catalog.is_on_disk(index) || cost > self.tuning.max_light_cost() || is_worth_it())
+        (catalog.is_on_disk(index) || cost > self.cells.tuning.max_light_cost() || is_worth_it())
             .then_some(())?;
         known.or_else(|| self.cells.live.write().add(shape))
     }

@@ -87,6 +87,8 @@ pub struct Cell {
     reads: std::cell::Cell<u8>,
     /// How often it has been spared from eviction for its cost, since it was last of use.
     spared: std::cell::Cell<u8>,
+    /// Whether it has been read since it was last [sustained](Self::sustain).
+    was_read: std::cell::Cell<bool>,
 }
 
 impl Cell {
@@ -113,6 +115,7 @@ impl Cell {
             spent: 0.into(),
             reads: 0.into(),
             spared: 0.into(),
+            was_read: false.into(),
         }
     }
 
@@ -137,7 +140,7 @@ impl Cell {
     /// Many threads read a hot cell, so it is written only if it must be.
     #[inline]
     pub fn note_read(&self) {
-        if (self.spent.get(), self.spared.get()) != (0, 0) {
+        if (self.spent.get(), self.spared.get(), self.was_read.get()) != (0, 0, true) {
             self.spared.set(0);
             self.forgive_upkeep();
         }
@@ -145,6 +148,7 @@ impl Cell {
     }
 
     fn forgive_upkeep(&self) {
+        self.was_read.set(true);
         self.reads.set(self.reads.get().saturating_add((self.spent.take() > 0).into()));
     }
 
@@ -211,6 +215,31 @@ impl Cell {
         let is_worth_it = self.upkeep_left() > 0;
         self.spend(cost);
         is_worth_it
+    }
+
+    /// Takes it to have had this `cost`, if that is more. It may have come as a copy, before this worker was its owner.
+    pub fn raise_cost(&mut self, cost: u64) {
+        let (followed, cost) = (&self.interest.followed, cost.min(u32::MAX.into()));
+        if cost > self.cost() {
+            followed.add_cell(cost);
+            followed.remove_cell(self.cost());
+            self.head.version.set_price(followed.price(cost));
+            self.cost = cost as u32;
+        }
+    }
+
+    /// Does for it what a read would, and takes that from the `upkeep` and the `bytes` that are left, unless those are too few.
+    /// Says whether it has really been read since the last call.
+    pub fn sustain(&self, (upkeep, bytes): (&mut u64, &mut usize)) -> bool {
+        self.upkeep_left();
+        let owed = u64::from(self.spent.get()) + self.interest.followed.unpaid().min(self.price());
+        if let Some(left) = upkeep.checked_sub(owed).zip(bytes.checked_sub(self.heap_size())) {
+            (*upkeep, *bytes) = left;
+            self.spent.set(0);
+            self.spared.set(0);
+            self.head.version.pay_shared_cost();
+        }
+        self.was_read.take()
     }
 
     /// What keeping it has lost if it is dropped now, unless its reads have paid for that.

@@ -103,9 +103,14 @@ impl Followed {
             || self.operator.as_ref().is_some_and(|it| it.is_awaited())
     }
 
+    /// What of that its reads have yet to pay.
+    pub fn unpaid(&self) -> u64 {
+        self.frontier.charge(0).into()
+    }
+
     /// What following it has lost if it is dropped now, unless its reads have paid for most of that.
     pub fn loss(&self) -> Option<u64> {
-        let unpaid = u64::from(self.frontier.charge(0));
+        let unpaid = self.unpaid();
         (self.shared_cost.load(Relaxed) < u64::from(PAYING_READS + 1) * unpaid).then_some(unpaid)
     }
 
@@ -116,7 +121,9 @@ impl Followed {
 
     /// Begins the first version of one of its cells, which has had this `cost`.
     pub fn begin_version(&self, cost: u64) -> Current {
-        self.versions.begin(Some(&self.frontier)).priced(self.price(cost))
+        let version = self.versions.begin(Some(&self.frontier));
+        version.set_price(self.price(cost));
+        version
     }
 }
 

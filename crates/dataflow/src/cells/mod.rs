@@ -149,13 +149,36 @@ impl Cells {
     /// All that a cell has of `range`, with the last position at which that is known to be true, and what
     /// computing it has cost.
     pub fn latest(&self, range: &Range) -> Option<(Position, Prefix, u64)> {
+        self.note_read(range);
+        self.latest_unread(range)
+    }
+
+    /// The same, but that does not count as a read.
+    pub(crate) fn latest_unread(&self, range: &Range) -> Option<(Position, Prefix, u64)> {
         let (id, reached) = (CellId::of(range)?, self.now().0);
         let section = self.cache.section(&id);
-        let cell = section.get(&id)?;
+        let cell = section.peek(&id)?;
         let (reached, (prefix, since)) =
             (cell.head.version.known_upto(reached)?, cell.head.whole());
-        cell.note_read();
         Some((since.max(reached), prefix, cell.cost()))
+    }
+
+    pub(crate) fn note_read(&self, range: &Range) {
+        CellId::of(range).map(|id| self.cache.section(&id).get(&id).map(Cell::note_read));
+    }
+
+    /// Has a cell be worth this `cost`, and [sustains](Cell::sustain) it if so much upkeep and memory are `left`. Says whether it
+    /// has been read since the last call, unless it is gone.
+    pub(crate) fn sustain(
+        &self,
+        id: &CellId,
+        cost: u64,
+        left: (&mut u64, &mut usize),
+    ) -> Option<bool> {
+        let mut section = self.cache.section(id);
+        let mut cell = section.peek_mut(id).filter(|cell| cell.interest.followed.is_live())?;
+        cell.raise_cost(cost);
+        Some(cell.sustain(left))
     }
 
     /// Keeps the versions that cells have at a position, which should be about the one that they have reached.

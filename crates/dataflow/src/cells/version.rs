@@ -278,11 +278,10 @@ impl Current {
         &self.versions.slots[self.dependency.slot as usize].marks
     }
 
-    /// The same, for a cell that costs this `price` to fetch again.
-    pub fn priced(self, price: u64) -> Current {
+    /// Notes what fetching its cell again costs.
+    pub fn set_price(&self, price: u64) {
         let nearest_power = (price + price / 2).clamp(1, u32::MAX.into()).ilog2() as u8;
         self.marks().update(SeqCst, Relaxed, |marks| marks & !PRICE | nearest_power);
-        self
     }
 
     /// Counts a read of its cell against what the cells of its shape [owe together](Frontier::charge).
@@ -304,7 +303,8 @@ impl Current {
     pub fn advance(&mut self) {
         if self.dependency.count >= u32::MAX - 1 {
             let price = 1 << (self.marks().load(Relaxed) & PRICE);
-            return *self = self.versions.begin_under(self.frontier).priced(price);
+            *self = self.versions.begin_under(self.frontier);
+            return self.set_price(price);
         }
         self.versions.end(self.dependency);
         self.dependency.count += 1;

@@ -99,7 +99,7 @@ impl Filler {
         self.shards.ranges((at, &step.state), ranges, Priority::Miss).await
     }
 
-    /// The first rows of some ranges of materializations: from cells, by upqueries, or else from [keepers](crate::owners).
+    /// The first rows of some ranges of materializations: from cells, by upqueries, or else from their [owners](crate::owners).
     async fn obtain(
         self: &Arc<Self>,
         step: &Arc<Step>,
@@ -116,7 +116,7 @@ impl Filler {
             .collect())
     }
 
-    /// Likewise for ranges that no cell here will do for. Each is with the fewest rows for which a keeper's would.
+    /// Likewise for ranges that no cell here will do for. Each is with the fewest rows for which an owner's would.
     pub(crate) async fn compute(
         self: &Arc<Self>,
         step: &Arc<Step>,
@@ -149,8 +149,8 @@ impl Filler {
                 let ranges = Vec::from_iter(alike.iter().map(|(_, range)| range.clone()));
                 match alike[0].0 {
                     Place::Here(most) => upquerier.heads(&ranges, most).await,
-                    Place::Home(home) => Box::pin(self.recall_from(home, step, &ranges)).await,
-                    Place::Keepers => Ok(vec![Outcome::Heavy; ranges.len()]),
+                    Place::Home(home) => Box::pin(self.fetch_from(home, step, &ranges)).await,
+                    Place::Heavy => Ok(vec![Outcome::Heavy; ranges.len()]),
                 }
             },
         )
@@ -183,14 +183,14 @@ impl Filler {
     }
 
     /// The outcomes of light upqueries of `ranges`, from their `home` if that answers in time.
-    async fn recall_from(
+    async fn fetch_from(
         self: &Arc<Self>,
         home: WorkerId,
         step: &Arc<Step>,
         ranges: &[Range],
     ) -> Result<Vec<Outcome<Prefix>>> {
         let source = Source::light(self, step);
-        self.owners.recalls.recall_from(home, step, ranges, &source.upquerier()).await
+        self.owners.exact.fetch(home, step, ranges, &source.upquerier()).await
     }
 
     /// The value of a `min` or a `max` for some groups.

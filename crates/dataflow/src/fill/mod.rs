@@ -13,9 +13,9 @@ mod limits;
 mod lookups;
 mod metrics;
 mod portions;
-mod rent;
 mod source;
 mod turns;
+mod unfollowed;
 
 use std::sync::Arc;
 
@@ -52,4 +52,11 @@ pub struct Filler {
     /// For the rows of upqueries.
     pub(crate) budget: Budget,
     pub(crate) tuning: Tuning,
+}
+
+impl Filler {
+    /// Writes this worker's heavy keys to disk now, as before it stops.
+    pub async fn write_checkpoint(&self) {
+        self.owners.owner.write_checkpoint().await;
+    }
 }

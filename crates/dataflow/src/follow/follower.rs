@@ -85,7 +85,6 @@ impl Follower {
         }
         self.prefetch_filter(&following, &steps[1..]);
         self.filler.flows.take_in_hints(&following, &steps);
-        steps[1..].iter().for_each(|step| self.filler.admission.tolls.take_in(step));
         self.lanes.review(&following, self.upkeep.evictor.following_cost.get(), last.entry.time);
         let (began, end) = (Instant::now(), (last.position, self.patience));
         let (mut tasks, mut outcomes) = (self.start_runs(&following, &steps), Vec::new());

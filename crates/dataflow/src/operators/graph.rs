@@ -218,12 +218,6 @@ impl Graph {
         steps.len() as u64 + counts.filter_map(tests).sum::<u64>() / TESTS_PER_COST
     }
 
-    /// The tables that have a consumer with no gate.
-    pub fn ungated(&self) -> impl Iterator<Item = TableId> {
-        let is_open = |&number: &usize| !self.outlets[number].open.is_empty();
-        (0..self.outlets.len()).filter(is_open).map(|number| self.nodes.table(number))
-    }
-
     /// The far keys of the entries of all `steps` but the first, if any gate goes by those.
     pub(super) fn links(&self, steps: &[Arc<Step>], kept: &dyn Kept) -> Links {
         if self.paths.is_empty() { Links::default() } else { kept.links(steps) }

@@ -31,7 +31,7 @@ mod sieve;
 mod state;
 mod table;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod visible;
 mod window;
 mod work;

@@ -1,6 +1,10 @@
-//! Which keys have proved heavy, and which workers keep each.
+//! Who owns a key, and which keys have proved heavy.
 //!
-//! Workers need not agree on either. A wrong entry costs a needless request or a needless attempt, and never an answer.
+//! A key's owner is the home of the list that it starts from, and a heavy key also has that list's next replica. A whole view
+//! starts from no one list, and a window costs as much to follow for one key as for all. So whole keys and the heavy keys of
+//! windows go by their operator, as if that were their list.
+//!
+//! Workers need not agree. A wrong guess costs a needless request or a needless attempt, and never an answer.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -9,72 +13,55 @@ use parking_lot::Mutex;
 use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
 use weir_plan::Range;
-use weir_types::{FixedState, HashMap};
+use weir_types::{FixedState, HashMap, Key, Value};
 
-use super::limits::MAX_KNOWN_KEYS;
-use crate::admission::Admission;
-use crate::cells::CellId;
+use super::limits::{MAX_KNOWN_KEYS, OWNERS};
 use crate::peers::Peers;
 use crate::tuning::Tuning;
 use crate::upquery::Upqueries;
 
 pub struct Directory {
-    /// The keys that have proved heavy, by their hashes.
-    known: Mutex<HashMap<u64, Known>>,
+    /// The keys that have proved heavy, by their hashes, with what computing each has cost if that has been heard.
+    /// A copy's cell has only the price of asking again.
+    known: Mutex<HashMap<u64, u64>>,
     upqueries: Arc<Upqueries>,
-    admission: Arc<Admission>,
     peers: Peers,
     tuning: Tuning,
 }
 
-#[derive(Clone, Copy, Default)]
-pub struct Known {
-    /// What computing it has cost, if that has been heard. A copy's cell has only the price of asking again.
-    pub cost: u64,
-    /// The last workers that took it from here, and so may still have a copy.
-    pub takers: [Option<WorkerId>; 2],
-}
-
 impl Directory {
-    pub fn new(
-        upqueries: Arc<Upqueries>,
-        admission: Arc<Admission>,
-        peers: Peers,
-        tuning: Tuning,
-    ) -> Directory {
-        Directory { known: Mutex::default(), upqueries, admission, peers, tuning }
+    pub fn new(upqueries: Arc<Upqueries>, peers: Peers, tuning: Tuning) -> Directory {
+        Directory { known: Mutex::default(), upqueries, peers, tuning }
     }
 
-    /// Notes that a key is heavy, with its cost if that is known, and who is taking a copy of it.
-    pub fn note(&self, range: &Range, cost: Option<u64>, taker: Option<WorkerId>) {
+    /// Notes that a key is heavy, with its cost if that is known.
+    fn note(&self, range: &Range, cost: Option<u64>) {
         let mut known = self.known.lock();
         if known.len() >= MAX_KNOWN_KEYS {
-            let mut costs = Vec::from_iter(known.values().map(|it| it.cost));
+            let mut costs = Vec::from_iter(known.values().copied());
             let median = *costs.select_nth_unstable(MAX_KNOWN_KEYS / 2).1;
-            known.retain(|_, it| it.cost > median);
+            known.retain(|_, cost| *cost > median);
         }
         let known = known.entry(hash_of(range)).or_default();
-        known.cost = cost.unwrap_or(known.cost);
-        if taker.is_some() && !known.takers.contains(&taker) {
-            known.takers = [taker, known.takers[0]];
-        }
+        *known = cost.unwrap_or(*known);
     }
 
-    pub fn known(&self, range: &Range) -> Known {
-        self.known.lock().get(&hash_of(range)).copied().unwrap_or_default()
+    /// What computing a heavy key has cost, or nothing if that is not known.
+    pub fn known_cost(&self, range: &Range) -> u64 {
+        self.known.lock().get(&hash_of(range)).copied().unwrap_or(0)
     }
 
     /// Notes that a key has cost too much to be finished here.
     pub fn note_heavy(&self, range: &Range) {
         if range.bounds.is_none() {
-            self.note(range, None, None);
+            self.note(range, None);
         }
     }
 
-    /// Notes what a key has cost, and who is taking a copy of it.
-    pub fn note_cost(&self, range: &Range, cost: u64, taker: Option<WorkerId>) {
+    /// Notes what a key has cost.
+    pub fn note_cost(&self, range: &Range, cost: u64) {
         match cost > self.tuning.max_light_cost() {
-            true => self.note(range, Some(cost), taker),
+            true => self.note(range, Some(cost)),
             false => _ = self.known.lock().remove(&hash_of(range)),
         }
     }
@@ -85,20 +72,45 @@ impl Directory {
         !known.is_empty() && known.contains_key(&hash_of(range))
     }
 
-    /// The keepers of a key at `step` that are up in `placement`, the first of them first. One value may be heavy
-    /// in many indexes, so each index has them in an order of its own.
-    pub fn keepers_of(&self, range: &Range, step: &Step, placement: &Placement) -> Vec<WorkerId> {
-        let replicas = placement.homes(&self.upqueries.first_key(&step.state.catalog, range));
-        let crew = CellId::of(range).and_then(|id| self.admission.crews.crew(&id, step, placement));
-        let mut keepers = crew.unwrap_or_else(|| replicas.clone());
-        let rank = |keeper: &WorkerId| FixedState::default().hash_one((hash_of(range), keeper));
-        keepers.sort_by_key(|keeper| (!replicas.contains(keeper), rank(keeper)));
-        keepers.truncate(placement.replication());
-        keepers
+    /// The key whose homes own `range`.
+    fn owning_key(&self, range: &Range, step: &Step, is_heavy: bool) -> Key {
+        let catalog = &step.state.catalog;
+        let table = catalog.index(range.index).expect("a range is of an index").table;
+        match range.key.is_empty() || is_heavy && catalog.is_windowed(table) {
+            true => Key::of([Value::Int(table.0.into())]),
+            false => self.upqueries.first_key(catalog, range),
+        }
+    }
+
+    /// The [owners](OWNERS) of a heavy key at `step`, among the workers that are up in `placement`, and then who would stand in.
+    pub fn owners_of(&self, range: &Range, step: &Step, placement: &Placement) -> Vec<WorkerId> {
+        placement.homes(&self.owning_key(range, step, true))
+    }
+
+    /// Whether this worker is one of those owners.
+    pub fn is_owner(&self, range: &Range, step: &Step, placement: &Placement) -> bool {
+        let me = self.peers.me(placement);
+        self.owners_of(range, step, placement).iter().take(OWNERS).any(|&it| Some(it) == me)
+    }
+
+    /// The owner of a light key for worker `me`, and then who would stand in.
+    pub fn homes_near(&self, me: WorkerId, range: &Range, step: &Step) -> Vec<WorkerId> {
+        let placement = &step.state.placement;
+        let mut homes = placement.homes(&self.owning_key(range, step, false));
+        // Where there are few zones, each has a replica and may be far from the others.
+        let is_near =
+            |worker: &WorkerId| placement.workers[worker].zone == placement.workers[&me].zone;
+        let near = || placement.up_workers().iter().filter(|it| is_near(it)).count();
+        if homes.iter().position(is_near).is_some_and(|nth| nth > 0)
+            && near() * (placement.replication() + 1) > placement.up_workers().len()
+        {
+            homes.retain(is_near);
+        }
+        homes
     }
 
     /// Whether `range` is a head of a materialization that can be read at `step`. Only a member may look at its key.
-    pub fn can_keep(&self, range: &Range, step: &Step) -> bool {
+    pub fn can_own(&self, range: &Range, step: &Step) -> bool {
         let catalog = &step.state.catalog;
         self.peers.me(&step.state.placement).is_some()
             && range.bounds.is_none()

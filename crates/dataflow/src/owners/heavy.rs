@@ -1,30 +1,29 @@
-//! Gets a heavy key from its keepers, as it is at the asker's position, and makes a cell of it.
+//! Gets a heavy key from its owners, as it is at the asker's position, and makes a cell of it.
 //!
-//! If the first keeper has it, it is [recalled](super::recall). Otherwise the asker opens its hole first. So however long the
-//! keeper takes, the asker has gathered the changes that lie between its own position and that of the head, and can undo them.
+//! Usually an owner has it at [exactly](super::exact) that position. Otherwise the asker opens its hole first. So however long the
+//! owner takes, the asker has gathered the changes that lie between its own position and that of the head, and can undo them.
 //! The readers of one key at one worker share those [changes](crate::cells::Backlog), and take turns to ask, so one reply serves them all.
 //!
-//! Only at the first two keepers is a cell worth what computing it has cost. Any other copy saves no more than asking again,
-//! so the operator of a key that is seldom read is followed by those two alone.
+//! Only at its owners is a cell worth what computing it has cost. Any other copy saves no more than asking again,
+//! so a key that is seldom read is followed by those two alone.
 
 use std::sync::Arc;
 
 use futures::future::join;
-use weir_cluster::WorkerId;
+use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
 use weir_plan::Range;
 use weir_types::{Position, Result};
 
 use super::Owners;
-use super::flight::{Audience, Computes};
-use super::limits::FILL_BRIDGE_ALLOWANCE;
+use super::limits::{FILL_BRIDGE_ALLOWANCE, OWNERS};
 use super::messages::{Head, Purpose, Reply, Seek};
 use super::moving::move_head;
+use super::owner::{Audience, Computes};
 use crate::asker::{Asker, Had};
 use crate::cells::{Backlog, Fetch, Version};
 use crate::flows::{Effort, Replayer};
-use crate::limits::COPY_COST;
-use crate::upquery::Outcome;
+use crate::limits::HEAVY_COPY_COST;
 
 impl Owners {
     /// The first rows of a heavy key at `step`, unless an expression fails for it. A cell that has fewer than
@@ -39,29 +38,25 @@ impl Owners {
     ) -> Result<Had> {
         let (at, latest) = (step.position, self.peers.stream.head().outline());
         let placement = &latest.state.placement;
-        let keepers = self.directory.keepers_of(range, step, placement);
-        let is_keeper = keepers.iter().take(2).any(|&it| Some(it) == self.peers.me(placement));
-        let mut silent = Vec::new();
-        if let Some(&keeper) =
-            keepers.first().filter(|_| !is_keeper && least_rows <= range.rows / 2 + 1)
+        let (is_owner, mut silent) = (self.directory.is_owner(range, step, placement), Vec::new());
+        if let Some(owner) = self
+            .usual_owner(range, step, placement)
+            .filter(|_| !is_owner && least_rows <= range.rows / 2 + 1)
         {
-            match self.recalls.recall_heavy((keeper, placement), at, range).await {
-                Some(Outcome::Done { value, cost }) => {
-                    self.recalls.recalled.inc();
-                    self.directory.note_cost(range, cost, None);
-                    return Ok(Had::Upquery(value, cost.min(COPY_COST)));
-                }
-                Some(Outcome::Heavy | Outcome::Failed) => {}
-                None => silent.push(keeper),
+            let reply = self.exact.ask(owner, &latest.state, at, range).await;
+            silent.extend(reply.is_none().then_some(owner));
+            if let Some(Reply::Head(head) | Reply::Computed(head)) = reply {
+                self.directory.note_cost(range, head.cost);
+                return Ok(Had::Upquery(head.prefix, head.cost.min(HEAVY_COPY_COST)));
             }
         }
         let (_pin, mut hole) = (self.cells.pin(at), self.admission.open_ahead(range));
-        let ask = Box::pin(self.ask_keepers(filler, range, step, least_rows, silent, asker));
+        let ask = Box::pin(self.ask_owners(filler, range, step, least_rows, silent, asker));
         let reply = match &hole {
             Some(hole) => {
                 let effort = match asker {
                     Asker::Fill => Effort { cost: FILL_BRIDGE_ALLOWANCE, may_look_up: true },
-                    _ => Effort::for_heavy_key(self.directory.known(range).cost),
+                    _ => Effort::for_heavy_key(self.directory.known_cost(range)),
                 };
                 let replayer = Replayer::new(filler);
                 let bridge = replayer.replay_into(hole, at, effort);
@@ -70,10 +65,11 @@ impl Owners {
             }
             None => self.shards.keep_during(at, ask).await,
         };
-        let head = match reply {
-            Reply::Head(head) => Some(head),
+        let (head, cost) = match reply {
+            Reply::Head(head) => (Some(head), HEAVY_COPY_COST),
+            Reply::Computed(head @ Head { cost, .. }) => (Some(head), cost),
             Reply::Failed => return Ok(Had::Failed),
-            Reply::Working | Reply::Absent => None,
+            _ => (None, 0),
         };
         let moved = match &head {
             Some(head) => {
@@ -83,15 +79,15 @@ impl Owners {
             None => None,
         };
         let mut keep = |head: Head, max_price: u64| {
-            self.directory.note_cost(range, head.cost, None);
+            self.directory.note_cost(range, head.cost);
             let hole = hole.take_if(|hole| hole.start() <= head.at);
-            if let Some(hole) = hole.filter(|_| self.keeper.head_of(range, least_rows).is_none()) {
+            if let Some(hole) = hole.filter(|_| self.owner.head_of(range, least_rows).is_none()) {
                 hole.fill(&self.cells, head.prefix, head.at, head.cost.min(max_price));
             }
         };
-        let (has_come, cost) = (head.is_some(), head.as_ref().map_or(0, |head| head.cost));
+        let has_come = head.is_some();
         if let Some(head) = head {
-            let max_price = if is_keeper { u64::MAX } else { COPY_COST };
+            let max_price = if is_owner { u64::MAX } else { HEAVY_COPY_COST };
             // To be taken back and forth would shorten a head.
             if let Some(prefix) = moved.clone().filter(|it| head.at <= at || head.prefix == *it) {
                 keep(Head { prefix, at, cost: head.cost }, max_price);
@@ -105,9 +101,9 @@ impl Owners {
                 return Err(Asker::too_early());
             }
             None => {
-                let turn = self.keeper.turn_to_compute(range, Audience::OneReader);
+                let turn = self.owner.turn_to_compute(range, Audience::OneReader);
                 let _turn = self.shards.keep_during(at, turn).await;
-                let Some(head) = self.keeper.compute_here(filler, step, range).await? else {
+                let Some(head) = self.owner.compute_here(filler, step, range).await? else {
                     return Ok(Had::Failed);
                 };
                 keep(head.clone(), u64::MAX);
@@ -118,8 +114,25 @@ impl Owners {
         Ok(Had::Cell(version.unwrap_or(Version { prefix, since: at, dependency: None }), cost))
     }
 
-    /// Asks each keeper in turn that has not been `tried`, for as long as it is at work.
-    async fn ask_keepers(
+    /// Returns once an owner has a heavy key, or none will.
+    pub async fn make_ready(&self, filler: &Arc<impl Computes>, range: &Range) {
+        let step = self.peers.stream.head().outline();
+        if self.directory.can_own(range, &step) {
+            self.ask_owners(filler, range, &step, range.rows / 2 + 1, Vec::new(), Asker::Snapshot)
+                .await;
+        }
+    }
+
+    /// The owner that this worker asks first. Half the workers ask the second, once that is known to have the key.
+    fn usual_owner(&self, range: &Range, step: &Step, placement: &Placement) -> Option<WorkerId> {
+        let (owners, me) =
+            (self.directory.owners_of(range, step, placement), self.peers.me(placement)?);
+        let has_all = self.cells.tuning.is_worth_two_owners(self.directory.known_cost(range));
+        owners.get(me.0 as usize % OWNERS).filter(|_| has_all).or(owners.first()).copied()
+    }
+
+    /// Asks each owner in turn that has not been `tried`, for as long as it is at work.
+    async fn ask_owners(
         &self,
         filler: &Arc<impl Computes>,
         range: &Range,
@@ -132,16 +145,16 @@ impl Owners {
         loop {
             let head = self.peers.stream.head().outline();
             let placement = &head.state.placement;
-            // Fills come in crowds, so if no keeper answers they still share one flight, here.
+            // Fills come in crowds, so if no owner answers they still share one flight, here.
             let last_resort = self.peers.me(placement).filter(|_| matches!(asker, Asker::Fill));
-            let mut keepers =
-                self.directory.keepers_of(range, step, placement).into_iter().chain(last_resort);
-            let Some(keeper) = keepers.find(|it| !tried.contains(it)) else { return Reply::Absent };
+            let mut owners =
+                self.directory.owners_of(range, step, placement).into_iter().chain(last_resort);
+            let Some(owner) = owners.find(|it| !tried.contains(it)) else { return Reply::Absent };
             let (purpose, asker) = (Purpose::Read, self.peers.me(placement));
-            let seek = Seek { range: range.clone(), at, least_rows, purpose, asker };
-            match self.keeper.seek(filler, keeper, placement, seek).await {
-                Reply::Working => self.directory.note(range, None, None),
-                Reply::Absent => tried.push(keeper),
+            let seek = Seek { range: range.clone(), at, least_rows, purpose, asker, read_at: None };
+            match self.owner.seek(filler, owner, &head.state, seek).await {
+                Reply::Working => self.directory.note_heavy(range),
+                Reply::Absent => tried.push(owner),
                 reply => return reply,
             }
         }
@@ -163,7 +176,7 @@ async fn shared_or_asked(
         return Reply::Head(Head { prefix: prefix.clone(), at: *fetched_at, cost: *cost });
     }
     let reply = ask.await;
-    if let Reply::Head(Head { prefix, at, cost }) = &reply {
+    if let Some(Head { prefix, at, cost }) = reply.head() {
         *last = Some(Fetch { rows, prefix: prefix.clone(), at: *at, cost: *cost });
     }
     reply

@@ -1,23 +1,32 @@
-//! What workers ask of each other about heavy keys.
+//! The request for another worker's keys.
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::WorkerId;
+use weir_format::Version;
 use weir_net::Request;
 use weir_plan::{Prefix, Range};
 use weir_types::Position;
 
-use crate::upquery::Outcome;
+/// The first format that has [`GetKeys`]. Until the cluster has it, each [`Seek`] is sent alone, and none is [`Purpose::Exact`].
+pub const FORMAT: Version = Version(4);
 
-/// Asks for the head of a key.
+/// Asks their owner for some keys. All are for one position, and have one purpose.
+#[derive(Serialize, Deserialize)]
+pub struct GetKeys(pub Vec<Seek>);
+
+/// What is asked about one key.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Seek {
     pub range: Range,
-    /// The head should be of this position or a later one.
+    /// The head should be of this position, or of a later one if its purpose allows.
     pub at: Position,
     /// A cell with fewer rows will not do, unless it has all that its key has, or all that fit.
     pub least_rows: usize,
     pub purpose: Purpose,
     pub asker: Option<WorkerId>,
+    /// When a key that is to be backed up was last read, by the log's clock, if that is known.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub read_at: Option<i64>,
 }
 
 /// What a worker is to do if it lacks the key.
@@ -29,10 +38,13 @@ pub enum Purpose {
     Copy,
     /// Copy it from the asker, who does not wait.
     BackUp,
+    /// Compute it if it is light. The head is of exactly the position, and has no reserve.
+    Exact,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Reply {
+    /// From a cell.
     Head(Head),
     /// It is at work on the key, and is to be asked again.
     Working,
@@ -40,6 +52,19 @@ pub enum Reply {
     Absent,
     /// An expression fails for the key.
     Failed,
+    /// It had no cell, and has computed the key.
+    Computed(Head),
+    /// The key is heavy, and no cell has it at exactly that position.
+    Heavy,
+    /// It has the key that it was asked to back up.
+    Held,
+}
+
+impl Reply {
+    pub fn head(&self) -> Option<&Head> {
+        let (Reply::Head(head) | Reply::Computed(head)) = self else { return None };
+        Some(head)
+    }
 }
 
 /// The first rows of a key at a position, and what computing them has cost.
@@ -50,35 +75,17 @@ pub struct Head {
     pub cost: u64,
 }
 
+impl Request for GetKeys {
+    const METHOD: &'static str = "owner.get_keys";
+    /// For the first of them, which may be none.
+    type Reply = Vec<Reply>;
+
+    fn is_quick(&self) -> bool {
+        self.0.first().is_none_or(|seek| seek.purpose == Purpose::Exact)
+    }
+}
+
 impl Request for Seek {
     const METHOD: &'static str = "keeper.seek";
     type Reply = Reply;
-}
-
-/// Asks their home for the heads of some keys, at exactly one position.
-#[derive(Serialize, Deserialize)]
-pub struct Recall {
-    pub at: Position,
-    pub ranges: Vec<Range>,
-    /// The asker, if it knows them to be heavy. They are then taken only from cells.
-    pub taker: Option<WorkerId>,
-}
-
-/// The first rows of a key.
-#[derive(Serialize, Deserialize)]
-pub struct Recalled {
-    pub prefix: Prefix,
-    /// Whether its home had a cell of it, and whether it will for the next recall.
-    pub was_held: bool,
-    pub is_held: bool,
-}
-
-impl Request for Recall {
-    const METHOD: &'static str = "keeper.recall";
-    /// For the first of them, which may be none.
-    type Reply = Vec<Outcome<Recalled>>;
-
-    fn is_quick(&self) -> bool {
-        true
-    }
 }

@@ -1,21 +1,25 @@
 //! Other workers' keys: one that is costly to compute is computed once, for the whole cluster.
 //!
-//! A worker computes a light key itself. One that takes several lookups is [recalled](recall) from its home. One that passes
-//! [`MAX_LIGHT_COST`](crate::limits::MAX_LIGHT_COST) is *heavy*, and is [asked](heavy) of its *keepers*: the replicas of the list that it starts from, or some of its operator's crew. The
-//! first that answers computes it in one [flight], which can outlive its askers, and with the help of all workers if it is
-//! long. It keeps the key as a cell of its own, and has the next keeper copy that.
+//! A worker computes a cheap key itself. For one that takes several lookups it asks the key's [owner](directory), at [exactly](exact) its
+//! own position. One that passes [`MAX_LIGHT_COST`](crate::limits::MAX_LIGHT_COST) is [*heavy*](heavy), and has two owners. The first
+//! that answers computes it in one [flight](owner), which can outlive its askers, and with the help of all workers if it is
+//! long. Both then [hold](holdings) it, and write it to a [checkpoint]. Any other worker keeps a copy only while that pays.
 //!
 //! A head always travels with the position at which it is true, and whoever gets it takes it to the position that it
-//! wants. So workers need not agree on what is heavy, or on who keeps it. A keeper that is lost, behind or mistaken
+//! wants. So workers need not agree on what is heavy, or on who owns it. An owner that is lost, behind or mistaken
 //! costs time and nothing else: in the end the asker computes the key itself.
 
+mod checkpoint;
+mod custody;
 mod directory;
-mod flight;
+mod exact;
 mod heavy;
+mod holdings;
 mod limits;
 mod messages;
 mod moving;
-mod recall;
+mod owner;
+mod restore;
 
 use std::sync::Arc;
 
@@ -27,11 +31,11 @@ use weir_store::Shards;
 use weir_types::Memory;
 
 pub use self::directory::Directory;
-pub use self::flight::{Computes, Parts};
-use self::flight::{Flights, Keeper};
+use self::exact::ExactFetches;
 pub use self::limits::{CALL_PATIENCE, LEAST_MEDIUM_COST};
-pub use self::messages::{Recall, Recalled};
-use self::recall::Recalls;
+pub use self::messages::{FORMAT, GetKeys, Head, Purpose, Reply, Seek};
+pub use self::owner::{Computes, Parts};
+use self::owner::{Flights, Owner};
 use crate::admission::Admission;
 use crate::cells::Cells;
 use crate::peers::Peers;
@@ -40,8 +44,8 @@ use crate::upquery::Upquerier;
 /// All that the filler knows of other workers' keys: where each is to be had, and how to ask for it.
 pub struct Owners {
     pub directory: Arc<Directory>,
-    pub recalls: Recalls,
-    pub keeper: Arc<Keeper>,
+    pub exact: ExactFetches,
+    pub owner: Arc<Owner>,
     cells: Arc<Cells>,
     admission: Arc<Admission>,
     peers: Peers,
@@ -54,24 +58,19 @@ pub enum Place {
     /// Unless it costs more than this.
     Here(Option<u64>),
     Home(WorkerId),
-    Keepers,
+    Heavy,
 }
 
 impl Owners {
     /// Its in-flight fills may take `flight_bytes` of `pool`.
     pub fn new(host: &Host, parts: Parts, pool: &Memory, flight_bytes: usize) -> Owners {
-        let Parts { cells, admission, upqueries, peers, .. } = &parts;
-        let directory = Arc::new(Directory::new(
-            upqueries.clone(),
-            admission.clone(),
-            peers.clone(),
-            cells.tuning,
-        ));
-        let recalls = Recalls::new(host, admission.clone(), peers.clone(), cells.tuning);
+        let Parts { cells, upqueries, peers, .. } = &parts;
+        let directory = Arc::new(Directory::new(upqueries.clone(), peers.clone(), cells.tuning));
+        let exact = ExactFetches::new(host, peers.clone(), cells.tuning);
         let flights = Flights::within(pool, flight_bytes);
-        let keeper = Arc::new(Keeper::new(host, &parts, directory.clone(), flights));
+        let owner = Arc::new(Owner::new(host, &parts, directory.clone(), flights));
         let Parts { cells, admission, peers, shards, .. } = parts;
-        Owners { directory, recalls, keeper, cells, admission, peers, shards }
+        Owners { directory, exact, owner, cells, admission, peers, shards }
     }
 
     /// Where to get a `range` that no cell here will do for. Another worker's cell will, if it has `least_rows`.
@@ -89,17 +88,17 @@ impl Owners {
         } else if self.directory.is_known_heavy(range)
             || tuning.churns(step.position, range.key.digest().0, 8)
         {
-            return Place::Keepers;
+            return Place::Heavy;
         }
         // A home sends no reserve.
         let home = (least_rows <= range.rows / 2 + 1)
-            .then(|| self.recalls.home_of(range, step, upquerier));
+            .then(|| self.exact.owner_of(range, step, upquerier, &self.directory));
         home.flatten().map_or(Place::Here(Some(tuning.max_light_cost())), Place::Home)
     }
 
     /// Whether a key is better asked of another worker than computed here.
     pub fn is_kept_elsewhere(&self, range: &Range, step: &Step, upquerier: &Upquerier) -> bool {
-        range.bounds.is_none() && self.directory.is_known_heavy(range)
-            || self.recalls.home_of(range, step, upquerier).is_some()
+        self.directory.is_known_heavy(range)
+            || self.exact.owner_of(range, step, upquerier, &self.directory).is_some()
     }
 }

@@ -1,12 +1,21 @@
-//! The bounds on answering recalls, and on copying cells to a worker that starts.
+//! The bounds on giving keys, and on copying cells to a worker that starts.
 
 use std::time::Duration;
 
-/// The most recalls that a home answers at once, and the most rows that it sends for one, in bytes.
-pub const MAX_RECALLS: usize = 1024;
-pub const MAX_RECALLED_BYTES: usize = 256 << 10;
+/// The most requests for an exact position that an owner answers at once, and the most rows that it sends for one, in bytes.
+pub const MAX_EXACT_REQUESTS: usize = 1024;
+pub const MAX_REPLY_BYTES: usize = 256 << 10;
 /// How long a home waits for its cells to reach the asker's position, before it does without: if it has none of the keys, and if it has.
 pub const CELLS_PATIENCE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(150)];
+
+/// A new view's key is computed ahead if it seems to cost so many times what a light one may, which is about a quarter of a second.
+pub const LEAST_PREPARED_FACTOR: u64 = 32;
+/// The most keys of one index that are, and how many shards or keys are at work at once for each worker.
+pub const MAX_PREPARED_KEYS: usize = 256;
+pub const PREPARED_AT_ONCE_PER_WORKER: usize = 2;
+/// For how long a replica counts lists before it replies, and how long it is waited for.
+pub const COUNTING_SLICE: Duration = Duration::from_millis(500);
+pub const COUNTING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A worker that starts asks so many others for their count of cells, once it knows them, which it looks for so often.
 pub const DONORS_ASKED: usize = 3;

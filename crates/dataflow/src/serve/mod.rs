@@ -1,12 +1,15 @@
 //! Answers what other workers ask of this one's dataflow. Every request of this crate is registered here.
 
+mod keys;
 mod limits;
-mod recall;
+mod prepare;
 mod warming;
 
 use std::sync::Arc;
 
-use self::recall::RecallServer;
+use self::keys::KeyServer;
+pub use self::prepare::Preparation;
+use self::prepare::count_lists;
 pub use self::warming::Warmer;
 use self::warming::{CountCells, Donor};
 use crate::fill::Filler;
@@ -14,11 +17,15 @@ use crate::tasks::on_own_task;
 
 /// Answers other workers, for the life of the node.
 pub fn serve(filler: &Arc<Filler>) {
-    let (endpoint, asked, helper) = (&filler.peers.endpoint, filler.clone(), filler.clone());
-    endpoint.serve(move |seek| asked.owners.keeper.clone().answer(asked.clone(), seek));
-    let recalls = Arc::new(RecallServer::new(filler.clone()));
-    endpoint.serve(move |recall| recalls.clone().answer(recall));
+    let (endpoint, helper) = (&filler.peers.endpoint, filler.clone());
+    let keys = Arc::new(KeyServer::new(filler.clone()));
+    let single_keys = keys.clone();
+    endpoint.serve(move |request| keys.clone().answer(request));
+    endpoint.serve(move |seek| single_keys.clone().answer_one(seek));
+    tokio::spawn(filler.owners.owner.clone().keep_custody(filler.clone()));
     endpoint.serve(move |help| helper.clone().help(help));
+    let counter = filler.clone();
+    endpoint.serve(move |request| count_lists(counter.clone(), request));
     let donor = Arc::new(Donor {
         cells: filler.cells.clone(),
         directory: filler.owners.directory.clone(),

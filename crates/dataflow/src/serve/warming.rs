@@ -26,7 +26,7 @@ use super::limits::{
 use crate::cells::Cells;
 use crate::fill::Filler;
 use crate::keys::Part;
-use crate::limits::{COPY_COST, ENTRY_BYTES, POSITION_PATIENCE};
+use crate::limits::{ENTRY_BYTES, HEAVY_COPY_COST, POSITION_PATIENCE};
 use crate::owners::{CALL_PATIENCE, Directory};
 use crate::peers::Peers;
 
@@ -119,8 +119,8 @@ impl Donor {
             }
         }
         drop(section);
-        for (range, _, cost) in cells.iter_mut().filter(|it| it.2 == COPY_COST) {
-            *cost = self.directory.known(range).cost.max(*cost);
+        for (range, _, cost) in cells.iter_mut().filter(|it| it.2 == HEAVY_COPY_COST) {
+            *cost = self.directory.known_cost(range).max(*cost);
         }
         Some(Donation { at, cells, next })
     }
@@ -204,12 +204,11 @@ impl Warmer {
         self.donated.inc_by(cells.len() as u64);
         for (range, prefix, mut cost) in cells {
             if cost > self.filler.tuning.max_light_cost()
-                && self.filler.owners.directory.can_keep(&range, step)
+                && self.filler.owners.directory.can_own(&range, step)
             {
-                self.filler.owners.directory.note_cost(&range, cost, None);
-                let keepers = self.filler.owners.directory.keepers_of(&range, step, placement);
-                if !keepers.iter().take(2).any(|&it| Some(it) == self.filler.peers.me(placement)) {
-                    cost = COPY_COST;
+                self.filler.owners.directory.note_cost(&range, cost);
+                if !self.filler.owners.directory.is_owner(&range, step, placement) {
+                    cost = HEAVY_COPY_COST;
                 }
             }
             self.filler.keep(&range, prefix, step, cost);

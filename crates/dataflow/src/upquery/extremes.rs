@@ -1,7 +1,8 @@
 //! Finds the next `min` or `max` of a group, when the row that had it has gone.
 //!
 //! It is looked for in the head of an index of the source, so the extreme of a count costs what a ranking by it does. A head
-//! is believed only if it proves that no later row is better. Otherwise the whole group is computed.
+//! is believed only if it proves that no later row is better. The index lacks the groups' filter, so a longer head is tried
+//! next, and stays as a cell. If that fails too, the whole group is computed.
 
 use weir_expr::{AggregateFunction, Context};
 use weir_plan::{Derivation, Groups, Prefix, Range, RowOrder};
@@ -25,7 +26,15 @@ impl Upquerier<'_> {
         let Some(Derivation::Groups(groups)) = self.derivation(table) else {
             unreachable!("it has groups")
         };
-        let found = self.extremes_in_heads(groups, nth, keys).await?;
+        let mut found = vec![None; keys.len()];
+        for rows in EXTREME_ROWS {
+            let unproven = Vec::from_iter((0..keys.len()).filter(|&at| found[at].is_none()));
+            let sought = Vec::from_iter(unproven.iter().map(|&at| keys[at].clone()));
+            if !sought.is_empty() {
+                let values = self.extremes_in_heads(groups, nth, &sought, rows).await?;
+                unproven.into_iter().zip(values).for_each(|(at, value)| found[at] = value);
+            }
+        }
         let unknown = keys.iter().zip(&found).filter(|(_, value)| value.is_none());
         let unknown = Vec::from_iter(unknown.map(|(key, _)| key.clone()));
         let mut rows = self.rows(table, &unknown, max_cost).await?.into_iter();
@@ -38,12 +47,13 @@ impl Upquerier<'_> {
         Ok(found.into_iter().map(outcome).collect())
     }
 
-    /// The same, for each group whose head proves it.
+    /// The same, for each group whose head of so many `rows` proves it.
     async fn extremes_in_heads(
         &self,
         groups: &Groups,
         nth: usize,
         keys: &[Key],
+        rows: usize,
     ) -> Result<Vec<Option<Value>>> {
         let catalog = self.sources.catalog;
         let (mut need, source) =
@@ -63,7 +73,7 @@ impl Upquerier<'_> {
         let keys = Vec::from_iter(keys.iter().map(Key::values));
         let range = |key: &Vec<Value>| Range {
             reverse,
-            ..Range::head(index.id, access.key_for(key), EXTREME_ROWS)
+            ..Range::head(index.id, access.key_for(key), rows)
         };
         let heads = self.source_heads(keys.iter().map(range).collect()).await?;
 

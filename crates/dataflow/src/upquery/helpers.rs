@@ -19,7 +19,7 @@ pub trait Helpers: Send + Sync {
     /// Has a worker, which may be this one, do a task. Gives nothing if it has not, for whatever reason.
     fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Outcome<Reduced>>>;
 
-    /// The most that a key may cost before it is better asked of its keepers.
+    /// The most that a key may cost before it is better asked of its owners.
     fn max_light_cost(&self) -> u64;
 
     /// If a test wants short lists scattered too: the rows in the first portions, and the most bytes that come back for one.

@@ -7,7 +7,7 @@ pub const MAX_COST_BEFORE_WALK: u64 = 1024;
 /// A walk that could be a scatter instead is given up at this cost, in all and for each row that is wanted.
 pub const LEAST_WALKED_COST: u64 = 128 << 10;
 pub const WALKED_COST_PER_ROW: u64 = 32;
-/// Beneath a key that has no limit, a row is asked of its keepers once it has cost so many times what a light key may.
+/// Beneath a key that has no limit, a row is asked of its owners once it has cost so many times what a light key may.
 pub const KEPT_ROW_FACTOR: u64 = 16;
 /// A transaction computes a key itself up to this cost, so that it records just what it has read.
 pub const MAX_COST_IN_TRANSACTION: u64 = 16 << 10;
@@ -82,8 +82,8 @@ pub const MAX_WALKED_ROWS: usize = 4096;
 pub const FIRST_RACED_ROWS: usize = 16;
 pub const MAX_RACED_ROWS: usize = 4096;
 pub const RACED_ROWS_PER_ROUND: usize = 2 * MAX_RACED_ROWS;
-/// The first rows of a ranking in which a `min` or a `max` is looked for.
-pub const EXTREME_ROWS: usize = 16;
+/// The first rows of a ranking in which a `min` or a `max` is looked for, and how many if none of those counts.
+pub const EXTREME_ROWS: [usize; 2] = [16, 1024];
 /// Routes are kept for so many versions of the catalog.
 pub const MAX_CATALOGS: usize = 4;
 

@@ -163,11 +163,6 @@ impl<'a> Upquerier<'a> {
         self.routes.heads(range).note_cost(outcome);
     }
 
-    /// As [`Upqueries::first_key`].
-    pub(crate) fn first_key(&self, range: &Range) -> Key {
-        self.routes.first_key(range)
-    }
-
     fn derivation(&self, table: TableId) -> Option<&'a Derivation> {
         self.sources.catalog.table(table)?.derivation.as_deref()
     }
@@ -192,7 +187,7 @@ impl<'a> Upquerier<'a> {
             (self.upquery().replay(keys.len(), max_cost), self.sources.budget.lease());
         let probes =
             keys.iter().enumerate().map(|(at, key)| Probe::new(at, key.values())).collect();
-        // Its caller may be the operator that a keeper would wait for.
+        // Its caller may be the operator that an owner would wait for.
         let mut found = replay.open_as(&self.routes.route(table, columns), probes, Reuse::Cells);
         let mut rows = vec![Vec::new(); keys.len()];
         while let Some(pieces) = found.next(&replay).await? {

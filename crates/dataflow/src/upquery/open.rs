@@ -13,7 +13,7 @@ use super::{either, fan_out, feed, groups, index, join, pairs};
 impl Replay<'_> {
     /// Begins to follow `route`. Rows of a materialization are taken from whoever has them.
     pub fn open(&self, route: &Arc<Route>, probes: Vec<Probe>) -> Box<dyn Pieces> {
-        self.open_as(route, probes, Reuse::Keepers)
+        self.open_as(route, probes, Reuse::Owners)
     }
 
     /// Likewise, for the rows that no cell has.

@@ -5,7 +5,7 @@
 //!
 //! Every probe has an *owner*, the key of the batch that it is for. An owner that proves heavy, or for which an
 //! expression fails, is given up alone. Operators then skip its probes, and whatever they have given for it means
-//! nothing. A row that keepers could give is an owner too, within that of its key.
+//! nothing. A row that owners could give is an owner too, within that of its key.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -56,8 +56,8 @@ pub(super) struct Probe {
 pub(super) enum Reuse {
     Nothing,
     Cells,
-    /// Those, and for a heavy group its keepers.
-    Keepers,
+    /// Those, and for a heavy group its owners.
+    Owners,
 }
 
 /// What a route's selection has made of some rows of one probe.

@@ -46,7 +46,9 @@ impl Routes {
     }
 
     pub fn route(&self, table: TableId, columns: &[usize]) -> Arc<Route> {
-        self.routes.get((table, columns.to_vec()), || Route::new(&self.catalog, table, columns))
+        self.routes.get((table, columns.to_vec()), || {
+            Route::from_shorter_list(&self.catalog, table, columns)
+        })
     }
 
     pub fn anchor(&self, table: TableId) -> Option<Arc<Anchor>> {

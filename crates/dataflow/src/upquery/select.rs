@@ -1,7 +1,7 @@
 //! Does for a materialization's rows what a replica does for a table's: tests the pins and applies the selection.
 //!
 //! A row that is wanted by its primary key is taken from its cell or its mirror if it has one. That is how a ranking is computed
-//! without scanning the lists behind its hottest counts. A group that has no cell and proves heavy is asked of its keepers, so
+//! without scanning the lists behind its hottest counts. A group that has no cell and proves heavy is asked of its owners, so
 //! it is computed once however many keys are above it.
 
 use std::sync::Arc;
@@ -35,7 +35,7 @@ pub(super) struct Selecting {
     waiting: std::vec::IntoIter<(usize, Row)>,
     /// The rows that cells had, each with its probe and the owner of that.
     cached: Vec<(usize, usize, Row)>,
-    /// An owner for each computed probe, if keepers could give their rows, and whether each has had its row.
+    /// An owner for each computed probe, if owners could give their rows, and whether each has had its row.
     owners: Option<Arc<[Owner]>>,
     is_found: Vec<bool>,
 }
@@ -73,7 +73,7 @@ impl Selecting {
             places.push(at);
         }
         let may_be_kept = uses_cells
-            && reuse == Reuse::Keepers
+            && reuse == Reuse::Owners
             && matches!(route.way, Way::Groups(_))
             && replay.helpers.is_some()
             && missing.iter().all(|probe| matches!(probe.portion, Portion::All));
@@ -92,7 +92,7 @@ impl Selecting {
         pins.all(|(pin, value)| pin.as_column().is_none_or(|at| row[at].sql_cmp(value).is_eq()))
     }
 
-    /// Some more computed rows, or at last those that have proved heavy, from their keepers.
+    /// Some more computed rows, or at last those that have proved heavy, from their owners.
     async fn compute(&mut self, replay: &Replay<'_>) -> Result<Option<Vec<(usize, Row)>>> {
         if let Some(mut rows) = self.computed.next(replay).await? {
             if self.owners.is_some() {

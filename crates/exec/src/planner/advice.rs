@@ -92,20 +92,13 @@ fn advice_for(
         actual: Some(catalog),
         ..Advisor::new(fresh_id, false)
     });
-    let is_keyed_elsewhere =
-        reader.key.is_empty() && view.readers.iter().any(|other| !other.key.is_empty());
 
     let compiled = planner.compile(read.clone(), &[])?;
     let notices = caveats(&read, &compiled, &planner.catalog);
-    let mut steps = vec![compiled.step];
-    // A view that is indexed is probably never read whole, unless its own limit makes that short.
-    if is_keyed_elsewhere && !has_outer_limit(&view.query.plan) {
-        steps.clear();
-    }
-    // A view that numbers its rows is read from the first of them, whether or not it says how many.
-    let numbers = |plan: &Plan| matches!(plan, Plan::TopK { top, .. } if top.numbering.is_some());
-    if !steps.is_empty() && view.query.plan.operators().any(numbers) {
-        steps.push(planner.compile(first_page(read_of(view, reader, &[]), &[]), &[])?.step);
+    let mut declared = declared_reads(view, reader).into_iter();
+    let mut steps = Vec::from_iter(declared.next().map(|_| compiled.step));
+    for read in declared {
+        steps.push(planner.compile(read, &[])?.step);
     }
     for read in &reader.learned {
         let advisor = planner.advisor.as_mut().expect("set above");
@@ -171,6 +164,25 @@ pub(super) fn with_advisor<T>(
     let mut planner = Planner::new(catalog, None);
     planner.advisor = Some(Advisor::new(fresh_id, is_thorough));
     plan(planner)
+}
+
+/// The reads that a reader is provided for before it has learned any. The first is that of a key, in the view's order.
+pub(super) fn declared_reads(view: &View, reader: &Reader) -> Vec<Plan> {
+    // A view that is indexed is probably never read whole, unless its own limit makes that short.
+    let is_keyed_elsewhere =
+        reader.key.is_empty() && view.readers.iter().any(|other| !other.key.is_empty());
+    if is_keyed_elsewhere && !has_outer_limit(&view.query.plan) {
+        return Vec::new();
+    }
+    // A view that numbers its rows is read from the first of them, whether or not it says how many.
+    let numbers = |plan: &Plan| matches!(plan, Plan::TopK { top, .. } if top.numbering.is_some());
+    let numbered = view
+        .query
+        .plan
+        .operators()
+        .any(numbers)
+        .then(|| first_page(read_of(view, reader, &[]), &[]));
+    [read_of(view, reader, &view.query.order)].into_iter().chain(numbered).collect()
 }
 
 fn has_outer_limit(plan: &Plan) -> bool {

@@ -19,6 +19,7 @@ mod facts;
 mod held;
 mod indexed;
 mod join;
+mod keys_read;
 mod long_lists;
 mod materialize;
 mod narrow;
@@ -52,6 +53,7 @@ pub use self::advice::advise;
 pub(crate) use self::advice::{advised, read_of};
 use self::block::Block;
 use self::estimate::{FILTER_SHARE, KEY_ROWS, LIST_ROWS, MOST, Planned, Want};
+pub use self::keys_read::{KeysRead, keys_read};
 pub use self::pattern::pattern_of;
 pub(crate) use self::switches::Switches;
 use crate::limits::{

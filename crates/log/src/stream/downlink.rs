@@ -12,6 +12,7 @@ use futures::{StreamExt, future::join_all};
 use tokio::time::sleep;
 use weir_cluster::{ClusterState, Entry, Term};
 use weir_net::Address;
+use weir_plan::Changes;
 use weir_types::Position;
 
 use super::window::Slot;
@@ -81,6 +82,31 @@ impl Shared {
         let replies = Vec::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
         replies.iter().any(|it| matches!(it, Fetched::Entries { head, .. } if *head >= position))
             && !replies.iter().any(|it| matches!(it, Fetched::Start { .. }))
+    }
+
+    /// The changes of one batch of the entries after a past `position`: from the window, or else from a voter that still has them.
+    pub(super) async fn changes_after(&self, position: Position) -> Option<Vec<Changes>> {
+        let head = self.window.head();
+        let after = head.state.lineage.stamp_at(position).filter(|_| position < head.position)?;
+        if let Ok(steps) = self.window.after(position).await {
+            return Some(steps.iter().map(|step| step.entry.changes.clone()).collect());
+        }
+        let voters = self.route.lock().voters();
+        for voter in &voters {
+            let reply =
+                self.endpoint.call(voter, Fetch { after, follows: false }, INQUIRY_TIMEOUT).await;
+            let Ok(Fetched::Entries { mut entries, .. }) = reply else { continue };
+            // A voter that has gone on in another history may give entries that this worker has never had.
+            entries.truncate((head.position.0 - position.0) as usize);
+            let bytes = entries.iter().map(Encoded::size).sum();
+            let decode =
+                move || entries.iter().map(|it| it.decode::<Entry>()).collect::<Option<Vec<_>>>();
+            let entries = process(&self.host, bytes, decode).await?;
+            if !entries.is_empty() {
+                return Some(entries.into_iter().map(|entry| entry.changes).collect());
+            }
+        }
+        None
     }
 
     /// Returns whether `parent` is worth asking again at once.

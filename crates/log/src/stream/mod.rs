@@ -374,6 +374,11 @@ impl Stream {
         self.0.proofs.any_within(IN_TOUCH) && self.0.voters_have_all_after(position).await
     }
 
+    /// The changes of some entries after a past `position`, at least one, unless the log has let go of those.
+    pub async fn changes_after(&self, position: Position) -> Option<Vec<weir_plan::Changes>> {
+        self.0.changes_after(position).await
+    }
+
     /// Waits until every worker has received the committed `position`, or could no longer serve a
     /// read without it. That takes a second at most. A worker that has been marked down for that long
     /// is not waited for: it either knows so, or has no proof that is fresh.

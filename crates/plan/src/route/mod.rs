@@ -10,6 +10,7 @@ mod computed;
 mod early;
 mod origin;
 mod pairs;
+mod referrers;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -228,6 +229,11 @@ impl Driver<'_> {
     pub fn sharding_pin(&self) -> Option<usize> {
         let Given::Pin(pin) = self.access.key.first()? else { return None };
         Some(self.places[*pin])
+    }
+
+    /// Which pin of the outermost route one of its own is.
+    pub fn outer_pin(&self, pin: usize) -> usize {
+        self.places[pin]
     }
 
     /// The key that it reads for a probe of the outermost route.

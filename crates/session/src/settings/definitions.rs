@@ -96,6 +96,7 @@ static DEFINITIONS: &[Definition] = &[
     quiet(GIVE_UP_AFTER, "1min", Domain::Fixed),
     quiet(MAX_BACKFILL_RATE, "0", Domain::Fixed),
     quiet(MAX_STALENESS, "1s", Domain::Duration),
+    quiet(PREPARE_VIEWS, "on", Domain::Bool),
     quiet(RESTORE_RUN, "", Domain::Text),
     quiet(weir_upstream::CUTOVER_WITHOUT, "", Domain::Text),
     quiet(ALL_DATABASES, "off", Domain::Bool),

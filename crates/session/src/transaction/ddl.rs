@@ -283,7 +283,9 @@ impl Session {
             Some(reads) => contention.lock_reads((&reads, false), run, to_log).await?,
             None => contention.release(),
         }
-        outcome.map_err(|error| self.migration_lost(&wanted, error))
+        let position = outcome.map_err(|error| self.migration_lost(&wanted, error))?;
+        self.prepare_views(position).await;
+        Ok(position)
     }
 
     /// Notes the locks that would have spared a migration its `error`, and gives that as it is to be reported.

@@ -7,7 +7,7 @@ use super::Entry;
 use crate::ast;
 
 /// Settings that decide whether a statement succeeds, and not what it does.
-const LIMITS: [&str; 9] = [
+const LIMITS: [&str; 10] = [
     "client_min_messages",
     "idle_in_transaction_session_timeout",
     "lock_timeout",
@@ -16,6 +16,7 @@ const LIMITS: [&str; 9] = [
     "synchronous_commit",
     "transaction_timeout",
     "weir.copy",
+    "weir.prepare_views",
     "work_mem",
 ];
 

@@ -53,43 +53,28 @@ impl Views {
             return None;
         }
         let (key, reads_all_shards) = (homing.key(params), homing.costs.reads_all_shards());
-        let team = homing.team.get_or_init(|| homes.teams.of(&query.program));
-        if let Some(team) = team.as_ref().filter(|team| team.takes_miss()) {
-            // A hot key, or a whole view, is spread over the members by its gateways.
-            let cold =
-                key.filter(|key| homes.tally.rent(homes.tally.slot(query.reader, key), u32::MAX));
-            let members = |me: WorkerId, placement: &Placement| {
-                team.homes(cold.map_or(me.0.into(), |key| xxh3_64(key.as_bytes())), placement)
-            };
-            return self.route_among(
-                read,
-                (xxh3_64(&team.operator.0.to_le_bytes()), None),
-                members,
-            );
-        }
         let of_view = || Key::of([Value::Int(query.reader.0.into())]);
         let key = key.or_else(|| (reads_all_shards || is_forced).then(of_view))?;
-        let (hash, slot) = (xxh3_64(key.as_bytes()), homes.tally.slot(query.reader, &key));
-        let replicas = |me, placement: &Placement| replicas_for(me, &key, placement);
+        let slot = homes.tally.slot(query.reader, &key);
         if reads_all_shards {
-            return self.route_among(read, (hash, None), replicas);
+            return self.route_to_home(read, &key, None);
         }
         let is_rented = is_forced || homes.tally.rent(slot, homing.costs.price(remote_percent));
-        let route = is_rented.then(|| self.route_among(read, (hash, Some(slot)), replicas));
+        let route = is_rented.then(|| self.route_to_home(read, &key, Some(slot)));
         route.flatten().or_else(|| {
             homes.tally.buy(slot, homing);
             None
         })
     }
 
-    /// To the first of some `candidates` that is warm and prompt, unless this worker comes before it.
-    fn route_among(
+    /// To the first of a key's homes that is warm and prompt, unless this worker comes before it.
+    fn route_to_home(
         &self,
         (query, params, floor): Read,
-        (hash, slot): (u64, Option<Slot>),
-        candidates: impl FnOnce(WorkerId, &Placement) -> Vec<WorkerId>,
+        key: &Key,
+        slot: Option<Slot>,
     ) -> Option<Route> {
-        let homes = &self.0.homes;
+        let (homes, hash) = (&self.0.homes, xxh3_64(key.as_bytes()));
         let step = homes.stream.at(self.0.cells.now().0.max(floor))?;
         Arc::ptr_eq(&step.state.catalog, query.program.catalog()).then_some(())?;
         let me = step.state.placement.worker_at(self.0.shards.endpoint().address())?;
@@ -98,7 +83,8 @@ impl Views {
             let (ceiling, time, state) = (step.position, step.entry.time, step.state.clone());
             Some(Route { home, ceiling, time, state, slot, _place: place })
         };
-        let others = candidates(me, &step.state.placement).into_iter().take_while(|&it| it != me);
+        let others =
+            replicas_for(me, key, &step.state.placement).into_iter().take_while(|&it| it != me);
         for home in others.filter(|&home| !homes.newcomers.is_spared(home, hash)) {
             if !homes.promptness.shuns(&home) {
                 return route(home);

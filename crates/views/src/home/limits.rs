@@ -39,19 +39,6 @@ pub const MAX_PLANS: usize = 16 << 10;
 pub const MAX_UNUSED_REVIEWS: u32 = 60;
 pub const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Following so many rows through a join costs about as much as a forwarded read.
-pub const ROWS_PER_FORWARD: f64 = 4.0;
-/// One team may bring a member this much of a worker's share of all reads.
-pub const MEMBER_SHARE: f64 = 0.05;
-pub const MAX_TEAM_SIZE: usize = 8;
-/// Teams go by about so many reviews, each of at least so many reads and a sample of the entries.
-pub const AVERAGED_REVIEWS: f64 = 16.0;
-pub const LEAST_REVIEWED_READS: u64 = 100;
-pub const SAMPLED_ENTRIES: usize = 64;
-/// So many misses between two reviews are never too many for a team.
-pub const LEAST_QUOTA: u32 = 16;
-/// One that has proved too busy is not formed again for so many.
-pub const RESTED_REVIEWS: u32 = 120;
 /// A worker that has come up gets its keys over so many.
 pub const WARMING_REVIEWS: u64 = 60;
 

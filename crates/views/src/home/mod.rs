@@ -3,7 +3,6 @@
 //! A key's *home* is a replica of the shard that its reads start from. A gateway that misses a key which is cold there
 //! [forwards](crate::forward) the read, and the home answers from its own caches. So that key's answers and cells are held
 //! once, and its own rows are on the disk beside them. A key that keeps coming is [kept](policy) at the gateway instead.
-//! The keys of a view that costs more to follow than to read all have the same [few homes](teams).
 //!
 //! A forwarded read is a fill that happens elsewhere. The gateway names the position, and both plan one query in one catalog
 //! to the same program. All else that is promised to a session is settled by the gateway's floor. So workers need not agree
@@ -12,7 +11,6 @@
 pub mod limits;
 mod newcomers;
 mod policy;
-mod teams;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -23,14 +21,12 @@ use weir_cluster::WorkerId;
 use weir_dataflow::Cells;
 use weir_log::Stream;
 use weir_net::{Host, Promptness};
-use weir_types::Position;
 
 pub use self::limits::MAX_PARAMS_BYTES;
 use self::limits::*;
 use self::newcomers::Newcomers;
 use self::policy::Tally;
 pub use self::policy::{Homing, Slot};
-use self::teams::Teams;
 use crate::config::Config;
 use crate::metrics::Metrics;
 
@@ -38,7 +34,6 @@ use crate::metrics::Metrics;
 pub(crate) struct Homes {
     pub stream: Stream,
     pub tally: Tally,
-    pub teams: Teams,
     pub newcomers: Newcomers,
     /// About how many of a hundred shards are not on this worker.
     pub remote_percent: AtomicU32,
@@ -56,8 +51,6 @@ pub(crate) struct Homes {
 /// How far a worker had got at a review.
 #[derive(Default)]
 pub struct Progress {
-    position: Position,
-    hits: u64,
     misses: u64,
     forwarded: u64,
     hosted: u64,
@@ -70,7 +63,6 @@ impl Homes {
         Homes {
             stream,
             tally: Tally::within(config.view_memory),
-            teams: Teams::default(),
             newcomers: Newcomers::default(),
             remote_percent: AtomicU32::new(0),
             promptness: Promptness::default(),
@@ -90,8 +82,7 @@ impl Homes {
     /// Adapts to what has happened since the `last` review.
     pub fn review(&self, cells: &Cells, metrics: &Metrics, last: &Progress) -> Progress {
         let head = self.stream.head();
-        let (position, placement) = (head.position, &head.state.placement);
-        let (hits, misses) = (metrics.hits.get(), metrics.misses.get());
+        let (placement, misses) = (&head.state.placement, metrics.misses.get());
         let (forwarded, hosted) = (self.forwarded.get(), self.hosted.get());
         let (filled, sent, taken) =
             (misses - last.misses, forwarded - last.forwarded, hosted - last.hosted);
@@ -101,9 +92,6 @@ impl Homes {
             self.newcomers.review(placement.up_workers());
         }
         cells.keep_trail((sent + taken) * MISSES_PER_FORWARD > filled);
-        let own_reads = (hits - last.hits + filled + sent).saturating_sub(taken);
-        self.teams.review(&self.stream, last.position, own_reads);
-
-        Progress { position, hits, misses, forwarded, hosted }
+        Progress { misses, forwarded, hosted }
     }
 }

@@ -7,8 +7,8 @@
 //!
 //! Nothing is gained by buying a statement that reads all shards for each fill. That is always left to its home.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 
 use weir_exec::Program;
 use weir_expr::{Context, Expr};
@@ -17,7 +17,6 @@ use weir_types::{Key, ReaderId, Value, fuel};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::limits::*;
-use super::teams::Team;
 
 /// A slot of the tally has a key's count of forwarded reads in these bits, and a part of its hash in the rest.
 const COUNT: u16 = 0xf;
@@ -75,8 +74,6 @@ pub struct Homing {
     /// The value by which its first lookup is sharded, if it has one.
     first_key: Option<Expr>,
     pub costs: Costs,
-    /// Found at its first miss.
-    pub team: OnceLock<Option<Arc<Team>>>,
 }
 
 impl Homing {
@@ -85,7 +82,7 @@ impl Homing {
         let bytes = postcard::serialize_with_flavor(query, postcard::ser_flavors::Size::default());
         (bytes.ok()? <= MAX_QUERY_BYTES && !program.calls_now()).then(|| {
             let (query, first_key) = (Arc::new(query.clone()), program.first_key());
-            Arc::new(Homing { query, first_key, costs: Costs::default(), team: OnceLock::new() })
+            Arc::new(Homing { query, first_key, costs: Costs::default() })
         })
     }
 

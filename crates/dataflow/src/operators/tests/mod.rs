@@ -2,7 +2,7 @@
 //! out of order or not at all. Indexes may be dropped and tables emptied meanwhile.
 
 mod far;
-mod model;
+pub mod model;
 mod store;
 
 use std::cell::RefCell;

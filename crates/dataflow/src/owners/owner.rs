@@ -1,8 +1,8 @@
-//! A keeper's side: gives the heads that it has, and gets each that it lacks in one *flight*, whoever else asks.
+//! An owner's side of heavy keys: gives the heads that it has, and gets each that it lacks in one *flight*, whoever else asks.
 //!
-//! A flight is a task of its own, so a few can go on when their askers have given up. It first looks for a copy: at the other
-//! keepers, and at those who took the key from here. So a worker that is new or has restarted computes nothing that another
-//! still has. A flight waits only for those that are computing, and those wait only for the keys beneath theirs.
+//! A flight is a task of its own, so a few can go on when their askers have given up. It first looks for a copy, at the other
+//! replicas and in this worker's checkpoint. So a worker that is new or has restarted computes nothing that another still has.
+//! A flight waits only for those that are computing, and those wait only for the keys beneath theirs.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,23 +12,26 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{sleep, timeout};
-use weir_cluster::{Placement, WorkerId};
-use weir_log::Step;
+use weir_cluster::{ClusterState, WorkerId};
+use weir_log::{LogDisk, Step};
 use weir_net::Host;
 use weir_plan::{Prefix, Range};
 use weir_store::Shards;
 use weir_types::{Budget, HashMap, IndexId, Lease, Memory, Result};
 
 use super::directory::Directory;
+use super::holdings::Holdings;
 use super::limits::{
-    ASKER_PATIENCE, BACKUP_FACTOR, CALL_PATIENCE, COMPUTED_AT_ONCE, CROWDED_ATTEMPTS,
-    CROWDED_PAUSE, FLIGHT_BYTES, FULL_HEAD_BYTES, MAX_FLIGHTS, MAX_UNASKED_FLIGHTS,
-    OPERATOR_PATIENCE, POLL,
+    ASKER_PATIENCE, CALL_PATIENCE, COMPUTED_AT_ONCE, CROWDED_ATTEMPTS, CROWDED_PAUSE, FLIGHT_BYTES,
+    FULL_HEAD_BYTES, MAX_CHECKPOINT_BYTES, MAX_FLIGHTS, MAX_UNASKED_FLIGHTS, OPERATOR_PATIENCE,
+    POLL,
 };
-use super::messages::{Head, Purpose, Reply, Seek};
+use super::messages::{FORMAT, GetKeys, Head, Purpose, Reply, Seek};
 use super::moving::move_head;
+use super::restore::Restorer;
 use crate::admission::Admission;
 use crate::asker::Asker;
 use crate::cells::{CellId, Cells};
@@ -47,7 +50,7 @@ pub trait Computes: Lookups {
     ) -> impl Future<Output = Result<Outcome<Prefix>>> + Send;
 }
 
-/// What a worker's keeper, and its requests for other workers' keys, are built from.
+/// What a worker's [`Owner`], and its requests for other workers' keys, are built from.
 pub struct Parts {
     pub cells: Arc<Cells>,
     pub admission: Arc<Admission>,
@@ -55,21 +58,31 @@ pub struct Parts {
     pub peers: Peers,
     pub shards: Shards,
     pub blocking: Arc<BlockingPool>,
+    /// Where checkpoints are kept, and the most that the cache is ever given.
+    pub disk: Arc<dyn LogDisk>,
+    pub cache_bytes: usize,
 }
 
-/// One worker, as the keeper of heavy keys.
-pub struct Keeper {
+/// One worker, as an owner of heavy keys.
+pub struct Owner {
     flights: Flights,
-    cells: Arc<Cells>,
+    pub(super) holdings: Holdings,
+    pub(super) restorer: Restorer,
+    /// Held while a checkpoint is written.
+    pub(super) writing: tokio::sync::Mutex<()>,
+    pub(super) host: Host,
+    pub(super) cells: Arc<Cells>,
     admission: Arc<Admission>,
-    directory: Arc<Directory>,
-    peers: Peers,
+    pub(super) directory: Arc<Directory>,
+    pub(super) peers: Peers,
     shards: Shards,
     /// For the costly rows of heavy keys.
     blocking: Arc<BlockingPool>,
     computed: Counter,
     copied: Counter,
     backed_up: Counter,
+    restored: Counter,
+    pub(super) saved: Gauge,
 }
 
 pub struct Flights {
@@ -134,10 +147,21 @@ impl Flights {
     }
 }
 
-impl Keeper {
-    pub fn new(host: &Host, parts: &Parts, directory: Arc<Directory>, flights: Flights) -> Keeper {
+impl Owner {
+    pub fn new(host: &Host, parts: &Parts, directory: Arc<Directory>, flights: Flights) -> Owner {
         let counter = |name, help| host.metric(name, help);
-        Keeper {
+        let holdings = Holdings::new(parts.shards.cores(), parts.cache_bytes);
+        let max_bytes = holdings.max_bytes.min(MAX_CHECKPOINT_BYTES);
+        Owner {
+            restorer: Restorer::new(parts.disk.clone(), max_bytes, &flights.budget),
+            holdings,
+            writing: tokio::sync::Mutex::default(),
+            host: host.clone(),
+            restored: counter(
+                "heavy_keys_restored",
+                "Heavy keys that it has had from its checkpoint",
+            ),
+            saved: host.metric("heavy_keys_saved", "Heavy keys in its last checkpoint"),
             flights,
             cells: parts.cells.clone(),
             admission: parts.admission.clone(),
@@ -149,9 +173,13 @@ impl Keeper {
             copied: counter("heavy_keys_copied", "Heavy keys that it has had from another worker"),
             backed_up: counter(
                 "heavy_keys_backed_up",
-                "Heavy keys that it has copied as their second keeper",
+                "Heavy keys that it has copied as their second owner",
             ),
         }
+    }
+
+    pub(super) fn max_checkpoint_bytes(&self) -> usize {
+        self.holdings.max_bytes.min(MAX_CHECKPOINT_BYTES)
     }
 
     /// Asks a worker, which may be this one. One that cannot be reached has nothing.
@@ -159,16 +187,39 @@ impl Keeper {
         self: &Arc<Self>,
         filler: &Arc<impl Computes>,
         worker: WorkerId,
-        placement: &Placement,
+        state: &ClusterState,
         seek: Seek,
     ) -> Reply {
-        let (endpoint, address) = (&self.peers.endpoint, placement.address(worker));
+        self.seek_all(filler, worker, state, vec![seek]).await.pop().unwrap_or(Reply::Absent)
+    }
+
+    /// Likewise for some keys. It may give replies only for the first.
+    pub(super) async fn seek_all(
+        self: &Arc<Self>,
+        filler: &Arc<impl Computes>,
+        worker: WorkerId,
+        state: &ClusterState,
+        seeks: Vec<Seek>,
+    ) -> Vec<Reply> {
+        let (endpoint, address) = (&self.peers.endpoint, state.placement.address(worker));
         if address == endpoint.address() {
-            return self.clone().answer(filler.clone(), seek).await;
+            return join_all(Vec::from_iter(
+                seeks.into_iter().map(|it| self.clone().answer(filler.clone(), it)),
+            ))
+            .await;
         }
-        let reply = endpoint.call(address, seek, CALL_PATIENCE).await.unwrap_or(Reply::Absent);
-        self.copied.inc_by(matches!(reply, Reply::Head(_)).into());
-        reply
+        let alone = async |seek| {
+            endpoint
+                .call(address, Seek { read_at: None, ..seek }, CALL_PATIENCE)
+                .await
+                .unwrap_or(Reply::Absent)
+        };
+        let replies = match state.format >= FORMAT {
+            true => endpoint.call(address, GetKeys(seeks), CALL_PATIENCE).await.unwrap_or_default(),
+            false => join_all(Vec::from_iter(seeks.into_iter().map(alone))).await,
+        };
+        self.copied.inc_by(replies.iter().filter_map(Reply::head).count() as u64);
+        replies
     }
 
     pub fn answer(
@@ -178,16 +229,26 @@ impl Keeper {
     ) -> BoxFuture<'static, Reply> {
         Box::pin(async move {
             let step = timeout(POLL, self.cells.reach(seek.at)).await;
-            if !step.is_ok_and(|step| self.directory.can_keep(&seek.range, &step)) {
+            if !step.is_ok_and(|step| self.directory.can_own(&seek.range, &step)) {
                 return Reply::Absent;
             }
-            let reply =
-                timeout(POLL, self.find_head(&filler, &seek)).await.unwrap_or(Reply::Working);
-            if let Reply::Head(head) = &reply {
-                self.directory.note_cost(&seek.range, head.cost, seek.asker);
+            match timeout(POLL, self.find_head(&filler, &seek)).await.unwrap_or(Reply::Working) {
+                Reply::Head(_) | Reply::Computed(_) if seek.purpose == Purpose::BackUp => {
+                    Reply::Held
+                }
+                reply => reply,
             }
-            reply
         })
+    }
+
+    /// Notes that this worker has a key with this `cost` for the cluster, unless that is too little to matter.
+    fn hold(&self, seek: &Seek, cost: u64) {
+        self.directory.note_cost(&seek.range, cost);
+        if self.cells.tuning.is_worth_two_owners(cost) && seek.purpose != Purpose::Copy {
+            let is_new =
+                self.holdings.add(&seek.range, cost, seek.read_at.unwrap_or(self.cells.now().1));
+            self.backed_up.inc_by((is_new && seek.purpose == Purpose::BackUp).into());
+        }
     }
 
     async fn find_head(self: &Arc<Self>, filler: &Arc<impl Computes>, seek: &Seek) -> Reply {
@@ -195,16 +256,12 @@ impl Keeper {
         let purpose = seek.purpose;
         loop {
             if let Some(head) = self.head_from(seek).await {
-                self.backed_up.inc_by((purpose == Purpose::BackUp).into());
-                return if purpose == Purpose::BackUp { Reply::Absent } else { Reply::Head(head) };
+                self.hold(seek, head.cost);
+                return Reply::Head(head);
             }
             let flight = match purpose {
-                Purpose::Read => self.flight(filler, &id, seek),
-                Purpose::BackUp => {
-                    return self
-                        .flight(filler, &id, seek)
-                        .map_or(Reply::Absent, |_| Reply::Working);
-                }
+                Purpose::Read | Purpose::BackUp => self.flight(filler, &id, seek),
+                Purpose::Exact => None,
                 Purpose::Copy => {
                     let flights = self.flights.by_key.lock();
                     flights.get(&id).filter(|flight| flight.is_computing.load(Relaxed)).cloned()
@@ -219,15 +276,21 @@ impl Keeper {
                 Reply::Head(head) => {
                     return Reply::Head(self.head_from(seek).await.unwrap_or(head));
                 }
+                Reply::Computed(head) => {
+                    return Reply::Computed(self.head_from(seek).await.unwrap_or(head));
+                }
                 outcome => return outcome,
             }
         }
     }
 
     /// The head that a cell has for `seek`, once its operator has had a moment to reach the position.
-    async fn head_from(&self, Seek { range, at, least_rows, .. }: &Seek) -> Option<Head> {
+    async fn head_from(&self, Seek { range, at, least_rows, purpose, .. }: &Seek) -> Option<Head> {
         let head = self.head_of(range, *least_rows)?;
-        if head.at >= *at {
+        if *purpose == Purpose::Read {
+            self.cells.note_read(range);
+        }
+        if head.at >= *at || *purpose == Purpose::BackUp {
             return Some(head);
         }
         let operator =
@@ -238,8 +301,8 @@ impl Keeper {
 
     /// All that a cell has of `range`, unless that is less than `least_rows` and computing it would give more.
     pub fn head_of(&self, range: &Range, least_rows: usize) -> Option<Head> {
-        let (id, (at, prefix, cost)) = (CellId::of(range)?, self.cells.latest(range)?);
-        let cost = cost.max(self.directory.known(range).cost);
+        let (id, (at, prefix, cost)) = (CellId::of(range)?, self.cells.latest_unread(range)?);
+        let cost = cost.max(self.directory.known_cost(range));
         let is_full = || {
             let wanted = self.cells.cache.section(&id).peek(&id).map(|cell| cell.head.wanted());
             prefix.rows.heap_size() >= FULL_HEAD_BYTES && wanted >= Some(range.rows)
@@ -267,17 +330,16 @@ impl Keeper {
         let flight =
             Arc::new(Flight { rows: seek.range.rows, is_computing, is_asked, outcome, _lease });
         flights.insert(id.clone(), flight.clone());
-        let (keeper, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
+        let (owner, id, seek, flown) = (self.clone(), id.clone(), seek.clone(), flight.clone());
         let filler = filler.clone();
         let fly = async move {
-            let is_dropped =
-                || !keeper.directory.can_keep(&seek.range, &keeper.peers.stream.head());
+            let is_dropped = || !owner.directory.can_own(&seek.range, &owner.peers.stream.head());
             let outcome = tokio::select! {
                 biased;
-                outcome = keeper.copy_or_compute(&filler,&seek, &flown) => outcome,
-                () = flown.unwanted(&keeper.flights.unasked, is_dropped) => None,
+                outcome = owner.copy_or_compute(&filler,&seek, &flown) => outcome,
+                () = flown.unwanted(&owner.flights.unasked, is_dropped) => None,
             };
-            keeper.flights.by_key.lock().remove(&id);
+            owner.flights.by_key.lock().remove(&id);
             flown.outcome.send_replace(Some(outcome.unwrap_or(Reply::Absent)));
         };
         tokio::spawn(self.blocking.movable(None, Box::pin(fly)));
@@ -290,13 +352,34 @@ impl Keeper {
         seek: &Seek,
         flight: &Flight,
     ) -> Option<Reply> {
-        match self.copy(filler, seek).await {
+        let copy = match self.copy(filler, seek).await {
+            None => self.restore_one(filler, seek).await,
+            copy => copy,
+        };
+        let reply = match copy {
             None if seek.purpose == Purpose::Read => {
                 flight.is_computing.store(true, Relaxed);
-                self.compute_and_keep(filler, seek).await
+                self.compute_and_keep(filler, seek).await?
             }
-            copy => copy.map(Reply::Head),
-        }
+            copy => Reply::Head(copy?),
+        };
+        reply.head().inspect(|head| self.hold(seek, head.cost));
+        Some(reply)
+    }
+
+    /// Makes a cell of a key that the checkpoint has.
+    async fn restore_one(&self, filler: &Arc<impl Computes>, seek: &Seek) -> Option<Head> {
+        let id = CellId::of(&seek.range)?;
+        self.restorer.has(&id).await.then_some(())?;
+        let hole = self.admission.open_ahead(&seek.range)?;
+        let step = self.cells.reach(hole.start()).await;
+        let _pin = self.cells.pin(step.position);
+        let restoring = Box::pin(self.restorer.restore(filler, &id, &step));
+        let head = self.shards.keep_during(step.position, restoring).await?;
+        (head.prefix.is_complete || head.prefix.rows.len() >= seek.least_rows).then_some(())?;
+        hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
+        self.restored.inc();
+        Some(head)
     }
 
     /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it.
@@ -304,28 +387,27 @@ impl Keeper {
         let (range, hole) = (&seek.range, self.admission.open_ahead(&seek.range)?);
         let step = self.cells.reach(hole.start()).await;
         let (placement, at) = (&step.state.placement, hole.start());
-        let me = self.directory.can_keep(range, &step).then(|| self.peers.me(placement))?;
-        let mut peers = match seek.purpose {
-            Purpose::BackUp => BTreeSet::from_iter(seek.asker),
-            _ => self
-                .directory
-                .keepers_of(range, &step, placement)
-                .into_iter()
-                .chain(self.directory.known(range).takers.into_iter().flatten())
-                .collect(),
+        let me = self.directory.can_own(range, &step).then(|| self.peers.me(placement))?;
+        let mut peers = match seek.asker.filter(|_| seek.purpose == Purpose::BackUp) {
+            Some(asker) => BTreeSet::from([asker]),
+            None => self.directory.owners_of(range, &step, placement).into_iter().collect(),
         };
         peers.retain(|&peer| Some(peer) != me && placement.is_up(peer));
         let head = loop {
             let ask = async |peer| {
                 let seek = Seek { at, purpose: Purpose::Copy, asker: me, ..seek.clone() };
-                (peer, self.seek(filler, peer, placement, seek).await)
+                (peer, self.seek(filler, peer, &step.state, seek).await)
             };
             let (asked, mut head) = (std::mem::take(&mut peers).into_iter().map(ask), None);
             for (peer, reply) in join_all(Vec::from_iter(asked)).await {
                 match reply {
-                    Reply::Head(it) => head = Some(it),
+                    Reply::Head(it) | Reply::Computed(it) => {
+                        head = head
+                            .filter(|other: &Head| other.prefix.rows.len() > it.prefix.rows.len())
+                            .or(Some(it))
+                    }
                     Reply::Working => _ = peers.insert(peer),
-                    Reply::Absent | Reply::Failed => {}
+                    _ => {}
                 }
             }
             if head.is_some() || peers.is_empty() {
@@ -342,24 +424,21 @@ impl Keeper {
             false => head,
         };
         hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
-        self.backed_up.inc_by((seek.purpose == Purpose::BackUp).into());
         Some(head)
     }
 
     /// Waits until few enough keys like that of `range` are being computed here.
     pub async fn turn_to_compute(&self, range: &Range, audience: Audience) -> OwnedSemaphorePermit {
-        let reached = self.cells.reached();
-        // A crew leads as many computations as all workers would, since all help with those.
-        let placement = &reached.state.placement;
-        let crew =
-            CellId::of(range).and_then(|id| self.admission.crews.crew(&id, &reached, placement));
-        let share = crew.map_or(1, |crew| placement.up_workers().len() / crew.len().max(1));
-        let count = COMPUTED_AT_ONCE * share.clamp(1, self.shards.cores());
+        // The owners of a window lead all its computations, and all workers help with those.
+        let catalog = &self.cells.reached().state.catalog.clone();
+        let is_windowed =
+            catalog.index(range.index).is_some_and(|it| catalog.is_windowed(it.table));
+        let count = COMPUTED_AT_ONCE * if is_windowed { self.shards.cores() } else { 1 };
         let kind = (range.index, range.key.columns().count(), audience);
         self.flights.turns.acquire(kind, count).await
     }
 
-    /// Computes a key in its turn, makes a cell of it, and has the next keeper copy that.
+    /// Computes a key in its turn, and makes a cell of it.
     async fn compute_and_keep(
         self: &Arc<Self>,
         filler: &Arc<impl Computes>,
@@ -372,42 +451,20 @@ impl Keeper {
         }
         let hole = self.admission.open_ahead(range)?;
         let mut attempts = 1..CROWDED_ATTEMPTS;
-        let (step, head) = loop {
+        let head = loop {
             let step = self.cells.reach(hole.start()).await;
             let _pin =
-                self.directory.can_keep(range, &step).then(|| self.cells.pin(step.position))?;
+                self.directory.can_own(range, &step).then(|| self.cells.pin(step.position))?;
             match self.compute_here(filler, &step, range).await {
                 // If it gave up, each of its askers would compute the key.
                 Err(error) if error.is_crowded_out() && attempts.next().is_some() => {}
-                head => break (step, head.ok()?),
+                head => break head.ok()?,
             }
             sleep(CROWDED_PAUSE).await;
         };
         let Some(head) = head else { return Some(Reply::Failed) };
         hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
-        if head.cost > BACKUP_FACTOR * self.cells.tuning.max_light_cost() {
-            tokio::spawn(self.clone().back_up(filler.clone(), seek.clone(), step.clone()));
-        }
-        Some(Reply::Head(head))
-    }
-
-    async fn back_up(self: Arc<Self>, filler: Arc<impl Computes>, seek: Seek, step: Arc<Step>) {
-        let (at, head) = (step.position, self.peers.stream.head().outline());
-        let (placement, asker) = (&head.state.placement, self.peers.me(&head.state.placement));
-        if let Some(next) = self
-            .directory
-            .keepers_of(&seek.range, &step, placement)
-            .into_iter()
-            .find(|&it| Some(it) != asker)
-        {
-            self.seek(
-                &filler,
-                next,
-                placement,
-                Seek { at, purpose: Purpose::BackUp, asker, ..seek },
-            )
-            .await;
-        }
+        Some(Reply::Computed(head))
     }
 
     /// Computes a key at `step` on this worker, whatever it costs, unless an expression fails for it.

@@ -15,10 +15,10 @@ use crate::limits::MISS_COST;
 use crate::upquery::Outcome;
 
 impl Filler {
-    /// For each range whose shape must back off, or would not pay its [toll](crate::admission), its first rows, by an upquery of
+    /// For each range whose shape must back off, its first rows, by an upquery of
     /// the `snapshot` at `step`. Its key stays a hole, so it is for the snapshot to note what those rows depend on. Any other
     /// should be [fetched](Self::fetch), as should one that is heavy, that would pay all that is owed, or that its home has.
-    pub async fn rent(
+    pub async fn compute_unfollowed(
         &self,
         step: &Step,
         Sources { snapshot, budget, .. }: Sources<'_>,
@@ -28,7 +28,7 @@ impl Filler {
         for (nth, range) in ranges.iter().enumerate() {
             if catalog.index(range.index).is_some_and(|index| !catalog.is_on_disk(index))
                 && let Some(id) = CellId::of(range)
-                && let Some(most) = self.most_rent(&id, step)
+                && let Some(most) = self.most_unfollowed(&id)
                 && !self.owners.is_kept_elsewhere(
                     range,
                     step,
@@ -46,9 +46,6 @@ impl Filler {
             for ((nth, range), outcome) in places.into_iter().zip(&ranges).zip(outcomes) {
                 match outcome {
                     Outcome::Done { value, cost } => {
-                        CellId::of(range).inspect(|id| {
-                            _ = self.admission.tolls.pays_toll(id, step, cost + MISS_COST)
-                        });
                         self.admission.pay(shape, cost);
                         prefixes[nth] = Some(value);
                     }
@@ -64,10 +61,9 @@ impl Filler {
     }
 
     /// The most that a range of a materialization may cost and yet stay a hole, unless it is to become a cell anyway.
-    fn most_rent(&self, id: &CellId, step: &Step) -> Option<u64> {
-        (!self.cells.is_followed(id)).then_some(())?;
-        let (owed, most) = (self.admission.owed(id.shape()), self.tuning.max_light_cost());
-        let is_unpaid = !self.admission.tolls.pays_toll(id, step, 0);
-        if is_unpaid { Some(most) } else { (owed > MISS_COST).then(|| most.min(owed - MISS_COST)) }
+    fn most_unfollowed(&self, id: &CellId) -> Option<u64> {
+        let owed = self.admission.owed(id.shape());
+        (owed > MISS_COST && !self.cells.is_followed(id))
+            .then(|| self.tuning.max_light_cost().min(owed - MISS_COST))
     }
 }
