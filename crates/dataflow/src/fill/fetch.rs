@@ -106,7 +106,7 @@ impl Filler {
         ranges: &[Range],
         asker: Asker<'_>,
     ) -> Result<Vec<Had>> {
-        let recalled = self.recall_all(step.position, ranges).await;
+        let recalled = self.recall_all(step.position, ranges, u64::MAX).await;
         let missing = ranges.iter().zip(&recalled).filter(|(_, version)| version.is_none());
         let missing = Vec::from_iter(missing.map(|(range, _)| (range.clone(), range.rows / 2 + 1)));
         let mut computed = self.compute_for(step, &missing, asker).await?.into_iter();
@@ -224,6 +224,7 @@ impl Filler {
         self: &Arc<Self>,
         at: Position,
         ranges: &[Range],
+        max_cost: u64,
     ) -> Vec<Option<Version>> {
         let is_kept = |range: &Range| {
             CellId::of(range).is_some_and(|id| self.cells.cache.section(&id).peek(&id).is_some())
@@ -231,12 +232,17 @@ impl Filler {
         if !ranges.iter().any(is_kept) {
             return ranges.iter().map(|_| None).collect();
         }
-        join_all(Vec::from_iter(ranges.iter().map(|range| self.recall(range, at)))).await
+        join_all(Vec::from_iter(ranges.iter().map(|range| self.recall(range, at, max_cost)))).await
     }
 
     /// The first rows of `range` `at` a position, from a cell that does not have them at hand. Its operator may be
-    /// behind, the rows may be in its reserve, or it may have changed since.
-    async fn recall(self: &Arc<Self>, range: &Range, at: Position) -> Option<Version> {
+    /// behind, the rows may be in its reserve, or it may have changed since. Replaying its changes may take `max_cost`.
+    async fn recall(
+        self: &Arc<Self>,
+        range: &Range,
+        at: Position,
+        max_cost: u64,
+    ) -> Option<Version> {
         let id = CellId::of(range)?;
         let (operator, cost) = {
             let section = self.cells.cache.section(&id);
@@ -262,7 +268,8 @@ impl Filler {
         self.tuning.is_dear(cost).then_some(())?;
         let (latest, prefix, _) = self.cells.latest(range)?;
         let replayer = Replayer::new(self);
-        let prefix = Box::pin(replayer.replay_to((range, prefix), (latest, at), cost)).await?;
+        let prefix =
+            Box::pin(replayer.replay_to((range, prefix), (latest, at), cost.min(max_cost))).await?;
         let is_long = prefix.is_complete || prefix.rows.len() > range.rows / 2;
         is_long.then_some(Version { prefix, since: at, dependency: None })
     }

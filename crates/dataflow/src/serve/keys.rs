@@ -15,7 +15,7 @@ use weir_plan::Range;
 use weir_planted::Bug;
 use weir_types::{Position, blocking};
 
-use super::limits::{CELLS_PATIENCE, MAX_EXACT_REQUESTS, MAX_REPLY_BYTES};
+use super::limits::{CELLS_PATIENCE, MAX_EXACT_REQUESTS, MAX_REPLAY_COST, MAX_REPLY_BYTES};
 use crate::cells::{CellId, Version};
 use crate::fill::{Filler, Source};
 use crate::owners::{GetKeys, Head, LEAST_MEDIUM_COST, Purpose, Reply, Seek};
@@ -72,7 +72,7 @@ impl KeyServer {
         let patience = CELLS_PATIENCE[usize::from(costs.iter().any(Option::is_some))];
         let _ = timeout(patience, self.filler.cells.reach(at)).await;
         let at = if Bug::RecallAtAnyPosition.is_planted() { self.filler.cells.now().0 } else { at };
-        let versions = self.filler.recall_all(at, &ranges).await;
+        let versions = self.filler.recall_all(at, &ranges, MAX_REPLAY_COST).await;
         let (mut replies, mut missing) = (Vec::with_capacity(ranges.len()), Vec::new());
         for ((range, version), cost) in ranges.iter().zip(versions).zip(costs) {
             replies.push(match version.zip(cost) {
