@@ -4,7 +4,7 @@
 //! reports the long ones. A key that is missed, or a worker that fails meanwhile, costs only that key's first read its time.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -118,9 +118,8 @@ impl Filler {
             let list = (driver.access.index, columns, least_rows);
             if columns == 0 && !is_whole {
                 continue;
-            } else if !counted.contains_key(&list) {
-                let found = self.long_lists(step, list).await;
-                counted.insert(list, found);
+            } else if let Entry::Vacant(uncounted) = counted.entry(list) {
+                uncounted.insert(self.long_lists(step, list).await);
             }
             let mut ranges = Vec::new();
             for (list, rows) in &counted[&list] {
