@@ -25,7 +25,7 @@ const JSON_CRATE: &str = "../upstream";
 const NAMESAKE: &str = "type Drawn = BTreeMap<UpstreamSequence, Vec<(i64, bool)>>;";
 
 /// Requests that nobody sends or serves any more. An older node that sends one is refused, and does without.
-const RETIRED: [&str; 3] = ["HasReached", "Leap", "ShareTail"];
+const RETIRED: [&str; 5] = ["HasReached", "Leap", "Recall", "Recalled", "ShareTail"];
 
 fn is_retired(line: &str) -> bool {
     let name = line.strip_prefix("impl Request for ").unwrap_or(line).split(' ').next();
