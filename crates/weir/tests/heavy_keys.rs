@@ -281,9 +281,9 @@ fn heavy_keys_outlast_a_crash_of_all_workers_with_the_writes_since_their_checkpo
     }
     restart_all(&mut cluster);
     check(&cluster);
-    assert!(
-        total(&cluster, COMPUTED) == 0 && total(&cluster, "weir_heavy_keys_restored_total") >= 3
-    );
+    let [computed, restored] =
+        [COMPUTED, "weir_heavy_keys_restored_total"].map(|it| total(&cluster, it));
+    assert!(computed == 0 && restored >= 3, "{computed} computed, {restored} restored");
 
     // No entry tells which rows this takes away.
     wait_for_checkpoints(&cluster, 3);

@@ -16,7 +16,7 @@ use super::checkpoint::{self, SavedKey};
 use super::holdings::Holding;
 use super::limits::{
     CHECKPOINT_INTERVAL, CHURNED_CHECKPOINT_INTERVAL, COMPUTED_AT_ONCE, KEYS_PER_OFFER, OWNERS,
-    PAYING_INTERVAL, PEERS_PATIENCE, POLL,
+    PAYING_INTERVAL, POLL,
 };
 use super::messages::{Purpose, Reply, Seek};
 use super::owner::{Computes, Owner};
@@ -176,30 +176,6 @@ impl Owner {
             let seek = Seek { range: range.clone(), at, least_rows, purpose, asker: None, read_at };
             if !matches!(self.clone().answer(filler.clone(), seek).await, Reply::Working) {
                 return;
-            }
-        }
-    }
-
-    /// Waits until this worker has caught up, and for a while until the others have too. Its lookups go to their shards.
-    async fn until_cluster_is_back(&self) {
-        let has_all = async || {
-            let step = self.cells.reach_unhurried(self.peers.stream.latest().await.ok()?).await;
-            let placement = &step.state.placement;
-            placement
-                .is_up(self.peers.me(placement)?)
-                .then(|| placement.up_workers().len() == placement.workers.len())
-        };
-        let mut deadline = None;
-        loop {
-            match has_all().await {
-                Some(true) => return,
-                Some(false)
-                    if Instant::now()
-                        >= *deadline.get_or_insert(Instant::now() + PEERS_PATIENCE) =>
-                {
-                    return;
-                }
-                _ => sleep(POLL).await,
             }
         }
     }

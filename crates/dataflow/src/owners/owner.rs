@@ -13,8 +13,8 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{ClusterState, WorkerId};
 use weir_log::{LogDisk, Step};
 use weir_net::Host;
@@ -27,7 +27,7 @@ use super::holdings::Holdings;
 use super::limits::{
     ASKER_PATIENCE, CALL_PATIENCE, COMPUTED_AT_ONCE, CROWDED_ATTEMPTS, CROWDED_PAUSE, FLIGHT_BYTES,
     FULL_HEAD_BYTES, MAX_CHECKPOINT_BYTES, MAX_FLIGHTS, MAX_UNASKED_FLIGHTS, OPERATOR_PATIENCE,
-    POLL,
+    PEERS_PATIENCE, POLL, RESTORE_ATTEMPTS,
 };
 use super::messages::{FORMAT, GetKeys, Head, Purpose, Reply, Seek};
 use super::moving::move_head;
@@ -70,6 +70,7 @@ pub struct Owner {
     pub(super) restorer: Restorer,
     /// Held while a checkpoint is written.
     pub(super) writing: tokio::sync::Mutex<()>,
+    is_cluster_back: OnceCell<()>,
     pub(super) host: Host,
     pub(super) cells: Arc<Cells>,
     admission: Arc<Admission>,
@@ -156,6 +157,7 @@ impl Owner {
             restorer: Restorer::new(parts.disk.clone(), max_bytes, &flights.budget),
             holdings,
             writing: tokio::sync::Mutex::default(),
+            is_cluster_back: OnceCell::new(),
             host: host.clone(),
             restored: counter(
                 "heavy_keys_restored",
@@ -353,7 +355,7 @@ impl Owner {
         flight: &Flight,
     ) -> Option<Reply> {
         let copy = match self.copy(filler, seek).await {
-            None => self.restore_one(filler, seek).await,
+            None => self.restore_one(filler, seek, flight).await,
             copy => copy,
         };
         let reply = match copy {
@@ -367,19 +369,68 @@ impl Owner {
         Some(reply)
     }
 
-    /// Makes a cell of a key that the checkpoint has.
-    async fn restore_one(&self, filler: &Arc<impl Computes>, seek: &Seek) -> Option<Head> {
+    /// Makes a cell of a key that the checkpoint has. Those who look for a copy meanwhile wait for its `flight`.
+    async fn restore_one(
+        &self,
+        filler: &Arc<impl Computes>,
+        seek: &Seek,
+        flight: &Flight,
+    ) -> Option<Head> {
         let id = CellId::of(&seek.range)?;
         self.restorer.has(&id).await.then_some(())?;
-        let hole = self.admission.open_ahead(&seek.range)?;
-        let step = self.cells.reach(hole.start()).await;
-        let _pin = self.cells.pin(step.position);
-        let restoring = Box::pin(self.restorer.restore(filler, &id, &step));
-        let head = self.shards.keep_during(step.position, restoring).await?;
-        (head.prefix.is_complete || head.prefix.rows.len() >= seek.least_rows).then_some(())?;
-        hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
-        self.restored.inc();
-        Some(head)
+        flight.is_computing.store(true, Relaxed);
+        self.until_cluster_is_back().await;
+        // Lookups fail while other workers are still starting.
+        for attempt in 0..RESTORE_ATTEMPTS {
+            sleep(POLL * attempt).await;
+            let Some(hole) = self.admission.open_ahead(&seek.range) else { break };
+            let step = self.cells.reach(hole.start()).await;
+            let (_pin, Some(key)) =
+                (self.cells.pin(step.position), self.restorer.usable(&id, &step).await)
+            else {
+                break;
+            };
+            let restoring = Box::pin(self.restorer.restore(filler, key, &step));
+            let Some(head) = self.shards.keep_during(step.position, restoring).await else {
+                continue;
+            };
+            if !head.prefix.is_complete && head.prefix.rows.len() < seek.least_rows {
+                break;
+            }
+            hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
+            self.restored.inc();
+            return Some(head);
+        }
+        tracing::info!(index = ?id.index, "a heavy key cannot be had from the checkpoint");
+        flight.is_computing.store(false, Relaxed);
+        None
+    }
+
+    /// Waits until this worker has caught up since it started, and for a while until the others are up. Its lookups go to their shards.
+    pub(super) async fn until_cluster_is_back(&self) {
+        let has_all = async || {
+            let step = self.cells.reach_unhurried(self.peers.stream.latest().await.ok()?).await;
+            let placement = &step.state.placement;
+            placement
+                .is_up(self.peers.me(placement)?)
+                .then(|| placement.up_workers().len() == placement.workers.len())
+        };
+        let wait = async || {
+            let mut deadline = None;
+            loop {
+                match has_all().await {
+                    Some(true) => return,
+                    Some(false)
+                        if Instant::now()
+                            >= *deadline.get_or_insert(Instant::now() + PEERS_PATIENCE) =>
+                    {
+                        return;
+                    }
+                    _ => sleep(POLL).await,
+                }
+            }
+        };
+        self.is_cluster_back.get_or_init(wait).await;
     }
 
     /// Makes a cell of another worker's copy, if one of those that are likely to has or is computing it.

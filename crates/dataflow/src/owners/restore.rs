@@ -101,16 +101,20 @@ impl Restorer {
         self.history.lock().await.clear(Position(0));
     }
 
-    /// A saved key as it is at `step`, if that can be told for less than computing it has cost.
+    /// A saved key, if the log's entries lead from it to `step`.
+    pub async fn usable(&self, id: &CellId, step: &Step) -> Option<SavedKey> {
+        self.saved().await.lock().get(id).filter(|key| key.leads_to(step)).cloned()
+    }
+
+    /// Such a `key` as it is at `step`, if that can be told for less than computing it has cost.
     pub async fn restore(
         &self,
         source: &Arc<impl Lookups>,
-        id: &CellId,
+        key: SavedKey,
         step: &Arc<Step>,
     ) -> Option<Head> {
-        let key = self.saved().await.lock().get(id).filter(|key| key.leads_to(step))?.clone();
         let catalog = &step.state.catalog;
-        let beneath = catalog.beneath(catalog.index(id.index)?.table);
+        let beneath = catalog.beneath(catalog.index(key.range.index)?.table);
         let mut history = self.history.lock().await;
         let mut undoing = Vec::new();
         let entries = history.between(key.stamp.position, step, &source.flows().stream).await?;
