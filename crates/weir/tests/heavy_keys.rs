@@ -559,3 +559,86 @@ fn a_crowd_of_cold_feeds_of_long_rows_is_answered_within_memory() {
     assert!(crowd(&cluster, (0..READERS).map(read)).iter().all(|page| page.len() == 20));
     assert_within_small_memory(&cluster);
 }
+
+/// Runs `work` while a client of each of two workers repeats the `write`s for rising numbers.
+fn beside_writes<T>(
+    cluster: &Cluster,
+    write: impl Fn(u64) -> String + Sync,
+    work: impl FnOnce() -> T,
+) -> T {
+    let (is_working, numbers, write) = (Arc::new(()), &AtomicU64::new(0), &write);
+    std::thread::scope(|scope| {
+        for worker in &cluster.workers[1..] {
+            let (mut writer, is_working) = (worker.connect().unwrap(), Arc::downgrade(&is_working));
+            scope.spawn(move || {
+                while is_working.strong_count() > 0 {
+                    writer.batch_execute(&write(numbers.fetch_add(1, Relaxed))).unwrap();
+                }
+            });
+        }
+        let _is_working = is_working;
+        work()
+    })
+}
+
+#[test]
+fn the_cold_keys_of_a_maximum_are_computed_about_once_beside_deletes() {
+    const STORIES: u64 = 200_000;
+    const TOPICS: u64 = 20;
+    let (cluster, mut client) = start_small(
+        3,
+        "CREATE TABLE stories (id int PRIMARY KEY, topic int NOT NULL);
+         CREATE TABLE votes (id int PRIMARY KEY, story int NOT NULL);
+         CREATE MATERIALIZED VIEW latest WITH (key = 'topic') AS
+             SELECT topic, max(v.id) FROM stories s JOIN votes v ON v.story = s.id GROUP BY topic",
+    );
+    load(&mut client, "stories", (0..STORIES).map(|n| format!("{n}\t{}", n % TOPICS)));
+    load(&mut client, "votes", (0..STORIES).map(|n| format!("{n}\t{n}")));
+    let delete = |n| format!("DELETE FROM votes WHERE id = {}", n % (STORIES / 2));
+    let reads = (0..TOPICS).map(|topic| format!("SELECT max FROM latest WHERE topic = {topic}"));
+    let [computed] = cost(&cluster, [COMPUTED], || {
+        let expected = (STORIES - TOPICS..STORIES).map(|id| vec![vec![Some(id.to_string())]]);
+        assert_eq!(
+            beside_writes(&cluster, delete, || crowd(&cluster, reads)),
+            Vec::from_iter(expected)
+        );
+    });
+    assert!(computed <= TOPICS + TOPICS / 2, "{computed} were computed");
+}
+
+#[test]
+fn a_crowd_on_a_costly_view_is_refused_long_before_its_fills_are_too_many_and_its_first_are_answered()
+ {
+    const ROWS: u64 = 3000;
+    /// A view may have more fills than this under way.
+    const READERS: u64 = 250;
+    let (cluster, mut client) = start_small(
+        1,
+        &format!(
+            "CREATE TABLE t (id int PRIMARY KEY);
+             INSERT INTO t SELECT generate_series(1, {ROWS});
+             CREATE MATERIALIZED VIEW pairs WITH (key = 'id') AS
+                 SELECT k.id, (SELECT count(*) FROM t a, t b WHERE (a.id + b.id + k.id) % 2 = 0) FROM t k"
+        ),
+    );
+    let (refused, expected) = (&AtomicU64::new(0), vec![vec![Some((ROWS * ROWS / 2).to_string())]]);
+    let read = |client: &mut Client, id| {
+        text_rows(client, &format!("SELECT count FROM pairs WHERE id = {id}"))
+    };
+    std::thread::scope(|scope| {
+        for id in (1..).take_while(|_| refused.load(Relaxed) == 0) {
+            assert!(id < READERS, "none was refused");
+            let (mut reader, expected) = (cluster.workers[0].connect().unwrap(), &expected);
+            scope.spawn(move || match read(&mut reader, id) {
+                Ok(rows) => assert_eq!(&rows, expected),
+                Err(error) => {
+                    let code = error.downcast_ref().and_then(postgres::Error::code);
+                    assert!(id > 1 && code == Some(&SqlState::CANNOT_CONNECT_NOW), "{error:?}");
+                    refused.fetch_add(1, Relaxed);
+                }
+            });
+            std::thread::sleep(std::time::Duration::from_millis(40));
+        }
+    });
+    assert_eq!(read(&mut client, ROWS).unwrap(), expected);
+}

@@ -21,6 +21,8 @@ pub struct Holes {
     open: Mutex<Open>,
     /// The digests of some keys that have lately changed too soon to become cells.
     missed: [AtomicU64; MISSED_KEYS],
+    /// And of some that a difference has left without their `min` or `max`.
+    spoiled: [AtomicU64; MISSED_KEYS],
 }
 
 /// The backlogs of each key, oldest first, each with the number of its holes. Only the last takes more.
@@ -59,6 +61,14 @@ impl Holes {
     /// Notes that a key has missed becoming a cell, and says whether it has lately done so before.
     pub fn has_missed_again(&self, Digest(digest): Digest) -> bool {
         self.missed[digest as usize % MISSED_KEYS].swap(digest, Relaxed) == digest
+    }
+
+    pub fn note_spoiled(&self, Digest(digest): Digest) {
+        self.spoiled[digest as usize % MISSED_KEYS].store(digest, Relaxed);
+    }
+
+    pub fn was_spoiled(&self, Digest(digest): Digest) -> bool {
+        self.spoiled[digest as usize % MISSED_KEYS].load(Relaxed) == digest
     }
 
     pub fn are_closed(&self) -> bool {

@@ -186,7 +186,12 @@ impl Cell {
             ) {
                 Effect::Unseen => self.spend(PATCH_COST / 2),
                 Effect::Changed => self.spend(PATCH_COST),
-                Effect::Lost => return false,
+                Effect::Lost => {
+                    if together.iter().any(|it| matches!(it.delta, crate::keys::Delta::Group(_))) {
+                        self.interest.followed.holes.note_spoiled(self.interest.digest);
+                    }
+                    return false;
+                }
             }
         }
         true

@@ -95,6 +95,16 @@ impl Kept for Demand<'_> {
         (at <= self.mode.last_real).then(|| self.cells.peek(range, at))?
     }
 
+    /// Without a cell from that far back, the lookup would compute the key once more, and hold up all others. That is
+    /// worth it only for a key like a queue's, which would else lose its extreme in every fill.
+    fn wants_next_extreme(&self, shape: &Shape, key: &Key, at: Position) -> bool {
+        let id = CellId::in_shape(shape, key);
+        let goes_back =
+            self.cells.cache.section(&id).peek(&id).is_some_and(|it| it.head.lend(at, 0).is_some());
+        let followed = || self.cells.live.read().shape(id.shape());
+        goes_back || followed().is_some_and(|it| it.holes.was_spoiled(key.digest()))
+    }
+
     fn prefetch(&self, index: IndexId, keys: &[Key]) {
         self.at_hand.prefetch(Heads::new(index, keys, 1));
     }

@@ -44,6 +44,12 @@ pub trait Kept {
         None
     }
 
+    /// Whether a key of `shape` that may have lost its `min` or `max` after a position is worth looking up. Otherwise it gets
+    /// the difference, and is evicted if the value really was its extreme.
+    fn wants_next_extreme(&self, _: &Shape, _: &Key, _: Position) -> bool {
+        true
+    }
+
     /// Says that some keys of an index will soon be asked for.
     fn prefetch(&self, _: IndexId, _: &[Key]) {}
 

@@ -219,8 +219,20 @@ impl Work<'_> {
             unreachable!("it has groups")
         };
         let seeks_extreme = difference.may_lose_extreme(&plan.groups) && !self.kept.is_private();
-        let needs_row = |shape: &Shape| !shape.takes_differences() || seeks_extreme;
-        if shapes.iter().any(|shape| needs_row(shape)) {
+        let wants_row = |shape: &Shape| {
+            !shape.takes_differences()
+                || seeks_extreme
+                    && self.kept.wants_next_extreme(
+                        shape,
+                        &shape.key_of(difference.key()),
+                        self.start(),
+                    )
+        };
+        // Cells come and go meanwhile, so each shape is asked about only once.
+        let by_row = shapes.iter().filter(|shape| wants_row(shape)).map(|shape| shape.id());
+        let by_row = SmallVec::<[_; 2]>::from_iter(by_row);
+        let needs_row = |shape: &Shape| by_row.contains(&shape.id());
+        if !by_row.is_empty() {
             self.output_row(number, (at, key), needs_row)?;
         }
         for (nth, shape) in shapes.iter().enumerate().filter(|(_, shape)| !needs_row(shape)) {
