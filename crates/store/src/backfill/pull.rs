@@ -187,8 +187,6 @@ impl Scan<'_> {
                     Some(Ok(rows)) => rows,
                     // Another replica would have to scan the shard for this worker alone.
                     Some(Err(Declined::Overloaded)) => {
-                        // The convoy may be waiting for a worker that is storing. It is not to wait for each in turn.
-                        self.inflow.lock().await.deliver_if_half_due().await;
                         sleep(RETRY_AFTER).await;
                         continue;
                     }

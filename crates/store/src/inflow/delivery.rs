@@ -33,7 +33,7 @@ const FEW_LATE: usize = 256;
 const MAX_CLOSING_LAYERS: usize = 4;
 const POLL: Duration = Duration::from_millis(10);
 /// How often a parcel that waits for its turn takes in the keys that the stream has written.
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
+pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Says whether the rows have been stored, and their cursors moved.
 pub async fn run(gathered: Gathered, purpose: &Purpose, pace: &Backfills, rest: &mut Rest) -> bool {

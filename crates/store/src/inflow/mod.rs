@@ -4,6 +4,9 @@
 //! [delivered](delivery) as sorted files, so that a row is written once, and not to a memtable and then to each level.
 //! The same write moves their cursors. Until then a crash, or the loss of a shard, costs only the work.
 //!
+//! A backfill gathers its next pages during a delivery, since other workers share those and would wait too. They go on from that
+//! delivery's cursors, so they are delivered only after it, and are lost if it fails.
+//!
 //! # Why the rows are current
 //!
 //! The writer remembers the [keys that the stream writes](crate::writer::WrittenKeys) wherever rows are yet to come. A page
@@ -17,7 +20,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::Instant;
+use tokio::task::{JoinError, JoinSet};
+use tokio::time::{Instant, timeout};
 use weir_types::{HashSet, IndexId, Position, ShardId};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -80,8 +84,16 @@ pub struct Inflow {
     purpose: Purpose,
     rest: Rest,
     gathered: Option<Gathered>,
+    delivering: Option<Delivering>,
     /// How often what was gathered has lately been lost. Each time halves what is put at risk.
     losses: u32,
+}
+
+/// What was gathered before, and is on its way to the disk. Dropping this gives it up.
+struct Delivering {
+    cursors: Cursors,
+    era: u64,
+    task: JoinSet<bool>,
 }
 
 struct Gathered {
@@ -96,11 +108,10 @@ struct Gathered {
 }
 
 impl Gathered {
-    /// Whether it would be time to deliver, with so many `times` as much.
-    fn is_full(&self, times: u64) -> bool {
-        self.rows.bytes() * times >= self.most_bytes
-            || self.rows.exceeds_share_of(self.most_bytes_of_all / times)
-            || self.overtaken.hashes.len() * times as usize >= self.overtaken.most
+    fn is_full(&self) -> bool {
+        self.rows.bytes() >= self.most_bytes
+            || self.rows.exceeds_share_of(self.most_bytes_of_all)
+            || self.overtaken.hashes.len() >= self.overtaken.most
     }
 }
 
@@ -150,18 +161,30 @@ impl Overtaken {
 
 impl Inflow {
     pub fn new(backfills: Backfills, purpose: Purpose, rest: Rest) -> Inflow {
-        Inflow { backfills, purpose, rest, gathered: None, losses: 0 }
+        Inflow { backfills, purpose, rest, gathered: None, delivering: None, losses: 0 }
     }
 
     /// Where the next page of `shard` starts, if one is wanted.
     pub fn next_page(&mut self, writer: &Writer, shard: ShardId) -> Option<Bytes> {
-        if self.gathered.as_mut().is_some_and(|it| !it.overtaken.follow(writer, |_| false)) {
-            self.lose();
+        if let Some(outcome) = self.delivering.as_mut().and_then(|it| it.task.try_join_next()) {
+            self.end_delivery(outcome);
         }
+        self.follow(writer);
         let stored = writer.cursor(&self.purpose, shard)?;
-        match self.gathered.as_ref().and_then(|it| it.cursors.get(&shard)) {
+        // In a later era, what a delivery has stored may be gone again.
+        let era = writer.written_keys().map(|(_, written)| written.era());
+        let delivering = self.delivering.as_ref().filter(|it| Some(it.era) == era);
+        let unstored =
+            [self.gathered.as_ref().map(|it| &it.cursors), delivering.map(|it| &it.cursors)];
+        match unstored.into_iter().flatten().find_map(|cursors| cursors.get(&shard)) {
             Some(cursor) => cursor.resume.clone(),
             None => Some(stored),
+        }
+    }
+
+    fn follow(&mut self, writer: &Writer) {
+        if self.gathered.as_mut().is_some_and(|it| !it.overtaken.follow(writer, |_| false)) {
+            self.lose();
         }
     }
 
@@ -217,7 +240,7 @@ impl Inflow {
         cursor.resume = page.end.resume.as_deref().map(Bytes::copy_from_slice);
         match &self.purpose {
             Purpose::Backfill(passes) => {
-                if Instant::now() >= gathered.next_report {
+                if Instant::now() >= gathered.next_report && self.delivering.is_none() {
                     let shards = replica.stream.head().state.placement.shard_count();
                     let interval = REPORT_INTERVAL.1 * shards.into() * passes.len() as u32;
                     gathered.next_report = Instant::now() + interval.max(REPORT_INTERVAL.0);
@@ -265,23 +288,49 @@ impl Inflow {
     }
 
     pub async fn deliver_if_due(&mut self) {
-        if self.gathered.as_ref().is_some_and(|it| it.is_full(1) || Instant::now() >= it.due) {
-            self.deliver().await;
-        }
-    }
-
-    pub async fn deliver_if_half_due(&mut self) {
-        if self.gathered.as_ref().is_some_and(|it| it.is_full(2)) {
-            self.deliver().await;
+        if self.gathered.as_ref().is_some_and(|it| it.is_full() || Instant::now() >= it.due) {
+            match self.purpose {
+                Purpose::Backfill(_) => self.begin_delivery().await,
+                Purpose::Copy | Purpose::Division(_) => self.deliver().await,
+            }
         }
     }
 
     /// Stores all that has been gathered. If that fails, its pages are wanted again.
     pub async fn deliver(&mut self) {
+        self.begin_delivery().await;
+        self.await_delivery().await;
+    }
+
+    async fn begin_delivery(&mut self) {
+        self.await_delivery().await;
         let Some(gathered) = self.gathered.take().filter(|it| !it.cursors.is_empty()) else {
             return;
         };
-        let is_done = delivery::run(gathered, &self.purpose, &self.backfills, &mut self.rest).await;
-        if is_done { self.losses = self.losses.saturating_sub(1) } else { self.lose() }
+        let (cursors, era) = (gathered.cursors.clone(), gathered.overtaken.era);
+        let (purpose, backfills) = (self.purpose.clone(), self.backfills.clone());
+        let mut rest = self.rest.clone();
+        let run = async move { delivery::run(gathered, &purpose, &backfills, &mut rest).await };
+        self.delivering = Some(Delivering { cursors, era, task: JoinSet::from_iter([run]) });
+    }
+
+    async fn await_delivery(&mut self) {
+        while let Some(Delivering { task, .. }) = &mut self.delivering {
+            if let Ok(Some(outcome)) = timeout(delivery::FOLLOW_INTERVAL, task.join_next()).await {
+                return self.end_delivery(outcome);
+            }
+            // The writer remembers its keys only for a while.
+            let backfills = self.backfills.clone();
+            self.follow(&*backfills.replica().writer.lock().await);
+        }
+    }
+
+    fn end_delivery(&mut self, outcome: Result<bool, JoinError>) {
+        self.delivering = None;
+        match outcome {
+            Ok(true) => self.losses = self.losses.saturating_sub(1),
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Ok(false) | Err(_) => self.lose(),
+        }
     }
 }
