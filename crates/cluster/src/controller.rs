@@ -19,6 +19,9 @@ use crate::{
     Adjustment, ClusterState, Command, Connectivity, Placement, Replica, Report, Status, WorkerId,
 };
 
+/// How long a worker keeps its locks on relations once it is silent, or marked down. It stays a member for as long.
+pub const RELATION_LEASE: Duration = Duration::from_secs(10);
+
 /// A worker this far behind the [front](Mark::front) is down, although it reports.
 const STRAGGLING: Duration = Duration::from_secs(3);
 
@@ -260,13 +263,16 @@ impl Controller {
             let silent = self.reports.silence(&member.address, now) >= SILENCE;
             let away = silent || report.is_some_and(is_away);
             // Locks, temporary tables and pids go by a member's id, which it loses when it is removed.
-            let has_left = member.draining && !self.reports.had_sessions(&member.address);
+            let had_sessions = self.reports.had_sessions(&member.address);
+            let has_left = member.draining && !had_sessions;
+            let keeps_locks =
+                had_sessions && self.reports.silence(&member.address, now) < RELATION_LEASE;
             if member.up && (away || applied.is_some_and(|applied| applied < straggling)) {
                 adjustments.push(Adjustment::Down(worker));
             } else if !member.up && !away && report.is_some_and(is_fit) {
                 adjustments.push(Adjustment::Up(worker));
             } else if silent
-                && (has_left || lost.contains(&worker))
+                && (has_left || lost.contains(&worker) && !keeps_locks)
                 && (has_introduced || !member.attendance.can_introduce())
                 && !is_in_doubt
                 && placement.shards_of(worker).next().is_none()

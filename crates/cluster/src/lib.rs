@@ -32,7 +32,7 @@ mod subscription;
 mod tree;
 
 pub use arrivals::DOWN_BEFORE_MOVE;
-pub use controller::Controller;
+pub use controller::{Controller, RELATION_LEASE};
 pub use course::Course;
 pub use entry::{
     Command, CommitRequest, CommitRequestId, Entry, LockHolder, LockOwner, Notification,

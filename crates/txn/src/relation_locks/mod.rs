@@ -39,7 +39,7 @@ use crate::Gateway;
 use crate::follow::{self, harmless};
 
 /// How long a worker keeps its locks once it is silent, or marked down.
-pub const LEASE: Duration = Duration::from_secs(10);
+pub const LEASE: Duration = weir_cluster::RELATION_LEASE;
 /// How long a transaction waits before it looks for a deadlock, and then between its looks.
 const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the end of a transaction waits for the log to take back its strong locks.
