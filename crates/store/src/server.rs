@@ -203,6 +203,8 @@ impl Server {
             false if is_cold() => (&self.disk_threads, INLINE),
             false => (&self.threads, QUEUED),
         };
+        // An idle thread must not be the one to release the snapshot.
+        let _version = version.clone();
         let read = move |server: &Self| {
             server.on_lease(|| server.read((&version, at), is_idle, &questions, budget, allowance))
         };
@@ -261,8 +263,15 @@ impl Server {
     pub async fn copy_page(self: Arc<Self>, request: CopyPage) -> Result<RawPage, Declined> {
         let CopyPage { at, shard, from, full_bytes, max_bytes, since } = request;
         let version = self.version(at).await?;
-        let mut page =
-            self.in_idle_time(move || version.raw_page(shard, &from, full_bytes)).await?;
+        let read = move |version: &Version| version.raw_page(shard, &from, full_bytes);
+        let mut page = match since {
+            Some(_) => self.in_idle_time(version, read).await?,
+            // It is for a mirror, which may be what ends an overload here, or for a damaged store.
+            None => {
+                let page = self.in_turn((&self.threads, Priority::Miss), move |_| read(&version));
+                page.await?.map_err(|error| self.decline(error))?
+            }
+        };
         if let Some(since) = since {
             self.skip_newer_rows((since, at), &mut page.resume).await;
         }
@@ -291,8 +300,8 @@ impl Server {
     ) -> Result<RawPage, Declined> {
         let version = self.version(at).await?;
         version.is_complete(part).then_some(()).ok_or(Declined::NotHeld)?;
-        let read = move || Ok(RawPage::of(&*version.rows, part, &from)?);
-        let mut page = self.in_idle_time(read).await?;
+        let read = move |version: &Version| Ok(RawPage::of(&*version.rows, part, &from)?);
+        let mut page = self.in_idle_time(version, read).await?;
         self.skip_newer_rows((since, at), &mut page.resume).await;
         Ok(page)
     }
@@ -307,12 +316,12 @@ impl Server {
             return Err(Declined::Behind);
         }
         let (since, (at, version)) = (pull.since, self.history.latest());
-        let read = move || {
+        let read = move |version: &Version| {
             let wanted =
                 |shard| shared_bytes.is_some() || pull.shards.binary_search(&shard).is_ok();
             version.rows_for(at, &pull, shared_bytes.unwrap_or(PAGE_BYTES), wanted)
         };
-        let mut rows = self.in_idle_time(read).await?;
+        let mut rows = self.in_idle_time(version, read).await?;
         rows.baseline = self.skip_newer_rows((since, at), &mut rows.resume).await.unwrap_or(at);
         self.rows_pulled.inc_by(rows.scanned);
         Ok(rows)
@@ -327,7 +336,7 @@ impl Server {
         let from = resume.clone()?;
         let part = keys::part_of(&from);
         let (position, baseline) = self.history.baseline(positions, |it| it.is_complete(part))?;
-        let seek = move || {
+        let seek = move |baseline: &Version| {
             let header = &from[..keys::HEADER];
             let mut next = keys::past_part(header);
             baseline.rows.scan_once(header, &from, &mut |key, _| {
@@ -336,16 +345,20 @@ impl Server {
             })?;
             Ok(next)
         };
-        *resume = Some(self.in_idle_time(seek).await.ok()?.into());
+        *resume = Some(self.in_idle_time(baseline, seek).await.ok()?.into());
         Some(position)
     }
 
     /// `read` must not use the history, whose lock the stream takes.
     async fn in_idle_time<T: Send + 'static>(
         self: &Arc<Self>,
-        read: impl FnOnce() -> Result<T, ReadError> + Send + 'static,
+        version: Arc<Version>,
+        read: impl FnOnce(&Version) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Declined> {
-        let outcome = self.in_turn((&self.idle_threads, Priority::Backfill), |_| read()).await?;
+        // To release a snapshot takes the engine's lock, so the version comes back.
+        let read = move |_: &Self| (read(&version), version);
+        let (outcome, _version) =
+            self.in_turn((&self.idle_threads, Priority::Backfill), read).await?;
         outcome.map_err(|error| self.decline(error))
     }
 
