@@ -102,7 +102,10 @@ def changes(id: int) -> Response:
                 names[watch] = name
             while True:
                 for change in connection.notifies(timeout=15):
-                    yield f"event: {names[json.loads(change.payload)['watch']]}\ndata: {change.payload}\n\n"
+                    news = json.loads(change.payload)
+                    if "error" in news:
+                        return  # The watch has ended. The browser connects again by itself.
+                    yield f"event: {names[news['watch']]}\ndata: {change.payload}\n\n"
                 yield ":\n\n"  # Only a write shows that the browser has gone.
 
     return Response(events(), mimetype="text/event-stream")
