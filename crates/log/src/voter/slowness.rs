@@ -26,12 +26,17 @@ const CALL_INTERVAL: Duration = Duration::from_millis(53);
 const MAX_DELAY: Duration = Duration::from_millis(200);
 /// How long another voter has to measure its delay, and to get that through.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The leader gives way after so many slow measurements in a row. One pause can spoil two.
+/// The leader gives way if so many of its last few measurements are slow. One pause can spoil two, and a lossy link can
+/// be lucky in one.
 const SLOW_MEASUREMENTS: usize = 3;
+const MEASUREMENTS: usize = 4;
 
-/// Whether the leader's delay is slow beside that of an `heir`. A timer alone may be a millisecond late.
-fn is_slow(own: Duration, heir: Duration) -> bool {
-    own > 3 * heir + Duration::from_millis(3)
+/// The leader's last delays, oldest first.
+type Recent = [Option<Duration>; MEASUREMENTS];
+
+/// How many of the leader's `delays` are slow beside an `other`. A timer alone may be a millisecond late.
+fn count_slow(delays: &[Option<Duration>], other: Duration) -> usize {
+    delays.iter().flatten().filter(|&&own| own > 3 * other + Duration::from_millis(3)).count()
 }
 
 /// Asks a voter for its delay. There is none if it is unfit to lead.
@@ -56,27 +61,23 @@ impl Shared {
     /// Runs for as long as this voter leads.
     pub(super) async fn watch_delay(&self, member: &Member) {
         // Voters that are far apart are all slow by the clock, so the least delay of late stands for what is usual.
-        let (mut usual, mut slow) = (Duration::ZERO, Vec::new());
+        let (mut usual, mut recent) = (Duration::ZERO, Recent::default());
         loop {
             let may_ask = member.ledger.applied().state.format >= Version(4);
+            recent.rotate_left(1);
             let heir = async {
-                (slow.len() + 1 >= SLOW_MEASUREMENTS && may_ask).then_some(())?;
+                let slow = count_slow(&recent[..MEASUREMENTS - 1], usual);
+                (slow + 1 >= SLOW_MEASUREMENTS && may_ask).then_some(())?;
                 self.first_to_measure().await
             };
             let (own, heir) = tokio::join!(biased; self.measure_delay(), heir);
-            usual = usual.min(own.unwrap_or(usual));
-            let Some(own) = own.filter(|&own| is_slow(own, usual)) else {
-                slow.clear();
-                continue;
-            };
-            slow.push(own);
-            if let Some((heir, delay)) = heir {
-                if slow.drain(..).all(|own| is_slow(own, delay)) {
-                    member.give_up(heir, "another reaches a majority much sooner").await;
-                }
-                usual = delay;
-            } else if slow.len() >= SLOW_MEASUREMENTS {
-                slow.remove(0);
+            recent[MEASUREMENTS - 1] = own;
+            usual = heir.map_or(usual, |(_, delay)| delay).min(own.unwrap_or(Duration::MAX));
+            if let Some((heir, delay)) = heir
+                && count_slow(&recent, delay) >= SLOW_MEASUREMENTS
+            {
+                member.give_up(heir, "another reaches a majority much sooner").await;
+                recent = Recent::default();
             }
         }
     }
