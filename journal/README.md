@@ -17,6 +17,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [a-log-that-goes-back](a-log-that-goes-back.md): the log goes on from the workers, and epochs keep two histories apart.
 - [recovery-in-detail](recovery-in-detail.md): the rarer rules of each recovery, and what faults and limits cost.
 - [skipping-changes](skipping-changes.md): what a change costs a worker that has no use for it. **Partly superseded:** the digests remain; tripwires and links are gone.
+- [a-slow-leader](a-slow-leader.md): a leader that is throttled or loses packets gives way, and none does if all are slow.
 - [replacing-a-voter](replacing-a-voter.md): the seats are fixed, and the log says who holds each.
 - [ranges-in-the-conflict-check](ranges-in-the-conflict-check.md): a range, or a long transaction, conflicts only with writes to what it read.
 - [ordered-sequences](ordered-sequences.md): ids rise with real time, at a round trip and no fsync for each draw.
@@ -86,6 +87,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [sampling-for-joins](sampling-for-joins.md): a query that joins whole tables samples them, and a fuzzer looks for quadratic plans.
 - [counting-rows-beside-postgresql](counting-rows-beside-postgresql.md): a fuzzer counts the rows that statements read, and the first figures.
 - [a-table-to-prefetch](a-table-to-prefetch.md): the caches have a table of our own, in which a batch of lookups waits for memory twice.
+- [idle-time](idle-time.md): background work gets what clients leave, with a floor; and what else a migration and an overload cost.
 - [work-aside](work-aside.md): costly rows, large plans and long statements move to threads that serve no client.
 - [ordered-cursors](ordered-cursors.md): one planner and one evaluator for views and one-off queries, with no statistics. **Partly superseded:** a statement's last `LIMIT` now breaks its ties too, unless it reads a materialized view.
 - [holes-are-data](holes-are-data.md): one protocol for fills and changes, in place of two. **Superseded.**

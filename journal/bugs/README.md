@@ -637,14 +637,14 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [commit-frees-locks-before-its-ddl](new-commit-frees-locks-before-its-ddl.md): `COMMIT` freed a transaction's locks before its DDL took effect
 - [computing-replica-is-taken-to-be-stuck](new-computing-replica-is-taken-to-be-stuck.md): A read got `57P03` while its replica computed wide entries of an index
 - [costly-index-fails-its-reads](new-costly-index-fails-its-reads.md) (**open**): Reads got the internal error `XXW01` from an index that was too costly to compute
-- [costly-storm-is-not-shed](new-costly-storm-is-not-shed.md) (**open**): A storm of costly misses is not shed, and all of it times out
+- [costly-storm-is-not-shed](new-costly-storm-is-not-shed.md): A storm of costly misses is not shed, and all of it times out
 - [crowd-reading-the-catalog-passes-memory](new-crowd-reading-the-catalog-passes-memory.md): Sessions that read the catalog at once took a worker to six times `--memory`
 - [ddl-outlives-its-advisory-lock](new-ddl-outlives-its-advisory-lock.md): DDL and `setval` took effect after their session's advisory lock had gone to another
 - [staged-update-fails-read-committed](new-staged-update-fails-read-committed.md): A staged `UPDATE` at `READ COMMITTED` got `40001` for an unrelated write
 - [load-passes-its-waiters-earlier-locks](new-load-passes-its-waiters-earlier-locks.md): A staged `COPY` passed every lock of a session that was waiting for it
 - [pause-hides-a-deadlock](new-pause-hides-a-deadlock.md): After a pause of its worker, a migration's deadlock was never found
 - [quoted-body-borrows-the-owners-rights](new-quoted-body-borrows-the-owners-rights.md): A role read hidden tables through a function beneath a plain view
-- [storm-on-a-max-never-warms](new-storm-on-a-max-never-warms.md) (**open**): A crowd on a cold view with a `max` was never served, and the workers stayed busy after it had left
+- [storm-on-a-max-never-warms](new-storm-on-a-max-never-warms.md): A crowd on a cold view with a `max` was never served, and the workers stayed busy after it had left
 - [temporary-index-keeps-an-old-body](new-temporary-index-keeps-an-old-body.md): A temporary table's unique index went on by a function's old body
 - [transaction-sees-two-prefixes](new-transaction-sees-two-prefixes.md): A transaction saw two prefixes of the upstream's commits
 - [truncate-cascades-without-rights](new-truncate-cascades-without-rights.md): `TRUNCATE ... RESTART IDENTITY CASCADE` emptied others' tables

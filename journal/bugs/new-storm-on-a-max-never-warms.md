@@ -1,6 +1,6 @@
 # A crowd on a cold view with a `max` was never served, and the workers stayed busy after it had left
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by** an independent test of overload.
 
@@ -13,9 +13,11 @@ So the follower computed the heavy key once more, at its own older position, sin
 
 An earlier attempt looked up only for cells that went back to the start of the flow, and gave open holes every difference. That ended this storm too. But an independent test showed that the minimum of a queue was then never cached, since each fill lost its extreme: 179 ms for a read, from 0.7. It was undone.
 
-**Open.** A change that only removes a value still takes the lookup. So with deletes among the writes, 15 reads of 304 were answered: `tests/known-bugs/storm_on_a_max_beside_deletes.py`. The earlier attempt passed that. The likely fix is to have both: spare an open hole the lookup, unless its key has just been spoiled.
-The first finder also saw the storm once with `count(DISTINCT)`.
+A change that only removes a value still took the lookup, so with deletes among the writes 15 reads of 304 were answered. Now both attempts hold together. A key with no cell that goes back to the start of the flow gets the difference, unless a difference has already cost it its extreme (`Kept::wants_next_extreme`).
+So a queue's minimum is lost in its first fill, and cached by its second. FIGURES
 
-**Cost.** None known.
+The first finder also saw the storm once with `count(DISTINCT)`. That has not been seen again, or explained.
 
-**Test.** `a_group_is_not_looked_up_for_a_maximum_that_is_replaced_by_a_greater` in `crates/dataflow/src/operators/tests/mod.rs`.
+**Cost.** One more fill for a key whose extreme is deleted while it is first computed.
+
+**Test.** `a_group_is_not_looked_up_for_a_maximum_that_is_replaced_by_a_greater` in `crates/dataflow/src/operators/tests/mod.rs`. For deletes, `the_cold_keys_of_a_maximum_are_computed_about_once_beside_deletes` in `crates/weir/tests/heavy_keys.rs`.

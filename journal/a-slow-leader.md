@@ -1,0 +1,32 @@
+# A leader that is slow
+
+**The problem.** Raft replaces a leader that is silent for 400 ms. One that runs a tenth of the time, or loses 30% of its packets, is never silent for so long. It kept leading, and writes fell to a tenth. The goal was that another leads within 5 s.
+
+## Options
+
+Only the last was built.
+
+| | Why not |
+|---|---|
+| A shorter election timeout | A leader that runs 2 ms in every 20 misses no timeout that a healthy one would always meet |
+| The leader times its commits | Slow disks, large entries and a stream that holds writers back all look the same, and another leader would mend none of them |
+| The leader times its calls from when it sends them | A throttled process sends only while it runs, and has its answer before it is stopped again. So it seems quick |
+| Followers depose a leader that they find slow | One follower with a bad link would start elections, and each voter would call every other all the time |
+| **The leader times its calls from when they were due, and compares that with another voter's** | Chosen |
+
+## The design
+
+A voter's *delay* is the mean time to an answer from the last voter that a majority would need, over twelve calls in 0.64 s (`log/src/voter/slowness.rs`). After two slow measurements the leader has the others make one too.
+It hands over if three of its own in a row were above three times the other's, plus 3 ms. So nothing changes where all voters are slow, and a follower's bad link does not count.
+A leader that has used a third of its thread is late by its own work, as its heir would be, so it stays. The hand-over is Raft's transfer, on which no promise rests.
+
+It costs the leader 19 more small calls a second to each follower. The request is new, so it waits for format 4.
+
+## Figures
+
+In the simulator's scene `slow-leaders`, TIMES
+
+## A wrong first version
+
+It took any delay over 3 ms for slow, and compared only its last measurement with the other voter's. Between zones every measurement is over 3 ms, so the count stood at two, and one pause was enough.
+The scene showed it by a hand-over after 500 ms, which is sooner than three measurements can be made. Now the other voter's last delay stands for what is usual, and all three are compared.
