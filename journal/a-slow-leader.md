@@ -17,16 +17,18 @@ Only the last was built.
 ## The design
 
 A voter's *delay* is the mean time to an answer from the last voter that a majority would need, over twelve calls in 0.64 s (`log/src/voter/slowness.rs`). After two slow measurements the leader has the others make one too.
-It hands over if three of its own in a row were above three times the other's, plus 3 ms. So nothing changes where all voters are slow, and a follower's bad link does not count.
+It hands over if three of its own last four were above three times the other's, plus 3 ms. So nothing changes where all voters are slow, and a follower's bad link does not count.
 A leader that has used a third of its thread is late by its own work, as its heir would be, so it stays. The hand-over is Raft's transfer, on which no promise rests.
 
 It costs the leader 19 more small calls a second to each follower. The request is new, so it waits for format 4.
 
 ## Figures
 
-In the simulator's scene `slow-leaders`, TIMES
+In the simulator's scene `slow-leaders`, a leader that runs a tenth of each 20 or 100 ms, or loses 30% of its packets, gave way after 1.9 to 3.7 s. None did while all voters were slow.
 
 ## A wrong first version
 
 It took any delay over 3 ms for slow, and compared only its last measurement with the other voter's. Between zones every measurement is over 3 ms, so the count stood at two, and one pause was enough.
-The scene showed it by a hand-over after 500 ms, which is sooner than three measurements can be made. Now the other voter's last delay stands for what is usual, and all three are compared.
+The scene showed it by a hand-over after 500 ms, which is sooner than three measurements can be made. Now the other voter's last delay stands for what is usual, and all are compared.
+
+The second version wanted three slow measurements in a row. In one seed of 70 a lossy leader then stayed past 5 s, as it must if one measurement happens to lose next to nothing.

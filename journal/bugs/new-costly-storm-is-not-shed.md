@@ -22,7 +22,12 @@ These were argued, and not built.
 
 What tells a crowd from a pool is not its size, but that it keeps coming unanswered. So the rule needs no estimate of cost, and changes nothing until it applies.
 
-**Measured.** FIGURES
+**Measured.** The finder's script, once each on a busy machine. Its trial underrated the view, so it offered only about twice what that can serve. At ten times, the model serves over 90%.
+
+| | Answered in 20 s | The others | The last read ended after the load |
+|---|--:|---|--:|
+| Before | 1 | timed out in 10 s | 8.7 s |
+| After | 48 | were refused in 4 ms, with a p99 of 20 | 0.3 s |
 
 **Cost.** One more lock for a miss that is not pipelined. Hundreds of clients that arrive over more than 3 s, on keys that take longer than that, now count as a crowd even if they would have waited. So do the misses of a view whose store has stalled for as long, unless a large write is the cause.
 

@@ -14,7 +14,7 @@ So the follower computed the heavy key once more, at its own older position, sin
 An earlier attempt looked up only for cells that went back to the start of the flow, and gave open holes every difference. That ended this storm too. But an independent test showed that the minimum of a queue was then never cached, since each fill lost its extreme: 179 ms for a read, from 0.7. It was undone.
 
 A change that only removes a value still took the lookup, so with deletes among the writes 15 reads of 304 were answered. Now both attempts hold together. A key with no cell that goes back to the start of the flow gets the difference, unless a difference has already cost it its extreme (`Kept::wants_next_extreme`).
-So a queue's minimum is lost in its first fill, and cached by its second. FIGURES
+So a queue's minimum is lost in its first fill, and cached by its second. The finder's script had 20 of 320 reads answered before, and all of 5,724 after, in one run each.
 
 The first finder also saw the storm once with `count(DISTINCT)`. That has not been seen again, or explained.
 
