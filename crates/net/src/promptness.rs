@@ -3,6 +3,9 @@
 //! This is only advice on whom to ask, among peers that would give the same answer. Peers are
 //! compared with each other, so an overload that slows them all alike makes no laggard. A peer that
 //! is shunned clears its name by *probes*: copies of real calls, whose answers nobody waits for.
+//!
+//! A peer that lags only because it has too much to do is best relieved of just the excess, since its keys are cold
+//! elsewhere. So a laggard's *share* of its keys is halved while it lags, and grows by steps while it does not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -23,18 +26,20 @@ const LONGEST_MEDIANS: u32 = 5;
 const INTERVAL: Duration = Duration::from_millis(50);
 /// A peer that has not been called for this long is forgotten.
 const MEMORY: Duration = Duration::from_secs(10);
+/// A whole share has so many steps.
+const WHOLE_SHARE: u8 = 16;
 
 /// How promptly each peer answers one kind of call.
 pub struct Promptness<P> {
     peers: Mutex<Peers<P>>,
-    /// Nearly always none is, and then choosing a peer takes no lock.
-    shuns_any: AtomicBool,
+    /// Whether any is out of favour. Otherwise choosing a peer takes no lock.
+    has_doubts: AtomicBool,
 }
 
 struct Peers<P> {
     paces: BTreeMap<P, Pace>,
-    /// Those of them that are failing or lag.
-    shunned: BTreeSet<P>,
+    /// Those of them that are failing, lag, or lack some of their share.
+    doubted: BTreeSet<P>,
     median: Duration,
     reviewed: Instant,
     /// Among hundreds of peers many may be shunned at once, and each is due a probe many times a second.
@@ -48,6 +53,7 @@ struct Pace {
     called: Instant,
     probed: Instant,
     lags: bool,
+    share: u8,
     /// It has failed or fallen silent, and has answered nothing since.
     is_failing: bool,
 }
@@ -65,24 +71,35 @@ pub enum Fate {
 
 impl<P> Default for Promptness<P> {
     fn default() -> Self {
-        let (paces, shunned, probes) = Default::default();
-        let peers = Peers { paces, shunned, median: LONGEST, reviewed: Instant::now(), probes };
-        Self { peers: Mutex::new(peers), shuns_any: AtomicBool::new(false) }
+        let (paces, doubted, probes) = Default::default();
+        let peers = Peers { paces, doubted, median: LONGEST, reviewed: Instant::now(), probes };
+        Self { peers: Mutex::new(peers), has_doubts: AtomicBool::new(false) }
     }
 }
 
 impl<P: Ord + Clone> Promptness<P> {
     /// Whether `peer` is failing or a laggard, so that nobody should have to wait for it.
     pub fn shuns(&self, peer: &P) -> bool {
-        self.shuns_any.load(Relaxed) && self.peers.lock().shunned.contains(peer)
+        self.is_such(peer, Pace::is_shunned)
     }
 
-    /// All such peers.
+    /// Whether `peer` is failing, or has lost the key with this `hash` from its share. Keys go by their low bits, as
+    /// shards do, and in the same order at every node. So whoever stands in for it has few shards to keep warm.
+    pub fn spares(&self, peer: &P, hash: u64) -> bool {
+        self.is_such(peer, |pace| pace.is_failing || hash as u8 % WHOLE_SHARE >= pace.share)
+    }
+
+    fn is_such(&self, peer: &P, test: impl FnOnce(&Pace) -> bool) -> bool {
+        self.has_doubts.load(Relaxed) && self.peers.lock().paces.get(peer).is_some_and(test)
+    }
+
+    /// All the peers that it [shuns](Self::shuns).
     pub fn shunned<C: FromIterator<P> + Default>(&self) -> C {
-        match self.shuns_any.load(Relaxed) {
-            true => self.peers.lock().shunned.iter().cloned().collect(),
-            false => C::default(),
+        if !self.has_doubts.load(Relaxed) {
+            return C::default();
         }
+        let Peers { paces, doubted, .. } = &*self.peers.lock();
+        doubted.iter().filter(|peer| paces[peer].is_shunned()).cloned().collect()
     }
 
     /// Whether `peer` is shunned, and the caller is to probe it now.
@@ -105,12 +122,13 @@ impl<P: Ord + Clone> Promptness<P> {
             called: sent,
             probed: sent,
             lags: false,
+            share: WHOLE_SHARE,
             is_failing: false,
         };
         let pace = peers.paces.entry(peer.clone()).or_insert(new);
         // Rare calls count for more, or a laggard would take many seconds to clear its name.
         let parts = if sent - pace.called < INTERVAL { 32 } else { 8 };
-        let was_shunned = pace.is_shunned();
+        let (was_doubted, was_lagging) = (pace.is_doubted(), pace.lags);
         pace.called = pace.called.max(sent);
         pace.is_failing = fate == Fate::Failed || fate == Fate::GivenUp && pace.is_failing;
         // A refused connection is quick, and says nothing of how long an answer takes.
@@ -120,17 +138,20 @@ impl<P: Ord + Clone> Promptness<P> {
             let excess = (peers.median + MARGIN) / if pace.lags { 2 } else { 1 };
             pace.lags = pace.usual > peers.median + excess;
         }
-        match (was_shunned, pace.is_shunned()) {
-            (false, true) => _ = peers.shunned.insert(peer),
-            (true, false) => _ = peers.shunned.remove(&peer),
+        if pace.lags && !was_lagging {
+            pace.share /= 2;
+        }
+        match (was_doubted, pace.is_doubted()) {
+            (false, true) => _ = peers.doubted.insert(peer),
+            (true, false) => _ = peers.doubted.remove(&peer),
             _ => {}
         }
         peers.probes.earn(1);
         if sent - peers.reviewed >= INTERVAL {
             peers.review(sent);
         }
-        if self.shuns_any.load(Relaxed) == peers.shunned.is_empty() {
-            self.shuns_any.store(!peers.shunned.is_empty(), Relaxed);
+        if self.has_doubts.load(Relaxed) == peers.doubted.is_empty() {
+            self.has_doubts.store(!peers.doubted.is_empty(), Relaxed);
         }
     }
 }
@@ -139,13 +160,23 @@ impl Pace {
     fn is_shunned(&self) -> bool {
         self.lags || self.is_failing
     }
+
+    fn is_doubted(&self) -> bool {
+        self.is_shunned() || self.share < WHOLE_SHARE
+    }
 }
 
 impl<P: Ord> Peers<P> {
     /// There is at least the peer that has just been called.
     fn review(&mut self, now: Instant) {
         self.paces.retain(|_, pace| now - pace.called < MEMORY);
-        self.shunned.retain(|peer| self.paces.contains_key(peer));
+        self.doubted.retain(|peer| {
+            self.paces.get_mut(peer).is_some_and(|pace| {
+                pace.share =
+                    if pace.lags { pace.share / 2 } else { WHOLE_SHARE.min(pace.share + 1) };
+                pace.is_doubted()
+            })
+        });
         let mut usual: Vec<Duration> = self.paces.values().map(|pace| pace.usual).collect();
         usual.sort_unstable();
         (self.median, self.reviewed) = (usual[(usual.len() - 1) / 2], now);
@@ -195,6 +226,44 @@ mod tests {
         calls(&promptness, [15, 20, 80]).await;
         let [prompt, _, laggard] = calls(&promptness, [15, 20, 80]).await;
         assert!(laggard == 0 && prompt > 500, "{prompt} and {laggard}");
+    }
+
+    /// For ten seconds offers each of three peers ten calls a millisecond, of which the last can answer seven. Gives the
+    /// percent of its calls that this one gets, the percent of its keys that never go elsewhere, and their longest wait.
+    async fn overload(is_passed_over: fn(&Promptness<usize>, u64) -> bool) -> (u32, u32, Duration) {
+        let (promptness, start) = (Arc::new(Promptness::default()), Instant::now());
+        let (mut free_at, mut longest, mut taken, mut moved) =
+            (start, Duration::ZERO, 0, [false; 16]);
+        for hash in 0..100_000_u64 {
+            let sent = Instant::now();
+            (0..2).for_each(|peer| {
+                promptness.note(peer, sent, Duration::from_millis(1), Fate::Answered)
+            });
+            let is_wanted = !is_passed_over(&promptness, hash);
+            moved[hash as usize % 16] |= !is_wanted;
+            if is_wanted || promptness.claim_probe(&2) {
+                free_at = free_at.max(sent) + Duration::from_millis(1) / 7;
+                let (promptness, took) =
+                    (promptness.clone(), free_at - sent + Duration::from_millis(1));
+                (taken, longest) = (taken + 1, longest.max(took));
+                tokio::spawn(async move {
+                    sleep(took).await;
+                    promptness.note(2, sent, took, Fate::Answered);
+                });
+            }
+            if hash % 10 == 9 {
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+        (taken / 1000, moved.iter().filter(|&&it| !it).count() as u32 * 100 / 16, longest)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_with_too_much_to_do_keeps_a_part_of_its_keys() {
+        let by_share = overload(|promptness, hash| promptness.spares(&2, hash)).await;
+        let all_or_none = overload(|promptness, _| promptness.shuns(&2)).await;
+        assert!(by_share.0 >= 45 && by_share.1 > 0 && by_share.2 < LONGEST, "{by_share:?}");
+        assert_eq!(all_or_none.1, 0);
     }
 
     #[tokio::test(start_paused = true)]

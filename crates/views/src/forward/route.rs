@@ -86,7 +86,7 @@ impl Views {
         let others =
             replicas_for(me, key, &step.state.placement).into_iter().take_while(|&it| it != me);
         for home in others.filter(|&home| !homes.newcomers.is_spared(home, hash)) {
-            if !homes.promptness.shuns(&home) {
+            if !homes.promptness.spares(&home, hash) {
                 return route(home);
             }
             if slot.is_some() && homes.promptness.claim_probe(&home) {
