@@ -52,8 +52,6 @@ pub const LEAST_PAST_BYTES: usize = 64 << 10;
 pub const MAX_PAST_BYTES: usize = 2 << 20;
 /// The most older positions whose versions a cell keeps.
 pub const MAX_PINS: usize = 32;
-/// So many of the last positions are the trail.
-pub const TRAIL_POSITIONS: u64 = 16;
 /// The trail is kept through a batch of so many entries. The rest of a longer one is patched in as one change.
 pub const TRAILED_BATCH: u64 = 4;
 

@@ -99,6 +99,8 @@ pub struct Review {
     /// How many calls with a patience have been answered since the last, and how long they took beyond their slack.
     pub answered: u32,
     pub took: Duration,
+    /// The sum of the logarithms of their whole times, in microseconds.
+    pub log_took: f32,
     /// Whether it needs another.
     pub is_due_again: bool,
 }
@@ -197,6 +199,7 @@ impl Calls {
         let slot = slot.filter(|slot| slot.number == number && slot.is_waiting())?;
         if let (Some(patience), Ok(_)) = (slot.terms.patience, &outcome) {
             self.next_review.answered += 1;
+            self.next_review.log_took += ((now - slot.sent).as_secs_f32() * 1e6).max(1.0).ln();
             self.next_review.took +=
                 Hedging::capped((now - slot.sent).saturating_sub(patience.slack));
         }

@@ -18,6 +18,7 @@ use weir_types::decode;
 use crate::caller::Caller;
 use crate::calls::{Patience, Terms};
 use crate::frame::{self, Addressee, GREETING, Header};
+use crate::pacer::Load;
 use crate::release::{self, NewestFormat};
 use crate::{
     Address, Begun, Call, Host, Parts, connection::Connection, links::Lane, outbox::Outbox,
@@ -255,10 +256,16 @@ impl Endpoint {
         self.0.server.gathers.store(true, Ordering::Relaxed);
     }
 
-    /// Fits its [budget of sends](crate::pacer) to the share of the time that it is `busy`, and to how many `peers` it has.
+    /// Fits its [pace of sends](crate::pacer) to the share of the time that it is `busy`, and to how many `peers` it has.
     pub fn note_load(&self, busy: f32, peers: usize) {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
-        self.0.server.pacer.adapt(busy, threads, peers);
+        let round_trip = self.0.server.lookout.round_trip();
+        self.0.server.pacer.adapt(Load { busy, threads, peers, round_trip });
+    }
+
+    /// How far apart its busy links keep their sends.
+    pub fn send_gap(&self) -> Duration {
+        self.0.server.pacer.gap()
     }
 
     /// What it serves.

@@ -1,7 +1,8 @@
 //! Frames waiting for one socket. Whatever gathers while the writer is busy or asleep leaves in a
 //! single write, so batches grow with the load and an idle link adds no delay.
 //!
-//! A [paced](crate::pacer) outbox also lets frames gather, while its node sends more often than it may.
+//! A [paced](crate::pacer) outbox also lets the tasks that are ready run first, so that its replies and its node's own
+//! requests leave together, and waits for its next turn.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -79,13 +80,12 @@ impl Outbox {
         while self.frames.lock().is_empty() {
             self.filled.notified().await;
         }
-        if self.gathers {
-            tokio::task::yield_now().await;
-        }
         if let Some(due) = due.filter(|&due| due > Instant::now())
             && self.frames.lock().len() < FULL_BATCH_BYTES
         {
             sleep_until(due).await;
+        } else if self.gathers || self.pacer.get().is_some() {
+            tokio::task::yield_now().await;
         }
         *due = self.pacer.get().map(|pacer| pacer.spend(Instant::now()));
         self.take()

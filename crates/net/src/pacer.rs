@@ -1,63 +1,97 @@
 //! Bounds how often a node sends on its [shared links](crate::links), by making its busy links wait for fuller batches.
 //!
-//! Where packets pass through a virtual network, one costs both ends far more than the requests in it do. So a node has a
-//! budget of sends. Within that, every frame leaves at once. Beyond it the node runs up a debt of time, and each link keeps
-//! its sends that far apart. The debt settles where the node sends just what it may. A link that is seldom used never
-//! waits, since no other frame would come to share its packet.
+//! Where packets pass through a virtual network, one costs both ends far more than the requests in it do. So each link
+//! keeps its sends a *gap* apart, which is the longer of two. A link that is seldom used never waits, since no other frame
+//! would come to share its packet.
 //!
-//! Waiting buys processor time with latency, so the budget shrinks as the node runs out of time. See `journal/links-that-batch.md`.
+//! - A node has a budget of sends. Beyond it the node runs up a debt of time, which settles where it sends just what it may.
+//! - A node that is short of time spends a part of its usual round trip. That costs little where calls wait anyway, and
+//!   shrinks as soon as they do not, so threads are not left idle for it.
+//!
+//! See `journal/links-that-batch.md`.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// The sends a second of a node that is at most so busy, and of one that is at least so busy.
-const WHEN_IDLE: (f32, f32) = (16_000.0, 0.25);
-const WHEN_BUSY: (f32, f32) = (5_000.0, 0.75);
+/// The sends a second that a node may make, and that it aims for if it is short of time.
+const MOST_SENDS: u32 = 16_000;
+const SENDS_WHEN_BUSY: u32 = 5_000;
 /// A node with more threads than this may send more, in proportion.
 const USUAL_THREADS: usize = 4;
-/// A node with no more peers keeps the larger budget. A timer's least wait would be longer than its links need.
-const FEW_PEERS: usize = 4;
+/// As a node goes from the first share of busy time to the second, it comes to spend this part of a round trip. Both ends
+/// wait for half a gap on average, so that at most doubles the trip.
+const STRAINED: (f32, f32) = (0.25, 0.9);
+const SPARE_TRIP: f32 = 0.5;
+/// A timer cannot wait less than this.
+const LEAST_WAIT: Duration = Duration::from_millis(1);
 /// A node that has been quiet may use the budget of this much time at once.
 const BURST: Duration = Duration::from_millis(20);
-/// The furthest apart that a link keeps its sends. A node with very many busy links goes over its budget instead,
-/// since a read or a hint may take six hops.
-const MAX_GAP: Duration = Duration::from_millis(4);
+/// The longest gap for the sake of the budget, and of all. A node with very many busy links sends more instead.
+const MAX_DEBT: Duration = Duration::from_millis(4);
+const MAX_GAP: Duration = Duration::from_millis(16);
 
-/// One node's budget of sends.
-pub struct Pacer(Mutex<Budget>);
+/// One node's pace of sends.
+pub struct Pacer {
+    budget: Mutex<Budget>,
+    /// How long the last link that sent was told to wait.
+    gap_micros: AtomicU32,
+}
 
 struct Budget {
     /// What one send adds to the debt.
     cost: Duration,
     /// When the budget will be whole again, as in the generic cell rate algorithm.
     repaid: Option<Instant>,
+    /// The gap that is kept even with no debt.
+    least_gap: Duration,
+}
+
+/// What a node's pace goes by.
+pub struct Load {
+    /// The share of the time for which its threads have work.
+    pub busy: f32,
+    pub threads: usize,
+    pub peers: usize,
+    pub round_trip: Duration,
 }
 
 impl Default for Pacer {
     fn default() -> Self {
-        let cost = Duration::from_secs(1) / WHEN_IDLE.0 as u32;
-        Pacer(Mutex::new(Budget { cost, repaid: None }))
+        let (cost, least_gap) = (Duration::from_secs(1) / MOST_SENDS, Duration::ZERO);
+        Pacer {
+            budget: Mutex::new(Budget { cost, repaid: None, least_gap }),
+            gap_micros: AtomicU32::new(0),
+        }
     }
 }
 
 impl Pacer {
-    /// Sets the budget for a node whose `threads` are `busy` for this share of the time.
-    pub fn adapt(&self, busy: f32, threads: usize, peers: usize) {
-        let ((most, from), (least, to)) = (WHEN_IDLE, WHEN_BUSY);
-        let strain = if peers > FEW_PEERS { (busy - from) / (to - from) } else { 0.0 };
-        let sends = (most + (least - most) * strain.clamp(0.0, 1.0)).max(least) as usize;
-        let sends = sends * threads.max(USUAL_THREADS) / USUAL_THREADS;
-        self.0.lock().cost = Duration::from_secs(1) / sends as u32;
+    pub fn adapt(&self, Load { busy, threads, peers, round_trip }: Load) {
+        let second = Duration::from_secs(USUAL_THREADS as u64) / threads.max(USUAL_THREADS) as u32;
+        let strain = ((busy - STRAINED.0) / (STRAINED.1 - STRAINED.0)).clamp(0.0, 1.0);
+        let enough = (second * peers as u32 / SENDS_WHEN_BUSY).min(MAX_GAP);
+        let gap = round_trip.mul_f32(SPARE_TRIP * strain).min(enough);
+        let budget = &mut *self.budget.lock();
+        budget.cost = second / MOST_SENDS;
+        budget.least_gap = if gap < LEAST_WAIT { Duration::ZERO } else { gap };
     }
 
     /// Counts a send, and says when its link may send again.
     pub fn spend(&self, now: Instant) -> Instant {
-        let Budget { cost, repaid } = &mut *self.0.lock();
-        let debt = (repaid.map_or(Duration::ZERO, |at| at - now) + *cost).min(BURST + MAX_GAP);
+        let Budget { cost, repaid, least_gap } = &mut *self.budget.lock();
+        let debt = (repaid.map_or(Duration::ZERO, |at| at - now) + *cost).min(BURST + MAX_DEBT);
         *repaid = Some(now + debt);
-        now + debt.saturating_sub(BURST)
+        let gap = debt.saturating_sub(BURST).max(*least_gap);
+        self.gap_micros.store(gap.as_micros() as u32, Relaxed);
+        now + gap
+    }
+
+    /// How far apart links are keeping their sends.
+    pub fn gap(&self) -> Duration {
+        Duration::from_micros(self.gap_micros.load(Relaxed).into())
     }
 }
 
@@ -67,11 +101,20 @@ mod tests {
 
     use super::*;
 
-    /// Sends so many `frames` in a second, each on any of some `links`. Gives the sends, and a frame's mean wait.
-    fn play(links: usize, frames: u32, busy: f32) -> (u32, Duration) {
+    const IDLE: (f32, u64) = (0.1, 50);
+    const SATURATED: (f32, u64) = (1.0, 50);
+
+    /// Sends so many `frames` in a second, each on any of some `links`, from a node that is so `busy` and whose calls take so
+    /// many milliseconds. Gives the sends, and a frame's mean wait.
+    fn play(links: usize, frames: u32, (busy, trip_ms): (f32, u64)) -> (u32, Duration) {
         let (pacer, start, mut random) =
             (Pacer::default(), Instant::now(), StdRng::seed_from_u64(1));
-        pacer.adapt(busy, USUAL_THREADS, links);
+        pacer.adapt(Load {
+            busy,
+            threads: USUAL_THREADS,
+            peers: links,
+            round_trip: Duration::from_millis(trip_ms),
+        });
         let (mut links, step) = (vec![(start, 0); links], Duration::from_secs(1) / frames);
         let (mut sends, mut waited) = (0, Duration::ZERO);
         for now in (0..frames).map(|frame| start + step * frame) {
@@ -88,24 +131,27 @@ mod tests {
     }
 
     #[test]
-    fn nothing_waits_within_the_budget() {
+    fn nothing_waits_within_the_budget_unless_the_node_is_busy_and_its_calls_wait_anyway() {
         for links in [1, 24, 199] {
-            assert_eq!(play(links, 15_000, 0.1), (15_000, Duration::ZERO));
+            for load in [IDLE, (1.0, 1)] {
+                assert_eq!(play(links, 15_000, load), (15_000, Duration::ZERO));
+            }
         }
     }
 
     #[test]
     fn a_busy_node_sends_what_it_may_however_many_frames_it_has() {
-        for (links, frames, busy, budget) in [
-            (3, 100_000, 0.9, 16_000),
-            (24, 30_000, 0.1, 16_000),
-            (24, 400_000, 0.1, 16_000),
-            (24, 30_000, 0.5, 10_500),
-            (15, 10_000, 0.9, 5_000),
-            (15, 400_000, 0.9, 5_000),
-            (49, 400_000, 0.9, 12_250),
+        for (links, frames, load, budget) in [
+            (3, 100_000, SATURATED, 16_000),
+            (24, 30_000, IDLE, 16_000),
+            (24, 400_000, IDLE, 16_000),
+            (24, 400_000, (1.0, 4), 12_000),
+            (24, 400_000, (0.575, 12), 8_000),
+            (15, 100_000, SATURATED, 5_000),
+            (49, 400_000, SATURATED, 5_000),
+            (199, 400_000, SATURATED, 12_500),
         ] {
-            let (sends, wait) = play(links, frames, busy);
+            let (sends, wait) = play(links, frames, load);
             assert!(sends.abs_diff(budget) < budget / 20, "{sends}");
             let gap = Duration::from_secs(links as u64) / budget;
             assert!(wait < gap * 6 / 10, "{wait:?} on {links} links");
@@ -114,6 +160,7 @@ mod tests {
 
     #[test]
     fn links_that_could_not_fill_a_batch_hardly_wait() {
-        assert!(play(999, 30_000, 0.9).1 < MAX_GAP / 5);
+        assert!(play(999, 30_000, IDLE).1 < MAX_DEBT / 5);
+        assert!(play(999, 10_000, SATURATED).1 < MAX_GAP / 10);
     }
 }

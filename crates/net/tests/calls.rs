@@ -531,6 +531,25 @@ fn a_peer_that_answers_its_ping_gets_more_time_for_a_costly_call() {
 }
 
 #[test]
+fn a_busy_node_spaces_its_sends_only_as_far_as_its_calls_wait_anyway() {
+    simulate_lingering(async |endpoint| {
+        // It makes a call each millisecond, which the server takes so many to answer.
+        let writes = async |millis, busy| {
+            let (before, mut calls) = (metric(&endpoint, "weir_net_writes_total"), Vec::new());
+            for _ in 0..1000 {
+                endpoint.note_load(busy, 40);
+                calls.push(ask(&endpoint, millis, 16));
+                sleep(Duration::from_millis(1)).await;
+            }
+            futures::future::try_join_all(calls).await.unwrap();
+            metric(&endpoint, "weir_net_writes_total") - before
+        };
+        let counts = [writes(20, 0.1).await, writes(20, 1.0).await, writes(0, 1.0).await];
+        assert!(counts[0] >= 1000 && counts[1] < 150 && counts[2] > 2 * counts[1], "{counts:?}");
+    });
+}
+
+#[test]
 fn few_calls_are_told_that_they_are_late() {
     simulate_lingering(async |endpoint| {
         let mut late = 0;

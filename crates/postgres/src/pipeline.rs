@@ -126,16 +126,30 @@ impl Connection {
         if let Some(result) = self.session.await_next_read(began).now_or_never() {
             return result;
         }
-        self.session.await_client(self.wire.flush_replies()).await?;
-        let mut unwatched = pin!(tokio::task::unconstrained(sleep_until(began + UNWATCHED)));
+        let mut due = Some(self.last_flushed + self.session.reply_gap());
+        let mut timer = pin!(sleep_until(due.filter(|&due| due > began).unwrap_or(began)));
+        let mut has_rung = timer.deadline() == began;
         loop {
-            tokio::select! {
+            if has_rung {
+                if due.take().is_none() {
+                    break;
+                }
+                if self.wire.has_replies() {
+                    self.last_flushed = timer.deadline();
+                    self.session.await_client(self.wire.flush_replies()).await?;
+                }
+                timer.set(sleep_until(began + UNWATCHED));
+            }
+            has_rung = tokio::select! {
                 biased;
                 result = self.session.await_next_read(began) => return result,
-                () = &mut unwatched => break,
-                () = self.wire.receive_early() => self.session.input_arrived_early(),
-            }
-            self.read_ahead(bytes);
+                () = tokio::task::unconstrained(&mut timer) => true,
+                () = self.wire.receive_early() => {
+                    self.session.input_arrived_early();
+                    self.read_ahead(bytes);
+                    false
+                }
+            };
         }
         // From here on it ends if its client leaves, and so do those behind it.
         let interrupt = self.session.interrupt().clone();

@@ -153,7 +153,7 @@ pub struct PackedRows {
 
 /// Encodes bytes all at once, rather than as a list of numbers.
 mod as_bytes {
-    use super::{Arc, Bytes, Deserialize};
+    use super::{Arc, Deserialize};
 
     pub fn serialize<S: serde::Serializer>(
         bytes: &Option<Arc<[u8]>>,
@@ -165,7 +165,7 @@ mod as_bytes {
     pub fn deserialize<'a, D: serde::Deserializer<'a>>(
         from: D,
     ) -> Result<Option<Arc<[u8]>>, D::Error> {
-        Bytes::deserialize(from).map(|bytes| (!bytes.is_empty()).then(|| bytes[..].into()))
+        <&[u8]>::deserialize(from).map(|bytes| (!bytes.is_empty()).then(|| bytes.into()))
     }
 }
 

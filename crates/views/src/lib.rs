@@ -30,6 +30,7 @@ mod metrics;
 mod outcome;
 mod parts;
 mod query;
+mod reach;
 mod read;
 mod recorder;
 mod restart;

@@ -96,8 +96,11 @@ pub const CROWD_PERIOD: Duration = Duration::from_secs(1);
 pub const LEAST_CROWD_MISSES: usize = 4;
 /// It may then have as many fills as it answers in a period, and at least so many more than there are threads.
 pub const SPARE_FLIGHTS: usize = 2;
-/// Another worker's read is filled at most so many positions behind the cells. Their versions must outlast the fill.
-pub const MAX_GUEST_LAG: u64 = 12;
+/// The [reach](crate::reach), if there is any, is within these. The most is about a second, after which an answer is stale.
+pub const LEAST_REACH: u64 = 12;
+pub const MAX_REACH: u64 = 96;
+/// It grows while more than one read is beyond it for so many misses. Each has about ten others made again.
+pub const MISSES_PER_LATE_FILL: u64 = 256;
 /// How long a read waits for the cache to reach its floor.
 pub const MAX_LAG: Duration = Duration::from_secs(5);
 

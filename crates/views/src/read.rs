@@ -4,8 +4,8 @@
 //! a task of its own, a *flight*, and other reads of the same answer wait for that. Or the read is [forwarded](crate::home).
 //!
 //! A session never goes back, so an answer from a late position overtakes the reads that were started behind it, and
-//! those must be made again. For a forwarded one that is a round trip. So while many are forwarded, a read that waits is
-//! still filled at the position at which it began, its *ceiling*.
+//! those must be made again. For a forwarded one that is a round trip. So a read that waits is still filled at the
+//! position at which it began, its *ceiling*, while that is within [reach](crate::reach).
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use weir_types::{Position, Value};
 
 use crate::answers::{Name, Verdict};
 use crate::forward::{Forward, Route};
-use crate::limits::{MAX_FLIGHTS, MAX_GUEST_LAG, MAX_LAG, MAX_UNREAD_REFRESH};
+use crate::limits::{MAX_FLIGHTS, MAX_LAG, MAX_UNREAD_REFRESH};
 use crate::outcome::{Answer, Outcome, ReadError, refusal};
 use crate::parts::{Departure, Views};
 use crate::query::ViewQuery;
@@ -56,7 +56,7 @@ enum Cause {
 }
 
 /// A read's floor, and its ceiling.
-type Bounds = (Position, Position);
+pub(crate) type Bounds = (Position, Position);
 const NO_CEILING: Position = Position(u64::MAX);
 
 pub(crate) enum Obstacle {
@@ -147,6 +147,11 @@ impl Views {
         self.0.metrics.overtaken.inc();
     }
 
+    /// How far apart the packets to a busy home are.
+    pub fn send_gap(&self) -> Duration {
+        self.0.shards.endpoint().send_gap()
+    }
+
     /// About how soon a read that is away may need that.
     pub fn hedge_delay(&self) -> Duration {
         self.0.shards.endpoint().hedge_delay()
@@ -162,9 +167,7 @@ impl Views {
     ) -> Outcome {
         let Wait { cause, position } = self.send_off(query, params, floor, wait);
         let mut waiting = self.0.failures.wait(query.reader);
-        let ceiling = position.max(floor);
-        let bounds =
-            || (floor, if self.0.cells.is_on_trail(ceiling) { ceiling } else { NO_CEILING });
+        let bounds = (floor, position.max(floor));
         let outcome = match cause {
             Cause::Here(obstacle) => self.overcome(query, params, bounds, obstacle).await,
             Cause::Home(..) => unreachable!("it has been sent off"),
@@ -178,53 +181,38 @@ impl Views {
         outcome.map_err(|error| query.after_failure(error, params))
     }
 
-    /// The answer from this worker's own caches, unless it has to wait. It is true by the ceiling, unless that is far behind.
-    pub(crate) fn attempt_within(
+    /// The answer from this worker's own caches, unless it has to wait. It is true by the ceiling, if that is within reach.
+    pub(crate) fn attempt_here(
         &self,
         query: &Arc<ViewQuery>,
         params: &[Value],
         bounds: Bounds,
     ) -> Result<Outcome, Obstacle> {
-        self.attempt(query, params, self.within_reach(bounds), Claim::Weak)
-    }
-
-    /// Goes on from there.
-    pub(crate) async fn finish_within(
-        &self,
-        query: &Arc<ViewQuery>,
-        params: &[Value],
-        bounds: Bounds,
-        obstacle: Obstacle,
-    ) -> Outcome {
-        self.overcome(query, params, || self.within_reach(bounds), obstacle).await
-    }
-
-    fn within_reach(&self, (floor, ceiling): Bounds) -> Bounds {
-        let is_far = self.0.cells.now().0.0 > ceiling.0.saturating_add(MAX_GUEST_LAG);
-        (floor, if is_far { NO_CEILING } else { ceiling })
+        self.attempt(query, params, bounds, Claim::Weak)
     }
 
     async fn read_here(
         &self,
         query: &Arc<ViewQuery>,
         params: &[Value],
-        bounds: impl Fn() -> Bounds,
+        bounds: Bounds,
         claim: Claim,
     ) -> Outcome {
-        match self.attempt(query, params, bounds(), claim) {
+        match self.attempt(query, params, bounds, claim) {
             Ok(outcome) => outcome,
             Err(obstacle) => self.overcome(query, params, bounds, obstacle).await,
         }
     }
 
-    async fn overcome(
+    /// Goes on with a read that has had to wait here.
+    pub(crate) async fn overcome(
         &self,
         query: &Arc<ViewQuery>,
         params: &[Value],
-        bounds: impl Fn() -> Bounds,
+        bounds: Bounds,
         mut obstacle: Obstacle,
     ) -> Outcome {
-        let (mut claim, (floor, _)) = (Claim::Wait, bounds());
+        let (mut claim, (floor, _)) = (Claim::Wait, bounds);
         loop {
             match obstacle {
                 Obstacle::Lag => {
@@ -248,7 +236,7 @@ impl Views {
                     }
                 }
             }
-            obstacle = match self.attempt(query, params, bounds(), claim) {
+            obstacle = match self.attempt(query, params, bounds, claim) {
                 Ok(outcome) => return outcome,
                 Err(obstacle) => obstacle,
             };
@@ -260,9 +248,11 @@ impl Views {
         &self,
         query: &Arc<ViewQuery>,
         params: &[Value],
-        bounds: Bounds,
+        (floor, ceiling): Bounds,
         claim: Claim,
     ) -> Result<Outcome, Obstacle> {
+        let is_covered = self.0.homes.reach.covers(ceiling, self.0.cells.now().0);
+        let bounds = (floor, if is_covered { ceiling } else { NO_CEILING });
         let missed = self.look_up(query, params, bounds);
         missed.or_else(|name| self.miss(query, params, (name, bounds), claim))
     }

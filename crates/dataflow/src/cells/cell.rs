@@ -170,7 +170,7 @@ impl Cell {
         // A reader here needs no version in between, unless it has pinned one. Another worker may ask for a dear key anywhere.
         let is_dear = self.cost() >= LEAST_DEAR_COST;
         let is_unseen = |a: &Patch, b: &Patch| {
-            a.at == b.at || !is_dear && !pinned.iter().any(|at| (a.at..b.at).contains(at))
+            a.at == b.at || !is_dear && !super::head::is_any_within(pinned, &(a.at..b.at))
         };
         let recent = (self.cost() / COST_PER_PAST).min(MAX_PAST_POSITIONS) as usize;
         let bytes = (self.cost as usize * PAST_BYTES_PER_COST).clamp(LEAST_PAST_BYTES, *past_bytes);

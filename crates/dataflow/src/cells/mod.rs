@@ -186,15 +186,9 @@ impl Cells {
         self.pins.pin(position)
     }
 
-    /// Says whether cells are to keep their versions of all the last few positions.
-    pub fn keep_trail(&self, is_kept: bool) {
-        self.pins.has_trail.store(is_kept, Release);
-    }
-
-    /// Whether they do, and `position` is one of those, or later.
-    pub fn is_on_trail(&self, position: Position) -> bool {
-        self.pins.has_trail.load(Acquire)
-            && position.0 >= self.now().0.0.saturating_sub(crate::limits::TRAIL_POSITIONS)
+    /// Has cells keep their versions at so many of the last `positions`, for reads that are filled at those.
+    pub fn keep_trail(&self, positions: u64) {
+        self.pins.trail.store(positions, Release);
     }
 
     pub(crate) fn pinned(&self) -> SmallVec<[Position; 8]> {

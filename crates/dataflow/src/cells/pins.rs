@@ -2,22 +2,23 @@
 //!
 //! A cell keeps only its last few versions, and those that are true at a pinned position. So an operator
 //! that is behind, or a long computation, finds even the busiest cells as they were where it is.
-//! While reads are being filled at other workers' positions, all the last few are pinned. Those are the *trail*.
+//! While reads are being filled at the positions at which they began, all the last few are pinned. Those are the *trail*.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use weir_types::Position;
 
-use crate::limits::{MAX_PINS, TRAIL_POSITIONS, TRAILED_BATCH};
+use crate::limits::{MAX_PINS, TRAILED_BATCH};
 
 #[derive(Default)]
 pub struct Pins {
     counts: Mutex<BTreeMap<Position, usize>>,
-    pub has_trail: AtomicBool,
+    /// How many positions the trail has.
+    pub trail: AtomicU64,
 }
 
 /// Keeps the versions that cells have at a position, until it is dropped.
@@ -29,13 +30,16 @@ impl Pins {
         Pin(self.clone(), position)
     }
 
-    /// The position that the cache has `reached`, with its trail, and the oldest of those that are pinned.
+    /// The position that the cache has `reached`, with its trail, and the oldest of those that are pinned, in order.
     pub fn with(&self, reached: Position) -> SmallVec<[Position; 8]> {
-        let recent = match self.has_trail.load(Relaxed) {
-            true => reached.0.saturating_sub(TRAIL_POSITIONS)..=reached.0 + TRAILED_BATCH,
-            false => reached.0..=reached.0,
+        let recent = match self.trail.load(Relaxed) {
+            0 => reached.0..=reached.0,
+            trail => reached.0.saturating_sub(trail)..=reached.0 + TRAILED_BATCH,
         };
-        self.counts.lock().keys().copied().take(MAX_PINS).chain(recent.map(Position)).collect()
+        let mut all = SmallVec::from_iter(self.counts.lock().keys().copied().take(MAX_PINS));
+        all.extend(recent.map(Position));
+        all.sort_unstable();
+        all
     }
 }
 

@@ -246,9 +246,13 @@ impl Wire {
         if let Some(None) = room { timeout(patience, write).await? } else { write.await }
     }
 
+    pub(crate) fn has_replies(&self) -> bool {
+        self.reply_bytes > 0
+    }
+
     /// Sends the output that the client could act on. What follows it belongs to a batch that may yet be run again.
     pub(crate) async fn flush_replies(&mut self) -> Result<()> {
-        if self.reply_bytes > 0 { self.send(self.reply_bytes, false).await } else { Ok(()) }
+        if self.has_replies() { self.send(self.reply_bytes, false).await } else { Ok(()) }
     }
 
     fn lose(&mut self) -> Error {

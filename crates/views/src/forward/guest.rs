@@ -9,7 +9,7 @@ use futures::FutureExt;
 use tokio::time::timeout;
 use weir_net::Begun;
 use weir_plan::{Catalog, Query};
-use weir_types::blocking;
+use weir_types::{Value, blocking};
 
 use super::messages::{ForwardedRead, HostedAnswer, Unhosted};
 use crate::guest_plans::{Fingerprint, GuestPlans};
@@ -17,6 +17,7 @@ use crate::home::limits::*;
 use crate::outcome::{Answer, Outcome, ReadError};
 use crate::parts::Views;
 use crate::query::ViewQuery;
+use crate::read::{Bounds, Obstacle};
 
 type Hosted = Result<HostedAnswer, Unhosted>;
 
@@ -28,15 +29,12 @@ impl Views {
         let Some(query) = self.plan_at_hand(&read) else {
             return self.put_up(self.clone().answer_guest(read));
         };
-        match self.attempt_within(&query, &read.params, bounds) {
+        match self.attempt_here(&query, &read.params, bounds) {
             Ok(outcome) => Begun::Done(reply_of(&query, outcome)),
             Err(obstacle) => {
                 let views = self.clone();
                 self.put_up(async move {
-                    reply_of(
-                        &query,
-                        views.finish_within(&query, &read.params, bounds, obstacle).await,
-                    )
+                    views.finish_guest(&query, &read.params, bounds, obstacle).await
                 })
             }
         }
@@ -59,10 +57,7 @@ impl Views {
         let Ok(place) = self.0.homes.guests.clone().try_acquire_owned() else {
             return Begun::Done(Err(Unhosted::NotNow));
         };
-        Begun::Waiting(Box::pin(async move {
-            let _place = place;
-            timeout(HOME_PATIENCE, reply).await.unwrap_or(Err(Unhosted::NotNow))
-        }))
+        Begun::Waiting(Box::pin(async move { (reply.await, drop(place)).0 }))
     }
 
     async fn answer_guest(self, read: ForwardedRead) -> Hosted {
@@ -74,13 +69,23 @@ impl Views {
         if catalog.version() != catalog_version {
             return Err(Unhosted::NotNow);
         }
-        let (query, bounds) =
-            (self.guest_plan(fingerprint, query, catalog).await?, (floor, ceiling));
-        let outcome = match self.attempt_within(&query, &params, bounds) {
-            Ok(outcome) => outcome,
-            Err(obstacle) => self.finish_within(&query, &params, bounds, obstacle).await,
-        };
-        reply_of(&query, outcome)
+        let (plan, bounds) = (self.guest_plan(fingerprint, query, catalog), (floor, ceiling));
+        let query = timeout(HOME_PATIENCE, plan).await.map_err(|_| Unhosted::NotNow)??;
+        match self.attempt_here(&query, &params, bounds) {
+            Ok(outcome) => reply_of(&query, outcome),
+            Err(obstacle) => Box::pin(self.finish_guest(&query, &params, bounds, obstacle)).await,
+        }
+    }
+
+    async fn finish_guest(
+        &self,
+        query: &Arc<ViewQuery>,
+        params: &[Value],
+        bounds: Bounds,
+        obstacle: Obstacle,
+    ) -> Hosted {
+        let outcome = timeout(HOME_PATIENCE, self.overcome(query, params, bounds, obstacle)).await;
+        reply_of(query, outcome.map_err(|_| Unhosted::NotNow)?)
     }
 
     /// The program with this `fingerprint`, for `catalog`.

@@ -42,9 +42,6 @@ pub const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// A worker that has come up gets its keys over so many.
 pub const WARMING_REVIEWS: u64 = 60;
 
-/// Cells keep their recent versions while more than one read is forwarded or hosted for so many misses.
-pub const MISSES_PER_FORWARD: u64 = 8;
-
 /// A home waits at least so long to reach the floor of a read.
 pub const LEAST_LAG_PATIENCE: Duration = Duration::from_millis(15);
 /// A read of all shards may take so much longer than others, before it is slow.

@@ -29,10 +29,12 @@ use self::policy::Tally;
 pub use self::policy::{Homing, Slot};
 use crate::config::Config;
 use crate::metrics::Metrics;
+use crate::reach::Reach;
 
 /// What a worker has, in order to forward reads and to answer those of others.
 pub(crate) struct Homes {
     pub stream: Stream,
+    pub reach: Reach,
     pub tally: Tally,
     pub newcomers: Newcomers,
     /// About how many of a hundred shards are not on this worker.
@@ -53,7 +55,6 @@ pub(crate) struct Homes {
 pub struct Progress {
     misses: u64,
     forwarded: u64,
-    hosted: u64,
 }
 
 impl Homes {
@@ -62,6 +63,7 @@ impl Homes {
         let counter = |name, help| host.metric(name, help);
         Homes {
             stream,
+            reach: Reach::default(),
             tally: Tally::within(config.view_memory),
             newcomers: Newcomers::default(),
             remote_percent: AtomicU32::new(0),
@@ -83,15 +85,13 @@ impl Homes {
     pub fn review(&self, cells: &Cells, metrics: &Metrics, last: &Progress) -> Progress {
         let head = self.stream.head();
         let (placement, misses) = (&head.state.placement, metrics.misses.get());
-        let (forwarded, hosted) = (self.forwarded.get(), self.hosted.get());
-        let (filled, sent, taken) =
-            (misses - last.misses, forwarded - last.forwarded, hosted - last.hosted);
+        let forwarded = self.forwarded.get();
         if placement.is_placed() {
             let local_percent = 100 * placement.replication() / placement.up_workers().len().max(1);
             self.remote_percent.store(100_usize.saturating_sub(local_percent) as u32, Relaxed);
             self.newcomers.review(placement.up_workers());
         }
-        cells.keep_trail((sent + taken) * MISSES_PER_FORWARD > filled);
-        Progress { misses, forwarded, hosted }
+        cells.keep_trail(self.reach.review(misses - last.misses + forwarded - last.forwarded));
+        Progress { misses, forwarded }
     }
 }

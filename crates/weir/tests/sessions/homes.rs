@@ -12,6 +12,7 @@ const OWNERS: usize = 4000;
 const FORWARDED: &str = "weir_view_reads_forwarded_total";
 const HITS: &str = "weir_view_hits_total";
 const MISSES: &str = "weir_view_misses_total";
+const OVERTAKEN: &str = "weir_view_reads_overtaken_total";
 const TICK: &str = "UPDATE clock SET tick = tick + 1 WHERE id = 0 RETURNING tick";
 
 /// Each owner's page looks up eight items of its own, and shows the clock.
@@ -129,6 +130,36 @@ fn forwarded_reads_keep_their_order_while_homes_pause_and_die() {
         cluster.workers[3].kill().unwrap();
         check(&cluster);
     });
+}
+
+/// Every page shows the clock, so an answer from after its read's position would outdate all those behind it.
+#[test]
+fn no_read_of_a_pipeline_is_made_twice_while_its_rows_keep_changing() {
+    for (workers, keeping) in [(6, "forwarded"), (1, "usual")] {
+        let (cluster, is_over) = (site(workers, keeping), AtomicBool::new(false));
+        let (mut client, mut writer) = (connect(&cluster, 0), connect(&cluster, workers - 1));
+        let counts = || [OVERTAKEN, HITS, MISSES].map(|metric| total(&cluster, metric));
+        let round = || {
+            let before = counts();
+            let pipeline = |nth| read(&mut client, (200 * nth, 200), 1);
+            let mut ticks = Vec::from_iter((0..OWNERS / 200).flat_map(pipeline));
+            assert!(ticks.is_sorted(), "it went back");
+            ticks.dedup();
+            let [overtaken, hits, misses] = std::array::from_fn(|nth| counts()[nth] - before[nth]);
+            ensure!(ticks.len() >= 10, "too few writes");
+            ensure!(overtaken == 0.0 && hits + misses <= OWNERS as f64, "{overtaken} again");
+            Ok(())
+        };
+        thread::scope(|scope| {
+            let _stop = Stop(&is_over);
+            scope.spawn(|| {
+                while !is_over.load(Relaxed) {
+                    writer.ask(TICK);
+                }
+            });
+            wait_for("each read to be made once", round).unwrap();
+        });
+    }
 }
 
 /// Fails unless all the fills of `work` are at one worker.

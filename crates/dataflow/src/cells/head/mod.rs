@@ -20,8 +20,8 @@ use weir_planted::Bug;
 use weir_types::{Key, PackedRow, PackedRows, Position, prefetch_all};
 
 use self::edits::{Placed, Unknown};
-pub use self::pasts::Retention;
 use self::pasts::{Past, Pasts};
+pub use self::pasts::{Retention, is_any_within};
 use self::reserve::{Reserve, leading_key, pack};
 use super::version::{Current, Dependency};
 use crate::keys::{Delta, Part, Shape};

@@ -31,6 +31,13 @@ pub struct Pasts {
     bytes: usize,
 }
 
+/// Whether any of the `pinned` positions, which are in order, is among these.
+pub fn is_any_within(pinned: &[Position], positions: &std::ops::Range<Position>) -> bool {
+    pinned
+        .get(pinned.partition_point(|&at| at < positions.start))
+        .is_some_and(|&at| at < positions.end)
+}
+
 impl Pasts {
     pub fn new(last: Past) -> Pasts {
         Pasts { last, earlier: VecDeque::new(), bytes: 0 }
@@ -45,7 +52,7 @@ impl Pasts {
     /// Adds the version that has just ended.
     pub fn push(&mut self, past: Past, Retention { pinned, recent, bytes: room }: Retention) {
         let (now, before) = (past.positions.end, std::mem::replace(&mut self.last, past));
-        let is_pinned = |past: &Past| pinned.iter().any(|at| past.positions.contains(at));
+        let is_pinned = |past: &Past| is_any_within(pinned, &past.positions);
         let is_old = |past: &Past| past.positions.end.0 + MAX_PAST_POSITIONS < now.0;
         if recent > 0 && !is_old(&before) || is_pinned(&before) {
             self.bytes += before.prefix.rows.heap_size();
