@@ -25,6 +25,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [placement](placement.md): shards are placed by a table in the log, not by a hash ring. **Partly superseded:** a drain no longer lowers the wanted number of replicas, and the log is not cut past a worker that is up and flushing.
 - [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square. **Partly superseded** by the next two.
 - [links-that-batch](links-that-batch.md): one paced connection for each pair of workers, and budgets for what an overload multiplies.
+- [one-hop](one-hop.md): a forwarded read has no task or timer, is filled where it began, and a laggard loses only a share of its keys.
 - [a-home-for-each-key](a-home-for-each-key.md): a gateway rents a cold key from its home, at its own position, and a few workers follow each seldom-read join.
 - [many-workers-on-one-machine](many-workers-on-one-machine.md): runs of 48 to 1,000 workers, and twelve costs that grew with the cluster or fed themselves.
 - [the-cost-of-a-cold-miss](the-cost-of-a-cold-miss.md): what a miss asks of other workers, why little of it can be spared, and when a home is hedged.

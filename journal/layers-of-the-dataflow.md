@@ -110,6 +110,8 @@ The keys that a change names are tested in `affected` (`operators/flow.rs`), thr
 
 ### Links
 
+[They have been built](one-hop.md), with two changes: an item is any quick `Request`, and a handler gets one at a time (`Endpoint::serve_promptly`). This was the plan.
+
 They belong to `net`, which knows no protocol's messages. Items of all kinds for one peer share a frame, and the link has the one timer.
 
 ```rust

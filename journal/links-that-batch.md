@@ -62,6 +62,8 @@ The longest wait was first 12 ms (`390457ad`), which holds 49 links to that budg
 On 12 real workers, one had made only 735 sends a second, of 11 messages each, and we blamed the pacer. But its threads never parked in that profile: a saturated runtime batches by itself.
 **The smaller budget has no measured gain by itself.** No local worker that shares its core reaches it.
 
+[The budget is fixed again,](one-hop.md#packets) and a busy node spends a part of its round trip instead.
+
 ## What a request costs
 
 A lookup request had three boxed futures, two timers and about a dozen locks, and each message hashed two pairs of strings to find its counters. Now a connection has one timer for all its calls, and a call for many lookups has one for all its hedges.
