@@ -93,7 +93,12 @@ impl WorkerStatus {
 
 impl Status {
     /// How the problem of a view whose reads are refused or time out begins.
-    pub const FAILING_READS: &str = "reads keep failing for the view";
+    const FAILING_READS: &str = "reads keep failing for the view";
+
+    /// Whether that is among its problems. A leader of release 0.3 has no other way to say so.
+    pub fn has_failing_reads(&self) -> bool {
+        self.problems.iter().any(|it| it.starts_with(Self::FAILING_READS))
+    }
 
     /// Records something that is wrong.
     pub fn add_problem(&mut self, problem: impl Into<String>) {

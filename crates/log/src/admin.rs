@@ -10,13 +10,14 @@ use weir_cluster::{Command, CommitRequest, CommitRequestId, Roster, Status};
 use weir_net::{Address, CallError, Endpoint};
 use weir_types::{Error, Position, Result, SqlState};
 
-use crate::advice::{STRANGERS, advise};
+use crate::advice::{Findings, advise};
 use crate::protocol::{Envelope, Refusal, Submit};
 use crate::reach::{MEND_LINKS, broken_links};
-use crate::voter::LOG_IS_GONE;
-use crate::voter::last_writes::AskPossibleLoss;
+use crate::voter::recovery::Obstacle;
 use crate::voter::stakes::{AskStakes, READ_TIMEOUT};
-use crate::voter::standing::{Force, Found, Inquire, Inspect, Standing};
+use crate::voter::standing::{
+    AskObstacle, AskPossibleLoss, Force, Found, Inquire, Inspect, Standing,
+};
 use crate::voter::types::term;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -79,6 +80,9 @@ pub struct VoterStatus {
     pub term: u64,
     /// The last position that it knows to be committed.
     pub position: Position,
+    /// The silent workers that keep it from taking part.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub awaited_workers: Vec<Address>,
 }
 
 /// What a voter is doing.
@@ -184,10 +188,11 @@ async fn reported_status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
         status.problems.push("the log has no leader".into());
     }
     // A stray node is no concern of a cluster that has its workers.
-    if status.cluster.as_ref().is_some_and(|cluster| cluster.shards == 0)
-        && before.iter().flatten().any(|standing| standing.has_strangers)
-    {
-        status.problems.push(STRANGERS.into());
+    let has_strangers = status.cluster.as_ref().is_some_and(|cluster| cluster.shards == 0)
+        && before.iter().flatten().any(|standing| standing.has_strangers);
+    if has_strangers {
+        let problem = "the voters have a new cluster, and are turning away nodes of another";
+        status.problems.push(problem.into());
     }
     let voters = join_all(voters.iter().zip(before).map(async |(voter, standing)| {
         let committed = status.cluster.as_ref().map(|cluster| cluster.position);
@@ -200,13 +205,23 @@ async fn reported_status(endpoint: &Endpoint, voters: &[Address]) -> LogStatus {
     }));
     let (voters, problems): (Vec<_>, Vec<_>) = voters.await.into_iter().unzip();
     status.voters = voters;
+    let obstacles = join_all(status.voters.iter_mut().map(|it| obstacle_of(endpoint, it))).await;
+    let obstacles = obstacles.into_iter().flatten().collect();
     status.problems.extend(problems.into_iter().flatten());
     let full = status.voters.iter().filter(|voter| voter.disk_full);
     status.problems.extend(full.map(|voter| format!("voter {} has a full disk", voter.address)));
     status.problems.extend(status.cluster.iter().flat_map(|cluster| cluster.problems.clone()));
     status.healthy = status.problems.is_empty();
-    status.advice = advise(&status);
+    status.advice = advise(&status, &Findings { has_strangers, obstacles });
     status
+}
+
+/// Asks a recovering `voter` what it waits for, and notes the workers among that.
+async fn obstacle_of(endpoint: &Endpoint, voter: &mut VoterStatus) -> Option<Obstacle> {
+    (voter.role == VoterRole::Recovering).then_some(())?;
+    let obstacle = endpoint.call(&voter.address, AskObstacle, CALL_TIMEOUT).await.ok()??;
+    voter.awaited_workers = obstacle.awaited().to_vec();
+    Some(obstacle)
 }
 
 /// The leader knows only what the workers last told it, and one may have died or lost its disk
@@ -359,7 +374,8 @@ fn describe(
         .map_or(0, |vote| term(vote.leader_id).elections());
     let position = standing.and_then(|standing| standing.applied).unwrap_or_default();
     let disk_full = standing.is_some_and(|standing| standing.disk_full);
-    let status = VoterStatus { address: voter.clone(), role, disk_full, term, position };
+    let (address, awaited_workers) = (voter.clone(), Vec::new());
+    let status = VoterStatus { address, role, disk_full, term, position, awaited_workers };
     (status, problem.map(|problem| format!("voter {voter} {problem}")))
 }
 
@@ -386,7 +402,8 @@ pub async fn init(endpoint: &Endpoint, voters: &[Address], workers: u32) -> Resu
         let cluster = standings.iter().find_map(|standing| standing.cluster);
         let answering = standings.iter().map(|standing| &standing.address);
         // The workers may reach only some of the voters.
-        let is_new = standings.iter().all(|standing| !standing.obstacle.starts_with(LOG_IS_GONE));
+        let is_new =
+            standings.iter().all(|standing| !standing.obstacle.starts_with(Obstacle::LOG_IS_GONE));
         match (cluster, find_leader(endpoint, answering).await) {
             (None, _) if is_new && standings.len() == voters.len() => {
                 // Always the same voter, so that of two runs at once only one founds anything.

@@ -3,68 +3,69 @@
 use weir_cluster::{Status, WorkerStatus};
 use weir_net::Address;
 
-use crate::voter::last_writes::{LAST_WRITES, UNRECEIVED_WRITE};
-use crate::voter::{
-    LATER_WORKERS, LOG_IS_GONE, LOG_IS_SHORT, NEEDS_WORKERS, TWO_HISTORIES, UNEVEN_WORKERS,
-};
+use crate::voter::recovery::{Obstacle, Remedy};
 use crate::{LogStatus, VoterRole};
 
 /// A longer list of addresses is cut short.
 const NAMES_SHOWN: usize = 5;
 
-pub(crate) const STRANGERS: &str =
-    "the voters have a new cluster, and are turning away nodes of another";
+/// What the voters have said beyond what a status shows.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// Whether the voters of a cluster with no shards are turning away the nodes of another.
+    pub has_strangers: bool,
+    /// What the recovering voters wait for.
+    pub obstacles: Vec<Obstacle>,
+}
 
-/// What a recovering voter may wait for, each with its remedy. Only the first that applies is given.
-const REMEDIES: [(&str, &str); 8] = [
-    (
-        TWO_HISTORIES,
-        "The nodes have two histories. Move aside the folders of those whose history has ended, \
-         and start them empty: read docs/failures.md first.",
-    ),
-    (
-        NEEDS_WORKERS,
-        "Start the workers, with their folders. In place of one that is lost, start an empty \
-         one at its address. Only if you cannot, run `weir force-recovery` on \
-         the voters that wait for them: read docs/failures.md first.",
-    ),
-    (
-        UNEVEN_WORKERS,
-        "Start the voters and the workers on their newest folders. If there are no newer ones, \
-         `weir force-recovery` on the voters goes back to a position with every shard, if there \
-         is one, and gives up the later writes: read docs/failures.md first.",
-    ),
-    (
-        LATER_WORKERS,
-        "Start every worker that has joined since the folders were copied, with its own folder. If \
-         all are running, run `weir force-recovery` on the voters: read docs/failures.md first.",
-    ),
-    (
-        LAST_WRITES,
-        "Stop the voters, and start them on the folders that they last ran with: check that their \
-         volumes are mounted. Only if those are lost, run `weir force-recovery` on the voters, which \
-         gives up the writes that no worker had saved: read docs/failures.md first.",
-    ),
-    (
-        UNRECEIVED_WRITE,
-        "Stop the voters, and start them on the folders that they last ran with. Only if those are \
-         lost, run `weir force-recovery` on the voters, which gives up the writes that no worker has \
-         received: read docs/failures.md first.",
-    ),
-    (
-        LOG_IS_SHORT,
-        "The end of the voter's log is damaged. Stop it and restore its files if you can. Otherwise \
-         run `weir force-recovery` on it, which gives up those writes: read docs/failures.md first.",
-    ),
-    (
-        LOG_IS_GONE,
-        "Start every worker, and the log goes on from them. If one is lost, run `weir \
-         force-recovery` on the voters. For a new cluster, empty the workers' folders instead.",
-    ),
-];
+fn words_of(remedy: Remedy) -> &'static str {
+    match remedy {
+        Remedy::ChooseHistory => {
+            "The nodes have two histories. Move aside the folders of those whose history has ended, \
+             and start them empty: read docs/failures.md first."
+        }
+        Remedy::StartWorkers => {
+            "Start the workers, with their folders. In place of one that is lost, start an empty \
+             one at its address. Only if you cannot, run `weir force-recovery` on \
+             the voters that wait for them: read docs/failures.md first."
+        }
+        Remedy::StartWorkersThatWereAhead => {
+            "Start the workers that are named, with their folders: they have writes that the log lacks. \
+             Only if you cannot, run `weir force-recovery` on the voters, which gives those up: read \
+             docs/failures.md first."
+        }
+        Remedy::FindNewestFolders => {
+            "Start the voters and the workers on their newest folders. If there are no newer ones, \
+             `weir force-recovery` on the voters goes back to a position with every shard, if there \
+             is one, and gives up the later writes: read docs/failures.md first."
+        }
+        Remedy::StartLaterWorkers => {
+            "Start every worker that has joined since the folders were copied, with its own folder. If \
+             all are running, run `weir force-recovery` on the voters: read docs/failures.md first."
+        }
+        Remedy::FindVotersFolders => {
+            "Stop the voters, and start them on the folders that they last ran with: check that their \
+             volumes are mounted. Only if those are lost, run `weir force-recovery` on the voters, which \
+             gives up the writes that no worker had saved: read docs/failures.md first."
+        }
+        Remedy::FindUnreceivedWrite => {
+            "Stop the voters, and start them on the folders that they last ran with. Only if those are \
+             lost, run `weir force-recovery` on the voters, which gives up the writes that no worker has \
+             received: read docs/failures.md first."
+        }
+        Remedy::RestoreLog => {
+            "The end of the voter's log is damaged. Stop it and restore its files if you can. Otherwise \
+             run `weir force-recovery` on it, which gives up those writes: read docs/failures.md first."
+        }
+        Remedy::ReviveLog => {
+            "Start every worker, and the log goes on from them. If one is lost, run `weir \
+             force-recovery` on the voters. For a new cluster, empty the workers' folders instead."
+        }
+    }
+}
 
-pub(crate) fn advise(status: &LogStatus) -> Vec<String> {
-    if status.problems.iter().any(|problem| problem == STRANGERS) {
+pub(crate) fn advise(status: &LogStatus, findings: &Findings) -> Vec<String> {
+    if findings.has_strangers {
         return vec![
             "If those are your workers, `weir init` was run on voters that had lost their log, and the \
              workers' folders have the only copy of the rows. Stop all voters, move their folders aside, \
@@ -72,10 +73,10 @@ pub(crate) fn advise(status: &LogStatus) -> Vec<String> {
                 .into(),
         ];
     }
-    let mut advice = about_voters(status);
+    let mut advice = about_voters(status, &findings.obstacles);
     advice.extend(about_disks(status));
     advice.extend(status.cluster.iter().flat_map(about_workers));
-    if status.problems.iter().any(|it| it.starts_with(weir_cluster::Status::FAILING_READS)) {
+    if status.cluster.as_ref().is_some_and(Status::has_failing_reads) {
         advice.push(
             "EXPLAIN a read of the view that is named, and look it up in weir_queries. If its plan is \
              good, the workers need more memory or more cores."
@@ -92,7 +93,7 @@ pub(crate) fn advise(status: &LogStatus) -> Vec<String> {
     advice
 }
 
-fn about_voters(status: &LogStatus) -> Vec<String> {
+fn about_voters(status: &LogStatus, obstacles: &[Obstacle]) -> Vec<String> {
     let having = |role| {
         let voters = status.voters.iter().filter(|voter| voter.role == role);
         voters.map(|voter| &voter.address).collect::<Vec<_>>()
@@ -136,9 +137,8 @@ fn about_voters(status: &LogStatus) -> Vec<String> {
             list(&recovering)
         ));
     }
-    let is_met = |obstacle| status.problems.iter().any(|problem| problem.contains(obstacle));
-    if let Some(&(_, remedy)) = REMEDIES.iter().find(|(obstacle, _)| is_met(obstacle)) {
-        advice.push(remedy.into());
+    if let Some(remedy) = obstacles.iter().filter_map(Obstacle::remedy).min() {
+        advice.push(words_of(remedy).into());
     } else if recovering.len() == status.voters.len() && status.voters.iter().all(|v| v.term == 0) {
         advice.push("If this is a new cluster, run `weir init`.".into());
     }
@@ -227,13 +227,14 @@ mod tests {
     fn advice(roles: [VoterRole; 3]) -> String {
         let voter = |(n, role)| {
             let address = format!("v{n}:1").parse().unwrap();
-            VoterStatus { address, role, disk_full: false, term: 1, position: Position(0) }
+            let (position, awaited_workers) = (Position(0), Vec::new());
+            VoterStatus { address, role, disk_full: false, term: 1, position, awaited_workers }
         };
         let voters: Vec<_> = (0..).zip(roles).map(voter).collect();
         let leader = voters.iter().find(|v| v.role == Leader).map(|v| v.address.clone());
         let (problems, advice) = (Vec::new(), Vec::new());
-        advise(&LogStatus { healthy: false, problems, advice, leader, voters, cluster: None })
-            .join("\n")
+        let status = LogStatus { healthy: false, problems, advice, leader, voters, cluster: None };
+        advise(&status, &Findings::default()).join("\n")
     }
 
     #[test]

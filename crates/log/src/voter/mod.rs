@@ -6,17 +6,15 @@
 mod admission;
 mod backoff;
 pub(crate) mod contents;
+mod copying;
 mod draws;
 mod expiries;
 mod farewell;
 mod fitness;
 mod followers;
 mod headroom;
-mod heads;
 mod idling;
 pub(crate) mod intake;
-pub(crate) mod last_writes;
-mod later_workers;
 mod leadership;
 mod ledger;
 mod loans;
@@ -25,9 +23,9 @@ mod next_entry;
 mod peers;
 mod raise;
 pub(crate) mod record;
-mod recovery;
+mod recovering;
+pub(crate) mod recovery;
 mod restore;
-mod rollback;
 mod sequencer;
 mod slowness;
 pub(crate) mod stakes;
@@ -44,17 +42,14 @@ use std::{io, time::Duration};
 
 use farewell::Tokens;
 use followers::Followers;
-use heads::Heads;
-pub(crate) use heads::{LOG_IS_GONE, LOG_IS_SHORT, NEEDS_WORKERS, UNEVEN_WORKERS};
 use intake::Intake;
-pub(crate) use later_workers::LATER_WORKERS;
 use leadership::Leadership;
 use ledger::Ledger;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use peers::Peers;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-pub(crate) use rollback::TWO_HISTORIES;
+use recovery::Recovery;
 use storage::Storage;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -101,12 +96,10 @@ struct Shared {
     capacity_bytes: u64,
     /// For the commit requests that it passes on to the leader.
     relayed: Intake,
-    /// Why recovery has not ended yet.
-    obstacle: Mutex<String>,
-    forced: AtomicBool,
+    /// Whoever locks the log's contents too locks this first.
+    recovery: Mutex<Recovery>,
     /// Whether it has committed entries that the log has gone on without.
     diverged: AtomicBool,
-    heads: Mutex<Heads>,
     founding: Mutex<()>,
     /// Those of the voters whose witness it is.
     tokens: Mutex<Tokens>,
@@ -189,7 +182,7 @@ impl Voter {
         let storage = Storage::open(disk).await?;
         storage.limit_sending(memory_bytes / SENDING_DIVISOR);
         storage.contents().base.as_ref().inspect(|base| endpoint.join_cluster(base.cluster));
-        let heads = Heads::new(Instant::now(), storage.contents().base.is_none()).into();
+        let recovery = Recovery::new(Instant::now(), storage.contents().base.is_none()).into();
         let shared = Arc::new(Shared {
             fan_out: FanOut::new(&host),
             host,
@@ -199,10 +192,8 @@ impl Voter {
             mark,
             capacity_bytes: crate::size::capacity_of(memory_bytes),
             relayed: Intake::new((memory_bytes / INTAKE_DIVISOR) as usize),
-            obstacle: Mutex::new("it has just started".into()),
-            forced: AtomicBool::new(false),
+            recovery,
             diverged: AtomicBool::new(false),
-            heads,
             founding: Mutex::new(()),
             tokens: Mutex::default(),
             phase: watch::Sender::new(Phase::Running),
@@ -214,9 +205,7 @@ impl Voter {
         shared.serve_standing();
         shared.serve_recovery();
         shared.serve_farewells();
-        shared.serve_heads();
         shared.serve_stakes();
-        shared.serve_possible_loss();
         shared.mark.serve(&shared.endpoint);
         shared.serve_raft();
         shared.serve_timings();

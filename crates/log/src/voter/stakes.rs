@@ -50,7 +50,8 @@ impl Shared {
                 None => "It takes part already, so nothing changes.".into(),
             };
         }
-        if let Some(shortfall) = self.heads.lock().shortfall.as_ref().filter(|it| !it.has_fallback)
+        if let Some(shortfall) =
+            self.recovery.lock().heads.shortfall.as_ref().filter(|it| !it.has_fallback)
         {
             return format!(
                 "But it cannot yet: {shortfall}.\nStart more nodes on newer folders, or restore a backup."
@@ -59,10 +60,10 @@ impl Shared {
         let (furthest, mut silent) = self.furthest_voter().await;
         let last = furthest.as_ref().map(|end| stamp(end.id)).unwrap_or_default();
         let start = self.end_if_forced(last).await.or(furthest);
-        self.heads.lock().promised = start.as_ref().map(|start| start.id);
+        self.recovery.lock().heads.promised = start.as_ref().map(|start| start.id);
         let kept = match start {
             Some(end) => {
-                let heads = self.heads.lock();
+                let heads = &self.recovery.lock().heads;
                 let workers = end.state.placement.awaited().filter(|it| !heads.has_spoken(it));
                 silent.extend(workers.map(|worker| format!("worker {worker}")));
                 let time = jiff::Timestamp::from_microsecond(end.time).unwrap_or_default();
@@ -76,7 +77,7 @@ impl Shared {
             }
             false => "is a copy, or was empty",
         };
-        let lost = match self.heads.lock().known_loss() {
+        let lost = match self.recovery.lock().heads.known_loss() {
             Some(last) => format!("Those after that, up to position {last}, are lost."),
             None => "Any that were acknowledged after that may be lost.".into(),
         };
@@ -109,7 +110,7 @@ impl Shared {
     }
 
     async fn end_if_forced(&self, last: Stamp) -> Option<Checkpoint> {
-        let start = self.heads.lock().start_if_forced(last, Instant::now())?;
+        let start = self.recovery.lock().heads.start_if_forced(last, Instant::now())?;
         Some(timeout(CALL_TIMEOUT, self.look_up(&start)).await.ok()?.ok()?.end)
     }
 }

@@ -1,6 +1,6 @@
 //! What a voter says about itself, and what an operator may ask of it. It answers in any state.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,7 @@ use weir_net::{Address, Request};
 use weir_types::Position;
 
 use super::Shared;
+use super::recovery::Obstacle;
 use super::types::{Checkpoint, LogId, Vote};
 use crate::enrolment::{Enrol, Enrolment};
 use crate::protocol::HOLD;
@@ -58,6 +59,27 @@ impl Request for Inquire {
     type Reply = Standing;
 }
 
+/// Asks a voter why it has not caught up, if it has not. One of release 0.3 has only the words in its [`Standing`].
+#[derive(Serialize, Deserialize)]
+pub struct AskObstacle;
+
+impl Request for AskObstacle {
+    const METHOD: &'static str = "log.obstacle";
+    const ANY_NODE: bool = true;
+    const CONTROL: bool = true;
+    type Reply = Option<Obstacle>;
+}
+
+/// Asks a voter for the time after which it may have lost writes, if no operator has accepted that.
+#[derive(Serialize, Deserialize)]
+pub struct AskPossibleLoss;
+
+impl Request for AskPossibleLoss {
+    const METHOD: &'static str = "log.possible_loss";
+    const ANY_NODE: bool = true;
+    type Reply = Option<i64>;
+}
+
 /// Asks for the state of the workers. Only a leader that a majority follows gives it.
 #[derive(Serialize, Deserialize)]
 pub struct Inspect;
@@ -84,7 +106,7 @@ impl Request for Found {
 }
 
 /// Tells a recovering voter to make do with the voters that answer, or with the workers if it is waiting for those.
-/// One that takes part already no longer warns of [writes that may be lost](super::last_writes).
+/// One that takes part already no longer warns of [writes that may be lost](super::recovery::last_writes).
 #[derive(Serialize, Deserialize)]
 pub struct Force;
 
@@ -97,14 +119,17 @@ impl Request for Force {
 impl Shared {
     pub(super) fn serve_standing(self: &Arc<Self>) {
         self.serve(|voter, Inquire| async move { voter.standing() });
+        self.serve(|voter, AskObstacle| async move {
+            voter.member().is_none().then(|| voter.recovery.lock().obstacle.clone())
+        });
+        self.serve(|voter, AskPossibleLoss| async move { voter.mark.possible_loss() });
         self.serve(|voter, Inspect| async move { voter.leadership()?.status() });
         self.serve(|voter, request: Enrol| async move { voter.enrol(request).await });
         self.serve(|voter, Unreached| async move {
             unreached(&voter.endpoint, voter.standing().voters.seats()).await
         });
         self.serve(|voter, Force| async move {
-            voter.heads.lock().force();
-            voter.forced.store(true, Ordering::Relaxed);
+            voter.recovery.lock().force();
             if voter.member().is_some()
                 && let Err(error) = voter.mark.accept_possible_loss(&voter.host).await
             {
@@ -114,7 +139,9 @@ impl Shared {
         self.serve(|voter, Found { cluster, workers }| async move {
             let _one_at_a_time = voter.founding.lock();
             let is_blank = voter.storage.contents().base.is_none();
-            if is_blank && voter.heads.lock().allow_founding(workers as usize, Instant::now()) {
+            if is_blank
+                && voter.recovery.lock().heads.allow_founding(workers as usize, Instant::now())
+            {
                 voter.storage.start_from(&Checkpoint::founding(cluster, voter.listed.clone()));
             }
         });
@@ -135,19 +162,15 @@ impl Shared {
             }
             Err(_) => {
                 let is_blank = self.storage.contents().base.is_none();
-                let is_new = is_blank && self.heads.lock().show_no_cluster(Instant::now());
+                let is_new = is_blank && self.recovery.lock().heads.show_no_cluster(Instant::now());
                 if is_new { Enrolment::NoCluster } else { Enrolment::NoLeader }
             }
         }
     }
 
-    pub(super) fn is_forced(&self) -> bool {
-        self.forced.load(Ordering::Relaxed)
-    }
-
     pub(super) fn standing(&self) -> Standing {
         let applied = self.member().map(|member| member.ledger.applied().position());
-        let obstacle = self.obstacle.lock().clone();
+        let obstacle = self.recovery.lock().obstacle.to_string();
         let (disk_full, follows) = (self.storage.is_full(), self.live_leader());
         let (disk_stall, disk_room) = (self.storage.stall(), self.storage.room());
         let cannot_relay =

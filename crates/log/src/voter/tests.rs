@@ -12,7 +12,7 @@ use weir_types::Position;
 
 use super::ledger::{Ledger, proposal_of};
 use super::record::Record;
-use super::recovery::suffices;
+use super::recovery::survey::suffices;
 use super::standing::Standing;
 use super::storage::Storage;
 use super::types::{Checkpoint, LeaderId, LogId, RaftEntry, Vote};

@@ -1,7 +1,6 @@
 //! Where a log that may have [gone back](super::rollback) is to go on from, by what the workers say. It does no I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -9,26 +8,17 @@ use weir_cluster::{ClusterState, Placement, Stamp};
 use weir_net::Address;
 use weir_planted::Bug;
 
-use super::restore::chain::Chain;
-use super::restore::replay::Replay;
-use super::types::{Checkpoint, LogId, stamp};
+use super::obstacle::{Obstacle, Shortfall};
 use crate::log_copy::{self, Extent};
 use crate::protocol::{AskLoadedShards, CompareHead};
+use crate::voter::restore::chain::Chain;
+use crate::voter::restore::replay::Replay;
+use crate::voter::types::{Checkpoint, LogId, stamp};
 
 /// Every worker that is running speaks within this long of the first, and goes on doing so.
 pub(super) const LISTENING: Duration = Duration::from_millis(1500);
 /// If no copy of the log reaches them, workers that are ahead get this long to come to one position, and to flush their stores there.
 const SETTLING: Duration = Duration::from_secs(30);
-
-/// The most silent workers that a status names.
-const MAX_NAMED: usize = 8;
-
-pub const NEEDS_WORKERS: &str =
-    "to be sure that the workers are not ahead of its log, it must hear from them";
-pub const LOG_IS_GONE: &str = "it has no log, but the workers have a cluster";
-pub const LOG_IS_SHORT: &str = "its log has lost acknowledged entries, which the workers lack too";
-pub const UNEVEN_WORKERS: &str =
-    "a worker is ahead of its log, but not every shard has come as far";
 
 /// What the workers have told a voter that is recovering.
 #[derive(Default)]
@@ -39,14 +29,14 @@ pub struct Heads {
     /// What the log has. It cannot bring a worker from before its start up to date.
     own: Option<Extent>,
     /// The chains of the workers' entries that have been read.
-    pub(super) replays: Vec<Replay>,
+    pub replays: Vec<Replay>,
     /// The start of the present unbroken run of words.
     heard_since: Option<Instant>,
     /// When the voter started, and whether that was on a blank disk.
-    pub(super) started: Option<Instant>,
+    started: Option<Instant>,
     was_blank: bool,
     /// What the log added up to when it was last read.
-    pub(super) end: Option<Checkpoint>,
+    pub end: Option<Checkpoint>,
     /// The last head of a worker that was looked at for a newer roster.
     pub(super) examined: Option<Stamp>,
     /// Whether it waits for workers that have not spoken, and whether it has been told not to.
@@ -55,35 +45,18 @@ pub struct Heads {
     /// The last position that it has acknowledged, if that is lost.
     lost_watermark: Option<u64>,
     /// What it last found of the furthest head, if that lacks a shard.
-    pub(super) shortfall: Option<Shortfall>,
+    pub shortfall: Option<Shortfall>,
     /// The members that a voter with no log waits for.
-    silent_members: Option<String>,
+    silent_members: Vec<Address>,
     /// The last position that it has been told to give up.
     may_lose: Option<u64>,
     /// The last entry that the operator has been told is kept.
-    pub(super) promised: Option<LogId>,
-}
-
-/// An entry that is ahead of the log, and to which no worker that speaks can bring some shard.
-#[derive(Clone)]
-pub(super) struct Shortfall {
-    worker: Address,
-    position: u64,
-    /// Whether the log could go on from an earlier position.
-    pub has_fallback: bool,
-}
-
-impl fmt::Display for Shortfall {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { worker, position, has_fallback } = self;
-        let more = if *has_fallback { "" } else { "; no earlier position has every shard either" };
-        write!(f, "{UNEVEN_WORKERS} ({worker} is at position {position}{more})")
-    }
+    pub promised: Option<LogId>,
 }
 
 /// Where the log is to go on from.
 #[derive(Debug, PartialEq)]
-pub(super) enum Start {
+pub enum Start {
     OwnEnd,
     /// It takes the entries up to there from workers, and the last of them from this one.
     Copied(Address, Stamp),
@@ -148,13 +121,14 @@ impl Heads {
         !self.has_just_started(now) && self.latest.values().all(|(head, _)| head.shards == 0)
     }
 
-    /// What a voter with no log waits for, if the workers [show a cluster](Self::show_a_cluster).
-    pub fn obstacle_to_revival(&mut self, now: Instant) -> Option<String> {
-        self.show_a_cluster(now).then(|| match (&self.shortfall, &self.silent_members) {
-            (Some(shortfall), _) => format!("{LOG_IS_GONE}: {shortfall}"),
-            (None, Some(silent)) => format!("{LOG_IS_GONE} ({silent})"),
-            (None, None) => LOG_IS_GONE.into(),
-        })
+    /// What a voter with no log waits for.
+    pub(super) fn obstacle_to_revival(&mut self, now: Instant) -> Obstacle {
+        let (shortfall, silent) = (self.shortfall.clone(), self.silent_members.clone());
+        if self.show_a_cluster(now) {
+            Obstacle::LogIsGone { shortfall, silent }
+        } else {
+            Obstacle::NotCreated
+        }
     }
 
     /// Whether a blank voter may found a cluster of so many `workers`. If they have one, that would shut them all out.
@@ -162,14 +136,14 @@ impl Heads {
         !self.show_a_cluster(now) && (self.speakers() >= workers || !self.has_just_started(now))
     }
 
-    pub(super) fn hear(&mut self, head: CompareHead, now: Instant) {
+    pub fn hear(&mut self, head: CompareHead, now: Instant) {
         self.forget_silent(now);
         self.heard_since.get_or_insert(now);
         self.remembered.insert(head.address.clone(), (!head.has_diverged).then(|| head.furthest()));
         self.latest.insert(head.address.clone(), (head, now));
     }
 
-    pub(super) fn has_spoken(&self, worker: &Address) -> bool {
+    pub fn has_spoken(&self, worker: &Address) -> bool {
         self.speaker_for(worker).is_some()
     }
 
@@ -197,7 +171,7 @@ impl Heads {
     }
 
     /// Where a log that ends at `last` would go on from, if it were forced now.
-    pub(super) fn start_if_forced(&mut self, last: Stamp, now: Instant) -> Option<Start> {
+    pub fn start_if_forced(&mut self, last: Stamp, now: Instant) -> Option<Start> {
         self.forget_silent(now);
         self.best_beyond(last, self.heads().map(|head| head.shards).max()?)
     }
@@ -233,7 +207,7 @@ impl Heads {
     }
 
     /// The chains beyond the `own` log that have yet to be read, once the running workers have all had time to speak.
-    pub(super) fn unread_chains(&mut self, own: Option<Extent>, now: Instant) -> Vec<Chain> {
+    pub fn unread_chains(&mut self, own: Option<Extent>, now: Instant) -> Vec<Chain> {
         self.forget_silent(now);
         self.own = own;
         let mut chains = self.chains();
@@ -244,7 +218,7 @@ impl Heads {
     }
 
     /// What the workers have yet to say about the staged writes in those that have been read.
-    pub(super) fn questions_about_loads(&self) -> Vec<(CompareHead, AskLoadedShards)> {
+    pub fn questions_about_loads(&self) -> Vec<(CompareHead, AskLoadedShards)> {
         let pairs = self.replays.iter().flat_map(|replay| self.heads().map(move |it| (replay, it)));
         let questions = pairs.flat_map(|(replay, worker)| {
             replay.questions_for(worker).into_iter().map(|question| (worker.clone(), question))
@@ -260,7 +234,7 @@ impl Heads {
     }
 
     /// The last position that it knows to be committed, and cannot go on from.
-    pub(super) fn known_loss(&self) -> Option<u64> {
+    pub fn known_loss(&self) -> Option<u64> {
         self.lost_watermark.max(self.shortfall.as_ref().map(|it| it.position))
     }
 
@@ -277,7 +251,7 @@ impl Heads {
     }
 
     /// An operator who forces past missing voters has not yet been told of missing workers, nor then of a loss.
-    pub fn force(&mut self) {
+    pub(super) fn force(&mut self) {
         self.is_forced |= self.is_stuck;
         self.may_lose = self.may_lose.max(self.known_loss());
     }
@@ -288,13 +262,13 @@ impl Heads {
         (last, placement): (Stamp, &Placement),
         has: impl Fn(Stamp) -> bool,
         now: Instant,
-    ) -> Result<Start, String> {
+    ) -> Result<Start, Obstacle> {
         self.forget_silent(now);
         self.shortfall = None;
         let listened = self.heard_since.map_or(Duration::ZERO, |since| now - since);
         let shards = self.heads().map(|it| it.shards).fold(placement.shards().count(), usize::max);
         if shards == 0 && !self.was_blank && self.has_just_started(now) {
-            return Err("its log has no shards yet, but the workers may know better".into());
+            return Err(Obstacle::NoShardsYet);
         }
         let speakers = self.speakers();
         let is_whole_roll = self.heads().all(|head| head.members <= speakers);
@@ -310,7 +284,7 @@ impl Heads {
             lost.is_none() && self.prefers_entries() && matches!(best, Some(Start::Copied(..)));
         let is_settled = ((is_level || is_copied) && has_listened) || listened >= SETTLING;
         if furthest.is_some() && !(is_settled && self.chains().iter().all(|it| self.is_read(it))) {
-            return Err("its log is behind the workers, which are saving what they have".into());
+            return Err(Obstacle::WorkersAreSaving);
         }
         let is_served_from = |position| self.are_served_from(position, &has, shards);
         let is_served = is_served_from(0);
@@ -323,12 +297,9 @@ impl Heads {
                 || (cut.is_some() && ahead.is_empty());
             if !has_fallback || self.may_lose < Some(position) {
                 let shortfall = Shortfall { worker: lost.address.clone(), position, has_fallback };
-                let obstacle = match lost.members > speakers {
-                    true => format!("{NEEDS_WORKERS}: {shortfall}"),
-                    false => shortfall.to_string(),
-                };
-                (self.is_stuck, self.shortfall) = (true, Some(shortfall));
-                return Err(obstacle);
+                let are_silent = lost.members > speakers;
+                (self.is_stuck, self.shortfall) = (true, Some(shortfall.clone()));
+                return Err(Obstacle::UnevenWorkers { shortfall, are_silent });
             }
         }
         if let Some(best) = best {
@@ -340,33 +311,32 @@ impl Heads {
             return Ok(Start::OwnEnd);
         }
         self.is_stuck = true;
-        Err(NEEDS_WORKERS.into())
+        Err(Obstacle::NeedsWorkers(Vec::new()))
     }
 
     /// Names the members of `placement` that are silent, if there are any and the operator has not said to go on.
-    pub(super) fn check_all_spoke(&mut self, placement: &Placement) -> Result<(), String> {
-        self.check_spoke(placement.awaited().cloned().collect())
+    pub(super) fn check_all_spoke(&mut self, placement: &Placement) -> Result<(), Obstacle> {
+        let silent = self.silent_among(placement.awaited());
+        self.wait_for(silent).map_err(Obstacle::NeedsWorkers)
     }
 
     /// Likewise for the workers that were last heard to be ahead of `start`, members or not.
-    pub(super) fn check_none_ahead_fell_silent(&mut self, start: Stamp) -> Result<(), String> {
+    pub(super) fn check_none_ahead_fell_silent(&mut self, start: Stamp) -> Result<(), Obstacle> {
         let ahead = self.remembered.iter().filter(|(_, head)| **head > Some(start));
-        self.check_spoke(ahead.map(|(worker, _)| worker.clone()).collect())
+        let silent = self.silent_among(ahead.map(|(worker, _)| worker));
+        self.wait_for(silent).map_err(Obstacle::NeedsWorkersThatWereAhead)
     }
 
-    fn check_spoke(&mut self, workers: Vec<Address>) -> Result<(), String> {
-        let Some(silent) = self.name_silent(&workers).filter(|_| !self.is_forced) else {
+    fn wait_for(&mut self, silent: Vec<Address>) -> Result<(), Vec<Address>> {
+        if silent.is_empty() || self.is_forced {
             return Ok(());
-        };
+        }
         self.is_stuck = true;
-        Err(format!("{NEEDS_WORKERS} ({silent})"))
+        Err(silent)
     }
 
-    fn name_silent(&self, workers: &[Address]) -> Option<String> {
-        let silent = workers.iter().filter(|it| !self.has_spoken(it));
-        let silent = Vec::from_iter(silent.map(Address::to_string));
-        let named = silent[..silent.len().min(MAX_NAMED)].join(", ");
-        (!silent.is_empty()).then(|| format!("{} silent: {named}", silent.len()))
+    fn silent_among<'a>(&self, workers: impl Iterator<Item = &'a Address>) -> Vec<Address> {
+        workers.filter(|it| !self.has_spoken(it)).cloned().collect()
     }
 
     /// Checks that a log that goes on from `start` has what was promised, and what was `acknowledged` unless the operator has given that up.
@@ -374,30 +344,32 @@ impl Heads {
         &mut self,
         start: LogId,
         acknowledged: Option<LogId>,
-    ) -> Result<(), String> {
+    ) -> Result<(), Obstacle> {
         if self.promised > Some(start) {
-            return Err("it can keep less than `weir force-recovery` said: run that again".into());
+            return Err(Obstacle::KeepsLessThanPromised);
         }
         let Some(lost) = acknowledged.filter(|&id| id > start && self.may_lose < Some(id.index))
         else {
             return Ok(());
         };
         self.lost_watermark = Some(lost.index);
-        Err(format!("{LOG_IS_SHORT} (after position {}, up to {})", start.index, lost.index))
+        Err(Obstacle::LogIsShort { kept: start.index, lost: lost.index })
     }
 
-    /// Checks that `state` is later than a log that ends at `last`, and than every worker, whatever clocks have said.
+    /// Checks that the `state` of `worker` is later than a log that ends at `last`, and than every worker, whatever clocks have said.
     pub(super) fn check_descent(
         &mut self,
+        worker: &Address,
         state: &ClusterState,
         last: Stamp,
-    ) -> Result<(), String> {
+    ) -> Result<(), Obstacle> {
         let is_apart = |stamp: Stamp| !state.has_epoch(stamp.term.epoch());
-        let worker = self.heads().find(|it| is_apart(it.head) || is_apart(it.furthest()));
-        let worker = worker.map(|it| format!("worker {}", it.address));
-        let rival = is_apart(last).then(|| "its log".into()).or(worker);
+        let apart = self.heads().find(|it| is_apart(it.head) || is_apart(it.furthest()));
+        let rival =
+            if is_apart(last) { Some(None) } else { apart.map(|it| Some(it.address.clone())) };
         self.is_stuck |= rival.is_some();
-        rival.filter(|_| !self.is_forced).map_or(Ok(()), Err)
+        let fork = rival.map(|rival| Obstacle::ForkedFromWorker { worker: worker.clone(), rival });
+        fork.filter(|_| !self.is_forced).map_or(Ok(()), Err)
     }
 
     /// Where a log which ends at `last` would go on from, if that is beyond its end and has not been examined.
@@ -411,18 +383,17 @@ impl Heads {
     /// Chooses for a voter that has no log.
     pub(super) fn choose_for_blank(&mut self, now: Instant) -> Option<Start> {
         let start = self.choose((Stamp::default(), &Placement::default()), |_| false, now);
-        (self.is_stuck, self.silent_members) = (false, None);
+        (self.is_stuck, self.silent_members) = (false, Vec::new());
         start.ok()
     }
 
     /// Whether such a voter may take a log that has this `placement`. A stray folder or two must not keep a new cluster
     /// from being created, so that takes every member that is awaited. A few may have lost their disks too.
     pub(super) fn allow_revival(&mut self, placement: &Placement) -> bool {
-        let awaited = Vec::from_iter(placement.awaited().cloned());
         let with_shards = self.latest.iter().filter(|(_, (head, _))| head.shards > 0);
         let with_shards = BTreeSet::from_iter(with_shards.map(|(it, _)| it.id())).len();
-        self.silent_members = self.name_silent(&awaited);
-        self.silent_members.is_none() && with_shards * 2 > awaited.len()
+        self.silent_members = self.silent_among(placement.awaited());
+        self.silent_members.is_empty() && with_shards * 2 > placement.awaited().count()
     }
 }
 

@@ -1,0 +1,130 @@
+//! How a voter that has just started earns the right to take part. This is a state machine, and does no I/O.
+//!
+//! Each [`State`] says what the voter is to do next. [`recovering`](super::recovering) does that, and gives the outcome to the
+//! method that follows that state. Any of those may find an [`Obstacle`], and the voter then waits a moment and surveys again.
+//!
+//! ```text
+//! Surveying -> Adopting -> Reading -> Examining -> LookingUp -> Questioning -> BeginningEpoch
+//!    |  |         |                       ^            |                            |
+//!    |  +---------|-----------------------+            +-> Restoring -> Waiting     |
+//!    |            v    to learn the voters, or with no log anywhere                 |
+//!    +-------> Admitted <-----------------------------------------------------------+
+//! ```
+//!
+//! The arguments are beside the rules: in [`survey`] for a majority that has kept its disks, and in [`rollback`] for one that may not have.
+
+pub mod heads;
+pub mod last_writes;
+mod later_workers;
+mod obstacle;
+pub mod rollback;
+pub mod survey;
+
+use std::sync::Arc;
+
+use heads::{Heads, Start};
+pub use obstacle::{Obstacle, Remedy};
+use rollback::{Epoch, Plan};
+use survey::Adoption;
+use tokio::time::Instant;
+use weir_cluster::Roster;
+use weir_net::Address;
+
+use super::contents::Contents;
+use super::restore::Resumption;
+use super::types::{Checkpoint, LogId};
+
+/// What a recovering voter is doing.
+pub enum State {
+    /// It asks the other voters how they stand.
+    Surveying,
+    /// It takes their highest vote, and their most up-to-date log.
+    Adopting(Adoption),
+    /// It works out what its log adds up to, since that may have gone back.
+    Reading(Seating),
+    /// It reads the entries that the workers offer beyond its log.
+    Examining(Goal),
+    /// It fetches the cluster's state at the entry that it has chosen of those.
+    LookingUp(Goal, Start),
+    /// It asks the members about their folders, and their last contact with the log.
+    Questioning(Plan),
+    /// It takes the workers' log, which has other voters to survey.
+    Restoring(Resumption),
+    /// It appends the workers' entries, and votes for itself in a new epoch.
+    BeginningEpoch(Epoch),
+    /// It pauses, and then surveys again.
+    Waiting(Obstacle),
+    /// It may take part, in this seat.
+    Admitted(u64),
+}
+
+/// The next state, unless that is [`State::Waiting`].
+pub type Next = Result<State, Obstacle>;
+
+/// Why a voter turns to the workers.
+pub enum Goal {
+    /// Too few voters answer, for this reason. Like any copy of a more up-to-date log, it is safe at any time to take the workers'.
+    LearnVoters(Obstacle),
+    /// No voter has a log, and the workers may name this one as theirs.
+    Revive,
+    /// Its log, which ends so, may have gone back.
+    Guard(Seating, Checkpoint),
+}
+
+/// The outcome of a survey that was not vouched for by a running majority.
+#[derive(Clone, Copy)]
+pub struct Seating {
+    seat: u64,
+    /// Whether it took force to go on without some voters.
+    has_passed_voters: bool,
+}
+
+/// What is true of the voter at the moment of a decision.
+pub struct Facts<'a> {
+    pub me: &'a Address,
+    pub log: &'a Contents,
+    /// By its log, or else as it was started.
+    pub voters: Arc<Roster>,
+    /// The last entry that an earlier life may have acknowledged as a lone voter.
+    pub acknowledged: Option<LogId>,
+    /// Whether its folder is the one that it last ran with, as far as that shows.
+    pub is_original: bool,
+    pub now: Instant,
+}
+
+/// What a voter remembers from one state to the next.
+pub struct Recovery {
+    started: Instant,
+    /// Whether it has been told to make do with the voters that answer.
+    is_forced: bool,
+    pub heads: Heads,
+    /// Why it has last had to wait.
+    pub obstacle: Obstacle,
+}
+
+impl Recovery {
+    pub fn new(started: Instant, is_blank: bool) -> Self {
+        let (heads, obstacle) = (Heads::new(started, is_blank), Obstacle::JustStarted);
+        Self { started, is_forced: false, heads, obstacle }
+    }
+
+    /// Has it go on without the voters that do not answer, or without what it has last found missing among the workers.
+    pub fn force(&mut self) {
+        self.heads.force();
+        self.is_forced = true;
+    }
+}
+
+impl Facts<'_> {
+    fn cluster(&self) -> Option<u64> {
+        self.log.base.as_ref().map(|base| base.cluster)
+    }
+
+    fn seat(&self, voters: &Roster) -> Result<u64, Obstacle> {
+        match voters.seat_of(self.me) {
+            Some(seat) => Ok(seat as u64),
+            None if voters.retired().contains(self.me) => Err(Obstacle::Replaced),
+            None => Err(Obstacle::NoSeat(voters.seats().to_vec())),
+        }
+    }
+}

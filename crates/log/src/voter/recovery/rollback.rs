@@ -1,0 +1,210 @@
+//! What a voter does when the log may have lost entries that were committed.
+//!
+//! That is whenever it recovers with no majority that has been running meanwhile: it is the only voter, or
+//! most have restarted, or it was forced. Their disks may all be old, and only the workers can tell.
+//!
+//! **It asks the workers.** What a worker has is committed, so it may be more up to date than any voter's log. A store cannot
+//! go back, so the log must reach the furthest. It [takes the entries](crate::voter::restore) from the workers' copies of the log and from their windows.
+//! If those do not reach, it starts anew from a head at which every shard is durable, since it will have nothing from before
+//! that. Workers that are behind then copy their shards, as after any long absence.
+//!
+//! **It waits for every member that it knows of,** since the one that is silent may be the only one that is ahead. Those are
+//! the members at the position that it would go on from, but for any that had been drained or given up on.
+//!
+//! **It gives up nothing that it knows it has acknowledged.** If neither its log nor the workers reach its [watermark](crate::voter::watermark), it waits to be forced.
+//! So it does if some shard cannot be brought to the furthest entry. Not even by force does it go on from there, which would strand that shard for good.
+//!
+//! **It listens for the full time, whoever has spoken.** The log and any worker may be older than some of the members,
+//! so no list of theirs shows that everyone has been heard. Only time does: a running worker speaks within [`LISTENING`](super::heads::LISTENING).
+//! For those that are not running, see [`later_workers`](super::later_workers). For those that have crashed, see [`last_writes`](super::last_writes).
+//!
+//! **It begins an epoch** (see [`Lineage`](weir_cluster::Lineage)), by voting for itself in a term far ahead.
+//! To Raft that is a candidate that failed, which is always safe. Every majority then includes a voter that has
+//! done so, and so whatever is written from now on can be told from what an absent worker or voter may have.
+//! Such a node has *diverged*. It takes no part, and its disk is left as it is.
+//!
+//! **It does not choose between epochs by the clock.** A diverged node may seem ahead because clocks were once. So a head
+//! is taken only if it has been through the epochs of this log and of every worker that speaks. Otherwise the operator chooses.
+
+use std::sync::Arc;
+
+use weir_cluster::{Placement, Roster, SHORT_ROLL_LIFETIME, Term};
+use weir_net::{Address, CallError};
+
+use super::heads::Start;
+use super::{Facts, Goal, Next, Obstacle, Recovery, Seating, State, last_writes, later_workers};
+use crate::folder_mark::{LastContact, Provenance};
+use crate::voter::farewell;
+use crate::voter::restore::Resumption;
+use crate::voter::types::{Checkpoint, log_id, stamp, term};
+
+/// How the log is to go on, if the members have nothing against it.
+pub struct Plan {
+    seating: Seating,
+    /// Where it goes on from.
+    pub start: Checkpoint,
+    /// How it gets there, unless it ends there.
+    resumption: Option<Resumption>,
+    /// Where the members that are awaited speak from.
+    pub members: Vec<Address>,
+}
+
+/// What a member says of itself.
+pub struct Statement {
+    pub worker: Address,
+    pub provenance: Result<Provenance, CallError>,
+    pub contact: Result<Option<LastContact>, CallError>,
+}
+
+/// What a voter writes to begin an epoch.
+pub struct Epoch {
+    /// The time after which writes may be lost. It is recorded before all else.
+    pub possible_loss: Option<i64>,
+    pub resumption: Option<Resumption>,
+    /// The latest term that it knows of. Its vote is to be in a later epoch.
+    pub known: Term,
+    pub seat: u64,
+    voters: Arc<Roster>,
+}
+
+impl Recovery {
+    /// Follows [`State::Reading`].
+    pub fn read(&self, seating: Seating, end: Option<Checkpoint>) -> Next {
+        Ok(State::Examining(Goal::Guard(seating, end.ok_or(Obstacle::UnreadableLog)?)))
+    }
+
+    /// Follows [`State::Examining`].
+    pub fn examined(&mut self, goal: Goal, outcome: Result<(), Obstacle>, facts: &Facts) -> Next {
+        if let Err(obstacle) = outcome {
+            return Err(self.setback(goal, Some(obstacle), facts));
+        }
+        let start = match &goal {
+            Goal::LearnVoters(_) => {
+                let last = facts.log.last().map(stamp).unwrap_or_default();
+                self.heads.unexamined_start(last, facts.now)
+            }
+            Goal::Revive => self.heads.choose_for_blank(facts.now),
+            Goal::Guard(_, end) => {
+                let has = |stamp| facts.log.descends_from(log_id(stamp));
+                let placement = placement_of(end);
+                Some(self.heads.choose((stamp(end.id), &placement), has, facts.now)?)
+            }
+        };
+        match (start.filter(|start| *start != Start::OwnEnd), goal) {
+            (Some(start), goal) => Ok(State::LookingUp(goal, start)),
+            (None, Goal::Guard(seating, end)) => Ok(self.plan(seating, end, None)),
+            (None, goal) => Err(self.setback(goal, None, facts)),
+        }
+    }
+
+    /// Follows [`State::LookingUp`], which has asked `worker`.
+    pub fn looked_up(
+        &mut self,
+        goal: Goal,
+        worker: &Address,
+        found: Result<Resumption, Obstacle>,
+        facts: &Facts,
+    ) -> Next {
+        let last = facts.log.last().map(stamp).unwrap_or_default();
+        let descends =
+            |it: Resumption| self.heads.check_descent(worker, &it.end.state, last).map(|()| it);
+        let resumption = match found.and_then(descends) {
+            Ok(resumption) => resumption,
+            Err(obstacle) => return Err(self.setback(goal, Some(obstacle), facts)),
+        };
+        let end = &resumption.end;
+        let is_wanted = match goal {
+            Goal::LearnVoters(_) => {
+                let is_newer = end.voters.version() > facts.voters.version();
+                self.heads.examined = (!is_newer).then(|| stamp(end.id)).or(self.heads.examined);
+                is_newer
+            }
+            Goal::Revive => {
+                end.voters.seat_of(facts.me).is_some()
+                    && (self.heads.allow_revival(&end.state.placement) || self.is_forced)
+            }
+            Goal::Guard(seating, _) => {
+                self.heads.check_all_spoke(&end.state.placement)?;
+                return Ok(self.plan(seating, end.clone(), Some(resumption)));
+            }
+        };
+        if is_wanted {
+            Ok(State::Restoring(resumption))
+        } else {
+            Err(self.setback(goal, None, facts))
+        }
+    }
+
+    /// What the voter waits for, when the workers have not brought it to its `goal`.
+    fn setback(&mut self, goal: Goal, met: Option<Obstacle>, facts: &Facts) -> Obstacle {
+        match goal {
+            Goal::LearnVoters(obstacle) => obstacle,
+            Goal::Revive => self.heads.obstacle_to_revival(facts.now),
+            Goal::Guard(..) => met.unwrap_or(Obstacle::NeedsWorkers(Vec::new())),
+        }
+    }
+
+    fn plan(&self, seating: Seating, start: Checkpoint, resumption: Option<Resumption>) -> State {
+        let members = self.heads.whereabouts(&placement_of(&start));
+        State::Questioning(Plan { seating, start, resumption, members })
+    }
+
+    /// Follows [`State::Questioning`]. So many other voters have said that their folders are their `originals`.
+    pub fn questioned(
+        &mut self,
+        Plan { seating, start, resumption, .. }: Plan,
+        statements: &[Statement],
+        originals: usize,
+        facts: &Facts,
+    ) -> Next {
+        let is_past = |time| facts.now - self.started >= time;
+        let joins = placement_of(&start).joins();
+        if let Err(obstacle) =
+            later_workers::rule_out(&self.heads, facts.is_original, joins, statements)
+        {
+            self.heads.is_stuck = true;
+            if !self.heads.is_forced {
+                return Err(obstacle);
+            } else if !is_past(SHORT_ROLL_LIFETIME) {
+                // Later workers may still be serving under a raised staleness bound.
+                return Err(Obstacle::Outwaiting(SHORT_ROLL_LIFETIME));
+            }
+        }
+        self.heads.check_none_ahead_fell_silent(stamp(start.id))?;
+        self.heads.check_reach(start.id, facts.acknowledged)?;
+        // One folder that is a voter's own decides nothing for the others.
+        let has_sound_folders = facts.is_original || originals > facts.voters.seats().len() / 2;
+        let possible_loss =
+            last_writes::vouch(&mut self.heads, &start, has_sound_folders, statements)?;
+        let may_be_witness =
+            seating.has_passed_voters && facts.voters.seats().len() == farewell::SEATS;
+        if may_be_witness && !is_past(farewell::LAPSE) {
+            return Err(Obstacle::Outwaiting(farewell::LAPSE));
+        }
+        let vote = facts.log.vote.map(|vote| vote.leader_id);
+        let known =
+            vote.max(facts.acknowledged.map(|id| id.leader_id)).map(term).unwrap_or_default();
+        let (known, voters) = (known.max(stamp(start.id).term), facts.voters.clone());
+        Ok(State::BeginningEpoch(Epoch {
+            possible_loss,
+            resumption,
+            known,
+            seat: seating.seat,
+            voters,
+        }))
+    }
+
+    /// Follows [`State::BeginningEpoch`].
+    pub fn begun(&self, Epoch { seat, voters, .. }: Epoch, facts: &Facts) -> Next {
+        if facts.voters == voters {
+            Ok(State::Admitted(seat))
+        } else {
+            Err(Obstacle::LearnedVoters)
+        }
+    }
+}
+
+/// Until there are shards, no worker has anything to lose.
+fn placement_of(end: &Checkpoint) -> Arc<Placement> {
+    Some(end.state.placement.clone()).filter(|it| it.is_placed()).unwrap_or_default()
+}
