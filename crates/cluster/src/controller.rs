@@ -55,6 +55,8 @@ struct Mark {
 pub struct Controller {
     reports: Reports,
     voter_capacities: BTreeMap<Address, u64>,
+    /// The workers that an operator has said are gone for good, unless they have reported since.
+    forgotten: BTreeSet<Address>,
     retention: Retention,
     roll: Roll,
     arrivals: Arrivals,
@@ -72,6 +74,7 @@ impl Controller {
         Self {
             reports: Reports::new(now),
             voter_capacities: BTreeMap::new(),
+            forgotten: BTreeSet::new(),
             retention: Retention::default(),
             roll: Roll::default(),
             arrivals: Arrivals::default(),
@@ -89,7 +92,13 @@ impl Controller {
 
     /// Takes in a worker's report.
     pub fn observe(&mut self, report: Report, now: Duration) {
+        self.forgotten.remove(&report.address);
         self.reports.insert(report, now);
+    }
+
+    /// Gives up on a silent `worker` now, and not only after the time that is set.
+    pub fn forget(&mut self, worker: Address) {
+        self.forgotten.insert(worker);
     }
 
     /// Takes in the largest commit request that a voter says it can hold.
@@ -200,6 +209,8 @@ impl Controller {
         let lost: BTreeSet<WorkerId> = workers
             .iter()
             .filter(|(_, member)| {
+                let patience =
+                    if self.forgotten.contains(&member.address) { SILENCE } else { patience };
                 !member.up && self.reports.silence(&member.address, now) >= patience
             })
             .map(|(&worker, _)| worker)

@@ -16,7 +16,7 @@ use crate::reach::{MEND_LINKS, broken_links};
 use crate::voter::recovery::Obstacle;
 use crate::voter::stakes::{AskStakes, READ_TIMEOUT};
 use crate::voter::standing::{
-    AskObstacle, AskPossibleLoss, Force, Found, Inquire, Inspect, Standing,
+    AskObstacle, AskPossibleLoss, Force, Forget, Found, Inquire, Inspect, Standing,
 };
 use crate::voter::types::term;
 
@@ -581,6 +581,29 @@ pub async fn force_recovery(endpoint: &Endpoint, voter: &Address) -> Result<Stri
     };
     endpoint.call(voter, Force, CALL_TIMEOUT).await.map_err(unreachable)?;
     Ok(stakes)
+}
+
+/// Says that the disk of the silent `worker` is gone for good. Voters that wait for it then go on, and a leader gives its shards to others.
+///
+/// What that disk alone had is lost with it. Nothing else is given up: the voters still wait if they find that any write may be.
+pub async fn forget(endpoint: &Endpoint, voters: &[Address], worker: Address) -> Result<()> {
+    let status = reported_status(endpoint, voters).await;
+    let is_named = |it: &&Address| **it == worker || it.location() == worker;
+    let down = status.cluster.iter().flat_map(|it| &it.workers).filter(|it| !it.up);
+    let awaited = status.voters.iter().flat_map(|it| &it.awaited_workers);
+    let Some(member) = down.map(|it| &it.address).chain(awaited).find(is_named) else {
+        let message = format!("{worker} is no worker that is down, or that a voter waits for");
+        return Err(Error::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+    };
+    let is_concerned =
+        |it: &&VoterStatus| matches!(it.role, VoterRole::Leader | VoterRole::Recovering);
+    for VoterStatus { address, .. } in status.voters.iter().filter(is_concerned) {
+        let told = endpoint.call(address, Forget(member.clone()), CALL_TIMEOUT).await;
+        told.map_err(|error| {
+            Error::new(SqlState::CANNOT_CONNECT_NOW, format!("{address}: {error}"))
+        })?;
+    }
+    Ok(())
 }
 
 async fn command(endpoint: &Endpoint, voters: &[Address], command: Command) -> Result<()> {

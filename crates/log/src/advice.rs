@@ -25,9 +25,9 @@ fn words_of(remedy: Remedy) -> &'static str {
              and start them empty: read docs/failures.md first."
         }
         Remedy::StartWorkers => {
-            "Start the workers, with their folders. In place of one that is lost, start an empty \
-             one at its address. Only if you cannot, run `weir force-recovery` on \
-             the voters that wait for them: read docs/failures.md first."
+            "Start the workers, with their folders. If one's disk is gone for good, start an empty \
+             one at its address, or run `weir forget` on it. Only if that does not help, run `weir \
+             force-recovery` on the voters that wait for them: read docs/failures.md first."
         }
         Remedy::StartWorkersThatWereAhead => {
             "Start the workers that are named, with their folders: they have writes that the log lacks. \
@@ -58,8 +58,9 @@ fn words_of(remedy: Remedy) -> &'static str {
              run `weir force-recovery` on it, which gives up those writes: read docs/failures.md first."
         }
         Remedy::ReviveLog => {
-            "Start every worker, and the log goes on from them. If one is lost, run `weir \
-             force-recovery` on the voters. For a new cluster, empty the workers' folders instead."
+            "Start every worker, and the log goes on from them. If one is lost, run `weir forget` on \
+             it, or else `weir force-recovery` on the voters. For a new cluster, empty the workers' \
+             folders instead."
         }
     }
 }
@@ -124,7 +125,8 @@ fn about_voters(status: &LogStatus, obstacles: &[Obstacle]) -> Vec<String> {
     }
     if !down.is_empty() && !recovering.is_empty() && !has_leader {
         advice.push(format!(
-            "A voter that restarts cannot tell whether its disk is up to date. It takes part again \
+            "A voter that has rebooted, or was stopped for 15 s, cannot tell whether its disk is up \
+             to date. It takes part again \
              once it has heard from all the others, or from a majority that take part and have a \
              leader. Only {} of {} take part, so the log waits for {}.",
             having(VoterRole::Follower).len(),
@@ -195,8 +197,8 @@ fn about_workers(cluster: &Status) -> Vec<String> {
     if !down.is_empty() {
         advice.push(format!(
             "Start worker {} on its folder, at any address, or read its log if it is running. If it is \
-             gone for good, start a new worker: once weir.give_up_after has passed, its shards are \
-             copied to any that lack them.",
+             gone for good, start a new worker: after weir.give_up_after or `weir forget`, its \
+             shards are copied to any that lack them.",
             list(&down)
         ));
     }

@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{collections::VecDeque, time::Duration};
 
 use futures::FutureExt;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use weir_net::Host;
@@ -36,7 +37,7 @@ pub const SPREAD: Duration = Duration::from_secs(1);
 const _: () = assert!(weir_cluster::DOWN_BEFORE_MOVE.as_millis() >= SPREAD.as_millis());
 
 /// A moment on one node, by both of its clocks.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Moment {
     pub uptime: Duration,
     wall_clock_micros: i64,

@@ -8,7 +8,8 @@
 //! This crate knows rows only as keys that may conflict. It knows no SQL, shard or view.
 //!
 //! After every start a voter catches up before it takes part: with the other voters, and with the workers if
-//! most voters have restarted too. A few workers keep a [`LogCopy`] for that. The log itself says who holds each voter's seat. A leader that has no
+//! most voters have restarted too, unless a receipt in its machine's memory shows that it has lost nothing.
+//! A few workers keep a [`LogCopy`] for that. The log itself says who holds each voter's seat. A leader that has no
 //! majority, cannot be reached or cannot write gives up.
 //!
 //! The leader keeps the cluster's clock, hands out the values of sequences, and checks the room on the
@@ -34,7 +35,8 @@ mod stream;
 mod voter;
 
 pub use admin::{
-    LogStatus, VoterRole, VoterStatus, drain, force_recovery, init, replace_voter, shrink, status,
+    LogStatus, VoterRole, VoterStatus, drain, force_recovery, forget, init, replace_voter, shrink,
+    status,
 };
 pub use disk::{FileDisk, LogDisk, SimulatedDisk, create_durable_directory};
 pub use draws::{BlockSize, Drawn};
@@ -47,5 +49,5 @@ pub use size::{
     is_too_large,
 };
 pub use stream::{Follower, Gap, LoadTest, LockLease, OnLoss, Step, Stream, StreamConfig};
-pub use voter::Voter;
+pub use voter::{ReceiptFile, Voter};
 pub use weir_commit::locks;

@@ -29,7 +29,9 @@ async fn cluster(directory: &std::path::Path) -> Stream {
     for (index, endpoint) in endpoints.into_iter().enumerate() {
         let host = endpoint.host().clone();
         let disk = FileDisk::open(host.clone(), directory.join(index.to_string())).unwrap();
-        Voter::start(host, endpoint, Box::new(disk), voters.clone(), 2 << 30).await.unwrap();
+        Voter::start(host, endpoint, Box::new(disk), Default::default(), voters.clone(), 2 << 30)
+            .await
+            .unwrap();
     }
     let endpoint = endpoint().await;
     let config = StreamConfig {

@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 use turmoil::net::{TcpListener, TcpStream};
 
 use crate::{Address, Host, Listener, Machine, Socket};
@@ -64,6 +65,8 @@ fn narrow(far: Box<dyn Socket>, bytes_per_second: usize) -> DuplexStream {
 
 fn host_of(machine: SimulatedMachine, seed: u64) -> Host {
     let life = elapsed_micros() as u64;
+    let machine =
+        SimulatedMachine { born: Some((Duration::from_micros(life), Instant::now())), ..machine };
     // Turmoil drops a node's local tasks after all the others.
     let closing = CloseInOrder(machine.sockets.clone());
     tokio::task::spawn_local(async move {
@@ -81,6 +84,8 @@ fn elapsed_micros() -> i64 {
 struct SimulatedMachine {
     delay_ms: Arc<AtomicU64>,
     skew_micros: i64,
+    /// The machine's uptime when this process started, and that moment.
+    born: Option<(Duration, Instant)>,
     bytes_per_second: Option<usize>,
     sockets: Arc<Sockets>,
 }
@@ -158,6 +163,10 @@ impl Machine for SimulatedMachine {
 
     fn wall_clock_micros(&self) -> i64 {
         START_MICROS + elapsed_micros() + self.skew_micros
+    }
+
+    fn uptime(&self) -> Option<Duration> {
+        self.born.map(|(uptime, at)| uptime + at.elapsed())
     }
 
     fn has_threads(&self) -> bool {

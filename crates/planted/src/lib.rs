@@ -17,6 +17,20 @@ pub enum Bug {
     SkipChangeAfterFill,
     /// A voter trusts its disk when it starts, although that may be an old copy.
     VoteAfterRollback,
+    /// It goes on by its receipt, whatever is on its disk.
+    TrustReceiptOfAnyDisk,
+    /// Or however long ago it last took part.
+    TrustLapsedReceipt,
+    /// Or although a witness has had a visit from a later life of it.
+    OverlookStranger,
+    /// Or on the word of a voter that has forgotten such visits.
+    TrustForgetfulWitness,
+    /// Or although no voter or worker has kept running.
+    ResumeWithNoneRunning,
+    /// Or without the witness of its farewell.
+    ResumeWithoutWitnessOfFarewell,
+    /// A voter that passes over another node does not wait for the receipts of its earlier lives to lapse.
+    ForceWithoutOutwaiting,
     /// A new copy of the log is never made to reach back to the voters' cut.
     KeepShortCopy,
     /// A worker flushes its store although no copier has its position, and makes no copy of its own.

@@ -1,4 +1,4 @@
-//! `weir init`, `status`, `drain`, `replace-voter` and `force-recovery`: short-lived clients of the
+//! `weir init`, `status`, `drain`, `forget`, `replace-voter` and `force-recovery`: short-lived clients of the
 //! voters. Each is safe to run again.
 
 use std::fmt;
@@ -174,6 +174,24 @@ impl ForceRecovery {
         ensure!(client.voters.contains(&self.voter), "--log does not name {}", self.voter);
         let stakes = weir_log::force_recovery(&client.endpoint, &self.voter).await?;
         out!("{} will go ahead with the nodes that answer.\n{stakes}", self.voter)?;
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Forget {
+    #[command(flatten)]
+    voters: Voters,
+    /// The worker, by the address that `weir status` shows.
+    #[arg(value_name = "HOST:PORT", value_parser = Address::from_str)]
+    worker: Address,
+}
+
+impl Forget {
+    pub async fn run(self) -> Result<()> {
+        let client = self.voters.client()?;
+        weir_log::forget(&client.endpoint, client.voters, self.worker.clone()).await?;
+        out!("{} is not waited for any longer. See `weir status`", self.worker)?;
         Ok(())
     }
 }

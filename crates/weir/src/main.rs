@@ -74,6 +74,8 @@ enum Command {
     Upgrade(upgrade::Upgrade),
     /// Moves a worker's shards to the others, and returns when it can be stopped for good.
     Drain(admin::Drain),
+    /// Says that a silent worker's disk is gone for good, so that nothing waits for it.
+    Forget(admin::Forget),
     /// Makes a cluster's authority, an operator's certificate, and one for each node that is named.
     Certs(certs::Certs),
     /// Gives the seat of a voter that is gone to a node at another address.
@@ -104,6 +106,7 @@ fn run(command: Command) -> ExitCode {
         Command::Restore(restore) => block_on(restore.workers.threads(), restore.run()),
         Command::Upgrade(upgrade) => block_on(1, upgrade.run()),
         Command::Drain(drain) => block_on(1, drain.run()),
+        Command::Forget(forget) => block_on(1, forget.run()),
         Command::Certs(certs) => certs.run(),
         Command::ReplaceVoter(replace) => block_on(1, replace.run()),
         Command::ForceRecovery(force) => block_on(1, force.run()),

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::fs::Mode;
 use rustix::process::{Resource, getrlimit, setrlimit, umask};
 use tokio::net::TcpListener;
-use weir_log::{FileDisk, FolderMark, LogCopy, Voter};
+use weir_log::{FileDisk, FolderMark, LogCopy, ReceiptFile, Voter};
 use weir_net::{Address, Endpoint, Host};
 use weir_store_rocks::RocksEngine;
 use weir_worker::{Config, Worker};
@@ -228,7 +228,12 @@ impl Node {
             ensure!(!store.exists(), "{dir} is a worker's folder, but {address} is in --log");
             tracing::info!(%address, %dir, threads, "starting a voter");
             let disk = FileDisk::open(host.clone(), log).context("cannot open the log")?;
-            let voter = Voter::start(host, endpoint, Box::new(disk), voters, memory.usable).await;
+            let receipt = ReceiptFile::open(&folder.join("")).unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot keep a receipt, so a crash will count as a reboot");
+                ReceiptFile::default()
+            });
+            let voter =
+                Voter::start(host, endpoint, Box::new(disk), receipt, voters, memory.usable).await;
             // A voter leases nothing, but its threads too must return freed pages when it is large.
             if let Err(error) = watch_resident_size(memory.total, weir_types::Memory::new(0)) {
                 tracing::warn!(%error, "cannot watch the resident size");

@@ -1,4 +1,4 @@
-//! What an operator does about a voter that is gone for good.
+//! Voters that restart, and what an operator does about a node that is gone for good.
 
 use std::{fs, process::Command};
 
@@ -32,6 +32,44 @@ fn operate(cluster: &Cluster, subcommand: &str, arguments: &[&str]) -> Result<()
 }
 
 #[test]
+fn with_one_voter_of_three_away_the_others_can_crash_in_turn() {
+    let mut cluster = cluster_with_a_table();
+    cluster.voters[0].power_off().unwrap();
+    for (id, index) in [(2, 1), (3, 2)] {
+        cluster.voters[index].kill().unwrap();
+        cluster.voters[index].start().unwrap();
+        write(&cluster, id);
+    }
+}
+
+#[test]
+fn voters_wait_for_a_worker_that_is_down_only_after_a_reboot_and_until_it_is_forgotten() {
+    let mut cluster = cluster_with_a_table();
+    let mut away = cluster.workers.pop().unwrap();
+    away.kill().unwrap();
+    cluster.voters.iter_mut().for_each(|voter| voter.kill().unwrap());
+    cluster.voters.iter_mut().for_each(|voter| voter.start().unwrap());
+    write(&cluster, 2);
+
+    cluster.voters.iter_mut().for_each(|voter| voter.power_off().unwrap());
+    cluster.voters.iter_mut().for_each(|voter| voter.start().unwrap());
+    let away = away.listen().to_string();
+    wait_for("every voter to name it", || {
+        let status = cluster.status()?;
+        let names_it =
+            |index: usize| status["voters"][index]["awaited_workers"] == serde_json::json!([away]);
+        ensure!((0..3).all(names_it), "{status}");
+        status["advice"].to_string().find("weir forget").with_context(|| status.to_string())
+    })
+    .unwrap();
+    let running = cluster.workers[0].listen().to_string();
+    let refusal = operate(&cluster, "forget", &[&running]).unwrap_err();
+    assert!(refusal.contains("is no worker that is down"), "{refusal}");
+    operate(&cluster, "forget", &[&away]).unwrap();
+    write(&cluster, 3);
+}
+
+#[test]
 fn voters_are_replaced_at_other_addresses_and_nobody_else_is_told() {
     let mut cluster = cluster_with_a_table();
     let mut retired = Vec::new();
@@ -62,7 +100,7 @@ fn voters_are_replaced_at_other_addresses_and_nobody_else_is_told() {
 #[test]
 fn a_forced_recovery_loses_nothing_of_intact_disks_and_lets_the_lost_voter_be_replaced() {
     let mut cluster = cluster_with_a_table();
-    cluster.voters.iter_mut().for_each(|voter| voter.kill().unwrap());
+    cluster.voters.iter_mut().for_each(|voter| voter.power_off().unwrap());
     cluster.voters[1..].iter_mut().for_each(|voter| voter.start().unwrap());
     wait_for("the advice to force", || {
         let status = cluster.status()?;
@@ -121,7 +159,7 @@ fn a_worker_with_rows_that_the_log_has_lost_sets_them_aside_and_starts_over() {
 }
 
 #[test]
-fn five_voters_wait_for_one_that_is_away_once_two_more_have_restarted_and_status_says_why() {
+fn five_voters_wait_for_one_that_is_away_once_two_more_have_rebooted_and_status_says_why() {
     let options = Options { voters: 5, ..Options::new(env!("CARGO_BIN_EXE_weir")) };
     let mut cluster = Cluster::start(options).unwrap();
     let create = "CREATE TABLE t (id int PRIMARY KEY)";
@@ -130,12 +168,12 @@ fn five_voters_wait_for_one_that_is_away_once_two_more_have_restarted_and_status
         |status: &serde_json::Value, index: usize, role| status["voters"][index]["role"] == role;
 
     // With one away, a single restart leaves three that take part, and that is enough for it.
-    cluster.voters[..2].iter_mut().for_each(|voter| voter.kill().unwrap());
+    cluster.voters[..2].iter_mut().for_each(|voter| voter.power_off().unwrap());
     cluster.voters[1].start().unwrap();
     cluster.voters[1].wait_ready().unwrap();
     write(&cluster, 1);
 
-    cluster.voters[1..3].iter_mut().for_each(|voter| voter.kill().unwrap());
+    cluster.voters[1..3].iter_mut().for_each(|voter| voter.power_off().unwrap());
     cluster.voters[1..3].iter_mut().for_each(|voter| voter.start().unwrap());
     let why =
         format!("Only 2 of 5 take part, so the log waits for {}.", cluster.voters[0].listen());

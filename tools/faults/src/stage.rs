@@ -26,6 +26,8 @@ pub struct Stage {
     members: Workers,
     /// How many workers the cluster was created with.
     pub founders: usize,
+    /// Whether the last nodes to be killed have lost their machines' memory too. Every other time they do.
+    reboots: bool,
     paused: BTreeSet<Id>,
     deaf: BTreeSet<Id>,
     /// The files by which disks are being harmed.
@@ -42,6 +44,7 @@ impl Stage {
             founders: cluster.workers.len(),
             cluster,
             members,
+            reboots: false,
             paused: BTreeSet::new(),
             deaf: BTreeSet::new(),
             harms: Vec::new(),
@@ -92,7 +95,9 @@ impl Stage {
         let up: Vec<_> = ids.iter().copied().filter(|id| self.node(*id).pid().is_some()).collect();
         up.iter().try_for_each(|id| self.node(*id).pause())?;
         self.paused.retain(|id| !up.contains(id));
-        up.iter().try_for_each(|id| self.node_mut(*id).kill())
+        self.reboots = !self.reboots;
+        let end = if self.reboots { Node::power_off } else { Node::kill };
+        up.iter().try_for_each(|id| end(self.node_mut(*id)))
     }
 
     pub fn terminate(&mut self, id: Id) -> Result<()> {

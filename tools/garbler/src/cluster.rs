@@ -95,7 +95,15 @@ impl Cluster {
             for (address, disk) in voters.iter().zip(&image.logs) {
                 let endpoint = machines.bind(address.clone()).await?;
                 let (host, disk) = (endpoint.host().clone(), Box::new(disk.clone()));
-                Voter::start(host, endpoint.clone(), disk, voters.clone(), MEMORY_BYTES).await?;
+                Voter::start(
+                    host,
+                    endpoint.clone(),
+                    disk,
+                    Default::default(),
+                    voters.clone(),
+                    MEMORY_BYTES,
+                )
+                .await?;
                 endpoints.push(endpoint);
             }
             for (number, engine) in image.stores.iter().enumerate() {

@@ -91,9 +91,9 @@ impl Node {
         Ok(node)
     }
 
-    /// Kills it, and starts it again with another `--memory`.
+    /// Reboots it with another `--memory`.
     pub fn restart_with_memory(&mut self, memory: &str) -> Result<()> {
-        self.kill()?;
+        self.power_off()?;
         self.start_with(memory.into(), "--memory", 1)
     }
 
@@ -182,6 +182,17 @@ impl Node {
     /// Crashes it with SIGKILL, and returns once it is gone.
     pub fn kill(&mut self) -> Result<()> {
         self.end(Signal::KILL).map(drop)
+    }
+
+    /// Likewise, and takes away what it keeps in shared memory, as a reboot would.
+    pub fn power_off(&mut self) -> Result<()> {
+        let pid = self.pid().with_context(|| format!("{} is down", self.name))?;
+        let open = std::fs::read_dir(format!("/proc/{pid}/fd"))?.flatten();
+        let paths = open.filter_map(|file| std::fs::read_link(file.path()).ok());
+        let receipts = format!("/dev/shm/weir-{}", rustix::process::geteuid().as_raw());
+        let in_memory = Vec::from_iter(paths.filter(|path| path.starts_with(&receipts)));
+        self.kill()?;
+        Ok(in_memory.iter().try_for_each(std::fs::remove_file)?)
     }
 
     /// Asks it to stop with SIGTERM, and returns how it exited.

@@ -10,7 +10,7 @@ use weir_store::{Bucket, Engine};
 use weir_types::{IndexId, Row, RowCodec};
 
 use crate::node::{Disk, Node};
-use crate::rollback::replace_the_awaited;
+use crate::rollback::forget_the_awaited;
 use crate::world::World;
 
 /// A store's keys start with an index, which is zero for its own records, and then a shard.
@@ -24,7 +24,7 @@ type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 pub fn await_health(world: &mut World) -> Result<()> {
     let since = world.now();
     world.until(100, |world| {
-        replace_the_awaited(world);
+        forget_the_awaited(world);
         let status = world.status_since(since).context("there is no status")?;
         ensure!(status.healthy, "the cluster is not healthy: {:#?}", status.problems);
         let cluster = status.cluster.context("there is no leader")?;

@@ -22,8 +22,8 @@ use weir_store::Engine;
 
 use crate::ailments::Ailment;
 use crate::network::{Millis, Name};
-use crate::node::Disk;
-use crate::rollback::replace_the_awaited;
+use crate::node::{Disk, Machine};
+use crate::rollback::forget_the_awaited;
 use crate::shape::one_of;
 use crate::sql;
 use crate::world::World;
@@ -75,9 +75,10 @@ pub enum Fault {
     DoubleTheShards,
     /// Nor this, which keeps all other faults away.
     DelayCommits,
-    /// Nor the moves of workers, which came later too.
+    /// Nor the moves, which came later too.
     MoveWorkers,
     RunACopy,
+    MoveAVoter,
     /// Nor this.
     SlowTheLeader,
 }
@@ -88,6 +89,8 @@ pub struct Nemesis {
     /// What undoes each fault, and when.
     remedies: Vec<(Millis, Remedy)>,
     backups: BTreeMap<Name, Vec<Disk>>,
+    /// The machines that each voter has left, the latest last.
+    former_machines: BTreeMap<Name, Vec<Machine>>,
     /// Voters that have lost data, and not yet got it back.
     forgetful: BTreeSet<Name>,
     /// The last moment at which workers lost data, until the cluster has been healthy since.
@@ -104,7 +107,7 @@ pub struct Nemesis {
 impl Nemesis {
     /// One that does only the `chosen` faults, or with none chosen, a random selection.
     pub fn new(world: &mut World, chosen: &[Fault]) -> Self {
-        let (all, _) = Fault::value_variants().split_last_chunk::<5>().expect("there are many");
+        let (all, _) = Fault::value_variants().split_last_chunk::<6>().expect("there are many");
         let size = world.random.random_range(2..=all.len());
         let drawn = all
             .choose_multiple(&mut world.random, size)
@@ -115,6 +118,7 @@ impl Nemesis {
             mean_gap: world.random.random_range(500..2500),
             remedies: Vec::new(),
             backups: BTreeMap::new(),
+            former_machines: BTreeMap::new(),
             forgetful: BTreeSet::new(),
             replicas_lost_at: None,
             moved_at: None,
@@ -157,14 +161,14 @@ impl Nemesis {
             world.until(500, |world| {
                 // For as long as it leads, the operator finds no leader.
                 world.node(old).hand_over();
-                replace_the_awaited(world);
+                forget_the_awaited(world);
                 ensure!(command.is_finished(), "{old} is never replaced");
                 Ok(())
             })?;
             world.nodes.remove(&old).expect("it ran on").kill();
         }
         world.until(100, |world| {
-            replace_the_awaited(world);
+            forget_the_awaited(world);
             self.retire_the_drained(world);
             let (left, status) = (self.draining.keys(), world.status_since(0));
             ensure!(self.draining.is_empty(), "{left:?} never drains: {status:?}");
@@ -293,6 +297,7 @@ impl Nemesis {
             Fault::ElectWithoutAWorker => self.elect_without_a_worker(world),
             Fault::MoveWorkers => self.move_workers(world),
             Fault::RunACopy => self.run_a_copy(world),
+            Fault::MoveAVoter => self.move_a_voter(world),
             Fault::Ail => self.ail(world),
             Fault::SlowTheLeader => self.slow_the_leader(world),
             Fault::DoubleTheShards => {

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::task::JoinHandle;
 use weir_cluster::{Command, CommitRequest, Setting};
-use weir_log::{FolderMark, LogCopy, MarkFiles, SimulatedDisk, Voter};
+use weir_log::{FolderMark, LogCopy, MarkFiles, ReceiptFile, SimulatedDisk, Voter};
 use weir_net::{Address, Endpoint, Host};
 use weir_store::{Engine, MemoryEngine, Store};
 use weir_types::Error;
@@ -50,6 +50,9 @@ impl Disk {
     }
 }
 
+/// A machine that a voter has left, as it was then.
+pub struct Machine(Disk, ReceiptFile);
+
 #[derive(Clone)]
 enum Role {
     Voter(Voter),
@@ -69,6 +72,8 @@ pub struct Node {
     pub disk: Disk,
     /// A worker's checkpoints outlast every wipe and rollback of its disk, so it finds those of other stores and histories.
     checkpoints: SimulatedDisk,
+    /// What outlasts a process, but not a loss of power.
+    memory: ReceiptFile,
     /// Its location, with the id that it had when it last stopped.
     pub last_address: Address,
     life: Option<Life>,
@@ -87,6 +92,7 @@ impl Node {
             quirks,
             disk,
             checkpoints: SimulatedDisk::new(seed),
+            memory: ReceiptFile::default(),
             last_address: name.address(),
             life: None,
             paused: false,
@@ -113,6 +119,7 @@ impl Node {
             host,
             self.disk.clone(),
             self.checkpoints.clone(),
+            self.memory.clone(),
             shape.clone(),
         );
         let role = Arc::new(OnceLock::new());
@@ -131,10 +138,24 @@ impl Node {
         }
     }
 
-    /// Like [`kill`](Self::kill), but its peers are not told.
+    /// Like [`kill`](Self::kill), but its peers are not told, and the machine's memory is lost.
     pub fn power_off(&mut self) {
         self.network.power_off(self.name);
         self.kill();
+        self.memory = ReceiptFile::default();
+    }
+
+    /// Ends the process, and takes its disk to a new machine. A snapshot of that stays behind.
+    pub fn leave(&mut self) -> Machine {
+        self.kill();
+        Machine(self.disk.backup(), std::mem::take(&mut self.memory))
+    }
+
+    /// Ends the process, and has the next start on a machine that it has left. Gives the one that it leaves now.
+    pub fn return_to(&mut self, Machine(disk, memory): Machine) -> Machine {
+        let left = self.leave();
+        (self.disk, self.memory) = (disk, memory);
+        left
     }
 
     /// Has it do what it does on SIGTERM, before it exits.
@@ -244,6 +265,7 @@ async fn boot(
     host: Host,
     disk: Disk,
     checkpoints: SimulatedDisk,
+    receipt: ReceiptFile,
     shape: Shape,
 ) -> anyhow::Result<Role> {
     let endpoint = Endpoint::bind(host.clone(), &location, location.clone()).await?;
@@ -253,7 +275,8 @@ async fn boot(
             let memory = shape.voter_memory_bytes;
             // An heir is not among the first voters.
             voters.push(name.address());
-            Ok(Role::Voter(Voter::start(host, endpoint, Box::new(disk), voters, memory).await?))
+            let voter = Voter::start(host, endpoint, Box::new(disk), receipt, voters, memory);
+            Ok(Role::Voter(voter.await?))
         }
         Disk::Store(engine, log) => {
             let config = Config {

@@ -64,8 +64,16 @@ impl Process {
             let _inside = runtime.enter();
             Instant::now()
         };
-        let machine =
-            Simulated { name, network: network.clone(), quirks: quirks.clone(), random, started };
+        let booted =
+            Duration::from_micros(network.now() * (1_000_000 + quirks.drift_ppm) as u64 / 1000);
+        let machine = Simulated {
+            name,
+            network: network.clone(),
+            quirks: quirks.clone(),
+            random,
+            started,
+            booted,
+        };
         let host = Host::seeded(machine, seed);
         Self { name, runtime, host, born: network.now(), drift_ppm: quirks.drift_ppm, age: 0 }
     }
@@ -112,6 +120,8 @@ struct Simulated {
     quirks: Arc<Quirks>,
     random: Mutex<StdRng>,
     started: Instant,
+    /// How long before that the machine was.
+    booted: Duration,
 }
 
 #[async_trait]
@@ -129,7 +139,8 @@ impl Machine for Simulated {
     }
 
     fn uptime(&self) -> Option<Duration> {
-        Some(self.started.elapsed() + Duration::from_millis(self.quirks.suspended_ms.load(Relaxed)))
+        let suspended = Duration::from_millis(self.quirks.suspended_ms.load(Relaxed));
+        Some(self.booted + self.started.elapsed() + suspended)
     }
 
     fn has_threads(&self) -> bool {

@@ -3,10 +3,11 @@
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::SliceRandom;
+use weir_log::VoterStatus;
 
 use crate::convergence::{await_equal_replicas, await_health};
 use crate::network::{Millis, Name};
-use crate::node::Disk;
+use crate::node::{Disk, Node};
 use crate::scene::{execute, expect_refusal};
 use crate::sql;
 use crate::world::World;
@@ -47,22 +48,20 @@ pub fn restore(world: &mut World, disks: Vec<(Name, Disk)>) {
 }
 
 /// The voters that say that they are waiting to hear from `worker`.
-fn waiting_for(world: &World, worker: Name) -> Vec<Name> {
-    let problems = world.status_since(0).map(|status| status.problems).unwrap_or_default();
-    let waits = |voter: &Name| {
-        let own =
-            problems.iter().filter(|it| it.starts_with(&format!("voter {} ", voter.address())));
-        let mut silent = own.filter_map(|it| Some(it.split_once(" silent: ")?.1));
-        silent.any(|silent| silent.contains(world.address_of(worker).as_str()))
-    };
+pub fn waiting_for(world: &World, worker: Name) -> Vec<Name> {
+    let (status, worker) = (world.status_since(0), world.address_of(worker));
+    let awaits =
+        |it: &&VoterStatus| it.awaited_workers.iter().any(|it| it.as_str() == worker.as_str());
+    let waiting = Vec::from_iter(status.iter().flat_map(|it| &it.voters).filter(awaits));
+    let waits = |voter: &Name| waiting.iter().any(|it| it.address == voter.address());
     world.voters().into_iter().filter(waits).collect()
 }
 
-/// Does as `weir status` advises, and starts an empty worker in place of each destroyed one that the voters must wait for.
+/// Does as `weir status` advises, and runs `weir forget` on each destroyed worker that the voters must wait for.
 ///
 /// They must only if most of them are recovering, and no worker has ever heard that its shards had all gone elsewhere.
 /// In any other case the cluster has to heal with no operator.
-pub fn replace_the_awaited(world: &mut World) {
+pub fn forget_the_awaited(world: &mut World) {
     for worker in world.removed_workers() {
         let voters = world.status_since(0).map(|status| status.voters).unwrap_or_default();
         // One that is being replaced is out of the operator's reach, so the status does not show that it is recovering.
@@ -78,8 +77,10 @@ pub fn replace_the_awaited(world: &mut World) {
             && may_be_furthest
             && !waiting_for(world, worker).is_empty()
         {
-            tracing::info!("an empty worker is started in place of {worker}");
-            world.add_again(worker);
+            tracing::info!("{worker} is forgotten");
+            let (endpoint, voters) = (world.endpoint.clone(), world.shape.voter_addresses());
+            let worker = world.address_of(worker).location();
+            world.outside.spawn(async move { weir_log::forget(&endpoint, &voters, worker).await });
         }
     }
 }
@@ -89,6 +90,13 @@ pub fn force_past(world: &mut World, worker: Name) -> Result<()> {
     ensure!(waiting_for(world, worker) == world.voters(), "some voter does not wait for {worker}");
     force(world);
     Ok(())
+}
+
+/// Voters that are forced past a worker first let the receipts of their earlier lives lapse.
+pub fn await_leader(world: &mut World) -> Result<()> {
+    world.until(100, |world| {
+        world.nodes.values().any(Node::leads).then_some(()).context("nobody leads")
+    })
 }
 
 fn force(world: &mut World) {
@@ -269,6 +277,7 @@ pub fn diverged_worker(world: &mut World) -> Result<String> {
     restore(world, old);
     world.run_for(5000);
     force_past(world, diverged)?;
+    await_leader(world)?;
     world.run_for(5000);
     insert(world, 2)?;
     world.run_for(FLUSHING);

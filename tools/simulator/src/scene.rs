@@ -7,6 +7,7 @@ mod log_copies;
 mod moves;
 mod outages;
 mod precedence;
+mod receipts;
 mod silent_holder;
 mod slow_leaders;
 mod slow_log;
@@ -193,6 +194,22 @@ pub enum Scene {
     CopyBesideOriginal,
     /// Nor does it change the schema while its original may be serving without the log.
     ChangeThroughCopy,
+    /// With one voter of three away, the others' processes crash and restart in turn. Writes go on within 2 s.
+    CrashWithOneAway,
+    /// So they do if all voters' processes restart while a worker is away. After a reboot they wait until that is forgotten.
+    RestartWithAWorkerAway,
+    /// A voter that restarts on an old disk waits, though its machine has not rebooted, and though it restarts again.
+    OldDiskWithAReceipt,
+    /// So does one that comes back to its former machine and disk, after a life elsewhere.
+    BackOnAFormerMachine,
+    /// If all voters do that, the log goes on from the workers.
+    AllBackOnFormerMachines,
+    /// A voter that has rebooted is no witness that there was no such life.
+    WitnessThatHasRebooted,
+    /// Nor is any but the witness of a farewell.
+    BackAfterAFarewell,
+    /// A life that was forced takes part only once the receipt on the former machine has lapsed.
+    BackAfterForce,
 }
 
 impl Scene {
@@ -212,7 +229,18 @@ impl Scene {
         let shape = Shape {
             voters: match self {
                 Scene::ClockJumps if seed.is_multiple_of(2) => 1,
-                Scene::MigrationsOnASlowLog => 3,
+                Scene::MigrationsOnASlowLog
+                | Scene::CrashWithOneAway
+                | Scene::OldDiskWithAReceipt
+                | Scene::BackOnAFormerMachine
+                | Scene::BackAfterAFarewell
+                | Scene::BackAfterForce => 3,
+                Scene::WitnessThatHasRebooted => 5,
+                Scene::RestartWithAWorkerAway | Scene::AllBackOnFormerMachines
+                    if seed.is_multiple_of(2) =>
+                {
+                    1
+                }
                 _ => shape.voters,
             },
             // One of three has every shard, so the log can go on with it alone.
@@ -232,6 +260,7 @@ impl Scene {
         Shape { keeping, view_memory_bytes: 16 << 20, rows_per_page: None, ..shape }
     }
 
+    #[expect(clippy::too_many_lines, reason = "it has a line for each scene")]
     fn play(self, world: &mut World) -> Result<String> {
         match self {
             Scene::LongTransaction => long_transaction(world),
@@ -304,6 +333,14 @@ impl Scene {
             Scene::GivenUpCopy => log_copies::given_up_copy(world),
             Scene::GapInCopies => log_copies::gap(world),
             Scene::MendedGap => log_copies::mended_gap(world),
+            Scene::CrashWithOneAway => receipts::crash_with_one_away(world),
+            Scene::RestartWithAWorkerAway => receipts::restart_with_a_worker_away(world),
+            Scene::OldDiskWithAReceipt => receipts::old_disk_with_a_receipt(world),
+            Scene::BackOnAFormerMachine => receipts::back_on_a_former_machine(world),
+            Scene::AllBackOnFormerMachines => receipts::all_back_on_former_machines(world),
+            Scene::WitnessThatHasRebooted => receipts::witness_that_has_rebooted(world),
+            Scene::BackAfterAFarewell => receipts::back_after_a_farewell(world),
+            Scene::BackAfterForce => receipts::back_after_force(world),
             Scene::DeafLeader => deaf_leader(world),
             Scene::SlowLeaders => slow_leaders::give_way(world),
             Scene::LeaderDiesWithAWorker => silent_holder::beside_a_dead_leader(world),

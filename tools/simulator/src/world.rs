@@ -155,8 +155,7 @@ impl World {
             blocking_ms: self.shape.max_blocking.into(),
             is_hung: false.into(),
         };
-        let mut node = Node::new(name, &self.network, quirks, self.random.random());
-        node.last_address = self.removed.remove(&name).unwrap_or(node.last_address);
+        let node = Node::new(name, &self.network, quirks, self.random.random());
         self.nodes.insert(name, node);
         self.start(name);
     }
@@ -170,13 +169,6 @@ impl World {
 
     pub fn removed_workers(&self) -> Vec<Name> {
         self.removed.keys().copied().collect()
-    }
-
-    /// Starts an empty worker at the address of one that was removed.
-    pub fn add_again(&mut self, name: Name) {
-        let Name::Worker(number) = name else { unreachable!("{name} is no worker") };
-        self.roster.borrow_mut().push(number);
-        self.add(name);
     }
 
     /// Starts a node, unless it runs or has gone for good.

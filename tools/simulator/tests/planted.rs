@@ -184,6 +184,14 @@ fn following_wrongly() {
 }
 
 /// These scenes judge for themselves, and pass with no bug. It must be the scene that notices, and not a node's assertion.
+fn fails_its_scene(bug: Bug, scene: &str, seed: &str) {
+    let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
+    simulate.args([seed, "--log", "off", "--scene", scene]);
+    let output = simulate.env("WEIR_PLANTED_BUG", format!("{bug:?}")).output().unwrap();
+    let complaint = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && !complaint.contains("panicked"), "{bug:?}: {complaint}");
+}
+
 #[test]
 fn restoring_the_log_wrongly() {
     for (bug, scene) in [
@@ -192,14 +200,24 @@ fn restoring_the_log_wrongly() {
         (Bug::ChooseLongestCopy, "given-up-copy"),
         (Bug::OverlookGapInCopies, "gap-in-copies"),
     ] {
-        let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
-        simulate.args(["0", "--log", "off", "--scene", scene]);
-        let output = simulate.env("WEIR_PLANTED_BUG", format!("{bug:?}")).output().unwrap();
-        let complaint = String::from_utf8(output.stderr).unwrap();
-        assert!(
-            !output.status.success() && !complaint.contains("panicked"),
-            "{bug:?}: {complaint}"
-        );
+        fails_its_scene(bug, scene, "0");
+    }
+}
+
+/// Each rule of receipts has a scene in which a voter would otherwise go on without a write.
+#[test]
+fn trusting_a_receipt_wrongly() {
+    for (bug, scene, seed) in [
+        (Bug::TrustReceiptOfAnyDisk, "old-disk-with-a-receipt", "0"),
+        (Bug::OverlookStranger, "back-on-a-former-machine", "0"),
+        (Bug::OverlookStranger, "all-back-on-former-machines", "0"),
+        (Bug::ResumeWithNoneRunning, "all-back-on-former-machines", "1"),
+        (Bug::TrustForgetfulWitness, "witness-that-has-rebooted", "0"),
+        (Bug::ResumeWithoutWitnessOfFarewell, "back-after-a-farewell", "0"),
+        (Bug::TrustLapsedReceipt, "back-after-force", "0"),
+        (Bug::ForceWithoutOutwaiting, "back-after-force", "0"),
+    ] {
+        fails_its_scene(bug, scene, seed);
     }
 }
 

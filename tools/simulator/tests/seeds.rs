@@ -67,6 +67,23 @@ fn a_folder_is_one_replica_wherever_it_is_started() {
 }
 
 #[test]
+fn a_voter_goes_on_by_its_receipt_only_if_it_has_lost_nothing() {
+    for scene in [
+        "crash-with-one-away",
+        "restart-with-a-worker-away",
+        "old-disk-with-a-receipt",
+        "back-on-a-former-machine",
+        "all-back-on-former-machines",
+        "witness-that-has-rebooted",
+        "back-after-a-farewell",
+        "back-after-force",
+    ] {
+        simulate(&["0..2", "--scene", scene]);
+    }
+    simulate(&["0..4", "--faults", "move-a-voter,crash,terminate,isolate,outrun-and-roll-back"]);
+}
+
+#[test]
 fn a_sample_loses_no_write_with_the_voters_log() {
     simulate(&["0..4", "--lose-the-log"]);
 }

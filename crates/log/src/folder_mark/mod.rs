@@ -24,6 +24,7 @@ use self::files::Contents;
 pub use self::files::MarkFiles;
 use crate::Stream;
 use crate::freshness::SPREAD;
+use crate::voter::recovery::witnesses::Visits;
 
 const MARK: &str = "original";
 const CLEAN_STOP: &str = "stopped";
@@ -157,8 +158,9 @@ impl FolderMark {
         self.known.lock().provenance
     }
 
-    /// Shows the mark to the voters. Call it before a worker's stream starts.
+    /// Shows the mark to the voters, and notes their visits. Call it before a worker's stream starts.
     pub fn serve(&self, endpoint: &Endpoint) {
+        Visits::serve(endpoint);
         let known = self.known.clone();
         endpoint.serve(move |AskProvenance| std::future::ready(known.lock().provenance));
         let known = self.known.clone();

@@ -6,11 +6,12 @@
 //! If its next life finds the token on its disk, and the witness confirms it, it goes on as if it had been paused.
 //!
 //! That is safe if no other life has taken part in between, since a disk with the token has every promise of the life
-//! that wrote it. A life can come to take part in three ways, and after each the witness confirms the token to no other:
+//! that wrote it. A life can come to take part in four ways, and after each the witness confirms the token to no other:
 //!
 //! - **By this token.** There is only one witness, and it confirms a token only to the first life that asks.
 //! - **By a survey.** With three seats that needs the witness's answer, and the survey's question is that same request.
 //!   Nor can the witness lose its seat meanwhile: no seat is vacant at a farewell, and the third voter is no majority.
+//! - **By its receipt.** That needs the witness's answer too, since the receipt records the farewell before the witness is told of it.
 //! - **By force,** without the witness. Its disk may be any, and need not show that there is a token. So whoever is
 //!   forced past a voter that could be a witness waits until every token has [lapsed](LIFETIME).
 //!
@@ -26,22 +27,19 @@ use serde::{Deserialize, Serialize};
 use weir_net::{Address, Request};
 
 use super::record::Record;
+use super::recovery::witnesses::{LIFETIME, Testimony, Visitor};
 use super::standing::Standing;
 use super::{Member, Shared};
 use crate::freshness::Moment;
 
-/// How long a witness confirms a token. It is enough to restart a process, and is what a forced recovery has to wait.
-const LIFETIME: Duration = Duration::from_secs(15);
-/// That wait, with room for clocks that run at different rates.
-pub(super) const LAPSE: Duration = LIFETIME.saturating_add(Duration::from_secs(1));
 /// Only a voter of so many says farewell.
-pub(super) const SEATS: usize = 3;
+const SEATS: usize = 3;
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a voter writes last, before it stops.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Farewell {
-    witness: Address,
+    pub witness: Address,
     token: u64,
 }
 
@@ -78,6 +76,17 @@ impl Request for Survey {
     const ANY_NODE: bool = true;
     const CONTROL: bool = true;
     type Reply = (Standing, Option<u64>);
+}
+
+/// A [`Survey`] from a voter in this line. One of release 0.3 refuses it, and is then sent that alone.
+#[derive(Serialize, Deserialize)]
+pub(super) struct VisitVoter(pub Survey, pub u64);
+
+impl Request for VisitVoter {
+    const METHOD: &'static str = "log.visit_voter";
+    const ANY_NODE: bool = true;
+    const CONTROL: bool = true;
+    type Reply = (<Survey as Request>::Reply, Testimony);
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -134,10 +143,19 @@ impl Shared {
         self.serve(|witness, Leave(voter, token)| async move {
             witness.tokens.lock().note_left(&voter, token);
         });
-        self.serve(|witness, Survey { voter, life }| async move {
-            let token = witness.tokens.lock().claim(&voter, life, Moment::now(&witness.host));
-            (witness.standing(), token.filter(|_| !witness.has_diverged()))
+        // A life that keeps no receipt is a line by itself.
+        self.serve(
+            |witness, survey @ Survey { life, .. }| async move { witness.answer(survey, life) },
+        );
+        self.serve(|witness, VisitVoter(survey, line)| async move {
+            (witness.answer(survey, line), witness.receipts.testify(witness.member().is_some()))
         });
+    }
+
+    fn answer(&self, Survey { voter, life }: Survey, line: u64) -> (Standing, Option<u64>) {
+        let token = self.tokens.lock().claim(&voter, life, Moment::now(&self.host));
+        self.receipts.note_visit(Visitor { voter, line });
+        (self.standing(), token.filter(|_| !self.has_diverged()))
     }
 
     /// Whether a farewell would hold, by this voter's log.

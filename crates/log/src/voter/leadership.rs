@@ -219,6 +219,10 @@ impl Leadership {
         self.controller.lock().observe_voter(voter, capacity_bytes);
     }
 
+    pub fn forget(&self, worker: Address) {
+        self.controller.lock().forget(worker);
+    }
+
     pub fn policy(&self) -> Policy {
         *self.policy.lock()
     }

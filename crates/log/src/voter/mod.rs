@@ -22,6 +22,7 @@ mod lock_polls;
 mod next_entry;
 mod peers;
 mod raise;
+mod receipt;
 pub(crate) mod record;
 mod recovering;
 pub(crate) mod recovery;
@@ -49,6 +50,8 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use peers::Peers;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+pub use receipt::ReceiptFile;
+use receipt::Receipts;
 use recovery::Recovery;
 use storage::Storage;
 use tokio::sync::watch;
@@ -70,6 +73,7 @@ use crate::{FolderMark, LogDisk};
 const LEADER_ALIVE: Duration = Duration::from_millis(120);
 const LEADER_POLL: Duration = Duration::from_millis(10);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
+const RECEIPT_INTERVAL: Duration = Duration::from_millis(50);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The history of the conflict check gets one part in this many of the node's memory.
@@ -92,6 +96,7 @@ struct Shared {
     listed: Arc<Roster>,
     storage: Storage,
     mark: FolderMark,
+    receipts: Arc<Receipts>,
     /// The largest commit request that it can hold.
     capacity_bytes: u64,
     /// For the commit requests that it passes on to the leader.
@@ -168,6 +173,7 @@ impl Voter {
         host: Host,
         endpoint: Endpoint,
         disk: Box<dyn LogDisk>,
+        receipt: ReceiptFile,
         voters: Vec<Address>,
         memory_bytes: u64,
     ) -> io::Result<Self> {
@@ -180,6 +186,8 @@ impl Voter {
         endpoint.limit_arriving(memory_bytes / ARRIVING_DIVISOR);
         let mark = disk.mark();
         let storage = Storage::open(disk).await?;
+        let receipts = Arc::new(Receipts::open(host.clone(), receipt, me, &storage.contents()));
+        storage.report_to(receipts.clone());
         storage.limit_sending(memory_bytes / SENDING_DIVISOR);
         storage.contents().base.as_ref().inspect(|base| endpoint.join_cluster(base.cluster));
         let recovery = Recovery::new(Instant::now(), storage.contents().base.is_none()).into();
@@ -190,6 +198,7 @@ impl Voter {
             listed: Arc::new(Roster::founding(&voters)),
             storage,
             mark,
+            receipts,
             capacity_bytes: crate::size::capacity_of(memory_bytes),
             relayed: Intake::new((memory_bytes / INTAKE_DIVISOR) as usize),
             recovery,
@@ -273,6 +282,7 @@ impl Shared {
             () = self.lead_when_elected(member, intake_bytes) => {}
             () = member.keep_house() => {}
             () = self.renew_mark(member) => {}
+            () = self.renew_receipt(member) => {}
         }
         *self.leadership.lock() = None;
         member.metrics.leading.set(0);
@@ -285,6 +295,16 @@ impl Shared {
             sleep(crate::folder_mark::RENEWAL_INTERVAL).await;
             let joins = member.ledger.applied().state.placement.joins();
             self.mark.renew(&self.host, joins).await;
+        }
+    }
+
+    async fn renew_receipt(&self, member: &Member) {
+        loop {
+            // A ledger begins at the log's base, which may be from before the format was raised.
+            if member.ledger.applied().state.format >= receipt::FORMAT {
+                self.receipts.renew(|| !self.has_diverged());
+            }
+            sleep(RECEIPT_INTERVAL).await;
         }
     }
 

@@ -6,7 +6,7 @@
 use std::io;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use weir_format::Versioned;
 use weir_types::shared::{self, Pieces};
 
@@ -36,30 +36,40 @@ pub enum Record {
 
 impl Record {
     pub fn encode(&self) -> Pieces {
-        let (mut bytes, mut checksum) =
-            (Pieces::encode(vec![0; PREFIX_BYTES], &Versioned::of(self)), crc32fast::Hasher::new());
-        bytes.after(PREFIX_BYTES).for_each(|stretch| checksum.update(stretch));
-        let length =
-            u32::try_from(bytes.len() - PREFIX_BYTES).expect("a commit request's size is limited");
-        let words = [length, checksum.finalize()].map(u32::to_le_bytes);
-        bytes.head()[..PREFIX_BYTES].copy_from_slice(words.as_flattened());
-        bytes
+        seal(self)
     }
 
     /// The record that `bytes` start with, and its length. `None` if it is torn or damaged.
     pub fn decode(bytes: &Bytes) -> io::Result<Option<(Self, usize)>> {
-        let intact_body = || {
-            let (length, rest) = bytes.split_first_chunk()?;
-            let (checksum, rest) = rest.split_first_chunk()?;
-            let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
-            // Zeros, as a crash leaves them, would pass for an empty record.
-            (!body.is_empty() && crc32fast::hash(body).to_le_bytes() == *checksum).then_some(body)
-        };
-        let Some(body) = intact_body() else { return Ok(None) };
-        let record: Versioned<Self> =
-            shared::decode(&bytes.slice_ref(body)).map_err(|_| unknown_format())?;
-        Ok(Some((record.value, PREFIX_BYTES + body.len())))
+        unseal(bytes)
     }
+}
+
+/// `value`, after its length and its checksum.
+pub fn seal(value: &impl Serialize) -> Pieces {
+    let (mut bytes, mut checksum) =
+        (Pieces::encode(vec![0; PREFIX_BYTES], &Versioned::of(value)), crc32fast::Hasher::new());
+    bytes.after(PREFIX_BYTES).for_each(|stretch| checksum.update(stretch));
+    let length =
+        u32::try_from(bytes.len() - PREFIX_BYTES).expect("a commit request's size is limited");
+    let words = [length, checksum.finalize()].map(u32::to_le_bytes);
+    bytes.head()[..PREFIX_BYTES].copy_from_slice(words.as_flattened());
+    bytes
+}
+
+/// The inverse, with the length of the whole.
+pub fn unseal<T: DeserializeOwned>(bytes: &Bytes) -> io::Result<Option<(T, usize)>> {
+    let intact_body = || {
+        let (length, rest) = bytes.split_first_chunk()?;
+        let (checksum, rest) = rest.split_first_chunk()?;
+        let body = rest.get(..u32::from_le_bytes(*length) as usize)?;
+        // Zeros, as a crash leaves them, would pass for an empty record.
+        (!body.is_empty() && crc32fast::hash(body).to_le_bytes() == *checksum).then_some(body)
+    };
+    let Some(body) = intact_body() else { return Ok(None) };
+    let record: Versioned<T> =
+        shared::decode(&bytes.slice_ref(body)).map_err(|_| unknown_format())?;
+    Ok(Some((record.value, PREFIX_BYTES + body.len())))
 }
 
 /// Whether the bytes of a segment at `offset` were once durable, so that no crash can have torn them.

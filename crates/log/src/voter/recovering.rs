@@ -3,25 +3,30 @@
 use std::sync::{Arc, atomic::Ordering};
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use tokio::time::{Instant, sleep};
 use weir_cluster::Roster;
-use weir_net::Address;
+use weir_net::{Address, CallError};
 use weir_planted::Bug;
 
-use super::farewell::Survey;
+use super::farewell::{Survey, VisitVoter};
 use super::record::Record;
-use super::recovery::rollback::{Epoch, Statement};
+use super::recovery::rollback::{Epoch, Statement, placement_of};
 use super::recovery::survey::{Adoption, Answers};
+use super::recovery::witnesses::{Testimony, VisitWorker};
 use super::recovery::{Facts, Next, Obstacle, Recovery, State};
 use super::restore::Resumption;
+use super::stakes::{AskEnd, READ_TIMEOUT};
 use super::standing::Standing;
-use super::types::{LogId, Vote, stamp};
+use super::types::{Checkpoint, LogId, Vote, stamp};
 use super::{Member, Shared};
 use crate::folder_mark::{AskLastContact, AskProvenance};
+use crate::freshness::Moment;
 use crate::protocol::{CompareHead, CopyLog, OfferEntries, Parting};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A voter that may go on by its receipt at first waits only this long for a node, which may be away.
+const FIRST_ASK_TIMEOUT: Duration = Duration::from_millis(250);
 const SURVEY_PAUSE: Duration = Duration::from_millis(50);
 
 impl Shared {
@@ -52,7 +57,13 @@ impl Shared {
         }
         let (mut state, life) = (State::Surveying, self.host.random());
         loop {
-            if let State::Admitted(seat) = state {
+            if let State::Admitted(seat) | State::Resumed(seat) = state {
+                match state {
+                    State::Resumed(_) => {
+                        tracing::info!("its receipt shows that this voter has lost nothing")
+                    }
+                    _ => self.receipts.forget_earlier_lives(),
+                }
                 if self.storage.contents().farewell.is_some() {
                     self.storage.write(Record::Farewell(None));
                 }
@@ -67,6 +78,14 @@ impl Shared {
             State::Surveying => {
                 let answers = self.survey(life).await;
                 self.decide(|it, facts| it.surveyed(answers, facts))
+            }
+            State::VisitingWorkers(unspanned) => {
+                let end = self.end_of_log_at(&unspanned.best.1).await;
+                let workers = match &end {
+                    Some(end) => self.visit_workers(end, self.patience()).await,
+                    None => Vec::new(),
+                };
+                self.decide(|it, facts| it.visited(unspanned, end, &workers, facts))
             }
             State::Adopting(adoption) => {
                 self.adopt(&adoption).await?;
@@ -87,8 +106,12 @@ impl Shared {
             }
             State::Questioning(plan) => {
                 let statements = join_all(plan.members.iter().map(|it| self.question(it)));
-                let (statements, originals) = join(statements, self.count_originals()).await;
-                self.decide(|it, facts| it.questioned(plan, &statements, originals, facts))
+                let visits = self.visit_workers(&plan.start, ASK_TIMEOUT);
+                let (statements, visited, originals) =
+                    join3(statements, visits, self.count_originals()).await;
+                self.decide(|it, facts| {
+                    it.questioned(plan, &statements, &visited, originals, facts)
+                })
             }
             State::Restoring(resumption) => {
                 // If this fails, the voter goes on like any whose log is short.
@@ -112,7 +135,7 @@ impl Shared {
                 sleep(SURVEY_PAUSE).await;
                 Ok(State::Surveying)
             }
-            State::Admitted(_) => Ok(state),
+            State::Admitted(_) | State::Resumed(_) => Ok(state),
         }
     }
 
@@ -124,13 +147,15 @@ impl Shared {
             voters: log.voters().unwrap_or(&self.listed).clone(),
             acknowledged: self.storage.acknowledged(),
             is_original: self.mark.provenance().is_original,
+            testimony: self.receipts.testify(false),
             now: Instant::now(),
+            moment: Moment::now(&self.host),
         };
         step(recovery, &facts)
     }
 
     async fn survey(&self, life: u64) -> Answers {
-        let (voters, asked) = (self.voters(), Instant::now());
+        let (voters, asked, asked_at) = (self.voters(), Instant::now(), Moment::now(&self.host));
         let me = self.endpoint.address();
         let is_blank = self.storage.contents().base.is_none();
         // An heir whose copy of the log is still short, or a voter with an old disk, may know the present
@@ -143,28 +168,69 @@ impl Shared {
             (true, Some(_)) => answer.voters.mentions(me),
             (_, None) => answer.voters == voters || voters.heir() == Some(&answer.address),
         };
+        let (line, patience) = (self.receipts.visitor().line, self.patience());
         let calls = known.into_iter().filter(|voter| *voter != me).map(async |voter| {
-            match self.endpoint.call(voter, Survey { voter: me.clone(), life }, ASK_TIMEOUT).await {
-                Ok((answer, token)) if answer.address == *voter && is_kin(&answer) => {
-                    Ok((answer, token))
+            let survey = || Survey { voter: me.clone(), life };
+            let reply = match self.endpoint.call(voter, VisitVoter(survey(), line), patience).await
+            {
+                Err(CallError::Refused(_)) => {
+                    self.endpoint.call(voter, survey(), ASK_TIMEOUT).await.map(|it| (it, None))
+                }
+                reply => reply.map(|(answer, testimony)| (answer, Some(testimony))),
+            };
+            match reply {
+                Ok(((answer, token), testimony)) if answer.address == *voter && is_kin(&answer) => {
+                    Ok((answer, token, testimony))
                 }
                 Ok(_) => Err(format!("{voter} (which lists other voters)")),
                 Err(error) => Err(format!("{voter} ({error})")),
             }
         });
-        let (mut standings, mut missing) = (Vec::new(), Vec::new());
+        let (mut standings, mut testimonies, mut missing) = (Vec::new(), Vec::new(), Vec::new());
         let (farewell, mut is_whole) = (self.storage.contents().farewell.clone(), false);
         for reply in join_all(calls).await {
             match reply {
-                Ok((answer, token)) => {
+                Ok((answer, token, testimony)) => {
                     is_whole |=
                         farewell.iter().any(|it| it.is_confirmed_by(&answer.address, token));
                     standings.push(answer);
+                    testimonies.extend(testimony);
                 }
                 Err(name) => missing.push(name),
             }
         }
-        Answers { voters, asked, standings, missing, is_whole }
+        Answers { voters, asked, asked_at, standings, testimonies, missing, is_whole }
+    }
+
+    fn patience(&self) -> Duration {
+        match self.receipts.is_good() {
+            true => {
+                (self.recovery.lock().started.elapsed() / 2).clamp(FIRST_ASK_TIMEOUT, ASK_TIMEOUT)
+            }
+            false => ASK_TIMEOUT,
+        }
+    }
+
+    async fn end_of_log_at(&self, voter: &Address) -> Option<Checkpoint> {
+        match voter == self.endpoint.address() {
+            true => self.end_of_log().await,
+            false => self.endpoint.call(voter, AskEnd, READ_TIMEOUT).await.ok()?,
+        }
+    }
+
+    /// Visits the members that a log with this `end` waits for, at the addresses that it has for them.
+    async fn visit_workers(&self, end: &Checkpoint, patience: Duration) -> Vec<Testimony> {
+        let (placement, me) = (placement_of(end), self.receipts.visitor());
+        let visit = async |worker: &Address| {
+            let reply =
+                self.endpoint.call(&worker.location(), VisitWorker(me.clone()), patience).await;
+            reply.ok().filter(|it| it.node.as_str() == worker.as_str())
+        };
+        join_all(Vec::from_iter(placement.awaited().map(visit)))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     async fn adopt(&self, Adoption { cluster, vote, log, .. }: &Adoption) -> Result<(), Obstacle> {
@@ -261,6 +327,7 @@ impl Shared {
     fn part(&self, obstacle: Obstacle) {
         tracing::error!("this voter takes no part: {obstacle}");
         self.diverged.store(true, Ordering::Relaxed);
+        self.receipts.renew(|| false);
         self.recovery.lock().obstacle = obstacle;
     }
 }

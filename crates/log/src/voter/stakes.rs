@@ -29,7 +29,7 @@ impl Request for AskStakes {
 
 /// Asks a voter what its log adds up to.
 #[derive(Serialize, Deserialize)]
-struct AskEnd;
+pub(super) struct AskEnd;
 
 impl Request for AskEnd {
     const METHOD: &'static str = "log.end";

@@ -116,6 +116,16 @@ impl Request for Force {
     type Reply = ();
 }
 
+/// Tells a voter that a silent worker's disk is gone for good.
+#[derive(Serialize, Deserialize)]
+pub struct Forget(pub Address);
+
+impl Request for Forget {
+    const METHOD: &'static str = "log.forget";
+    const ANY_NODE: bool = true;
+    type Reply = ();
+}
+
 impl Shared {
     pub(super) fn serve_standing(self: &Arc<Self>) {
         self.serve(|voter, Inquire| async move { voter.standing() });
@@ -134,6 +144,12 @@ impl Shared {
                 && let Err(error) = voter.mark.accept_possible_loss(&voter.host).await
             {
                 tracing::warn!(%error, "cannot record that the possible loss is accepted");
+            }
+        });
+        self.serve(|voter, Forget(worker)| async move {
+            match voter.leadership() {
+                Some(leadership) => leadership.forget(worker),
+                None => voter.recovery.lock().forget(worker),
             }
         });
         self.serve(|voter, Found { cluster, workers }| async move {

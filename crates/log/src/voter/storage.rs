@@ -31,6 +31,7 @@ use weir_types::shared::Pieces;
 use super::backoff::Backoff;
 use super::contents::{Contents, Place, Slot, read_entries};
 use super::loans::Loans;
+use super::receipt::{Promises, Receipts};
 use super::record::{HEADER, Record, damaged};
 use super::types::{Checkpoint, LogId, RaftEntry, Types, Vote};
 use super::watermark::Watermark;
@@ -59,6 +60,7 @@ struct Shared {
     acknowledged: Option<LogId>,
     state: Mutex<State>,
     loans: OnceLock<Loans>,
+    receipts: OnceLock<Arc<Receipts>>,
     has_work: Notify,
     has_grown: Notify,
 }
@@ -106,6 +108,7 @@ impl Storage {
             acknowledged: watermark.id,
             state,
             loans: OnceLock::new(),
+            receipts: OnceLock::new(),
             has_work: Notify::new(),
             has_grown: Notify::new(),
         }));
@@ -124,6 +127,11 @@ impl Storage {
     /// From now on, the large entries that it is sending take turns to have this much memory.
     pub fn limit_sending(&self, bytes: u64) {
         self.0.loans.get_or_init(|| Loans::new(bytes));
+    }
+
+    /// From now on, `receipts` are told of what is durable before anyone else is.
+    pub fn report_to(&self, receipts: Arc<Receipts>) {
+        self.0.receipts.get_or_init(|| receipts);
     }
 
     /// Says that the entries up to `index` need not be kept in memory for being applied.
@@ -283,7 +291,7 @@ impl Storage {
         let (mut awaiting_mark, mut durable) = (Vec::new(), None);
         loop {
             self.0.has_work.notified().await;
-            let (jobs, callbacks, needs_mark, end, last) = {
+            let (jobs, callbacks, needs_mark, end, last, promises) = {
                 let state = &mut *self.0.state.lock();
                 (
                     std::mem::take(&mut state.jobs),
@@ -291,10 +299,12 @@ impl Storage {
                     std::mem::take(&mut state.has_records) && !state.contents.has_peers(),
                     state.contents.end,
                     state.contents.last(),
+                    Promises::of(&state.contents),
                 )
             };
             let raise = self.patiently(|| watermark.raise(&*self.0.disk, durable));
             (watermark, ()) = futures::future::join(raise, self.carry_out(jobs)).await;
+            self.0.receipts.get().inspect(|receipts| receipts.note_synced(promises));
             // These jobs began with the mark that the last round's callbacks were waiting for.
             let mut due = std::mem::take(&mut awaiting_mark);
             if needs_mark {

@@ -4,7 +4,7 @@ use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{rc::Rc, time::Duration};
 
-use weir_log::{LogStatus, SimulatedDisk, Voter};
+use weir_log::{LogStatus, ReceiptFile, SimulatedDisk, Voter};
 use weir_net::{Address, Endpoint, sim};
 
 use crate::record::Record;
@@ -27,6 +27,8 @@ struct Voters {
     /// Those that have lost data, and not yet got it back.
     forgetful: BTreeSet<String>,
     stopping: Option<String>,
+    /// The memory of each one's machine.
+    memories: BTreeMap<String, ReceiptFile>,
     /// What a node that starts is given as `--log`.
     listed: Vec<Address>,
     /// How far ahead the clock of a node that starts is, beyond its usual error.
@@ -92,9 +94,16 @@ impl Cluster {
                     worker::run(host, endpoint, addresses, record).await;
                     return Ok(());
                 };
-                let voter =
-                    Voter::start(host.clone(), endpoint, Box::new(disk), addresses, MEMORY_BYTES)
-                        .await?;
+                let receipt = voters.borrow_mut().memories.entry(name.clone()).or_default().clone();
+                let voter = Voter::start(
+                    host.clone(),
+                    endpoint,
+                    Box::new(disk),
+                    receipt,
+                    addresses,
+                    MEMORY_BYTES,
+                )
+                .await?;
                 voters.borrow_mut().running.insert(name.clone(), (voter.clone(), host));
                 while voters.borrow().stopping.as_ref() != Some(&name) {
                     if voter.is_ready() {
@@ -217,7 +226,19 @@ impl Cluster {
         self.voters.borrow().running.values().filter_map(fed).max().unwrap_or(0)
     }
 
+    /// Ends a node as a loss of power does, with its machine's memory.
     pub fn crash(&mut self, node: &str) {
+        self.kill(node);
+        self.voters.borrow_mut().memories.remove(node);
+    }
+
+    /// Has a voter that is down start next on the machine with this `memory`. Gives that of the machine which it leaves.
+    pub fn move_to(&mut self, voter: &str, memory: ReceiptFile) -> ReceiptFile {
+        self.voters.borrow_mut().memories.insert(voter.into(), memory).unwrap_or_default()
+    }
+
+    /// Ends a node's process alone.
+    pub fn kill(&mut self, node: &str) {
         self.sim.crash(node);
         self.voters.borrow_mut().running.remove(node);
         self.crashed.insert(node.into());
@@ -239,9 +260,15 @@ impl Cluster {
     }
 
     pub fn stop_gracefully(&mut self, voter: &str) {
+        self.terminate(voter);
+        self.crash(voter);
+    }
+
+    /// Likewise, but its machine runs on.
+    pub fn terminate(&mut self, voter: &str) {
         self.voters.borrow_mut().stopping = Some(voter.into());
         self.run_until("the handover", |cluster| cluster.voters.borrow().stopping.is_none());
-        self.crash(voter);
+        self.kill(voter);
     }
 
     pub fn stop_worker(&mut self, worker: &str) {
@@ -252,6 +279,12 @@ impl Cluster {
 
     pub fn restart(&mut self, node: &str) {
         self.crash(node);
+        self.restart_process(node);
+    }
+
+    /// Likewise, with no reboot.
+    pub fn restart_process(&mut self, node: &str) {
+        self.kill(node);
         self.sim.bounce(node);
         self.crashed.remove(node);
     }

@@ -7,6 +7,7 @@ mod cluster;
 mod farewells;
 mod last_writes;
 mod leaders;
+mod receipts;
 mod record;
 mod rollback;
 mod worker;

@@ -266,7 +266,9 @@ fn fork(cluster: &mut Cluster, lead: Duration) -> (Record, SimulatedDisk) {
 fn pass_the_silent_worker(cluster: &mut Cluster) {
     cluster.run_for(2 * SECOND);
     assert!(cluster.status().problems.concat().contains("1 silent: w1"));
-    force(cluster, &["v0"]);
+    let forget =
+        async |endpoint, voters: Vec<_>| weir_log::forget(&endpoint, &voters, address("w1")).await;
+    cluster.operate(forget).unwrap();
 }
 
 /// Begins more terms than a state remembers.

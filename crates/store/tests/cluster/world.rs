@@ -135,7 +135,9 @@ impl World {
                 slot.replace(Some(host.clone()));
                 let endpoint =
                     Endpoint::bind(host.clone(), &voters()[0], voters().remove(0)).await?;
-                let _voter = Voter::start(host, endpoint, disk, voters(), 64 << 20).await?;
+                let _voter =
+                    Voter::start(host, endpoint, disk, Default::default(), voters(), 64 << 20)
+                        .await?;
                 std::future::pending().await
             }
         });

@@ -93,7 +93,7 @@ fn status_advises_force_recovery_when_a_voter_is_gone_for_good_and_it_works() {
     let mut cluster = Cluster::start(Options::new(WEIR)).unwrap();
     cluster.workers[0].connect().unwrap().batch_execute(SCHEMA).unwrap();
     let restarted = cluster.voters[1].listen().to_string();
-    cluster.voters[1..].iter_mut().for_each(|voter| voter.kill().unwrap());
+    cluster.voters[1..].iter_mut().for_each(|voter| voter.power_off().unwrap());
     cluster.voters[1].start().unwrap();
     wait_for("advice", || {
         let status = String::from_utf8(cluster.command("status").output()?.stdout)?;

@@ -1,10 +1,10 @@
-//! Faults that start workers' folders at other addresses, or twice.
+//! Faults that start workers' folders at other addresses, or twice, and voters on other machines.
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tracing::info;
 
-use super::{Nemesis, REPORTS_EXPIRE, worker};
+use super::{Nemesis, REPORTS_EXPIRE, voter, worker};
 use crate::network::Name;
 use crate::node::Disk;
 use crate::shape::one_of;
@@ -71,6 +71,21 @@ impl Nemesis {
         info!("{doomed} is destroyed");
         world.remove_worker(doomed).power_off();
         (self.replicas_lost_at, self.moved_at) = (Some(world.now()), Some(world.now()));
+    }
+
+    /// Restarts a voter on a new machine, with its disk, or on the last that it has left, with the disk and the memory that are still there.
+    pub(super) fn move_a_voter(&mut self, world: &mut World) {
+        let (name, duration) = (voter(world), world.random.random_range(1..700));
+        let has_moved = self.former_machines.get(&name).is_some_and(|all| !all.is_empty());
+        let goes_back = has_moved && world.random.random() && self.may_forget(world, name);
+        info!(goes_back, "{name} moves to another machine, in {duration} ms");
+        let former = self.former_machines.entry(name).or_default();
+        let left = match former.pop_if(|_| goes_back) {
+            Some(machine) => world.node(name).return_to(machine),
+            None => world.node(name).leave(),
+        };
+        former.push(left);
+        self.later(world, duration, move |world| world.start(name));
     }
 
     /// Notes when the log has recorded every move.

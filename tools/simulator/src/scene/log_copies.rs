@@ -11,7 +11,9 @@ use super::execute;
 use crate::convergence::{await_equal_replicas, await_health};
 use crate::network::{Millis, Name};
 use crate::node::Disk;
-use crate::rollback::{FLUSHING, SYNCING, back_up, force_past, has_only, insert_through, restore};
+use crate::rollback::{
+    FLUSHING, SYNCING, await_leader, back_up, force_past, has_only, insert_through, restore,
+};
 use crate::world::World;
 
 /// A new copy reaches back to the voters' cut within this time, even if that stands still.
@@ -151,6 +153,7 @@ pub fn given_up_copy(world: &mut World) -> Result<String> {
     restore(world, first);
     world.run_for(5000);
     force_past(world, absent)?;
+    await_leader(world)?;
     world.run_for(5000);
     insert_through(world, spare, 2)?;
     world.run_for(SYNCING);

@@ -26,6 +26,8 @@ pub struct Heads {
     latest: BTreeMap<Address, (CompareHead, Instant)>,
     /// The furthest entry of each worker that has spoken at all, unless it had diverged.
     remembered: BTreeMap<Address, Option<Stamp>>,
+    /// The members that an operator has said are gone for good, unless they have spoken since.
+    pub(super) forgotten: BTreeSet<Address>,
     /// What the log has. It cannot bring a worker from before its start up to date.
     own: Option<Extent>,
     /// The chains of the workers' entries that have been read.
@@ -139,6 +141,7 @@ impl Heads {
     pub fn hear(&mut self, head: CompareHead, now: Instant) {
         self.forget_silent(now);
         self.heard_since.get_or_insert(now);
+        self.forgotten.retain(|it| it.id() != head.address.id());
         self.remembered.insert(head.address.clone(), (!head.has_diverged).then(|| head.furthest()));
         self.latest.insert(head.address.clone(), (head, now));
     }
@@ -297,6 +300,10 @@ impl Heads {
                 || (cut.is_some() && ahead.is_empty());
             if !has_fallback || self.may_lose < Some(position) {
                 let shortfall = Shortfall { worker: lost.address.clone(), position, has_fallback };
+                let heads = Vec::from_iter(
+                    self.heads().map(|it| (&it.address, it.head, it.progress.durable, &it.extents)),
+                );
+                tracing::debug!(?heads, own = ?self.own, "{shortfall}");
                 let are_silent = lost.members > speakers;
                 (self.is_stuck, self.shortfall) = (true, Some(shortfall.clone()));
                 return Err(Obstacle::UnevenWorkers { shortfall, are_silent });
@@ -316,7 +323,7 @@ impl Heads {
 
     /// Names the members of `placement` that are silent, if there are any and the operator has not said to go on.
     pub(super) fn check_all_spoke(&mut self, placement: &Placement) -> Result<(), Obstacle> {
-        let silent = self.silent_among(placement.awaited());
+        let silent = self.silent_members_of(placement);
         self.wait_for(silent).map_err(Obstacle::NeedsWorkers)
     }
 
@@ -333,6 +340,10 @@ impl Heads {
         }
         self.is_stuck = true;
         Err(silent)
+    }
+
+    fn silent_members_of(&self, placement: &Placement) -> Vec<Address> {
+        self.silent_among(placement.awaited().filter(|it| !self.forgotten.contains(it)))
     }
 
     fn silent_among<'a>(&self, workers: impl Iterator<Item = &'a Address>) -> Vec<Address> {
@@ -392,7 +403,7 @@ impl Heads {
     pub(super) fn allow_revival(&mut self, placement: &Placement) -> bool {
         let with_shards = self.latest.iter().filter(|(_, (head, _))| head.shards > 0);
         let with_shards = BTreeSet::from_iter(with_shards.map(|(it, _)| it.id())).len();
-        self.silent_members = self.silent_among(placement.awaited());
+        self.silent_members = self.silent_members_of(placement);
         self.silent_members.is_empty() && with_shards * 2 > placement.awaited().count()
     }
 }

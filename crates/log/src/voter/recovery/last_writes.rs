@@ -46,6 +46,7 @@ pub(super) fn vouch(
         Ok(contact) => Ok(*contact),
         // A worker of release 0.3 cannot tell.
         Err(CallError::Refused(_)) => Ok(None),
+        Err(_) if heads.forgotten.contains(worker) => Ok(None),
         Err(error) => Err(Obstacle::NoAnswer(worker.clone(), error.to_string())),
     });
     let contacts = contacts.collect::<Result<Vec<_>, _>>()?;

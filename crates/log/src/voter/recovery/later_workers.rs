@@ -23,7 +23,7 @@ pub(super) fn rule_out(
     let members = statements.iter().map(|Statement { worker, provenance, .. }| match provenance {
         Ok(provenance) => Ok(*provenance),
         // A member that has been passed over vouches for nothing.
-        Err(_) if heads.is_forced => Ok(Provenance::default()),
+        Err(_) if heads.is_forced || heads.forgotten.contains(worker) => Ok(Provenance::default()),
         Err(error) => Err(Obstacle::NoAnswer(worker.clone(), error.to_string())),
     });
     judge(is_original, joins, &members.collect::<Result<Vec<_>, _>>()?)

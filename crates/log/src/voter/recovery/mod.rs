@@ -3,15 +3,12 @@
 //! Each [`State`] says what the voter is to do next. [`recovering`](super::recovering) does that, and gives the outcome to the
 //! method that follows that state. Any of those may find an [`Obstacle`], and the voter then waits a moment and surveys again.
 //!
-//! ```text
-//! Surveying -> Adopting -> Reading -> Examining -> LookingUp -> Questioning -> BeginningEpoch
-//!    |  |         |                       ^            |                            |
-//!    |  +---------|-----------------------+            +-> Restoring -> Waiting     |
-//!    |            v    to learn the voters, or with no log anywhere                 |
-//!    +-------> Admitted <-----------------------------------------------------------+
-//! ```
-//!
-//! The arguments are beside the rules: in [`survey`] for a majority that has kept its disks, and in [`rollback`] for one that may not have.
+//! | A survey shows | The states that follow |
+//! |---|---|
+//! | A running majority: see [`survey`] | `Adopting`, `Admitted` |
+//! | A majority that runs or has good receipts: see [`witnesses`] | `VisitingWorkers` if none has kept running, `Resumed` |
+//! | All the others, whose disks may be old: see [`rollback`] | `Adopting`, `Reading`, `Examining`, `LookingUp` if a worker is ahead, `Questioning`, `BeginningEpoch`, `Admitted` |
+//! | Too few voters, or none with a log | `Examining`, then `LookingUp` and `Restoring` if the workers know better, `Waiting` |
 
 pub mod heads;
 pub mod last_writes;
@@ -19,6 +16,7 @@ mod later_workers;
 mod obstacle;
 pub mod rollback;
 pub mod survey;
+pub mod witnesses;
 
 use std::sync::Arc;
 
@@ -29,15 +27,19 @@ use survey::Adoption;
 use tokio::time::Instant;
 use weir_cluster::Roster;
 use weir_net::Address;
+use witnesses::{Testimony, Unspanned};
 
 use super::contents::Contents;
 use super::restore::Resumption;
 use super::types::{Checkpoint, LogId};
+use crate::freshness::Moment;
 
 /// What a recovering voter is doing.
 pub enum State {
     /// It asks the other voters how they stand.
     Surveying,
+    /// It looks for a worker that has kept running, and so would know of a life that its receipt does not.
+    VisitingWorkers(Unspanned),
     /// It takes their highest vote, and their most up-to-date log.
     Adopting(Adoption),
     /// It works out what its log adds up to, since that may have gone back.
@@ -56,6 +58,8 @@ pub enum State {
     Waiting(Obstacle),
     /// It may take part, in this seat.
     Admitted(u64),
+    /// Likewise, by its receipt: no other life has taken part since its last.
+    Resumed(u64),
 }
 
 /// The next state, unless that is [`State::Waiting`].
@@ -89,12 +93,16 @@ pub struct Facts<'a> {
     pub acknowledged: Option<LogId>,
     /// Whether its folder is the one that it last ran with, as far as that shows.
     pub is_original: bool,
+    /// What it would tell another voter.
+    pub testimony: Testimony,
     pub now: Instant,
+    /// The same, by clocks that go on while the machine is suspended.
+    pub moment: Moment,
 }
 
 /// What a voter remembers from one state to the next.
 pub struct Recovery {
-    started: Instant,
+    pub started: Instant,
     /// Whether it has been told to make do with the voters that answer.
     is_forced: bool,
     pub heads: Heads,
@@ -112,6 +120,11 @@ impl Recovery {
     pub fn force(&mut self) {
         self.heads.force();
         self.is_forced = true;
+    }
+
+    /// Has it wait no longer for `worker`, whose disk is gone for good. That overrides no other check.
+    pub fn forget(&mut self, worker: Address) {
+        self.heads.forgotten.insert(worker);
     }
 }
 

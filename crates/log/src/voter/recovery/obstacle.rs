@@ -76,7 +76,7 @@ pub enum Obstacle {
         position: u64,
         worker: Address,
     },
-    /// It has been forced, and lets what the silent nodes may rely on lapse. That takes so long from its start.
+    /// It has passed over some node, and lets what the silent nodes may rely on lapse. That takes so long from its start.
     Outwaiting(Duration),
 }
 
@@ -217,7 +217,7 @@ impl fmt::Display for Obstacle {
                  (position {position}, through {worker})"
             ),
             Self::Outwaiting(time) => {
-                write!(f, "it is forced, and goes ahead {time:?} after its start")
+                write!(f, "it does without some node, and so goes ahead {time:?} after its start")
             }
         }
     }

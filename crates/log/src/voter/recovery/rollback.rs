@@ -10,6 +10,10 @@
 //!
 //! **It waits for every member that it knows of,** since the one that is silent may be the only one that is ahead. Those are
 //! the members at the position that it would go on from, but for any that had been drained or given up on.
+//! An operator can say that one is [gone for good](Recovery::forget).
+//!
+//! **It visits them all,** so that no [receipt](super::witnesses) of an earlier life counts afterwards. If it has passed over a voter, or
+//! cannot reach some member at the address that the log has for it, it waits until those have lapsed. One that is gone for good is no witness.
 //!
 //! **It gives up nothing that it knows it has acknowledged.** If neither its log nor the workers reach its [watermark](crate::voter::watermark), it waits to be forced.
 //! So it does if some shard cannot be brought to the furthest entry. Not even by force does it go on from there, which would strand that shard for good.
@@ -30,11 +34,13 @@ use std::sync::Arc;
 
 use weir_cluster::{Placement, Roster, SHORT_ROLL_LIFETIME, Term};
 use weir_net::{Address, CallError};
+use weir_planted::Bug;
 
 use super::heads::Start;
+use super::witnesses::{LAPSE, Testimony};
 use super::{Facts, Goal, Next, Obstacle, Recovery, Seating, State, last_writes, later_workers};
 use crate::folder_mark::{LastContact, Provenance};
-use crate::voter::farewell;
+use crate::voter::receipt;
 use crate::voter::restore::Resumption;
 use crate::voter::types::{Checkpoint, log_id, stamp, term};
 
@@ -149,11 +155,13 @@ impl Recovery {
         State::Questioning(Plan { seating, start, resumption, members })
     }
 
-    /// Follows [`State::Questioning`]. So many other voters have said that their folders are their `originals`.
+    /// Follows [`State::Questioning`]. These workers have noted that they were `visited`. So many
+    /// other voters have said that their folders are their `originals`.
     pub fn questioned(
         &mut self,
         Plan { seating, start, resumption, .. }: Plan,
         statements: &[Statement],
+        visited: &[Testimony],
         originals: usize,
         facts: &Facts,
     ) -> Next {
@@ -176,10 +184,15 @@ impl Recovery {
         let has_sound_folders = facts.is_original || originals > facts.voters.seats().len() / 2;
         let possible_loss =
             last_writes::vouch(&mut self.heads, &start, has_sound_folders, statements)?;
-        let may_be_witness =
-            seating.has_passed_voters && facts.voters.seats().len() == farewell::SEATS;
-        if may_be_witness && !is_past(farewell::LAPSE) {
-            return Err(Obstacle::Outwaiting(farewell::LAPSE));
+        let is_visited = |it: &Address| {
+            self.heads.forgotten.contains(it)
+                || visited.iter().any(|by| by.node.as_str() == it.as_str())
+        };
+        let has_passed_workers = start.state.format >= receipt::FORMAT
+            && !placement_of(&start).awaited().all(is_visited);
+        let must_outwait = seating.has_passed_voters || has_passed_workers;
+        if must_outwait && !is_past(LAPSE) && !Bug::ForceWithoutOutwaiting.is_planted() {
+            return Err(Obstacle::Outwaiting(LAPSE));
         }
         let vote = facts.log.vote.map(|vote| vote.leader_id);
         let known =
@@ -205,6 +218,6 @@ impl Recovery {
 }
 
 /// Until there are shards, no worker has anything to lose.
-fn placement_of(end: &Checkpoint) -> Arc<Placement> {
+pub fn placement_of(end: &Checkpoint) -> Arc<Placement> {
     Some(end.state.placement.clone()).filter(|it| it.is_placed()).unwrap_or_default()
 }

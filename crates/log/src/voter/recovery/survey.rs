@@ -24,6 +24,7 @@
 //! Either way, what the earlier life promised is true again, or void, before the new one speaks.
 //!
 //! One of three that has stopped on purpose needs no survey if it can show that its disk is whole: see [`farewell`](crate::voter::farewell).
+//! Nor does one whose process alone has restarted, if it finds [`witnesses`](super::witnesses).
 //!
 //! All that holds while a majority keep their disks. Where the survey cannot show that they have, the
 //! voter also guards against a [rollback](super::rollback).
@@ -38,7 +39,9 @@ use tokio::time::Instant;
 use weir_cluster::Roster;
 use weir_net::Address;
 
+use super::witnesses::Testimony;
 use super::{Facts, Goal, Next, Obstacle, Recovery, Seating, State};
+use crate::freshness::Moment;
 use crate::voter::peers::CANDIDACY_LIFETIME;
 use crate::voter::standing::Standing;
 use crate::voter::types::{LogId, Vote};
@@ -51,7 +54,10 @@ pub struct Answers {
     /// The voters by its log, when it asked.
     pub voters: Arc<Roster>,
     pub asked: Instant,
+    pub asked_at: Moment,
     pub standings: Vec<Standing>,
+    /// Of those that can give one.
+    pub testimonies: Vec<Testimony>,
     /// The names of those that gave no answer, and why.
     pub missing: Vec<String>,
     /// Whether one has confirmed this disk's farewell.
@@ -105,11 +111,17 @@ pub fn suffices(answers: &[Standing], seats: &[Address], quarantined: bool) -> b
 impl Recovery {
     /// Follows [`State::Surveying`].
     pub fn surveyed(&mut self, answers: Answers, facts: &Facts) -> Next {
-        let Answers { voters, standings, .. } = &answers;
-        let assurance = self.assurance(&answers);
-        if answers.is_whole && matches!(assurance, Assurance::None | Assurance::Forced) {
-            return facts.seat(voters).map(State::Admitted);
+        match self.assurance(&answers) {
+            Assurance::Vouched => self.go_by_survey(answers, facts),
+            Assurance::None | Assurance::Forced if answers.is_whole => {
+                facts.seat(&answers.voters).map(State::Admitted)
+            }
+            _ => self.try_receipts(answers, facts),
         }
+    }
+
+    pub(super) fn go_by_survey(&self, answers: Answers, facts: &Facts) -> Next {
+        let (Answers { voters, standings, .. }, assurance) = (&answers, self.assurance(&answers));
         let last = facts.log.last();
         let best = standings.iter().max_by_key(|it| it.last).filter(|best| best.last > last);
         if assurance == Assurance::None && best.is_none_or(|best| best.voters == *voters) {

@@ -1,0 +1,252 @@
+//! How a voter whose process has restarted goes on as if it had been paused: with no epoch, and no wait for any node that is away.
+//!
+//! A disk can be restored from a snapshot, but the machine's memory is not restored with it. So a [receipt](crate::voter::receipt) there
+//! shows that the disk has every promise of the life that last took part *on this machine*. Lives that hand one receipt on are a *line*.
+//! What is left to rule out is a *stranger*: a life of the same voter, but of another line, that has taken part since.
+//!
+//! No stranger comes to take part unseen. Every node notes the [visits](Visits) that it has from each line, and a voter keeps those in its receipt.
+//! The voter looks for a majority with itself in it, whose members take part or have good receipts. Its *window* is the time since
+//! the first of them stopped taking part. It goes on if all this holds:
+//!
+//! 1. The window is shorter than a receipt's [lifetime](LIFETIME).
+//! 2. They all have the same voters, and no seat is vacant. Each remembers the whole window, and the witness of any farewell is among them.
+//! 3. One of them, or a worker that every epoch waits for, has been running for the whole window.
+//! 4. No node that answers has had a visit in the window from a stranger to any of them.
+//!
+//! Suppose that a stranger to one of them has taken part all the same, and take the first that did. It came in by one of four ways:
+//!
+//! - **A running majority vouched for it.** That majority has another of these voters, in a life that took part, and so was no stranger. That line noted the visit.
+//! - **By a farewell.** The same holds of the witness.
+//! - **All the others answered.** Those may have been strangers too, but not the one that has been running. If none has, the stranger began an epoch, and
+//!   so visited every worker that it waited for.
+//! - **It passed over a voter or a worker.** Then it waited until every receipt had [lapsed](LAPSE).
+//!
+//! The first three break rule 4, and the last rule 1. So there was none, these voters have kept their promises, and this is Raft's ordinary restart.
+//! Only the lengths of times are compared, with room for clocks that run at different rates. Whatever is lost or forgotten, the voter merely recovers as usual.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_cluster::Placement;
+use weir_net::{Address, Endpoint, Request};
+use weir_planted::Bug;
+
+use super::survey::Answers;
+use super::{Facts, Next, Recovery, State};
+use crate::clock::DRIFT_DIVISOR;
+use crate::voter::types::{Checkpoint, LogId};
+
+/// How long a receipt or a farewell counts. It is enough to restart a process, and is what a forced recovery has to wait.
+pub const LIFETIME: Duration = Duration::from_secs(15);
+/// That wait, with room for clocks that run at different rates.
+pub const LAPSE: Duration = LIFETIME.saturating_add(Duration::from_secs(1));
+
+/// A voter, in one line of its lives.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Visitor {
+    pub voter: Address,
+    /// Drawn at random by the first of them.
+    pub line: u64,
+}
+
+/// The lines that have lately called on a node. Times are that machine's uptime.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Visits {
+    /// It has noted every visit from then on.
+    pub since: Duration,
+    /// Each with the time of its last.
+    latest: Vec<(Visitor, Duration)>,
+}
+
+/// What a node remembers, as times before its answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    pub node: Address,
+    /// When its process started.
+    running: Duration,
+    remembers: Duration,
+    visits: Vec<(Visitor, Duration)>,
+    /// Only a voter has one, and only if it takes part or has a good receipt.
+    pub claim: Option<Claim>,
+}
+
+/// A voter's word that its disk has all that its line has promised.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    pub line: u64,
+    /// How long ago it last took part, unless it does now.
+    pub absence: Option<Duration>,
+    /// The witness of the farewell that it has said since.
+    pub witness: Option<Address>,
+}
+
+/// Has a worker note a visit, and asks what it remembers.
+#[derive(Serialize, Deserialize)]
+pub struct VisitWorker(pub Visitor);
+
+impl Request for VisitWorker {
+    const METHOD: &'static str = "log.visit_worker";
+    const ANY_NODE: bool = true;
+    const CONTROL: bool = true;
+    type Reply = Testimony;
+}
+
+impl Visits {
+    pub fn new(since: Duration) -> Self {
+        Self { since, latest: Vec::new() }
+    }
+
+    /// Keeps a worker's, for as long as its process runs.
+    pub fn serve(endpoint: &Endpoint) {
+        let (host, node) = (endpoint.host().clone(), endpoint.address().clone());
+        let started = host.uptime();
+        let visits = parking_lot::Mutex::new(Self::new(started));
+        endpoint.serve(move |VisitWorker(visitor)| {
+            let (visits, now) = (&mut *visits.lock(), host.uptime());
+            visits.note(visitor, now);
+            std::future::ready(visits.testify(node.clone(), started, now))
+        });
+    }
+
+    pub fn note(&mut self, visitor: Visitor, now: Duration) {
+        self.latest.retain(|(it, at)| *it != visitor && now.saturating_sub(*at) < 2 * LIFETIME);
+        self.latest.push((visitor, now));
+    }
+
+    /// For a `node` whose process `started` then.
+    pub fn testify(&self, node: Address, started: Duration, now: Duration) -> Testimony {
+        let ago = |at| now.saturating_sub(at);
+        let visits = self.latest.iter().map(|(visitor, at)| (visitor.clone(), ago(*at))).collect();
+        Testimony { node, running: ago(started), remembers: ago(self.since), visits, claim: None }
+    }
+}
+
+/// A majority that meets rules 1 and 2, and has no objection from any voter.
+struct Majority<'a> {
+    members: Vec<(&'a Testimony, &'a Claim)>,
+    window: Duration,
+}
+
+impl<'a> Majority<'a> {
+    /// The one with the shortest window.
+    fn find(answers: &'a Answers, facts: &'a Facts) -> Option<Self> {
+        let voters = &facts.voters;
+        let agrees = |it: &&Testimony| {
+            let standing = answers.standings.iter().find(|standing| standing.address == it.node);
+            standing.is_some_and(|it| it.voters == *voters && it.cluster == facts.cluster())
+        };
+        // An answer may be as old as the question. An absence must not be taken for shorter than it is, nor a memory for longer.
+        let delay = answers.asked_at.age(facts.moment);
+        let others = answers.testimonies.iter().filter(agrees).map(|it| (it, delay));
+        let all = [(&facts.testimony, Duration::ZERO)].into_iter().chain(others);
+        let claims = Vec::from_iter(all.filter_map(|(it, delay)| {
+            let claim = it.claim.as_ref().filter(|_| voters.seat_of(&it.node).is_some())?;
+            let absence = claim.absence.map_or(Duration::ZERO, |absence| absence + delay);
+            Some((it, claim, absence + absence / DRIFT_DIVISOR))
+        }));
+        let mut windows = Vec::from_iter(claims.iter().map(|&(_, _, absence)| absence));
+        windows.retain(|&it| it < LIFETIME || Bug::TrustLapsedReceipt.is_planted());
+        windows.sort();
+        let mut majorities = windows.into_iter().map(|window| {
+            let remembers =
+                |it: &Testimony| it.remembers > window || Bug::TrustForgetfulWitness.is_planted();
+            let within =
+                claims.iter().filter(|&&(it, _, absence)| absence <= window && remembers(it));
+            let mut members = Vec::from_iter(within.map(|&(it, claim, _)| (it, claim)));
+            while let Some(at) =
+                members.iter().position(|(_, claim)| lacks_witness(claim, &members))
+            {
+                members.remove(at);
+            }
+            Self { members, window }
+        });
+        majorities.find(|it| {
+            voters.heir().is_none()
+                && it.members.len() > voters.seats().len() / 2
+                && it.has(facts.me)
+                && !answers.testimonies.iter().chain([&facts.testimony]).any(|by| it.is_refuted(by))
+        })
+    }
+
+    fn has(&self, voter: &Address) -> bool {
+        self.members.iter().any(|(it, _)| it.node == *voter)
+    }
+
+    /// Rule 4.
+    fn is_refuted(&self, by: &Testimony) -> bool {
+        let is_stranger = |Visitor { voter, line }: &Visitor| {
+            self.members.iter().any(|(it, claim)| it.node == *voter && claim.line != *line)
+        };
+        by.visits.iter().any(|(visitor, ago)| *ago <= self.window && is_stranger(visitor))
+            && !Bug::OverlookStranger.is_planted()
+    }
+
+    /// Rule 3.
+    fn is_spanned_by(&self, node: &Testimony) -> bool {
+        node.running > self.window || Bug::ResumeWithNoneRunning.is_planted()
+    }
+}
+
+fn lacks_witness(claim: &Claim, members: &[(&Testimony, &Claim)]) -> bool {
+    claim.witness.as_ref().is_some_and(|witness| members.iter().all(|(it, _)| it.node != *witness))
+        && !Bug::ResumeWithoutWitnessOfFarewell.is_planted()
+}
+
+/// A survey that has found such a majority, none of which has been running.
+pub struct Unspanned {
+    answers: Answers,
+    /// The last entry of that majority's most up-to-date log, and its voter. That log says which workers to ask.
+    pub best: (Option<LogId>, Address),
+}
+
+/// The workers that any log waits for if it has what `placement` follows from. It takes two changes to stop waiting for one
+/// of these, and the second is proposed only once the first is committed.
+fn is_always_awaited(placement: &Placement, worker: &Address) -> bool {
+    let mut members = placement.workers.iter();
+    let member = members.find(|(_, it)| it.address.as_str() == worker.as_str());
+    member
+        .is_some_and(|(&id, it)| it.up && !it.draining && placement.shards_of(id).next().is_some())
+}
+
+impl Recovery {
+    /// Goes on by the receipts if it can, and otherwise as any voter does.
+    pub(super) fn try_receipts(&mut self, answers: Answers, facts: &Facts) -> Next {
+        let Some(majority) = Majority::find(&answers, facts) else {
+            return self.go_by_survey(answers, facts);
+        };
+        if majority.members.iter().any(|(it, _)| majority.is_spanned_by(it)) {
+            return facts.seat(&facts.voters).map(State::Resumed);
+        }
+        let others = answers.standings.iter().filter(|it| majority.has(&it.address));
+        let logs = others.map(|it| (it.last, &it.address)).chain([(facts.log.last(), facts.me)]);
+        let (last, voter) = logs.max_by_key(|&(last, _)| last).expect("it has its own");
+        let best = (last, voter.clone());
+        Ok(State::VisitingWorkers(Unspanned { answers, best }))
+    }
+
+    /// Follows [`State::VisitingWorkers`]. The best log has had this `end`, and these of its `workers` have answered.
+    pub fn visited(
+        &mut self,
+        Unspanned { answers, best }: Unspanned,
+        end: Option<Checkpoint>,
+        workers: &[Testimony],
+        facts: &Facts,
+    ) -> Next {
+        // The window has grown meanwhile.
+        let majority = Majority::find(&answers, facts);
+        let is_safe = majority.zip(end).is_some_and(|(majority, end)| {
+            let spans = |it: &Testimony| {
+                majority.is_spanned_by(it) && is_always_awaited(&end.state.placement, &it.node)
+            };
+            let mut logs = answers.standings.iter().filter(|it| majority.has(&it.address));
+            Some(end.id) >= best.0
+                && logs.all(|it| it.last <= best.0)
+                && workers.iter().any(spans)
+                && !workers.iter().any(|it| majority.is_refuted(it))
+        });
+        match is_safe {
+            true => facts.seat(&facts.voters).map(State::Resumed),
+            false => self.go_by_survey(answers, facts),
+        }
+    }
+}
