@@ -14,6 +14,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [verdicts-in-the-log](verdicts-in-the-log.md): the leader checks conflicts before it proposes, and logs its refusals. **Partly superseded:** admission now counts rows times indexes and goes by every shard, and written keys are forgotten by table.
 - [own-segment-log](own-segment-log.md): why the log's files are ours, and not a library's.
 - [voter-recovery](voter-recovery.md): one command line restarts a voter whose disk is intact, old or empty. **Partly superseded:** when most voters have restarted, they now also hear from the workers.
+- [receipts](receipts.md): a voter whose process has restarted goes on at once, by a note in memory and witnesses. Recovery is a state machine.
 - [a-log-that-goes-back](a-log-that-goes-back.md): the log goes on from the workers, and epochs keep two histories apart.
 - [recovery-in-detail](recovery-in-detail.md): the rarer rules of each recovery, and what faults and limits cost.
 - [skipping-changes](skipping-changes.md): what a change costs a worker that has no use for it. **Partly superseded:** the digests remain; tripwires and links are gone.
@@ -22,6 +23,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [ranges-in-the-conflict-check](ranges-in-the-conflict-check.md): a range, or a long transaction, conflicts only with writes to what it read.
 - [ordered-sequences](ordered-sequences.md): ids rise with real time, at a round trip and no fsync for each draw.
 - [freshness-proofs](freshness-proofs.md): how every worker proves that it is fresh, without all asking the leader.
+- [half-of-the-workers](half-of-the-workers.md): a change of the schema needs half of the workers, and a read without the log over half.
 - [placement](placement.md): shards are placed by a table in the log, not by a hash ring. **Partly superseded:** a drain no longer lowers the wanted number of replicas, and the log is not cut past a worker that is up and flushing.
 - [a-cluster-of-hundreds](a-cluster-of-hundreds.md): a tree by zones, routing in place of lingering, and what grew with the square. **Partly superseded** by the next two.
 - [links-that-batch](links-that-batch.md): one paced connection for each pair of workers, and budgets for what an overload multiplies.

@@ -15,7 +15,7 @@ so that no message can be forgotten and an ordinary election costs nothing. An e
 entries that had been overwritten. So a worker without a recent proof of its epoch also asks for the same term.
 
 **Coming back.** Refusing is safe, but usually *every* worker is ahead, and so nothing would ever serve again. A worker's head is a committed prefix,
-so recovery treats it as one more log, and starts from the furthest at which every shard is durable. The argument is at the top of `voter/rollback.rs`.
+so recovery treats it as one more log, and starts from the furthest at which every shard is durable. The argument is at the top of `voter/recovery/rollback.rs`.
 
 A worker that returns later with more cannot be merged. It keeps its store, and starts again as an empty one once the others serve every shard.
 It runs its program anew, since its caches and sessions are keyed by positions and versions that now mean something else.

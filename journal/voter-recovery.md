@@ -21,7 +21,7 @@ it cannot tell which. Raft loses committed entries if a voter forgets an acknowl
 
 We took 4. It runs wholly before Raft starts, on the voter's own log, so openraft sees only a node that
 was down for a while. It assumes of clocks what freshness already does: that they run at about the same
-rate. The argument is at the top of `voter/recovery.rs`.
+rate. The argument is at the top of `voter/recovery/survey.rs`.
 
 **Cost.** With three voters, one that restarts while another is down must wait for it, or for the
 operator's override. Five voters can have one away and one restarting. With a second restart only two take part, which is no majority,

@@ -8,7 +8,7 @@ Old copies of the voters' folders did the same. A worker saves its store about e
 - *Always wait for force when most voters lack their folders.* It is the simplest, but workers that have kept running have every entry, and a lost lone voter would need an operator for no reason.
 - *Have workers sync each entry.* That makes them voters.
 - *Wait unless all workers have kept running or stopped cleanly.* That is the only rule that never loses a write. But one worker that has crashed, among hundreds that have every entry, would then stop the cluster.
-- *Wait unless some have, and warn unless all have.* We took this one (`log/src/voter/last_writes.rs`).
+- *Wait unless some have, and warn unless all have.* We took this one (`log/src/voter/recovery/last_writes.rs`).
 
 **What a worker knows.** The first idea was a flag, "it has not crashed". That fails in three ways, so a worker has a *last contact* instead: the last entry that it received, and the log's time when it had last caught up.
 

@@ -1,11 +1,14 @@
-# Three voters and three workers. Clients connect to weir:5455.
+# Five voters and three workers, spread over the zones. Clients connect to weir:5455.
+#
+# A pod learns its zone from a label that Kubernetes 1.35 copies from its node. Before that version the label is empty, and all
+# workers count as one zone: make a StatefulSet for each zone instead, with a nodeSelector and its own --zone.
 #
 #     docker build -t weir:0.2.0 .          # and put it where your cluster finds images
-#     weir certs --dir certs weir,localhost,$(echo log-{0..2}.weir-nodes worker-{0..31}.weir-nodes | tr ' ' ,)
+#     weir certs --dir certs weir,localhost,$(echo log-{0..4}.weir-nodes worker-{0..31}.weir-nodes | tr ' ' ,)
 #     kubectl create secret generic weir-certs --from-file certs/weir
 #     kubectl apply -f packaging/kubernetes.yaml
 #     kubectl exec log-0 -- weir init --workers 3 --certs /etc/weir/certs \
-#         --log log-0.weir-nodes:5456,log-1.weir-nodes:5456,log-2.weir-nodes:5456
+#         --log log-0.weir-nodes:5456,log-1.weir-nodes:5456,log-2.weir-nodes:5456,log-3.weir-nodes:5456,log-4.weir-nodes:5456
 apiVersion: v1
 kind: Service
 metadata: {name: weir-nodes}
@@ -38,7 +41,7 @@ kind: StatefulSet
 metadata: {name: log}
 spec:
   serviceName: weir-nodes
-  replicas: 3
+  replicas: 5
   # No node is ready until the others run. Nor does ready mean that the next may be stopped: `weir status --nodes` says that.
   podManagementPolicy: Parallel
   updateStrategy: {type: OnDelete}
@@ -55,17 +58,25 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: weir, role: log}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: weir, role: log}
       containers:
         - name: weir
           image: weir:0.2.0
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           args:
             - node
             - --dir=/var/lib/weir/node
             - --certs=/etc/weir/certs
-            - --log=log-0.weir-nodes:5456,log-1.weir-nodes:5456,log-2.weir-nodes:5456
+            - --log=log-0.weir-nodes:5456,log-1.weir-nodes:5456,log-2.weir-nodes:5456,log-3.weir-nodes:5456,log-4.weir-nodes:5456
             - --advertise=$(POD).weir-nodes:5456
+            - --zone=$(ZONE)
             - --listen=0.0.0.0:5456
             - --sql=0.0.0.0:5455
             - --http=0.0.0.0:5457
@@ -80,7 +91,10 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/weir}
             - {name: certs, mountPath: /etc/weir/certs, readOnly: true}
+            - {name: receipt, mountPath: /dev/shm}
       volumes:
+        # It outlasts a restart of the container, so that a crash does not count as a reboot.
+        - {name: receipt, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
         - {name: certs, secret: {secretName: weir-certs, defaultMode: 0440}}
   volumeClaimTemplates:
     - metadata: {name: data}
@@ -110,17 +124,25 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: weir, role: worker}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: weir, role: worker}
       containers:
         - name: weir
           image: weir:0.2.0
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           args:
             - node
             - --dir=/var/lib/weir/node
             - --certs=/etc/weir/certs
-            - --log=log-0.weir-nodes:5456,log-1.weir-nodes:5456,log-2.weir-nodes:5456
+            - --log=log-0.weir-nodes:5456,log-1.weir-nodes:5456,log-2.weir-nodes:5456,log-3.weir-nodes:5456,log-4.weir-nodes:5456
             - --advertise=$(POD).weir-nodes:5456
+            - --zone=$(ZONE)
             - --listen=0.0.0.0:5456
             - --sql=0.0.0.0:5455
             - --http=0.0.0.0:5457

@@ -1,6 +1,6 @@
 # 5.18 With one voter of three away, restarting another stops the cluster
 
-**Status:** partly fixed. A voter that is stopped on purpose now comes back. One that crashes must wait, for as long as a voter may be started on an old snapshot and a write needs only two of three.
+**Status:** fixed for a process that restarts, by [receipts](../receipts.md). The argument below overlooked that memory is not restored with a disk. It still holds for a reboot, which takes five voters to ride out.
 
 **How it showed.** Voter A is down, and B restarts on its intact folder. B and C are a majority with every write, but B waited for A or for `weir force-recovery`.
 
@@ -32,6 +32,6 @@ To rule those out, no voter could be replaced, and no worker serve, without the 
 **A longer farewell** was considered, to outlast a reboot, and is not worth its price. A [forced voter](new-farewell-outlives-a-forced-life.md) must wait out any token that the silent voter may hold, and neither it nor the other can know whether there is one.
 So each second of a token is a second more of every forced recovery, when the cluster is already down. A planned stop that takes longer has a safe way already: `weir force-recovery` on a folder that is known to be the latest loses nothing.
 
-**Test.** `crates/log/tests/simulation/farewells.rs`. `a_rolled_back_voter_cannot_help_a_stale_one_to_lead`, in `main.rs` there, shows the run in which waiting is right. Expected to fail: `tests/known-bugs/crash_with_one_away.py`.
+**Test.** `crates/log/tests/simulation/farewells.rs`. `a_rolled_back_voter_cannot_help_a_stale_one_to_lead`, in `main.rs` there, shows the run in which waiting is right. The crash is `with_one_voter_of_three_away_the_others_can_crash_in_turn`, in `crates/weir/tests/voters.rs`.
 
 **Cost.** The log has a new record, and is `weirlogA`; recovery has new messages. A voter's stop takes two more round trips and a sync. A voter of three that is forced past another goes ahead only 16 s after its start.

@@ -1,6 +1,6 @@
 # K25 A log that is forced past most workers refuses migrations for up to an hour
 
-**Status:** open. It is the price of [serving through an outage](new-log-forgets-an-excuse.md).
+**Status:** a stated limit. It is now the plain rule that [a migration needs half of the workers](../half-of-the-workers.md), and `weir forget` ends the wait.
 
 **Found by** a review of that fix. DDL, settings, `TRUNCATE` and a staged `COPY` get `57P03` until half of the workers are back, or for an hour. Other reads and writes go on.
 
@@ -15,4 +15,4 @@
 The voters and C see the same in runs 1 and 3, and A and B see the same in runs 2 and 3. So a migration that completes within the hour in run 1 does so in run 3, where A and B then miss it.
 The wait can be shortened only by shortening the time for which a raised bound serves. Empty workers at the addresses of A and B end it at once, since they show that this is not run 3.
 
-**Expected failure.** `a_log_that_is_forced_past_most_workers_soon_changes_the_schema` in `crates/cluster/tests/controller/roll.rs`.
+**Test.** `with_most_away_news_waits_for_an_hour_or_until_enough_are_forgotten`, in `crates/cluster/tests/controller/news_quorum.rs`.

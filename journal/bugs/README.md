@@ -140,7 +140,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [5.15](5.15-slow-names.md): Slow lookups of names prevented every new connection
 - [5.16](5.16-failed-replacements-stop-repair.md): After three failed replacements a lost worker was never rebuilt
 - [5.17](5.17-old-disk-after-two-replacements.md): An old disk from before two replacements of voters never recovered
-- [5.18](5.18-restart-with-one-away.md) (**partly fixed**): With one voter of three away, restarting another stops the cluster
+- [5.18](5.18-restart-with-one-away.md): With one voter of three away, restarting another stops the cluster
 - [8.7](8.7-overload-leaves-views-behind.md): An overload left the views behind
 - [8.8](8.8-no-hard-links.md): With no hard links, one large write froze every worker
 
@@ -259,7 +259,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [order-through-outer-joins](new-order-through-outer-joins.md): Several outer joins lost the order of an array, a series or `VALUES`
 - [outage-fails-an-uncontended-writer](new-outage-fails-an-uncontended-writer.md) (no longer shows): A block with no rival got `40001` just after an outage of its shards
 - [outage-taken-for-a-rival](new-outage-taken-for-a-rival.md): The checker blamed a migration for a `40001` that an outage had caused
-- [outage-with-one-worker-away](new-outage-with-one-worker-away.md) (**partly fixed**): With the voters down, one worker that is down makes all others refuse, whatever their bound
+- [outage-with-one-worker-away](new-outage-with-one-worker-away.md): With the voters down, one worker that is down makes all others refuse, whatever their bound
 - [padding-after-widening](new-padding-after-widening.md): Making `text` of a `varchar` weakened a constraint that compares it with a `char`
 - [padding-of-an-array-lost](new-padding-of-an-array-lost.md): A window function or `nullif` dropped the padding of a `character` array
 - [parcel-into-damage](new-parcel-into-damage.md): A large entry or a load stopped a damaged store from following the log

@@ -1,6 +1,6 @@
 # Workers missed a migration under a raised bound, after the log had forgotten whom it excused
 
-**Status:** fixed for a log that goes back. Voters that are moved between two histories are [a limit](../what-no-node-can-tell.md), as a case of [7.7](7.7-old-log-hears-only-its-old-workers.md)
+**Status:** fixed for a log that goes back. Voters that are moved between two histories are [a limit](../what-no-node-can-tell.md), as a case of [7.7](7.7-old-log-hears-only-its-old-workers.md). From format 4 on [another rule](../half-of-the-workers.md) holds, under which a cluster whose workers have all been replaced serves through an outage.
 
 **How it showed.** It was found by reading, and then simulated. Of three workers, one was cut off and [excused](new-outage-with-one-worker-away.md). The voters came back on older disks, and reached only that one.
 A view was replaced through it, and the other two went on serving the old view.

@@ -1,6 +1,6 @@
 # With the voters down, one worker that is down makes all others refuse, whatever their bound
 
-**Status:** partly fixed. A worker that was down before the outage no longer matters. For one that fails with the voters no safe fix exists that costs no migration.
+**Status:** fixed from format 4 on, by the first of the ways out below: [a migration needs half of the workers](../half-of-the-workers.md). The rest describes release 0.3.
 
 **How it showed.** A worker of three was killed and marked down, and then the voters were. A connection with `weir.max_staleness` at an hour got `57P03` for every read.
 
@@ -25,7 +25,7 @@ Each way out breaks another promise:
 - *The voters' refusals date their death.* If every voter refused within a second of A's last proof, no migration can have passed A over. But a firewall that rejects gives the same refusals while all of them run.
 
 **Test.** The scenes in `tools/simulator/src/scene/outages.rs`, run by `a_raised_bound_serves_with_a_worker_away_and_misses_no_migration`; `crates/cluster/tests/controller/roll.rs`.
-Expected to fail: `tests/known-bugs/outage_takes_a_worker_too.py`.
+On real processes: `a_raised_bound_serves_though_a_worker_has_died_with_the_voters`, in `crates/weir/tests/voters.rs`.
 
 **Cost.** The same two runs, with C returning from an absence, show that one of the two sides must give way there too. It is now C. If it has been excused, and all that were not (over half of the workers) are silent when it returns,
 it refuses changes of the schema, of settings and of sequences with `57P03` until one of them is back, or for an hour. Roll calls that leave a member out count for that hour only.

@@ -12,6 +12,7 @@ use weir_types::{Position, ShardId};
 
 use crate::arrivals::Arrivals;
 use crate::layout::Layout;
+use crate::news_quorum::{Hearing, QuorumChanges};
 use crate::report::{Reports, SILENCE};
 use crate::retention::Retention;
 use crate::roll::{Roll, heard_by_introduced};
@@ -59,6 +60,7 @@ pub struct Controller {
     forgotten: BTreeSet<Address>,
     retention: Retention,
     roll: Roll,
+    quorum: QuorumChanges,
     arrivals: Arrivals,
     /// Oldest first, and reaching just past [`STRAGGLING`].
     marks: VecDeque<Mark>,
@@ -77,6 +79,7 @@ impl Controller {
             forgotten: BTreeSet::new(),
             retention: Retention::default(),
             roll: Roll::default(),
+            quorum: QuorumChanges::default(),
             arrivals: Arrivals::default(),
             marks: VecDeque::new(),
             settled: None,
@@ -135,8 +138,12 @@ impl Controller {
 
         // Each kind of decision waits for the one before to be in the placement that it sees.
         let lost = self.lost(state, now);
-        let mut adjustments = self.roll.revise(placement, &self.reports, now);
-        adjustments.extend(self.membership(placement, &lost, now));
+        let hearing = Hearing { reports: &self.reports, forgotten: &self.forgotten, now };
+        let mut adjustments = match self.quorum.revise(state, &hearing) {
+            None if state.news_quorum.is_none() => self.roll.revise(placement, &self.reports, now),
+            revised => Vec::from_iter(revised.map(Adjustment::NewsQuorum)),
+        };
+        adjustments.extend(self.membership(state, &lost, now));
         adjustments.extend(self.arrivals.admit(state, &self.reports, now));
         adjustments.extend(self.capacities(state, now));
         if adjustments.is_empty() {
@@ -245,10 +252,11 @@ impl Controller {
 
     fn membership(
         &self,
-        placement: &Placement,
+        state: &ClusterState,
         lost: &BTreeSet<WorkerId>,
         now: Duration,
     ) -> Vec<Adjustment> {
+        let placement = &*state.placement;
         let front_before = |age| self.mark_before(age, now).map(|mark| mark.front);
         let front = self.marks.back().map_or(Position(0), |mark| mark.front);
         let straggling = front_before(STRAGGLING).unwrap_or_default().min(front);
@@ -286,6 +294,7 @@ impl Controller {
                 && (has_left || lost.contains(&worker) && !keeps_locks)
                 && (has_introduced || !member.attendance.can_introduce())
                 && !is_in_doubt
+                && !state.news_quorum.as_ref().is_some_and(|it| it.has(&member.address))
                 && placement.shards_of(worker).next().is_none()
             {
                 adjustments.push(Adjustment::Remove(worker));

@@ -21,6 +21,7 @@ mod lineage;
 mod locks;
 mod memberships;
 mod migration;
+mod news_quorum;
 mod placement;
 mod report;
 mod retention;
@@ -46,9 +47,10 @@ pub use migration::{
     Absorption, Backfill, Loaded, Migration, MigrationId, RunningMigration, Waiting,
     WaitingStatement, abridged,
 };
+pub use news_quorum::{NewsQuorum, ROLL_LIFETIME, SHORT_ROLL_LIFETIME};
 pub use placement::{Adjustment, Member, Placement, Replica, WorkerId};
 pub use report::{Connectivity, Progress, Report, Room};
-pub use roll::{Attendance, EXCUSE_LIFETIME, SHORT_ROLL_LIFETIME};
+pub use roll::Attendance;
 pub use roster::Roster;
 pub use state::{ClusterState, Setting, Settings};
 pub use status::{Status, WorkerStatus};

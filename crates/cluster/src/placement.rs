@@ -12,9 +12,9 @@ use weir_net::Address;
 use weir_types::{Error, Key, Position, Result, ShardId, SqlState};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Attendance;
 use crate::homes::Homes;
 use crate::tree::Tree;
+use crate::{Attendance, NewsQuorum};
 
 /// Copies of each shard, given enough workers.
 const REPLICATION: usize = 3;
@@ -106,6 +106,8 @@ pub enum Adjustment {
     Attend(WorkerId, Attendance),
     /// Doubles the number of shards. Both halves of each have its replicas. No other adjustment comes with it.
     Split,
+    /// Replaces the workers of which half must hear of news.
+    NewsQuorum(NewsQuorum),
 }
 
 /// Members and shards.
@@ -463,6 +465,8 @@ impl Placement {
                     self.shards = shards.iter().map(|replicas| replicas[..].into()).collect();
                     shards.iter().for_each(|replicas| self.attain(replicas));
                 }
+                // The state has it, and the placement only its version.
+                Adjustment::NewsQuorum(_) => {}
                 Adjustment::Split => self.shards.extend_from_within(..),
                 Adjustment::Assign(shard, replicas) => {
                     self.shards[usize::from(shard.0)] = replicas[..].into();

@@ -1,5 +1,7 @@
-//! Whom a worker that has lost the log must ask, to know that it has missed no *news*: no change of the schema,
-//! of a setting or of a sequence that a client has been told is complete.
+//! The rule of release 0.3 for whom a worker that has lost the log must ask, to know that it has missed no news.
+//!
+//! It holds until the cluster has a [quorum](crate::NewsQuorum), and all members then stay introduced. This and
+//! [`Memberships`] can go once that release can no longer share a cluster.
 //!
 //! A placement's *roll* is its members but for those that are excused. A roll call by that placement succeeds only
 //! if all of them answer, and none knows of a later placement. So a placement is *closed*, for good, once one
@@ -13,7 +15,7 @@
 //!   that is safe at any time.
 //! - A member that joins or returns is put on the roll, and is introduced once an introduced one has heard of that.
 //!   That one is on every earlier roll that was still open, and has now closed it.
-//! - A placement that excuses anyone also closes by itself, [`EXCUSE_LIFETIME`] after the next was committed. So a member
+//! - A placement that excuses anyone also closes by itself, [`ROLL_LIFETIME`] after the next was committed. So a member
 //!   that returns is introduced by then in any case.
 //!
 //! The price is that a member which returns makes no news while all that are introduced are silent. They may be
@@ -26,7 +28,7 @@
 //! All that is about one history. A log that begins an [epoch](crate::Lineage) may have forgotten whom it excused, so
 //! its introduced members are then *in doubt*. But each roll that it has forgotten has over half of the members, and a
 //! worker in the new epoch answers no call from an older one. So the doubt ends once no more than half have yet to
-//! hear of the epoch, or else after [`EXCUSE_LIFETIME`].
+//! hear of the epoch, or else after [`ROLL_LIFETIME`].
 //!
 //! The log may also have forgotten that members joined or left. So a roll call's [lifetime](ClusterState::roll_lifetime) is that long
 //! only if its roll has over half of [every set of members](crate::Memberships) that the log could go back to. With at least one
@@ -49,12 +51,9 @@ use serde::{Deserialize, Serialize};
 use weir_net::Address;
 
 use crate::report::{Reports, SILENCE};
-use crate::{Adjustment, ClusterState, Member, Memberships, Placement};
-
-/// A roll call counts only for this long after its placement was last proved to be the latest.
-pub const EXCUSE_LIFETIME: Duration = Duration::from_secs(3600);
-/// Or for this long, if its roll has no more than half of some past set of members.
-pub const SHORT_ROLL_LIFETIME: Duration = Duration::from_secs(15);
+use crate::{
+    Adjustment, ClusterState, Member, Memberships, Placement, ROLL_LIFETIME, SHORT_ROLL_LIFETIME,
+};
 
 /// How a member stands towards roll calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,7 +108,7 @@ impl Roll {
             }
             Attendance::Joined(since) if is_known(since) => Some(Attendance::Introduced),
             Attendance::Returned(since) | Attendance::Moved(since)
-                if is_known(since) || waited(since) >= EXCUSE_LIFETIME =>
+                if is_known(since) || waited(since) >= ROLL_LIFETIME =>
             {
                 Some(Attendance::Introduced)
             }
@@ -131,7 +130,7 @@ impl Roll {
 /// How long a roll call that an epoch has forgotten may still count, given who has heard of the epoch's `version`.
 fn length_of_doubt(placement: &Placement, reports: &Reports, version: u64) -> Duration {
     if !half_have_heard(placement, reports, version) {
-        EXCUSE_LIFETIME
+        ROLL_LIFETIME
     } else if placement
         .workers
         .values()
@@ -215,7 +214,7 @@ impl ClusterState {
         let inferred = (!self.has_left_first_format()).then(|| Memberships::inferred(self));
         let memberships = inferred.as_ref().unwrap_or(&self.memberships);
         if memberships.most_are_on_roll(&self.placement) {
-            EXCUSE_LIFETIME
+            ROLL_LIFETIME
         } else if memberships.some_are_on_roll(&self.placement) {
             SHORT_ROLL_LIFETIME
         } else {
@@ -246,6 +245,11 @@ impl Placement {
                 *attendance = Attendance::InDoubt(self.version);
             }
         }
+    }
+
+    /// With a quorum, this rule holds nothing back.
+    pub(crate) fn introduce_all(&mut self) {
+        self.workers.values_mut().for_each(|it| it.attendance = Attendance::Introduced);
     }
 
     /// The members that a roll call must ask.

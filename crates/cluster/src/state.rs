@@ -15,7 +15,7 @@ use weir_types::{Error, IndexId, Result, SequenceId, SqlState, TableId};
 
 use crate::{
     Absorption, Adjustment, Backfill, Command, Course, Entry, Lineage, Memberships, MigrationId,
-    Placement, Roster, RunningMigration, Stamp, StrongLocks, Subscriptions, abridged,
+    NewsQuorum, Placement, Roster, RunningMigration, Stamp, StrongLocks, Subscriptions, abridged,
 };
 
 /// How many migrations keep their outcome, for the statements that wait on them.
@@ -81,6 +81,17 @@ pub struct ClusterState {
     pub has_outdated_plans: bool,
     #[serde(default, with = "weir_format::Since::<3>")]
     pub(crate) grants: crate::grants::LockGrants,
+    /// The workers of which half must hear of a change of the schema. It changes only with the placement's version.
+    #[serde(default, serialize_with = "weir_format::Since::<4>::serialize")]
+    #[serde(deserialize_with = "unless_record_ends")]
+    pub news_quorum: Option<Arc<NewsQuorum>>,
+}
+
+/// The first folders of format 4 end their states before this field. A state is the last thing in each record that has one.
+fn unless_record_ends<'de, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<Option<Arc<NewsQuorum>>, D::Error> {
+    Ok(weir_format::Since::<4>::deserialize(from).unwrap_or_default())
 }
 
 /// Settings of the whole cluster.
@@ -325,9 +336,7 @@ impl ClusterState {
                 self.placement = Arc::new(Placement::new(*workers));
                 self.voters = Arc::new(Roster::founding(voters));
             }
-            Command::Adjust { adjustments, .. } => {
-                Arc::make_mut(&mut self.placement).adjust(adjustments);
-            }
+            Command::Adjust { adjustments, .. } => self.adjust(adjustments),
             Command::RaiseFormat { to, .. } => self.raise_format(*to),
             Command::Rebound => self.has_outdated_plans = false,
             Command::Verified(table) => {
@@ -384,10 +393,22 @@ impl ClusterState {
             Command::Set(Setting::ReadCommitted(is)) => self.settings.is_read_committed = *is,
             Command::Set(Setting::MaxBackfillRate(rate)) => self.settings.max_backfill_rate = *rate,
         }
-        if self.has_left_first_format() && changes_members(command) {
+        let has_roll = self.has_left_first_format() && self.news_quorum.is_none();
+        if has_roll && changes_members(command) {
             Arc::make_mut(&mut self.memberships).record(&self.placement);
         }
         self.settle_doubt();
+    }
+
+    fn adjust(&mut self, adjustments: &[Adjustment]) {
+        let placement = Arc::make_mut(&mut self.placement);
+        placement.adjust(adjustments);
+        for adjustment in adjustments {
+            if let Adjustment::NewsQuorum(quorum) = adjustment {
+                self.news_quorum = Some(quorum.clone().into());
+            }
+        }
+        self.news_quorum.as_ref().inspect(|_| placement.introduce_all());
     }
 
     fn raise_format(&mut self, to: Version) {
@@ -415,7 +436,12 @@ impl ClusterState {
 
     fn begin_term(&mut self, start: Stamp) {
         if start.term.epoch() != self.lineage.term().epoch() && self.placement.is_placed() {
-            Arc::make_mut(&mut self.placement).begin_epoch();
+            let placement = Arc::make_mut(&mut self.placement);
+            placement.begin_epoch();
+            if let Some(quorum) = &mut self.news_quorum {
+                placement.introduce_all();
+                Arc::make_mut(quorum).begin_epoch(placement.version);
+            }
         }
         let forgotten = Arc::make_mut(&mut self.lineage).begin(start);
         if let Some(epoch) = forgotten.filter(|_| self.has_left_first_format()) {

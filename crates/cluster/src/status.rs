@@ -175,6 +175,7 @@ impl Status {
                 member.address
             ));
         }
+        state.problem_with_news(reports, now).into_iter().for_each(|it| status.add_problem(it));
         let is_warming =
             |it: &&Member| reports.recent(&it.address, now).is_some_and(|it| it.warming);
         for Member { address, .. } in placement.workers.values().filter(is_warming) {

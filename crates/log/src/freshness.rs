@@ -78,6 +78,8 @@ pub struct Proof {
     pub as_of: Moment,
     /// Every member has received the stream up to here, unless it has long been marked down.
     pub everywhere: Position,
+    /// And up to here all is [complete](weir_cluster::NewsQuorum) as news.
+    pub complete: Position,
     /// What the cluster's clock showed at some moment between `as_of` and this node's uptime on its `arrival`.
     pub time: i64,
     pub arrival: Duration,
@@ -182,11 +184,19 @@ impl Proofs {
     pub async fn answer(&self, urgent: bool, epoch: impl Fn() -> u64) -> Confirmed {
         let (arrived, before) = (self.host.uptime(), epoch());
         match timeout(HOLD, self.begun_later(urgent)).await {
-            Ok(Proof { position, as_of, everywhere, time, is_overdue, .. })
+            Ok(Proof { position, as_of, everywhere, complete, time, is_overdue, .. })
                 if epoch() == before =>
             {
                 let waited = as_of.uptime - arrived;
-                Confirmed::Proof { epoch: before, position, waited, everywhere, time, is_overdue }
+                Confirmed::Proof {
+                    epoch: before,
+                    position,
+                    waited,
+                    everywhere,
+                    complete,
+                    time,
+                    is_overdue,
+                }
             }
             _ => Confirmed::Pending,
         }

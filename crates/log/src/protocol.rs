@@ -122,6 +122,9 @@ pub enum Confirmed {
         /// Whether a later entry may yet commit a write whose outcome has been called unknown.
         #[serde(default, with = "weir_format::Since::<3>")]
         is_overdue: bool,
+        /// All up to here is [complete](weir_cluster::NewsQuorum) as news.
+        #[serde(default, with = "weir_format::Since::<4>")]
+        complete: Position,
     },
     /// From a voter: this other one leads, and was heard from a moment ago.
     Redirect(Address),
@@ -274,7 +277,7 @@ impl Request for CopyHead {
 }
 
 /// Asks a worker to call the roll, after this request arrives. The reply is a position that covers all
-/// the news that any member has acknowledged, if all on the roll answered.
+/// the news that is complete, if enough answered.
 #[derive(Serialize, Deserialize)]
 pub struct CallRoll;
 
@@ -284,13 +287,13 @@ impl Request for CallRoll {
     type Reply = Option<Position>;
 }
 
-/// Asks a member what it knows. There is no reply if it may have forgotten what it acknowledged.
+/// Asks a member what it knows. There is no reply if it may have forgotten any of that.
 #[derive(Serialize, Deserialize)]
 pub struct Roll;
 
 #[derive(Serialize, Deserialize)]
 pub struct Present {
-    /// Its head, which covers all the news that it has acknowledged to a client.
+    /// Its head, which covers all the news that it has ever received.
     pub position: Position,
     /// The version of its placement.
     pub placement: u64,

@@ -39,6 +39,16 @@ pub enum Bug {
     ChooseLongestCopy,
     /// It goes on from a copy although that starts after where some shard was saved.
     OverlookGapInCopies,
+    /// A change of the schema is called complete before half of the workers have it.
+    CompleteNewsUnheard,
+    /// A worker without the log serves when just half of the workers have answered.
+    ServeWithHalfOfRoll,
+    /// Or for an hour, although so few are left that an old log could do without them.
+    TrustShrunkRoll,
+    /// Other workers come to count for those halves before half of the former have heard so.
+    ChangeQuorumUnheard,
+    /// A worker that has moved is taken to have heard that for its old address too.
+    CountCopyAsOriginal,
     /// A worker takes its last proof of freshness to be good for ever.
     ReadWithoutProof,
     /// The leader commits changes whatever has become of the rows that they were made from.

@@ -70,6 +70,19 @@ fn voters_wait_for_a_worker_that_is_down_only_after_a_reboot_and_until_it_is_for
 }
 
 #[test]
+fn a_raised_bound_serves_though_a_worker_has_died_with_the_voters() {
+    let mut cluster = cluster_with_a_table();
+    cluster.wait_healthy().unwrap();
+    let mut client = cluster.workers[1].connect().unwrap();
+    client.batch_execute("SET weir.max_staleness = '1h'").unwrap();
+    cluster.voters.iter_mut().chain(&mut cluster.workers[..1]).for_each(|it| it.kill().unwrap());
+    let mut strict = cluster.workers[1].connect().unwrap();
+    wait_for("its proofs to lapse", || strict.query("TABLE t", &[]).err().context("it answers"))
+        .unwrap();
+    assert_eq!(wait_for("a read", || Ok(client.query("TABLE t", &[])?)).unwrap().len(), 1);
+}
+
+#[test]
 fn voters_are_replaced_at_other_addresses_and_nobody_else_is_told() {
     let mut cluster = cluster_with_a_table();
     let mut retired = Vec::new();

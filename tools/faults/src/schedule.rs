@@ -86,8 +86,6 @@ pub struct Schedule {
     /// The kinds yet to open an episode, so that even a short run sees most of them.
     deck: Vec<Kind>,
     leader: Option<Id>,
-    /// Whether the last of the first workers is never replaced. Without it no read goes on through an outage.
-    spares_a_founder: bool,
     injected: BTreeMap<Kind, usize>,
 }
 
@@ -108,7 +106,6 @@ impl Schedule {
             kinds: kinds.iter().copied().filter(possible).filter(is_wanted).collect(),
             deck: Vec::new(),
             leader: None,
-            spares_a_founder: !seed.is_multiple_of(4),
             injected: BTreeMap::new(),
         })
     }
@@ -199,9 +196,7 @@ impl Schedule {
             Kind::Split | Kind::Partial => candidates[..candidates.len().div_ceil(2)].to_vec(),
             Kind::EmptyDisk | Kind::OldDisk => self.minority(&candidates),
             Kind::Drain | Kind::Destroy => {
-                let spared = self.spares_a_founder.then_some(Id::Worker(stage.founders - 1));
-                let may_go = |id: &Id| matches!(id, Id::Worker(_)) && Some(*id) != spared;
-                Vec::from_iter(stage.nodes().into_iter().find(may_go))
+                Vec::from_iter(stage.nodes().into_iter().find(|id| matches!(id, Id::Worker(_))))
             }
             Kind::Move => {
                 let workers = candidates.iter().filter(|id| matches!(id, Id::Worker(_)));

@@ -24,8 +24,6 @@ pub enum Id {
 pub struct Stage {
     cluster: Cluster,
     members: Workers,
-    /// How many workers the cluster was created with.
-    pub founders: usize,
     /// Whether the last nodes to be killed have lost their machines' memory too. Every other time they do.
     reboots: bool,
     paused: BTreeSet<Id>,
@@ -41,7 +39,6 @@ impl Stage {
         })?;
         let members = Workers::new(cluster.workers.iter().map(Node::sql));
         Ok(Stage {
-            founders: cluster.workers.len(),
             cluster,
             members,
             reboots: false,
@@ -222,17 +219,9 @@ impl Stage {
         remove(&self.node(id).dir().with_extension("old"))
     }
 
-    /// Demands that every worker serve a connection which has raised its bound. Once none of the first workers is left, it must refuse.
+    /// Demands that every worker serve a connection which has raised its bound.
     pub fn read_through_outage(&self) -> Result<()> {
-        let has_founder = self.members.0.lock().keys().any(|&index| index < self.founders);
         for id in self.nodes().into_iter().filter(|id| matches!(id, Id::Worker(_))) {
-            if !has_founder {
-                let mut client = self.node(id).connect()?;
-                let read = client.batch_execute("SET weir.max_staleness = '1h'; TABLE accounts");
-                let code = read.err().and_then(|error| error.code().cloned());
-                ensure!(code.is_some_and(|it| it.code() == "57P03"), "{id:?} did not refuse");
-                continue;
-            }
             wait_for(&format!("{id:?} to serve without the log"), || {
                 let mut client = self.node(id).connect()?;
                 client.batch_execute("SET weir.max_staleness = '1h'")?;

@@ -77,12 +77,23 @@ pub fn forget_the_awaited(world: &mut World) {
             && may_be_furthest
             && !waiting_for(world, worker).is_empty()
         {
-            tracing::info!("{worker} is forgotten");
-            let (endpoint, voters) = (world.endpoint.clone(), world.shape.voter_addresses());
-            let worker = world.address_of(worker).location();
-            world.outside.spawn(async move { weir_log::forget(&endpoint, &voters, worker).await });
+            let forgetting = forgetting(world, worker);
+            world.outside.spawn(forgetting);
         }
     }
+}
+
+/// Runs `weir forget`, and gives its outcome.
+pub fn forget(world: &mut World, worker: Name) -> Result<Result<()>> {
+    let forgetting = forgetting(world, worker);
+    world.perform("it is forgotten", forgetting)
+}
+
+fn forgetting(world: &World, worker: Name) -> impl Future<Output = Result<()>> + use<> {
+    tracing::info!("{worker} is to be forgotten");
+    let (endpoint, voters) = (world.endpoint.clone(), world.shape.voter_addresses());
+    let worker = world.address_of(worker).location();
+    async move { Ok(weir_log::forget(&endpoint, &voters, worker).await?) }
 }
 
 /// Checks that every voter waits for `worker`, and forces them to go on without it.

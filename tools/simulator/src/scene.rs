@@ -113,7 +113,13 @@ pub enum Scene {
     SnapshotLost,
     /// A raised bound serves without the voters, though a worker has been down since before they were lost.
     OutageWithOneAway,
-    /// That worker changes no schema on its return, while the others may be serving without it.
+    /// Or has been lost together with them.
+    OutageTakesAWorker,
+    /// Half of the workers can change the schema, and the other half then serve nothing.
+    ChangeThroughHalf,
+    /// New workers cannot, however many, until half of the older ones have heard of them.
+    ChangeThroughMostBeingNew,
+    /// A worker that was away changes no schema on its return, while the others may be serving without it.
     ChangeThroughReturningWorker,
     /// Nor is a client told that a migration is complete, by a worker that has been done without since it began.
     CompletionAtReturningWorker,
@@ -121,7 +127,7 @@ pub enum Scene {
     ChangeAfterLostExcuse,
     /// Nor does a worker miss a change that is made through another, whose removal the log has forgotten.
     ChangeAfterLostRemoval,
-    /// The schema can be changed through the last worker of all, or through the first that starts again.
+    /// The schema is not changed through the last worker of all, or the first that starts again, until enough others are forgotten.
     ChangeThroughLastWorker,
     /// Whatever sides the nodes are diverged into, one after another, no worker serves a view that has been replaced.
     ChangesAcrossPartitions,
@@ -294,6 +300,9 @@ impl Scene {
             Scene::LocksAcrossLeaders => commits::locks_across_leaders(world),
             Scene::SnapshotLost => commits::snapshot_lost(world),
             Scene::OutageWithOneAway => outages::with_one_away(world),
+            Scene::OutageTakesAWorker => outages::with_one_lost_in_it(world),
+            Scene::ChangeThroughHalf => outages::through_half(world),
+            Scene::ChangeThroughMostBeingNew => outages::through_most_being_new(world),
             Scene::ChangeThroughReturningWorker => outages::through_returning_worker(world),
             Scene::CompletionAtReturningWorker => outages::completion_at_returning_worker(world),
             Scene::ChangeAfterLostExcuse => outages::after_lost_excuse(world),
@@ -569,16 +578,23 @@ fn change_while_cut_off(world: &mut World) -> Result<String> {
     execute(world, 0, &define(1))?;
     execute(world, 3, &read(1))?;
 
-    // The first worker and the voters are on one side, and most of the workers on the other.
-    let log_side = Vec::from_iter(world.voters().into_iter().chain([Name::Worker(0)]));
-    let links = (1..4).flat_map(|worker| links_of(world, Name::Worker(worker)));
-    let links = Vec::from_iter(links.filter(|(a, b)| log_side.contains(a) || log_side.contains(b)));
-    links.iter().for_each(|&link| world.network.cut(link));
+    // With most of the workers cut off from the voters, it is the change that gives way.
+    outages::keep_with_the_log(world, &[0]);
+    let another = "CREATE VIEW another AS SELECT 1 n";
+    let refusals = [SqlState::CANNOT_CONNECT_NOW, SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN];
+    ensure!(!outages::succeeds(execute(world, 0, another), &refusals)?, "one worker was enough");
+    expect_refusal(world, 0, &define(2))?;
+    execute(world, 3, &read(1))?;
+    world.network.mend_all();
+    await_health(world)?;
+
+    // With half, it is the reads.
+    outages::keep_with_the_log(world, &[0, 1]);
     let began = world.now();
-    execute(world, 0, "CREATE VIEW another AS SELECT 1 n")?;
+    execute(world, 0, "CREATE VIEW a_third AS SELECT 1 n")?;
     let took = world.now() - began;
     ensure!(took < 2000, "it waited for the raised bound: {took} ms");
-    expect_refusal(world, 3, "SELECT * FROM another")?;
+    expect_refusal(world, 3, "SELECT * FROM a_third")?;
     // The silent workers may have transactions that use the view which is replaced.
     execute(world, 0, &define(2))?;
     let took = world.now() - began - took;
@@ -588,13 +604,15 @@ fn change_while_cut_off(world: &mut World) -> Result<String> {
 
     // Then the voters are lost, and the workers learn of the change from each other.
     world.voters().into_iter().for_each(|voter| world.node(voter).kill());
-    links.iter().for_each(|&link| world.network.mend(link));
+    world.network.mend_all();
     world.run_for(10_000);
     (0..4).try_for_each(|worker| execute(world, worker, &read(2)))?;
 
-    // A worker that has restarted no longer knows what it acknowledged.
-    world.node(Name::Worker(0)).kill();
-    world.start(Name::Worker(0));
+    // Workers that have restarted no longer know what they had received.
+    for name in [0, 1].map(Name::Worker) {
+        world.node(name).kill();
+        world.start(name);
+    }
     world.run_for(2000);
     expect_refusal(world, 3, &read(2))?;
     Ok(format!("it took {took} ms, and no worker served the old view"))

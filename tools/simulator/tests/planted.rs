@@ -221,6 +221,19 @@ fn trusting_a_receipt_wrongly() {
     }
 }
 
+#[test]
+fn missing_a_change_of_the_schema() {
+    for (bug, scene) in [
+        (Bug::CompleteNewsUnheard, "change-while-cut-off"),
+        (Bug::ServeWithHalfOfRoll, "change-through-half"),
+        (Bug::TrustShrunkRoll, "change-after-lost-removal"),
+        (Bug::ChangeQuorumUnheard, "change-through-most-being-new"),
+        (Bug::CountCopyAsOriginal, "change-through-copy"),
+    ] {
+        fails_its_scene(bug, scene, "0");
+    }
+}
+
 /// Here it is the comparison of the workers' cached answers that is on trial.
 #[test]
 fn a_wrong_answer_is_seen_in_the_cache() {

@@ -146,6 +146,9 @@ fn a_lost_log_comes_back_from_the_workers_copies() {
 fn a_raised_bound_serves_with_a_worker_away_and_misses_no_migration() {
     for scene in [
         "outage-with-one-away",
+        "outage-takes-a-worker",
+        "change-through-half",
+        "change-through-most-being-new",
         "change-through-returning-worker",
         "completion-at-returning-worker",
         "change-after-lost-excuse",

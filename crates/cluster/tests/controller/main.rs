@@ -2,6 +2,7 @@
 
 mod copies;
 mod moves;
+mod news_quorum;
 mod properties;
 mod rig;
 mod roll;

@@ -1,6 +1,6 @@
 //! Workers that report from other addresses than their members have.
 
-use weir_cluster::{Command, EXCUSE_LIFETIME, WorkerId};
+use weir_cluster::{Command, ROLL_LIFETIME, WorkerId};
 use weir_format::Version;
 use weir_net::Address;
 
@@ -41,7 +41,23 @@ fn a_member_moves_once_it_has_been_down_for_a_second_and_keeps_all_that_it_had()
     rig.settle();
     assert_eq!(members(&rig), ["w0@new0", "w1@new1", "w2@new2", "w3@new3"]);
     assert!(rig.placement().shards_of(WorkerId(0)).eq(shards));
-    assert_eq!((rig.copies_made, rig.state.roll_lifetime()), (0, EXCUSE_LIFETIME));
+    let moved = rig.placement().workers.values().map(|it| &it.address).collect();
+    assert_eq!((rig.copies_made, rig.state.lifetime_of_roll(&moved)), (0, ROLL_LIFETIME));
+}
+
+#[test]
+fn an_epoch_does_not_wait_for_the_addresses_that_members_have_left() {
+    for moving in [2, 4] {
+        let mut rig = cluster(4, 4);
+        rig.settle();
+        for number in 0..moving {
+            copy(&mut rig, number, at(&format!("new{number}"), number));
+            rig.worker(number).silent = true;
+        }
+        rig.begin_epoch();
+        rig.run_ms(5000);
+        assert!(rig.state.may_make_news(&at("new0", 0)), "{:?}", rig.status().problems);
+    }
 }
 
 #[test]

@@ -203,7 +203,10 @@ impl Rig {
             Adjustment::Remove(id) => {
                 self.events.push(format!("{} leaves", placement.address(*id)))
             }
-            Adjustment::DiskFull(..) | Adjustment::Capacity(..) | Adjustment::Attend(..) => {}
+            Adjustment::DiskFull(..)
+            | Adjustment::Capacity(..)
+            | Adjustment::Attend(..)
+            | Adjustment::NewsQuorum(_) => {}
             Adjustment::Split => self.events.push("the shards split".into()),
             Adjustment::Place(shards) => {
                 self.events.push(format!("{} shards are placed", shards.len()))

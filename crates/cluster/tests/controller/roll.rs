@@ -1,4 +1,4 @@
-//! Who is on the roll, and who may acknowledge a change of the schema.
+//! Before format 4: who is on the roll, and who may acknowledge a change of the schema.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use itertools::{Itertools, iproduct};
 use proptest::prelude::*;
-use weir_cluster::{Command, EXCUSE_LIFETIME, Placement, SHORT_ROLL_LIFETIME, Setting};
+use weir_cluster::{Command, Placement, ROLL_LIFETIME, SHORT_ROLL_LIFETIME, Setting};
 use weir_net::Address;
 
 use crate::rig::{Rig, address};
@@ -73,7 +73,7 @@ fn a_member_that_returns_to_silent_ones_is_introduced_once_their_roll_calls_coun
     (0..3).for_each(|number| rig.worker(number).silent = number > 0);
     // The others' shards go to new workers, but they stay members, since only they can shorten the wait.
     (0..2).for_each(|_| rig.start("a"));
-    rig.run_ms(EXCUSE_LIFETIME.as_millis() as u64 - 1000);
+    rig.run_ms(ROLL_LIFETIME.as_millis() as u64 - 1000);
     assert_eq!(introduced(&rig), [1, 2].map(address));
     let problems = rig.status().problems;
     assert!(problems.iter().any(|it| it.contains("such as w1: start it")), "{problems:?}");
@@ -153,10 +153,10 @@ fn an_epoch_introduces_nobody_that_a_forgotten_roll_could_miss() {
 fn a_roll_call_lasts_long_only_with_most_of_every_past_set_of_members() {
     let mut rig = Rig::new(&["a"; 3]);
     raise_format(&mut rig);
-    for (replaced, lifetime) in [(0, EXCUSE_LIFETIME), (1, SHORT_ROLL_LIFETIME)] {
+    for (replaced, lifetime) in [(0, ROLL_LIFETIME), (1, SHORT_ROLL_LIFETIME)] {
         rig.start("a");
         rig.settle();
-        assert_eq!(rig.state.roll_lifetime(), EXCUSE_LIFETIME);
+        assert_eq!(rig.state.roll_lifetime(), ROLL_LIFETIME);
         rig.worker(replaced).silent = true;
         rig.run_ms(3000);
         assert_eq!(rig.state.roll_lifetime(), lifetime);
@@ -179,7 +179,7 @@ fn draining_each_worker_and_starting_another_at_its_address_shortens_no_roll_cal
             rig.run_ms(3000);
             rig.settle();
         }
-        assert_eq!(rig.state.roll_lifetime(), EXCUSE_LIFETIME);
+        assert_eq!(rig.state.roll_lifetime(), ROLL_LIFETIME);
     }
 }
 
@@ -211,7 +211,7 @@ fn a_roll_call_needs_most_of_the_members_that_release_0_2_had() {
     raise_format(&mut rig);
     (0..2).for_each(|_| rig.start("a"));
     rig.settle();
-    for (number, lifetime) in [(0, EXCUSE_LIFETIME), (1, Duration::ZERO)] {
+    for (number, lifetime) in [(0, ROLL_LIFETIME), (1, Duration::ZERO)] {
         rig.worker(number).silent = true;
         rig.run_ms(3000);
         assert_eq!(rig.state.roll_lifetime(), lifetime);
@@ -229,28 +229,6 @@ fn voters_that_return_from_a_restored_copy_do_not_wait_for_its_workers() {
     moved.begin_epoch();
     moved.run_ms(restored.state.roll_lifetime().as_millis() as u64 / 60);
     assert!(!restored.state.roll_lifetime().is_zero() && !introduced(&moved).is_empty());
-}
-
-/// A known issue: see `journal/bugs/new-log-forgets-an-excuse.md`.
-#[test]
-#[should_panic(expected = "no raised bound serves")]
-fn workers_that_all_have_new_addresses_serve_through_an_outage() {
-    let mut rig = Rig::new(&["a"; 3]);
-    raise_format(&mut rig);
-    move_to_new_addresses(&mut rig);
-    assert!(!rig.state.roll_lifetime().is_zero(), "no raised bound serves");
-}
-
-/// A known issue: see `journal/bugs/K25-forced-log-refuses-migrations.md`.
-#[test]
-#[should_panic(expected = "it changes no schema")]
-fn a_log_that_is_forced_past_most_workers_soon_changes_the_schema() {
-    let mut rig = Rig::new(&["a"; 3]);
-    raise_format(&mut rig);
-    (1..3).for_each(|number| rig.worker(number).silent = true);
-    rig.begin_epoch();
-    rig.run_ms(600_000);
-    assert!(!introduced(&rig).is_empty(), "it changes no schema");
 }
 
 /// Runs `events`, and raises the format after so many of them.

@@ -109,6 +109,7 @@ struct Shared {
     proofs: Proofs,
     /// The roll calls that this worker has made for others.
     rolls: Proofs,
+    callers: Mutex<roll_call::Callers>,
     /// The latest that [`Stream::now`] has given.
     latest_time: AtomicI64,
     /// The position of its first proof. A head that has reached this covers all that its earlier lives knew.
@@ -187,6 +188,7 @@ impl Stream {
             moving_head: Mutex::default(),
             proofs: Proofs::new(host.clone()),
             rolls: Proofs::new(host.clone()),
+            callers: Mutex::default(),
             latest_time: AtomicI64::new(i64::MIN),
             first_proof: Mutex::default(),
             last_verdict: Mutex::default(),
@@ -394,14 +396,14 @@ impl Stream {
             }
         };
         let _ = timeout(SPREAD, spread).await;
-        let introduced = timeout(PATIENCE_IN_DOUBT, self.0.await_introduction(position)).await;
-        introduced.map_err(|_| Refusal::Unknown.into())
+        let complete = timeout(PATIENCE_IN_DOUBT, self.0.until_complete(position)).await;
+        complete.map_err(|_| Refusal::Unknown.into())
     }
 
-    /// Ends once this worker has waited in vain to be introduced, for as long as [`everywhere`](Self::everywhere) would.
+    /// Ends once this worker has been unable to make news for as long as [`everywhere`](Self::everywhere) would.
     pub async fn until_left_out(&self) {
-        let introduced = || self.0.await_introduction(self.head().position);
-        while timeout(PATIENCE_IN_DOUBT, introduced()).await.is_ok() {
+        let is_able = || self.0.until_it_may_make_news(self.head().position);
+        while timeout(PATIENCE_IN_DOUBT, is_able()).await.is_ok() {
             sleep(SPREAD).await;
         }
     }

@@ -41,10 +41,9 @@ impl Stream {
             let born = head.position.max(proved.unwrap_or_default());
             // It is better refused now than left in doubt afterwards.
             if commit_request.commands.iter().any(is_news) {
-                let introduced = timeout(PATIENCE, Box::pin(shared.await_introduction(born))).await;
+                let able = timeout(PATIENCE, Box::pin(shared.until_it_may_make_news(born))).await;
                 let has_log = || shared.proofs.any_within(IN_TOUCH) && self.head().position >= born;
-                introduced
-                    .map_err(|_| if has_log() { not_introduced() } else { Refusal::Unavailable })?;
+                able.map_err(|_| if has_log() { too_few_workers() } else { Refusal::Unavailable })?;
             }
             Ok::<_, Refusal>((head, born))
         };
@@ -147,10 +146,12 @@ impl Shared {
     }
 }
 
-fn not_introduced() -> Refusal {
-    let message = "this worker changes no schema, setting or sequence until another has heard that it is here";
+fn too_few_workers() -> Refusal {
+    let message = "no schema, setting or sequence is changed until enough workers can hear of it";
     let error = Error::new(SqlState::CANNOT_CONNECT_NOW, message);
-    Refusal::Rejected(error.with_hint("Retry on another worker, or see `weir status`."))
+    Refusal::Rejected(
+        error.with_hint("That takes half of them, and a member as the gateway. See `weir status`."),
+    )
 }
 
 /// Whether `command` begins something that must be in force [everywhere](Stream::everywhere) when it ends.

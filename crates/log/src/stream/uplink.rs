@@ -165,12 +165,21 @@ impl Shared {
     pub(super) fn accept_proof(&self, sent: Moment, reply: &Confirmed) {
         let _same_epoch_throughout = self.moving_head.lock();
         // A node of another epoch may still be the parent whose entries lead there.
-        if let Confirmed::Proof { epoch, position, waited, everywhere, time, is_overdue } = *reply
+        if let Confirmed::Proof { epoch, position, waited, everywhere, complete, time, is_overdue } =
+            *reply
             && epoch == self.epoch()
         {
             self.first_proof.lock().get_or_insert(position);
             let (as_of, arrival) = (sent.plus(waited), self.host.uptime());
-            self.proofs.add(Proof { position, as_of, everywhere, time, arrival, is_overdue });
+            self.proofs.add(Proof {
+                position,
+                as_of,
+                everywhere,
+                complete,
+                time,
+                arrival,
+                is_overdue,
+            });
             // Voters listen for longer than this before they go on without a worker.
             self.endpoint.prove_epoch(as_of.uptime.min(arrival) + IN_TOUCH);
         }

@@ -311,6 +311,7 @@ impl Leadership {
                 position: Position(applied.index.max(self.member.followers.told_committed())),
                 waited: Duration::ZERO,
                 everywhere: newest.everywhere,
+                complete: newest.complete,
                 time: self.now(),
             })
     }
@@ -383,7 +384,16 @@ impl Leadership {
             let (position, everywhere) = (Position(committed.index()), self.everywhere());
             // It is read after the round, so it is not before the time of any entry that the proof covers.
             let (time, arrival) = (self.now(), self.host.uptime());
-            self.proofs.add(Proof { position, as_of, everywhere, time, arrival, is_overdue });
+            let complete = self.complete_news();
+            self.proofs.add(Proof {
+                position,
+                as_of,
+                everywhere,
+                complete,
+                time,
+                arrival,
+                is_overdue,
+            });
             let _ = timeout_at(began + PROOF_INTERVAL, self.proofs.demanded()).await;
         }
     }
@@ -403,6 +413,14 @@ impl Leadership {
         let received = members.map(|member| heard.get(&member.address).map(|heard| heard.received));
         // A later entry may mark one of the others up.
         received.min().flatten().unwrap_or_default().min(applied.position())
+    }
+
+    fn complete_news(&self) -> Position {
+        let (applied, heard) = (self.member.ledger.applied(), self.heard.lock());
+        let quorum = applied.state.news_quorum.as_ref();
+        let complete = quorum.map(|it| it.complete(|worker| Some(heard.get(worker)?.received)));
+        // A later entry may change the quorum.
+        complete.unwrap_or_default().min(applied.position())
     }
 
     /// Tells admission how far the workers have come.

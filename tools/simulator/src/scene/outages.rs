@@ -8,7 +8,7 @@ use super::{execute, expect_refusal};
 use crate::convergence::await_health;
 use crate::network::Name;
 use crate::node::Disk;
-use crate::rollback::{FLUSHING, back_up, force_past, restore};
+use crate::rollback::{FLUSHING, back_up, force_past, forget, restore};
 use crate::sql;
 use crate::world::World;
 
@@ -28,7 +28,7 @@ fn raise_bound(world: &mut World) -> Result<()> {
 }
 
 /// Has only `workers` reach the voters and each other, and the rest only each other.
-fn keep_with_the_log(world: &mut World, workers: &[usize]) {
+pub fn keep_with_the_log(world: &mut World, workers: &[usize]) {
     let is_with_log = |name| !matches!(name, Name::Worker(number) if !workers.contains(&number));
     world.network.mend_all();
     for &a in world.nodes.keys() {
@@ -41,7 +41,7 @@ fn keep_with_the_log(world: &mut World, workers: &[usize]) {
 }
 
 /// Whether a statement succeeded. It may only fail with one of `codes`.
-fn succeeds(outcome: Result<()>, codes: &[SqlState]) -> Result<bool> {
+pub fn succeeds(outcome: Result<()>, codes: &[SqlState]) -> Result<bool> {
     let Err(error) = outcome else { return Ok(true) };
     let code = error.downcast_ref().and_then(tokio_postgres::Error::code);
     ensure!(code.is_some_and(|code| codes.contains(code)), "{error:?}");
@@ -58,10 +58,45 @@ pub fn with_one_away(world: &mut World) -> Result<String> {
     let count = "SELECT 1 / (count(*) = 2000)::int FROM busy";
     (1..4).try_for_each(|worker| execute(world, worker, count))?;
 
-    // One that falls silent only now may be with the voters, changing the schema.
+    // Half of them may be with the voters, changing the schema.
     world.node(Name::Worker(3)).kill();
     expect_refusal(world, 1, &read(1))?;
     Ok("three workers of four served".to_owned())
+}
+
+pub fn with_one_lost_in_it(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    // The first is the one that would call the roll.
+    let lost = Vec::from_iter(world.voters().into_iter().chain([Name::Worker(0)]));
+    lost.iter().for_each(|&name| world.node(name).power_off());
+    world.run_for(2000);
+    let count = "SELECT 1 / (count(*) = 2000)::int FROM busy";
+    (1..4).try_for_each(|worker| execute(world, worker, count))?;
+    Ok("three workers of four served".to_owned())
+}
+
+pub fn through_half(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    keep_with_the_log(world, &[0, 1]);
+    execute(world, 0, &define(2))?;
+    (2..4).try_for_each(|worker| expect_refusal(world, worker, &read(2)))?;
+    Ok("the other half refused".to_owned())
+}
+
+pub fn through_most_being_new(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    (0..5).for_each(|_| _ = world.add_worker());
+    keep_with_the_log(world, &[4, 5, 6, 7, 8]);
+    world.run_for(5000);
+    expect_refusal(world, 4, &define(2))?;
+    execute(world, 0, &read(1))?;
+
+    keep_with_the_log(world, &[2, 3, 4, 5, 6, 7, 8]);
+    world.run_for(3000);
+    keep_with_the_log(world, &[4, 5, 6, 7, 8]);
+    execute(world, 4, &define(2))?;
+    (0..4).try_for_each(|worker| expect_refusal(world, worker, &read(2)))?;
+    Ok("the new workers were enough once half of the old had heard of them".to_owned())
 }
 
 pub fn through_copy(world: &mut World) -> Result<String> {
@@ -77,10 +112,16 @@ pub fn through_copy(world: &mut World) -> Result<String> {
     expect_refusal(world, 4, &define(2))?;
     execute(world, 0, &read(1))?;
 
+    // With the original, the other side is still over half.
     keep_with_the_log(world, &[3, 4]);
+    world.run_for(5000);
+    expect_refusal(world, 4, &define(2))?;
+    execute(world, 0, &read(1))?;
+
+    keep_with_the_log(world, &[2, 3, 4]);
     world.until(500, |world| execute(world, 4, &define(2)))?;
     expect_refusal(world, 0, &read(2))?;
-    Ok("the copy changed the schema only once another worker had heard of it".to_owned())
+    Ok("the copy changed the schema only once half of the workers had heard of it".to_owned())
 }
 
 pub fn through_returning_worker(world: &mut World) -> Result<String> {
@@ -93,14 +134,16 @@ pub fn through_returning_worker(world: &mut World) -> Result<String> {
     expect_refusal(world, 3, &define(2))?;
     execute(world, 0, &read(1))?;
 
-    // One of them is enough, and ends the roll calls of the rest.
+    // With one of them it is half, which ends the roll calls of the rest.
     keep_with_the_log(world, &[2, 3]);
     world.run_for(3000);
     execute(world, 3, &define(2))?;
+    (0..2).try_for_each(|worker| expect_refusal(world, worker, &read(2)))?;
     keep_with_the_log(world, &[3]);
-    execute(world, 3, &define(3))?;
-    (0..3).try_for_each(|worker| expect_refusal(world, worker, &read(3)))?;
-    Ok("it was refused until one of the others had heard of its return".to_owned())
+    world.run_for(3000);
+    expect_refusal(world, 3, &define(3))?;
+    (0..3).try_for_each(|worker| execute(world, worker, &read(2)))?;
+    Ok("it was refused while the others were over half".to_owned())
 }
 
 /// The gateway is done without between sending its change and hearing that it has committed.
@@ -190,19 +233,25 @@ pub fn after_lost_removal(world: &mut World) -> Result<String> {
 }
 
 pub fn through_last_worker(world: &mut World) -> Result<String> {
-    for worker in 1..4 {
+    for worker in 1..3 {
         world.node(Name::Worker(worker)).kill();
         world.run_for(3000);
         execute(world, 0, &define(1))?;
     }
+    world.node(Name::Worker(3)).kill();
+    world.run_for(3000);
+    expect_refusal(world, 0, &define(2))?;
     (1..4).for_each(|worker| world.start(Name::Worker(worker)));
     await_health(world)?;
     (0..4).for_each(|worker| world.node(Name::Worker(worker)).kill());
     world.run_for(3000);
     world.start(Name::Worker(2));
     world.run_for(3000);
+    expect_refusal(world, 2, &define(2))?;
+
+    [0, 1].into_iter().try_for_each(|worker| forget(world, Name::Worker(worker))?)?;
     execute(world, 2, &define(2))?;
-    Ok("one worker was enough".to_owned())
+    Ok("one worker was enough only once two had been forgotten".to_owned())
 }
 
 pub fn across_partitions(world: &mut World) -> Result<String> {

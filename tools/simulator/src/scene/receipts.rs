@@ -8,7 +8,7 @@ use super::execute;
 use crate::convergence::{await_equal_replicas, await_health};
 use crate::network::{Millis, Name};
 use crate::node::Machine;
-use crate::rollback::{SYNCING, has_only, insert_through, waiting_for};
+use crate::rollback::{SYNCING, forget, has_only, insert_through, waiting_for};
 use crate::world::World;
 
 /// How soon writes go on after a process has restarted.
@@ -109,13 +109,6 @@ pub fn restart_with_a_worker_away(world: &mut World) -> Result<String> {
     restart(world, &voters);
     world.run_for(20_000);
     ensure!(waiting_for(world, away) == voters, "{:?}", world.status_since(0));
-    let forget = |world: &mut World, worker| {
-        let (endpoint, voters) = (world.endpoint.clone(), world.shape.voter_addresses());
-        let worker = world.address_of(worker);
-        world.perform("it is forgotten", async move {
-            weir_log::forget(&endpoint, &voters, worker).await
-        })
-    };
     ensure!(forget(world, Name::Worker(0))?.is_err(), "a running worker was forgotten");
     forget(world, away)??;
     write(world, 3)?;
