@@ -173,6 +173,12 @@ impl Gateway {
     ) -> Result<Registration> {
         let first_pid =
             timeout(MEMBERSHIP_WAIT, self.slot()).await.unwrap_or(0) as i32 * PIDS_PER_SLOT;
+        // No migration would wait for its transactions, which would then fail for no rival.
+        if self.stream().is_kept_out() {
+            let message = "this worker is no member, since another address has its id";
+            return Err(Error::new(SqlState::CANNOT_CONNECT_NOW, message)
+                .with_hint("Connect to another worker, or see `weir status`."));
+        }
         let (sessions, random) = (self.sessions(), self.host().random());
         let Table { open, last_number } = &mut *sessions.0.table.lock();
         if sessions.is_draining() {

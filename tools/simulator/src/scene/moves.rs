@@ -8,7 +8,7 @@ use tokio_postgres::error::SqlState;
 use weir_cluster::WorkerId;
 use weir_types::ShardId;
 
-use super::{execute, links_of};
+use super::{execute, expect_refusal, links_of};
 use crate::convergence::{await_equal_replicas, await_health};
 use crate::faults::{LEASE, REPORTS_EXPIRE};
 use crate::network::Name;
@@ -158,7 +158,8 @@ pub fn copy_beside_original(world: &mut World) -> Result<String> {
     let is_locked = "SELECT 1 / (NOT pg_try_advisory_xact_lock(1))::int";
     world.run_for(LEASE + 2000);
     is_member(world, original)?;
-    [0, 4].into_iter().try_for_each(|worker| execute(world, worker, is_locked))?;
+    execute(world, 0, is_locked)?;
+    expect_refusal(world, 4, is_locked)?;
     execute(world, 0, "SELECT 1 / (count(*) = 2)::int FROM pg_class WHERE relname = 'quiet'")?;
     let status = world.status_since(0).and_then(|it| it.cluster).context("there is no leader")?;
     ensure!(status.warnings.concat().contains("copies of one member"), "{status:?}");
