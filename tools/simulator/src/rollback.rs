@@ -16,6 +16,7 @@ use crate::world::World;
 pub const FLUSHING: Millis = 16_000;
 /// A copy of the log has synced an entry within this time.
 pub const SYNCING: Millis = 300;
+const LAST_WRITES: &str = "the last writes may be on no";
 const ROWS: usize = 50;
 
 /// Adds rows whose `n` is `batch`.
@@ -175,13 +176,15 @@ pub fn uneven_workers(world: &mut World) -> Result<String> {
 
 /// Checks that voters on empty disks wait, since all workers have crashed, and forces them to go on.
 pub fn force_past_last_writes(world: &mut World) -> Result<()> {
-    expect_wait_for_last_writes(world).map(|()| force(world))
+    expect_wait(world, &[LAST_WRITES]).map(|()| force(world))
 }
 
-fn expect_wait_for_last_writes(world: &mut World) -> Result<()> {
+/// Checks that every voter waits, and gives one of these `reasons`.
+fn expect_wait(world: &mut World, reasons: &[&str]) -> Result<()> {
     world.run_for(45_000);
     let status = world.status_since(0).context("there is no status")?;
-    let waiting = status.problems.iter().filter(|it| it.contains("the last writes may be on no"));
+    let waiting =
+        status.problems.iter().filter(|it| reasons.iter().any(|reason| it.contains(reason)));
     ensure!(waiting.count() == world.voters().len(), "some voter does not wait: {status:?}");
     Ok(())
 }
@@ -200,7 +203,8 @@ pub fn voters_on_other_folders(world: &mut World) -> Result<String> {
         let own = back_up(world, world.voters());
         restore(world, disks);
         world.workers().into_iter().for_each(|worker| world.start(worker));
-        expect_wait_for_last_writes(world)?;
+        // A flush can take in the write just before the crash, and before any copy has it. The voters then know of the loss.
+        expect_wait(world, &[LAST_WRITES, "not every shard has come as far"])?;
         expect_refusal(world, 0, "SELECT * FROM quiet")?;
         restore(world, own);
         await_health(world)?;

@@ -5,6 +5,7 @@ use std::{io, ops::Range, time::Duration};
 use anyhow::Result;
 use futures::SinkExt;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use tokio::task::JoinHandle;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls};
 
@@ -25,11 +26,19 @@ pub async fn connect(network: &Network, worker: Name) -> Result<Client> {
 }
 
 pub async fn connect_as(network: &Network, worker: Name, role: &str) -> Result<Client> {
+    Ok(connect_with_end(network, worker, role).await?.0)
+}
+
+/// Also gives how the connection ends. A client that is idle then gets the worker's last error in no other way.
+pub async fn connect_with_end(
+    network: &Network,
+    worker: Name,
+    role: &str,
+) -> Result<(Client, JoinHandle<Result<(), tokio_postgres::Error>>)> {
     let socket = network.connect(Name::Outside, &worker.sql_address()).await?;
     let mut login = tokio_postgres::Config::new();
     let (client, driver) = login.user(role).dbname("weir").connect_raw(socket, NoTls).await?;
-    tokio::spawn(driver);
-    Ok(client)
+    Ok((client, tokio::spawn(driver)))
 }
 
 /// Runs `text` on a connection of its own.

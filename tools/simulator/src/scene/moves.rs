@@ -140,13 +140,13 @@ pub fn copy_beside_original(world: &mut World) -> Result<String> {
     execute(world, 0, "ALTER SYSTEM SET weir.give_up_after = '1h'")?;
     world.run_for(FLUSHING);
     let (original, network) = (Name::Worker(3), world.network.clone());
-    let holder = world.perform("the session has its lock", async move {
-        let client = sql::connect(&network, original).await?;
+    let (holder, end) = world.perform("the session has its lock", async move {
+        let (client, end) = sql::connect_with_end(&network, original, "weir").await?;
         // Its temporary table hides a lasting one.
         client
             .batch_execute("CREATE TEMP TABLE quiet (id int); SELECT pg_advisory_lock(1)")
             .await?;
-        anyhow::Ok(client)
+        anyhow::Ok((client, end))
     })??;
     let (before, disk) = (shards(world), world.nodes[&original].disk.backup());
     let copy = world.add_worker_on(disk);
@@ -177,6 +177,11 @@ pub fn copy_beside_original(world: &mut World) -> Result<String> {
     ensure!(!world.nodes[&original].is_ready());
     let read =
         world.perform("it reads", async move { holder.batch_execute("TABLE quiet").await })?;
+    // If its lease has run out before the links were back, it has been ended already.
+    let read = match read {
+        Err(error) if error.is_closed() => world.join("the connection ends", end)?,
+        read => read,
+    };
     let code = read.as_ref().err().and_then(tokio_postgres::Error::code);
     ensure!(code == Some(&SqlState::ADMIN_SHUTDOWN), "it outlived its temporary table: {read:?}");
 
