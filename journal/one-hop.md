@@ -74,7 +74,7 @@ It would have needed a second path for a cluster with 0.3. So an item is any qui
 | A budget of 400, and up to 20 ms | 1.19 |
 | **A link lets the tasks that are ready run before it writes** | 1.05 |
 
-The wrong guess was that a longer tick was needed. A link wrote its replies at once, and its node's own requests a moment later. A worker that gets a core every few tens of milliseconds can do little better than one packet for each peer each time.
+With the pace below, and with segments, which took away three quarters of the lookups' requests, it was 0.77. The wrong guess was that a longer tick was needed. A link wrote its replies at once, and its node's own requests a moment later. A worker that gets a core every few tens of milliseconds can do little better than one packet for each peer each time.
 
 [The budget](links-that-batch.md) used to fall to 5,000 sends as a node became 75% busy, with gaps of up to 4 ms. That is wrong at both ends, by argument.
 With 15 peers and cheap packets, gaps of 3 ms would hold 3,000 reads in flight to under 300,000 a second, with a third of each core idle. With 39 peers and calls that take 25 ms, as [at full size](where-the-time-goes.md), it still made 10,000 sends.
@@ -87,6 +87,11 @@ Replies from homes come in dribs and drabs, and a session sent its client what i
 
 A laggard used to lose all its keys, and got them back by probes. In a model where one of three peers can answer 70% of its calls, it was then left with 3% of them, and every key went cold at another replica.
 Now its share is halved while it lags, and grows by sixteenths. It gets 46%, a fifth of its keys never move, and the longest wait is 24 ms either way. Lookups still pass a laggard over altogether.
+
+## Faults
+
+With 16 workers at 3,000 reads a second, one of which was killed, read p99 was 13 ms and its worst second 26. Before these changes and segments it was 33 and 135, in one run each.
+Three workers of 0.3 beside three of this build forwarded every miss to each other, while one of each kind was paused for a second. None of 1.4 million answers was wrong or stale, and no read failed.
 
 ## Requests with no answer
 
