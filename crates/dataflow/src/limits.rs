@@ -82,6 +82,8 @@ pub const ROWS_PER_TASK: usize = 512;
 pub const CHANGES_PER_TASK: usize = PREFETCHED_CELLS;
 /// So many changed rows are tested before a flow begins, so that it need not visit the operators which want none. That takes about a millisecond.
 pub const MAX_SIEVED_ROWS: usize = 4096;
+/// That tests them for the whole graph. Fewer operators than this, when they catch up, make only their own tests.
+pub const LEAST_SIEVED_OPERATORS: usize = 16;
 /// A gate tests a row in at most so many ways, and a flow remembers so many tests in all.
 pub const MAX_GATE_WAYS: usize = 16;
 pub const MAX_NOTED_TESTS: usize = 128 << 10;
@@ -152,12 +154,17 @@ pub const LOOKUP_WAIT: [Duration; 2] = [Duration::from_millis(20), Duration::fro
 /// A write's hints take at most so many bytes, and so many more for each of its rows.
 pub const MAX_HINT_BYTES: usize = 512;
 pub const HINT_BYTES_PER_ROW: usize = 256;
-/// The changes to the rows on paths that are remembered, in under a megabyte, and in tests. A note is widened by looking at so many.
-pub const RECENT_LINK_CHANGES: usize = 8 << 10;
+/// One change to a row on a path is remembered for so many bytes of the cache, within these bounds. Each takes 64. At 50,000 writes
+/// a second, the most last for a few seconds. The third is for tests.
+pub const CACHE_BYTES_PER_LINK_CHANGE: usize = 4 << 10;
+pub const LEAST_LINK_CHANGES: usize = 4 << 10;
+pub const MAX_LINK_CHANGES: usize = 128 << 10;
 pub const CHURNED_LINK_CHANGES: usize = 64;
+/// They are in so many chains, which fit the processor's cache. A note is widened by looking at so many of one.
+pub const LINK_CHAINS: usize = 4 << 10;
 pub const MAX_WIDENING_CHANGES: usize = 64;
 /// The most notes that one flow takes in.
-pub const MAX_FLOW_LINKS: usize = 4 * MAX_SIEVED_ROWS;
+pub const MAX_FLOW_LINKS: usize = 8 * MAX_SIEVED_ROWS;
 
 /// The operators get another thread for each so much that a millisecond of the log costs them. The second is for tests.
 pub const LANE_COST: u64 = 768;

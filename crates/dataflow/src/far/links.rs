@@ -14,6 +14,9 @@ use super::recent::Recent;
 use crate::limits::{MAX_FAR_KEYS, MAX_FLOW_LINKS};
 use crate::planted;
 
+/// About what the note of one hop takes.
+const NOTE_BYTES: usize = 16;
+
 /// The digests of the values at the end of a path.
 pub type Ends = SmallVec<[Digest; 8]>;
 
@@ -28,20 +31,25 @@ pub struct Links {
 }
 
 impl Links {
-    /// Those for a flow of all `steps` but the first.
-    pub(super) fn of(steps: &[Arc<Step>], recent: &Recent) -> Links {
+    /// Those of some `hops`, which are in order, for a flow of all `steps` but the first.
+    pub(super) fn of(steps: &[Arc<Step>], hops: &[Hop], recent: &Recent) -> Links {
         let (start, end) = (steps[0].position, steps[steps.len() - 1].position);
         if !recent.covers(start, end) {
             return Links::default();
         }
         let size = steps[1..].iter().map(|step| step.entry.hints.len()).sum::<usize>();
         let mut links = Links { is_steady: true, ..Links::default() };
-        links.places.reserve((size / 12).min(MAX_FLOW_LINKS));
+        let expected = (size / NOTE_BYTES).min(MAX_FLOW_LINKS) * hops.len().min(8) / 8;
+        links.places.reserve(expected);
+        links.bytes.reserve(expected * NOTE_BYTES);
         for step in &steps[1..] {
             for note in notes_in(step) {
                 let Note::Links(at, records) = note else { continue };
+                if at >= step.position {
+                    continue;
+                }
                 let after = if planted::has(Bug::WidenOnlyFromNote) { at } else { at.min(start) };
-                for (hop, key, values) in links_in(records).filter(|_| at < step.position) {
+                for (hop, key, values) in links_in(records, |it| hops.binary_search(it).is_ok()) {
                     if links.places.len() == MAX_FLOW_LINKS {
                         return links;
                     }

@@ -82,8 +82,8 @@ impl FarKeys {
         self.wanted.is_due(path, time)
     }
 
-    /// What a flow of all `steps` but the first may rely on.
-    pub fn links(&self, steps: &[Arc<Step>]) -> Links {
-        Links::of(steps, &self.recent)
+    /// What a flow of all `steps` but the first may rely on, of some `hops` that are in order.
+    pub fn links(&self, steps: &[Arc<Step>], hops: &[Hop]) -> Links {
+        Links::of(steps, hops, &self.recent)
     }
 }

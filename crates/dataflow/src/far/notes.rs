@@ -1,7 +1,7 @@
 //! The encoding of an entry's hints: the notes of its commit requests, one after another.
 //!
-//! A note is a zero, which no hint of format 3 begins with, and then a [`Note`]. Whatever cannot be read is left out, with
-//! all that follows it, which only makes far keys unknown.
+//! A note is a zero, which no hint of format 3 begins with, and then a [`Note`]. Whatever cannot be read is left
+//! out, which only makes far keys unknown.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -59,16 +59,19 @@ pub fn paths_in(bytes: &[u8]) -> impl Iterator<Item = Path> {
     each(bytes)
 }
 
-/// The hop, the key and the values of each record of a [`Note::Links`].
-pub fn links_in(bytes: &[u8]) -> impl Iterator<Item = (Hop, &[u8], &[u8])> {
+/// The hop, the key and the values of each record of a [`Note::Links`], if that hop `is_wanted`.
+pub fn links_in(
+    bytes: &[u8],
+    is_wanted: impl Fn(&Hop) -> bool,
+) -> impl Iterator<Item = (Hop, &[u8], &[u8])> {
     let mut last = &bytes[..0];
-    each::<Record>(bytes).map_while(move |(table, from, to, key, values)| {
+    each::<Record>(bytes).filter_map(move |(table, from, to, key, values)| {
         last = if key.is_empty() { last } else { key };
-        let mut rest = values;
+        let (hop, mut rest) = (Some(Hop { table, from, to }).filter(&is_wanted)?, values);
         while !rest.is_empty() {
             rest = &rest[Key::column_length(rest)?..];
         }
-        Some((Hop { table, from, to }, last, values))
+        Some((hop, last, values))
     })
 }
 

@@ -31,6 +31,7 @@ impl Hop {
         (usize::from(self.to) < table.columns.len()).then_some(())?;
         let fits = |index: &&Index| {
             index.ready
+                && !index.clauses.is_broken
                 && index.key_columns().first() == Some(&self.from.into())
                 && catalog.holds(index, self.to.into())
         };

@@ -13,7 +13,7 @@ use weir_planted::Bug;
 use weir_types::{Digest, FixedState, HashMap, Key, Position, TableId};
 
 use super::path::Hop;
-use crate::limits::{MAX_HOP_VALUE_BYTES, MAX_WIDENING_CHANGES};
+use crate::limits::{LINK_CHAINS, MAX_HOP_VALUE_BYTES, MAX_WIDENING_CHANGES};
 use crate::planted;
 
 #[derive(Default)]
@@ -27,8 +27,8 @@ pub struct Recent {
     changes: VecDeque<Change>,
     room: usize,
     count: u64,
-    /// The number of the latest change in each chain.
-    heads: Box<[u64]>,
+    /// The position and the number of the latest change in each chain. Most notes are younger than that, and read no more.
+    heads: Box<[(Position, u64)]>,
 }
 
 /// A row that has come or gone.
@@ -46,9 +46,8 @@ fn spot_of(hop: Hop, from: Digest) -> u64 {
 }
 
 impl Recent {
-    /// One with `room` for so many changes, which is a power of two.
+    /// One with `room` for so many changes.
     pub fn new(room: usize) -> Recent {
-        assert!(room.is_power_of_two());
         Recent { room, ..Recent::default() }
     }
 
@@ -61,7 +60,7 @@ impl Recent {
         }
         self.watched = watched;
         if self.heads.is_empty() {
-            self.heads = vec![0; self.room].into();
+            self.heads = vec![Default::default(); LINK_CHAINS].into();
         }
     }
 
@@ -116,8 +115,8 @@ impl Recent {
             }
             let spot = spot_of(hop, from.digest());
             self.count += 1;
-            let head = &mut self.heads[spot as usize & (self.room - 1)];
-            let previous = std::mem::replace(head, self.count);
+            let head = &mut self.heads[spot as usize % LINK_CHAINS];
+            let (_, previous) = std::mem::replace(head, (at, self.count));
             let value = Some(to).filter(|it| it.as_bytes().len() <= MAX_HOP_VALUE_BYTES);
             self.changes.push_back(Change { at, spot, value, previous });
         }
@@ -139,7 +138,10 @@ impl Recent {
     ) -> Option<()> {
         (self.watched_since(hop)?.max(self.floor) <= after).then_some(())?;
         let (spot, forgotten) = (spot_of(hop, from), self.count - self.changes.len() as u64);
-        let mut number = self.heads[spot as usize & (self.room - 1)];
+        let (latest, mut number) = self.heads[spot as usize % LINK_CHAINS];
+        if latest <= after {
+            return Some(());
+        }
         for _ in 0..MAX_WIDENING_CHANGES {
             let change = number.checked_sub(forgotten + 1).map(|nth| &self.changes[nth as usize]);
             let Some(change) = change.filter(|it| it.at > after) else { return Some(()) };

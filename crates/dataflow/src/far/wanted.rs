@@ -70,3 +70,17 @@ impl Wanted {
         }
     }
 }
+
+#[test]
+fn a_path_is_due_before_it_lapses_and_lapses_unless_it_is_asked_for() {
+    let path = |table| Path { table: TableId(table), column: 0, hops: Vec::new() };
+    let encoded = |table| postcard::to_extend(&path(table), Vec::new()).unwrap();
+    let (mut wanted, renewal) = (Wanted::default(), WANT_RENEWAL_MICROS as i64);
+    assert!(wanted.is_due(&path(1), 0) && wanted.renew(&[encoded(1), encoded(2)].concat(), 0));
+    assert!(!wanted.is_due(&path(1), renewal - 1));
+    for time in (1..=4).map(|nth| nth * renewal) {
+        wanted.expire(time);
+        assert!(wanted.is_due(&path(1), time) && !wanted.renew(&encoded(1), time));
+    }
+    assert_eq!([1, 2].map(|it| wanted.paths_from(TableId(it)).is_some()), [true, false]);
+}

@@ -14,7 +14,7 @@ use weir_types::{Digest, IndexId, Key, PackedRows, Position, TableId};
 use super::upcoming::Upcoming;
 use crate::at_hand::AtHand;
 use crate::cells::{CellId, Cells};
-use crate::far::{FarKeys, Links};
+use crate::far::{FarKeys, Hop, Links};
 use crate::keys::{Part, Probe, Shape};
 use crate::operators::Kept;
 
@@ -59,10 +59,10 @@ impl Kept for Demand<'_> {
         self.cells.filter.prefetch(probe.family, &[digest]);
     }
 
-    fn links(&self, steps: &[Arc<Step>]) -> Links {
+    fn links(&self, steps: &[Arc<Step>], hops: &[Hop]) -> Links {
         // The changes of a transaction that has not committed widen no note.
         let is_real = steps.last().is_some_and(|last| last.position <= self.mode.last_real);
-        if is_real { self.far.read().links(steps) } else { Links::default() }
+        if is_real { self.far.read().links(steps, hops) } else { Links::default() }
     }
 
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key> {

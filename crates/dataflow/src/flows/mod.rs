@@ -33,8 +33,8 @@ use crate::cells::{Basis, Cells, Following};
 use crate::far::FarKeys;
 use crate::keys::Tested;
 use crate::limits::{
-    CHURNED_LINK_CHANGES, FLOW_SHARE, FOLLOWED_FLOWS, LEAST_FLOW_BYTES, MAX_FLOW_BYTES,
-    RECENT_LINK_CHANGES,
+    CACHE_BYTES_PER_LINK_CHANGE, CHURNED_LINK_CHANGES, FLOW_SHARE, FOLLOWED_FLOWS,
+    LEAST_FLOW_BYTES, LEAST_LINK_CHANGES, MAX_FLOW_BYTES, MAX_LINK_CHANGES,
 };
 use crate::operators::Flow;
 use crate::tasks::Patience;
@@ -62,6 +62,7 @@ pub struct Flows {
 pub struct Metrics {
     private_cost: Counter,
     lookups: Counter,
+    unknown_paths: Counter,
     pub hints: Counter,
     pub hint_lookups: Counter,
     pub late_hints: Counter,
@@ -84,16 +85,21 @@ impl Flows {
             ),
             lookups: host
                 .metric("operator_lookups", "What operators needed for either, and no cell had"),
+            unknown_paths: host.metric(
+                "far_keys_unknown",
+                "Times that a change had to be worked out, since its far keys were unknown",
+            ),
             hints: host
                 .metric("hints", "Hops to far keys that this worker's writes have carried to all"),
             hint_lookups: host.metric("hint_lookups", "What it needed for those, and no cell had"),
             late_hints: host
                 .metric("hints_late", "Writes that went without waiting for all their hints"),
         };
-        let recent = if at_hand.cells.tuning.is_churned {
-            CHURNED_LINK_CHANGES
-        } else {
-            RECENT_LINK_CHANGES
+        let recent = match at_hand.cells.tuning.is_churned {
+            true => CHURNED_LINK_CHANGES,
+            false => {
+                (bytes / CACHE_BYTES_PER_LINK_CHANGE).clamp(LEAST_LINK_CHANGES, MAX_LINK_CHANGES)
+            }
         };
         Flows {
             cells: at_hand.cells.clone(),
@@ -143,6 +149,7 @@ impl Flows {
 
     /// Must be called before any operator of `flow` is taken to have reached its end.
     pub fn note_tests(&self, flow: &mut Flow) {
+        self.metrics.unknown_paths.inc_by(flow.take_unknown_paths());
         flow.take_tests().into_iter().for_each(|tests| self.tested.write().add(tests));
     }
 

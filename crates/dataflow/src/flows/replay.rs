@@ -151,11 +151,13 @@ impl<'a, L: Lookups> Replayer<'a, L> {
         let graph = self.flows.cells.live.read().private_graph(shape, &first.state.catalog);
         let least_cost = parts.iter().map(|steps| graph.least_cost(&steps[1..])).sum::<u64>();
         (least_cost <= allowance).then_some(())?;
+        let mode = Mode::new(Some(key.digest()));
         let start = |steps: &&[Arc<Step>]| {
             let cost =
                 (allowance / least_cost.max(1)).saturating_mul(4 * graph.least_cost(&steps[1..]));
             let allowance = Allowance { cost, bytes: self.flows.max_bytes };
-            let flow = Flow::new(graph.clone(), steps.to_vec(), &[shape.table], allowance);
+            let (steps, demand) = (steps.to_vec(), self.flows.demand(&mode));
+            let flow = Flow::sieved(graph.clone(), steps, &[shape.table], Some(&demand), allowance);
             Run::new(self.source.clone(), flow, Some(key.digest()))
         };
         let (mut patches, mut lease) = (Vec::new(), self.flows.private_budget.lease());

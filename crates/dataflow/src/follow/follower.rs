@@ -20,8 +20,11 @@ use super::upkeep::Upkeep;
 use crate::cells::{Following, Operator};
 use crate::fill::Filler;
 use crate::flows::{Mode, Run};
-use crate::limits::{CHURNED_LANE_COST, CHURNED_LANES, LANE_COST, LEAST_ALLOWANCE, PATCHED_ROWS};
-use crate::operators::{Allowance, Flow};
+use crate::limits::{
+    CHURNED_LANE_COST, CHURNED_LANES, LANE_COST, LEAST_ALLOWANCE, LEAST_SIEVED_OPERATORS,
+    MAX_SIEVED_ROWS, PATCHED_ROWS,
+};
+use crate::operators::{Allowance, Flow, Kept};
 use crate::tasks::{Patience, Quantum};
 
 /// The one task of a worker that moves its cells from one position to the next.
@@ -33,6 +36,17 @@ pub struct Follower {
     lanes: Lanes,
     patience: Patience,
     quantum: Quantum,
+}
+
+/// How many of some `steps` to apply together. A longer batch would lose its far keys, and so a follower that is behind would
+/// fall further behind.
+fn batch_length(steps: &[Arc<Step>]) -> usize {
+    let mut rows = 0;
+    let overflows = |step: &Arc<Step>| {
+        rows += step.entry.changes.len();
+        rows > MAX_SIEVED_ROWS
+    };
+    steps.iter().position(overflows).map_or(steps.len(), |length| length.max(1))
 }
 
 impl Follower {
@@ -58,6 +72,7 @@ impl Follower {
             };
             reached = match steps {
                 Ok(mut steps) => {
+                    steps.truncate(batch_length(&steps));
                     steps.insert(0, reached);
                     self.apply(steps).await
                 }
@@ -194,7 +209,8 @@ impl Follower {
             all.extend_from_slice(&steps[1..]);
             let graph = following.graph_for(&all[0].state.catalog, &operators);
             let outputs = Vec::from_iter(operators.iter().map(|operator| operator.table));
-            let flow = Flow::new(graph, all, &outputs, allowance);
+            let kept = (outputs.len() >= LEAST_SIEVED_OPERATORS).then_some(&demand as &dyn Kept);
+            let flow = Flow::sieved(graph, all, &outputs, kept, allowance);
             Some(Run::new(filler.clone(), flow, None))
         };
         let rejoining = starts.into_iter().filter_map(start);

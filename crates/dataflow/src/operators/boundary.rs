@@ -7,7 +7,7 @@ use weir_log::Step;
 use weir_plan::{Prefix, Range};
 use weir_types::{Digest, IndexId, Key, PackedRows, Position, TableId, Value};
 
-use crate::far::Links;
+use crate::far::{Hop, Links};
 use crate::keys::{Patch, Probe, Shape};
 use crate::limits::ROW_COST;
 
@@ -19,8 +19,8 @@ pub trait Kept {
     /// Says that a value will soon be [tested](Self::may_have).
     fn prefetch_test(&self, _: Probe, _: Digest) {}
 
-    /// Where hops lead throughout the entries of all `steps` but the first.
-    fn links(&self, steps: &[Arc<Step>]) -> Links;
+    /// Where some `hops` lead throughout the entries of all `steps` but the first.
+    fn links(&self, steps: &[Arc<Step>], hops: &[Hop]) -> Links;
 
     /// The last place in the order of `shape` at which anything wants the rows of a key that it [may have](Self::may_have).
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key>;

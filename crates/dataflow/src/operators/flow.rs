@@ -53,7 +53,18 @@ impl Flow {
         outputs: &[TableId],
         allowance: Allowance,
     ) -> Flow {
-        let mut flow = Flow::of_affected(graph, steps, |it| outputs.contains(&it), None, allowance);
+        Flow::sieved(graph, steps, outputs, None, allowance)
+    }
+
+    /// Likewise, but if it is told what is `kept`, it visits no operator whose gates refuse every change.
+    pub fn sieved(
+        graph: Arc<Graph>,
+        steps: Vec<Arc<Step>>,
+        outputs: &[TableId],
+        kept: Option<&dyn Kept>,
+        allowance: Allowance,
+    ) -> Flow {
+        let mut flow = Flow::of_affected(graph, steps, |it| outputs.contains(&it), kept, allowance);
         for &table in outputs {
             let number = flow.graph.nodes.number_of(table).expect("it is an output");
             let is_open = std::mem::replace(&mut flow.states.statuses[number].is_output, true);
@@ -63,8 +74,7 @@ impl Flow {
         flow
     }
 
-    /// Likewise, but only for the outputs that the entries may affect, if they are wanted. It costs nothing for the others,
-    /// nor for those whose gates refuse every change, by what is `kept`.
+    /// Likewise, but only for the outputs that the entries may affect, if they are wanted. It costs nothing for the others.
     pub fn of_affected(
         graph: Arc<Graph>,
         steps: Vec<Arc<Step>>,
@@ -211,6 +221,11 @@ impl Flow {
             .as_ref()
             .is_none_or(|it| !it.is_empty())
             .then_some(FlowTests { span, fingerprints })
+    }
+
+    /// How many paths of its sieved rows were unknown, if it has not been asked before.
+    pub fn take_unknown_paths(&mut self) -> u64 {
+        std::mem::take(&mut self.sieved.unknown)
     }
 
     /// The questions that it has not asked before.

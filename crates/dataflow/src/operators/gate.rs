@@ -24,10 +24,8 @@ use crate::planted;
 /// Each shape that a row may reach, with the way to its keys.
 pub(super) type Tests = Vec<(Way, Probe)>;
 
-/// The tests of both, unless either wants every row, or they are too many to be worth making.
-pub(super) fn union(ours: Option<Tests>, theirs: Option<&Tests>) -> Option<Tests> {
-    let mut all = ours?;
-    all.extend_from_slice(theirs?);
+/// Each of `all` once, unless they are too many to be worth making.
+pub(super) fn distinct(mut all: Tests) -> Option<Tests> {
     all.sort_unstable();
     all.dedup();
     (all.chunk_by(|a, b| a.0 == b.0).count() <= MAX_GATE_WAYS).then_some(all)

@@ -2,7 +2,7 @@
 //!
 //! Which operators have cells changes all the time, and with it the [gates](super::gate). What each does is in [`Nodes`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::slice::from_ref;
 use std::sync::Arc;
 
@@ -14,10 +14,10 @@ use weir_types::{TableId, prefetch_all};
 
 use super::boundary::Kept;
 use super::columns::Sketch;
-use super::gate::{Branch, Gate, Tests, union};
+use super::gate::{Branch, Gate, Tests, distinct};
 use super::nodes::{GroupsPlan, Kind, Node, Nodes};
 use super::paths::Way;
-use crate::far::{Links, Path};
+use crate::far::{Hop, Links, Path};
 use crate::keys::Shape;
 use crate::limits::{CHANGES_PER_COST, ROW_COST, TESTS_PER_COST};
 
@@ -94,8 +94,10 @@ pub struct Graph {
     pub(super) outlets: Vec<Outlets>,
     /// The node that each input is of.
     pub(super) inputs: Vec<u32>,
-    /// The paths that the gates at tables have.
+    /// The paths that its gates go by.
     pub paths: Vec<Path>,
+    /// Their hops, in order.
+    hops: Vec<Hop>,
     /// For each node, the tests of its own columns that any wanted row passes, unless all rows are wanted.
     pub(super) demands: Vec<Option<Tests>>,
     /// The groups that have a window of time.
@@ -118,6 +120,7 @@ impl Graph {
             outlets: (0..nodes.count()).map(|_| Outlets::default()).collect(),
             inputs: Vec::new(),
             paths: Vec::new(),
+            hops: Vec::new(),
             demands: vec![Some(Tests::new()); nodes.count()],
             windows: Vec::new(),
             nodes: nodes.clone(),
@@ -139,19 +142,43 @@ impl Graph {
             let tests = inputs.iter().flat_map(|(_, input, tests)| {
                 tests.iter().map(move |(way, probe)| (way, *input, *probe))
             });
-            let (number, branches) = (inputs[0].0, Branch::all(tests.collect()));
-            graph
-                .paths
-                .extend(branches.iter().filter_map(|it| it.way.path_from(nodes.table(number))));
-            graph.outlets[number].branches = branches;
+            graph.outlets[inputs[0].0].branches = Branch::all(tests.collect());
         }
+        graph.paths = graph.find_paths();
+        graph.hops.extend(graph.paths.iter().flat_map(|path| &path.hops));
+        graph.hops.sort_unstable();
+        graph.hops.dedup();
         graph
+    }
+
+    /// The paths whose notes any gate needs, in order. A gate above a source that wants every change still needs those of
+    /// the tables beneath that.
+    fn find_paths(&self) -> Vec<Path> {
+        let (mut unvisited, mut seen, mut paths) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        for (number, uses) in self.uses.iter().enumerate() {
+            for (nth, gate) in uses.gates.iter().enumerate() {
+                let ways = gate.iter().flat_map(|gate| &gate.branches).map(|branch| &branch.way);
+                let far = ways.filter(|way| way.hops.as_ref().is_some_and(|it| !it.is_empty()));
+                unvisited.extend(far.map(|way| (self.node(number).sources[nth], way.clone())));
+            }
+        }
+        while let Some((number, way)) = unvisited.pop() {
+            let sources = &self.node(number).sources;
+            if sources.is_empty() {
+                paths.extend(way.path_from(self.nodes.table(number)));
+            } else if seen.insert((number, way.clone())) {
+                let lower = |(nth, &source)| Some((source, self.nodes.lower(number, nth, &way)?));
+                unvisited.extend(sources.iter().enumerate().filter_map(lower));
+            }
+        }
+        Vec::from_iter(paths)
     }
 
     /// Tells the sources of a node what it asks of them, once all its consumers have told it. Adds the tests of its gates at tables
     /// to `gated`, each with the numbers of the table and the input.
     fn connect(&mut self, nodes: &Nodes, number: usize, gated: &mut Vec<(usize, u32, Tests)>) {
         let (node, mut gates, mut needs) = (nodes.get(number), Vec::new(), SmallVec::new());
+        self.demands[number] = self.demands[number].take().and_then(distinct);
         self.uses[number].first_input = self.inputs.len() as u32;
         for (nth, &source) in node.sources.iter().enumerate() {
             let lower = |(way, probe): &_| Some((nodes.lower(number, nth, way)?, *probe));
@@ -167,7 +194,8 @@ impl Graph {
                 None if is_table => self.outlets[source].open.push(number as u32),
                 _ if self.uses[source].output.is_some()
                     && Bug::GateGroupsByOwnCells.is_planted() => {}
-                _ => self.demands[source] = union(self.demands[source].take(), tests.as_ref()),
+                Some(tests) => _ = self.demands[source].as_mut().map(|all| all.extend(tests)),
+                None => self.demands[source] = None,
             }
             self.inputs.push(number as u32);
             self.uses[source].consumers.push(number as u32);
@@ -220,7 +248,7 @@ impl Graph {
 
     /// The far keys of the entries of all `steps` but the first, if any gate goes by those.
     pub(super) fn links(&self, steps: &[Arc<Step>], kept: &dyn Kept) -> Links {
-        if self.paths.is_empty() { Links::default() } else { kept.links(steps) }
+        if self.paths.is_empty() { Links::default() } else { kept.links(steps, &self.hops) }
     }
 
     /// The changed rows of each of its tables in a `step`, with the table's number.

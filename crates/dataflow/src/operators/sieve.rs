@@ -24,6 +24,8 @@ pub(super) struct Sieved {
     steps: usize,
     /// The numbers of an input, a step and a row, in order.
     passed: Vec<[u32; 3]>,
+    /// How many times a row has passed because its far keys were unknown.
+    pub unknown: u64,
 }
 
 /// Which of the changed rows of one table and step an input gets.
@@ -90,6 +92,7 @@ impl Sieved {
             match way.ends(rows.key(row, way.column).as_bytes(), &tester.links) {
                 Some(ends) => ends.into_iter().for_each(|digest| name(row as u32, digest)),
                 None => {
+                    self.unknown += 1;
                     let inputs = families.iter().flat_map(FamilyTests::inputs);
                     self.passed.extend(inputs.map(|input| [input, step, row as u32]));
                 }

@@ -148,6 +148,25 @@ impl World {
     }
 }
 
+/// Hints of format 3 may come before a write's notes or after them. They make far keys unknown, and nothing else.
+#[test]
+fn a_vote_is_followed_beside_hints_of_the_last_release() {
+    for is_first in [false, true] {
+        let mut world = site(&[BY_TOPIC], 3);
+        world.want();
+        world.write(vec![put(VOTES, [0, 3, 0, 0])], 0);
+        world.scout(world.reached);
+        let ours = world.history.last().unwrap().0.entry.hints.clone();
+        let old = (Position(1), IndexId(200), &[0x21_u8, 3][..], PackedRows::default());
+        let old = postcard::to_extend(&old, Vec::new()).unwrap();
+        world.set_hints(
+            if is_first { [&old, &ours[..]] } else { [&ours[..], &old] }.concat().into(),
+        );
+        world.follow(u64::MAX);
+        assert_eq!(world.tally.changed, 1);
+    }
+}
+
 const BY_TOPIC: u32 = 100 * RANKING.0 + 3;
 
 #[test]
@@ -161,6 +180,21 @@ fn a_change_that_names_no_held_key_begins_no_flow() {
             assert_eq!(world.begin_flow().is_done(), is_dropped, "index {index}, story {story}");
         }
     }
+}
+
+/// The list of all tallies wants every vote, but the karma of author 3 still needs no story of another's.
+#[test]
+fn a_gate_goes_by_far_keys_above_groups_that_want_every_change() {
+    let mut world = site(&[100 * KARMA.0], 3);
+    let all = world.add_shape(IndexId(100 * TALLIES.0), 0, Part::First);
+    world.keep(all, Key::EMPTY, (5, 0));
+    world.want();
+    world.write(vec![put(VOTES, [0, 7, 0, 0])], 0);
+    world.scout(world.reached);
+    // With an odd number of positions, nothing is at hand.
+    world.write(Vec::new(), 0);
+    world.follow(u64::MAX);
+    assert_eq!((world.tally.questions, world.tally.changed), (0, 1));
 }
 
 /// A vote's gateway finds its story in topic 7, and then a load puts that in topic 3.

@@ -25,7 +25,7 @@ use super::flow::Flow;
 use super::graph::Graph;
 use crate::cells::Live;
 use crate::cells::head::{Effect, Head, Retention};
-use crate::far::{FORMAT, FarKeys, Links};
+use crate::far::{FORMAT, FarKeys, Hop, Links};
 use crate::keys::{Filter, Part, Patch, Probe, Shape};
 use crate::planted;
 use crate::upquery::Upqueries;
@@ -69,8 +69,8 @@ impl Kept for World {
         held.any(|(of, ..)| of.probe.counted().any(|it| it == probe))
     }
 
-    fn links(&self, steps: &[Arc<Step>]) -> Links {
-        self.far.links(steps)
+    fn links(&self, steps: &[Arc<Step>], hops: &[Hop]) -> Links {
+        self.far.links(steps, hops)
     }
 
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key> {
@@ -289,8 +289,12 @@ impl World {
         let steps = self.history[self.reached..].iter().map(|(step, _)| step.clone()).collect();
         let outputs = Vec::from_iter(self.shapes.iter().map(|shape| shape.table));
         let (allowance, mut asked) = (Allowance { cost: allowance, bytes: usize::MAX }, Vec::new());
+        let steps_are_even = self.history.len().is_multiple_of(2);
         let mut flow = match self.rng.random() {
-            true => Flow::new(graph, steps, &outputs, allowance),
+            true => {
+                let kept = steps_are_even.then_some(self as &dyn Kept);
+                Flow::sieved(graph, steps, &outputs, kept, allowance)
+            }
             false => Flow::of_affected(graph, steps, |_| true, Some(self), allowance),
         };
         let mut looked_up = Vec::new();
