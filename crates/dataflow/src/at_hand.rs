@@ -72,8 +72,13 @@ impl AtHand {
     /// The first rows of `range` as they are `at` a position, if they are at hand.
     #[inline]
     pub fn get(&self, range: &Range, at: Position) -> Option<(Prefix, Ground)> {
+        let Some(heads) = range.as_heads() else {
+            let (page, key) = self.segments().range(range, at)?;
+            fuel::count(RESIDENT_KEY_FUEL + RESIDENT_ROW_FUEL * page.rows.len() as u64);
+            return Some((page, Ground::Resident(key)));
+        };
         let mut found = None;
-        self.lend(range.as_heads()?, at, |_, head, ground| found = Some((head.kept(), ground)));
+        self.lend(heads, at, |_, head, ground| found = Some((head.kept(), ground)));
         found
     }
 

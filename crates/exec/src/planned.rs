@@ -11,8 +11,8 @@ use sha2::{Digest, Sha256};
 use weir_expr::{Context, Expr};
 use weir_plan::{Catalog, Plan, Query, is_system_table};
 use weir_types::{
-    Budget, Error, Lease, PackedRow, PackedRows, Packer, Result, Row, SqlState, TableId, Value,
-    fuel,
+    Budget, Error, IndexId, Lease, PackedRow, PackedRows, Packer, Result, Row, SqlState, TableId,
+    Value, fuel,
 };
 
 use crate::basis::Basis;
@@ -169,6 +169,11 @@ impl Program {
     /// The materializations that it reads, and those beneath them.
     pub fn materializations(&self) -> BTreeSet<TableId> {
         materializations_read(self.best_plan(), &self.catalog)
+    }
+
+    /// The indexes that it reads itself, each once.
+    pub fn indexes(&self) -> BTreeSet<IndexId> {
+        self.best_plan().step.accesses().into_iter().map(|access| access.index).collect()
     }
 
     /// The value that chooses the shard of its first lookup by a parameter or a literal, if it makes any.

@@ -153,8 +153,10 @@ impl Scan {
         let (index, selection) = (self.grouping.source, self.grouping.selection.clone());
         let lookup = Lookup { index, target: Target::Shard(copy.load.shard), selection };
         let page = disk.page(&lookup, copy.next.as_deref(), &mut budget).ok();
+        self.rows += budget.scanned as usize;
+        // It does not say for which group an expression has failed.
         let page = page.filter(|page| page.found.errors.is_empty()).ok_or(Outcome::Failed)?;
-        (copy.next, self.rows) = (page.resume, self.rows + page.scanned as usize);
+        copy.next = page.resume;
         for group in page.found.groups {
             let mut key = Vec::new();
             stored_key(&group.key(), &mut key);

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use weir_expr::{Aggregate, Context, Expr, SortKey};
+use weir_expr::{Aggregate, Context, SortKey};
 use weir_plan::{
     Catalog, Derivation, Given, Group, Groups, Index, Reduce, Route, Selection, Table, Way,
 };
@@ -54,11 +54,7 @@ impl Grouping {
         let literals =
             rest.iter().map(|it| if let Given::Literal(value) = it { Some(value) } else { None });
         let literals = Key::of(literals.collect::<Option<Vec<_>>>()?);
-        // A replica does not say for which group an expression has failed.
-        let computed = selection.filter.iter().chain(selection.project.iter().flatten());
-        let is_sure =
-            computed.chain(aggregates.iter().flat_map(Aggregate::exprs)).all(Expr::takes_any_value);
-        (is_sure && groups.window.is_none() || Bug::MirrorWindow.is_planted()).then(|| Grouping {
+        (groups.window.is_none() || Bug::MirrorWindow.is_planted()).then(|| Grouping {
             table: table.clone(),
             source: access.index,
             literals,

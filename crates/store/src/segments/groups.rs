@@ -51,7 +51,7 @@ impl Index {
         true
     }
 
-    /// What the selection of its `grouping` makes of a `row` of the table, which may be nothing, unless that is too costly.
+    /// What the selection of its `grouping` makes of a `row` of the table, which may be nothing, unless that fails or is too costly.
     fn project(&self, grouping: &Grouping, row: &[u8], entry: &mut Entry) -> Option<Option<Row>> {
         let (layout, mut buffer) = (&self.layout, Vec::new());
         let row = match layout.computation {

@@ -2,11 +2,12 @@
 
 use std::cmp::Ordering;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
-use weir_plan::Lookup;
-use weir_types::{Position, fuel};
+use weir_plan::{Lookup, Prefix, Range, Target};
+use weir_types::{Position, ShardId, fuel};
 
 use super::lists::Name;
 use super::read::{BATCH, Buffers, ListAt, prefetch_pages};
@@ -93,6 +94,15 @@ impl Segments {
     /// The first page of a lookup at exactly `at`, if its key is resident and no row is costly for its selection.
     pub fn select(&self, lookup: &Lookup, at: Position) -> Option<(Page, KeyHash)> {
         fuel::attempt(2 * fuel::SLICE, || self.page((lookup, None), at, &mut { INLINE }))?
+    }
+
+    /// Likewise the first rows of a `range`, which may have bounds.
+    pub fn range(&self, range: &Range, at: Position) -> Option<(Prefix, KeyHash)> {
+        self.has(range.index, &range.key).then_some(())?;
+        let target = Target::Range(ShardId(0), Box::new(range.clone()));
+        let (page, hash) =
+            self.select(&Lookup { index: range.index, target, selection: Arc::default() }, at)?;
+        Some((page.prefix?, hash))
     }
 
     /// Starts to load the lists of the first `questions`.

@@ -115,9 +115,10 @@ impl Tally {
         }
     }
 
-    /// Notes that a load has added up so many `rows`, which were all of them or not.
+    /// Notes that a load has added up so many `rows`, which were all of them or not. Each that is given up, as when
+    /// an expression fails for some row, makes the next wait for more uses.
     pub fn note_scan(&mut self, rows: usize, were_all: bool) {
-        self.rows = rows as f32 * if were_all { 1.0 } else { 3.0 };
+        self.rows = if were_all { rows as f32 } else { 3.0 * self.rows.max(rows as f32) };
     }
 
     /// The uses that would save a replica what this saves between one failed load and the next.

@@ -8,7 +8,7 @@ use weir_cluster::{ClusterState, Placement, WorkerId};
 use weir_types::{Key, Position, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::home::{MAX_PARAMS_BYTES, Slot};
+use crate::home::{FORWARD_FUEL, MAX_PARAMS_BYTES, Slot};
 use crate::keeping::Keeping;
 use crate::parts::Views;
 use crate::query::ViewQuery;
@@ -58,6 +58,10 @@ impl Views {
         let slot = homes.tally.slot(query.reader, &key);
         if reads_all_shards {
             return self.route_to_home(read, &key, None);
+        }
+        let is_cheap = !is_forced && query.usual_fuel.load(Relaxed) <= FORWARD_FUEL;
+        if is_cheap && homing.is_resident(&key, self.0.shards.segments()) {
+            return None;
         }
         let is_rented = is_forced || homes.tally.rent(slot, homing.costs.price(remote_percent));
         let route = is_rented.then(|| self.route_to_home(read, &key, Some(slot)));

@@ -6,6 +6,8 @@ use std::time::Duration;
 /// computing and holding an answer that its home has already.
 pub const FORWARDS_PER_CELL: u32 = 4;
 pub const FORWARDS_PER_ANSWER: u32 = 6;
+/// About what a forwarded read costs both workers, with its share of their packets.
+pub const FORWARD_FUEL: u64 = 40_000;
 /// A statement's price begins as if so many of its keys had needed a cell each. Older keys count for half, each time
 /// that there have been the most.
 pub const PRESUMED_KEYS: u32 = 16;

@@ -22,8 +22,8 @@ use weir_dataflow::Cells;
 use weir_log::Stream;
 use weir_net::{Host, Promptness};
 
-pub use self::limits::MAX_PARAMS_BYTES;
 use self::limits::*;
+pub use self::limits::{FORWARD_FUEL, MAX_PARAMS_BYTES};
 use self::newcomers::Newcomers;
 use self::policy::Tally;
 pub use self::policy::{Homing, Slot};

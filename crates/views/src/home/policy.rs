@@ -5,6 +5,7 @@
 //! keys goes by the cells that they have needed, and by how many shards are on other workers. So a small cluster forwards
 //! little, and a large one every cold key. However hot a key is, its home gets only a few of its reads from each gateway.
 //!
+//! A cheap statement that reads only resident rows is never forwarded: it fetches nothing, and its fill costs less than a forward.
 //! Nothing is gained by buying a statement that reads all shards for each fill. That is always left to its home.
 
 use std::sync::Arc;
@@ -13,7 +14,8 @@ use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, Ordering::Relaxed};
 use weir_exec::Program;
 use weir_expr::{Context, Expr};
 use weir_plan::Query;
-use weir_types::{Key, ReaderId, Value, fuel};
+use weir_store::Segments;
+use weir_types::{IndexId, Key, ReaderId, Value, fuel};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::limits::*;
@@ -73,6 +75,8 @@ pub struct Homing {
     pub query: Arc<Query>,
     /// The value by which its first lookup is sharded, if it has one.
     first_key: Option<Expr>,
+    /// Those that it reads.
+    indexes: Box<[IndexId]>,
     pub costs: Costs,
 }
 
@@ -82,8 +86,14 @@ impl Homing {
         let bytes = postcard::serialize_with_flavor(query, postcard::ser_flavors::Size::default());
         (bytes.ok()? <= MAX_QUERY_BYTES && !program.calls_now()).then(|| {
             let (query, first_key) = (Arc::new(query.clone()), program.first_key());
-            Arc::new(Homing { query, first_key, costs: Costs::default() })
+            let indexes = program.indexes().into_iter().collect();
+            Arc::new(Homing { query, first_key, indexes, costs: Costs::default() })
         })
+    }
+
+    /// Whether all that it reads seems to be in this worker's `segments`. The shard of one `key` stands for the others.
+    pub fn is_resident(&self, key: &Key, segments: &Segments) -> bool {
+        self.indexes.iter().all(|&index| segments.has(index, key))
     }
 
     /// The key whose home a read has, if it has one.
