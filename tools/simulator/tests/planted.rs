@@ -132,10 +132,11 @@ fn taking_the_location_for_the_id() {
 }
 
 /// Whether a `bug` makes some kept key of a `scene` differ from its query.
+/// Further flags may follow the `scene`.
 fn spoils_a_key(bug: Bug, scene: &str) -> bool {
     (0..SEEDS).any(|seed| {
         let mut simulate = Command::new(env!("CARGO_BIN_EXE_simulate"));
-        simulate.args([&seed.to_string(), "--log", "off", "--scene", scene]);
+        simulate.args([&seed.to_string(), "--log", "off", "--scene"]).args(scene.split(' '));
         let output = simulate.env("WEIR_PLANTED_BUG", format!("{bug:?}")).output().unwrap();
         String::from_utf8(output.stderr).unwrap().contains("WrongAnswer: key")
     })
@@ -146,6 +147,19 @@ fn spoils_a_key(bug: Bug, scene: &str) -> bool {
 fn dropping_changes_wrongly() {
     for bug in [Bug::SkipWidening, Bug::TakeMissingNoteAsEmpty] {
         assert!(spoils_a_key(bug, "far-keys"), "{bug:?}");
+    }
+}
+
+#[test]
+fn an_answer_that_outlasts_its_resident_rows() {
+    is_caught(Bug::OverlookResidentRows, "step-a-clock --keeping mirrored", LOST_WRITE);
+}
+
+#[test]
+fn holding_groups_wrongly() {
+    is_caught(Bug::CopyGroupsLate, "step-a-clock --keeping churned", LOST_WRITE);
+    for bug in [Bug::KeepLostExtremeInMirror, Bug::TakeUnknownGroupAsAbsent, Bug::MirrorWindow] {
+        assert!(spoils_a_key(bug, "following --keeping mirrored"), "{bug:?}");
     }
 }
 

@@ -45,6 +45,14 @@ fn a_sample_passes_with_each_way_of_keeping_keys_forced() {
     });
 }
 
+/// The scene itself goes by use, or churns. These keep every count in a segment, and every count in a cell.
+#[test]
+fn operators_follow_with_all_rows_resident_and_with_none() {
+    for way in ["mirrored", "filed"] {
+        simulate(&["0..2", "--scene", "following", "--keeping", way]);
+    }
+}
+
 #[test]
 fn a_sample_passes_with_nodes_that_are_half_alive() {
     simulate(&["0..6", "--half-alive"]);
