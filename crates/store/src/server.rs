@@ -61,7 +61,6 @@ pub struct Server {
     /// The last sign of corruption, until the writer hears of it.
     corruption: Mutex<Option<EngineError>>,
     lookups: Counter,
-    rows_scanned: Counter,
     rows_pulled: Counter,
     rows_sent: Counter,
     shed: Counter,
@@ -107,7 +106,6 @@ impl Server {
             waiting: Mutex::default(),
             corruption: Mutex::default(),
             lookups: host.metric("store_lookups_served", "Pages of lookups read on this worker"),
-            rows_scanned: host.metric("store_rows_scanned", "Rows read on this worker for lookups"),
             rows_pulled: host.metric(
                 "store_rows_scanned_for_backfills",
                 "Rows read from this worker's shards for new indexes",
@@ -148,7 +146,7 @@ impl Server {
         };
         let pages = fuel::attempt(2 * fuel::SLICE, read).unwrap_or_default();
         self.lookups.inc_by(pages.iter().flatten().count() as u64);
-        self.rows_scanned.inc_by(budget.scanned);
+        self.segments.rows_scanned.inc_by(budget.scanned);
         pages
     }
 
@@ -418,7 +416,7 @@ impl Server {
             answers = vec![Err(Declined::NeedsRoom(bytes))];
         }
         self.lookups.inc_by(answers.iter().flatten().count() as u64);
-        self.rows_scanned.inc_by(budget.scanned);
+        self.segments.rows_scanned.inc_by(budget.scanned);
         answers
     }
 

@@ -133,8 +133,7 @@ impl Segments {
             list.extend(&grouping.literals);
             let (target, selection) = (Target::Key(list), grouping.selection.clone());
             let lookup = Lookup { index: grouping.source, target, selection };
-            let page = fuel::attempt(fuel::SLICE, || self.page((&lookup, None), at, &mut { SPOT }));
-            let Some((page, hash)) = page.flatten() else { continue };
+            let Some((page, hash)) = self.select_within(SPOT, &lookup, at) else { continue };
             rows.clear();
             if page.resume.is_none()
                 && page.found.errors.is_empty()

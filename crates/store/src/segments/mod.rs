@@ -84,6 +84,8 @@ pub struct Segments {
     /// Where to find the entries that the store's own task has not come to.
     stream: Option<Stream>,
     lookups: Counter,
+    /// Those of the disk are counted with them.
+    pub(crate) rows_scanned: Counter,
 }
 
 /// The indexes that have been read lately.
@@ -148,6 +150,7 @@ impl Segments {
             spare_bytes: Arc::default(),
             rows_per_page,
             stream,
+            rows_scanned: host.metric("store_rows_scanned", "Rows read on this worker for lookups"),
             lookups: host
                 .metric("store_lookups_resident", "Lookups that segments answered from memory"),
         }

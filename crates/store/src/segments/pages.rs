@@ -93,7 +93,18 @@ impl Snapshot for AsEngine<'_> {
 impl Segments {
     /// The first page of a lookup at exactly `at`, if its key is resident and no row is costly for its selection.
     pub fn select(&self, lookup: &Lookup, at: Position) -> Option<(Page, KeyHash)> {
-        fuel::attempt(2 * fuel::SLICE, || self.page((lookup, None), at, &mut { INLINE }))?
+        self.select_within(INLINE, lookup, at)
+    }
+
+    pub(super) fn select_within(
+        &self,
+        mut budget: Budget,
+        lookup: &Lookup,
+        at: Position,
+    ) -> Option<(Page, KeyHash)> {
+        let page = fuel::attempt(2 * fuel::SLICE, || self.page((lookup, None), at, &mut budget));
+        self.rows_scanned.inc_by(budget.scanned);
+        page?
     }
 
     /// Likewise the first rows of a `range`, which may have bounds.

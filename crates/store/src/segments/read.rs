@@ -207,7 +207,7 @@ impl Segments {
         let Some(index) = directory.get(&heads.index).filter(|index| index.since <= at) else {
             return;
         };
-        let mut lent = 0;
+        let (mut lent, mut rows) = (0, 0);
         Buffers::with(|buffers| {
             for (first, keys) in (0..).step_by(BATCH).zip(heads.keys.chunks(BATCH)) {
                 let located = index.locate(keys);
@@ -220,7 +220,7 @@ impl Segments {
                             self.head(index, (segment, digest, key), (heads, at), buffers)
                     {
                         segment.uses.fetch_add(1, Relaxed);
-                        lent += 1;
+                        (lent, rows) = (lent + 1, rows + resident.len as u64);
                         take(first + nth, resident);
                     }
                 }
@@ -228,6 +228,7 @@ impl Segments {
         });
         if lent > 0 {
             self.lookups.inc_by(lent);
+            self.rows_scanned.inc_by(rows);
         }
     }
 
