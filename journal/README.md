@@ -68,7 +68,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [partial-state](partial-state.md): counts and rankings exist only for the keys that are read, and are computed by upqueries.
 - [following-the-stream](following-the-stream.md): how operators keep the keys of materializations exact, fall behind by themselves, and pay their rent.
 - [stored-tables](stored-tables.md): counts and rankings are hidden tables, changed in the same entry as the write, and what that costs beside two other designs. **Partly superseded:** the planner's rewrites remain; nothing is stored, built or suspended.
-- [hints](hints.md): a write carries the lookups of its followers, who use several threads, and what did not make following cheaper.
+- [hints](hints.md): a write carries the lookups of its followers, who use several threads, and what did not make following cheaper. **Superseded.**
+- [far-keys](far-keys.md): a write names the keys that it can reach, so that only their holders work on it; and where a plain write's time goes.
 - [the-cost-of-following](the-cost-of-following.md): gates, floors and rent for each cell, and why many writes made following collapse.
 - [who-follows-an-operator](who-follows-an-operator.md): why late keys fed an overload, and the tolls and crews that spare most workers an operator.
 - [layers-of-the-dataflow](layers-of-the-dataflow.md): the cache, the filler and the follower are separate types, and where segments, owners and links will plug in.

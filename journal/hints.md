@@ -1,5 +1,7 @@
 # A write carries its followers' lookups
 
+**Superseded** by [far keys](far-keys.md). `0aaccf10` has this design.
+
 **The problem.** Every worker that holds a key of a ranking needs the story and the count of each vote, and each looked those up for itself: 7 lookups a write on 4 workers, and 27 on 16 ([keepers](keepers.md#what-followers-lookups-cost)).
 On six real machines with 4.8M accounts, where few rows are cells, a write cost *each* worker 2 to 9 lookups and 300 to 400 µs. Operators were behind all the time, so plain reads waited 100 ms, and 6,000 writes a second stopped the cluster.
 

@@ -106,7 +106,7 @@ enum Got { Head(Head), Working, Declined, Failed }
 `Filler::compute_for` is the one caller of `fetch`, and `serve/` answers. `Head` has the position at which it is true, as now, and `owners/moving.rs` takes it to the asker's.
 `Admission::admit` asks whether this worker is an owner, where it now asks tolls and crews. That rule must therefore sit below `admission`: a function of the placement and the key, which `views` can use for its homes too.
 
-The keys that a change names are tested in `affected` (`operators/flow.rs`), through `Kept::may_have`. The gateway works them out where it calls `hints_for`.
+The keys that a change names are tested in `operators/sieve.rs`, through `Kept::may_have`. [That is built](far-keys.md).
 
 ### Links
 
