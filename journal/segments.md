@@ -53,7 +53,8 @@ A reader that is ahead of them applies the missing entries itself, if those are 
 | A segment proves absence only for its home's keys | It always has the whole shard |
 | What was read outlives its segment | A key's hash has its segment's number. A number that is used again starts at a later position |
 
-Each has a planted bug, which `segments/tests.rs` catches. The simulator runs segments by use, and forces `mirrored`, `filed` and `churned`.
+Eight bugs were planted in the copy, the gap, the split, the undoing and the table of changes, and `segments/tests.rs` caught each: `WEIR_PLANTED_BUG=GatherNoEdits cargo test -p weir-store --lib --features weir-planted/enabled segments::`.
+None was planted for a load, which also gives the indexes new ids, or for a replica's debts. The simulator runs segments by use, and forces `mirrored`, `filed` and `churned`. It was not tried with those bugs.
 
 ### The table of changes
 
@@ -67,6 +68,9 @@ A first idea was to need no floor, since a full line has forgotten nothing later
 Each segment counts its lookups, answered or missed. One saves 12 µs if this worker has the shard, and 36 if not, and an edit costs 1.5. The sums fade in 30 s.
 A segment is loaded when it has missed a twelfth of what loading costs. It displaces others that save under half as much for each byte, and goes after some minutes of no use.
 
+A review goes through every shard of every index that has been read. At 48 workers of 512 MiB that took 7% of all time: there were 100,000 of those, and a full pool asks its caches to look at their room all the time.
+Reviews are now further apart the more they have to see, and come early only if segments must go. What that gains was not measured.
+
 Nobody knows a segment's size before it is read. One shard of an index is tried, for as many bytes as its uses have paid for, and the others are taken to be like it. So no new message was needed: a mirror is copied by the request that copies shards, which 0.3 has too.
 
 ### Loading
@@ -74,7 +78,21 @@ Nobody knows a segment's size before it is read. One shard of an index is tried,
 **What failed:** the first loader was a task that read 256 KB on a blocking thread, and rested in proportion to the time that took. On a saturated worker each return to the task took tens of milliseconds, and was then slept for twice more.
 After 45 s of the site at 500,000 accounts it had loaded 47 MB, and 886 segments were waiting. Now a load from the disk never leaves its thread, pages from peers grow to 2 MiB, and six loads share each thread's turn. The same run then had 670 MB, and none waiting.
 
-Loads take up to half of the cores, in slices of a millisecond. They do not wait for idle time: an overloaded worker has none, and is overloaded for lack of them.
+Loads work in slices of a millisecond, and take three fifths of what clients leave: from an eighth of the cores to half. An overloaded worker gives them half too. Idle time would never come there, and it may be overloaded for lack of them.
+A peer takes longer to read a page than the asker does to take it in, and every worker is both. So the asker rests for the two. What this pacing gains in readers' tails was not measured.
+
+### What a lookup costs
+
+One thread, 8 million rows in two indexes, and uniform keys, so nearly every lookup waits for memory. The command is `cargo test --release -p weir-store --lib lookups_and_edits -- --ignored --nocapture`.
+
+| µs | Lent, in batches of 16 | Lent alone | As a page, for a peer |
+|---|--:|--:|--:|
+| One row | 0.29 | 1.1 | 1.4 |
+| No row | 0.18 | 0.9 | 1.3 |
+| The count of a list of 20 | 0.29 | 0.9 | |
+| Its first 10 rows, or its last | 1.4 | 2.0 | 4.8 |
+
+The roofline was 0.6 in batches. An edit takes 1.8 µs, with its encoding and its record in the table of changes. An entry takes 26 bytes by its id, with a name of six letters, and 20 in a list.
 
 ### Homes
 
@@ -88,3 +106,33 @@ A key's home was any replica of its shard, by a hash of the key. So each would h
 
 A lookup used to join a request to any replica that was being asked anyway. That would now read files to save an item of a frame, so it was deleted, with the greedy cover that chose such replicas.
 A gateway still prefers a replica in its own zone. With three zones each shard is therefore in memory three times, as far as that fits.
+
+## What it gains
+
+The site at 500,000 accounts, 4 workers on 4 cores, 40 reads to a write, in the first minute or so after a start. Runs of one build differed by up to three times, as heavy keys were still being computed, so trust the counts.
+
+| For a read | Reads of files | Remote requests | Workers' µs |
+|---|--:|--:|--:|
+| Before | 5.4 | 0.67 | 447 |
+| Segments alone, read as pages | 1.7 | 0.28 | 351 |
+| With homes by shard, reading in place, counts as segments, and the other changes of that day | 1.1 | 0.23 | 149 |
+
+In the last run a worker had 660 MB of segments after a minute, and loading them was still 15% of its time. Homes by shard were not measured by themselves.
+
+`scripts/beyond-memory`, whose files are ten times the smaller memory, in thousands of reads a second. The later build has those other changes too.
+
+| | Before | After |
+|---|--:|--:|
+| 128 MiB, files in the kernel's cache | 27 to 34 | 34 to 42 |
+| 128 MiB, from the disk | 12 to 17 | 25 to 26 |
+| 8 GiB | 29 to 34 | 43 to 62 |
+
+[Direct reads](direct-reads.md) stay. A sixth of the time in that run of the site was still theirs, for loads, scans and the indexes that are not worth holding.
+
+## What stands in the way now
+
+- **A load takes a miss and an allocation for each list,** which is three fifths of its time. A mirror could instead be sent the home's pages as they are, with no scan and no building.
+- **Nothing is loaded before it is used,** so a worker that has restarted, or takes over a lost one's shards, reads files for its first seconds.
+- **A scan with no key reads files,** even where its segment is resident. The chunks served those too.
+- **Decoding a row takes 0.1 µs,** so ten rows cost five times their lookup.
+- **Segments have four sevenths of the room for caches** once answers want the rest. That split is fixed, and not by what each saves.

@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use weir_net::Host;
 use weir_types::{Position, ShardId};
 
@@ -20,8 +20,8 @@ use crate::client::Shared;
 use crate::history::Version;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
-/// A review takes about half a millisecond for so many segments, resident or not. With more, they are further apart.
-const SEGMENTS_PER_INTERVAL: usize = 16 << 10;
+/// A review takes about half a millisecond for so many segments, whether resident or not. With more, they are further apart.
+const SEGMENTS_PER_INTERVAL: usize = 8 << 10;
 /// A segment can be read at the positions of so many reviews.
 const PAST_REVIEWS: usize = 6;
 
@@ -79,12 +79,10 @@ impl Shared {
         let crowded = Arc::new(Notify::new());
         let waker = crowded.clone();
         let mut share = self.local.memory.pool().cache(CACHE_PARTS, move || waker.notify_one());
+        let (mut due, mut taken) = (Instant::now() + REVIEW_INTERVAL, 0);
         loop {
             sleep(REVIEW_INTERVAL / 10).await;
-            let interval =
-                REVIEW_INTERVAL * reviewer.surveyed.div_ceil(SEGMENTS_PER_INTERVAL).max(1) as u32;
-            let _ = timeout(interval, crowded.notified()).await;
-            paces.adjust(&replica.host);
+            let _ = timeout_at(due, crowded.notified()).await;
             let room = match residency {
                 Residency::ByUse => {
                     share.room().saturating_sub(UNCACHED_BYTES.min(share.room() / 4 * 3))
@@ -92,12 +90,19 @@ impl Shared {
                 Residency::Everything | Residency::Churned => share.room(),
                 Residency::Nothing => 0,
             };
+            // The pool is crowded all the time once the views have filled it, and mostly it is they that must yield.
+            if Instant::now() < due && (taken <= room || !reviewer.has_any()) {
+                continue;
+            }
+            paces.adjust(&replica.host);
             let (disk, mut outcome) = (replica.history.latest().1, Default::default());
             if !reviewer.is_idle() {
                 let review = move || (reviewer.review(room, &disk), reviewer);
                 (outcome, reviewer) = replica.host.blocking(review).await;
             }
             let (plan, bytes): (Plan, usize) = outcome;
+            let intervals = reviewer.surveyed.div_ceil(SEGMENTS_PER_INTERVAL).max(1);
+            (due, taken) = (Instant::now() + REVIEW_INTERVAL * intervals as u32, bytes);
             share.report(bytes);
             *queue.wanted.lock() = plan.loads.into();
             queue.filled.notify_waiters();
@@ -138,6 +143,11 @@ impl Reviewer {
                 "Those that are being loaded, or are about to be",
             ),
         }
+    }
+
+    /// Whether the last review left any segment that the next could drop.
+    fn has_any(&self) -> bool {
+        self.resident.get() + self.awaited.get() > 0
     }
 
     /// Whether a review would find nothing, and the last one found nothing either.
@@ -205,11 +215,14 @@ impl Reviewer {
         let seconds = std::mem::replace(&mut self.last, Instant::now()).elapsed().as_secs_f32();
         self.past.push_back(self.segments.applied());
         let oldest = if self.past.len() > PAST_REVIEWS { self.past.pop_front() } else { None };
-        let mut all = Vec::new();
+        let mut all = Vec::with_capacity(self.surveyed);
         for (&id, index) in &*self.segments.directory.load_full() {
             for (segment, shard) in index.segments.iter().zip((0..).map(ShardId)) {
                 let (stage, bytes) = segment.look(oldest);
-                let counts = (segment.uses.swap(0, Relaxed), segment.edits.swap(0, Relaxed));
+                // Most are zero, and reading is far cheaper than swapping.
+                let take =
+                    |it: &AtomicU32| if it.load(Relaxed) > 0 { it.swap(0, Relaxed) } else { 0 };
+                let counts = (take(&segment.uses), take(&segment.edits));
                 let mut tally = segment.tally.lock();
                 tally.advance(seconds, counts, !disk.holds(shard), (stage, bytes));
                 all.push(Standing { index: id, shard, stage, bytes, tally: *tally });
