@@ -45,11 +45,11 @@ A hole and a flow's `Demand` now borrow the cache, where they held a count on it
 
 ## The interfaces
 
-None of this section is built. The signatures say what each part may assume of the others, so that they can be built side by side.
+This section is the plan from before any of it was built. The signatures say what each part may assume of the others, so that they can be built side by side.
 
 ### Segments
 
-They belong to `store`, which knows nothing of cells. The dataflow only reads them.
+[They have been built](segments.md), and so has [reading them in place](reading-in-place.md). They belong to `store`, which knows nothing of cells. The dataflow only reads them.
 
 ```rust
 impl Shards {
