@@ -1,11 +1,12 @@
 //! A worker's parts, and the waits for the log that its sessions share. Every such wait is bounded.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::CommitRequest;
 use weir_log::{Refusal, Step, Stream, StreamConfig};
 use weir_net::{Address, Endpoint, Host};
@@ -34,6 +35,11 @@ const SPARE_THREADS: usize = 3;
 pub(crate) const PROOF_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a statement waits for the stream to bring a position.
 const STREAM_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A worker that has started, and is fresh, waits so long for others to be able to rely on it. One whose store is broken
+/// never gets there, and can still serve clients from other replicas.
+const RETURN_PATIENCE: Duration = Duration::from_secs(10);
+const RETURN_POLL: Duration = Duration::from_millis(20);
 
 /// Long enough for the others to hear that a worker is down, and to get its last replies.
 const HAND_OVER_LINGER: Duration = Duration::from_millis(250);
@@ -87,6 +93,8 @@ struct Parts {
     blocking: Arc<BlockingPool>,
     system: Box<dyn SystemTables>,
     lock_table: LockTable,
+    /// Whether [`Gateway::await_return`] has ended.
+    has_returned: AtomicBool,
     sequences: Sequences,
     listing: tokio::sync::Mutex<()>,
     sessions: Sessions,
@@ -165,6 +173,7 @@ impl Gateway {
         let gateway = Gateway(Arc::new(Parts {
             traffic: Arc::default(),
             lock_table: LockTable::default(),
+            has_returned: AtomicBool::new(false),
             system,
             sequences: Sequences::default(),
             listing: Default::default(),
@@ -185,7 +194,33 @@ impl Gateway {
             blocking,
         }));
         relation_locks::serve(&gateway);
+        tokio::spawn(gateway.clone().await_return());
         Ok(gateway)
+    }
+
+    /// Waits until another replica of its shards could be stopped: it is marked up, its store has caught up, and the
+    /// other workers have the entries that say so. Until then they would pass it over, or ask for positions from before its start.
+    async fn await_return(self) {
+        let stream = self.stream();
+        while !self.is_fresh() {
+            sleep(RETURN_POLL).await;
+        }
+        let is_up = |step: &Step| {
+            let placement = &step.state.placement;
+            placement.worker_at(self.endpoint().address()).is_some_and(|me| placement.is_up(me))
+        };
+        let returned = async {
+            let mut step = self.latest().await.unwrap_or_else(|_| stream.head()).outline();
+            while !is_up(&step) {
+                step = stream.wait_for(step.position.next()).await.outline();
+            }
+            while self.shards().applied() < step.position {
+                sleep(RETURN_POLL).await;
+            }
+            stream.until_spread(step.position).await;
+        };
+        let _ = timeout(RETURN_PATIENCE, returned).await;
+        self.0.has_returned.store(true, Relaxed);
     }
 
     /// Whether it can serve a read within the cluster's staleness bound now.
@@ -196,9 +231,10 @@ impl Gateway {
             && required.is_some_and(|position| position <= head.position)
     }
 
-    /// Whether clients should be sent here.
+    /// Whether clients should be sent here, and the next worker may be restarted.
     pub fn is_ready(&self) -> bool {
         self.is_fresh()
+            && self.0.has_returned.load(Relaxed)
             && self.stream().head().state.is_verified()
             && !self.stream().is_kept_out()
             && !self.stream().is_warming()

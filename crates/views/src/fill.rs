@@ -255,6 +255,15 @@ impl Views {
                     let _ = Box::pin(timeout(MAX_LAG, self.0.cells.reach(head))).await;
                     "its heavy keys change faster than they can be fetched"
                 }
+                // Replicas that have restarted lack its position, and have a later one.
+                Err(ReadError::Unavailable(error))
+                    if error.code == SqlState::SNAPSHOT_TOO_OLD
+                        && restarts < RESTARTS_BEFORE_INSISTING =>
+                {
+                    let head = self.0.homes.stream.head().position;
+                    let _ = Box::pin(timeout(MAX_LAG, self.0.cells.reach(head))).await;
+                    "its position has gone"
+                }
                 outcome => return outcome,
             };
             if restarts >= RESTARTS_BEFORE_INSISTING

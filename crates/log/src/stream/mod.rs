@@ -388,6 +388,13 @@ impl Stream {
     /// It also waits to be sure that [roll calls](roll_call) will find that position, and fails if it cannot be.
     /// No client may then be told that the change is complete.
     pub async fn everywhere(&self, position: Position) -> Result<()> {
+        self.until_spread(position).await;
+        let complete = timeout(PATIENCE_IN_DOUBT, self.0.until_complete(position)).await;
+        complete.map_err(|_| Refusal::Unknown.into())
+    }
+
+    /// The first half of that, which says nothing of roll calls.
+    pub async fn until_spread(&self, position: Position) {
         let spread = async {
             while self.0.proofs.begun_later(true).await.everywhere < position {
                 sleep(SPREAD_POLL).await;
@@ -396,8 +403,6 @@ impl Stream {
             }
         };
         let _ = timeout(SPREAD, spread).await;
-        let complete = timeout(PATIENCE_IN_DOUBT, self.0.until_complete(position)).await;
-        complete.map_err(|_| Refusal::Unknown.into())
     }
 
     /// Ends once this worker has been unable to make news for as long as [`everywhere`](Self::everywhere) would.
