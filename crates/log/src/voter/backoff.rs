@@ -38,6 +38,11 @@ impl Backoff {
         self.until = self.until.max(Some(saved.end + wait));
     }
 
+    /// Leaves the next election to the others.
+    pub fn stand_back(&mut self, now: Instant) {
+        self.until = self.until.max(Some(now + CALM));
+    }
+
     pub fn is_over(&self, now: Instant) -> bool {
         self.until.is_none_or(|until| now >= until)
     }

@@ -76,6 +76,8 @@ impl Shared {
             if let Some((heir, delay)) = heir
                 && count_slow(&recent, delay) >= SLOW_MEASUREMENTS
             {
+                // If the heir lacks its last entries there is an election, which the longest log would win.
+                self.storage.stand_back();
                 member.give_up(heir, "another reaches a majority much sooner").await;
                 recent = Recent::default();
             }

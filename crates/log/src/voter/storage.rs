@@ -184,6 +184,11 @@ impl Storage {
         self.0.state.lock().backoff.is_over(Instant::now())
     }
 
+    /// Keeps this voter from standing for a while.
+    pub fn stand_back(&self) {
+        self.0.state.lock().backoff.stand_back(Instant::now());
+    }
+
     async fn measure_space(self) {
         let mut had_room = true;
         loop {
