@@ -19,6 +19,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [recovery-in-detail](recovery-in-detail.md): the rarer rules of each recovery, and what faults and limits cost.
 - [skipping-changes](skipping-changes.md): what a change costs a worker that has no use for it. **Partly superseded:** the digests remain; tripwires and links are gone.
 - [a-slow-leader](a-slow-leader.md): a leader that is throttled or loses packets gives way, and none does if all are slow.
+- [when-a-node-is-ready](when-a-node-is-ready.md): what `/ready` waits for, so that the next node can be restarted.
 - [replacing-a-voter](replacing-a-voter.md): the seats are fixed, and the log says who holds each.
 - [ranges-in-the-conflict-check](ranges-in-the-conflict-check.md): a range, or a long transaction, conflicts only with writes to what it read.
 - [ordered-sequences](ordered-sequences.md): ids rise with real time, at a round trip and no fsync for each draw.

@@ -24,11 +24,12 @@ It costs the leader 19 more small calls a second to each follower. The request i
 
 ## Figures
 
-In the simulator's scene `slow-leaders`, a leader that runs a tenth of each 20 or 100 ms, or loses 30% of its packets, gave way after 1.9 to 3.7 s. None did while all voters were slow.
+In the simulator's scene `slow-leaders`, a leader that runs a tenth of each 20 or 100 ms, or loses 30% of its packets, gave way after 1.6 to 3.2 s, with a median of 2.1, in 200 seeds. That was not measured on real processes. None did while all voters were slow.
 
-## A wrong first version
+## What went wrong
 
-It took any delay over 3 ms for slow, and compared only its last measurement with the other voter's. Between zones every measurement is over 3 ms, so the count stood at two, and one pause was enough.
+The first version took any delay over 3 ms for slow, and compared only its last measurement with the other voter's. Between zones every measurement is over 3 ms, so the count stood at two, and one pause was enough.
 The scene showed it by a hand-over after 500 ms, which is sooner than three measurements can be made. Now the other voter's last delay stands for what is usual, and all are compared.
 
-The second version wanted three slow measurements in a row. In one seed of 70 a lossy leader then stayed past 5 s, as it must if one measurement happens to lose next to nothing.
+In one seed of 70 a lossy leader then stayed past 5 s. We guessed that one of its measurements had been lucky, and took three of the last four in place of three in a row. That made it four seeds of 100, so the guess was wrong, and we had not read the log.
+The leader had given up in time. But its heir lacked its last entries, so the transfer became an election, and the longest log won: its own. Now it does not stand for 2 s after such a hand-over.

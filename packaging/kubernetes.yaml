@@ -42,7 +42,7 @@ metadata: {name: log}
 spec:
   serviceName: weir-nodes
   replicas: 5
-  # No node is ready until the others run. Nor does ready mean that the next may be stopped: `weir status --nodes` says that.
+  # No node is ready until the others run. The next may be stopped once the last is ready, unless another is down: `weir status --nodes` says that.
   podManagementPolicy: Parallel
   updateStrategy: {type: OnDelete}
   selector:
@@ -108,7 +108,7 @@ metadata: {name: worker}
 spec:
   serviceName: weir-nodes
   replicas: 3
-  # No node is ready until the others run. Nor does ready mean that the next may be stopped: `weir status --nodes` says that.
+  # No node is ready until the others run. The next may be stopped once the last is ready, unless another is down: `weir status --nodes` says that.
   podManagementPolicy: Parallel
   updateStrategy: {type: OnDelete}
   selector:
