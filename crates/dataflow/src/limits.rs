@@ -118,6 +118,8 @@ pub const LOOKUP_ATTEMPTS: u32 = 10;
 pub const LOOKUP_PAUSE: Duration = Duration::from_millis(50);
 /// A flow for one key or one write has a client waiting, and little to lose.
 pub const PRIVATE_LOOKUP_ATTEMPTS: u32 = 3;
+/// So many of a group's rows stand in for it, where only its difference matters.
+pub const STAND_IN_ROWS: usize = 4;
 /// The most groups that become cells because one flow has looked them up.
 pub const MAX_LEARNED_ROWS: usize = 4096;
 
@@ -214,8 +216,8 @@ pub const TRIED_UPQUERIES: u64 = 2;
 /// One key or shape is remembered to have been followed in vain for so many bytes of the cache, and at least so many are.
 pub const CACHE_BYTES_PER_BACKOFF: usize = 8 << 10;
 pub const LEAST_BACKOFFS: usize = 4096;
-/// What it then owes doubles at most so often.
-pub const MAX_DOUBLINGS: u8 = 5;
+/// What it then owes grows at most so often.
+pub const MAX_BACKOFFS: u8 = 3;
 /// A pass over all cells is followed by a rest of this long for each, and of at least so long.
 pub const SWEEP_INTERVAL_PER_CELL: Duration = Duration::from_micros(50);
 pub const LEAST_SWEEP_INTERVAL: Duration = Duration::from_millis(100);

@@ -1,12 +1,12 @@
 //! Remembers the keys and the shapes that were followed in vain, so that they are tried more and more seldom.
 //!
 //! One that has been dropped before its reads paid for it is not admitted until its misses have cost as much as it lost. That
-//! doubles with each try in a row. So what is wasted on keys that are written more than they are read becomes a small part of
+//! grows fourfold with each try in a row. So what is wasted on keys that are written more than they are read becomes a small part of
 //! what their misses cost anyway, and one that has become popular is admitted after a few dozen misses at most.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crate::limits::{CACHE_BYTES_PER_BACKOFF, LEAST_BACKOFFS, MAX_DOUBLINGS};
+use crate::limits::{CACHE_BYTES_PER_BACKOFF, LEAST_BACKOFFS, MAX_BACKOFFS};
 
 /// Each name has one slot, and takes it from any other. Threads may lose each other's counts.
 pub struct Backoffs(Box<[AtomicU64]>);
@@ -57,16 +57,22 @@ impl Backoffs {
         owed == 0
     }
 
+    /// Has a name that it does not know owe so much, as if it had been tried in vain once.
+    pub fn owe_at_first(&self, hash: u64, owed: u32) {
+        if self.slot(hash).load(Relaxed) & TAG != hash & TAG {
+            self.set(hash, Backoff { tries: 1, owed });
+        }
+    }
+
     /// Notes that it has been dropped, with this `loss` unless its reads had paid for it.
     pub fn note_dropped(&self, hash: u64, loss: Option<u64>) {
         let Backoff { tries, .. } = self.get(hash);
         match loss {
             Some(loss) => {
-                let owed = (loss << tries).try_into().unwrap_or(u32::MAX);
-                self.set(hash, Backoff { tries: MAX_DOUBLINGS.min(tries + 1), owed });
+                let owed = (loss << (2 * tries)).try_into().unwrap_or(u32::MAX);
+                self.set(hash, Backoff { tries: MAX_BACKOFFS.min(tries + 1), owed });
             }
-            None if tries > 0 => self.set(hash, Backoff::default()),
-            None => {}
+            None => self.set(hash, Backoff::default()),
         }
     }
 }
@@ -78,6 +84,6 @@ fn a_key_that_never_pays_is_tried_ever_more_seldom_until_it_does() {
         backoffs.note_dropped(hash, loss);
         (1..).find(|_| backoffs.pay(hash, 100)).unwrap()
     };
-    assert_eq!([Some(100); 7].map(misses_after), [1, 2, 4, 8, 16, 32, 32]);
-    assert_eq!([None, Some(100), Some(100)].map(misses_after), [1, 1, 2]);
+    assert_eq!([Some(100); 7].map(misses_after), [1, 4, 16, 64, 64, 64, 64]);
+    assert_eq!([None, Some(100), Some(100)].map(misses_after), [1, 1, 4]);
 }

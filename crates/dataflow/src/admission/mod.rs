@@ -1,7 +1,7 @@
 //! Decides which keys become cells. Any choice gives the same answers.
 //!
 //! A key of a table is always admitted. One of a materialization is, unless it or its shape has lately been followed in vain, and
-//! must [back off](backoff).
+//! must [back off](backoff). Most keys are read only once at any one worker, so one that its owner holds is not copied the first time.
 
 mod backoff;
 
@@ -34,10 +34,10 @@ impl Admission {
         let index = catalog.index(id.index).filter(|index| index.ready)?;
         let shape = id.shape();
         let known = self.cells.live.read().shape(shape);
-        let is_worth_it = || match known {
-            _ if self.cells.tuning.churns(step.position, hash_of(id), 8) => false,
-            Some(_) => self.backoffs.pay(hash_of(id), cost.saturating_add(MISS_COST)),
-            None => self.pay(shape, cost),
+        let is_worth_it = || {
+            let is_key_paid = self.backoffs.pay(hash_of(id), cost.saturating_add(MISS_COST));
+            is_key_paid & (known.is_some() || self.pay(shape, cost))
+                && !self.cells.tuning.churns(step.position, hash_of(id), 8)
         };
         // No upquery could tell an answer when the rows of an index on disk change.
         (catalog.is_on_disk(index) || cost > self.cells.tuning.max_light_cost() || is_worth_it())
@@ -60,6 +60,13 @@ impl Admission {
     /// Counts a miss whose upquery has had this `cost` against that. Says whether it is now paid.
     pub fn pay(&self, shape: ShapeId, cost: u64) -> bool {
         self.backoffs.pay(hash_of(&shape), cost.saturating_add(MISS_COST))
+    }
+
+    /// Notes that the owner of `range` has given it, and that a copy would be worth this `cost`.
+    pub fn note_fetched(&self, range: &Range, cost: u64) {
+        if let Some(id) = CellId::of(range) {
+            self.backoffs.owe_at_first(hash_of(&id), (cost + MISS_COST + 1) as u32);
+        }
     }
 
     /// Notes that a key is no longer followed, with this `loss` unless its reads had paid for it.

@@ -103,9 +103,10 @@ impl Work<'_> {
             let is_told = shape.key_columns().all(|it| it < plan.key.len());
             is_told.then(|| Ok(Some(shape.key_of(&plan.key_of(row)?)))).ok_or(Stop::Unknown)?
         };
-        let sides = match uses.is_consumed {
-            true => self.sides(source, (at, key), &Sketch::Whole),
-            false => self.sides_for_cells((number, source), (at, key), &plan.sketch, cell_of),
+        let sides = match self.sides_with_stand_in(plan, source, (at, key)) {
+            Some(sides) => sides,
+            None if uses.is_consumed => self.sides(source, (at, key), &Sketch::Whole),
+            None => self.sides_for_cells((number, source), (at, key), &plan.sketch, cell_of),
         };
         match sides {
             Err(Stop::Waiting) => return Err(Stop::Waiting),

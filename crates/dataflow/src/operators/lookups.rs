@@ -50,6 +50,12 @@ impl Work<'_> {
             }
             (_, Kind::Groups(plan)) => match self.states[number].rows.get(key) {
                 Some(history) if history.known_upto >= positions[1] => history,
+                None if let Some((_, index)) = self.facts.stand_in.filter(|it| it.0 == number) => {
+                    // The real group is not asked for until its key's account has been.
+                    return self
+                        .stand_in((number, plan, index), key, positions)
+                        .unwrap_or(Err(Stop::Unknown));
+                }
                 _ => self.group_history(number, plan, key, positions[1])?,
             },
             (Sketch::Parts(columns, parts), Kind::Join(plan)) => {

@@ -28,7 +28,9 @@ mod payers;
 mod referrers;
 mod sides;
 mod sieve;
+mod stand_in;
 mod state;
+mod summed;
 mod table;
 #[cfg(test)]
 pub mod tests;

@@ -14,6 +14,7 @@ use weir_types::{HashMap, IndexId, Key, TableId};
 
 use super::arena::Load;
 use super::columns::{Columns, Picker, Sketch};
+use super::summed::SummedPart;
 use super::visible::visible;
 use crate::far::Hops;
 use crate::planted;
@@ -155,6 +156,7 @@ pub(super) struct GroupsPlan {
     pub sketch: Sketch,
     /// Where the rows are found that cross the edges of its window.
     pub timelines: Option<Vec<Timeline>>,
+    pub summed_parts: Vec<SummedPart>,
 }
 
 impl GroupsPlan {
@@ -170,6 +172,7 @@ impl GroupsPlan {
             linear: groups.accumulated().into_owned(),
             sketch: if is_plain { source.sketch(&of_key) } else { Sketch::Whole },
             timelines: Timeline::all(groups, &read, nodes),
+            summed_parts: SummedPart::all(groups, &nodes.catalog),
             picker: Picker::new(&source.table, read),
         }
     }

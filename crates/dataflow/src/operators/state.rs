@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use weir_types::{HashMap, HashSet, Key, PackedRows, Position};
+use weir_types::{HashMap, HashSet, IndexId, Key, PackedRows, Position};
 
 use super::accounts::Accounts;
 use super::boundary::{Fact, Patches, Question};
@@ -50,6 +50,8 @@ pub(super) struct Facts {
     pub paid: u64,
     pub unasked: Vec<Question>,
     pub accounts: Accounts,
+    /// The groups for which the task at hand could do with a [stand-in](super::stand_in), and the index of their rows.
+    pub stand_in: Option<(usize, IndexId)>,
     pub is_any_new: bool,
 }
 

@@ -3,6 +3,8 @@
 //! The home has the list that a key starts from, so to ask it costs no more than the first of the key's lookups would. It answers
 //! soon: a key that proves heavy is left to a [flight](super::owner). If it is slow or declines, the asker computes the key itself.
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::Instant;
@@ -15,6 +17,7 @@ use weir_types::{HashMap, Position, Result};
 use super::directory::Directory;
 use super::limits::{CALL_PATIENCE, HEDGE_SLACK, LEAST_MEDIUM_COST, SUSPICION};
 use super::messages::{FORMAT, GetKeys, Purpose, Reply, Seek};
+use crate::admission::Admission;
 use crate::limits::COPY_COST;
 use crate::peers::Peers;
 use crate::tuning::Tuning;
@@ -24,6 +27,7 @@ use crate::upquery::{Outcome, Upquerier};
 pub struct ExactFetches {
     /// The workers that have lately failed to answer, each with when it is to be asked again.
     suspects: Mutex<HashMap<WorkerId, Instant>>,
+    admission: Arc<Admission>,
     peers: Peers,
     tuning: Tuning,
     fetched: Counter,
@@ -31,9 +35,15 @@ pub struct ExactFetches {
 }
 
 impl ExactFetches {
-    pub fn new(host: &Host, peers: Peers, tuning: Tuning) -> ExactFetches {
+    pub fn new(
+        host: &Host,
+        admission: Arc<Admission>,
+        peers: Peers,
+        tuning: Tuning,
+    ) -> ExactFetches {
         ExactFetches {
             suspects: Mutex::default(),
+            admission,
             peers,
             tuning,
             fetched: host.metric("keys_fetched", "Keys that it has had from their owners"),
@@ -147,7 +157,10 @@ impl ExactFetches {
                     Outcome::Heavy
                 }
                 // A copy saves no more than asking again.
-                Outcome::Done { value, cost } => Outcome::Done { value, cost: cost.min(COPY_COST) },
+                Outcome::Done { value, cost } => {
+                    self.admission.note_fetched(range, cost.min(COPY_COST));
+                    Outcome::Done { value, cost: cost.min(COPY_COST) }
+                }
                 outcome => outcome,
             }
         };

@@ -47,7 +47,9 @@ impl Owners {
             silent.extend(reply.is_none().then_some(owner));
             if let Some(Reply::Head(head) | Reply::Computed(head)) = reply {
                 self.directory.note_cost(range, head.cost);
-                return Ok(Had::Upquery(head.prefix, head.cost.min(HEAVY_COPY_COST)));
+                let cost = head.cost.min(HEAVY_COPY_COST);
+                self.admission.note_fetched(range, cost);
+                return Ok(Had::Upquery(head.prefix, cost));
             }
         }
         let (_pin, mut hole) = (self.cells.pin(at), self.admission.open_ahead(range));

@@ -66,7 +66,7 @@ impl Owners {
     pub fn new(host: &Host, parts: Parts, pool: &Memory, flight_bytes: usize) -> Owners {
         let Parts { cells, upqueries, peers, .. } = &parts;
         let directory = Arc::new(Directory::new(upqueries.clone(), peers.clone(), cells.tuning));
-        let exact = ExactFetches::new(host, peers.clone(), cells.tuning);
+        let exact = ExactFetches::new(host, parts.admission.clone(), peers.clone(), cells.tuning);
         let flights = Flights::within(pool, flight_bytes);
         let owner = Arc::new(Owner::new(host, &parts, directory.clone(), flights));
         let Parts { cells, admission, peers, shards, .. } = parts;

@@ -169,6 +169,13 @@ fn of_pairs(first: u32, fails: bool) -> Vec<Derivation> {
         let groups = groups(first, &[key], vec![Aggregate::count_rows()]);
         Derivation::Groups(Groups { window: window(column), ..groups })
     };
+    let join_of = |parts| Derivation::Join(StoredJoin { parts, computed: Vec::new() });
+    let total = |column| {
+        vec![
+            Aggregate::new(AggregateFunction::Sum(Type::Int8), columns(&[column])),
+            Aggregate::count_rows(),
+        ]
+    };
     vec![
         Derivation::Pairs(Pairs { sides: [tagged.clone(), tagged.clone()] }),
         Derivation::Groups(groups(first, &[3, 5], vec![Aggregate::count_rows()])),
@@ -182,6 +189,15 @@ fn of_pairs(first: u32, fails: bool) -> Vec<Derivation> {
         // A window over each side.
         recent(3, 5),
         recent(5, 3),
+        // Counts that are only added up, as a partner and as a root.
+        Derivation::Groups(groups(3, &[1], vec![Aggregate::count_rows()])),
+        join_of(vec![root(2, &[0, 2]), partner(first + 6, &[0], &[1])]),
+        Derivation::Groups(Groups {
+            filter: Some(Expr::Column(2)),
+            ..groups(first + 7, &[1], total(3))
+        }),
+        join_of(vec![root(first + 6, &[0, 1]), partner(2, &[0], &[2])]),
+        Derivation::Groups(groups(first + 9, &[3], total(1))),
     ]
 }
 
