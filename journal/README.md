@@ -75,6 +75,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [far-keys](far-keys.md): a write names the keys that it can reach, so that only their holders work on it; and where a plain write's time goes.
 - [the-cost-of-following](the-cost-of-following.md): gates, floors and rent for each cell, and why many writes made following collapse.
 - [who-follows-an-operator](who-follows-an-operator.md): why late keys fed an overload, and the tolls and crews that spare most workers an operator.
+- [the-rule-of-upkeep](the-rule-of-upkeep.md): each key is charged for its own changes, so following it never costs more than computing it again.
+- [owners](owners.md): one rule says who holds a key, and heavy keys have two owners and checkpoints.
 - [layers-of-the-dataflow](layers-of-the-dataflow.md): the cache, the filler and the follower are separate types, and where segments, owners and links will plug in.
 - [keepers](keepers.md): a heavy key is computed once, and what followers' lookups cost without hints.
 - [cold-keys-at-size](cold-keys-at-size.md): long upqueries go to their data, medium keys are held once, and why the shared pass went.
