@@ -21,5 +21,9 @@ pub fn failure(bug: Bug, test: fn()) -> Option<String> {
     PLANTED.set(Some(bug));
     let outcome = std::panic::catch_unwind(test);
     PLANTED.set(None);
-    outcome.err()?.downcast().ok().map(|message| *message)
+    let message = outcome.err()?;
+    message
+        .downcast_ref()
+        .cloned()
+        .or_else(|| message.downcast_ref::<&str>().map(ToString::to_string))
 }
