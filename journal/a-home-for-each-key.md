@@ -1,5 +1,7 @@
 # A home for each key
 
+**Partly superseded:** most shards now have [one home](segments.md#homes) for all their keys.
+
 Each worker cached for itself. From 4 workers to 48, hits fell from 18% to 6%, and remote requests rose ninefold. Routing in the client mended that, but no ordinary pool can route.
 [The case against forwarding](a-cluster-of-hundreds.md) had assumed 199 peers, and one process for each machine has 24.
 
