@@ -68,8 +68,17 @@ The hard site at its peak, on four cores. The first build has segments, read thr
 
 So it takes away most cells and a third of following, but little time at this size, where the lookups were cheap already.
 
-With 16 workers of 768 MiB on the same four cores, at 200,000 accounts, lookups through the client fell from 5.3 to 1.1 a read, and cells to under a third. **But that run was slower:** 6,700 reads a second against 8,800, with 0.43 remote requests a read against 0.28.
-Both were still loading segments after a minute, the second had loaded half as many bytes, and the machine's load doubled during it. Groups compete with indexes for the loads' time, which may be the cause. That has not been settled.
+With 16 workers of 768 MiB on the same four cores, at 200,000 accounts, **it was no faster.** Each build was run twice, for a minute.
+
+| | Segments alone | In place |
+|---|--:|--:|
+| Lookups through the store's client, for a read | 5.3; 5.3 | 1.1; 0.7 |
+| Remote requests; file reads | 0.28, 0.24; 1.7, 1.8 | 0.43, 0.27; 2.2, 1.8 |
+| Segments on one worker, in MB | 259; 297 | 127; 228 |
+| Reads a second | 8,800; 11,300 | 6,700; 10,700 |
+
+Every run was still loading segments, and a read cost over 300 µs, so these compare how fast a starved cluster warms. This build had loaded less.
+The likely cause is that loads of groups take turns from those of indexes. Each scans a whole shard for a small segment, and a group that is added up on the spot is credited with a whole lookup, though it saves far less. Crediting it with less has not been tried.
 
 ## Where a fill's time goes now
 

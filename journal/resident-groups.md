@@ -49,7 +49,7 @@ That counts as a use of the groups' segment too. Otherwise the index would stay 
 | A window changes with no write | It is no grouping | `MirrorWindow` |
 | A row's filter or key fails, so its group cannot be told | The segments are dropped, and no load succeeds while that row lasts | |
 
-`segments/tests/groups.rs` compares resident groups, and those added up on the spot, with a replica's, under random writes, loads and drops.
+`segments/tests/groups.rs` compares resident groups, and those added up on the spot, with a replica's, under random writes, loads and drops. The simulator catches each planted bug at its first seed.
 
 ## What it gains
 
