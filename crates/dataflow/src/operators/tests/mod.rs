@@ -563,6 +563,24 @@ fn a_change_to_a_partner_reaches_its_referrers_only_if_the_groups_could_tell() {
     assert_eq!([0, 1, 2, 3, 4].map(&mut questions_at_age), [1, 0, 0, 1, 0]);
 }
 
+/// Few of the random worlds hold these sums alone, and with cells beneath them the real groups are looked up.
+#[test]
+fn sums_of_sums_are_exact_with_stand_ins_for_their_inner_groups() {
+    let catalog = model::catalog(true);
+    let is_summed = |table: &&Arc<Table>| {
+        let groups = table.derivation.as_deref().and_then(Derivation::as_groups);
+        groups.is_some_and(|it| !super::summed::SummedPart::all(it, &catalog).is_empty())
+    };
+    let sums = Vec::from_iter(catalog.stored_tables().filter(is_summed).map(|it| it.primary));
+    assert_eq!(sums.len(), 2);
+    let tally = sum((0..300).map(|seed| {
+        let mut world = World::new(seed, 0.0);
+        sums.iter().for_each(|&index| _ = world.add_shape(index, 1, Part::First));
+        play_in(world, 0.0)
+    }));
+    assert!(tally.changed > 1000 && tally.unknown == 0 && tally.lost == 0, "{tally:?}");
+}
+
 /// Law 14.
 #[test]
 fn a_row_that_fails_evicts_its_own_keys_and_no_others() {

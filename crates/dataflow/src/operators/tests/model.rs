@@ -189,14 +189,14 @@ fn of_pairs(first: u32, fails: bool) -> Vec<Derivation> {
         // A window over each side.
         recent(3, 5),
         recent(5, 3),
-        // Counts that are only added up, as a partner and as a root.
-        Derivation::Groups(groups(3, &[1], vec![Aggregate::count_rows()])),
+        // A sum that is only added up, as a partner, and a count as a root.
+        Derivation::Groups(groups(3, &[1], total(0))),
         join_of(vec![root(2, &[0, 2]), partner(first + 6, &[0], &[1])]),
         Derivation::Groups(Groups {
             filter: Some(Expr::Column(2)),
             ..groups(first + 7, &[1], total(3))
         }),
-        join_of(vec![root(first + 6, &[0, 1]), partner(2, &[0], &[2])]),
+        join_of(vec![root(first + 6, &[0, 2]), partner(2, &[0], &[2])]),
         Derivation::Groups(groups(first + 9, &[3], total(1))),
     ]
 }
@@ -222,7 +222,11 @@ pub fn catalog(fails: bool) -> Arc<Catalog> {
     for (id, primary, width, derivation) in all {
         let index = |nth: usize, columns| Index::new(IndexId(100 * id.0 + nth as u32), id, columns);
         let has_state = derivation.as_ref().is_some_and(|it| it.as_groups().is_some());
-        let columns = vec![Column::new("", Type::Unknown); width + usize::from(has_state)];
+        let mut columns = vec![Column::new("", Type::Unknown); width + usize::from(has_state)];
+        if id == VOTES {
+            // Only groups of such columns have stand-ins.
+            columns[..primary].fill(Column { not_null: true, ..Column::new("", Type::Int8) });
+        }
         let is_table = derivation.is_none();
         let table = Table::new(id, format!("t{id}"), columns, index(0, Vec::new()).id);
         edits.extend([
