@@ -69,6 +69,7 @@ The tail is longer than the keys that were read explain. It is the inner groups 
 
 A sum of sums needs the inner group's difference, and whether that group is there before and after. So the group of its first four rows takes its place (`operators/stand_in.rs`): while that has a row, so has the real one.
 It is only for counts, and sums of integers that cannot be NULL. Floats round, and a nullable sum can become NULL while its group has rows.
+The operators' model passed with it, and then also with a bug put in: the model's columns had no type, so no group had ever had a stand-in. With types and a test of its own, it catches a skipped comparison of the other parts, and skipped earlier differences.
 The other way was to weigh the outer group by the inner counts, so that no lookup is needed at all. That changes the state of materializations that catalogs already have.
 
 ## What stands in the way
