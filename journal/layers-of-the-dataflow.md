@@ -88,6 +88,8 @@ A watch needs to be told of a change, so it goes on using cells.
 
 ### Owners
 
+[What was built](owners.md) keeps the three ways in, and sends one request for all of them.
+
 `Owners` is already all that the filler knows of other workers' keys. It has three ways in: `place`, `Recalls::recall_from` and `fetch_heavy`. They become two, and `Recall` and `Seek` become one request.
 
 ```rust

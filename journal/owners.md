@@ -33,7 +33,8 @@ What remains with 48 workers has not been split by cause. A guess is first tries
 SCALE=2 WORKERS=16 MEMORY=512MiB scripts/site --rate 1500 --reads-per-write 2 --warm-up 30 --during 'scripts/counts target/site/run 6'
 ```
 
-The peak with 500,000 accounts on four workers could not be compared: one build gave 21,000 and 6,000 reads a second in two runs. Its counts for a read hardly changed: 0.67 fills and 3.5 lookups before, and 0.68 and 3.4 after. Operators' rows went from 7.7 to 5.3.
+The peak with 500,000 accounts on four workers could not be compared on so busy a machine. Alternate runs gave 21,000 and 6,000 reads a second before, and 13,000 and 10,000 after.
+Fills for a read were 0.67 and 0.75 before, and 0.68 and 0.71 after. Operators' rows were 7.7 and 9.0, and then 5.3 and 9.1.
 
 An owner used to carry a key to any asker's position by a private flow, for up to the key's whole cost. On 40 machines that was a quarter of a saturated worker's time: a late worker made work for all owners, and made them late. It now spends at most 1,024 rows.
 Beyond that it computes a light key at that position, and the asker of a heavy one moves the head itself. This has not been measured at full size.
