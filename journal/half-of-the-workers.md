@@ -22,7 +22,7 @@ The price is no DDL while most workers are away. The rule and its argument are a
 - **A forced log cannot know that it has passed a later set of members,** since all who knew may be silent or restored. Hence the 15 s after an epoch, and the short lifetime of a small roll call.
 - **The worker that calls the roll for all may be the dead one.** Each reader now turns to the next.
 
-The first version gave the hour only to *over* half of the largest size. A test showed that three workers, which are four while one is replaced, then had 15 s for ever after with one down. Half is now enough, and an epoch waits for over half instead.
+The first version gave the hour only to *over* half of the largest size. A test showed that three workers, which are four while one is replaced, then had only 15 s ever after, with one down. Half is now enough, and an epoch waits for over half instead.
 
 That wait then went by address too, and so lasted an hour when half of the workers had moved while the voters rebooted. A test of real processes hung on it. It now goes by id.
 
@@ -33,6 +33,8 @@ Workers whose joining a restored log has forgotten can serve their own schema fo
 ## What stays
 
 `roll.rs` and `memberships.rs` hold until a cluster has its first quorum, since a worker of release 0.3 goes by them. They can go with the next format.
+
+The quorum is the last field of the state, and is read as absent where a record ends before it. That keeps the folders readable that were written in format 4 before it existed. It can be an ordinary field once there are none.
 
 ## Scenes that changed
 

@@ -8,7 +8,7 @@ It left out the machine's memory, which a snapshot of a disk does not restore.
 
 ## The design
 
-A voter keeps a *receipt* on tmpfs: its vote, its last entry and any farewell, as of the last fsync. It costs one `pwrite` of under 200 bytes for each fsync, and no message.
+A voter keeps a *receipt* on tmpfs: its vote, its last entry and any farewell, as of the last fsync. It costs one `pwrite` of about 200 bytes for each fsync, and no message.
 That shows that the disk has all that was promised *on this machine*. The rest of the design rules out a *stranger*: a later life of that voter on another machine. The rules and the proof are at the top of `log/src/voter/recovery/witnesses.rs`.
 
 | Question | Options, all argued | Chosen, and why |

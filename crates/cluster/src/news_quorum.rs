@@ -16,9 +16,8 @@
 //! A log that begins an [epoch](crate::Lineage) may have forgotten later members. A worker in the new epoch answers no call from
 //! an older one, so a forgotten roll call can be answered only by those that have not heard of the epoch. So no news completes, and
 //! no members change, for as long as a roll call of so many could count. That is [`SHORT_ROLL_LIFETIME`] if they are under half of the
-//! largest quorum so far.
-//! That leaves out the workers whose very
-//! joining the log has forgotten: if they are over half of a later quorum, they go on serving the schema of their own history.
+//! largest quorum so far. That leaves out the workers whose very joining the log has forgotten, and the originals of copies: with
+//! enough of those, a later quorum goes on serving the schema of its own history.
 //!
 //! A cluster has a quorum from format 4 on. Until then it goes by [another rule](crate::roll), since release 0.3 does. The first
 //! quorum is of members that are all introduced, so any roll call by that rule asks every one of them.

@@ -1,7 +1,7 @@
 //! What a voter does when the log may have lost entries that were committed.
 //!
-//! That is whenever it recovers with no majority that has been running meanwhile: it is the only voter, or
-//! most have restarted, or it was forced. Their disks may all be old, and only the workers can tell.
+//! That is whenever it recovers with no majority that has been running meanwhile, or has good [receipts](super::witnesses):
+//! most voters have rebooted, or it was forced. Their disks may all be old, and only the workers can tell.
 //!
 //! **It asks the workers.** What a worker has is committed, so it may be more up to date than any voter's log. A store cannot
 //! go back, so the log must reach the furthest. It [takes the entries](crate::voter::restore) from the workers' copies of the log and from their windows.
