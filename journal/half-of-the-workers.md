@@ -34,8 +34,6 @@ Workers whose joining a restored log has forgotten can serve their own schema fo
 
 `roll.rs` and `memberships.rs` hold until a cluster has its first quorum, since a worker of release 0.3 goes by them. They can go with the next format.
 
-The quorum is the last field of the state, and is read as absent where a record ends before it. That keeps the folders readable that were written in format 4 before it existed. It can be an ordinary field once there are none.
-
 ## Scenes that changed
 
 | Scene | Demanded | Demands |

@@ -82,16 +82,8 @@ pub struct ClusterState {
     #[serde(default, with = "weir_format::Since::<3>")]
     pub(crate) grants: crate::grants::LockGrants,
     /// The workers of which half must hear of a change of the schema. It changes only with the placement's version.
-    #[serde(default, serialize_with = "weir_format::Since::<4>::serialize")]
-    #[serde(deserialize_with = "unless_record_ends")]
+    #[serde(default, with = "weir_format::Since::<4>")]
     pub news_quorum: Option<Arc<NewsQuorum>>,
-}
-
-/// The first folders of format 4 end their states before this field. A state is the last thing in each record that has one.
-fn unless_record_ends<'de, D: serde::Deserializer<'de>>(
-    from: D,
-) -> Result<Option<Arc<NewsQuorum>>, D::Error> {
-    Ok(weir_format::Since::<4>::deserialize(from).unwrap_or_default())
 }
 
 /// Settings of the whole cluster.
