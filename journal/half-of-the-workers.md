@@ -26,6 +26,9 @@ The first version gave the hour only to *over* half of the largest size. A test 
 
 That wait then went by address too, and so lasted an hour when half of the workers had moved while the voters rebooted. A test of real processes hung on it. It now goes by id.
 
+An independent test then read a view as an earlier change had left it, after a later one had completed. The earlier had ended in `40003` when most workers were cut off, and had been left to the cluster, which was refused like any client.
+So it was still to come when the workers returned, and raced the next. A migration that is in the log now goes on without half of the workers, and only its completion waits for them (the scene `change-in-doubt`).
+
 ## What is weaker
 
 Workers whose joining a restored log has forgotten can serve their own schema for an hour, if they are over half of the workers that they know. The first rule refused them, and with them every cluster whose workers had been replaced. No write is at stake that was not lost already.

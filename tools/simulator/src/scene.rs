@@ -117,6 +117,8 @@ pub enum Scene {
     OutageTakesAWorker,
     /// Half of the workers can change the schema, and the other half then serve nothing.
     ChangeThroughHalf,
+    /// A change that is left in doubt for want of workers ends meanwhile, and does not undo a later one when they return.
+    ChangeInDoubt,
     /// New workers cannot, however many, until half of the older ones have heard of them.
     ChangeThroughMostBeingNew,
     /// A worker that was away changes no schema on its return, while the others may be serving without it.
@@ -301,6 +303,7 @@ impl Scene {
             Scene::SnapshotLost => commits::snapshot_lost(world),
             Scene::OutageWithOneAway => outages::with_one_away(world),
             Scene::OutageTakesAWorker => outages::with_one_lost_in_it(world),
+            Scene::ChangeInDoubt => outages::in_doubt_while_most_are_away(world),
             Scene::ChangeThroughHalf => outages::through_half(world),
             Scene::ChangeThroughMostBeingNew => outages::through_most_being_new(world),
             Scene::ChangeThroughReturningWorker => outages::through_returning_worker(world),

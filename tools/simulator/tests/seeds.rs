@@ -156,6 +156,7 @@ fn a_raised_bound_serves_with_a_worker_away_and_misses_no_migration() {
         "outage-with-one-away",
         "outage-takes-a-worker",
         "change-through-half",
+        "change-in-doubt",
         "change-through-most-being-new",
         "change-through-returning-worker",
         "completion-at-returning-worker",

@@ -40,7 +40,8 @@ impl Stream {
             let head = self.head().stamp();
             let born = head.position.max(proved.unwrap_or_default());
             // It is better refused now than left in doubt afterwards.
-            if commit_request.commands.iter().any(is_news) {
+            let commands = &commit_request.commands;
+            if commands.iter().any(is_news) && !commands.iter().any(goes_on_with_migration) {
                 let able = timeout(PATIENCE, Box::pin(shared.until_it_may_make_news(born))).await;
                 let has_log = || shared.proofs.any_within(IN_TOUCH) && self.head().position >= born;
                 able.map_err(|_| if has_log() { too_few_workers() } else { Refusal::Unavailable })?;
@@ -152,6 +153,14 @@ fn too_few_workers() -> Refusal {
     Refusal::Rejected(
         error.with_hint("That takes half of them, and a member as the gateway. See `weir status`."),
     )
+}
+
+/// A migration that is in the log is in doubt already. If it were held back until the workers return, it could come after a later one.
+fn goes_on_with_migration(command: &Command) -> bool {
+    match command {
+        Command::Declare { migration, .. } => migration.iter().any(|it| it.succeeds.is_some()),
+        other => matches!(other, Command::Publish(_)),
+    }
 }
 
 /// Whether `command` begins something that must be in force [everywhere](Stream::everywhere) when it ends.

@@ -83,6 +83,22 @@ pub fn through_half(world: &mut World) -> Result<String> {
     Ok("the other half refused".to_owned())
 }
 
+pub fn in_doubt_while_most_are_away(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    keep_with_the_log(world, &[0]);
+    // It has to wait for the silent workers' leases, and so is left to the cluster.
+    let in_doubt = [SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN];
+    ensure!(!succeeds(execute(world, 0, &define(2)), &in_doubt)?, "one worker was enough");
+    world.run_for(10_000);
+    execute(world, 0, &read(2))?;
+
+    world.network.mend_all();
+    world.until(10, |world| execute(world, 0, &define(3)))?;
+    await_health(world)?;
+    (0..4).try_for_each(|worker| execute(world, worker, &read(3)))?;
+    Ok("it had ended before the next".to_owned())
+}
+
 pub fn through_most_being_new(world: &mut World) -> Result<String> {
     raise_bound(world)?;
     (0..5).for_each(|_| _ = world.add_worker());
