@@ -44,3 +44,11 @@ A saturated worker's profile was 38% the store and upqueries, and 25% keepers, a
 Sessions, following, messages, answers and fills took 4 to 6% each. No worker passed 6 GB in these short overloads, so the third question has no answer yet.
 
 **So the machines are busy, and each must do less:** lookups in memory, fewer requests, and fewer packets. Loading and backfills have a tail instead, of one long key.
+
+## With segments, far keys, owners and links
+
+**The questions,** which one machine cannot answer, since there everything fits in memory and a packet is cheap:
+
+1. With 3 billion rows, does the rule for residency find the mirrors and homes that the design counted on, and how soon?
+2. What does a read cost then, and what is the next limit?
+3. How long does creating 315 views take, now that it waits for their heavy keys?
