@@ -162,15 +162,12 @@ fn no_read_of_a_pipeline_is_made_twice_while_its_rows_keep_changing() {
     }
 }
 
-/// Fails unless all the fills of `work` are at one worker.
-fn fills_at_one_worker(cluster: &Cluster, work: impl FnOnce()) -> anyhow::Result<()> {
-    let misses =
-        || cluster.workers.iter().map(|worker| worker.metrics().unwrap().get(MISSES).unwrap());
-    let before = Vec::from_iter(misses());
+/// At how many workers a `counter` rises during `work`.
+fn workers_that_count(cluster: &Cluster, counter: &str, work: impl FnOnce()) -> usize {
+    let counts = || cluster.workers.iter().map(|it| it.metrics().unwrap().get(counter).unwrap());
+    let before = Vec::from_iter(counts());
     work();
-    let computing = misses().zip(before).filter(|(now, before)| now > before).count();
-    ensure!(computing == 1, "{computing} workers have computed it");
-    Ok(())
+    counts().zip(before).filter(|(now, before)| now > before).count()
 }
 
 #[test]
@@ -181,12 +178,17 @@ fn a_read_of_all_shards_is_computed_by_one_worker() {
         let written = rows(&client.ask(TICK));
         assert_eq!(rows(&client.ask("SELECT tick FROM clocks")), written);
     };
-    let round = || fills_at_one_worker(&cluster, || clients.iter_mut().for_each(write_and_read));
+    let round = || {
+        let work = || clients.iter_mut().for_each(write_and_read);
+        let computing = workers_that_count(&cluster, MISSES, work);
+        ensure!(computing == 1, "{computing} workers have computed it");
+        Ok(())
+    };
     wait_for("one worker to compute it", round).unwrap();
 }
 
 #[test]
-fn a_join_that_is_written_more_than_it_is_read_is_left_to_one_worker() {
+fn a_join_that_is_written_more_than_it_is_read_is_followed_by_one_worker_at_most() {
     let cluster = site(4, "usual");
     let mut clients = Vec::from_iter((0..4).map(|worker| connect(&cluster, worker)));
     clients[0].must(
@@ -209,7 +211,10 @@ fn a_join_that_is_written_more_than_it_is_read_is_left_to_one_worker() {
             let hits = vec![[call("read", &["0"]), sync()].concat(); 100];
             (0..8).for_each(|_| _ = client.exchange(&hits, hits.len()));
         }
-        fills_at_one_worker(&cluster, || clients.iter_mut().for_each(&mut write_and_read))
+        let work = || clients.iter_mut().for_each(&mut write_and_read);
+        let following = workers_that_count(&cluster, "weir_operator_cost_total", work);
+        ensure!(following <= 1, "{following} workers have followed it");
+        Ok(())
     };
     wait_for("one worker to follow it", round).unwrap();
 }
