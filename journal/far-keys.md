@@ -34,7 +34,7 @@ Notes go in the entry's old field of hints, from format 4 on. Until then every f
 ## Measured
 
 Single runs of the hard site with 20,000 accounts, on four or five cores of a machine with a load of 60 to 130. Trust the counts: a time is a profile's share of all processor time for a write. The clusters of 16 and 48 were saturated, and their workers shared the processor's caches.
-The later builds also have the rule of upkeep and the first segments, and the last has owners and counts in memory too, so only the first pair shows far keys by themselves.
+The later builds also have the rule of upkeep and the first segments, and those with owners have counts in memory too, so only the first pair shows far keys by themselves.
 
 | For a write, on all workers | Build | Operators' cost | Their lookups | The gateway's | Bytes at each worker | Following, µs | Hints, µs |
 |---|---|--:|--:|--:|--:|--:|--:|
@@ -42,11 +42,15 @@ The later builds also have the rule of upkeep and the first segments, and the la
 | | Far keys alone | 211 | 3.2 | 1.05 | 71 | 436 | 35 |
 | 16 workers, 2,600 writes and 800 reads | `0aaccf10` | 165 | 3.0 | 0.26 | 58 | 279 | 51 |
 | | With upkeep | 108 | 1.5 | 0.78 | 66 | 238 | |
+| | `e885b022`, with owners | 111 | 1.2 | 0.55 | 66 | | |
 | 48 workers, 1,000 writes and 500 reads | `0aaccf10` | 233 | 3.0 | 0.16 | 58 | 734 | 52 |
 | | With upkeep | 293 | 7.9 | 1.03 | 71 | 766 | 39 |
 | | With the first owners | 243 | 5.6 | 1.10 | 71 | 618 | 30 |
+| | `e885b022`, with owners | 186 | 2.6 | 0.90 | 79 | | |
 
-**By themselves, far keys gain little on this site at this size,** and at 48 workers the followers make more lookups than with hints. They do name the keys: 5% of paths were unknown, in a run whose catalog kept changing. A vote names one topic, one author and two tags.
+Both runs of `e885b022` fell 10 s behind their load, and requests failed. Compilers took about a fifth of their cores, and they began 20 to 25 s after a start. The cause was not found, so their times are left out.
+
+**By themselves, far keys gain little on this site at this size,** and until there were owners, 48 workers made more lookups than with hints. They do name the keys: 5% of paths were unknown, in a run whose catalog kept changing. A vote names one topic, one author and two tags.
 But writes land on the few keys that are read most, and most workers held those. With 16 workers, before there were owners:
 
 | | Operators | Their cost for a write |
