@@ -27,6 +27,7 @@ mod home;
 mod keeping;
 mod limits;
 mod metrics;
+mod obstacle;
 mod outcome;
 mod parts;
 mod query;

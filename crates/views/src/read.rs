@@ -22,14 +22,12 @@ use weir_types::{Position, Value};
 use crate::answers::{Name, Verdict};
 use crate::forward::{Forward, Route};
 use crate::limits::{MAX_FLIGHTS, MAX_LAG, MAX_UNREAD_REFRESH};
+use crate::obstacle::{Bounds, Obstacle};
 use crate::outcome::{Answer, Outcome, ReadError, refusal};
 use crate::parts::{Departure, Views};
 use crate::query::ViewQuery;
 use crate::scheduler;
 use crate::scheduler::{Claim, Turn, Work};
-
-/// Where the outcome of a fill that is under way will be. The fill lasts for as long as anyone has this.
-type Flight = watch::Receiver<Option<Outcome>>;
 
 /// What a read that has begun is waiting for. [`Views::finish_read`] goes on from it.
 pub struct Wait {
@@ -55,16 +53,7 @@ enum Cause {
     Away(Box<Forward>, Claim),
 }
 
-/// A read's floor, and its ceiling.
-pub(crate) type Bounds = (Position, Position);
 const NO_CEILING: Position = Position(u64::MAX);
-
-pub(crate) enum Obstacle {
-    /// The cells are behind its floor.
-    Lag,
-    Turn(Turn),
-    Flight(Flight),
-}
 
 impl Views {
     /// The answer, if it is cached or can be computed without waiting.

@@ -14,10 +14,10 @@ use weir_types::{Value, blocking};
 use super::messages::{ForwardedRead, HostedAnswer, Unhosted};
 use crate::guest_plans::{Fingerprint, GuestPlans};
 use crate::home::limits::*;
+use crate::obstacle::{Bounds, Obstacle};
 use crate::outcome::{Answer, Outcome, ReadError};
 use crate::parts::Views;
 use crate::query::ViewQuery;
-use crate::read::{Bounds, Obstacle};
 
 type Hosted = Result<HostedAnswer, Unhosted>;
 
