@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use weir_cluster::Room;
 
-use crate::engine::Space;
+use crate::engine::{EngineError, Space};
 use crate::repair;
 use crate::store::{Replica, UPKEEP_INTERVAL};
 use crate::writer::Condition;
@@ -28,11 +28,16 @@ pub struct Promises {
     recent: VecDeque<(Instant, u64)>,
     /// When work in bulk last asked for room.
     asked_at: Option<Instant>,
+    /// When a backfill last found the disk full. It then lets go of its files, and the engine may be holding the
+    /// rest of the room for flushes, so no measurement need show it.
+    ran_out_at: Option<Instant>,
 }
 
 impl Promises {
     /// How much of `room` the stream may count on: half, while there is work in bulk.
     fn promise(&mut self, room: u64, now: Instant) -> u64 {
+        let has_run_out = self.ran_out_at.is_some_and(|at| now < at + 2 * PROMISE_LIFETIME);
+        let room = if has_run_out && room < AMPLE_BYTES { 0 } else { room };
         let is_shared = self.asked_at.is_some_and(|at| now < at + 2 * PROMISE_LIFETIME);
         let promised = if is_shared && room < AMPLE_BYTES { room / 2 } else { room };
         while self.recent.pop_front_if(|(at, _)| *at + PROMISE_LIFETIME <= now).is_some() {}
@@ -43,7 +48,10 @@ impl Promises {
     /// Whether any of `room` is left for work in bulk.
     fn ask(&mut self, room: u64, now: Instant) -> bool {
         self.asked_at = Some(now);
-        room >= AMPLE_BYTES || self.recent.iter().all(|&(_, promised)| room > promised)
+        // The next try comes while the disk still counts as full, so that failures in a row leave no gap.
+        let is_resting = self.ran_out_at.is_some_and(|at| now < at + PROMISE_LIFETIME / 4);
+        room >= AMPLE_BYTES
+            || !is_resting && self.recent.iter().all(|&(_, promised)| room > promised)
     }
 }
 
@@ -58,10 +66,22 @@ impl Replica {
         self.space().await.for_rows == 0
     }
 
+    pub async fn has_ample_room(&self) -> bool {
+        self.space().await.for_rows >= AMPLE_BYTES
+    }
+
     /// Whether a page of a backfill or of a copy may be stored now.
     pub async fn has_spare_room(&self) -> bool {
         let room = self.space().await.for_rows;
         self.promises.lock().ask(room, Instant::now())
+    }
+
+    /// If a backfill's `error` is for want of room, the disk is reported as full for a while. That is what ends an
+    /// index that cannot fit.
+    pub fn note_failed_backfill(&self, error: &EngineError) {
+        if matches!(error, EngineError::Full(_)) {
+            self.promises.lock().ran_out_at = Some(Instant::now());
+        }
     }
 
     /// Tells the leader of `space`, which was measured no earlier than the position `as_of`.
@@ -123,4 +143,16 @@ fn work_in_bulk_takes_no_room_that_has_been_promised() {
     assert!(promises.ask(51, later) && !promises.ask(50, later));
     assert!(promises.ask(AMPLE_BYTES, later));
     assert_eq!(promises.promise(50, later + 2 * PROMISE_LIFETIME), 50);
+}
+
+#[test]
+fn a_disk_that_a_backfill_found_full_counts_as_full_for_a_while() {
+    let start = Instant::now();
+    let mut promises = Promises { ran_out_at: Some(start), ..Promises::default() };
+    assert_eq!(promises.promise(100, start), 0);
+    assert!(!promises.ask(100, start));
+    assert!(promises.ask(100, start + PROMISE_LIFETIME));
+    assert_eq!(promises.promise(100, start + PROMISE_LIFETIME), 0);
+    assert_eq!(promises.promise(AMPLE_BYTES, start + PROMISE_LIFETIME), AMPLE_BYTES);
+    assert_eq!(promises.promise(100, start + 3 * PROMISE_LIFETIME), 100);
 }

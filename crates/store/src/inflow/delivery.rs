@@ -43,6 +43,9 @@ pub async fn run(gathered: Gathered, purpose: &Purpose, pace: &Backfills, rest: 
     let outcome = by_parcel(gathered, purpose.clone(), pace, rest).await;
     if let Err(Some(error)) = &outcome {
         tracing::warn!(%error, "could not store some rows");
+        if matches!(purpose, Purpose::Backfill(_)) {
+            pace.replica().note_failed_backfill(error);
+        }
     }
     outcome == Ok(true)
 }

@@ -281,6 +281,9 @@ impl Inflow {
             Ok(gathered) => self.gathered = Some(gathered),
             Err(error) => {
                 tracing::warn!(%error, "could not sort some rows, which will be read again");
+                if matches!(self.purpose, Purpose::Backfill(_)) {
+                    backfills.replica().note_failed_backfill(&error);
+                }
                 self.lose();
             }
         }
@@ -289,9 +292,12 @@ impl Inflow {
 
     pub async fn deliver_if_due(&mut self) {
         if self.gathered.as_ref().is_some_and(|it| it.is_full() || Instant::now() >= it.due) {
-            match self.purpose {
-                Purpose::Backfill(_) => self.begin_delivery().await,
-                Purpose::Copy | Purpose::Division(_) => self.deliver().await,
+            self.begin_delivery().await;
+            // On a disk that is nearly full, the next pages would take the room that this delivery needs.
+            if !matches!(self.purpose, Purpose::Backfill(_))
+                || !self.backfills.replica().has_ample_room().await
+            {
+                self.await_delivery().await;
             }
         }
     }
