@@ -24,7 +24,8 @@ It costs the leader 19 more small calls a second to each follower. The request i
 
 ## Figures
 
-In the simulator's scene `slow-leaders`, a leader that runs a tenth of each 20 or 100 ms, or loses 30% of its packets, gave way after 1.6 to 3.2 s, with a median of 2.1, in 200 seeds. That was not measured on real processes. None did while all voters were slow.
+In the simulator's scene `slow-leaders`, a leader that runs a tenth of each 20 or 100 ms, or loses 30% of its packets, gave way after 1.6 to 3.2 s, with a median of 2.1, in 200 seeds. None did while all voters were slow.
+A real leader that was stopped for 18 ms of each 20, or 90 of each 100, gave way after 1.5 to 2.0 s in four runs of four. Release 0.3 still led after 10 s in all four. Loss was tried only in the simulator.
 
 ## What went wrong
 

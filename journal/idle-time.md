@@ -44,6 +44,8 @@ In an earlier pair, with two short rankings, the worst second was 47 ms before a
 
 **The price** is paid by those who wait for a heavy key on a saturated worker. In a cold start of 500,000 accounts that overloaded its four cores, 28 reads stalled a connection for 10 s, where 7 had.
 
+For a user who is not root, the pieces of an index on a million rows took 437 ms on idle threads and 19 ms on ordinary ones. The index took 1.3 s, and 1.2 in release 0.3.
+
 ## What went wrong
 
 In those runs only a fifth of the scans' time was on idle threads. The heavy key's slices took all the idle time in their tasks, so every probe failed, and the scans went back to ordinary threads.
@@ -55,12 +57,16 @@ Twelve `CREATE MATERIALIZED VIEW` in a row, with no backfill, took read p99 to b
 A profile of four, less a calm one, gives about 60 ms of each worker for each new catalog. Binding the site's statements again is 28 of that, and planning those over the two tables is half of the 28. Routes of upqueries are 5, and recording the catalog 3. The rest is spread thin.
 One catalog costs a p99 of 20 to 27 ms for a second. It is not background work, since each read needs its own plan, so only making it cheaper will help. That has not been done.
 
+**Why write p99 passes 50 ms in a migration at 500,000 accounts has not been found.** On four cores of this machine the site was overloaded before the migration began, with either build.
+The store's position often stood still for 70 to 350 ms. A delivery holds the writer through the syncs of a flush and an ingestion, which is the first thing to measure.
+
 Compactions keep their `nice` of 8. They take RocksDB's mutex, and must not starve.
 
 ## A worker that stores holds up its convoys
 
 On 40 workers, for minutes at the end of the backfills, every worker scanned 1,700 rows a second. Each convoy waited for the one replica of a long key, which pulled nothing while it stored what it had gathered.
 A backfill now gathers its next pages during a delivery (`store/src/inflow/mod.rs`). They go on from that delivery's cursors, are delivered after it, and are lost if it fails. The rule that had all workers store at once is gone. The gain has not been measured: it is at most twice, since that worker's own sorting and storing remain.
+With under 1 GiB of room it still waits, since the next pages would take [the room that the delivery needs](bugs/an-index-too-large-for-the-disk-may-never-fail.md).
 
 ## Memory in an overload
 

@@ -29,6 +29,8 @@ What tells a crowd from a pool is not its size, but that it keeps coming unanswe
 | Before | 1 | timed out in 10 s | 8.7 s |
 | After | 48 | were refused in 4 ms, with a p99 of 20 | 0.3 s |
 
+A second run offered about four times what the view then served. It answered 66, and refused 327 with a p99 of 4.8 ms.
+
 **Cost.** One more lock for a miss that is not pipelined. Hundreds of clients that arrive over more than 3 s, on keys that take longer than that, now count as a crowd even if they would have waited. So do the misses of a view whose store has stalled for as long, unless a large write is the cause.
 
 **Test.** A model of the processor in `crowd.rs`, at three costs, with a burst and a pool that must not be refused; and `a_crowd_on_a_costly_view_is_refused_...` in `crates/weir/tests/heavy_keys.rs`.
