@@ -670,3 +670,4 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [wide-entries-pass-memory](new-wide-entries-pass-memory.md): A small `INSERT` beneath an unread view took a replica to six times `--memory`
 - [wide-partner-passes-memory](new-wide-partner-passes-memory.md): One cold read of a join took a worker to six times `--memory`
 - [widened-column-kills-every-worker](new-widened-column-kills-every-worker.md): After a column was widened, one row killed every worker for good
+- [an-index-too-large-for-the-disk-may-never-fail](an-index-too-large-for-the-disk-may-never-fail.md): An index that is too large for the disk may never fail

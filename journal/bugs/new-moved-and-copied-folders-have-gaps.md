@@ -12,3 +12,7 @@
 | Six intact workers stopped in turn, the voters were emptied, and the last worker was 76 entries ahead of what every shard could reach. The voters waited, and no acknowledged row was lost | Once, on an overloaded machine, and not in five more runs | Unknown. That worker had an old, short copy of the log |
 | In that run, `weir force-recovery` on the third voter named an earlier position than was kept | Once | Unknown |
 | All nodes crash just as one store is flushed, and the voters lose their folders. That store is an entry ahead of every copy of the log, so the voters wait | 2 of about 140 runs of the scene `voters-on-other-folders` | Seen in the workers' offers: a flush waits for a copy of the head, and then takes in the entries that came meanwhile. Their copy is synced beside it |
+
+The first row showed again across `DROP INDEX` at `e885b022`, in `simulate 1 --faults move-workers,run-a-copy,crash,lose-all-power,isolate,swap-a-workers-disk,add-a-worker,drain-a-worker,build-an-index`.
+By its times, the copy took the id while the original was paused, opened the transaction, and was then paused for 6 s itself. The original took the id back, and the drain asked only that. The log does not name the session's worker, so this is inferred.
+A fix would have the placement keep an id's former address for the lease of 10 s, and a drain ask both.
