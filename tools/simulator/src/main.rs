@@ -63,7 +63,7 @@ struct Flags {
     /// Ends with a crash of every node, after which the voters have their first disks again. No write may be lost.
     #[arg(long, conflicts_with_all = ["drill", "workers", "scene"])]
     lose_the_log: bool,
-    /// Forces one way of keeping keys on all of them: streamed, fetched, coarse, costly or churned.
+    /// Forces one way of keeping keys on all of them: streamed, fetched, coarse, costly, churned, forwarded, mirrored or filed.
     #[arg(long, default_value = "usual", conflicts_with_all = ["drill", "workers"])]
     keeping: Keeping,
     /// Kills nodes at one step of one migration instead. 275 seeds in a row try each combination.

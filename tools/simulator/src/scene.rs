@@ -257,6 +257,11 @@ impl Scene {
                 Scene::ChangeAfterLostRemoval => 2,
                 _ => 4,
             },
+            // Their writes are slow by a round trip for each row, which a mirror would spare them.
+            keeping: match self {
+                Scene::TimeoutInALine | Scene::SlowWriteByKeys => Keeping::Filed,
+                _ => shape.keeping,
+            },
             worker_memory_bytes: 64 << 20,
             rows_per_page: Some(1),
             max_latency: 2,
