@@ -218,7 +218,7 @@ impl Placement {
     }
 
     /// The member at the location of `address`, whatever its id.
-    pub(crate) fn worker_located_at(&self, address: &Address) -> Option<WorkerId> {
+    pub fn worker_located_at(&self, address: &Address) -> Option<WorkerId> {
         let mut members = self.workers.iter();
         members.find(|(_, it)| it.address.as_str() == address.as_str()).map(|(&worker, _)| worker)
     }

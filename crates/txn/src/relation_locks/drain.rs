@@ -1,7 +1,8 @@
 //! Takes strong locks: queues behind other strong ones in the log, then drains the workers in [rounds](super::rounds).
 //!
 //! Only the transaction that wants the lock sends messages, one to each worker in a closed round, and in
-//! an open one only to those with stragglers. A worker that is silent is waited for until its lease has run out.
+//! an open one only to those with stragglers. A worker that is silent is waited for until its lease has run out,
+//! and so is the address that a worker has left.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use weir_cluster::{Command, CommitRequest, CommitRequestId, LockRequest, StrongLocks, WorkerId};
 use weir_log::{Refusal, Step};
-use weir_net::CallError;
+use weir_net::{Address, CallError};
 use weir_plan::{LockMode, Relations};
 use weir_types::{Error, Position, Result, SqlState};
 
@@ -313,9 +314,7 @@ impl Drain<'_> {
         let (gateway, asked) = (&self.locks.gateway, Instant::now());
         let placement = gateway.stream().head().state.placement.clone();
         let (owner, wanted, silent_since) = (self.locks.id, &self.wanted, &self.silent_since);
-        let ask = async |worker: WorkerId| {
-            // One that is down may be far behind.
-            let after = if placement.is_up(worker) { after } else { Position::default() };
+        let call = async |address: Address, after: Position| {
             let (wanted, spares_copies) = (wanted.clone(), self.locks.only_copies);
             let request = AwaitDrained {
                 owner,
@@ -326,17 +325,27 @@ impl Drain<'_> {
                 spares_copies,
                 spared: self.spared.clone(),
             };
-            let (address, timeout) = (placement.address(worker), patience + reply_timeout);
-            let reply = gateway.endpoint().call(address, request, timeout).await;
+            gateway.endpoint().call(&address, request, patience + reply_timeout).await
+        };
+        let ask = async |worker: WorkerId| {
+            // One that is down, or has lost its place, may be far behind.
+            let after = if placement.is_up(worker) { after } else { Position::default() };
+            let former = gateway.lock_table().former_addresses(worker);
+            let former = former.into_iter().map(|address| (address, Position::default()));
+            let all = former.chain([(placement.address(worker).clone(), after)]);
+            let calls = Vec::from_iter(all.map(|(address, after)| call(address, after)));
+            let mut replies = join_all(calls).await;
             // Its transactions have ended with its process, unless it is a firewall that refuses.
-            let is_gone = reply == Err(CallError::NotListening);
+            replies.retain(|reply| *reply != Err(CallError::NotListening));
+            let is_gone = replies.is_empty();
+            let is_drained = if replies.contains(&Ok(Some(false))) {
+                Some(false)
+            } else {
+                (!is_gone && replies.iter().all(|it| *it == Ok(Some(true)))).then_some(true)
+            };
             let since = silent_since.get(&worker).copied().into_iter();
             let since = since.chain(gateway.lock_table().down_since(worker)).min();
-            (
-                worker,
-                reply.ok().flatten(),
-                is_gone || since.is_some_and(|since| since.elapsed() >= LEASE),
-            )
+            (worker, is_drained, is_gone || since.is_some_and(|since| since.elapsed() >= LEASE))
         };
         let members = workers.iter().copied().filter(|it| placement.workers.contains_key(it));
         let (replies, mut busy) = (join_all(Vec::from_iter(members.map(ask))).await, Vec::new());

@@ -13,10 +13,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use weir_cluster::{
-    Command, CommitRequestId, LockRequest, MigrationId, Placement, StrongLocks, WorkerId,
+    Command, CommitRequestId, LockRequest, MigrationId, Placement, RELATION_LEASE, StrongLocks,
+    WorkerId,
 };
 use weir_log::{Step, Stream};
-use weir_net::Request;
+use weir_net::{Address, Request};
 use weir_plan::Relations;
 use weir_types::{HashMap, Position};
 
@@ -70,8 +71,10 @@ pub struct LockTable {
     strong_released: Notify,
     /// When it last [may have missed a drain](Self::doubt_head), if its head may still lack that.
     in_doubt_since: Mutex<Option<Instant>>,
-    /// When this worker first saw each of the others marked down.
-    down_since: Mutex<BTreeMap<WorkerId, Instant>>,
+    /// When this worker first saw each of the others marked down, and at which address.
+    down_since: Mutex<BTreeMap<WorkerId, (Instant, Address)>>,
+    /// The addresses that members have left, and when. A member's place may have gone to a copy of its folder.
+    left: Mutex<Vec<(WorkerId, Address, Instant)>>,
 }
 
 /// Shows a transaction as waiting until it is dropped.
@@ -224,16 +227,33 @@ impl LockTable {
         })
     }
 
-    /// Starts the lease of each worker that `placement` newly marks down.
+    /// Starts the lease of each worker that `placement` newly marks down, and of each address that one has left.
     pub fn observe(&self, placement: &Placement) {
-        let mut down_since = self.down_since.lock();
+        let (mut down_since, mut left) = (self.down_since.lock(), self.left.lock());
+        // A member moves only while it is down.
+        for (&worker, (_, address)) in &*down_since {
+            if placement.workers.get(&worker).is_some_and(|it| it.address != *address) {
+                left.push((worker, address.clone(), Instant::now()));
+            }
+        }
+        left.retain(|(_, address, since)| {
+            since.elapsed() < RELATION_LEASE && placement.worker_located_at(address).is_none()
+        });
+        let since = |worker| down_since.get(&worker).map_or_else(Instant::now, |it| it.0);
         let down = placement.down_workers();
-        let since = |worker| down_since.get(&worker).copied().unwrap_or_else(Instant::now);
-        *down_since = down.map(|worker| (worker, since(worker))).collect();
+        *down_since = down.map(|it| (it, (since(it), placement.address(it).clone()))).collect();
     }
 
     pub(super) fn down_since(&self, worker: WorkerId) -> Option<Instant> {
-        self.down_since.lock().get(&worker).copied()
+        self.down_since.lock().get(&worker).map(|it| it.0)
+    }
+
+    /// Where a process may still have transactions that it began as `worker`.
+    pub(super) fn former_addresses(&self, worker: WorkerId) -> Vec<Address> {
+        let left = self.left.lock();
+        let within_lease =
+            left.iter().filter(|it| it.0 == worker && it.2.elapsed() < RELATION_LEASE);
+        within_lease.map(|it| it.1.clone()).collect()
     }
 
     /// Whether no transaction is in the way of `request`.
