@@ -60,11 +60,25 @@ pub struct Budget {
     pub scanned: u64,
     /// The largest of those that were kept.
     pub largest_bytes: usize,
+    /// Whether a part of a list is of no use.
+    is_for_whole_lists: bool,
 }
 
 impl Budget {
     pub const fn new(rows: usize, bytes: usize, fuel: u64) -> Self {
-        Self { rows, bytes, fuel, scanned: 0, largest_bytes: 0 }
+        Self { rows, bytes, fuel, scanned: 0, largest_bytes: 0, is_for_whole_lists: false }
+    }
+
+    /// One for a reader that has no use for a part of a list.
+    pub const fn for_whole_lists(self) -> Self {
+        Self { is_for_whole_lists: true, ..self }
+    }
+
+    /// Takes note that the next list has `len` rows. If it must be read whole and cannot be, one row is left, which will do for a count.
+    pub fn expect_list(&mut self, len: usize) {
+        if self.is_for_whole_lists && len > self.rows {
+            self.rows = self.rows.min(1);
+        }
     }
 
     pub fn is_spent(&self) -> bool {

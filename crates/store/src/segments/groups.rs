@@ -18,7 +18,7 @@ use crate::read::Budget;
 use crate::{chunks, keys};
 
 /// What may be read for a group that is computed on the spot. A count of a whole list reads one row.
-const SPOT: Budget = Budget::new(128, 16 << 10, fuel::SLICE / 16);
+const SPOT: Budget = Budget::new(128, 16 << 10, fuel::SLICE / 16).for_whole_lists();
 
 impl Index {
     /// Gives `write` the key and the value of each edit that a change of a row makes. Says whether it could work them out.

@@ -150,6 +150,7 @@ impl Segments {
         let list =
             ListAt { segment, name: Name { column: &prefix[keys::COLUMNS_AT..], digest }, at };
         let (len, hash) = list.len()?;
+        budget.expect_list(len);
         let rows = &AsEngine { list, prefix: &prefix, len, rows_per_page: self.rows_per_page };
         let page =
             Reader { rows, layout: &index.layout, bucket }.page(lookup, resume, budget).ok()?;
