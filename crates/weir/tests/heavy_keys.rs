@@ -26,12 +26,20 @@ const SCORES: &str = "
 const BEST: &str = "ORDER BY votes DESC, id LIMIT 10";
 
 /// A cluster with so many `stories` in so many `topics`, each with a few votes, and story 0 with `hot_votes` more.
-fn start((stories, topics): (u64, u64), hot_votes: u64) -> (Cluster, Client) {
+fn start(sizes: (u64, u64), hot_votes: u64) -> (Cluster, Client) {
+    // A segment knows the length of each list, so a count is heavy only in files.
+    start_keeping(sizes, hot_votes, (hot_votes > 0).then_some("filed"))
+}
+
+fn start_keeping(
+    (stories, topics): (u64, u64),
+    hot_votes: u64,
+    keeping: Option<&str>,
+) -> (Cluster, Client) {
     let options = Options {
         workers: WORKERS,
         memory: "512MiB".into(),
-        // A segment knows the length of each list, so a count is heavy only in files.
-        keeping: (hot_votes > 0).then(|| "filed".into()),
+        keeping: keeping.map(Into::into),
         ..Options::new(env!("CARGO_BIN_EXE_weir"))
     };
     let cluster = Cluster::start(options).unwrap();
@@ -363,7 +371,8 @@ fn a_long_list_is_joined_where_its_partners_are() {
 fn a_medium_key_is_computed_once_for_all_workers() {
     const TOPICS: u64 = 30;
     const STORIES: u64 = 100;
-    let (cluster, mut client) = start((2 * TOPICS * STORIES, 2 * TOPICS), 0);
+    // A worker that has all the rows in its own memory rightly asks nobody.
+    let (cluster, mut client) = start_keeping((2 * TOPICS * STORIES, 2 * TOPICS), 0, Some("filed"));
     let mut answers = Vec::new();
     let mut read_everywhere = |topic| {
         let read = format!("SELECT * FROM best WHERE topic = {topic} {BEST}");

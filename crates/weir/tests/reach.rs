@@ -16,7 +16,9 @@ struct Depot {
 impl Depot {
     fn start() -> Result<Depot> {
         let options = Options::new(env!("CARGO_BIN_EXE_weir"));
-        let cluster = Cluster::start(Options { voters: 1, workers: 1, ..options })?;
+        // An index comes into memory by the clock, and a try at reading it there adds to the count.
+        let keeping = Some("filed".into());
+        let cluster = Cluster::start(Options { voters: 1, workers: 1, keeping, ..options })?;
         let mut client = cluster.workers[0].connect()?;
         client.batch_execute(&format!(
             "SET weir.consistency = 'strict';
