@@ -52,3 +52,33 @@ Sessions, following, messages, answers and fills took 4 to 6% each. No worker pa
 1. With 3 billion rows, does the rule for residency find the mirrors and homes that the design counted on, and how soon?
 2. What does a read cost then, and what is the next limit?
 3. How long does creating 315 views take, now that it waits for their heavy keys?
+
+**The answer is that it is no faster at this size, and its start is worse.** This is one run of `e885b022`, built as before, on the same sizes of machines but with `--memory 15GiB`. It took 164 core-hours.
+The hosts took about 10% of the workers' time, and up to 54% of one's, which is twice what they took before. So the two runs do not make a fair pair. No answer that was checked was wrong or stale.
+
+| Phase | Took | Before | The limit | Computing; kernel; network; disk; host; idle, % | What it waited for |
+|---|--:|--:|--:|---|---|
+| Loading the rows | 431 s | 303 s | 45 s | 37; 6; 4; 1; 5; 48 | The client that we watched had sent all by 285 s |
+| Backfills for 315 views | about 830 s | 629 s | 110 s | 26; 5; 6; 0; 9; 53 | The last twelfth of the entries came at a third of the rate |
+| `CREATE` prepares heavy keys | cancelled after 100 s, with none ready | | 2 s | 20; 2; 2; 0; 4; 71 | It counts the lists of one index at a time, each at the pace of its slowest shard, and computes no key until it has counted all |
+| From the first reads until 120,000 a second were answered in time | 10 minutes | about 99 s | | 32; 6; 11; 0; 9; 42 | 13,000 heavy keys were computed while their readers stalled their connections. Median reads took 10, 5.8 and 3.8 s in three trials |
+
+We did not get the times at which half, 90% and all of the workers had finished: `phases --work` fails if a worker has no sample in the phase. The next table is from after those ten minutes. Latencies are the least and the most of four clients.
+
+| Reads a second, offered | Answered | Read p50; p99, ms | A worker's µs for a read | Before | Private flows' cost, per second and worker | Computing; kernel; network; disk; host; idle, % |
+|--:|--:|--:|--:|--:|--:|---|
+| 120,000 | all but 892 | 21 to 158; 173 to 1,253 | 760 | 660 | 3,000 | 38; 8; 16; 0; 13; 25 |
+| 200,000 | all but 2,897, on a standing queue | 434 to 4,145; 2,015 to 7,307 | 680 | 520 | 108,000 | 52; 8; 14; 0; 9; 17 |
+| 320,000 | 137,000 | over 10,000 | 1,130 | | 160,000 | 52; 8; 13; 0; 10; 16 |
+
+**Residency works, and is not enough.** Within five minutes of load a worker had 1.7 GB of its own shards in memory and 5.5 GB of mirrors. At 120,000 a second, a read made 12 lookups in memory and 1.1 requests of other stores, where it had made 2.4.
+But 73% of reads were still forwarded, 56% missed, and each computed 0.36 keys of views. No worker passed 13.6 GB, even in the overload.
+
+**The next limits,** from the profiles of two workers at 200,000 a second:
+
+1. **Carrying a key to its asker's position.** Private flows rose 35-fold between 120,000 and 200,000. Once workers lag, their positions differ, and each fetch replays changes for one asker. That makes them lag more. `Flow::advance` was 26% of one worker. Bounding each fetch at 1,024 rows did not bound their sum, so the first run's finding still stands.
+2. **Operators that are left behind,** 40 to 100 times a second at each worker. Their lookups rose eightfold with the lag. Following was 12 to 19%, and owners 7 to 29%.
+3. **Upqueries,** at 26 to 45%, of which a quarter is the kernel.
+4. **Whole-site totals** such as `site_emoji` and `site_devices` still stalled connections dozens of times a second.
+
+**Our wrong guess** was that lookups were the limit at this size, as they are on one machine. There workers hardly lag behind each other, so the first two limits cannot show. A test of them on one machine must delay some workers' streams.
