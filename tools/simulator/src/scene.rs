@@ -202,6 +202,8 @@ pub enum Scene {
     CopyBesideOriginal,
     /// Nor does it change the schema while its original may be serving without the log.
     ChangeThroughCopy,
+    /// A change waits for a writer whose worker has lost its place to a copy of its folder.
+    WriterLosesItsPlace,
     /// With one voter of three away, the others' processes crash and restart in turn. Writes go on within 2 s.
     CrashWithOneAway,
     /// So they do if all voters' processes restart while a worker is away. After a reboot they wait until that is forgotten.
@@ -343,6 +345,7 @@ impl Scene {
             Scene::WorkersSwapAddresses => moves::swaps(world),
             Scene::WorkersMoveWithoutTheLog => moves::without_the_log(world),
             Scene::CopyBesideOriginal => moves::copy_beside_original(world),
+            Scene::WriterLosesItsPlace => moves::writer_loses_its_place(world),
             Scene::ChangeThroughCopy => outages::through_copy(world),
             Scene::WorkersFarApart => log_copies::far_apart(world),
             Scene::FailedCopiers => log_copies::failed_copiers(world),

@@ -190,3 +190,28 @@ pub fn copy_beside_original(world: &mut World) -> Result<String> {
     is_member(world, original)?;
     await_equal_replicas(world).map(|()| "one of the two was the member at a time".to_owned())
 }
+
+pub fn writer_loses_its_place(world: &mut World) -> Result<String> {
+    world.run_for(FLUSHING);
+    let (original, network) = (Name::Worker(3), world.network.clone());
+    let copy = world.add_worker_on(world.nodes[&original].disk.backup());
+    let writer = world.perform("a block is open", async move {
+        let writer = sql::connect(&network, original).await?;
+        writer.batch_execute("BEGIN; INSERT INTO quiet (id) VALUES (-1)").await?;
+        anyhow::Ok(writer)
+    })??;
+    let links = links_of(world, original);
+    links.iter().for_each(|&link| world.network.cut(link));
+    world.until(100, |world| {
+        let place = world.newest_placement.worker_at(&world.address_of(copy));
+        place.map(drop).context("the copy is not the member")
+    })?;
+    let change = "ALTER TABLE quiet ALTER n SET DEFAULT 1".to_owned();
+    let change = world.outside.spawn(sql::execute(world.network.clone(), Name::Worker(0), change));
+    world.run_for(1000);
+    links.iter().for_each(|&link| world.network.mend(link));
+    world.run_for(2000);
+    world.perform("the block ends", async move { writer.batch_execute("COMMIT").await })??;
+    world.join("the change ends", change)??;
+    Ok("the block committed first".to_owned())
+}
