@@ -68,3 +68,9 @@ The first test of a restart passed, and then recomputed a key on a busier machin
 - Each key catches up by a flow of its own, with no far keys. A hundred rankings by topic each join all the writes since the checkpoint.
 - A `min` or a `max` whose value has gone since the checkpoint cannot be undone, and is computed again.
 - The times of first reads at a million accounts, after a creation, a crash and a restart, have not been measured.
+
+## What the tests of cost no longer show
+
+- With teams went the test that exactly one worker computes a join that is written more than read. Its successor shows only that at most one follows it.
+- The law of moving windows runs with rows in files. With resident rows it read 1,341 rows a round where the bound is 400. Tried by hand, keys of 71 rows were then computed again at reads, and keys of 1,142 were not. We take that to be the rule of upkeep, but did not trace it in the test itself. Our first guess, that each lookup wasted 128 rows on adding up a long list, was a real waste and not the cause.
+- The tests of `reach.rs`, and that of a medium key, run with rows in files too. With segments their counts depend on when an index comes into memory.
