@@ -196,8 +196,9 @@ def main():
                         help="leaves out kinds of request or fault, or whole groups, so that a known bug does not mask others")
     parser.add_argument("--first", nargs="+", default=[], metavar="FAULT", choices=Faults.KINDS, help="the faults that open the first episodes")
     parser.add_argument("--certificates", action="store_true", help="gives the nodes certificates; leaves out the trials that borrow a socket")
-    parser.add_argument("--keeping", choices=["churned", "forwarded", "learning"],
-                        help="has workers evict at random and take small keys for heavy; forward every miss; or learn from every miss")
+    parser.add_argument("--keeping", choices=["churned", "forwarded", "learning", "mirrored", "filed"],
+                        help="has workers evict at random and take small keys for heavy; forward every miss; learn from every miss; "
+                        "hold in memory all that they read; or none of it")
     parser.add_argument("--older", nargs="+", default=[], metavar="WEIR", help="older binaries, whose folders, nodes and backups meet this one's")
     parser.add_argument("--newer", metavar="WEIR", help="a binary of a newer format, to which the nodes are upgraded among the faults")
     parser.add_argument("--self-test", action="store_true", help="damages a good record in many ways, each of which must be caught")

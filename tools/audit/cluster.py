@@ -3,7 +3,7 @@
 As root it lives in a network namespace of its own, so several can run at once. Otherwise WEIR_PORT chooses the first of
 about 2,000 ports, and links cannot be cut.
 """
-import contextlib, json, os, shutil, signal, ssl, subprocess, sys, tempfile, threading, time
+import contextlib, glob, json, os, shutil, signal, ssl, subprocess, sys, tempfile, threading, time
 
 import psycopg
 
@@ -44,6 +44,11 @@ class Node:
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)
+
+    def receipts(self):
+        """The files that it keeps in the machine's memory, which a reboot takes away."""
+        paths = map(os.path.realpath, glob.glob(f"/proc/{self.pid}/fd/*")) if self.alive() else []
+        return [path for path in paths if path.startswith("/dev/shm/weir-")]
 
     def wipe(self):
         """Kills it and empties its disk."""

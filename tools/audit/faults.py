@@ -556,10 +556,13 @@ class Faults:
         self.record.add("fault", fault=name, node=" ".join(node.name for node in nodes))
         for node in nodes:  # All at one instant, so that none can save what another loses.
             node.pause()
+        receipts = {node: node.receipts() for node in nodes}
         for node in nodes:
             self.stop(node)
         for node in nodes if name == "power-loss" else []:
             self.audit.disks[node].lose_power()
+            for receipt in receipts[node]:
+                os.remove(receipt)
         yield
         for node in self.rng.sample(nodes, len(nodes)):
             self.start(node)
