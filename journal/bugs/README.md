@@ -528,6 +528,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [damaged-manifests-set-every-store-aside](new-damaged-manifests-set-every-store-aside.md): A bit in the manifest of each replica put all their rows out of reach
 - [ddl-waives-rights](new-ddl-waives-rights.md): Any DDL in a transaction waived the rights that it had lacked before
 - [domain-cuts-a-parameter](new-domain-cuts-a-parameter.md): `$1::d` cut a string to the length of its domain
+- [domain-is-checked-after-not-null](new-domain-is-checked-after-not-null.md) (**open**): A row that breaks a domain and a `NOT NULL` gets the other error
 - [down-worker-locks-by-a-stale-head](new-down-worker-locks-by-a-stale-head.md): An `INSERT` ran under another's `LOCK TABLE` after a cut of 3 s
 - [drained-worker-given-up-at-once](new-drained-worker-given-up-at-once.md): A drained worker lost its sessions' locks after a short pause
 - [draw-repeats-in-a-transaction](new-draw-repeats-in-a-transaction.md): `nextval` gave one value twice in a transaction
