@@ -36,6 +36,7 @@ class Audit:
         self.options, self.cluster, self.disks, self.record = options, cluster, disks, record.Record(path)
         self.machines, self.accounts = machines, []  # The second is what remains to be looked at when the run is over.
         self.stopping, self.calm = multiprocessing.Event(), multiprocessing.Event()
+        self.upgraded = multiprocessing.Event()  # A client is a fork, and does not see the cluster's binary change.
         self.calm.set()
         self.reads = {sql: weight for sql, weight in schema.READS.items() if self.allows(sql.split("FROM ")[1].split()[0])}
 

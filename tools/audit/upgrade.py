@@ -44,6 +44,7 @@ class Upgrade:
                 yield self.replace(node, self.newer if node in old else self.cluster.binary)
             return
         self.cluster.binary = self.newer  # The old commands cannot read the status of a raised cluster.
+        self.faults.audit.upgraded.set()
         for node in self.faults.rng.sample(old, len(old)):
             yield self.replace(node, self.newer)
         self.faults.wait("a raised format", lambda: self.format() not in (self.first_format, None), seconds=30)
