@@ -495,7 +495,7 @@ An independent audit ran these on release builds, with nodes of 512 MiB and up t
 
 ## After workers got ids and copies of the log
 
-These came before [the three runs in the manual](../docs/promises.md#the-latest-audit), with the same flags. None lost a write or gave a wrong answer.
+These had the flags of [the runs in the manual](../docs/promises.md#the-latest-audit). None lost a write or gave a wrong answer.
 
 | Commit | Seed | Workers; voters | Faults | Promises broken |
 |---|---|--:|--:|---|
@@ -504,7 +504,17 @@ These came before [the three runs in the manual](../docs/promises.md#the-latest-
 | `70daf4b6` | 2103 | 3; 5 | 23 | none |
 | 0.3, upgraded to `70daf4b6` | 2104 | 5; 3 | 26 | 21: a backup that was taken during the upgrade had a format that 0.3 refused. `8a8381b4` fixed that |
 | `cc318bd1` | 2105 | 6; 5 | 15 | 21, by one `57P03`. The machine was overloaded, which is the likely cause |
+| 0.3, upgraded to `6df9fee2` | 2106 | 5; 3 | 29 | none |
+| `6df9fee2` | 2107 | 3; 3 | 29 | none |
+| `723a4028` | 2108 | 6; 3 | 8 | none |
 
 The same tester stopped, moved and emptied nodes at random under a ledger of acknowledged writes. At `70daf4b6`, 66 of 72 runs passed; at `6df9fee2`, 13 of 13; at `723a4028`, 5 of 5.
 Those runs and scripted ones found four faults, all since fixed: two folders could get one id, workers that moved just after the raise to format 4 exited, upgraded workers kept no copy of the log before that raise, and blank voters waited for a drained worker.
 Where every node had crashed and most voters' folders were gone or old, at most 0.08 s of writes were lost in format 4. [What is left](bugs/new-moved-and-copied-folders-have-gaps.md) loses nothing.
+
+## After segments, far keys and receipts
+
+Besides the runs in the manual, seed 3103 upgraded 0.3 to `e885b022`. It broke 67 at a worker that ran 0.3, and 21 by the audit's own mistake: its client took backups with 0.3's command after the raise.
+
+A random test of partitions under a raised bound found one fault. A `CREATE OR REPLACE VIEW` that had got `40003` stayed pending while most workers were away, and was published over a later one that had completed.
+That happened in 3 of about 20 heals at `e885b022`, and in none of 21 after `25a1b05e`.
