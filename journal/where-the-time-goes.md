@@ -82,3 +82,9 @@ But 73% of reads were still forwarded, 56% missed, and each computed 0.36 keys o
 4. **Whole-site totals** such as `site_emoji` and `site_devices` still stalled connections dozens of times a second.
 
 **Our wrong guess** was that lookups were the limit at this size, as they are on one machine. There workers hardly lag behind each other, so the first two limits cannot show. A test of them on one machine must delay some workers' streams.
+
+## On one machine, with 16 workers
+
+The [alternating runs](../docs/performance.md#at-500000-accounts) agree with the cluster: four workers doubled their peak, and sixteen lost a sixth. Misses rose there from 47% to 58%.
+Single runs on a busy machine had hinted at it. With 16 workers, reading in place was no faster than segments alone, and segments were still being loaded after a minute.
+Three guesses are untested: that segments take room from answers, that a read which is not forwarded is cached by many workers, and that scans for groups hold up the loading.
