@@ -153,15 +153,22 @@ proptest! {
 
 #[test]
 fn most_shards_have_one_home_and_yet_workers_have_even_shares_of_the_keys() {
-    for workers in [4, 7, 12, 16, 25, 31, 40] {
-        let placement = spread(workers, 1).placement().clone();
-        let (least, most) = range(tally(homes(&placement, 200_000)).into_values());
+    let in_one_zone = [4, 7, 12, 16, 25, 31, 40].map(|workers| (workers, 1));
+    let in_three = [6, 7, 12, 16, 24, 31, 39, 40].map(|workers| (workers, 3));
+    for (workers, zones) in in_one_zone.into_iter().chain(in_three) {
+        let placement = spread(workers, zones).placement().clone();
+        let keys = tally(homes(&placement, 200_000));
+        assert_eq!(keys.len(), workers, "each is the home of some keys");
+        let (least, most) = range(keys.into_values());
         let of_shard = |(shard, _)| {
             placement.live_replicas(shard).filter(|&it| placement.is_home(shard, it)).count()
         };
         let (in_memory, shards) =
             (placement.shards().map(of_shard).sum::<usize>(), placement.shard_count());
-        println!("{workers} workers: {least} to {most} keys, {in_memory} homes of {shards} shards");
-        assert!(most * workers <= 225_000 && in_memory * 4 <= usize::from(shards) * 5);
+        println!(
+            "{workers} workers in {zones} zones: {least} to {most} keys, {in_memory} homes of {shards} shards"
+        );
+        assert!(most * workers <= 225_000 && most * 4 <= least * 5);
+        assert!(in_memory * 4 <= usize::from(shards) * 5);
     }
 }
