@@ -224,3 +224,25 @@ fn a_mirror_is_sent_the_groups_as_they_were_at_its_position() {
         );
     }
 }
+
+#[test]
+fn a_list_that_is_too_long_to_add_up_on_the_spot_is_not_begun() {
+    let (mut rig, key) = (Rig::with_groups(6), [Key::of([Value::text("x")])]);
+    rig.load_all();
+    let mut rows = 0;
+    // For a count, and for extremes: whether they are computed, and from how many rows at most.
+    for (len, expected) in [(100, [(true, 1), (true, 100)]), (1000, [(true, 1), (false, 1)])] {
+        let changes = (std::mem::replace(&mut rows, len)..len).map(|id: i64| {
+            let after = Some(PackedRow::pack(&[id.into(), Value::text("x"), id.into()]));
+            Change { table: TABLE, before: None, after }
+        });
+        rig.apply(Entry { changes: changes.collect(), ..Entry::default() });
+        for (nth, (is_due, most)) in expected.into_iter().enumerate() {
+            let (before, mut is_computed) = (rig.segments.rows_scanned.get(), false);
+            let heads = Heads::new(primary_of(nth), &key, 1);
+            rig.segments.compute(heads, rig.position, |_, _, _| is_computed = true);
+            let read = rig.segments.rows_scanned.get() - before;
+            assert!(is_computed == is_due && read <= most, "{nth} of {len}: {is_computed}, {read}");
+        }
+    }
+}
