@@ -71,6 +71,8 @@ The first test of a restart passed, and then recomputed a key on a busier machin
 
 ## What the tests of cost no longer show
 
-- With teams went the test that exactly one worker computes a join that is written more than read. Its successor shows only that at most one follows it.
+- With teams went the test that exactly one worker computes a join that is written more than read. Its successor shows that at most one follows it, and bounds the rows that all workers read for a key's writes and its read.
 - The law of moving windows runs with rows in files. With resident rows it read 1,341 rows a round where the bound is 400. Tried by hand, keys of 71 rows were then computed again at reads, and keys of 1,142 were not. We take that to be the rule of upkeep, but did not trace it in the test itself. Our first guess, that each lookup wasted 128 rows on adding up a long list, was a real waste and not the cause.
-- The tests of `reach.rs`, and that of a medium key, run with rows in files too. With segments their counts depend on when an index comes into memory.
+- The tests of `reach.rs`, of heavy counts and of a medium key ran only with rows in files for a while, and now run by default too. We had blamed segments for a count that varied, and that was wrong: a walk of one key
+  scanned 5,975 to 10,493 rows against a bound of 10,000, in files too (over it in 1 run of 20, and in 3 of 20 by default). Its fuel and its requests were the same in every run, and only the store's pages differed. So that test now compares fuel.
+- Two scenes of slow writes keep their rows in files. They are about precedence, and a round trip for each row is only how their writes come to be slow.

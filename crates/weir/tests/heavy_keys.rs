@@ -134,6 +134,25 @@ fn a_long_list_is_counted_once_for_all_workers() {
     }
 }
 
+/// By default the list may be in memory or in files, and neither costs more.
+#[test]
+fn a_long_list_is_counted_once_at_most_wherever_it_is_kept() {
+    const VOTES: u64 = 320_000;
+    for keeping in [None, Some("mirrored")] {
+        let (cluster, mut client) = start_keeping((10, 1), VOTES, keeping);
+        let reads = vec!["SELECT votes FROM score WHERE id = 0".to_owned(); WORKERS];
+        let [computed, rows, hedges] = cost(&cluster, [COMPUTED, ROWS_READ, HEDGES], || {
+            for more in 0..20 {
+                let expected = vec![[[Some((VOTES + more).to_string())]]; WORKERS];
+                assert_eq!(read_together(&cluster, &reads), expected);
+                client.batch_execute(&format!("INSERT INTO votes VALUES (0, -{more})")).unwrap();
+            }
+        });
+        let most = VOTES + WORKERS as u64 * TRIAL_ROWS + hedges * PAGE_ROWS;
+        assert!(computed <= 1 && rows <= most, "{computed} keys and {rows} rows, {keeping:?}");
+    }
+}
+
 #[test]
 fn a_computation_goes_on_when_its_readers_time_out() {
     let (cluster, mut client) = start((60_000, 1), 0);
@@ -369,10 +388,13 @@ fn a_long_list_is_joined_where_its_partners_are() {
 
 #[test]
 fn a_medium_key_is_computed_once_for_all_workers() {
+    [Some("filed"), None].into_iter().for_each(read_medium_keys_everywhere);
+}
+
+fn read_medium_keys_everywhere(keeping: Option<&str>) {
     const TOPICS: u64 = 30;
     const STORIES: u64 = 100;
-    // A worker that has all the rows in its own memory rightly asks nobody.
-    let (cluster, mut client) = start_keeping((2 * TOPICS * STORIES, 2 * TOPICS), 0, Some("filed"));
+    let (cluster, mut client) = start_keeping((2 * TOPICS * STORIES, 2 * TOPICS), 0, keeping);
     let mut answers = Vec::new();
     let mut read_everywhere = |topic| {
         let read = format!("SELECT * FROM best WHERE topic = {topic} {BEST}");
@@ -380,12 +402,16 @@ fn a_medium_key_is_computed_once_for_all_workers() {
     };
     // These show the workers what a key costs.
     (0..TOPICS).for_each(&mut read_everywhere);
-    let [rows, hedges, slow_homes] = cost(&cluster, [ROWS_READ, HEDGES, SLOW_HOMES], || {
-        (TOPICS..2 * TOPICS).for_each(read_everywhere)
-    });
-    // A story has a vote and a half. Each worker for itself would read five times as much.
-    let once = (TOPICS + hedges + slow_homes) * STORIES * 5 / 2;
-    assert!(rows < 3 * once, "{rows} rows, with {hedges} hedges and {slow_homes} slow homes");
+    let counters = [ROWS_READ, "weir_store_lookups_served_total", HEDGES, SLOW_HOMES];
+    let [rows, lookups, hedges, slow_homes] =
+        cost(&cluster, counters, || (TOPICS..2 * TOPICS).for_each(read_everywhere));
+    // Each worker for itself would take five times as much. It may do that only with what is in its own memory.
+    let once = (TOPICS + hedges + slow_homes) * STORIES;
+    let seen =
+        format!("{rows} rows in {lookups} lookups, {hedges} hedges, {slow_homes} slow homes");
+    assert!(lookups < 3 * once, "{seen}");
+    // A story has a vote and a half.
+    assert!(keeping.is_none() || rows < 3 * once * 5 / 2, "{seen}");
     for topic in [0, 37, 59] {
         assert_eq!(
             answers[topic],
@@ -396,9 +422,13 @@ fn a_medium_key_is_computed_once_for_all_workers() {
 
 #[test]
 fn a_heavy_count_is_computed_once_for_all_the_keys_above_it() {
+    [Some("filed"), None].into_iter().for_each(read_the_keys_above_a_heavy_count);
+}
+
+fn read_the_keys_above_a_heavy_count(keeping: Option<&str>) {
     const VOTES: u64 = 320_000;
     const READERS: u64 = 30;
-    let (cluster, mut client) = start((100, 1), VOTES);
+    let (cluster, mut client) = start_keeping((100, 1), VOTES, keeping);
     for statement in [
         "CREATE TABLE bookmarks (reader bigint, story bigint, PRIMARY KEY (reader, story))",
         &format!(

@@ -1,8 +1,9 @@
-//! A read costs about the rows that it needs, on a real store. Each test counts the rows that the store reads.
+//! A read costs about the rows that it needs, on a real store. Each test counts the rows that the store reads,
+//! once with all rows in files, and once as a worker keeps them by default.
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use postgres::Client;
 use weir_harness::{Cluster, Options, text_rows};
 
@@ -14,10 +15,12 @@ struct Depot {
 }
 
 impl Depot {
-    fn start() -> Result<Depot> {
-        let options = Options::new(env!("CARGO_BIN_EXE_weir"));
-        // An index comes into memory by the clock, and a try at reading it there adds to the count.
-        let keeping = Some("filed".into());
+    fn each(test: impl Fn(Depot) -> Result<()>) -> Result<()> {
+        ["filed", "usual"].into_iter().try_for_each(|way| test(Depot::start(way)?).context(way))
+    }
+
+    fn start(way: &str) -> Result<Depot> {
+        let (options, keeping) = (Options::new(env!("CARGO_BIN_EXE_weir")), Some(way.into()));
         let cluster = Cluster::start(Options { voters: 1, workers: 1, keeping, ..options })?;
         let mut client = cluster.workers[0].connect()?;
         client.batch_execute(&format!(
@@ -32,17 +35,19 @@ impl Depot {
         Ok(Depot { cluster, client })
     }
 
-    fn count(&self, metric: &str) -> Result<u64> {
-        Ok(self.cluster.metrics()?.get(metric)? as u64)
-    }
-
-    /// Checks that `sql` gives `rows`, and says by how much it raised `metric`.
-    fn cost(&mut self, metric: &str, sql: &str, rows: &[&str]) -> Result<u64> {
-        let before = self.count(metric)?;
+    /// Checks that `sql` gives `rows`, and says by how much it raised each of the `metrics`.
+    fn cost<const N: usize>(
+        &mut self,
+        metrics: [&str; N],
+        sql: &str,
+        rows: &[&str],
+    ) -> Result<[u64; N]> {
+        let before = self.cluster.metrics()?;
         let line = |row: Vec<Option<String>>| Vec::from_iter(row.into_iter().flatten()).join("|");
         let given = Vec::from_iter(text_rows(&mut self.client, sql)?.into_iter().map(line));
         ensure!(given == rows, "{sql} gave {given:?}");
-        Ok(self.count(metric)? - before)
+        let after = self.cluster.metrics()?;
+        Ok(metrics.map(|name| (after.get(name).unwrap() - before.get(name).unwrap()) as u64))
     }
 
     /// Reads after each `write`, until Weir has learned to do that cheaply.
@@ -51,7 +56,7 @@ impl Depot {
         while costs.len() < 2 || costs[costs.len() - 1] > ROWS / 20 {
             ensure!(costs.len() < 200, "{read} read {costs:?}");
             self.client.batch_execute(write)?;
-            costs.push(self.cost(ROWS_READ, read, rows)?);
+            costs.push(self.cost([ROWS_READ], read, rows)?[0]);
             std::thread::sleep(Duration::from_millis(100));
         }
         Ok(())
@@ -59,42 +64,56 @@ impl Depot {
 }
 
 const ROWS_READ: &str = "weir_store_rows_scanned_total";
+const FUEL: &str = "weir_view_fill_fuel_total";
+const SERVED: &str = "weir_store_lookups_served_total";
+const RESIDENT: &str = "weir_store_lookups_resident_total";
 
 #[test]
 fn a_narrow_range_beats_a_walk_in_the_order_of_the_limit() -> Result<()> {
-    let mut depot = Depot::start()?;
-    depot.client.batch_execute(
+    Depot::each(|mut depot| {
+        depot.client.batch_execute(
         "PREPARE search (text) AS SELECT id FROM parcels WHERE code LIKE $1 ORDER BY id LIMIT 5",
     )?;
-    for (sql, rows, most) in [
-        (
-            "SELECT id FROM parcels WHERE sent < 2 ORDER BY id LIMIT 5",
-            &["59999", "60000"][..],
-            ROWS / 3,
-        ),
-        (
-            "SELECT id FROM parcels WHERE depot = 0 AND sent < 4 ORDER BY code LIMIT 5",
-            &["59997", "60000"],
-            ROWS / 6,
-        ),
-        ("SELECT id FROM parcels WHERE sent BETWEEN 3 AND 4 LIMIT 5", &["59996", "59997"], 100),
-        (
-            "SELECT id FROM parcels WHERE sent BETWEEN 0 AND 99999 ORDER BY id LIMIT 2",
-            &["1", "2"],
-            ROWS / 3,
-        ),
-        ("EXECUTE search('c59999%')", &["59999"], 100),
-    ] {
-        let read = depot.cost(ROWS_READ, sql, rows)?;
-        ensure!(read < most, "{sql} read {read} rows");
-    }
-    Ok(())
+        for (sql, rows, most) in [
+            (
+                "SELECT id FROM parcels WHERE sent < 2 ORDER BY id LIMIT 5",
+                &["59999", "60000"][..],
+                ROWS / 3,
+            ),
+            ("SELECT id FROM parcels WHERE sent BETWEEN 3 AND 4 LIMIT 5", &["59996", "59997"], 100),
+            (
+                "SELECT id FROM parcels WHERE sent BETWEEN 0 AND 99999 ORDER BY id LIMIT 2",
+                &["1", "2"],
+                ROWS / 3,
+            ),
+            ("EXECUTE search('c59999%')", &["59999"], 100),
+        ] {
+            let [read] = depot.cost([ROWS_READ], sql, rows)?;
+            ensure!(read < most, "{sql} read {read} rows");
+        }
+        Ok(())
+    })
+}
+
+/// The rows that the store scans for a long head vary with how much of it has just been flushed. The fuel does not.
+#[test]
+fn a_narrow_range_beats_a_walk_of_one_key() -> Result<()> {
+    Depot::each(|mut depot| {
+        let mut cost = |test| {
+            let sql =
+                format!("SELECT id FROM parcels WHERE depot = 0 AND {test} ORDER BY code LIMIT 5");
+            depot.cost([FUEL, ROWS_READ], &sql, &["59997", "60000"])
+        };
+        let ([raced, read], [walked, _]) = (cost("sent < 4")?, cost("abs(sent) < 4")?);
+        ensure!(2 * raced < walked && read < ROWS / 3, "{raced} against {walked}, and {read} rows");
+        Ok(())
+    })
 }
 
 #[test]
 fn rows_that_fail_a_test_get_no_partners() -> Result<()> {
-    let mut depot = Depot::start()?;
-    depot.client.batch_execute(
+    Depot::each(|mut depot| {
+        depot.client.batch_execute(
         "CREATE TABLE bins (id int PRIMARY KEY, parcel int NOT NULL, lane int NOT NULL, age int NOT NULL);
          CREATE TABLE scans (id int PRIMARY KEY, bin int NOT NULL, weight int NOT NULL);
          INSERT INTO bins SELECT i, i, i % 100, i FROM generate_series(1, 30000) i;
@@ -106,39 +125,42 @@ fn rows_that_fail_a_test_get_no_partners() -> Result<()> {
            FROM bins b JOIN parcels p ON p.id = parcel LEFT JOIN weights w ON w.id = b.id
            WHERE sent >= 59900 GROUP BY lane, depot",
     )?;
-    // A lane has 300 bins.
-    for (sql, row, most) in [
-        ("SELECT * FROM of_root WHERE lane = 7", "7|2", 50),
-        ("SELECT * FROM of_partner WHERE lane = 8", "8|2|2", 350),
-    ] {
-        let lookups = depot.cost("weir_store_lookups_served_total", sql, &[row])?;
-        ensure!(lookups < most, "{sql} made {lookups} lookups");
-    }
-    Ok(())
+        // A lane has 300 bins.
+        for (sql, row, most) in [
+            ("SELECT * FROM of_root WHERE lane = 7", "7|2", 50),
+            ("SELECT * FROM of_partner WHERE lane = 8", "8|2|2", 350),
+        ] {
+            let lookups: u64 = depot.cost([SERVED, RESIDENT], sql, &[row])?.iter().sum();
+            ensure!(lookups < most, "{sql} made {lookups} lookups");
+        }
+        Ok(())
+    })
 }
 
 #[test]
 fn a_filter_with_an_operator_is_learned() -> Result<()> {
-    let mut depot = Depot::start()?;
-    depot.client.batch_execute(
-        "CREATE MATERIALIZED VIEW lost WITH (key = 'depot') AS
+    Depot::each(|mut depot| {
+        depot.client.batch_execute(
+            "CREATE MATERIALIZED VIEW lost WITH (key = 'depot') AS
            SELECT depot, id, sent FROM parcels WHERE notes->>'lost' = 'true'",
-    )?;
-    let read = "SELECT id, sent > 0 FROM lost WHERE depot = 1 ORDER BY id DESC LIMIT 9";
-    depot.learns("UPDATE parcels SET sent = sent + 1 WHERE id = 1", read, &["30001|t", "1|t"])
+        )?;
+        let read = "SELECT id, sent > 0 FROM lost WHERE depot = 1 ORDER BY id DESC LIMIT 9";
+        depot.learns("UPDATE parcels SET sent = sent + 1 WHERE id = 1", read, &["30001|t", "1|t"])
+    })
 }
 
 #[test]
 fn the_first_row_for_each_computed_value_is_learned() -> Result<()> {
-    let mut depot = Depot::start()?;
-    depot.client.batch_execute(
+    Depot::each(|mut depot| {
+        depot.client.batch_execute(
         "CREATE MATERIALIZED VIEW firsts WITH (key = 'depot') AS SELECT DISTINCT ON (depot, id / 100)
            depot, id / 100 AS batch, id, sent FROM parcels ORDER BY depot, id / 100, id",
     )?;
-    let read = "SELECT id, sent > 0 FROM firsts WHERE depot = 1 ORDER BY batch DESC LIMIT 2";
-    depot.learns(
-        "UPDATE parcels SET sent = sent + 1 WHERE id = 59902",
-        read,
-        &["59902|t", "59800|t"],
-    )
+        let read = "SELECT id, sent > 0 FROM firsts WHERE depot = 1 ORDER BY batch DESC LIMIT 2";
+        depot.learns(
+            "UPDATE parcels SET sent = sent + 1 WHERE id = 59902",
+            read,
+            &["59902|t", "59800|t"],
+        )
+    })
 }

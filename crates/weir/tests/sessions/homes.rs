@@ -217,4 +217,12 @@ fn a_join_that_is_written_more_than_it_is_read_is_followed_by_one_worker_at_most
         Ok(())
     };
     wait_for("one worker to follow it", round).unwrap();
+
+    // A key has 16 rows. Its two writes read those, and its read does so twice at most. Following it at every worker would double that.
+    const KEYS: usize = 100;
+    let counters = ["weir_store_rows_scanned_total", "weir_store_hedges_total"];
+    let before = counters.map(|it| total(&cluster, it));
+    (0..KEYS).for_each(|nth| write_and_read(&mut clients[nth % 4]));
+    let [rows, hedges] = std::array::from_fn(|nth| total(&cluster, counters[nth]) - before[nth]);
+    assert!(rows <= 16.0 * (5.0 * KEYS as f64 + hedges), "{rows} rows, {hedges} hedges");
 }
