@@ -88,3 +88,10 @@ But 73% of reads were still forwarded, 56% missed, and each computed 0.36 keys o
 The [alternating runs](../docs/performance.md#at-500000-accounts) agree with the cluster: four workers doubled their peak, and sixteen lost a sixth. Misses rose there from 47% to 58%.
 Single runs on a busy machine had hinted at it. With 16 workers, reading in place was no faster than segments alone, and segments were still being loaded after a minute.
 Three guesses are untested: that segments take room from answers, that a read which is not forwarded is cached by many workers, and that scans for groups hold up the loading.
+
+## Twelve workers, each with its share of the data
+
+**The questions,** which need dear packets, real disks, and workers that lag behind each other:
+
+1. How much of a read's 700 µs is the price of one read to a packet? Both full runs had thousands of connections, four deep, and the load may have fewer, sixteen deep.
+2. Do the next changes to residency, fills, positions and heavy keys gain here what they gain on one machine? The old build and the new take turns on one loading.
