@@ -17,7 +17,7 @@ const TRIAL: Trial = Trial {
     seconds: 9,
     migrate: false,
     keyed_only: false,
-    clients: Clients { threads: 1, readers: 12, writers: 12, depth: 8, round_us: 200 },
+    clients: Clients { threads: 1, readers: 12, writers: 12, depth: 8, round_us: 200, together: 1 },
 };
 
 /// Kills a worker and the leader at once.

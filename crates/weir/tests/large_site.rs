@@ -12,7 +12,7 @@ const TRIAL: Trial = Trial {
     seconds: 5,
     migrate: false,
     keyed_only: false,
-    clients: Clients { threads: 1, readers: 6, writers: 12, depth: 8, round_us: 200 },
+    clients: Clients { threads: 1, readers: 6, writers: 12, depth: 8, round_us: 200, together: 1 },
 };
 
 #[test]

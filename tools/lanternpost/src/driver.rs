@@ -80,6 +80,9 @@ impl<'a> Driver<'a> {
             let pool = pool(&load.target.sql, protocol, connections, depth);
             Lane { pool, retries: VecDeque::new(), next_due: stage.start, drawn: 0 }
         });
+        for lane in [READS, SURGE] {
+            lanes[lane].pool.together = clients.together;
+        }
         let router = Router::of(stage, thread);
         if let Some(router) = &router {
             let servers = router.servers();
@@ -228,7 +231,7 @@ impl<'a> Driver<'a> {
                     }
                     room -= 1;
                 }
-            } else if let Some((connection, depth)) = self.lanes[lane].pool.least_busy(None) {
+            } else if let Some((connection, depth)) = self.lanes[lane].pool.next() {
                 let operation = match lane {
                     READS => Some(stage.draw_read(due, &mut self.rng)),
                     _ => stage.draw_write(due, &mut self.rng),
@@ -254,7 +257,7 @@ impl<'a> Driver<'a> {
         };
         while *next_due <= now {
             let (due, rng) = (*next_due, &mut self.rng);
-            if let Some((connection, depth)) = pool.least_busy(None) {
+            if let Some((connection, depth)) = pool.next() {
                 let read =
                     if cold { stage.draw_cold_read(due, rng) } else { stage.draw_read(due, rng) };
                 stage.execute(read, connection);

@@ -31,6 +31,10 @@ pub(crate) struct Pool<'a, T> {
     first_token: usize,
     max_depth: usize,
     turn: usize,
+    /// How many requests of one round share a connection, and so a packet, before the next is chosen.
+    pub together: usize,
+    /// The slot that is being given those, and how many it has had.
+    filling: Option<(usize, usize)>,
     /// Whether a lost connection goes back to the same server, which has keys of its own.
     pub is_loyal: bool,
     /// How long a server that owes an answer may say nothing.
@@ -56,6 +60,8 @@ impl<'a, T> Pool<'a, T> {
             first_token,
             max_depth,
             turn: 0,
+            together: 1,
+            filling: None,
             is_loyal: protocol == Protocol::Redis,
             silence_limit: SILENCE,
             orphans: vec![],
@@ -81,6 +87,19 @@ impl<'a, T> Pool<'a, T> {
         }
         self.turn = best? + 1;
         Some((self.slots[best?].connection.as_mut()?, best_depth))
+    }
+
+    /// The connection for the next request: that of the last one, until it has had its share of the round.
+    pub(crate) fn next(&mut self) -> Option<(&mut Connection<T>, usize)> {
+        let depth_of = |pool: &Self, index: usize| pool.slots[index].connection.as_ref()?.depth();
+        let has_room = |index| depth_of(self, index).is_some_and(|depth| depth < self.max_depth);
+        let (index, had) = match self.filling {
+            Some((index, had)) if had < self.together && has_room(index) => (index, had),
+            _ => self.least_busy(None).map(drop).map(|()| (self.turn - 1, 0))?,
+        };
+        self.filling = Some((index, had + 1));
+        let depth = depth_of(self, index)?;
+        Some((self.slots[index].connection.as_mut()?, depth))
     }
 
     /// Like `least_busy`, but to `server` if it is answering, however busy: any other would only
@@ -116,6 +135,7 @@ impl<'a, T> Pool<'a, T> {
 
     /// Sends what is queued, and replaces the connections that are of no use.
     pub(crate) fn flush(&mut self, registry: &Registry, now: Instant) {
+        self.filling = None;
         for index in 0..self.slots.len() {
             let (slot, limit) = (&mut self.slots[index], self.silence_limit);
             let outcome = match &mut slot.connection {
@@ -168,4 +188,23 @@ impl<'a, T> Pool<'a, T> {
         let connections = self.slots.into_iter().filter_map(|slot| slot.connection);
         connections.flat_map(Connection::abandon).chain(self.orphans)
     }
+}
+
+#[test]
+fn the_requests_of_a_round_share_connections_as_far_as_those_have_room() {
+    use std::io::Write;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (servers, mut poll) = ([listener.local_addr().unwrap()], mio::Poll::new().unwrap());
+    let mut pool = Pool::<()>::new(&servers, Protocol::Redis, 0..2, 0, 4);
+    pool.together = 3;
+    pool.flush(poll.registry(), Instant::now());
+    let mut accepted = [0; 2].map(|_| listener.accept().unwrap().0);
+    accepted.iter_mut().for_each(|socket| socket.write_all(b"+PONG\r\n").unwrap());
+    let mut events = mio::Events::with_capacity(2);
+    while !pool.is_ready() {
+        poll.poll(&mut events, None).unwrap();
+        events.iter().for_each(|event| pool.receive(event, &mut [0; 64], |_, _, _| {}));
+    }
+    let send = || pool.next().map(|(open, depth)| (open.finish((), Instant::now()), depth).1);
+    assert_eq!(Vec::from_iter(std::iter::from_fn(send)), [0, 1, 2, 0, 1, 2, 3, 3]);
 }

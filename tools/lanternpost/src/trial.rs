@@ -45,6 +45,9 @@ pub struct Clients {
     /// wait counts toward latency.
     #[arg(long, default_value_t = 200)]
     pub round_us: u64,
+    /// How many reads that are due at once go in one pipeline, and so in one packet, as those of one page would.
+    #[arg(long, default_value_t = 1)]
+    pub together: usize,
 }
 
 /// What a trial does.

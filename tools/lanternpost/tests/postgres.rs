@@ -12,7 +12,7 @@ const TRIAL: Trial = Trial {
     seconds: 4,
     migrate: true,
     keyed_only: false,
-    clients: Clients { threads: 1, readers: 4, writers: 4, depth: 4, round_us: 200 },
+    clients: Clients { threads: 1, readers: 4, writers: 4, depth: 4, round_us: 200, together: 1 },
 };
 
 fn loaded() -> (Postgres, Site, Target) {

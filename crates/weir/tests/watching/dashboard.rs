@@ -15,7 +15,7 @@ const TRIAL: Trial = Trial {
     seconds: 600,
     migrate: false,
     keyed_only: false,
-    clients: Clients { threads: 1, readers: 6, writers: 6, depth: 4, round_us: 200 },
+    clients: Clients { threads: 1, readers: 6, writers: 6, depth: 4, round_us: 200, together: 1 },
 };
 const MARKUP: &str = "<img src=x onerror=alert(1)>";
 const NAMES: &str = "#views td:first-child";

@@ -68,7 +68,14 @@ impl Demo {
             seconds: self.seconds,
             migrate: true,
             keyed_only: false,
-            clients: Clients { threads: 1, readers: 24, writers: 12, depth: 16, round_us: 200 },
+            clients: Clients {
+                threads: 1,
+                readers: 24,
+                writers: 12,
+                depth: 16,
+                round_us: 200,
+                together: 1,
+            },
         };
         println!("Driving traffic, and checking every answer. Latencies are in milliseconds.\n");
         println!("{TABLE_HEADING}");
