@@ -196,15 +196,30 @@ fn a_cold_read_of_resident_rows_makes_no_cell_and_no_request() -> Result<()> {
         }
         Ok(())
     };
+    // A hundred keys mostly miss some shard.
     wait_for("all that is read to be resident", || {
-        let [asked, computed, ..] = site.cost(WORK, &mut read_cold)?;
-        ensure!((asked, computed) == (0, 0), "{asked} lookups, {computed} keys computed");
-        Ok(())
+        (0..4).try_for_each(|_| {
+            let [asked, computed, ..] = site.cost(WORK, &mut read_cold)?;
+            ensure!((asked, computed) == (0, 0), "{asked} lookups, {computed} keys computed");
+            Ok(())
+        })
     })?;
-    let cells = site.cluster.metrics()?.get("weir_view_cells")?;
-    let work = site.cost(WORK, &mut read_cold)?;
-    ensure!(work == [0, 0, 0, 100], "{work:?}");
-    ensure!(site.cluster.metrics()?.get("weir_view_cells")? <= cells);
+    // Answers and cells are counted together, now and then. So the second count of more answers is of all that came before.
+    let mut count_cells = |site: &mut Site| {
+        let gauge = |site: &Site, name| site.cluster.workers[0].metrics()?.get(name);
+        for _ in 0..2 {
+            let answers = gauge(site, "weir_view_keys")?;
+            let work = site.cost(WORK, &mut read_cold)?;
+            ensure!(work == [0, 0, 0, 100], "{work:?}");
+            wait_for("a count", || {
+                ensure!(gauge(site, "weir_view_keys")? != answers);
+                Ok(())
+            })?;
+        }
+        gauge(site, "weir_view_cells")
+    };
+    let (before, after) = (count_cells(&mut site)?, count_cells(&mut site)?);
+    ensure!(after <= before, "{before} cells, and then {after}");
 
     // Its answer lasts while other keys change, and no longer than its own.
     ensure!(count(&mut site, 8000)? == "4");

@@ -159,7 +159,8 @@ fn ten_thousand_reads_of_a_cold_key_cause_one_fill_per_worker_at_most() {
 
 #[test]
 fn a_range_of_a_large_key_reads_only_its_own_rows() {
-    let (cluster, mut client) = start(options());
+    // One worker, so that no lookup is hedged.
+    let (cluster, mut client) = start(Options { workers: 1, ..options() });
     add_story(&mut client, 1, "popular", 5000);
     let rows = "FROM votes WHERE story_id = 1 AND account_id >";
     for sql in [
