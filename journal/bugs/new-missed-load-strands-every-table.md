@@ -10,7 +10,8 @@
 
 An independent test of that fix found that a damaged store with no room still emptied itself without asking whether a peer had such a shard. It now asks, as for a whole one.
 
-While the loaded table exists, the shard still serves nothing. Those rows were acknowledged and are on no disk that runs, so it is for the operator to bring one back or give them up.
+While the loaded table existed, the shard still served nothing. It now [serves its other tables](14.4-damaged-load-stops-every-store.md) once no peer has a copy to give, and backfills that one if a disk with the rows returns.
+It was also called short of the tables that the load only referred to.
 
 Reading found that a split still destroyed such a copy. A shard that split while it was short was emptied, and one that missed a load before it had been divided gave up its parents in every index.
 It now keeps each index that it is not short of, and divides those once it is whole. A short store that goes stale is kept until peers have its shards, like any other. If none has, its worker must be restarted by hand.

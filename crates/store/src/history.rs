@@ -14,12 +14,13 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use weir_cluster::Placement;
 use weir_plan::Target;
-use weir_types::{IndexId, Position, ShardId};
+use weir_types::{IndexId, Key, Position, ShardId};
 
 use crate::Bucket;
 use crate::backfill::Debts;
-use crate::engine::Snapshot;
-use crate::layout::Schema;
+use crate::engine::{EngineError, Snapshot};
+use crate::keys;
+use crate::layout::{Layout, Schema};
 
 /// How long a position can be read after a later one has replaced it, or after it was last kept.
 const RETENTION: Duration = Duration::from_secs(30);
@@ -67,6 +68,17 @@ impl Version {
     /// Whether a reader would miss rows that it has a right to expect.
     pub fn falls_short(&self, index: IndexId, shard: ShardId) -> bool {
         self.debts.lacks(index, shard) && !self.backfilling.contains(&index)
+    }
+
+    /// Whether `target` is a whole primary key whose row is here. That row is right even if others have been lost.
+    pub fn has_row(&self, layout: &Layout, target: &Target) -> Result<bool, EngineError> {
+        let is_whole = |key: &&Key| key.columns().count() == layout.columns.len();
+        let Some(key) = target.key().filter(is_whole).filter(|_| layout.index == layout.primary)
+        else {
+            return Ok(false);
+        };
+        let bucket = self.bucket(target.shard(self.shard_count));
+        Ok(self.rows.get(&keys::key_prefix(layout.index, bucket, key))?.is_some())
     }
 
     /// Whether it has every row of one shard of an index. No version is known to have all that a load will stage.

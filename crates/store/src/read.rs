@@ -198,7 +198,7 @@ impl Version {
             return Err(ReadError::NotHeld);
         }
         let layout = self.schema.index(lookup.index).ok_or(ReadError::NoSuchIndex(lookup.index))?;
-        if self.falls_short(layout.index, shard) {
+        if self.falls_short(layout.index, shard) && !self.has_row(layout, &lookup.target)? {
             return Err(ReadError::Incomplete(layout.index, shard));
         }
         let bucket = self.bucket(shard);

@@ -94,8 +94,10 @@ impl Version {
     fn sweep(&self, questions: &[Question], budget: &mut Budget) -> Result<Vec<Page>, EngineError> {
         let (lookup, mut pages) = (&questions[0].0, Vec::new());
         let layout = self.schema.index(lookup.index).expect("it has just been read");
-        // Each of its keys may have a record of a failure, which is elsewhere.
-        if layout.can_fail() {
+        // Each of its keys may have a record of a failure, which is elsewhere, or have been lost.
+        if layout.can_fail()
+            || self.falls_short(layout.index, lookup.target.shard(self.shard_count))
+        {
             return Ok(pages);
         }
         let mut lists = self.lists(questions, layout);

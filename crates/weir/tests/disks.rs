@@ -811,11 +811,13 @@ fn the_log_does_not_go_on_to_where_an_old_workers_shards_have_moved_to_lost_disk
     assert_notes(&cluster.workers[0], 10);
 }
 
-/// The workers crash before they have applied a load, and the first few have each lost other rows of it.
-fn crash_with_damaged_load(damaged: usize) {
-    let mut cluster = Cluster::start(Options::new(WEIR)).unwrap();
+/// The workers crash before they have applied a load, and some have lost the rows at so many fifths of it.
+fn crash_with_damaged_load(fifths: &[Option<usize>]) -> Cluster {
+    let mut cluster =
+        Cluster::start(Options { workers: fifths.len(), ..Options::new(WEIR) }).unwrap();
     let mut client = cluster.workers[0].connect().unwrap();
     client.batch_execute(NOTES).unwrap();
+    client.batch_execute("CREATE TABLE kept AS SELECT generate_series(1, 1000) AS id").unwrap();
     client.batch_execute("SET weir.copy = 'staged'").unwrap();
     client.batch_execute("BEGIN").unwrap();
     let mut copy = client.copy_in("COPY notes FROM STDIN").unwrap();
@@ -835,25 +837,62 @@ fn crash_with_damaged_load(damaged: usize) {
     cluster.workers.iter_mut().for_each(|worker| worker.kill().unwrap());
     for (nth, (worker, store)) in cluster.workers.iter_mut().zip(stores).enumerate() {
         restore_folder(worker, &store);
-        if nth < damaged {
+        if let Some(fifths) = fifths[nth] {
             let path = staged(worker).unwrap();
             let mut bytes = fs::read(&path).unwrap();
-            let at = bytes.len() * (nth + 1) / 5;
+            let at = bytes.len() * fifths / 5;
             bytes[at] ^= 4;
             fs::write(path, bytes).unwrap();
         }
         worker.start().unwrap();
     }
+    cluster
+}
+
+fn assert_load_is_whole(cluster: &Cluster) {
     cluster.wait_healthy().unwrap();
     cluster.workers.iter().for_each(|worker| assert_eq!(count_notes(worker), "5000"));
 }
 
+/// Other tables are served, and so is each row of the load that is on some disk. No read passes over one that is not.
+fn assert_only_the_damaged_rows_are_lost(cluster: &Cluster) {
+    let mut client = wait_for("the other table", || {
+        let mut client = cluster.workers[0].connect()?;
+        ensure!(client.execute("UPDATE kept SET id = id + 1", &[])? == 1000);
+        Ok(client)
+    })
+    .unwrap();
+    let error = client.query("SELECT count(*) FROM notes", &[]).unwrap_err();
+    assert_eq!(error.code().map(|it| it.code()), Some("57P03"));
+    client.batch_execute("SET statement_timeout = 500").unwrap();
+    let read = |id| client.query(&format!("SELECT id FROM notes WHERE id = {id}"), &[]).ok();
+    let found = Vec::from_iter((1..=5000).step_by(7).map(read));
+    assert!(found.iter().flatten().all(|rows| rows.len() == 1));
+    let lost = found.iter().filter(|rows| rows.is_none()).count();
+    assert!(lost < found.len() / 10, "{lost} are lost");
+    assert_eq!(cluster.status().unwrap()["healthy"], false);
+    client.batch_execute("RESET statement_timeout").unwrap();
+    client.batch_execute("TRUNCATE notes").unwrap();
+    cluster.wait_healthy().unwrap();
+    assert_eq!(client.execute("TABLE kept", &[]).unwrap(), 1000);
+}
+
+#[test]
+fn a_staged_row_that_no_replica_can_read_takes_no_other_rows_with_it() {
+    assert_only_the_damaged_rows_are_lost(&crash_with_damaged_load(&[Some(2); 3]));
+}
+
+#[test]
+fn nor_does_one_that_the_only_worker_cannot_read() {
+    assert_only_the_damaged_rows_are_lost(&crash_with_damaged_load(&[Some(2)]));
+}
+
 #[test]
 fn a_load_that_is_damaged_on_every_replica_is_pieced_together() {
-    crash_with_damaged_load(3);
+    assert_load_is_whole(&crash_with_damaged_load(&[Some(1), Some(2), Some(3)]));
 }
 
 #[test]
 fn a_load_that_is_damaged_on_two_replicas_comes_from_the_third() {
-    crash_with_damaged_load(2);
+    assert_load_is_whole(&crash_with_damaged_load(&[Some(1), Some(2), None]));
 }

@@ -349,6 +349,42 @@ fn the_last_replica_serves_again_once_the_loads_that_it_missed_are_given_up() ->
 }
 
 #[test]
+fn the_last_replica_serves_other_tables_until_the_load_that_it_missed_is_back() -> Result<()> {
+    let options = Options { workers: 3, ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+    let mut cluster = Cluster::start(options)?;
+    cluster.await_newest_format()?;
+    let mut client = connect(&cluster, 0)?;
+    client.batch_execute(
+        "CREATE TABLE kept (id int PRIMARY KEY); INSERT INTO kept SELECT generate_series(0, 999);
+         CREATE TABLE t (id bigint PRIMARY KEY REFERENCES kept, a int, name text UNIQUE)",
+    )?;
+    cluster.workers[2].stop()?;
+    let mut writer = client.copy_in("COPY t FROM STDIN")?;
+    send(&mut writer, 0..1000)?;
+    writer.finish()?;
+    let aside = cluster.workers[0].dir().with_extension("aside");
+    cluster.workers[0].stop()?;
+    std::fs::rename(cluster.workers[0].dir(), &aside)?;
+    cluster.workers[1].kill()?;
+    std::fs::remove_dir_all(cluster.workers[1].dir())?;
+    cluster.workers.iter_mut().try_for_each(|worker| worker.start())?;
+    let kept = || number(&mut connect(&cluster, 2)?, "SELECT count(*) FROM kept");
+    assert_eq!(wait_for("the other table", kept)?, 1000);
+    assert_eq!(code(connect(&cluster, 2)?.query("SELECT count(*) FROM t", &[])), "57P03");
+
+    cluster.workers[0].kill()?;
+    std::fs::remove_dir_all(cluster.workers[0].dir())?;
+    std::fs::rename(&aside, cluster.workers[0].dir())?;
+    cluster.workers[0].start()?;
+    cluster.wait_healthy()?;
+    cluster.workers[0].stop()?;
+    let loaded =
+        || number(&mut connect(&cluster, 2)?, "SELECT count(*) FROM t WHERE name IS NOT NULL");
+    assert_eq!(wait_for("the loaded table", loaded)?, 1000);
+    Ok(())
+}
+
+#[test]
 fn short_lines_are_staged_if_their_defaults_or_generated_columns_are_long() -> Result<()> {
     let cluster = cluster()?;
     let mut client = cluster.workers[0].connect()?;

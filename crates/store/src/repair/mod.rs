@@ -11,6 +11,7 @@
 //! the worker [starts again](until_stranded), from the stale store and the log.
 
 mod copy;
+mod lost;
 mod missed_load;
 mod rewrite;
 mod staged;
@@ -80,6 +81,7 @@ pub async fn run(replica: Arc<Replica>, server: Arc<Server>, backfills: Backfill
     loop {
         copy_shards(&replica, &server, (&backfills, &inflow)).await;
         inflow.get_mut().deliver().await;
+        lost::serve_what_is_left(&replica).await;
         note_damage(&replica, &server).await;
         let replaced =
             replace_unsound_store(&replica, &mut rewrite, had_room, &mut wait, &backfills).await;

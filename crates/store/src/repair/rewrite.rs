@@ -7,6 +7,7 @@ use tokio::time::Instant;
 use weir_types::{IndexId, ShardId};
 
 use super::copy::{ask, yield_to_clients};
+use super::lost::past_lost_chunk;
 use super::peers;
 use super::vouching::{Holders, Quorum, at_stake, reads_through, vouching};
 use crate::Bucket;
@@ -104,7 +105,7 @@ pub async fn rewrite_parts(
 }
 
 /// Gives the successor one shard of one index, from this disk where that can be read and otherwise
-/// from a peer. If no replica has some row, it stops there and gives its key.
+/// from a peer. If no replica has some row, it stops there and gives its key, unless that is a [lost](super::lost) part of a load.
 ///
 /// A load that takes a shard back also makes the page useless that is being read. That is no reason to stop:
 /// the shard would then be copied into the damaged store first, until the next load took it back.
@@ -137,6 +138,10 @@ async fn rewrite_part(
             move |writer: &mut Writer| (writer.finish_rewritten_page(at, page.as_ref()), page);
         let (is_written, page) = replica.write(finish).await;
         let (is_written, Some(page)) = (is_written?, page) else {
+            if let Some(next) = past_lost_chunk(replica, (index, bucket), &from).await {
+                from = next;
+                continue;
+            }
             tracing::warn!(%index, %shard, "no replica gives some rows that this store cannot read");
             return Ok(Some(from));
         };

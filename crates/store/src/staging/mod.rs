@@ -35,7 +35,7 @@ use weir_types::{Position, ShardId};
 
 pub use self::depot::Depot;
 pub use self::inspection::{Inspection, Packed};
-pub use self::manifest::{Breach, Manifest, Rule, chunk_key};
+pub use self::manifest::{Breach, Manifest, Rule, chunk_key, chunk_label};
 pub use self::shipment::Shipment;
 pub use self::watch::Inspections;
 use crate::Bucket;

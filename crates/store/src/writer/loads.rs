@@ -6,14 +6,46 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_cluster::{Absorption, ClusterState, Command, Entry, MigrationId};
-use weir_types::{Position, ShardId};
+use weir_types::{IndexId, Position, ShardId};
 
 use super::{Condition, Writer};
 use crate::engine::{Batch, EngineError, Parcel, Write};
 use crate::holdings::Holding;
 use crate::inflow::Cursor;
-use crate::keys;
-use crate::staging::{Inspection, Inspections, Manifest, Packed, Records, Unstaged, chunk_key};
+use crate::sorter::Part;
+use crate::staging::{
+    Inspection, Inspections, Manifest, Packed, Records, Unstaged, chunk_key, chunk_label,
+};
+use crate::{Bucket, keys};
+
+/// The load of the next entry, some of whose staged chunks this store cannot read.
+pub struct UnreadableLoad {
+    /// The store's position.
+    at: Position,
+    manifest: Manifest,
+    /// How many chunks there are in each shard.
+    chunks: Vec<u64>,
+    shards: Vec<ShardId>,
+}
+
+impl UnreadableLoad {
+    /// If `part` has its chunks: the store's position, and the next key after `from` that one could have, or else an empty key.
+    pub fn after(&self, (index, bucket): Part, from: &[u8]) -> Option<(Position, Bytes)> {
+        let (load, shard) = (self.manifest.load, bucket.shard());
+        (index == keys::staging(load) && bucket == self.manifest.bucket(shard)).then_some(())?;
+        // A page ends at a chunk's key, or one byte past it.
+        let label = from.get(..chunk_key(load, bucket, (0, 0)).len()).map(chunk_label);
+        let next = match label {
+            None => (0, 0),
+            Some((slot, number)) if number + 1 < self.chunks[usize::from(shard.0)] => {
+                (slot, number + 1)
+            }
+            Some((slot, _)) => (slot + 1, 0),
+        };
+        let has_next = usize::from(next.0) < self.manifest.slots.len();
+        Some((self.at, if has_next { chunk_key(load, bucket, next).into() } else { Bytes::new() }))
+    }
+}
 
 impl Writer {
     /// Stores a batch of a load's records.
@@ -84,23 +116,29 @@ impl Writer {
     /// Whether all the staged records that the next `entry` needs can be read. If not, the store is damaged, and to
     /// apply the entry now would give up the [`unreadable`](Self::unreadable) shards.
     pub fn check_staged(&mut self, entry: &Entry) -> bool {
-        self.unreadable.clear();
+        self.unreadable = None;
         for command in &entry.commands {
             let Command::Absorb(Absorption { id, chunks, .. }) = command else { continue };
             if self.condition == Condition::Stale || self.inspections.is_ready(*id) {
                 continue;
             }
             let (disk, held) = (self.engine.snapshot(), self.holdings.all().keys().copied());
+            let mut shards = Vec::new();
             for shard in Vec::from_iter(held.filter(|it| chunks[usize::from(it.0)] > 0)) {
                 let prefix = keys::shard_prefix(keys::staging(*id), self.bucket(shard));
                 let read = disk.scan_once(&prefix, &prefix, &mut |_, _| ControlFlow::Continue(()));
                 if let Err(damage @ EngineError::Corrupt(_)) = read {
                     self.suffer(&damage, Condition::Damaged);
-                    self.unreadable.push(shard);
+                    shards.push(shard);
                 }
             }
+            if !shards.is_empty() {
+                let (at, manifest) = (self.position, self.manifest(*id).expect("it is running"));
+                self.unreadable =
+                    Some(UnreadableLoad { at, manifest, chunks: chunks.clone(), shards });
+            }
         }
-        self.unreadable.is_empty()
+        self.unreadable.is_none()
     }
 
     /// The shards that would stay whole if the next entry absorbed `load`, with so many `chunks` in each.
@@ -120,7 +158,11 @@ impl Writer {
     }
 
     pub fn unreadable(&self) -> &[ShardId] {
-        &self.unreadable
+        self.unreadable.as_ref().map_or(&[], |load| &load.shards)
+    }
+
+    pub fn unreadable_load(&self) -> Option<&UnreadableLoad> {
+        self.unreadable.as_ref().filter(|load| load.at == self.position)
     }
 
     /// What a load writes here. A shard that lacks any of that is no longer whole, and is copied over. What it has of the
@@ -137,8 +179,8 @@ impl Writer {
         let manifest = Manifest::of(before, &self.schema, absorption.id).expect("it was running");
         let inspected = self.inspections.conclude(&manifest);
         let manifest = Arc::new(manifest);
-        let (unreadable, mut chunks) =
-            (std::mem::take(&mut self.unreadable), absorption.chunks.clone());
+        let unreadable = self.unreadable.take().map(|load| load.shards).unwrap_or_default();
+        let mut chunks = absorption.chunks.clone();
         unreadable.iter().for_each(|shard| chunks[usize::from(shard.0)] = 0);
         let pack = |writer: &mut Self| writer.pack(manifest.clone(), &chunks);
         let packed = inspected.map_or_else(|| self.until_packed(pack), Ok);
@@ -167,7 +209,7 @@ impl Writer {
             Some(Holding::Short(_, indexes)) => indexes.clone(),
             _ => return Holding::Copying(Bytes::new()),
         };
-        short.extend(load.indexes());
+        short.extend(load.slots.iter().filter(|it| !it.is_reference()).map(|it| it.layout.index));
         short.extend(self.schema.ids().iter().filter(|&&it| self.intake.debts().lacks(it, shard)));
         Holding::Short(Bytes::new(), short)
     }
@@ -178,12 +220,32 @@ impl Writer {
         for (shard, holding) in self.holdings.all().clone() {
             let Holding::Short(_, short) = holding else { continue };
             if short.iter().all(|&index| self.source_of(index) != Some(index)) {
-                // A page that is still on its way would take it back to its cursor.
-                self.written_keys.begin_era(self.position);
-                let end = Cursor { lacking: Vec::from_iter(short), ..Cursor::default() };
-                self.settle_copy(shard, &end);
+                self.owe_instead_of_copying(shard, short);
             }
         }
+    }
+
+    /// Serves a shard, if it is still short, without the rows that [no replica has](crate::repair).
+    pub fn serve_short(&mut self, bucket: Bucket) {
+        let shard = bucket.shard();
+        if let Some(Holding::Short(_, short)) = self.holdings.all().get(&shard).cloned()
+            && bucket == self.bucket(shard)
+            && self.condition != Condition::Stale
+        {
+            let layouts = short.iter().filter_map(|&index| self.schema.stored(index));
+            let tables = layouts.filter(|it| it.index == it.primary).map(|it| &it.table.name);
+            let tables = Vec::from_iter(tables);
+            tracing::error!(%shard, ?tables, "no replica has all the rows of a load; serving the rest");
+            self.owe_instead_of_copying(shard, short);
+            self.commit(Batch::default());
+            self.publish();
+        }
+    }
+
+    fn owe_instead_of_copying(&mut self, shard: ShardId, short: BTreeSet<IndexId>) {
+        // A page that is still on its way would take it back to its cursor.
+        self.written_keys.begin_era(self.position);
+        self.settle_copy(shard, &Cursor { lacking: Vec::from_iter(short), ..Cursor::default() });
     }
 
     /// Makes a parcel that the stream cannot do without, again and again while the disk refuses it.

@@ -61,8 +61,7 @@ pub struct Writer {
     /// How many shards there were when the last rewrite began.
     rewritten_shard_count: u16,
     inspections: Inspections,
-    /// The shards in which the load of the next entry cannot be read.
-    unreadable: Vec<ShardId>,
+    unreadable: Option<loads::UnreadableLoad>,
     sorters: Sorters,
     written_keys: WrittenKeys,
     written: Option<Records>,
@@ -103,7 +102,7 @@ impl Writer {
             divided: BTreeMap::new(),
             rewritten_shard_count: 0,
             inspections: Inspections::default(),
-            unreadable: Vec::new(),
+            unreadable: None,
             written_keys: WrittenKeys::after(position),
             written,
             durable: position,
