@@ -528,7 +528,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [damaged-manifests-set-every-store-aside](new-damaged-manifests-set-every-store-aside.md): A bit in the manifest of each replica put all their rows out of reach
 - [ddl-waives-rights](new-ddl-waives-rights.md): Any DDL in a transaction waived the rights that it had lacked before
 - [domain-cuts-a-parameter](new-domain-cuts-a-parameter.md): `$1::d` cut a string to the length of its domain
-- [domain-is-checked-after-not-null](new-domain-is-checked-after-not-null.md) (**open**): A row that breaks a domain and a `NOT NULL` gets the other error
+- [domain-is-checked-after-not-null](new-domain-is-checked-after-not-null.md): A row that breaks a domain and a `NOT NULL` gets the other error
 - [down-worker-locks-by-a-stale-head](new-down-worker-locks-by-a-stale-head.md): An `INSERT` ran under another's `LOCK TABLE` after a cut of 3 s
 - [drained-worker-given-up-at-once](new-drained-worker-given-up-at-once.md): A drained worker lost its sessions' locks after a short pause
 - [draw-repeats-in-a-transaction](new-draw-repeats-in-a-transaction.md): `nextval` gave one value twice in a transaction
@@ -608,7 +608,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [moved-and-copied-folders-have-gaps](new-moved-and-copied-folders-have-gaps.md) (**open**): What is left of moved and copied folders
 - [damaged-store-waits-at-former-peers](new-damaged-store-waits-at-former-peers.md): A damaged store waited for ever at peers that its shard had left
 - [rewrite-is-as-slow-as-its-store-grows](new-rewrite-is-as-slow-as-its-store-grows.md): A damaged store was rewritten about as slowly as it grew
-- [ordered-distinct-regtype-is-refused](new-ordered-distinct-regtype-is-refused.md) (**open**): An ordered `DISTINCT` aggregate of a `regtype` is refused
+- [ordered-distinct-regtype-is-refused](new-ordered-distinct-regtype-is-refused.md): An ordered `DISTINCT` aggregate of a `regtype` is refused
 - [last-value-runs-ahead](new-last-value-runs-ahead.md): A sequence showed a `last_value` that nobody had drawn
 - [rights-that-postgresql-does-not-ask](new-rights-that-postgresql-does-not-ask.md): Four statements asked for rights that PostgreSQL does not
 - [late-locks-meet-a-deadlock](new-late-locks-meet-a-deadlock.md) (**open**): A migration or a load gets `40P01` where PostgreSQL has no deadlock

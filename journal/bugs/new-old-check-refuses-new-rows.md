@@ -15,4 +15,4 @@ At first any such call switched the whole statement, so that its `WHERE` chose o
 
 **Test.** `what_release_0_2_has_computed_by_the_c_library_goes_on_working` in `crates/weir/tests/upgrades/stopped.rs`.
 
-**Open.** Only a plain comparison counts as such a tie. A check by `IS NOT DISTINCT FROM`, `IN`, `= ANY` or `NULLIF` still refuses some right rows with `23514`, until it is made again as the changelog says.
+At first only a plain comparison counted as such a tie, so a check by `IS NOT DISTINCT FROM`, `= ANY` or `NULLIF` still refused right rows. Now any condition does that reads two columns and calls such a function.

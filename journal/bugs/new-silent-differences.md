@@ -49,7 +49,7 @@ A built-in now walks a value beside a constant of the same shape, and looks each
 |---|---|
 | What `COPY TO` now prints must be read back | `COPY FROM` and a cast to `regtype[]` look the names up |
 | A binary `COPY TO` wrote a `regtype` as text, and `COPY FROM` wanted the oid | Binary copies and backups keep the oids |
-| A view printed a stored `regtype` as its oid, even outside an array, unless its own text named an enum | A definition outlasts any list of names, so that row gets `0A000`. A view that 0.3 planned has no such test, and is refused as a whole until it is made again. Its checks and generated columns go on by the oid, since their rows were written by it |
+| A view printed a stored `regtype` as its oid, even outside an array, unless its own text named an enum | A definition outlasts any list of names, so that row gets `0A000`. A view that 0.3 planned has no such test, and is refused as a whole until it is made again. So is a write to a table with such a check or generated column, which at first went on by the oid and so let `'mood'` pass `kind::text <> 'mood'`. A restore is not, since its rows have passed that check |
 
 The two built-ins are declared volatile, though they are not. That keeps them out of filters sent to stores, and out of stored plans, where a node of 0.3 could not decode them. The cost is that such a query is never cached.
 A cast through a made-up enum would have needed no new built-in, but fails on the oid of a dropped type.

@@ -242,17 +242,23 @@ impl<'a> Writer<'a> {
     }
 
     pub fn check_row(&self, table: &Table, row: &Row) -> Result<()> {
+        let context = Context { effects: Some(&self.transaction.scope), ..*self.context };
+        let test = |of_domains: bool| {
+            for check in table.checks.iter().filter(|it| it.domain.is_some() == of_domains) {
+                if check.expr.eval(row, &context)? == Value::Bool(false) {
+                    return Err(violation::check(table, check, row));
+                }
+            }
+            Ok(())
+        };
+        // PostgreSQL tests a domain when it converts the value, before there is a row.
+        test(true)?;
         let mut values = table.columns.iter().zip(row.iter());
         if let Some(column) = values.position(|(column, value)| column.not_null && value.is_null())
         {
             return Err(violation::null(table, column, row));
         }
-        let context = Context { effects: Some(&self.transaction.scope), ..*self.context };
-        for check in &table.checks {
-            if check.expr.eval(row, &context)? == Value::Bool(false) {
-                return Err(violation::check(table, check, row));
-            }
-        }
+        test(false)?;
         let values = row.iter().zip(&table.columns);
         weir_types::check_stored_row(values.map(|(value, it)| (value, &it.missing, &it.ty)))
     }

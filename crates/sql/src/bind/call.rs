@@ -174,7 +174,6 @@ impl Binder<'_> {
         operands: Vec<Typed>,
         call: &FuncCall,
     ) -> Result<Typed> {
-        let operands = if name.contains("json") { self.as_printed(operands)? } else { operands };
         let (aggregate, args, ty) = self.aggregate(name, operands, call)?;
         if let Some(window) = &call.over {
             return Ok((self.window_aggregate(aggregate, args, window)?, ty));
@@ -217,8 +216,9 @@ impl Binder<'_> {
                 "count(*) must be used to call a parameterless aggregate function"
             );
         }
-        self.note_call(call.location, &call.funcname, &operands);
         let written = operands.clone();
+        let operands = if name.contains("json") { self.as_printed(operands)? } else { operands };
+        self.note_call(call.location, &call.funcname, &operands);
         let (mut aggregate, ty) = self.resolver.aggregate(name, operands)?;
         aggregate.distinct = call.agg_distinct;
         if let Some(filter) = &call.agg_filter {

@@ -74,6 +74,10 @@ impl Binder<'_> {
         let listed =
             self.listed_columns(table, &copied_columns(table, ast::names(&copy.attlist)?)?)?;
         self.need_first(ObjectId::Table(table.id), Privilege::Insert);
+        // The rows of a backup have passed its checks as they are.
+        if !is_compact(copy)? {
+            self.check_tests_names(table)?;
+        }
         for number in listed {
             let column = &table.columns[number];
             let (field, mut ty) =

@@ -153,20 +153,30 @@ impl Environment for AnySession {
 /// Whether `statement` writes rows that a check of release 0.2 will test by the host's C library. It must then compute them
 /// likewise, or `CHECK (y = log10(x))` would refuse some.
 fn is_checked_by_host_math(statement: &Statement, catalog: &Catalog) -> bool {
+    use weir_expr::Expr::{And, Not, Or};
     // A bound such as `x ^ 2 >= 0` does not tie a stored value to the function.
-    let compares = |it: &weir_expr::Expr| {
-        matches!(it, weir_expr::Expr::Compare(..)) && it.calls_host_math() && it.columns().len() > 1
-    };
+    fn ties(condition: &weir_expr::Expr) -> bool {
+        match condition {
+            And(parts) | Or(parts) => parts.iter().any(ties),
+            Not(part) => ties(part),
+            _ => condition.calls_host_math() && condition.columns().len() > 1,
+        }
+    }
+    let mut checks = given_rows(statement, catalog).into_iter().flat_map(|it| &it.checks);
+    checks.any(|it| ties(&it.expr))
+}
+
+/// The tables in which `statement` inserts or updates rows.
+fn given_rows<'a>(statement: &Statement, catalog: &'a Catalog) -> Vec<&'a weir_plan::Table> {
     match statement {
         Statement::Insert(weir_plan::Insert { table, .. })
         | Statement::Update(weir_plan::Update { table, .. }) => {
-            let checks = catalog.table(*table).into_iter().flat_map(|it| &it.checks);
-            checks.into_iter().any(|it| it.expr.contains(&compares))
+            Vec::from_iter(catalog.table(*table).map(|it| &**it))
         }
         Statement::Chain { steps, .. } => {
-            steps.iter().any(|it| is_checked_by_host_math(it, catalog))
+            steps.iter().flat_map(|it| given_rows(it, catalog)).collect()
         }
-        _ => false,
+        _ => Vec::new(),
     }
 }
 
@@ -224,6 +234,7 @@ pub fn bind(
         Needs::only(binder.needed_first.take()).check(environment.path().role, catalog)?;
         Err(parsed.origin.locate(error))
     })?;
+    given_rows(&statement, catalog).into_iter().try_for_each(|it| binder.check_tests_names(it))?;
     let mut without_ties = None;
     match statement {
         Statement::Query { .. } if binder.has_left_ties => {

@@ -2,7 +2,7 @@
 
 use pg_query::{Node, NodeEnum};
 use weir_expr::{CastContext, Expr, Typed, quote_ident};
-use weir_plan::{NamespaceId, Plan, Privilege, View, split_identifiers};
+use weir_plan::{NamespaceId, Plan, Privilege, Table, View, split_identifiers};
 use weir_types::{Error, Result, RoutineId, SqlState, Type, Value};
 
 use super::Binder;
@@ -16,8 +16,8 @@ fn unnamed() -> Error {
         .with_hint("Select the oid itself, and print it in the query that reads it.")
 }
 
-/// Whether `plan` prints a `regtype` with no [test](Binder::unless_unnamed) that it has a name, as those of release 0.3 do.
-fn prints_any_type(plan: &Plan) -> bool {
+/// Whether `exprs` print a `regtype` with no [test](Binder::unless_unnamed) that it has a name, as those of release 0.3 do.
+fn prints_any_type<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
     // This is `pg_typeof`, whose type the binder knew.
     let is_known = |ty: &Expr| matches!(ty, Expr::Case { branches, otherwise } if otherwise.is_constant() && branches.iter().all(|it| it.1.is_constant()));
     let prints = |node: &Expr| {
@@ -28,8 +28,8 @@ fn prints_any_type(plan: &Plan) -> bool {
             && !is_known(value)
     };
     let is_test = |node: &Expr| matches!(node, Expr::Fail(it) if it.message == unnamed().message);
-    let exprs = || plan.operators().flat_map(Plan::exprs);
-    exprs().any(|it| it.contains(&prints)) && !exprs().any(|it| it.contains(&is_test))
+    let exprs = Vec::from_iter(exprs);
+    exprs.iter().any(|it| it.contains(&prints)) && !exprs.iter().any(|it| it.contains(&is_test))
 }
 
 impl Binder<'_> {
@@ -153,12 +153,29 @@ impl Binder<'_> {
     pub(super) fn check_prints_names(&self, view: &View) -> Result<()> {
         if self.environment.is_some()
             && self.has_own_types()
-            && let Some(old) =
-                self.catalog.views_from(view).find(|it| prints_any_type(&it.query.plan))
+            && let Some(old) = self
+                .catalog
+                .views_from(view)
+                .find(|it| prints_any_type(it.query.plan.operators().flat_map(Plan::exprs)))
         {
             let what =
                 format!("the view \"{}\", which prints a regtype as release 0.3 did,", old.name);
             return Err(Error::unsupported(what).with_hint("Create it again."));
+        }
+        Ok(())
+    }
+
+    /// Likewise, if a check or a generated column of `table` might get one for a row that is written.
+    pub(super) fn check_tests_names(&self, table: &Table) -> Result<()> {
+        let checks = table.checks.iter().map(|it| (&it.expr, "check", &it.name));
+        let columns = table.generated_columns().filter(|(nth, _)| !table.columns[*nth].hidden);
+        let columns = columns.map(|(nth, it)| (it, "generated column", &table.columns[nth].name));
+        if table.followed.is_none()
+            && let Some((_, kind, name)) = checks.chain(columns).find(|it| prints_any_type([it.0]))
+            && self.has_own_types()
+        {
+            let what = format!("the {kind} \"{name}\", which prints a regtype as release 0.3 did,");
+            return Err(Error::unsupported(what).with_hint("Drop it, and add it again."));
         }
         Ok(())
     }

@@ -166,6 +166,10 @@ fn a_stored_type_is_printed_by_its_name_or_refused() {
             ("UPDATE kinds SET many = many[1:1] WHERE id = 4 RETURNING many", false),
             (r#"SELECT '{mood,int,NULL,"other.\"Odd one\"",amount}'::regtype[]"#, false),
             ("SELECT id FROM kinds WHERE many = many::text[]::regtype[] ORDER BY id", false),
+            (
+                "SELECT json_agg(DISTINCT one ORDER BY one), jsonb_agg(DISTINCT one) FROM kinds",
+                false,
+            ),
             ("SELECT ARRAY['mood', 'int']::regtype[], ARRAY['kinds']::regclass[]", false),
             ("SELECT ARRAY[many]::text[], ARRAY[k]::text[] FROM kinds k WHERE id = 4", false),
             ("SET search_path = other", false),

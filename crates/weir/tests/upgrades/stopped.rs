@@ -145,11 +145,17 @@ fn what_release_0_2_has_computed_by_the_c_library_goes_on_working() -> Result<()
         "{function};
         CREATE TABLE posts (votes int PRIMARY KEY, rank float8 CHECK (rank = log10(votes)) CHECK (rank = digits(votes)));
         CREATE INDEX ON posts (digits(rank + 1)); CREATE INDEX ON posts (rank) WHERE digits(votes) > 1;
+        CREATE TABLE same (n int, y float8 CHECK (y IS NOT DISTINCT FROM log10(n)));
+        CREATE TABLE among (n int, y float8 CHECK (y = ANY (ARRAY[-1, log10(n)])));
+        CREATE TABLE unless (n int, y float8 CHECK (nullif(y, log10(n)) IS NULL));
         INSERT INTO posts SELECT n, log10(n) FROM generate_series(1, 500) n"
     ))?;
     let mut client = cluster.workers[0].connect()?;
     for statement in [
         "INSERT INTO posts SELECT n, log10(n) FROM generate_series(501, 1000) n",
+        "INSERT INTO same SELECT n, log10(n) FROM generate_series(1, 1000) n",
+        "INSERT INTO among SELECT n, log10(n) FROM generate_series(1, 1000) n",
+        "INSERT INTO unless SELECT n, log10(n) FROM generate_series(1, 1000) n",
         "UPDATE posts SET rank = digits(votes)",
         function,
         "ALTER TABLE posts ALTER votes TYPE bigint",
@@ -188,5 +194,34 @@ fn a_view_of_0_3_that_would_print_a_type_as_its_oid_is_refused_until_it_is_repla
         }
         views.into_iter().try_for_each(|view| client.batch_execute(&create(view)))?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_check_of_0_3_that_would_test_a_type_by_its_oid_refuses_writes_until_it_is_replaced()
+-> Result<()> {
+    let check = "CONSTRAINT sad CHECK (kind::text <> 'mood')";
+    let mut cluster =
+        Cluster::start(Options { workers: 1, voters: 1, ..Options::new(&*RELEASE_0_3) })?;
+    cluster.workers[0].connect()?.batch_execute(&format!(
+        "CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE kinds (id int PRIMARY KEY, kind regtype, {check});
+        INSERT INTO kinds VALUES (1, 'int'), (2, 'text')"
+    ))?;
+    restart_all(&mut cluster, WEIR)?;
+    cluster.wait_healthy()?;
+    let mut client = cluster.workers[0].connect()?;
+    for write in [
+        "INSERT INTO kinds VALUES (3, 'mood'::regtype)",
+        "UPDATE kinds SET kind = 'mood'::regtype",
+        "WITH new AS (INSERT INTO kinds VALUES (3, 'mood'::regtype) RETURNING id) TABLE new",
+        "COPY kinds FROM STDIN",
+    ] {
+        let error = client.prepare(write).err().context(write)?;
+        assert_eq!(error.code().map(|it| it.code()), Some("0A000"), "{write}");
+    }
+    client.batch_execute("DELETE FROM kinds WHERE id = 2")?;
+    client.batch_execute(&format!("ALTER TABLE kinds DROP CONSTRAINT sad, ADD {check}"))?;
+    client.batch_execute("INSERT INTO kinds VALUES (3, 'bool')")?;
+    ensure!(client.batch_execute("INSERT INTO kinds VALUES (4, 'mood'::regtype)").is_err());
     Ok(())
 }
