@@ -31,6 +31,12 @@ pub fn put_length(out: &mut impl Extend<u8>, mut length: usize) {
     out.extend([length as u8]);
 }
 
+/// The bytes that [`put_length`] takes for it.
+#[inline]
+pub fn size_of_length(length: usize) -> usize {
+    (length | 1).ilog2() as usize / 7 + 1
+}
+
 #[inline]
 pub fn take_length(bytes: &mut &[u8]) -> Option<usize> {
     let (mut length, mut shift) = (0, 0);

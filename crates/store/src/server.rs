@@ -27,8 +27,7 @@ use crate::large_pages::Allowance;
 use crate::messages::{Answers, Ask, CopyPage, Declined, Question, RequestId, Run};
 use crate::raw_page::RawPage;
 use crate::read::{Budget, INLINE, Page, ReadError};
-use crate::segments::CopyGroups;
-use crate::segments::Segments;
+use crate::segments::{CopiedLists, CopyLists, Segments};
 use crate::sorter::Part;
 use crate::{Priority, keys};
 
@@ -61,6 +60,7 @@ pub struct Server {
     /// The last sign of corruption, until the writer hears of it.
     corruption: Mutex<Option<EngineError>>,
     lookups: Counter,
+    filed: Counter,
     rows_pulled: Counter,
     rows_sent: Counter,
     shed: Counter,
@@ -106,13 +106,14 @@ impl Server {
             waiting: Mutex::default(),
             corruption: Mutex::default(),
             lookups: host.metric("store_lookups_served", "Pages of lookups read on this worker"),
+            filed: host.metric("store_lookups_from_files", "Those that no segment could answer"),
             rows_pulled: host.metric(
                 "store_rows_scanned_for_backfills",
                 "Rows read from this worker's shards for new indexes",
             ),
             rows_sent: host.metric(
                 "store_rows_scanned_for_copies",
-                "Rows read from this worker's shards for new replicas and for mirrors",
+                "Rows read from this worker's shards for new replicas",
             ),
             shed: host
                 .metric("store_requests_shed", "Requests refused because their queue was full"),
@@ -264,7 +265,7 @@ impl Server {
         let read = move |version: &Version| version.raw_page(shard, &from, full_bytes);
         let mut page = match since {
             Some(_) => self.in_idle_time(version, read).await?,
-            // It is for a mirror, which may be what ends an overload here, or for a damaged store.
+            // It is for a damaged store.
             None => {
                 let page = self.in_turn((&self.threads, Priority::Miss), move |_| read(&version));
                 page.await?.map_err(|error| self.decline(error))?
@@ -280,12 +281,12 @@ impl Server {
         }
     }
 
-    pub async fn copy_groups(self: Arc<Self>, request: CopyGroups) -> Result<Bytes, Declined> {
-        if !self.segments.catch_up(request.at) {
-            self.version(request.at).await?;
+    pub async fn copy_lists(self: Arc<Self>, request: CopyLists) -> Result<CopiedLists, Declined> {
+        if !self.segments.catch_up(request.not_before) {
+            self.version(request.not_before).await?;
         }
-        // It must be quick, since a segment can go back only a little.
-        let copy = move |server: &Self| server.segments.copy_of_groups(&request, &server.memory);
+        // The mirror may be what ends an overload here.
+        let copy = move |server: &Self| server.segments.copy_lists(&request, &server.memory);
         self.in_turn((&self.threads, Priority::Miss), copy).await?
     }
 
@@ -400,16 +401,19 @@ impl Server {
         if !is_idle {
             self.segments.prefetch_questions(questions);
         }
+        let from_memory = std::cell::Cell::new(0);
         let resident = |(lookup, resume): &Question, budget: &mut Budget| {
             (!is_idle).then_some(())?;
             let page = self.segments.page((lookup, resume.as_deref()), at, budget);
-            if page.is_none() {
-                self.segments.note_miss(lookup);
+            match page {
+                Some(_) => from_memory.update(|it| it + 1),
+                None => self.segments.note_miss(lookup),
             }
             page.map(|(page, _)| page)
         };
         let pages = version.pages(questions, &mut budget, resident).into_iter();
         let mut answers = Vec::from_iter(pages.map(|it| it.map_err(|error| self.decline(error))));
+        self.filed.inc_by((answers.len() - from_memory.get()) as u64);
         let bytes = answers.iter().flatten().map(Page::heap_size).sum::<usize>();
         if bytes > allowance.bytes || bytes.min(budget.largest_bytes) > allowance.row_bytes {
             // The other questions are asked again with the first.

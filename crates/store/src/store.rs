@@ -20,7 +20,7 @@ use crate::history::History;
 use crate::messages::{Ask, CopyPage, Inventory, Keep, Withdraw};
 use crate::records::Records;
 use crate::repair::Remedy;
-use crate::segments::CopyGroups;
+use crate::segments::CopyLists;
 use crate::server::Server;
 use crate::space::Promises;
 use crate::staging::Depot;
@@ -168,7 +168,7 @@ fn serve(endpoint: &Endpoint, server: &Arc<Server>, replica: &Replica) {
     let reader = server.clone();
     endpoint.serve(move |request: CopyPage| reader.clone().copy_page(request));
     let reader = server.clone();
-    endpoint.serve(move |request: CopyGroups| reader.clone().copy_groups(request));
+    endpoint.serve(move |request: CopyLists| reader.clone().copy_lists(request));
     let history = server.history.clone();
     endpoint.serve(move |Keep(positions)| {
         positions.into_iter().for_each(|position| history.keep(position));

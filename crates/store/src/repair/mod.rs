@@ -27,7 +27,6 @@ use tokio::time::{Instant, sleep};
 use weir_net::Address;
 use weir_types::ShardId;
 
-pub use self::copy::ask;
 use self::copy::copy_shards;
 pub use self::missed_load::guard_loads;
 use self::rewrite::{Rewrite, begin_rewrite, rewrite_in_part, rewrite_parts};

@@ -1,7 +1,7 @@
 //! The one writer of segments. Whoever holds its lock sees them all at one position.
 //!
-//! A segment is true because it was copied at exactly the position from which its edits were gathered, and has had every entry
-//! since. Whatever changes rows without an entry's changes saying so drops it: a load, another storage, a split, or a gap.
+//! A segment is true because each list was copied at a known position, not before that from which edits were gathered, and has had
+//! every entry since. Whatever changes rows without an entry's changes saying so drops it: a load, another storage, a split, or a gap.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,11 +18,12 @@ use weir_planted::Bug;
 use weir_types::{HashMap, IndexId, Position, ShardId, TableId};
 
 use super::changes::{Changes, KeyHash, MAX_SEGMENTS, Sets, Table};
+use super::copies::Stamps;
 use super::grouping::Grouping;
 use super::held::Held;
 use super::lists::{Lists, Name};
 use super::{Directory, Gathered, Index, Segment, Segments, State};
-use crate::engine::{Batch, Write};
+use crate::engine::Write;
 use crate::keys;
 use crate::layout::{Entry, Layout};
 
@@ -141,7 +142,9 @@ impl Writing<'_> {
             let old = std::mem::replace(&mut self.follower.state, state.clone());
             self.follow_state(&old, step);
         }
-        let spare_bytes = self.segments.spare_bytes.load(Relaxed).max(LIGHT_BYTES * 4);
+        let Segments { spare_bytes, overdraft_bytes, .. } = self.segments;
+        let spare_bytes = spare_bytes.load(Relaxed).max(overdraft_bytes.load(Relaxed));
+        let spare_bytes = spare_bytes.max(LIGHT_BYTES * 4);
         let by_source = std::mem::take(&mut self.follower.by_source);
         for rows in entry.changes.by_table(&state.catalog, |table| by_source.contains_key(&table)) {
             let indexes = &by_source[&rows.table.id];
@@ -212,6 +215,7 @@ impl Writing<'_> {
                         gathered
                             .edits
                             .push(value.map_or(Write::Delete(key), |it| Write::Put(key, it)));
+                        gathered.positions.push(position);
                     }
                     State::Resident(held) => {
                         if value.is_some() || !Bug::RecordOnlyNewKey.is_planted() {
@@ -293,22 +297,24 @@ impl Writing<'_> {
         self.follower.dropped.push(state);
     }
 
-    /// Begins to gather the edits of a segment that is absent. It is to be copied at exactly the position that this gives.
+    /// Begins to gather the edits of a segment that is absent. It is to be copied at the position that this gives, or as its stamps say.
     pub fn begin_load(&mut self, id: IndexId, shard: ShardId) -> Option<Load> {
         let index = self.segments.directory.load().get(&id)?.clone();
         let segment = index.segments.get(usize::from(shard.0))?;
         (!segment.is_followed.swap(true, Relaxed)).then_some(())?;
         self.follower.loads += 1;
         let (ticket, at) = (self.follower.loads, self.segments.applied());
-        let gathered = Gathered { ticket, edits: Batch::default(), copied_bytes: 0 };
+        let gathered = Gathered { ticket, ..Gathered::default() };
         *segment.state.write() = State::Loading(Box::new(gathered));
-        Some(Load { index, shard, ticket, at, spare_bytes: self.segments.spare_bytes.clone() })
+        let (stamps, spare_bytes) = (Stamps::default(), self.segments.spare_bytes.clone());
+        Some(Load { id, index, shard, ticket, at, stamps, spare_bytes })
     }
 
-    /// Makes a segment resident, given its `lists` with all the edits that `load` has taken, unless that has been given up.
+    /// Makes a segment resident, given its `lists` with all the edits that `load` has taken, unless that has been given up or is ahead.
     pub fn install(&mut self, load: &Load, mut lists: Lists) -> bool {
         let (applied, numbers) = (self.segments.applied(), &self.segments.resident_since);
-        if load.replay(&mut lists).is_none()
+        if load.stamps.last() > applied
+            || load.replay(&mut lists).is_none()
             || numbers.count() == MAX_SEGMENTS && self.follower.free_numbers.is_empty()
         {
             self.follower.dropped.push(State::Resident(Box::new(Held::new(lists, 0, applied))));
@@ -347,11 +353,14 @@ impl Writing<'_> {
 
 /// A segment whose edits are being gathered.
 pub struct Load {
+    pub id: IndexId,
     pub index: Arc<Index>,
     pub shard: ShardId,
     ticket: u64,
     /// They are those after this.
     pub at: Position,
+    /// Which of them its copy has already.
+    pub stamps: Stamps,
     /// What all segments may still grow by.
     pub spare_bytes: Arc<AtomicUsize>,
 }
@@ -371,14 +380,17 @@ impl Load {
 
     /// Moves them into `lists`, which have been copied whole, and says how many there were.
     pub fn replay(&self, lists: &mut Lists) -> Option<usize> {
-        let edits = self.gathered(|gathered| std::mem::take(&mut gathered.edits))?;
-        for write in edits.iter() {
+        let (edits, positions) =
+            self.gathered(|it| (std::mem::take(&mut it.edits), std::mem::take(&mut it.positions)))?;
+        for (write, position) in edits.iter().zip(positions) {
             let ((name, rest), value) = match write {
                 Write::Put(key, value) => (parts(key), Some(value)),
                 Write::Delete(key) | Write::DeletePrefix(key) => (parts(key), None),
             };
-            let value = self.index.value_after(lists, (name, rest), value);
-            lists.edit(name, rest, value.as_deref());
+            if !self.stamps.cover(name, position) {
+                let value = self.index.value_after(lists, (name, rest), value);
+                lists.edit(name, rest, value.as_deref());
+            }
         }
         Some(edits.len())
     }

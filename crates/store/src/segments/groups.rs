@@ -2,7 +2,7 @@
 //!
 //! Such a segment is under the id of the materialization's primary key, and has the layout of the index beneath it. So whatever drops
 //! the segments of that index drops it too. Its edits are differences, which count twice if they are applied twice. So it matters
-//! that it is [copied](super::group_loads) at exactly the position from which they are gathered.
+//! that it is [copied](super::load) at a known position, and takes exactly those after it.
 
 use std::borrow::Cow;
 use std::sync::atomic::Ordering::Relaxed;

@@ -144,11 +144,15 @@ impl Held {
         (at >= self.floor).then(|| later.filter(is_its))
     }
 
-    /// The lists that have been edited since `at`, with repeats, unless some may have been forgotten.
-    pub fn edited_since(&self, at: Position) -> Option<impl Iterator<Item = Name<'_>>> {
-        let later = self.undos.iter().rev().take_while(move |it| it.position > at);
-        (at >= self.floor)
-            .then(|| later.map(|it| Name { column: &it.key[..it.rest_at], digest: it.digest }))
+    /// The position of its last edit.
+    pub fn edited(&self) -> Position {
+        self.edited
+    }
+
+    /// The earliest position that it can show any list at.
+    #[inline]
+    pub fn floor(&self) -> Position {
+        self.floor
     }
 
     /// How many entries a list had at `at`, if that is known. The segment must have been followed that far.

@@ -16,18 +16,18 @@ use crate::chunks;
 use crate::keys::KEPT_BYTES;
 
 /// What a page has on average.
-const PAGE_BYTES: usize = 224;
+pub const PAGE_BYTES: usize = 224;
 /// A list with more is long.
-const SHORT_BYTES: usize = 320;
+pub const SHORT_BYTES: usize = 320;
 /// A block with more is split, unless it is one entry.
-const BLOCK_BYTES: usize = 1024;
+pub const BLOCK_BYTES: usize = 1024;
 /// About what the allocator wastes on a page, and on a block with its counts and its place in the list.
 const PAGE_SLACK: usize = 20;
-const BLOCK_SLACK: usize = 72;
+pub const BLOCK_SLACK: usize = 72;
 
 /// Never empty.
 pub type Block = Arc<[u8]>;
-type Blocks = SmallVec<[Block; 1]>;
+pub type Blocks = SmallVec<[Block; 1]>;
 
 /// A first column as it is stored, with its digest.
 #[derive(Clone, Copy)]
@@ -53,7 +53,7 @@ pub struct Lists {
 
 /// A list, as its page has it.
 #[derive(Clone, Copy)]
-enum Record<'a> {
+pub enum Record<'a> {
     Short(&'a [u8]),
     Long(usize),
 }
@@ -72,26 +72,48 @@ pub enum Entries<'a> {
     Long(&'a [Block]),
 }
 
-impl Default for Lists {
-    fn default() -> Self {
-        Lists { pages: vec![Box::default()], long: Slab::new(), page_bytes: 0, block_bytes: 0 }
+impl Record<'_> {
+    /// The number that follows the first column of a list of `len` entries, and the bytes from that on.
+    #[inline]
+    fn head(self, len: usize) -> (usize, usize) {
+        let (head, rest_bytes) = match self {
+            Record::Short(chunk) => (2 * len, chunk.len()),
+            Record::Long(at) => (2 * len + 1, chunks::size_of_length(at)),
+        };
+        (head, chunks::size_of_length(head) + rest_bytes)
     }
 }
 
 impl Lists {
+    /// Of `pages` that have each record in its [place](place_among), and of the `long` lists that those name. Each comes with its bytes.
+    pub fn of(
+        (pages, page_bytes): (Vec<Box<[u8]>>, usize),
+        (long, block_bytes): (Slab<Blocks>, usize),
+    ) -> Lists {
+        Lists { pages, long, page_bytes, block_bytes }
+    }
+
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.page_bytes
-            + self.pages.len() * PAGE_SLACK
-            + self.pages.capacity() * size_of::<Box<[u8]>>()
-            + self.long.capacity() * (size_of::<Blocks>() + size_of::<usize>())
-            + self.block_bytes
+        let pages = (self.pages.len(), self.page_bytes);
+        Lists::bytes_of(pages, (self.long.capacity(), self.block_bytes))
+            + (self.pages.capacity() - self.pages.len()) * size_of::<Box<[u8]>>()
+    }
+
+    /// The memory that so many pages and long lists take, given the bytes of each.
+    pub fn bytes_of(
+        (pages, page_bytes): (usize, usize),
+        (long, block_bytes): (usize, usize),
+    ) -> usize {
+        page_bytes
+            + pages * (PAGE_SLACK + size_of::<Box<[u8]>>())
+            + long * (size_of::<Blocks>() + size_of::<usize>())
+            + block_bytes
     }
 
     #[inline]
     fn place(&self, digest: Digest) -> usize {
-        let (hash, mask) = (hash_of(digest), self.pages.len().next_power_of_two() - 1);
-        if hash & mask < self.pages.len() { hash & mask } else { hash & mask >> 1 }
+        place_among(self.pages.len(), digest)
     }
 
     /// Starts to load what [`prefetch_page`](Self::prefetch_page) will read.
@@ -123,12 +145,20 @@ impl Lists {
         hash_of(name.digest) & (parts - 1)
     }
 
-    /// The first column and the entries of each list in one of so many `parts`.
-    pub fn in_part(&self, part: usize, parts: usize) -> impl Iterator<Item = (&[u8], Entries<'_>)> {
+    /// Each list in one of so many `parts`, with its first column.
+    #[inline]
+    pub fn in_part(&self, part: usize, parts: usize) -> impl Iterator<Item = (&[u8], List<'_>)> {
         let pages = self.pages[part..].iter().step_by(parts);
-        pages
-            .flat_map(|page| chunks::entries(page))
-            .map(|(column, body)| (column, self.entries(record_in(body).1)))
+        pages.flat_map(|page| chunks::entries(page)).map(|(column, body)| {
+            let (len, record) = record_in(body);
+            (column, List { len, entries: self.entries(record) })
+        })
+    }
+
+    /// Starts to load the pages of those.
+    #[inline]
+    pub fn prefetch_part(&self, part: usize, parts: usize) {
+        self.pages[part..].iter().step_by(parts).for_each(|page| prefetch_all(page));
     }
 
     #[inline]
@@ -165,22 +195,6 @@ impl Lists {
         old
     }
 
-    /// Adds a list that it lacks. That has `len` entries: some `blocks`, and then the `last` chunk.
-    fn add(&mut self, name: Name, len: usize, mut blocks: Blocks, last: &[u8]) {
-        let record = match blocks.is_empty() {
-            true => self.record_of(last),
-            false => {
-                blocks.extend((!last.is_empty()).then(|| last.into()));
-                blocks.shrink_to_fit();
-                self.block_bytes += weight(&blocks);
-                Record::Long(self.long.insert(blocks))
-            }
-        };
-        let place = self.place(name.digest);
-        let page = std::mem::take(&mut self.pages[place]);
-        self.replace((place, page.len()), [&page, &[]], name, (len, record));
-    }
-
     fn record_of<'a>(&mut self, chunk: &'a [u8]) -> Record<'a> {
         if chunk.len() <= SHORT_BYTES {
             return Record::Short(chunk);
@@ -213,24 +227,13 @@ impl Lists {
         name: Name,
         (len, record): (usize, Record),
     ) {
-        let mut head = SmallVec::<[u8; 32]>::new();
-        let mut body: &[u8] = &[];
+        let own = if len > 0 { size_of_record(name.column, (len, record)) } else { 0 };
+        let mut page = Vec::with_capacity(others[0].len() + others[1].len() + own);
+        others.iter().for_each(|records| page.extend_from_slice(records));
         if len > 0 {
-            let mut numbers = SmallVec::<[u8; 32]>::new();
-            chunks::put_length(
-                &mut numbers,
-                2 * len + usize::from(matches!(record, Record::Long(_))),
-            );
-            match record {
-                Record::Short(chunk) => body = chunk,
-                Record::Long(at) => chunks::put_length(&mut numbers, at),
-            }
-            chunks::put_length(&mut head, name.column.len());
-            chunks::put_length(&mut head, numbers.len() + body.len());
-            head.extend_from_slice(name.column);
-            head.extend_from_slice(&numbers);
+            push_record(&mut page, name.column, (len, record));
         }
-        self.pages[place] = [others[0], others[1], &head, body].concat().into();
+        self.pages[place] = page.into();
         self.page_bytes = self.page_bytes + self.pages[place].len() - bytes;
         while self.page_bytes > self.pages.len() * PAGE_BYTES {
             self.split();
@@ -253,6 +256,33 @@ impl Lists {
         }
         (self.pages[old], self.pages[new]) = (halves[0][..].into(), halves[1][..].into());
     }
+}
+
+/// Which of so many `pages` has the list with `digest`.
+#[inline]
+pub fn place_among(pages: usize, digest: Digest) -> usize {
+    let (hash, mask) = (hash_of(digest), pages.next_power_of_two() - 1);
+    if hash & mask < pages { hash & mask } else { hash & mask >> 1 }
+}
+
+/// Appends the record of a list of `len` entries, as a page has it.
+#[inline]
+pub fn push_record(out: &mut Vec<u8>, column: &[u8], (len, record): (usize, Record)) {
+    let (head, bytes) = record.head(len);
+    chunks::put_length(out, column.len());
+    chunks::put_length(out, bytes);
+    out.extend_from_slice(column);
+    chunks::put_length(out, head);
+    match record {
+        Record::Short(chunk) => out.extend_from_slice(chunk),
+        Record::Long(at) => chunks::put_length(out, at),
+    }
+}
+
+/// The bytes that this appends.
+#[inline]
+pub fn size_of_record(column: &[u8], (len, record): (usize, Record)) -> usize {
+    [column.len(), record.head(len).1].iter().map(|&it| chunks::size_of_length(it) + it).sum()
 }
 
 /// Where the record of `column` is in `page`, how many entries that list has, and the record. One that is missing is empty.
@@ -282,7 +312,7 @@ fn record_in(mut body: &[u8]) -> (usize, Record<'_>) {
 
 /// The bits of a digest that choose a page. The low ones chose the shard.
 #[inline]
-fn hash_of(digest: Digest) -> usize {
+pub fn hash_of(digest: Digest) -> usize {
     (digest.0 >> 24) as usize
 }
 
@@ -335,59 +365,6 @@ fn blocks_of(mut chunk: &[u8]) -> Blocks {
     blocks
 }
 
-fn weight(blocks: &[Block]) -> usize {
+pub fn weight(blocks: &[Block]) -> usize {
     blocks.iter().map(|block| block.len() + BLOCK_SLACK).sum()
-}
-
-/// Makes [`Lists`] of entries that come a list at a time, each in order.
-#[derive(Default)]
-pub struct Builder {
-    lists: Lists,
-    /// The list that is coming: its first column, how many entries it has, its full blocks, their weight, and the rest.
-    column: Vec<u8>,
-    len: usize,
-    blocks: Blocks,
-    block_bytes: usize,
-    last: Vec<u8>,
-}
-
-impl Builder {
-    /// The first column of the latest entry, or else nothing.
-    pub fn column(&self) -> &[u8] {
-        &self.column
-    }
-
-    /// Begins the list of another first `column`.
-    pub fn begin(&mut self, column: &[u8]) {
-        if self.len > 0 {
-            let blocks = std::mem::take(&mut self.blocks);
-            self.lists.add(Name::of(&self.column), self.len, blocks, &self.last);
-        }
-        (self.len, self.block_bytes) = (0, 0);
-        self.last.clear();
-        column.clone_into(&mut self.column);
-    }
-
-    #[inline]
-    pub fn push(&mut self, key: &[u8], value: &[u8]) {
-        // The two counts of a block come out of the same allocation.
-        if self.last.len() + key.len() + value.len() > BLOCK_BYTES - 24 && !self.last.is_empty() {
-            self.block_bytes += self.last.len() + BLOCK_SLACK;
-            self.blocks.push(self.last[..].into());
-            self.last.clear();
-        }
-        chunks::push(&mut self.last, key, value);
-        self.len += 1;
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.lists.bytes() + self.block_bytes + self.last.len()
-    }
-
-    pub fn finish(mut self) -> Lists {
-        self.begin(&[]);
-        self.lists.pages.shrink_to_fit();
-        self.lists.long.shrink_to_fit();
-        self.lists
-    }
 }

@@ -1,10 +1,10 @@
-//! Copies a segment from a replica, at exactly the position from which its edits are being gathered.
+//! Loads a segment, while its edits are being gathered.
 //!
-//! The replica is this worker's own disk if that will do. Any of them has the same entries at one position, so each page
-//! may come from another.
+//! This worker's disk is read at exactly the position from which they are. A shard that it lacks is [copied](super::copies) from a home,
+//! and so are the groups of any shard that has another home.
 //!
 //! Loads matter most when the threads that serve clients are overloaded, and each step through those then takes tens of
-//! milliseconds. So a load from the disk never leaves its own thread, one from peers has large pages, and several are under way at once.
+//! milliseconds. So a load from the disk never leaves its own thread, one from a peer has large pages, and several are under way at once.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -12,28 +12,24 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use weir_planted::Bug;
 
 use super::Segments;
+use super::builder::Builder;
 use super::follow::Load;
-use super::lists::Builder;
+use super::group_scan::Scan;
 use super::pace::Pace;
-use super::rule::{Outcome, Wanted};
+use super::rule::{Outcome, Role, Wanted};
 use crate::client::Shared;
 use crate::history::Version;
-use crate::messages::CopyPage;
-use crate::raw_page::RawPage;
+use crate::server::Server;
 use crate::sorter::Part;
-use crate::{Bucket, EngineError, chunks, keys, repair};
+use crate::{Bucket, EngineError, keys};
 
-/// A peer's page goes on into the next indexes until it is full, so those of a segment start small.
-const FIRST_PAGE_BYTES: usize = 4 << 10;
-const MAX_PAGE_BYTES: usize = 2 << 20;
-/// So much is taken in between two rests. It is about a millisecond's work.
-const SLICE_BYTES: usize = 128 << 10;
-/// A peer takes longer to read a page than this worker does to take it in. Each worker answers for both.
-const MIRROR_COST: f32 = 2.5;
+/// So much is read from the disk at a time. It is about a millisecond's work.
+pub const SLICE_BYTES: usize = 256 << 10;
 /// How long this worker's disk may take to reach the position.
-const PATIENCE: Duration = Duration::from_millis(500);
+pub const PATIENCE: Duration = Duration::from_millis(500);
 /// With no more edits than this left to replay, the stream is held up for the rest.
 const LAST_EDITS: usize = 64;
 
@@ -44,7 +40,7 @@ pub struct Copy {
     part: Part,
     /// The engine's key to go on from, unless it has all.
     pub next: Option<Bytes>,
-    max_bytes: usize,
+    pub max_bytes: usize,
 }
 
 impl Copy {
@@ -96,35 +92,33 @@ impl Copy {
         })
     }
 
-    /// Takes a peer's next page.
-    fn take(&mut self, page: RawPage, pace: &Pace) -> Result<(), Outcome> {
-        let (part, mut rest) = (self.part, &[][..]);
-        page.chunks.iter().filter(|(_, index, _)| *index == part.0).for_each(|(.., it)| rest = it);
-        let prefix = keys::shard_prefix(part.0, part.1);
-        self.next = page.resume.clone().filter(|next| next.starts_with(&prefix));
-        self.take_chunk(rest, pace)
-    }
-
-    /// Takes some next entries.
-    pub fn take_chunk(&mut self, mut rest: &[u8], pace: &Pace) -> Result<(), Outcome> {
-        while !rest.is_empty() {
-            let end = rest.len().saturating_sub(SLICE_BYTES);
-            pace.work_costing(MIRROR_COST, || {
-                while rest.len() > end {
-                    let (key, value) = chunks::take(&mut rest).expect("a chunk has whole entries");
-                    self.push(key, value);
-                }
-            });
+    /// Takes all that it needs from this worker's `disk`. It blocks.
+    fn read_all(
+        &mut self,
+        (server, disk): (&Server, Arc<Version>),
+        wanted: Wanted,
+        pace: &Pace,
+    ) -> Result<(), Outcome> {
+        if let Some(grouping) = self.load.index.grouping.clone() {
+            let is_late = Bug::CopyGroupsLate.is_planted();
+            let disk = || if is_late { server.history.latest().1 } else { disk.clone() };
+            return Scan::new(grouping).run(self, disk, wanted, pace);
         }
-        self.account()
+        while self.next.is_some() {
+            let read = pace.work(|| self.read(&disk)).map_err(|error| server.note(error));
+            read.map_err(|()| Outcome::Failed).and_then(|()| self.account())?;
+        }
+        Ok(())
     }
 
     /// Makes its segment resident if it has had all, and otherwise tells the rule why not. It blocks.
-    pub fn finish(self, mut outcome: Result<(), Outcome>, segments: &Segments) {
+    pub fn finish(self, mut outcome: Result<(), Outcome>, segments: &Segments, pace: &Pace) {
         let Copy { load, builder, .. } = self;
+        segments.loaded_bytes.inc_by(builder.bytes() as u64);
         if outcome.is_ok() {
-            let mut lists = builder.finish();
+            let mut lists = builder.finish(pace);
             while load.replay(&mut lists).is_some_and(|edits| edits > LAST_EDITS) {}
+            segments.catch_up(load.stamps.last());
             outcome = segments.write().install(&load, lists).then_some(()).ok_or(Outcome::Failed);
         }
         if let Err(outcome) = outcome {
@@ -141,60 +135,23 @@ impl Shared {
         let begin = || server.segments.try_write()?.begin_load(wanted.index, wanted.shard);
         let Some(load) = begin() else { return };
         let (at, mut copy) = (load.at, Copy::of(load, wanted.max_bytes));
-        let (mut disk, mut outcome) = (None, Ok(()));
-        if replica.history.latest().1.is_complete(copy.part) {
+        let (homes, mut disk) = (self.homes_to_copy(wanted.shard), None);
+        let is_added_up_elsewhere = copy.load.index.grouping.is_some()
+            && wanted.role != Role::HomeOfGroups
+            && !homes.is_empty();
+        if !is_added_up_elsewhere && replica.history.latest().1.is_complete(copy.part) {
             let version = replica.history.wait_for(at, PATIENCE).await.ok();
             disk = version.filter(|version| version.is_complete(copy.part));
         }
-        if copy.load.index.grouping.is_some() {
-            return self.load_groups((copy, disk), wanted, pace.clone()).await;
-        } else if disk.is_none() {
-            (outcome, copy) = self.copy_from_peers(copy, wanted.likely_bytes, pace).await;
+        let mut outcome = Ok(());
+        if disk.is_none() {
+            (outcome, copy) = self.copy_from_homes(copy, homes, pace).await;
         }
         let pace = pace.clone();
         let finish = move || {
-            while let Some(disk) = &disk
-                && outcome.is_ok()
-                && copy.next.is_some()
-            {
-                let read = pace.work(|| copy.read(disk)).map_err(|error| server.note(error));
-                outcome = read.map_err(|()| Outcome::Failed).and_then(|()| copy.account());
-            }
-            copy.finish(outcome, &server.segments);
+            let outcome = disk.map_or(outcome, |it| copy.read_all((&server, it), wanted, &pace));
+            copy.finish(outcome, &server.segments, &pace);
         };
         replica.host.blocking(finish).await;
-    }
-
-    async fn copy_from_peers(
-        &self,
-        mut copy: Copy,
-        likely_bytes: usize,
-        pace: &Arc<Pace>,
-    ) -> (Result<(), Outcome>, Copy) {
-        let (replica, Load { at, shard, .. }) = (self.backfills.replica(), &copy.load);
-        let (at, shard) = (*at, *shard);
-        let (mut peers, mut read_bytes) = (repair::peers(replica, shard), 0);
-        while let Some(from) = copy.next.clone() {
-            let Some(peer) = peers.first() else { return (Err(Outcome::Failed), copy) };
-            self.old_positions.keep(at);
-            let full_bytes =
-                likely_bytes.saturating_sub(read_bytes).max(read_bytes / 2).max(FIRST_PAGE_BYTES);
-            let full_bytes = full_bytes.min(MAX_PAGE_BYTES).min(copy.max_bytes);
-            // A page has at least one row, however large.
-            let max_bytes = Some(copy.max_bytes.saturating_add(full_bytes));
-            let request = CopyPage { full_bytes, max_bytes, ..CopyPage::new(at, shard, from) };
-            let page = repair::ask(replica, peer, request).await;
-            let Some(page) = page.filter(|page| !page.lacking.contains(&copy.part.0)) else {
-                peers.remove(0);
-                continue;
-            };
-            read_bytes += page.bytes();
-            let pace = pace.clone();
-            copy = match replica.host.blocking(move || (copy.take(page, &pace), copy)).await {
-                (Ok(()), copy) => copy,
-                ended => return ended,
-            };
-        }
-        (Ok(()), copy)
     }
 }

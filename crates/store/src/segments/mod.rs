@@ -10,13 +10,15 @@
 //! | [`changes`] | Which keys have changed, and when |
 //! | [`read`], [`pages`] | Lookups: heads that are lent, and any other as a replica would answer it |
 //! | [`follow`] | The one writer. Only it begins, installs, patches and drops a segment |
-//! | [`load`], [`pace`] | Copies a segment from a replica, in a part of the time |
-//! | [`grouping`], [`groups`], [`group_loads`] | Segments of a materialization, with an entry for each group of an index's rows |
+//! | [`load`], [`copies`], [`builder`], [`pace`] | Load a segment from the disk or from a home's memory, in a part of the time |
+//! | [`grouping`], [`groups`], [`group_scan`] | Segments of a materialization, with an entry for each group of an index's rows |
 //! | [`rule`], [`upkeep`] | Which segments are worth their memory, and the task that sees to that |
 
+mod builder;
 mod changes;
+mod copies;
 mod follow;
-mod group_loads;
+mod group_scan;
 mod grouping;
 mod groups;
 mod held;
@@ -44,8 +46,8 @@ use weir_types::{Digest, HashMap, HashSet, IndexId, Key, Position};
 
 pub use self::changes::KeyHash;
 use self::changes::{Changes, Sets, Table};
+pub(crate) use self::copies::{CopiedLists, CopyLists};
 use self::follow::Follower;
-pub(crate) use self::group_loads::CopyGroups;
 use self::grouping::Grouping;
 use self::held::Held;
 pub use self::read::Resident;
@@ -79,11 +81,15 @@ pub struct Segments {
     asked: Mutex<HashSet<IndexId>>,
     /// What they may still grow by.
     spare_bytes: Arc<AtomicUsize>,
+    /// What one entry may add even if that is more. The next review makes up for it.
+    overdraft_bytes: AtomicUsize,
     /// As the engine's, so that a small simulation turns as many pages here.
     rows_per_page: usize,
     /// Where to find the entries that the store's own task has not come to.
     stream: Option<Stream>,
     lookups: Counter,
+    passed_over: Counter,
+    loaded_bytes: Counter,
     /// Those of the disk are counted with them.
     pub(crate) rows_scanned: Counter,
 }
@@ -123,10 +129,13 @@ enum State {
 }
 
 /// The edits that have come since the position at which a segment is being copied.
+#[derive(Default)]
 struct Gathered {
     /// Names the load.
     ticket: u64,
     edits: Batch,
+    /// That of each edit.
+    positions: Vec<Position>,
     /// What the load has made so far.
     copied_bytes: usize,
 }
@@ -148,11 +157,18 @@ impl Segments {
             follower: Mutex::new(Follower::new(step.state.clone())),
             asked: Mutex::default(),
             spare_bytes: Arc::default(),
+            overdraft_bytes: 0.into(),
             rows_per_page,
             stream,
             rows_scanned: host.metric("store_rows_scanned", "Rows read on this worker for lookups"),
             lookups: host
                 .metric("store_lookups_resident", "Lookups that segments answered from memory"),
+            passed_over: host.metric(
+                "store_lookups_past_segments",
+                "Lookups that went to a replica although their segment was in memory",
+            ),
+            loaded_bytes: host
+                .metric("store_segment_bytes_loaded", "What loads of segments have read"),
         }
     }
 
@@ -181,7 +197,11 @@ impl Segments {
     pub(crate) fn note_miss(&self, lookup: &Lookup) {
         let (index, Some(key)) = (lookup.index, lookup.target.key()) else { return };
         match self.directory.load().get(&index) {
-            Some(index) => _ = index.segment(key.digest()).uses.fetch_add(1, Relaxed),
+            Some(index) => {
+                let segment = index.segment(key.digest());
+                segment.uses.fetch_add(1, Relaxed);
+                segment.if_resident(|_| _ = self.passed_over.inc());
+            }
             None => self.ask_for(index),
         }
     }
@@ -222,7 +242,7 @@ impl State {
     fn bytes(&self) -> usize {
         match self {
             State::Absent => 0,
-            State::Loading(gathered) => gathered.copied_bytes + 2 * gathered.edits.bytes(),
+            State::Loading(gathered) => gathered.copied_bytes + 3 * gathered.edits.bytes(),
             State::Resident(held) => held.bytes(),
         }
     }

@@ -18,13 +18,16 @@ const SHARE_OF_SPARE: f32 = 0.6;
 const OVERLOADED: f32 = 0.9;
 /// A slice that seems long has most likely waited for the disk or for its core.
 const MAX_REST: Duration = Duration::from_millis(50);
+/// Shorter rests are put off, and taken together.
+const LEAST_REST: Duration = Duration::from_micros(500);
 
 /// The turn on one core, which several loads share.
 #[derive(Default)]
 pub struct Pace {
     /// The bits of an `f32`: how many times as long as its work a slice takes, with its rest. It is zero for no rest.
     slowness: AtomicU32,
-    turn: FairMutex<()>,
+    /// With the rest that is owed.
+    turn: FairMutex<Duration>,
 }
 
 impl Pace {
@@ -35,10 +38,13 @@ impl Pace {
 
     /// Likewise, for one that costs the cluster so many `times` what it takes here.
     pub fn work_costing<T>(&self, times: f32, slice: impl FnOnce() -> T) -> T {
-        let (_turn, began) = (self.turn.lock(), Instant::now());
+        let (mut owed, began) = (self.turn.lock(), Instant::now());
         let (result, rests) = (slice(), f32::from_bits(self.slowness.load(Relaxed)) * times - 1.0);
         if rests > 0.0 {
-            std::thread::sleep(began.elapsed().mul_f32(rests).min(MAX_REST));
+            *owed += began.elapsed().mul_f32(rests);
+        }
+        if *owed >= LEAST_REST {
+            std::thread::sleep(std::mem::take(&mut *owed).min(MAX_REST));
         }
         result
     }

@@ -147,8 +147,8 @@ impl Segments {
             SmallVec::<[u8; 32]>::from_slice(&keys::shard_prefix(index.layout.index, bucket));
         prefix.push(first.len().min(u8::MAX.into()) as u8);
         prefix.extend_from_slice(&keys::abbreviated(first));
-        let list =
-            ListAt { segment, name: Name { column: &prefix[keys::COLUMNS_AT..], digest }, at };
+        let name = Name { column: &prefix[keys::COLUMNS_AT..], digest };
+        let list = ListAt { segments: self, segment, name, at };
         let (len, hash) = list.len()?;
         budget.expect_list(len);
         let rows = &AsEngine { list, prefix: &prefix, len, rows_per_page: self.rows_per_page };

@@ -9,7 +9,7 @@ use weir_plan::{Heads, Prefix};
 use weir_planted::Bug;
 use weir_types::{Digest, Key, Packer, Position};
 
-use super::held::{Piece, Seek};
+use super::held::{Held, Piece, Seek};
 use super::lists::{Lists, Name};
 use super::{Index, KeyHash, Segment, Segments, State};
 use crate::chunks;
@@ -87,6 +87,7 @@ impl Buffers {
 /// One list of a segment, at a position that the segments have reached.
 #[derive(Clone, Copy)]
 pub struct ListAt<'a> {
+    pub segments: &'a Segments,
     pub segment: &'a Segment,
     pub name: Name<'a>,
     pub at: Position,
@@ -96,11 +97,22 @@ pub struct ListAt<'a> {
 pub type Span<'a> = (&'a [u8], Option<&'a [u8]>);
 
 impl ListAt<'_> {
+    /// Its hash, and a position at which it was the same and that `held` may be able to show. A segment keeps only its last edits,
+    /// but the table of changes knows for far longer that a list has had none. A reader that lags must not be sent to the disk.
+    #[inline]
+    fn within(self, held: &Held) -> (KeyHash, Position) {
+        let hash = KeyHash::of(held.number, self.name.digest);
+        let is_as_now =
+            self.at < held.floor() && self.segments.unchanged_upto(&[hash], self.at).is_some();
+        (hash, if is_as_now { held.floor() } else { self.at })
+    }
+
     /// How many entries it has, and its hash, unless it is not resident at that position.
     #[inline]
     pub fn len(self) -> Option<(usize, KeyHash)> {
         let State::Resident(held) = &*self.segment.state.read() else { return None };
-        Some((held.len_at(self.name, self.at)?, KeyHash::of(held.number, self.name.digest)))
+        let (hash, at) = self.within(held);
+        Some((held.len_at(self.name, at)?, hash))
     }
 
     /// Likewise, and it visits the entries in `span`. It may have visited some before it finds that it is resident no longer.
@@ -120,10 +132,8 @@ impl ListAt<'_> {
         loop {
             let found = {
                 let State::Resident(held) = &*self.segment.state.read() else { return None };
-                (
-                    held.read(self.name, self.at, seek, piece)?,
-                    KeyHash::of(held.number, self.name.digest),
-                )
+                let (hash, at) = self.within(held);
+                (held.read(self.name, at, seek, piece)?, hash)
             };
             // Blocks may have been split or removed since the last piece.
             let (from, below) = match seek {
@@ -163,7 +173,7 @@ impl ListAt<'_> {
 
 impl Segment {
     #[inline]
-    fn if_resident(&self, look: impl FnOnce(&Lists)) {
+    pub(super) fn if_resident(&self, look: impl FnOnce(&Lists)) {
         if self.is_followed.load(Relaxed)
             && let Some(State::Resident(held)) = self.state.try_read().as_deref()
         {
@@ -243,7 +253,7 @@ impl Segments {
         // Long values are not stored in their order, and are left to the reader of pages.
         let key = Some(key.as_bytes()).filter(|key| key.len() <= KEPT_BYTES)?;
         let (column, start) = key.split_at(Key::column_length(key)?);
-        let list = ListAt { segment, name: Name { column, digest }, at };
+        let list = ListAt { segments: self, segment, name: Name { column, digest }, at };
         if heads.rows == 0 && start.is_empty() {
             let (len, key) = list.len()?;
             return Some(Resident {

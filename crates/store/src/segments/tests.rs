@@ -1,5 +1,6 @@
 //! Segments against a replica that is given the same entries.
 
+mod copies;
 mod groups;
 mod measurements;
 
@@ -15,7 +16,8 @@ use weir_types::{Change, IndexId, Key, PackedRow, Position, Row, ShardId, Value}
 use super::changes::Sets;
 use super::follow::Load;
 use super::load::Copy;
-use super::rule::{self, Outcome, Stage, Standing, Tally};
+use super::pace::Pace;
+use super::rule::{self, Outcome, Role, Stage, Standing, Tally};
 use super::{KeyHash, Segments};
 use crate::MemoryEngine;
 use crate::history::History;
@@ -100,7 +102,7 @@ impl Rig {
         while copy.next.is_some() {
             copy.read(&version).unwrap();
         }
-        self.segments.write().install(&copy.load, copy.builder.finish())
+        self.segments.write().install(&copy.load, copy.builder.finish(&Pace::default()))
     }
 
     fn load_all(&self) {
@@ -323,12 +325,32 @@ fn loads_together_take_no_more_than_is_spare() {
     assert_eq!(copies.map(|copy| copy.account().is_ok()), [true, false]);
 }
 
+#[test]
+fn a_list_that_has_not_changed_is_read_further_back_than_the_edits_are_kept() {
+    let mut rig = Rig::new(4);
+    rig.write(700, 0.0);
+    rig.load_all();
+    let (index, at) = (indexes()[0].clone(), rig.position);
+    rig.write(100, 0.3);
+    for segment in &*rig.segments.directory.load()[&index.id].segments {
+        segment.look(Some(rig.position));
+    }
+    let is_lent = |_| {
+        let range = Range::head(index.id, rig.key(&index), 1);
+        let is_same = rig.expected(range.clone(), at) == rig.expected(range.clone(), rig.position);
+        (is_same, rig.lend(&range, at).is_some())
+    };
+    let outcomes = Vec::from_iter((0..300).map(is_lent));
+    let count = |outcome| outcomes.iter().filter(|&&it| it == outcome).count();
+    assert!(count((true, true)) > 200 && count((false, false)) > 10, "{outcomes:?}");
+}
+
 /// A segment of `bytes` that has had so many `uses` a second for a minute.
-fn standing(index: u32, stage: Stage, (uses, is_mirror): (u32, bool), bytes: usize) -> Standing {
+fn standing(index: u32, stage: Stage, (uses, role): (u32, Role), bytes: usize) -> Standing {
     let mut tally = Tally::default();
-    (0..60).for_each(|_| tally.advance(1.0, (uses, 0), is_mirror, (Stage::Resident, bytes)));
+    (0..60).for_each(|_| tally.advance(1.0, (uses, 0), (Stage::Resident, bytes)));
     let bytes = if stage == Stage::Absent { 0 } else { bytes };
-    Standing { index: IndexId(index), shard: ShardId(0), stage, bytes, tally }
+    Standing { index: IndexId(index), shard: ShardId(0), role, stage, bytes, tally }
 }
 
 #[test]
@@ -340,11 +362,11 @@ fn what_saves_most_for_each_byte_is_held() {
         (Vec::from_iter(plan.loads.iter().map(|it| it.index.0)), drops)
     };
     let all = [
-        standing(1, Stage::Absent, (1000, false), 10 * MB),
-        standing(2, Stage::Absent, (1000, true), 10 * MB),
-        standing(3, Stage::Absent, (1000, false), MB),
-        standing(4, Stage::Absent, (1, false), 10 * MB),
-        standing(5, Stage::Resident, (900, false), 10 * MB),
+        standing(1, Stage::Absent, (1000, Role::Replica), 10 * MB),
+        standing(2, Stage::Absent, (3000, Role::Replica), 10 * MB),
+        standing(3, Stage::Absent, (1000, Role::Replica), MB),
+        standing(4, Stage::Absent, (1, Role::Replica), 10 * MB),
+        standing(5, Stage::Resident, (900, Role::Replica), 10 * MB),
     ];
     assert_eq!(outcome(&all, 100 * MB), (vec![3, 2, 1], vec![]));
     assert_eq!(outcome(&all, 30 * MB), (vec![3, 2], vec![]));
@@ -352,9 +374,8 @@ fn what_saves_most_for_each_byte_is_held() {
     assert_eq!(outcome(&all, 5 * MB), (vec![3], vec![5]));
 
     let (mut idle, mut edited) = (all[4], all[4]);
-    (0..400).for_each(|_| idle.tally.advance(1.0, (0, 0), false, (Stage::Resident, 10 * MB)));
-    (0..60)
-        .for_each(|_| edited.tally.advance(1.0, (900, 50_000), false, (Stage::Resident, 10 * MB)));
+    (0..400).for_each(|_| idle.tally.advance(1.0, (0, 0), (Stage::Resident, 10 * MB)));
+    (0..60).for_each(|_| edited.tally.advance(1.0, (900, 50_000), (Stage::Resident, 10 * MB)));
     for mut standing in [idle, edited] {
         assert_eq!(outcome(&[standing], 100 * MB), (vec![], vec![5]));
         standing.stage = Stage::Absent;
@@ -364,11 +385,32 @@ fn what_saves_most_for_each_byte_is_held() {
 
 #[test]
 fn one_shard_of_an_index_of_unknown_size_is_tried_and_only_as_far_as_its_uses_pay() {
-    let shard =
-        |shard| Standing { shard: ShardId(shard), ..standing(1, Stage::Absent, (10, false), 0) };
+    let shard = |shard| Standing {
+        shard: ShardId(shard),
+        ..standing(1, Stage::Absent, (3, Role::Replica), 0)
+    };
     let mut all = [0, 1, 2].map(shard);
     let [tried] = rule::plan(&all, 1 << 30).loads[..] else { panic!("one is to be tried") };
     assert!(tried.max_bytes < 8 << 20);
     all[0].tally.note(Outcome::LargerThan(tried.max_bytes));
     assert_eq!(rule::plan(&all, 1 << 30).loads, []);
+}
+
+#[test]
+fn the_shards_of_an_index_go_by_the_usual_one_of_their_role() {
+    let loaded = |shards: &[(u32, Role)]| {
+        let shard = |(&uses, nth)| Standing {
+            shard: ShardId(nth),
+            ..standing(1, Stage::Absent, uses, 10 << 20)
+        };
+        let all = Vec::from_iter(shards.iter().zip(0..).map(shard));
+        let mut loads = Vec::from_iter(rule::plan(&all, 1 << 30).loads.iter().map(|it| it.shard.0));
+        loads.sort_unstable();
+        loads
+    };
+    let (home, mirror) = (Role::Home, Role::Mirror);
+    // A shard that has just been inherited, one hot key, and a home that is seldom asked.
+    assert_eq!(loaded(&[(500, home), (500, home), (0, home), (0, mirror)]), [0, 1, 2]);
+    assert_eq!(loaded(&[(5000, mirror), (0, mirror), (0, mirror), (0, home)]), [0]);
+    assert_eq!(loaded(&[(1, home), (1, mirror)]), [0]);
 }

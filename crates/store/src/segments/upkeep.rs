@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
-use weir_net::Host;
+use weir_cluster::ClusterState;
+use weir_net::{Address, Host};
 use weir_types::{Position, ShardId};
 
 use super::changes::Sets;
 use super::pace::{Pace, Paces};
-use super::rule::{self, Plan, Stage, Standing, Wanted};
+use super::rule::{self, Plan, Role, Stage, Standing, Wanted};
 use super::{Residency, Segment, Segments, State};
 use crate::client::Shared;
 use crate::history::Version;
@@ -22,11 +23,17 @@ use crate::history::Version;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 /// A review takes about half a millisecond for so many segments, whether resident or not. With more, they are further apart.
 const SEGMENTS_PER_INTERVAL: usize = 8 << 10;
+/// They are so many times as close while loads are under way, since those tell what to load next.
+const HASTE: usize = 3;
+/// How often the debugging log has a line for each index.
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// A segment can be read at the positions of so many reviews.
 const PAST_REVIEWS: usize = 6;
 
 /// Segments are sure of this many parts of the room for caches, beside the views' three.
 const CACHE_PARTS: usize = 4;
+/// A large entry may take them beyond their room by one part in so many. If it would take more, the indexes that it changes are dropped.
+const OVERDRAFT_SHARE: usize = 16;
 /// They leave this much of their room alone, so a small worker keeps all for statements, which they yield to only slowly.
 const UNCACHED_BYTES: usize = 64 << 20;
 
@@ -51,6 +58,7 @@ struct Queue {
 struct Reviewer {
     segments: Arc<Segments>,
     host: Host,
+    address: Address,
     residency: Residency,
     /// When the last was, and how many segments it saw.
     last: Instant,
@@ -58,6 +66,7 @@ struct Reviewer {
     /// The positions of the last few.
     past: VecDeque<Position>,
     table_replaced: Instant,
+    reported: Instant,
     own_bytes: Gauge,
     mirror_bytes: Gauge,
     table_bytes: Gauge,
@@ -69,7 +78,7 @@ impl Shared {
     /// Loads and drops segments, for ever.
     pub(crate) async fn keep_segments(self: Arc<Self>, residency: Residency) {
         let (replica, queue) = (self.backfills.replica(), Arc::<Queue>::default());
-        let mut reviewer = Reviewer::new(self.local.segments.clone(), &replica.host, residency);
+        let mut reviewer = Reviewer::new(&self, residency);
         let mut paces = Paces::new(&replica.host, self.local.cores);
         for pace in &paces.all {
             for _ in 0..LOADS_PER_THREAD {
@@ -97,11 +106,13 @@ impl Shared {
             paces.adjust(&replica.host);
             let (disk, mut outcome) = (replica.history.latest().1, Default::default());
             if !reviewer.is_idle() {
-                let review = move || (reviewer.review(room, &disk), reviewer);
+                let state = self.stream.head().state.clone();
+                let review = move || (reviewer.review(room, (&disk, &state)), reviewer);
                 (outcome, reviewer) = replica.host.blocking(review).await;
             }
             let (plan, bytes): (Plan, usize) = outcome;
-            let intervals = reviewer.surveyed.div_ceil(SEGMENTS_PER_INTERVAL).max(1);
+            let haste = if reviewer.awaited.get() > 0 { HASTE } else { 1 };
+            let intervals = reviewer.surveyed.div_ceil(haste * SEGMENTS_PER_INTERVAL).max(1);
             (due, taken) = (Instant::now() + REVIEW_INTERVAL * intervals as u32, bytes);
             share.report(bytes);
             *queue.wanted.lock() = plan.loads.into();
@@ -121,15 +132,18 @@ impl Shared {
 }
 
 impl Reviewer {
-    fn new(segments: Arc<Segments>, host: &Host, residency: Residency) -> Reviewer {
+    fn new(shared: &Shared, residency: Residency) -> Reviewer {
+        let host = &shared.backfills.replica().host;
         Reviewer {
-            segments,
+            segments: shared.local.segments.clone(),
             host: host.clone(),
+            address: shared.endpoint.address().clone(),
             residency,
             last: Instant::now(),
             surveyed: 0,
             past: VecDeque::new(),
             table_replaced: Instant::now(),
+            reported: Instant::now(),
             own_bytes: host.metric(
                 "store_resident_bytes",
                 "Memory of the segments of this worker's own shards",
@@ -159,13 +173,17 @@ impl Reviewer {
     }
 
     /// Drops what should go. Gives the rest of the plan, and the memory that is then taken.
-    fn review(&mut self, room: usize, disk: &Version) -> (Plan, usize) {
+    fn review(&mut self, room: usize, (disk, state): (&Version, &ClusterState)) -> (Plan, usize) {
         let segments = self.segments.clone();
         let asked = std::mem::take(&mut *segments.asked.lock());
         if room > 0 && !asked.is_empty() {
             segments.write().add_indexes(asked);
         }
-        let all = self.survey(disk);
+        let all = self.survey(&self.roles(disk, state));
+        if self.reported.elapsed() >= REPORT_INTERVAL && tracing::enabled!(tracing::Level::DEBUG) {
+            self.reported = Instant::now();
+            all.chunk_by(|a, b| a.index == b.index).for_each(|shards| report(shards, state));
+        }
         self.surveyed = all.len();
         let overhead = self.size_table(room, !all.is_empty()) + all.len() * size_of::<Segment>();
         let mut plan = rule::plan(&all, room.saturating_sub(overhead));
@@ -207,11 +225,23 @@ impl Reviewer {
         self.resident.set(resident as i64);
         self.awaited.set((kept.count() - resident + plan.loads.len()) as i64);
         segments.spare_bytes.store(room.saturating_sub(own + mirrored + overhead), Relaxed);
+        segments.overdraft_bytes.store(room / OVERDRAFT_SHARE, Relaxed);
         (plan, own + mirrored + overhead)
     }
 
+    /// What this worker is to each shard.
+    fn roles(&self, disk: &Version, state: &ClusterState) -> Vec<Role> {
+        let (placement, me) = (&state.placement, state.placement.worker_at(&self.address));
+        let role = |shard| match disk.holds(shard) {
+            true if me.is_some_and(|me| placement.is_home(shard, me)) => Role::Home,
+            true => Role::Replica,
+            false => Role::Mirror,
+        };
+        (0..placement.shard_count()).map(ShardId).map(role).collect()
+    }
+
     /// Brings every tally up to date, and lets go of old edits.
-    fn survey(&mut self, disk: &Version) -> Vec<Standing> {
+    fn survey(&mut self, roles: &[Role]) -> Vec<Standing> {
         let seconds = std::mem::replace(&mut self.last, Instant::now()).elapsed().as_secs_f32();
         self.past.push_back(self.segments.applied());
         let oldest = if self.past.len() > PAST_REVIEWS { self.past.pop_front() } else { None };
@@ -224,8 +254,12 @@ impl Reviewer {
                     |it: &AtomicU32| if it.load(Relaxed) > 0 { it.swap(0, Relaxed) } else { 0 };
                 let counts = (take(&segment.uses), take(&segment.edits));
                 let mut tally = segment.tally.lock();
-                tally.advance(seconds, counts, !disk.holds(shard), (stage, bytes));
-                all.push(Standing { index: id, shard, stage, bytes, tally: *tally });
+                tally.advance(seconds, counts, (stage, bytes));
+                let role = match roles.get(usize::from(shard.0)) {
+                    Some(Role::Home) if index.grouping.is_some() => Role::HomeOfGroups,
+                    role => role.copied().unwrap_or(Role::Mirror),
+                };
+                all.push(Standing { index: id, shard, role, stage, bytes, tally: *tally });
             }
         }
         all
@@ -271,7 +305,7 @@ impl Reviewer {
                 .map(|it| Wanted {
                     index: it.index,
                     shard: it.shard,
-                    likely_bytes: 0,
+                    role: it.role,
                     max_bytes,
                     max_rows: usize::MAX,
                 })
@@ -284,6 +318,25 @@ impl Reviewer {
         };
         plan.drops.extend(all.iter().filter(is_unlucky).map(|it| (it.index, it.shard)));
     }
+}
+
+/// Logs how much the `shards` of one index are used, and how many of them are resident.
+fn report(shards: &[Standing], state: &ClusterState) {
+    let index = state.catalog.index(shards[0].index);
+    let Some((index, table)) = index.and_then(|it| Some((it, state.catalog.table(it.table)?)))
+    else {
+        return;
+    };
+    let [others, homes] = [false, true].map(|is_home| {
+        let these = shards.iter().filter(|it| it.role.is_home() == is_home);
+        let (held, absent): (Vec<&Standing>, _) = these.partition(|it| it.stage == Stage::Resident);
+        let rate = |these: &[&Standing]| these.iter().fold(0.0, |sum, it| sum + it.tally.rate());
+        let (bytes, all) =
+            (held.iter().map(|it| it.bytes).sum::<usize>(), held.len() + absent.len());
+        let (found, missed) = (rate(&held), rate(&absent));
+        format!("{}/{all} {}kB {found:.0}/s, missed {missed:.0}/s", held.len(), bytes / 1000)
+    });
+    tracing::debug!(index = %index.id, table = ?table.name, columns = ?index.columns, homes, others, "segments");
 }
 
 impl Segment {

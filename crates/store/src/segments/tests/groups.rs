@@ -5,8 +5,8 @@ use weir_plan::{Column, Derivation, Edge, Found, Groups, Table, Window};
 use weir_types::{TableId, Type};
 
 use super::*;
-use crate::segments::group_loads::Scan;
-use crate::segments::{CopyGroups, Resident};
+use crate::segments::Resident;
+use crate::segments::group_scan::Scan;
 
 /// A count; extremes under a filter; groups of two columns, whose sums may overflow; and a window.
 fn all_groups() -> [Groups; 4] {
@@ -27,12 +27,12 @@ fn all_groups() -> [Groups; 4] {
     ]
 }
 
-fn primary_of(nth: usize) -> IndexId {
+pub fn primary_of(nth: usize) -> IndexId {
     IndexId(30_001 + 2 * nth as u32)
 }
 
 impl Rig {
-    fn with_groups(seed: u64) -> Rig {
+    pub fn with_groups(seed: u64) -> Rig {
         let (mut rig, mut edits) = (Rig::new(seed), Vec::new());
         for (nth, groups) in all_groups().into_iter().enumerate() {
             let (id, primary) = (TableId(primary_of(nth).0 - 1), primary_of(nth));
@@ -56,7 +56,7 @@ impl Rig {
     }
 
     /// Like [`finish`](Self::finish), from pages of a few rows.
-    fn finish_groups(&mut self, load: Load) {
+    pub fn finish_groups(&mut self, load: Load) {
         let (mut scan, disk) =
             (Scan::new(load.index.grouping.clone().unwrap()), self.history.at(load.at).unwrap());
         let mut copy = Copy::of(load, usize::MAX);
@@ -64,24 +64,7 @@ impl Rig {
             let budget = Budget::new(self.random.random_range(1..40), usize::MAX, u64::MAX);
             assert!(scan.read(&mut copy, &disk, budget).is_ok());
         }
-        copy.finish(Ok(()), &self.segments);
-    }
-
-    /// The entries that a mirror would be sent of a segment `at` a position, in the order of their keys.
-    fn copy_of_groups(
-        &self,
-        index: IndexId,
-        shard: ShardId,
-        at: Position,
-    ) -> Option<Vec<(Vec<u8>, Vec<u8>)>> {
-        let request = CopyGroups { at, index, shard, max_bytes: usize::MAX, uses: 0 };
-        let chunk =
-            self.segments.copy_of_groups(&request, &weir_types::Budget::new(1 << 30)).ok()?;
-        let mut entries = Vec::from_iter(
-            crate::chunks::entries(&chunk).map(|(key, value)| (key.to_vec(), value.to_vec())),
-        );
-        entries.sort();
-        Some(entries)
+        copy.finish(Ok(()), &self.segments, &Pace::default());
     }
 
     /// The rows of a range of groups, from all the table's rows on the disk, unless a sum has no value.
@@ -204,25 +187,6 @@ fn a_group_outlasts_the_changes_that_leave_it_as_it_was() {
     change(&mut rig, row(2, -7), None);
     assert!(hash(&rig, 0).is_some() && hash(&rig, 1).is_none(), "the least score has gone");
     assert_eq!(rig.segments.unchanged_upto(&[count], since), None);
-}
-
-#[test]
-fn a_mirror_is_sent_the_groups_as_they_were_at_its_position() {
-    let (mut rig, index, shard) = (Rig::with_groups(5), primary_of(2), ShardId(1));
-    rig.write(3000, 0.0);
-    assert_eq!(rig.copy_of_groups(index, shard, rig.position), None);
-    let load = rig.segments.write().begin_load(index, shard).unwrap();
-    rig.finish_groups(load);
-    assert_eq!(rig.copy_of_groups(index, shard, Position(rig.position.0 - 1)), None);
-    for delete_share in [0.1, 0.9, 0.9, 0.9, 0.1] {
-        let (at, entries) = (rig.position, rig.copy_of_groups(index, shard, rig.position).unwrap());
-        (0..3).for_each(|_| rig.write(60, delete_share));
-        assert_eq!(rig.copy_of_groups(index, shard, at).as_ref(), Some(&entries));
-        assert!(
-            entries.len() > 20
-                && rig.copy_of_groups(index, shard, rig.position).unwrap() != entries
-        );
-    }
 }
 
 #[test]
