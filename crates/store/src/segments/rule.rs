@@ -22,6 +22,8 @@ const KNOWLEDGE_TIME: f32 = 900.0;
 const EAGERNESS: f32 = 8.0;
 /// A home's are in memory only once in the cluster, and a read of files may wait for the disk. They need only pay within an hour.
 const HOME_EAGERNESS: f32 = 100.0;
+/// But fewer uses than this say nothing of their rate.
+const LEAST_HOME_USES: f32 = 10.0;
 /// It is dropped when its savings have faded to one part in so many of what it was loaded for, after two minutes of no use or more.
 const IDLE_SHARE: f32 = 100.0;
 /// It takes the place of others only if it saves so many times as much for each byte.
@@ -241,6 +243,11 @@ impl<'a> Ranked<'a> {
         (self.savings - self.upkeep) * self.standing.role.eagerness()
     }
 
+    fn is_worth_loading(&self) -> bool {
+        let is_known = !self.standing.role.is_home() || self.savings >= LEAST_HOME_USES * SAVING;
+        is_known && self.allowance() >= self.load_cost
+    }
+
     fn has_stopped_paying(&self) -> bool {
         self.savings * self.standing.role.eagerness() * IDLE_SHARE < self.load_cost
             || self.upkeep > 2.0 * self.savings + self.load_cost
@@ -264,7 +271,7 @@ pub fn plan(all: &[Standing], room: usize) -> Plan {
                     plan.drops.push((standing.index, standing.shard))
                 }
                 Stage::Resident | Stage::Loading => held.push(ranked),
-                Stage::Absent if tally.wait > 0.0 || ranked.allowance() < ranked.load_cost => {}
+                Stage::Absent if tally.wait > 0.0 || !ranked.is_worth_loading() => {}
                 Stage::Absent if ranked.bytes == 0 && std::mem::replace(is_tried, true) => {}
                 Stage::Absent => wanted.push(ranked),
             }
