@@ -212,6 +212,7 @@ within each list. Those that are not wholly fixed are also in the [known issues]
 - [folder-not-synced](new-folder-not-synced.md): A node's new folder was not synced into its parent
 - [foreign-key-of-unlike-types](new-foreign-key-of-unlike-types.md): A foreign key that PostgreSQL takes was refused as a mistake
 - [full-and-damaged-stores-wait](new-full-and-damaged-stores-wait.md): A full store and a damaged one waited for each other
+- [good-receipt-was-not-taken](new-good-receipt-was-not-taken.md): Voters that had lost nothing did not go on by their receipts
 - [gaps-in-the-heap-pass-memory](new-gaps-in-the-heap-pass-memory.md): Minutes of mixed work took a small worker past `--memory`
 - [garbled-key-stops-a-blank-worker](new-garbled-key-stops-a-blank-worker.md): A lookup with a garbled key stopped a worker that had joined no cluster
 - [groups-of-a-match](new-groups-of-a-match.md): The groups of a regular expression took their first alternative

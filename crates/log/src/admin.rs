@@ -21,7 +21,7 @@ use crate::voter::standing::{
 use crate::voter::types::term;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// How often `init` looks for the newest format. A cluster that has an older build is never raised to that.
+/// How often `init` looks for the newest format, at the leader and then at the others. A cluster that has an older build is never raised to that.
 const RAISE_POLLS: u32 = 50;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -426,7 +426,11 @@ pub async fn init(endpoint: &Endpoint, voters: &[Address], workers: u32) -> Resu
             (_, Some((_, status))) if status.shards > 0 => {
                 let placed = *placed.get_or_insert(status.position);
                 let serving = status.workers.iter().filter(|w| w.up && w.applied >= placed);
-                if serving.count() >= status.workers.len().min(workers as usize) {
+                // A voter's receipt counts from when it has applied the raise.
+                let is_any_behind = standings.iter().any(|it| it.applied < Some(placed));
+                if serving.count() >= status.workers.len().min(workers as usize)
+                    && !(is_any_behind && raise_polls.next().is_some())
+                {
                     return Ok(());
                 }
             }

@@ -111,7 +111,7 @@ impl SimulatedDisk {
         self.0.lock().fails_next_sync = true;
     }
 
-    /// Makes each append take this much longer.
+    /// Makes each append or rewrite take this much longer.
     pub fn set_delay(&self, delay: Duration) {
         self.0.lock().delay = delay;
     }
@@ -195,6 +195,10 @@ impl LogDisk for SimulatedDisk {
     }
 
     async fn rewrite(&self, segment: u64, offset: u64, bytes: Bytes) -> io::Result<()> {
+        let delay = self.0.lock().delay;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
         let (contents, start) = (&mut *self.0.lock(), offset as usize);
         assert!(
             contents.segments[&segment][start..].starts_with(&bytes),

@@ -9,6 +9,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until};
+use weir_format::Version;
 use weir_net::CallError;
 use weir_types::Position;
 
@@ -51,10 +52,12 @@ impl Shared {
             if !self.proofs.any_within(STARVING) {
                 let (request, mut voters) = (self.describe_head(), std::mem::take(&mut named));
                 voters.extend(self.route.lock().voters());
+                let may_be_old = self.window.head().state.format < Version(4);
                 let ask = async |voter| {
                     let offer = OfferEntries(request.clone(), request.extents.clone());
                     match self.endpoint.call(voter, offer, COMPARE_TIMEOUT).await {
-                        Err(CallError::Refused(_)) => {
+                        // A voter that is only starting refuses too, and must not take this worker to have no entries.
+                        Err(CallError::Refused(_)) if may_be_old => {
                             self.endpoint.call(voter, request.clone(), COMPARE_TIMEOUT).await
                         }
                         reply => reply,

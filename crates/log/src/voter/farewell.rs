@@ -40,7 +40,7 @@ const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Farewell {
     pub witness: Address,
-    token: u64,
+    pub token: u64,
 }
 
 /// Asks a voter that takes part for a token, for the sender that is named.

@@ -69,6 +69,7 @@ pub fn proposal_of(entry: RaftEntry) -> Option<Proposal> {
 impl Ledger {
     pub fn new(host: Host, storage: Storage, history_bytes: u64) -> Self {
         let base = storage.contents().base.clone().expect("a voter that has caught up has a base");
+        storage.note_format(base.state.format);
         let history = Arc::new(History::new(base.position(), history_bytes).into());
         let (applied, notes) = (watch::Sender::new(base), Mutex::default());
         Self(Arc::new(Shared { host, storage, applied, history, history_bytes, notes }))
@@ -163,7 +164,7 @@ impl Ledger {
         let entry = after.advance(id, proposal.as_ref()).expect("a committed entry is intact");
         self.0.notes.lock().add(&after, &entry, proposal.as_ref());
         let state = after.state.clone();
-        self.0.applied.send_replace(after);
+        self.show_applied(after);
         if proposal.as_ref().is_some_and(|it| it.is_from_stream) {
             *history = History::new(Position(id.index), self.0.history_bytes);
             return;
@@ -171,6 +172,12 @@ impl Ledger {
         let refused = proposal.as_ref().map_or(&[][..], |proposal| &proposal.refused);
         history.record(&entry, refused, entry.time - before.time, &before.state.catalog, &state);
         proposal.inspect(|it| history.note_locks(it.revokes_locks, it.lock_note.as_ref()));
+    }
+
+    /// Whoever sees a raise of the format applied may count on this voter's receipt.
+    fn show_applied(&self, applied: Checkpoint) {
+        self.0.storage.note_format(applied.state.format);
+        self.0.applied.send_replace(applied);
     }
 
     async fn save_base(&self, base: &Checkpoint) {
@@ -246,7 +253,7 @@ impl RaftStateMachine<Types> for Ledger {
         // Dropped before the base shows as applied, or a worker could be served the entries that it
         // replaces, which may never have been committed.
         self.0.storage.start_from(&base);
-        self.0.applied.send_replace(base);
+        self.show_applied(base);
         Ok(())
     }
 

@@ -211,7 +211,6 @@ impl Voter {
             leader_heard: Mutex::default(),
             relay_failed: Mutex::default(),
         });
-        shared.serve_standing();
         shared.serve_recovery();
         shared.serve_farewells();
         shared.serve_stakes();
@@ -219,6 +218,7 @@ impl Voter {
         shared.serve_raft();
         shared.serve_timings();
         shared.serve_workers();
+        shared.serve_standing();
         tokio::spawn(Runtime::scope(shared.host.random(), shared.clone().run(memory_bytes)));
         Ok(Self(shared))
     }
@@ -282,7 +282,7 @@ impl Shared {
             () = self.lead_when_elected(member, intake_bytes) => {}
             () = member.keep_house() => {}
             () = self.renew_mark(member) => {}
-            () = self.renew_receipt(member) => {}
+            () = self.renew_receipt() => {}
         }
         *self.leadership.lock() = None;
         member.metrics.leading.set(0);
@@ -298,12 +298,9 @@ impl Shared {
         }
     }
 
-    async fn renew_receipt(&self, member: &Member) {
+    async fn renew_receipt(&self) {
         loop {
-            // A ledger begins at the log's base, which may be from before the format was raised.
-            if member.ledger.applied().state.format >= receipt::FORMAT {
-                self.receipts.renew(|| !self.has_diverged());
-            }
+            self.receipts.renew();
             sleep(RECEIPT_INTERVAL).await;
         }
     }

@@ -55,28 +55,32 @@ impl Shared {
         {
             return seat as u64;
         }
-        let (mut state, life) = (State::Surveying, self.host.random());
+        let (mut state, mut said) = (State::Surveying, None);
         loop {
             if let State::Admitted(seat) | State::Resumed(seat) = state {
-                match state {
-                    State::Resumed(_) => {
-                        tracing::info!("its receipt shows that this voter has lost nothing")
-                    }
-                    _ => self.receipts.forget_earlier_lives(),
+                let is_line_whole = matches!(state, State::Resumed(_));
+                if is_line_whole {
+                    tracing::info!("its receipt shows that this voter has lost nothing");
                 }
+                self.receipts.admit(is_line_whole);
                 if self.storage.contents().farewell.is_some() {
                     self.storage.write(Record::Farewell(None));
                 }
                 return seat;
             }
-            state = self.advance(state, life).await.unwrap_or_else(State::Waiting);
+            state = self.advance(state).await.unwrap_or_else(State::Waiting);
+            let doubt = self.recovery.lock().doubt.take();
+            if let Some(doubt) = doubt.filter(|it| said.as_ref() != Some(it)) {
+                tracing::info!("this voter cannot go on by its receipt: {doubt}");
+                said = Some(doubt);
+            }
         }
     }
 
-    async fn advance(&self, state: State, life: u64) -> Next {
+    async fn advance(&self, state: State) -> Next {
         match state {
             State::Surveying => {
-                let answers = self.survey(life).await;
+                let answers = self.survey().await;
                 self.decide(|it, facts| it.surveyed(answers, facts))
             }
             State::VisitingWorkers(unspanned) => {
@@ -154,7 +158,7 @@ impl Shared {
         step(recovery, &facts)
     }
 
-    async fn survey(&self, life: u64) -> Answers {
+    async fn survey(&self) -> Answers {
         let (voters, asked, asked_at) = (self.voters(), Instant::now(), Moment::now(&self.host));
         let me = self.endpoint.address();
         let is_blank = self.storage.contents().base.is_none();
@@ -170,10 +174,12 @@ impl Shared {
         };
         let (line, patience) = (self.receipts.visitor().line, self.patience());
         let calls = known.into_iter().filter(|voter| *voter != me).map(async |voter| {
-            let survey = || Survey { voter: me.clone(), life };
+            let survey = || Survey { voter: me.clone(), life: self.receipts.life };
             let reply = match self.endpoint.call(voter, VisitVoter(survey(), line), patience).await
             {
-                Err(CallError::Refused(_)) => {
+                // A voter that is only starting refuses too, and takes a plain survey for the visit of a line of that life alone.
+                // So it is, unless this one has a good receipt, and then no voter is of release 0.3.
+                Err(CallError::Refused(_)) if !self.receipts.is_good() => {
                     self.endpoint.call(voter, survey(), ASK_TIMEOUT).await.map(|it| (it, None))
                 }
                 reply => reply.map(|(answer, testimony)| (answer, Some(testimony))),
@@ -327,7 +333,7 @@ impl Shared {
     fn part(&self, obstacle: Obstacle) {
         tracing::error!("this voter takes no part: {obstacle}");
         self.diverged.store(true, Ordering::Relaxed);
-        self.receipts.renew(|| false);
+        self.receipts.renounce();
         self.recovery.lock().obstacle = obstacle;
     }
 }

@@ -128,7 +128,6 @@ impl Request for Forget {
 
 impl Shared {
     pub(super) fn serve_standing(self: &Arc<Self>) {
-        self.serve(|voter, Inquire| async move { voter.standing() });
         self.serve(|voter, AskObstacle| async move {
             voter.member().is_none().then(|| voter.recovery.lock().obstacle.clone())
         });
@@ -161,6 +160,8 @@ impl Shared {
                 voter.storage.start_from(&Checkpoint::founding(cluster, voter.listed.clone()));
             }
         });
+        // This comes last of all. A voter that answers it has started, so it refuses only what its release lacks.
+        self.serve(|voter, Inquire| async move { voter.standing() });
     }
 
     async fn enrol(&self, request: Enrol) -> Enrolment {

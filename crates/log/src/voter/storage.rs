@@ -25,6 +25,7 @@ use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
+use weir_format::Version;
 use weir_planted::Bug;
 use weir_types::shared::Pieces;
 
@@ -76,6 +77,8 @@ struct State {
     jobs: Vec<Job>,
     /// To be called once the jobs are done.
     callbacks: Vec<Box<dyn FnOnce() + Send>>,
+    /// The promises after each record of the jobs that may take one back.
+    retractions: Vec<Promises>,
     /// Whether the jobs hold any record other than a mark.
     has_records: bool,
     /// Whether an append is waiting for space.
@@ -132,6 +135,11 @@ impl Storage {
     /// From now on, `receipts` are told of what is durable before anyone else is.
     pub fn report_to(&self, receipts: Arc<Receipts>) {
         self.0.receipts.get_or_init(|| receipts);
+    }
+
+    /// Tells the receipts that the cluster's `format` is committed.
+    pub fn note_format(&self, format: Version) {
+        self.0.receipts.get().inspect(|receipts| receipts.note_format(format));
     }
 
     /// Says that the entries up to `index` need not be kept in memory for being applied.
@@ -296,7 +304,7 @@ impl Storage {
         let (mut awaiting_mark, mut durable) = (Vec::new(), None);
         loop {
             self.0.has_work.notified().await;
-            let (jobs, callbacks, needs_mark, end, last, promises) = {
+            let (jobs, callbacks, needs_mark, end, last, retractions, promises) = {
                 let state = &mut *self.0.state.lock();
                 (
                     std::mem::take(&mut state.jobs),
@@ -304,9 +312,11 @@ impl Storage {
                     std::mem::take(&mut state.has_records) && !state.contents.has_peers(),
                     state.contents.end,
                     state.contents.last(),
+                    std::mem::take(&mut state.retractions),
                     Promises::of(&state.contents),
                 )
             };
+            self.0.receipts.get().inspect(|receipts| receipts.note_retractions(retractions));
             let raise = self.patiently(|| watermark.raise(&*self.0.disk, durable));
             (watermark, ()) = futures::future::join(raise, self.carry_out(jobs)).await;
             self.0.receipts.get().inspect(|receipts| receipts.note_synced(promises));
@@ -379,6 +389,9 @@ impl State {
         let (place, length) = (self.contents.end, bytes.len());
         self.queue(bytes);
         self.contents.apply(&record, length);
+        if matches!(record, Record::Truncate(_) | Record::Base(_) | Record::Farewell(None)) {
+            self.retractions.push(Promises::of(&self.contents));
+        }
         match (record, self.contents.vote) {
             (Record::Entry(entry), _) => {
                 self.cache

@@ -10,7 +10,9 @@ use weir_commit::Proposal;
 use weir_net::{Address, Host};
 use weir_types::Position;
 
+use super::farewell::Farewell;
 use super::ledger::{Ledger, proposal_of};
+use super::receipt::{FORMAT, ReceiptFile, Receipts};
 use super::record::Record;
 use super::recovery::survey::suffices;
 use super::standing::Standing;
@@ -80,6 +82,47 @@ async fn a_crash_keeps_what_was_flushed_and_a_prefix_of_the_rest() {
         assert_eq!(ids(&Storage::open(Box::new(after_crash)).await.unwrap()).await, expected);
     }
     assert!(torn > 10);
+}
+
+/// The process is killed at each millisecond of a write that takes a promise back.
+#[tokio::test(start_paused = true)]
+async fn a_receipt_stays_good_while_the_disk_takes_a_promise_back() {
+    let retractions: [fn(&Storage); 4] = [
+        |storage| {
+            storage.write(Record::Truncate(20));
+            append(storage, 2, 20..=60);
+        },
+        |storage| storage.start_from(&base(id(2, 25))),
+        |storage| storage.start_from(&base(id(2, 90))),
+        |storage| storage.write(Record::Farewell(None)),
+    ];
+    let (host, me) = (Host::real(), Address::from("v:1"));
+    let is_good = async |disk: SimulatedDisk, file: &ReceiptFile| {
+        let storage = Storage::open(Box::new(disk)).await.unwrap();
+        Receipts::open(host.clone(), file.copy(), &me, &storage.contents()).is_good()
+    };
+    for (seed, retract) in (0..100).zip(retractions.iter().cycle()) {
+        let (disk, file) = (SimulatedDisk::new(seed), ReceiptFile::default());
+        let storage = founded(disk.clone()).await;
+        let receipts = Receipts::open(host.clone(), file.clone(), &me, &storage.contents());
+        receipts.note_format(FORMAT);
+        receipts.admit(false);
+        storage.report_to(receipts.into());
+        append(&storage, 1, 1..=10);
+        storage.flush().await;
+        let old = disk.copy();
+        append(&storage, 1, 11..=30);
+        storage.write(Record::Farewell(Some(Farewell { witness: me.clone(), token: 1 })));
+        storage.flush().await;
+
+        retract(&storage);
+        let mut flush = Box::pin(storage.flush());
+        while (&mut flush).now_or_never().is_none() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            assert!(is_good(disk.copy(), &file).await, "seed {seed}");
+            assert!(!is_good(old.copy(), &file).await, "seed {seed}");
+        }
+    }
 }
 
 #[tokio::test]

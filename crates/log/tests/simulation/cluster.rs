@@ -49,6 +49,14 @@ pub struct Cluster {
 impl Cluster {
     /// A cluster that has been created, and whose workers are all writing.
     pub fn running(seed: u64, voters: usize, workers: usize) -> Self {
+        let mut cluster = Self::created(seed, voters, workers);
+        cluster.converge();
+        cluster.record().start_measuring();
+        cluster
+    }
+
+    /// A cluster at the moment when `weir init` returns.
+    pub fn created(seed: u64, voters: usize, workers: usize) -> Self {
         let filter = tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or("off".into());
         let _ = tracing_subscriber::fmt().with_env_filter(filter).without_time().try_init();
         let mut builder = turmoil::Builder::new();
@@ -71,8 +79,6 @@ impl Cluster {
             weir_log::init(&endpoint, &voters, workers as u32).await
         };
         cluster.operate(init).unwrap();
-        cluster.converge();
-        cluster.record().start_measuring();
         cluster
     }
 
@@ -336,11 +342,17 @@ impl Cluster {
         self.crashed.clone().iter().for_each(|node| self.restart(node));
     }
 
-    /// Waits until every worker has had another write acknowledged.
+    /// Whether a voter has started, and has ended its recovery.
+    pub fn takes_part(&self, voter: &str) -> bool {
+        self.voters.borrow().running.get(voter).is_some_and(|(it, _)| !it.is_recovering())
+    }
+
+    /// Waits until every worker that runs has had another write acknowledged.
     pub fn wait_for_writes(&mut self) {
         self.record().writers.clear();
         self.run_until("every worker write", |cluster| {
-            cluster.record().writers.len() == cluster.workers.len()
+            let mut running = cluster.workers.iter().filter(|it| !cluster.crashed.contains(*it));
+            running.all(|it| cluster.record().writers.contains(it))
         });
     }
 

@@ -13,7 +13,7 @@ const SHARED_MEMORY: &str = "/dev/shm";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 /// Uptimes can be compared only within one boot.
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-/// The files of voters that have been gone for this long are removed.
+/// The files of voters that have been gone for this long are removed. One that runs, or is paused, has a lock on its own.
 const LITTER_AGE: Duration = Duration::from_secs(600);
 
 /// A voter's file in memory, real or simulated. Clones are the same file. The default is that of a machine which has just booted.
@@ -48,14 +48,17 @@ impl ReceiptFile {
         } else if u64::try_from(rustix::fs::statfs(directory)?.f_type).ok() != Some(TMPFS_MAGIC) {
             return Err(io::Error::other(format!("{SHARED_MEMORY} is not a tmpfs")));
         }
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        file.lock_shared()?;
         for other in fs::read_dir(directory)?.flatten() {
             let age = other.metadata().ok().and_then(|it| it.modified().ok()?.elapsed().ok());
-            if age > Some(LITTER_AGE) {
+            if age > Some(LITTER_AGE)
+                && File::open(other.path()).is_ok_and(|it| it.try_lock().is_ok())
+            {
                 let _ = fs::remove_file(other.path());
             }
         }
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         Ok(Self(Place::Tmpfs(file.into())))
     }
 
@@ -65,6 +68,12 @@ impl ReceiptFile {
         name.extend(folder.canonicalize()?.as_os_str().as_encoded_bytes());
         let name = xxhash_rust::xxh3::xxh3_128(&name);
         Ok(format!("{SHARED_MEMORY}/weir-{}/{name:032x}", user()).into())
+    }
+
+    /// Another file, with what this one has now.
+    #[cfg(test)]
+    pub(crate) fn copy(&self) -> Self {
+        Self(Place::Process(Arc::new(self.read().unwrap().into())))
     }
 
     pub(super) fn read(&self) -> io::Result<Vec<u8>> {
@@ -94,4 +103,18 @@ impl ReceiptFile {
 
 fn user() -> u32 {
     rustix::process::geteuid().as_raw()
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn an_old_file_is_removed_only_once_its_voter_has_ended() {
+    let [old, new] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (paused, path) = (ReceiptFile::open(old.path()).unwrap(), ReceiptFile::path(old.path()));
+    let path = path.unwrap();
+    File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    ReceiptFile::open(new.path()).unwrap();
+    assert!(path.exists());
+    drop(paused);
+    ReceiptFile::open(new.path()).unwrap();
+    assert!(!path.exists());
 }

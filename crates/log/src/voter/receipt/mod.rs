@@ -5,6 +5,9 @@
 //!
 //! A life that finds no receipt for its disk begins a line of its own, and overwrites the file before it says or writes anything.
 //! A receipt is good only from when its line has taken part, so no restart can make an old disk good.
+//!
+//! Once it is good, a kill at any moment leaves it so. It is renewed in the same write that admits a life, and it names each
+//! state of the disk that takes a promise back before the disk can be in that state.
 
 mod file;
 
@@ -14,7 +17,7 @@ pub use file::ReceiptFile;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use weir_format::Version;
-use weir_net::Host;
+use weir_net::{Address, Host};
 use weir_planted::Bug;
 
 use super::contents::Contents;
@@ -39,8 +42,15 @@ pub struct Promises {
 
 impl Promises {
     pub fn of(log: &Contents) -> Self {
-        let cluster = log.base.as_ref().map(|base| base.cluster);
-        Self { cluster, vote: log.vote, last: log.last(), farewell: log.farewell.clone() }
+        let base = log.base.as_ref();
+        // Entries that do not follow from the base are about to go.
+        let new_start = base.map(|base| base.id).filter(|&id| log.at_most(id) != Some(id));
+        Self {
+            cluster: base.map(|base| base.cluster),
+            vote: log.vote,
+            last: new_start.or(log.last()),
+            farewell: log.farewell.clone(),
+        }
     }
 
     /// The `log` may have more, which was synced just before a crash.
@@ -60,6 +70,31 @@ struct Receipt {
     /// A moment at which its line took part, a little before the last.
     took_part: Option<Moment>,
     visits: Visits,
+    /// What is left of the promises after each record that is being written, and that may take one back.
+    retractions: Vec<Promises>,
+}
+
+impl Receipt {
+    /// The one in `file`, if it is good for this `voter` and its `log`. Otherwise it says why not.
+    fn take_over(
+        file: &ReceiptFile,
+        voter: &Address,
+        log: &Contents,
+        now: Duration,
+    ) -> Result<Self, &'static str> {
+        let found = file.read().ok().and_then(|bytes| unseal::<Self>(&bytes.into()).ok()?);
+        let (it, _) = found.ok_or("this machine has none for its folder")?;
+        let is_kept = it.retractions.iter().chain([&it.promises]).any(|it| it.are_kept_by(log));
+        if it.me.voter != *voter || it.took_part.is_some_and(|at| at.uptime > now) {
+            Err("the one for its folder is of another voter or another boot")
+        } else if it.took_part.is_none() {
+            Err("its last life took no part, or did not see the cluster reach format 4")
+        } else if !is_kept && !Bug::TrustReceiptOfAnyDisk.is_planted() {
+            Err("its disk lacks something that its last life had synced")
+        } else {
+            Ok(Self { promises: Promises::of(log), retractions: Vec::new(), ..it })
+        }
+    }
 }
 
 /// The receipt of one life.
@@ -67,66 +102,103 @@ pub struct Receipts {
     host: Host,
     file: ReceiptFile,
     started: Duration,
-    receipt: Mutex<Receipt>,
+    /// Drawn at random at each start. A line has the number of its first life.
+    pub life: u64,
+    state: Mutex<State>,
+}
+
+struct State {
+    receipt: Receipt,
+    takes_part: bool,
+    /// Whether the cluster is known to have the [`FORMAT`].
+    is_raised: bool,
 }
 
 impl Receipts {
     /// Takes over the receipt in `file` if the `log` has all its promises, and otherwise begins a line.
-    pub fn open(host: Host, file: ReceiptFile, voter: &weir_net::Address, log: &Contents) -> Self {
-        let (started, promises) = (host.uptime(), Promises::of(log));
-        let found = file.read().ok().and_then(|bytes| unseal::<Receipt>(&bytes.into()).ok()?);
-        let is_good = |it: &Receipt| {
-            it.me.voter == *voter
-                && it.took_part.is_some_and(|at| at.uptime <= started)
-                && (it.promises.are_kept_by(log) || Bug::TrustReceiptOfAnyDisk.is_planted())
-        };
-        let receipt = match found.map(|(receipt, _)| receipt).filter(is_good) {
-            Some(receipt) => Receipt { promises, ..receipt },
-            None => Receipt {
-                me: Visitor { voter: voter.clone(), line: host.random() },
-                promises,
+    pub fn open(host: Host, file: ReceiptFile, voter: &Address, log: &Contents) -> Self {
+        let (started, life) = (host.uptime(), host.random());
+        let receipt = Receipt::take_over(&file, voter, log, started).unwrap_or_else(|reason| {
+            if log.has_peers() {
+                tracing::info!("this voter has no receipt: {reason}");
+            }
+            Receipt {
+                me: Visitor { voter: voter.clone(), line: life },
+                promises: Promises::of(log),
                 took_part: None,
                 visits: Visits::new(started),
-            },
-        };
-        let receipts = Self { host, file, started, receipt: receipt.into() };
-        receipts.change(|_| {});
+                retractions: Vec::new(),
+            }
+        });
+        // The log's base may be from before the raise, but a receipt is not.
+        let is_raised = receipt.took_part.is_some()
+            || log.base.as_ref().is_some_and(|base| base.state.format >= FORMAT);
+        let state = State { receipt, takes_part: false, is_raised }.into();
+        let receipts = Self { host, file, started, life, state };
+        receipts.renew();
         receipts
     }
 
     /// This voter, in its line.
     pub fn visitor(&self) -> Visitor {
-        self.receipt.lock().me.clone()
+        self.state.lock().receipt.me.clone()
     }
 
     /// Whether its line has taken part, with all its promises kept since.
     pub fn is_good(&self) -> bool {
-        self.receipt.lock().took_part.is_some()
+        self.state.lock().receipt.took_part.is_some()
+    }
+
+    /// Notes the states that the disk is about to pass through, and in which it may lack a promise.
+    pub fn note_retractions(&self, retractions: Vec<Promises>) {
+        if !retractions.is_empty() {
+            self.change(|it| it.receipt.retractions = retractions);
+        }
     }
 
     pub fn note_synced(&self, promises: Promises) {
-        if self.receipt.lock().promises != promises {
-            self.change(|it| it.promises = promises);
+        let is_noted = |it: &Receipt| it.promises == promises && it.retractions.is_empty();
+        if !is_noted(&self.state.lock().receipt) {
+            self.change(|it| (it.receipt.promises, it.receipt.retractions) = (promises, vec![]));
         }
     }
 
     pub fn note_visit(&self, visitor: Visitor) {
-        self.change(|it| it.visits.note(visitor, self.host.uptime()));
+        self.change(|it| it.receipt.visits.note(visitor, self.host.uptime()));
     }
 
-    /// For a voter that has been admitted otherwise than by its receipt. A stranger may have had visits in its place before this life.
-    pub fn forget_earlier_lives(&self) {
-        self.change(|it| (it.visits.since, it.took_part) = (self.started, None));
+    /// Notes that the cluster's `format` is committed.
+    pub fn note_format(&self, format: Version) {
+        if format >= FORMAT && !self.state.lock().is_raised {
+            self.change(|it| it.is_raised = true);
+        }
     }
 
-    /// Notes whether it `takes_part` now. A receipt that has been told otherwise is good for nothing.
-    pub fn renew(&self, takes_part: impl FnOnce() -> bool) {
-        self.change(|it| it.took_part = takes_part().then(|| Moment::now(&self.host)));
+    /// Notes that this life takes part from now on. Unless its line is known to be whole, a stranger may have had
+    /// visits in its place before this life.
+    pub fn admit(&self, is_line_whole: bool) {
+        self.change(|it| {
+            it.takes_part = true;
+            if !is_line_whole {
+                it.receipt.visits.since = self.started;
+            }
+        });
+    }
+
+    /// Notes that it still takes part, if it does.
+    pub fn renew(&self) {
+        self.change(|_| {});
+    }
+
+    /// Makes the receipt good for nothing, for the rest of this life.
+    pub fn renounce(&self) {
+        self.change(|it| (it.takes_part, it.receipt.took_part) = (false, None));
     }
 
     pub fn testify(&self, takes_part: bool) -> Testimony {
-        let (receipt, now) = (self.receipt.lock(), Moment::now(&self.host));
-        let Receipt { me: Visitor { voter, line }, promises, took_part, visits } = &*receipt;
+        let (state, now) = (self.state.lock(), Moment::now(&self.host));
+        let Receipt { me: Visitor { voter, line }, promises, took_part, visits, .. } =
+            &state.receipt;
         let mut testimony = visits.testify(voter.clone(), self.started, now.uptime);
         testimony.claim = match takes_part {
             true => Some(Claim { line: *line, absence: None, witness: None }),
@@ -139,9 +211,12 @@ impl Receipts {
         testimony
     }
 
-    fn change(&self, change: impl FnOnce(&mut Receipt)) {
-        let receipt = &mut *self.receipt.lock();
-        change(receipt);
-        self.file.write(seal(receipt).to_vec());
+    fn change(&self, change: impl FnOnce(&mut State)) {
+        let state = &mut *self.state.lock();
+        change(state);
+        if state.takes_part && state.is_raised {
+            state.receipt.took_part = Some(Moment::now(&self.host));
+        }
+        self.file.write(seal(&state.receipt).to_vec());
     }
 }

@@ -10,6 +10,7 @@
 //! | All the others, whose disks may be old: see [`rollback`] | `Adopting`, `Reading`, `Examining`, `LookingUp` if a worker is ahead, `Questioning`, `BeginningEpoch`, `Admitted` |
 //! | Too few voters, or none with a log | `Examining`, then `LookingUp` and `Restoring` if the workers know better, `Waiting` |
 
+mod doubt;
 pub mod heads;
 pub mod last_writes;
 mod later_workers;
@@ -20,6 +21,7 @@ pub mod witnesses;
 
 use std::sync::Arc;
 
+use doubt::Doubt;
 use heads::{Heads, Start};
 pub use obstacle::{Obstacle, Remedy};
 use rollback::{Epoch, Plan};
@@ -58,7 +60,7 @@ pub enum State {
     Waiting(Obstacle),
     /// It may take part, in this seat.
     Admitted(u64),
-    /// Likewise, by its receipt: no other life has taken part since its last.
+    /// Likewise, and its receipt shows that no other life has taken part since its last.
     Resumed(u64),
 }
 
@@ -108,12 +110,16 @@ pub struct Recovery {
     pub heads: Heads,
     /// Why it has last had to wait.
     pub obstacle: Obstacle,
+    /// Why its receipt has just been of no use, if it has one.
+    pub doubt: Option<Doubt>,
+    /// Whether the last survey has shown that no other life has taken part since its line last did.
+    is_line_whole: bool,
 }
 
 impl Recovery {
     pub fn new(started: Instant, is_blank: bool) -> Self {
         let (heads, obstacle) = (Heads::new(started, is_blank), Obstacle::JustStarted);
-        Self { started, is_forced: false, heads, obstacle }
+        Self { started, is_forced: false, heads, obstacle, doubt: None, is_line_whole: false }
     }
 
     /// Has it go on without the voters that do not answer, or without what it has last found missing among the workers.

@@ -39,7 +39,7 @@ use tokio::time::Instant;
 use weir_cluster::Roster;
 use weir_net::Address;
 
-use super::witnesses::Testimony;
+use super::witnesses::{self, Testimony};
 use super::{Facts, Goal, Next, Obstacle, Recovery, Seating, State};
 use crate::freshness::Moment;
 use crate::voter::peers::CANDIDACY_LIFETIME;
@@ -111,10 +111,11 @@ pub fn suffices(answers: &[Standing], seats: &[Address], quarantined: bool) -> b
 impl Recovery {
     /// Follows [`State::Surveying`].
     pub fn surveyed(&mut self, answers: Answers, facts: &Facts) -> Next {
+        self.is_line_whole = witnesses::are_spanned_by_a_voter(&answers, facts);
         match self.assurance(&answers) {
             Assurance::Vouched => self.go_by_survey(answers, facts),
             Assurance::None | Assurance::Forced if answers.is_whole => {
-                facts.seat(&answers.voters).map(State::Admitted)
+                facts.seat(&answers.voters).map(|seat| self.admission(seat))
             }
             _ => self.try_receipts(answers, facts),
         }
@@ -160,11 +161,16 @@ impl Recovery {
         }
         let seat = facts.seat(&voters)?;
         Ok(match assurance {
-            Assurance::Vouched => State::Admitted(seat),
+            Assurance::Vouched => self.admission(seat),
             _ => {
                 State::Reading(Seating { seat, has_passed_voters: assurance == Assurance::Forced })
             }
         })
+    }
+
+    /// A line that is whole keeps its memory, so that it is a witness for the next voter at once.
+    fn admission(&self, seat: u64) -> State {
+        if self.is_line_whole { State::Resumed(seat) } else { State::Admitted(seat) }
     }
 
     fn assurance(&self, answers: &Answers) -> Assurance {

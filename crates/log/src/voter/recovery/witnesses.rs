@@ -24,13 +24,14 @@
 //! The first three break rule 4, and the last rule 1. So there was none, these voters have kept their promises, and this is Raft's ordinary restart.
 //! Only the lengths of times are compared, with room for clocks that run at different rates. Whatever is lost or forgotten, the voter merely recovers as usual.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use weir_cluster::Placement;
 use weir_net::{Address, Endpoint, Request};
 use weir_planted::Bug;
 
+use super::doubt::{Doubt, Lack};
 use super::survey::Answers;
 use super::{Facts, Next, Recovery, State};
 use crate::clock::DRIFT_DIVISOR;
@@ -129,8 +130,11 @@ struct Majority<'a> {
 
 impl<'a> Majority<'a> {
     /// The one with the shortest window.
-    fn find(answers: &'a Answers, facts: &'a Facts) -> Option<Self> {
+    fn find(answers: &'a Answers, facts: &'a Facts) -> Result<Self, Doubt> {
         let voters = &facts.voters;
+        if voters.heir().is_some() {
+            return Err(Doubt::VacantSeat);
+        }
         let agrees = |it: &&Testimony| {
             let standing = answers.standings.iter().find(|standing| standing.address == it.node);
             standing.is_some_and(|it| it.voters == *voters && it.cluster == facts.cluster())
@@ -138,34 +142,50 @@ impl<'a> Majority<'a> {
         // An answer may be as old as the question. An absence must not be taken for shorter than it is, nor a memory for longer.
         let delay = answers.asked_at.age(facts.moment);
         let others = answers.testimonies.iter().filter(agrees).map(|it| (it, delay));
-        let all = [(&facts.testimony, Duration::ZERO)].into_iter().chain(others);
-        let claims = Vec::from_iter(all.filter_map(|(it, delay)| {
-            let claim = it.claim.as_ref().filter(|_| voters.seat_of(&it.node).is_some())?;
+        let all = Vec::from_iter([(&facts.testimony, Duration::ZERO)].into_iter().chain(others));
+        let absence_of = |claim: &Claim, delay| {
             let absence = claim.absence.map_or(Duration::ZERO, |absence| absence + delay);
-            Some((it, claim, absence + absence / DRIFT_DIVISOR))
-        }));
-        let mut windows = Vec::from_iter(claims.iter().map(|&(_, _, absence)| absence));
+            absence + absence / DRIFT_DIVISOR
+        };
+        let claim_of = |voter: &Address, window| {
+            let &(it, delay) = all.iter().find(|(it, _)| it.node == *voter).ok_or(Lack::Answer)?;
+            let claim = it.claim.as_ref().ok_or(Lack::Receipt)?;
+            if absence_of(claim, delay) > window {
+                Err(Lack::RecentReceipt)
+            } else if it.remembers <= window && !Bug::TrustForgetfulWitness.is_planted() {
+                Err(Lack::Memory)
+            } else {
+                Ok((it, claim))
+            }
+        };
+        let absences =
+            all.iter().filter_map(|&(it, delay)| Some(absence_of(it.claim.as_ref()?, delay)));
+        let mut windows = BTreeSet::from_iter(absences.chain([Duration::ZERO]));
         windows.retain(|&it| it < LIFETIME || Bug::TrustLapsedReceipt.is_planted());
-        windows.sort();
-        let mut majorities = windows.into_iter().map(|window| {
-            let remembers =
-                |it: &Testimony| it.remembers > window || Bug::TrustForgetfulWitness.is_planted();
-            let within =
-                claims.iter().filter(|&&(it, _, absence)| absence <= window && remembers(it));
-            let mut members = Vec::from_iter(within.map(|&(it, claim, _)| (it, claim)));
+        let (mut lacks, mut refutation) = (Vec::new(), None);
+        for window in windows {
+            let mut members = Vec::new();
+            lacks.clear();
+            for voter in voters.seats() {
+                match claim_of(voter, window) {
+                    Ok(member) => members.push(member),
+                    Err(lack) => lacks.push((voter.clone(), lack)),
+                }
+            }
             while let Some(at) =
                 members.iter().position(|(_, claim)| lacks_witness(claim, &members))
             {
-                members.remove(at);
+                lacks.push((members.remove(at).0.node.clone(), Lack::WitnessOfFarewell));
             }
-            Self { members, window }
-        });
-        majorities.find(|it| {
-            voters.heir().is_none()
-                && it.members.len() > voters.seats().len() / 2
-                && it.has(facts.me)
-                && !answers.testimonies.iter().chain([&facts.testimony]).any(|by| it.is_refuted(by))
-        })
+            let it = Self { members, window };
+            if it.members.len() > voters.seats().len() / 2 && it.has(facts.me) {
+                match it.check_visits(answers.testimonies.iter().chain([&facts.testimony])) {
+                    Ok(()) => return Ok(it),
+                    Err(doubt) => refutation = Some(doubt),
+                }
+            }
+        }
+        Err(refutation.unwrap_or(Doubt::TooFew(lacks)))
     }
 
     fn has(&self, voter: &Address) -> bool {
@@ -173,12 +193,19 @@ impl<'a> Majority<'a> {
     }
 
     /// Rule 4.
-    fn is_refuted(&self, by: &Testimony) -> bool {
+    fn check_visits<'b>(&self, of: impl IntoIterator<Item = &'b Testimony>) -> Result<(), Doubt> {
         let is_stranger = |Visitor { voter, line }: &Visitor| {
             self.members.iter().any(|(it, claim)| it.node == *voter && claim.line != *line)
         };
-        by.visits.iter().any(|(visitor, ago)| *ago <= self.window && is_stranger(visitor))
-            && !Bug::OverlookStranger.is_planted()
+        of.into_iter().try_for_each(|by| {
+            let mut recent = by.visits.iter().filter(|(_, ago)| *ago <= self.window);
+            match recent.find(|(it, _)| is_stranger(it) && !Bug::OverlookStranger.is_planted()) {
+                Some((Visitor { voter, .. }, _)) => {
+                    Err(Doubt::Stranger { voter: voter.clone(), witness: by.node.clone() })
+                }
+                None => Ok(()),
+            }
+        })
     }
 
     /// Rule 3.
@@ -190,6 +217,12 @@ impl<'a> Majority<'a> {
 fn lacks_witness(claim: &Claim, members: &[(&Testimony, &Claim)]) -> bool {
     claim.witness.as_ref().is_some_and(|witness| members.iter().all(|(it, _)| it.node != *witness))
         && !Bug::ResumeWithoutWitnessOfFarewell.is_planted()
+}
+
+/// Whether the voters' answers meet all the rules, with no worker's.
+pub(super) fn are_spanned_by_a_voter(answers: &Answers, facts: &Facts) -> bool {
+    Majority::find(answers, facts)
+        .is_ok_and(|majority| majority.members.iter().any(|(it, _)| majority.is_spanned_by(it)))
 }
 
 /// A survey that has found such a majority, none of which has been running.
@@ -211,12 +244,13 @@ fn is_always_awaited(placement: &Placement, worker: &Address) -> bool {
 impl Recovery {
     /// Goes on by the receipts if it can, and otherwise as any voter does.
     pub(super) fn try_receipts(&mut self, answers: Answers, facts: &Facts) -> Next {
-        let Some(majority) = Majority::find(&answers, facts) else {
-            return self.go_by_survey(answers, facts);
-        };
-        if majority.members.iter().any(|(it, _)| majority.is_spanned_by(it)) {
+        if self.is_line_whole {
             return facts.seat(&facts.voters).map(State::Resumed);
         }
+        let majority = match Majority::find(&answers, facts) {
+            Ok(majority) => majority,
+            Err(doubt) => return self.go_without_receipts(doubt, answers, facts),
+        };
         let others = answers.standings.iter().filter(|it| majority.has(&it.address));
         let logs = others.map(|it| (it.last, &it.address)).chain([(facts.log.last(), facts.me)]);
         let (last, voter) = logs.max_by_key(|&(last, _)| last).expect("it has its own");
@@ -233,20 +267,24 @@ impl Recovery {
         facts: &Facts,
     ) -> Next {
         // The window has grown meanwhile.
-        let majority = Majority::find(&answers, facts);
-        let is_safe = majority.zip(end).is_some_and(|(majority, end)| {
-            let spans = |it: &Testimony| {
-                majority.is_spanned_by(it) && is_always_awaited(&end.state.placement, &it.node)
-            };
+        let outcome = Majority::find(&answers, facts).and_then(|majority| {
             let mut logs = answers.standings.iter().filter(|it| majority.has(&it.address));
-            Some(end.id) >= best.0
-                && logs.all(|it| it.last <= best.0)
-                && workers.iter().any(spans)
-                && !workers.iter().any(|it| majority.is_refuted(it))
+            let end = end.filter(|end| Some(end.id) >= best.0 && logs.all(|it| it.last <= best.0));
+            let placement = &end.ok_or(Doubt::UnknownWorkers)?.state.placement;
+            majority.check_visits(workers)?;
+            let spans = |it: &Testimony| {
+                majority.is_spanned_by(it) && is_always_awaited(placement, &it.node)
+            };
+            workers.iter().any(spans).then_some(()).ok_or(Doubt::NoneRunning)
         });
-        match is_safe {
-            true => facts.seat(&facts.voters).map(State::Resumed),
-            false => self.go_by_survey(answers, facts),
+        match outcome {
+            Ok(()) => facts.seat(&facts.voters).map(State::Resumed),
+            Err(doubt) => self.go_without_receipts(doubt, answers, facts),
         }
+    }
+
+    fn go_without_receipts(&mut self, doubt: Doubt, answers: Answers, facts: &Facts) -> Next {
+        self.doubt = facts.testimony.claim.is_some().then_some(doubt);
+        self.go_by_survey(answers, facts)
     }
 }
