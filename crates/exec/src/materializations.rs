@@ -31,7 +31,8 @@ pub trait Materializations: Send + Sync {
         transaction: Option<&Uncommitted>,
     ) -> Result<Vec<Prefix>>;
 
-    /// As [`Snapshot::pages`], for lookups of whole shards.
+    /// As [`Snapshot::pages`], for lookups of whole shards, or of the empty key. That gives all rows if they are few. Otherwise its
+    /// page is empty and has a place to resume, which means that each shard is to be asked.
     async fn pages(
         &self,
         sources: Sources<'_>,

@@ -44,7 +44,9 @@ impl Migrations {
                 is_quick.then(Vec::new).ok_or_else(|| waits.clone())
             };
             // If this fails, the advice still has its turn.
-            _ = self.run_alone(stage, None, &Guard::default()).await;
+            if let Ok((at, _)) = self.run_alone(stage, None, &Guard::default()).await {
+                self.prepare_learned(at);
+            }
         }
     }
 
@@ -59,7 +61,10 @@ impl Migrations {
             let outcome = self.run_alone(stage, None, &Guard::default()).await;
             self.0.learning.fetch_sub(1, Relaxed);
             match outcome {
-                Ok(_) => views.release_advice(&advice),
+                Ok((at, _)) => {
+                    self.prepare_learned(at);
+                    views.release_advice(&advice);
+                }
                 // To plan it again would only find that out again.
                 Err(error) if error == nothing => {}
                 Err(error) => {

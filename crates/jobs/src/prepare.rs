@@ -1,4 +1,4 @@
-//! The last step of a statement that makes views: their heavy keys are computed, so that no first reader waits for one.
+//! The last step of making views, or of learning a read: the heavy keys are computed, so that no first reader waits for one.
 //!
 //! The views have been published by then, and are right without it. So it is this worker's alone, and may stop at any point.
 
@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use weir_exec::keys_read;
+use weir_plan::Reader;
 use weir_txn::interrupt::Guard;
 use weir_types::{Notice, Position, Result};
 use weir_views::Preparation;
@@ -37,6 +38,12 @@ impl Migrations {
         })
     }
 
+    /// Has the same done in the background, for a read that was learned `at` a position.
+    pub(crate) fn prepare_learned(&self, at: Position) {
+        let migrations = self.clone();
+        _ = self.spawn(async move { migrations.prepare_views(at, &Guard::default()).await });
+    }
+
     async fn prepare_all(&self, at: Position, guard: &Guard) -> Result<()> {
         let steps = [at.0.saturating_sub(1), at.0]
             .map(|it| Some(self.0.stream.at(Position(it))?.outline()));
@@ -46,17 +53,21 @@ impl Migrations {
         for view in
             catalog.views().filter(|view| old.view(view.id).is_none_or(|it| !Arc::ptr_eq(it, view)))
         {
-            readers.extend(
-                view.readers.iter().filter(|it| old.reader(it.id).is_none()).map(|it| (view, it)),
-            );
+            let is_new =
+                |it: &&Reader| old.reader(it.id).is_none_or(|(_, old)| old.learned != it.learned);
+            readers.extend(view.readers.iter().filter(is_new).map(|it| (view, it)));
         }
         if readers.is_empty() {
             return Ok(());
         }
         let mut read = Vec::new();
         for (view, reader) in &readers {
+            let known = match old.reader(reader.id) {
+                Some((view, reader)) => guard.run_blocking(|| keys_read(view, reader, old)).await?,
+                None => Vec::new(),
+            };
             for keys in guard.run_blocking(|| keys_read(view, reader, catalog)).await? {
-                read.extend((!read.contains(&keys)).then_some(keys));
+                read.extend((!known.contains(&keys) && !read.contains(&keys)).then_some(keys));
             }
         }
         let mut names = Vec::from_iter(readers.iter().map(|(view, _)| &*view.name));

@@ -44,8 +44,8 @@ pub(crate) struct IdleTime {
     supply: Mutex<Supply>,
     /// Each piece and each probe that idle threads have been given has a clone.
     at_idle_threads: Arc<()>,
-    /// Is held by the task that has the next turn.
-    next_turn: tokio::sync::Mutex<()>,
+    /// Are held by the tasks that have the next turns. There is one for each thread.
+    next_turns: Semaphore,
     idle_micros: Counter,
     ordinary_micros: Counter,
 }
@@ -132,7 +132,7 @@ impl IdleTime {
             places: Semaphore::new(at_once),
             supply: Mutex::new(Supply::new(threads as u32, Instant::now(), host.busy_time())),
             at_idle_threads: Arc::default(),
-            next_turn: tokio::sync::Mutex::default(),
+            next_turns: Semaphore::new(threads),
             idle_micros: host.metric(
                 "background_idle_microseconds",
                 "Processor time of background work on cores that had nothing else to do",
@@ -194,7 +194,7 @@ impl IdleTime {
     }
 
     pub async fn turn(&self) {
-        let _is_next = self.next_turn.lock().await;
+        let _is_next = self.next_turns.acquire().await;
         let due = Instant::now() + Duration::from_nanos(fuel::SLICE) * FLOOR;
         if Arc::strong_count(&self.at_idle_threads) > 1
             && self.supply.lock().wants_gap(Instant::now())

@@ -214,6 +214,16 @@ impl Shards {
         Ok(self.pages(at, vec![(lookup, resume)], priority).await?.swap_remove(0))
     }
 
+    /// Some long lists of a shard that this worker has a replica of, at any position from `at` on. They are sought in idle time.
+    pub async fn long_lists(
+        &self,
+        at: Position,
+        search: crate::ListSearch,
+        resume: Option<Bytes>,
+    ) -> Option<crate::LongLists> {
+        self.0.local.long_lists(at, search, resume).await
+    }
+
     /// Keeps a position readable, if it is called every few seconds.
     pub fn keep(&self, at: Position) {
         self.0.old_positions.keep(at);

@@ -29,7 +29,7 @@ use crate::raw_page::RawPage;
 use crate::read::{Budget, INLINE, Page, ReadError};
 use crate::segments::{CopiedLists, CopyLists, Segments};
 use crate::sorter::Part;
-use crate::{Priority, keys};
+use crate::{ListSearch, LongLists, Priority, keys};
 
 /// How long a read waits for the follower to reach its position.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -303,6 +303,18 @@ impl Server {
         let mut page = self.in_idle_time(version, read).await?;
         self.skip_newer_rows((since, at), &mut page.resume).await;
         Ok(page)
+    }
+
+    /// A page of long lists, at any position from `at` on.
+    pub async fn long_lists(
+        self: &Arc<Self>,
+        at: Position,
+        search: ListSearch,
+        resume: Option<Bytes>,
+    ) -> Option<LongLists> {
+        (self.history.wait_for(at, PATIENCE).await.err() != Some(Absent::Behind)).then_some(())?;
+        let read = move |version: &Version| version.long_lists(search, resume.as_deref());
+        self.in_idle_time(self.history.latest().1, read).await.ok()
     }
 
     /// Reads a page for a backfill at the last position: one of `shared_bytes` for every shard, or else one for the asker's.

@@ -262,6 +262,56 @@ fn a_new_view_has_its_heavy_keys_ready_when_its_statement_returns() {
     assert_eq!(cost(&cluster, [COMPUTED], read), [0]);
 }
 
+#[test]
+fn the_totals_of_a_whole_table_are_computed_once_however_many_workers_read_them() {
+    const ROWS: u64 = 100_000;
+    const TOPICS: u64 = 100;
+    /// So many writes cost a worker more than its copy saves.
+    const ADDED: u64 = 200;
+    let (cluster, mut client) = start((ROWS, TOPICS), 0);
+    let totals = "RESET weir.prepare_views;
+        CREATE MATERIALIZED VIEW totals AS SELECT topic, count(*) FROM stories GROUP BY topic";
+    let [prepared] = cost(&cluster, [COMPUTED], || client.batch_execute(totals).unwrap());
+    for round in 0..4 {
+        for id in round * ADDED + 1..=(round + 1) * ADDED {
+            client.batch_execute(&format!("INSERT INTO stories VALUES (-{id}, 0)")).unwrap();
+        }
+        let count = |topic| ROWS / TOPICS + if topic == 0 { (round + 1) * ADDED } else { 0 };
+        let row = |topic: u64| vec![Some(topic.to_string()), Some(count(topic).to_string())];
+        let mut expected = Vec::from_iter((0..TOPICS).map(row));
+        expected.sort();
+        let [computed, rows] = cost(&cluster, [COMPUTED, ROWS_READ], || {
+            for worker in 0..WORKERS {
+                let mut rows = strict_read(&cluster, worker, "SELECT * FROM totals");
+                rows.sort();
+                assert_eq!(rows, expected);
+            }
+        });
+        // At first each worker finds out that the key is heavy.
+        assert!(round == 0 || computed == 0 && rows < ROWS / 100, "{computed} keys, {rows} rows");
+    }
+    assert_eq!(prepared, 1);
+}
+
+#[test]
+fn an_order_that_is_learned_has_its_heavy_keys_computed_before_they_are_read() {
+    const TOPICS: u64 = 4;
+    let (cluster, mut client) = start((10_000 * TOPICS, TOPICS), 0);
+    let listed = format!("CREATE MATERIALIZED VIEW listed WITH (key = 'topic') AS {SCORES}");
+    client.batch_execute(&format!("DROP MATERIALIZED VIEW best, front; {listed}")).unwrap();
+    let read = |topic| format!("SELECT * FROM listed WHERE topic = {topic} {BEST}");
+    strict_read(&cluster, 0, &read(0));
+    wait_for("all its keys to have two owners", || {
+        let copies = total(&cluster, "weir_heavy_keys_saved");
+        anyhow::ensure!(copies >= 2 * TOPICS, "{copies} copies are held");
+        Ok(())
+    })
+    .unwrap();
+    let expected = expected_best(&mut client, |topic| topic == 3);
+    let read = || assert_eq!(strict_read(&cluster, 1, &read(3)), expected);
+    assert_eq!(cost(&cluster, [COMPUTED], read), [0]);
+}
+
 /// Waits until so many heavy keys are in the checkpoints of both their owners.
 fn wait_for_checkpoints(cluster: &Cluster, keys: u64) {
     wait_for("the checkpoints", || {

@@ -28,8 +28,11 @@ impl Helpers for Source<'_> {
         let is_same = head.state.placement.shard_count() == self.step.state.placement.shard_count();
         let placement = if is_same { &head.state.placement } else { &self.step.state.placement };
         for shard in (0..placement.shard_count()).map(ShardId) {
-            let load = |worker: &WorkerId| dealt.get(&Some(*worker)).map_or(0, Vec::len);
-            dealt.entry(placement.live_replicas(shard).min_by_key(load)).or_default().push(shard);
+            // A home has the shard in memory.
+            let rank = |&worker: &WorkerId| {
+                (!placement.is_home(shard, worker), dealt.get(&Some(worker)).map_or(0, Vec::len))
+            };
+            dealt.entry(placement.live_replicas(shard).min_by_key(rank)).or_default().push(shard);
         }
         dealt.into_iter().collect()
     }

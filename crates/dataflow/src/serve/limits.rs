@@ -11,14 +11,14 @@ pub const MAX_REPLAY_COST: u64 = 2 * crate::limits::HEAVY_COPY_COST;
 /// How long a home waits for its cells to reach the asker's position, before it does without: if it has none of the keys, and if it has.
 pub const CELLS_PATIENCE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(150)];
 
-/// A new view's key is computed ahead if it seems to cost so many times what a light one may, which is about a quarter of a second.
-pub const LEAST_PREPARED_FACTOR: u64 = 32;
-/// The most keys of one index that are, and how many shards or keys are at work at once for each worker.
-pub const MAX_PREPARED_KEYS: usize = 256;
-pub const PREPARED_AT_ONCE_PER_WORKER: usize = 2;
+/// A new view's key is computed ahead if it seems to cost so many times what a light one may. From files that is about 50 ms.
+pub const LEAST_PREPARED_FACTOR: u64 = 8;
+/// So many keys of one index are for each worker, and at least so many in all.
+pub const PREPARED_KEYS_PER_WORKER: usize = 32;
+pub const LEAST_PREPARED_KEYS: usize = 256;
 /// For how long a replica counts lists before it replies, and how long it is waited for.
 pub const COUNTING_SLICE: Duration = Duration::from_millis(500);
-pub const COUNTING_PATIENCE: Duration = Duration::from_secs(5);
+pub const COUNTING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A worker that starts asks so many others for their count of cells, once it knows them, which it looks for so often.
 pub const DONORS_ASKED: usize = 3;

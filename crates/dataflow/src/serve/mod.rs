@@ -1,5 +1,6 @@
 //! Answers what other workers ask of this one's dataflow. Every request of this crate is registered here.
 
+mod counting;
 mod keys;
 mod limits;
 mod prepare;
@@ -7,9 +8,9 @@ mod warming;
 
 use std::sync::Arc;
 
+use self::counting::count_lists;
 use self::keys::KeyServer;
 pub use self::prepare::Preparation;
-use self::prepare::count_lists;
 pub use self::warming::Warmer;
 use self::warming::{CountCells, Donor};
 use crate::fill::Filler;

@@ -37,11 +37,12 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::RwLock;
 use weir_exec::{Materializations, Page, Snapshot, Sources, Uncommitted};
-use weir_plan::{Catalog, Derivation, Lookup, Prefix, Range};
+use weir_plan::{Catalog, Derivation, Lookup, Prefix, Range, Target};
 use weir_types::{Budget, Key, Result, Row, TableId};
 
 pub use self::helpers::{Helpers, Reduced, Task};
 use self::limits::MAX_CATALOGS;
+pub(crate) use self::limits::MAX_WHOLE_ROWS;
 pub use self::outcome::Outcome;
 use self::replay::{Probe, Replay, Reuse};
 use self::routes::Routes;
@@ -267,11 +268,14 @@ impl Materializations for Upqueries {
         let upquery = over.upquery();
         by_kind(
             &lookups,
-            |(lookup, _)| lookup.index,
+            |(lookup, _)| (lookup.index, matches!(lookup.target, Target::Shard(_))),
             |lookups| async move {
                 let index = sources.catalog.index(lookups[0].0.index).expect("it is read");
                 let table = sources.catalog.table(index.table).expect("an index has a table");
-                upquery.whole_pages(table, &lookups).await
+                match lookups[0].0.target {
+                    Target::Shard(_) => upquery.pages_of_shards(table, &lookups).await,
+                    _ => upquery.few_rows(table, &lookups).await,
+                }
             },
         )
         .await

@@ -1,8 +1,8 @@
 //! Reads of all the rows of a materialization, in pages, as if its shards were on disk.
 //!
-//! One with few rows is asked for as a single head, which is kept like any other. Otherwise a page is the rows of
-//! the values that one page of its [anchor](Anchor)'s index has. Either way a row belongs to the shard of its
-//! anchor's value, or to the first if there is no anchor.
+//! A read first asks for all rows at once. If they are few they are a single head, which is kept like any other. Otherwise it goes
+//! on by shards, and a page is the rows of the values that one page of its [anchor](Anchor)'s index has. A row belongs to the shard of
+//! its anchor's value, or to the first if there is no anchor.
 
 use bytes::Bytes;
 use weir_exec::Page;
@@ -18,7 +18,7 @@ type Resume = (Key, Bytes);
 
 impl Upquery<'_> {
     /// A page for each of `lookups`, which are of shards of one materialization.
-    pub(super) async fn whole_pages(
+    pub(super) async fn pages_of_shards(
         self,
         table: &Table,
         lookups: &[&(Lookup, Option<Bytes>)],
@@ -28,38 +28,26 @@ impl Upquery<'_> {
         let shard_of = |lookup: &Lookup| lookup.target.shard(snapshot.shard_count());
         let mut shares = vec![(Vec::new(), None); lookups.len()];
         let mut lease = self.sources.budget.lease();
-        if let Some(rows) = self.few_rows(table, lookups).await? {
-            for row in rows {
-                let column = anchor.as_ref().map(|anchor| row.key(&[anchor.column]));
-                let shard = column.map_or(ShardId(0), |key| key.shard(snapshot.shard_count()));
-                let places = (0..lookups.len()).filter(|&at| shard_of(&lookups[at].0) == shard);
-                places.for_each(|at| shares[at].0.push(row.clone()));
+        let (route, probes) = match &anchor {
+            Some(anchor) => (anchor.then.clone(), self.values(anchor, lookups, &mut shares).await?),
+            None => {
+                let first = (0..lookups.len()).filter(|&at| shard_of(&lookups[at].0) == ShardId(0));
+                (
+                    self.routes.route(table.id, &[]),
+                    first.map(|at| Probe::new(at, Vec::new())).collect(),
+                )
             }
-        } else {
-            let (route, probes) = match &anchor {
-                Some(anchor) => {
-                    (anchor.then.clone(), self.values(anchor, lookups, &mut shares).await?)
-                }
-                None => {
-                    let first =
-                        (0..lookups.len()).filter(|&at| shard_of(&lookups[at].0) == ShardId(0));
-                    (
-                        self.routes.route(table.id, &[]),
-                        first.map(|at| Probe::new(at, Vec::new())).collect(),
-                    )
-                }
-            };
-            let owners = Vec::from_iter(probes.iter().map(|probe| probe.owner));
-            let replay = self.replay(lookups.len(), None);
-            let mut found = replay.open_uncached(&route, probes);
-            while let Some(pieces) = found.next(&replay).await? {
-                for mut piece in pieces {
-                    lease.hold(&piece.found.rows)?;
-                    shares[owners[piece.probe]].0.append(&mut piece.found.rows);
-                }
+        };
+        let owners = Vec::from_iter(probes.iter().map(|probe| probe.owner));
+        let replay = self.replay(lookups.len(), None);
+        let mut found = replay.open_uncached(&route, probes);
+        while let Some(pieces) = found.next(&replay).await? {
+            for mut piece in pieces {
+                lease.hold(&piece.found.rows)?;
+                shares[owners[piece.probe]].0.append(&mut piece.found.rows);
             }
-            (0..lookups.len()).all(|at| replay.is_live(at)).then_some(()).ok_or_else(unfit)?;
         }
+        (0..lookups.len()).all(|at| replay.is_live(at)).then_some(()).ok_or_else(unfit)?;
         let mut pages = Vec::new();
         for ((lookup, _), (rows, resume)) in lookups.iter().copied().zip(shares) {
             let found = blocking::if_long(|| select(&lookup.selection, rows.iter())).await;
@@ -68,26 +56,26 @@ impl Upquery<'_> {
         Ok(pages)
     }
 
-    /// All the rows of `table`, if they fit in a head and no lookup has begun to read them otherwise. Only the
-    /// first round of a read asks for that head to be computed.
-    async fn few_rows(
+    /// For each of `lookups`, a page with all the rows of `table`. If those do not fit in a head, it is empty and says that more follow.
+    pub(super) async fn few_rows(
         self,
         table: &Table,
         lookups: &[&(Lookup, Option<Bytes>)],
-    ) -> Result<Option<Vec<Row>>> {
-        if lookups.iter().any(|(_, resume)| resume.is_some()) {
-            return Ok(None);
-        }
+    ) -> Result<Vec<Page>> {
         let (snapshot, all) =
             (self.sources.snapshot, Range::head(table.primary, Key::EMPTY, MAX_WHOLE_ROWS));
-        let is_first = lookups.iter().any(|(lookup, _)| lookup.target == Target::Shard(ShardId(0)));
         let head = match snapshot.at_hand(&all) {
-            None if is_first => snapshot.ranges(vec![all]).await?.pop(),
-            head => head,
+            Some(head) => head,
+            None => snapshot.ranges(vec![all]).await?.swap_remove(0),
         };
-        let rows =
-            |head: weir_plan::Prefix| head.rows.iter().map(|row| table.unpack(row)).collect();
-        Ok(head.filter(|head| head.is_complete).map(rows))
+        let rows = head.rows.iter().filter(|_| head.is_complete).map(|row| table.unpack(row));
+        let (rows, mut pages) = (Vec::from_iter(rows), Vec::new());
+        for (lookup, _) in lookups {
+            let found = blocking::if_long(|| select(&lookup.selection, rows.iter())).await;
+            let resume = (!head.is_complete).then(Bytes::new);
+            pages.push(Page { found, resume, scanned: rows.len() as u64 });
+        }
+        Ok(pages)
     }
 
     /// A probe for each value of `anchor` in the next page of each lookup. Sets where each is then to resume.

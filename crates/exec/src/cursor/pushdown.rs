@@ -97,10 +97,9 @@ impl<'a> PushdownCursor<'a> {
             let stored = keys.into_iter().filter(|key| run.record_read(access, key));
             return Ok(Some(stored.map(Target::Key).map(lookup).collect()));
         }
-        let shards = (0..run.snapshot.shard_count()).map(ShardId);
         Ok(Some(match self.record_read(&key, run) {
             false => Vec::new(),
-            true if key.is_empty() => shards.map(Target::Shard).map(lookup).collect(),
+            true if key.is_empty() && !access.is_virtual => shards(run).map(lookup).collect(),
             true => vec![lookup(Target::Key(key))],
         }))
     }
@@ -186,7 +185,12 @@ impl<'a> PushdownCursor<'a> {
             if let Some((error, _)) = found.errors.pop() {
                 return Err(error);
             }
-            if resume.is_some() {
+            if resume.is_some() && lookup.target == Target::Key(Key::EMPTY) {
+                // The materialization has too many rows to give them at once.
+                let of_shard = |target| (Lookup { target, ..lookup.clone() }, None);
+                unread.extend(shards(run).map(of_shard));
+                return Ok(Sent::Some(all));
+            } else if resume.is_some() {
                 unread.push_front((lookup, resume));
             }
             all.rows.append(&mut found.rows);
@@ -281,6 +285,10 @@ impl Cursor for PushdownCursor<'_> {
         let pages = self.asked.iter().filter_map(|(_, ticket)| ticket.get()).flatten();
         self.bytes + pages.map(|page| page.found.heap_size()).sum::<usize>()
     }
+}
+
+fn shards(run: &Run) -> impl Iterator<Item = Target> + use<> {
+    (0..run.snapshot.shard_count()).map(ShardId).map(Target::Shard)
 }
 
 /// `expr` with its parameters and the time written in. What is constant is computed here, unless that

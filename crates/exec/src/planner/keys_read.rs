@@ -16,23 +16,22 @@ pub struct KeysRead {
     pub key: Vec<Option<Value>>,
     /// Whether they are read from the end.
     pub reverse: bool,
-    /// How many rows are asked for at first.
-    pub rows: usize,
+    /// How many rows are asked for at first, unless all are.
+    pub rows: Option<usize>,
 }
 
 /// Those that the reads of one `reader` of a `view` ask for.
 pub fn keys_read(view: &View, reader: &Reader, catalog: &Catalog) -> Result<Vec<KeysRead>> {
     let learned = reader.learned.iter().map(|read| read.pattern.clone());
     let of_scan = |step: &Step| {
-        let Step::Scan(scan) = step else { return None };
-        let key = scan.access.key.iter().map(|(value, _)| value.as_literal().cloned()).collect();
-        let (index, reverse, rows) = (scan.access.index, scan.reverse, scan.first_rows);
-        (scan.access.is_virtual && scan.bounds.is_none()).then_some(KeysRead {
-            index,
-            key,
-            reverse,
-            rows,
-        })
+        let access = step.access().filter(|access| access.is_virtual)?;
+        let Step::Scan(scan) = step else {
+            let index = catalog.table(access.table)?.primary;
+            return Some(KeysRead { index, key: Vec::new(), reverse: false, rows: None });
+        };
+        let key = access.key.iter().map(|(value, _)| value.as_literal().cloned()).collect();
+        let (index, reverse, rows) = (access.index, scan.reverse, Some(scan.first_rows));
+        scan.bounds.is_none().then_some(KeysRead { index, key, reverse, rows })
     };
     let of_read = |read: Plan| {
         let compiled = panics::contain(|| Planner::new(catalog, None).compile(read, &[]))?;
