@@ -12,8 +12,8 @@ use crate::cells::Version;
 pub enum Asker<'a> {
     /// One who must have them there, whatever that costs.
     Snapshot,
-    /// A fill that could begin again at a later position. It is told to, by [`Asker::too_early`], rather than have a heavy key
-    /// computed once more for its sake alone.
+    /// A fill that could begin again at a later position. It is told to, by [`Asker::too_early`], rather than have a heavy key's
+    /// changes replayed, or the key computed once more, for its sake alone. An owner asks as one, whoever has asked it.
     Fill,
     /// A flow, with what the upqueries for all its lookups may still cost. Beyond that they fail with [`unfit`].
     Flow(&'a AtomicU64),
@@ -23,6 +23,11 @@ impl Asker<'_> {
     /// The error for a [fill](Self::Fill) one of whose keys is a cell only from a later position on.
     pub fn too_early() -> Error {
         Error::new(SqlState::SNAPSHOT_TOO_OLD, "a key of the view is held only at later positions")
+    }
+
+    /// Whether it can go to where a key is, so that no key need be brought to it.
+    pub(crate) fn can_move(self) -> bool {
+        matches!(self, Asker::Fill)
     }
 
     /// Counts the `cost` of an upquery. Fails if that leaves nothing.

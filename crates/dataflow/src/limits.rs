@@ -182,17 +182,15 @@ pub const USUAL_BATCHES_WAITED: u32 = 3;
 pub const AWAITED_OPERATOR_WAIT: [Duration; 2] =
     [Duration::from_millis(4), Duration::from_millis(40)];
 pub const OPERATOR_WAIT: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(100)];
-/// A cell that has cost this much is *dear*: it has a version at every position, and may be moved to another by lookups.
+/// A cell that has cost this much is *dear*: it has a version at every position, and a snapshot may move it to another by lookups.
 /// Any other, such as a copy, is fetched again.
 pub const LEAST_DEAR_COST: u64 = 1024;
 /// The same in tests that force the rarer ways on small tables.
 pub const CHURNED_DEAR_COST: u64 = 64;
 /// A group that a flow has looked up, and whose changes it may have dropped, becomes a cell if it has cost this much.
 pub const LEAST_LEARNED_COST: u64 = 256;
-/// Catching a new cell up may cost this much more than computing it. Beyond that it is computed again, at a later position.
-pub const LEAST_BRIDGE_ALLOWANCE: u64 = 32;
-/// The same for one that has no upquery.
-pub const ONLY_BRIDGE_ALLOWANCE: u64 = 4 << 10;
+/// A new cell looks for the changes that it has missed among so many entries, and takes so many.
+pub const BRIDGE_ALLOWANCE: u64 = 4 << 10;
 /// The tests of recent flows take one part in so many of the cache's size, within these bounds.
 pub const TESTED_SHARE: usize = 256;
 pub const LEAST_TESTED_BYTES: usize = 32 << 10;
@@ -203,7 +201,7 @@ pub const MAX_SKIPPED_GAP: u64 = 1;
 pub const PRIVATE_FLOWS_AT_ONCE: usize = 32;
 /// So many keys of each shape are remembered to have missed becoming cells.
 pub const MISSED_KEYS: usize = 16;
-/// The most new cells of an operator that may be catching up at once.
+/// The most new cells of an operator that may be waiting for their holes at once.
 pub const MAX_BRIDGES: usize = 64;
 
 /// What it costs to begin to follow a shape and to stop, apart from its cells. The graph of operators is made again for each.

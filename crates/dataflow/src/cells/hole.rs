@@ -2,9 +2,9 @@
 //!
 //! A head is fetched at a position that the follower has passed by the time that it comes, and the changes to its
 //! key in between have been dropped. Usually the [filter](crate::keys::Filter) can tell that there were none. Otherwise
-//! the hole is *opened*: from then on it gathers its key's changes, and the earlier ones are *bridged*, by a
-//! private flow of the entries in between. If that would cost more than the key did, the key is computed again at a
-//! position from which the hole has all changes. A slow computation opens its hole first, so it may take any time.
+//! the hole is *opened*: from then on it gathers its key's changes, and the earlier ones are *bridged*, from the
+//! entries in between. Where it would take operators to tell them, the key is computed again at a position from which the
+//! hole has all changes. A slow computation opens its hole first, so it may take any time.
 
 use std::sync::Arc;
 
@@ -49,10 +49,10 @@ impl Hole {
         self.interest.followed.shape.groups().is_some()
     }
 
-    /// Whether its key is dear, or is asked for time and again.
-    pub(crate) fn is_worth_computing_again(&self, cost: u64) -> bool {
-        let digest = Digest(hash_of(&self.id));
-        cost >= LEAST_SPARED_COST || self.interest.followed.holes.has_missed_again(digest)
+    /// Whether its key, which was computed `at` too early a position, is dear, is the first of its shape, or is asked for time and again.
+    pub(crate) fn is_worth_computing_again(&self, at: Position, cost: u64) -> bool {
+        let (followed, digest) = (&self.interest.followed, Digest(hash_of(&self.id)));
+        cost >= LEAST_SPARED_COST || at < followed.since || followed.holes.has_missed_again(digest)
     }
 
     /// Keeps its operator from being evicted for what it costs while a slow computation has saved nothing yet.

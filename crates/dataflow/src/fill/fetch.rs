@@ -106,7 +106,7 @@ impl Filler {
         ranges: &[Range],
         asker: Asker<'_>,
     ) -> Result<Vec<Had>> {
-        let recalled = self.recall_all(step.position, ranges, u64::MAX).await;
+        let recalled = self.recall_all(step.position, ranges, asker).await;
         let missing = ranges.iter().zip(&recalled).filter(|(_, version)| version.is_none());
         let missing = Vec::from_iter(missing.map(|(range, _)| (range.clone(), range.rows / 2 + 1)));
         let mut computed = self.compute_for(step, &missing, asker).await?.into_iter();
@@ -116,13 +116,14 @@ impl Filler {
             .collect())
     }
 
-    /// Likewise for ranges that no cell here will do for. Each is with the fewest rows for which an owner's would.
+    /// Likewise for ranges that no cell here will do for, and that are to become cells. Each is with the fewest rows for which an
+    /// owner's would.
     pub(crate) async fn compute(
         self: &Arc<Self>,
         step: &Arc<Step>,
         ranges: &[(Range, usize)],
     ) -> Result<Vec<Had>> {
-        self.compute_for(step, ranges, Asker::Snapshot).await
+        self.compute_for(step, ranges, Asker::Fill).await
     }
 
     async fn compute_for(
@@ -136,7 +137,7 @@ impl Filler {
         }
         asker.spend(0)?;
         self.metrics.keys_computed.inc_by(ranges.len() as u64);
-        let source = Source::light(self, step);
+        let source = Source::light(self, step).asked_by(asker);
         let upquerier = &source.upquerier();
         let place = |(range, least_rows): &(Range, usize)| {
             self.owners.place(range, *least_rows, step, upquerier)
@@ -149,7 +150,9 @@ impl Filler {
                 let ranges = Vec::from_iter(alike.iter().map(|(_, range)| range.clone()));
                 match alike[0].0 {
                     Place::Here(most) => upquerier.heads(&ranges, most).await,
-                    Place::Home(home) => Box::pin(self.fetch_from(home, step, &ranges)).await,
+                    Place::Home(home) => {
+                        Box::pin(self.fetch_from(home, step, &ranges, asker)).await
+                    }
                     Place::Heavy => Ok(vec![Outcome::Heavy; ranges.len()]),
                 }
             },
@@ -188,8 +191,9 @@ impl Filler {
         home: WorkerId,
         step: &Arc<Step>,
         ranges: &[Range],
+        asker: Asker<'_>,
     ) -> Result<Vec<Outcome<Prefix>>> {
-        let source = Source::light(self, step);
+        let source = Source::light(self, step).asked_by(asker);
         self.owners.exact.fetch(home, step, ranges, &source.upquerier()).await
     }
 
@@ -224,7 +228,7 @@ impl Filler {
         self: &Arc<Self>,
         at: Position,
         ranges: &[Range],
-        max_cost: u64,
+        asker: Asker<'_>,
     ) -> Vec<Option<Version>> {
         let is_kept = |range: &Range| {
             CellId::of(range).is_some_and(|id| self.cells.cache.section(&id).peek(&id).is_some())
@@ -232,16 +236,16 @@ impl Filler {
         if !ranges.iter().any(is_kept) {
             return ranges.iter().map(|_| None).collect();
         }
-        join_all(Vec::from_iter(ranges.iter().map(|range| self.recall(range, at, max_cost)))).await
+        join_all(Vec::from_iter(ranges.iter().map(|range| self.recall(range, at, asker)))).await
     }
 
     /// The first rows of `range` `at` a position, from a cell that does not have them at hand. Its operator may be
-    /// behind, the rows may be in its reserve, or it may have changed since. Replaying its changes may take `max_cost`.
+    /// behind, the rows may be in its reserve, or it may have changed since. No fill replays its changes.
     async fn recall(
         self: &Arc<Self>,
         range: &Range,
         at: Position,
-        max_cost: u64,
+        asker: Asker<'_>,
     ) -> Option<Version> {
         let id = CellId::of(range)?;
         let (operator, cost) = {
@@ -265,11 +269,10 @@ impl Filler {
                 return Some(version);
             }
         }
-        self.tuning.is_dear(cost).then_some(())?;
+        (self.tuning.is_dear(cost) && !asker.can_move()).then_some(())?;
         let (latest, prefix, _) = self.cells.latest(range)?;
         let replayer = Replayer::new(self);
-        let prefix =
-            Box::pin(replayer.replay_to((range, prefix), (latest, at), cost.min(max_cost))).await?;
+        let prefix = Box::pin(replayer.replay_to((range, prefix), (latest, at), cost)).await?;
         let is_long = prefix.is_complete || prefix.rows.len() > range.rows / 2;
         is_long.then_some(Version { prefix, since: at, dependency: None })
     }

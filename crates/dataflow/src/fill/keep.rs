@@ -1,7 +1,8 @@
 //! Makes a cell of rows that were fetched at a position which the follower may have passed.
 //!
-//! If the key is sure not to have changed since, the cell goes straight in. Otherwise its [hole](Hole) is opened, and the changes
-//! that it has missed are replayed. Where that would cost too much, the reader gets its rows and the key stays a hole.
+//! If the key is sure not to have changed since, the cell goes straight in. Otherwise its [hole](Hole) is opened. A table's key
+//! takes the changes that it has missed from the entries. One of a materialization that has missed any stays a hole, or is computed
+//! again where the hole begins. Its reader gets its rows either way.
 
 use std::sync::Arc;
 
@@ -17,9 +18,7 @@ use crate::asker::Had;
 use crate::cells::{Cell, CellId, Dependency, Followed, Hole, Interest, Version};
 use crate::flows::{Effort, Replayer};
 use crate::keys::Part;
-use crate::limits::{
-    LEAST_ALLOWANCE, LEAST_BRIDGE_ALLOWANCE, MAX_BRIDGED_STEPS, ONLY_BRIDGE_ALLOWANCE,
-};
+use crate::limits::{LEAST_ALLOWANCE, MAX_BRIDGED_STEPS};
 
 impl Filler {
     /// Makes a cell of the first rows of `range`, as they are at `step`. Computing them has had this `cost`.
@@ -99,23 +98,39 @@ impl Filler {
         let (filler, hole) = (self.clone(), Hole::open(&self.cells, followed.clone(), id, wanted));
         let mut filling: BoxFuture<_> = Box::pin(async move {
             let _permit = permit;
-            let least = if is_computed { LEAST_BRIDGE_ALLOWANCE } else { ONLY_BRIDGE_ALLOWANCE };
-            let may_look_up = !is_computed || filler.tuning.is_dear(cost);
-            let effort = Effort { cost: least + cost, may_look_up };
-            match Replayer::new(&filler).replay_into(&hole, at, effort).await {
-                Some(()) => hole.fill(&filler.cells, prefix, at, cost),
-                // That version is not the one that was fetched.
-                None if is_computed && hole.is_worth_computing_again(cost) => {
-                    Box::pin(filler.fill_afresh(hole)).await.and(None)
-                }
-                None => None,
+            if filler.bridge(&hole, at).await {
+                return hole.fill(&filler.cells, prefix, at, cost);
+            } else if is_computed && hole.is_worth_computing_again(at, cost) {
+                Box::pin(filler.fill_afresh(hole)).await;
+            } else if hole.id.part == Part::Any {
+                // With no rows, it can begin anywhere.
+                let start = hole.start();
+                hole.fill(&filler.cells, prefix, start, cost);
             }
+            // No version is the one that was fetched.
+            None
         });
         let dependency = (&mut filling).now_or_never().unwrap_or_else(|| {
             tokio::spawn(filling);
             None
         });
         Version { dependency, ..fetched }
+    }
+
+    /// Has a `hole` start `at` an earlier position, if that takes no flow. Says whether it does.
+    async fn bridge(self: &Arc<Self>, hole: &Hole, at: Position) -> bool {
+        let replayer = Replayer::new(self);
+        let attempt = async || replayer.replay_into(hole, at, Effort::WITHOUT_FLOW).await.is_some();
+        let Some(operator) = &hole.interest.followed.operator else { return attempt().await };
+        // What the batch at hand has tested is known only once that has ended.
+        let start = hole.start();
+        let has_ended = self.cells.now().0 >= start && operator.frontier.get() >= Some(start);
+        attempt().await
+            || !has_ended && {
+                self.cells.reach_unhurried(start).await;
+                operator.reach(start).await;
+                attempt().await
+            }
     }
 
     /// Computes the key of a `hole` at a position from which that has all changes, and makes a cell of that.

@@ -18,6 +18,7 @@ use weir_types::{Account, Result};
 
 use super::Filler;
 use super::turns::Turn;
+use crate::asker::Asker;
 use crate::upquery::Upquerier;
 
 /// The database at one step, as an upquery reads it. The rows behind a materialization's are not cached.
@@ -26,6 +27,8 @@ pub struct Source<'a> {
     pub step: &'a Arc<Step>,
     /// Whether it is for a heavy key, which gives way to other reads.
     is_heavy: bool,
+    /// Who wants the keys beneath.
+    asker: Asker<'static>,
     /// Its turn, if it is for a portion of another upquery.
     pub turn: Mutex<Option<Turn>>,
     pub memory: Account,
@@ -34,7 +37,13 @@ pub struct Source<'a> {
 impl<'a> Source<'a> {
     pub fn light(filler: &'a Arc<Filler>, step: &'a Arc<Step>) -> Self {
         let memory = Account::unattended(&filler.budget);
-        Source { filler, step, is_heavy: false, turn: Mutex::default(), memory }
+        let (asker, turn) = (Asker::Snapshot, Mutex::default());
+        Source { filler, step, is_heavy: false, asker, turn, memory }
+    }
+
+    /// The same, but it fails with [`Asker::too_early`] if that is how `asker` would.
+    pub fn asked_by(self, asker: Asker) -> Self {
+        Source { asker: if asker.can_move() { Asker::Fill } else { Asker::Snapshot }, ..self }
     }
 
     pub fn heavy(filler: &'a Arc<Filler>, step: &'a Arc<Step>) -> Self {
@@ -81,7 +90,8 @@ impl Snapshot for Source<'_> {
             async |ranges| filler.read_store(step, step.position, ranges).await,
             async |ranges| {
                 self.end_turn();
-                Ok(filler.fetch(step, ranges).await?.into_iter().map(|it| it.prefix).collect())
+                let versions = filler.fetch_for(step, ranges, self.asker).await?;
+                Ok(versions.into_iter().map(|it| it.prefix).collect())
             },
         )
         .await

@@ -1,17 +1,18 @@
 //! Replays the past changes to one key, in order to take its rows from one position to another.
 //!
-//! For a materialization that takes a *private flow*, which patches no cell. It runs only over the entries in which the
-//! follower has [tested](crate::keys::Tested) that key.
+//! A table's changes are in the entries. A materialization's take a *private flow*, which patches no cell. It runs only over the
+//! entries in which the follower has [tested](crate::keys::Tested) that key.
 //!
-//! The busier a cluster is, the further keys are from where they are wanted. So a key that is cheap to fetch again is never
-//! moved by lookups, which would make others later still.
+//! The busier a cluster is, the further keys are from where they are wanted, and the more such a flow costs. So only one who
+//! [cannot move](crate::Asker) to where a dear key is may run one. For a read or a new cell, all that can be found here is that
+//! the key has not changed. See `journal/workers-apart.md`.
 
 use std::sync::Arc;
 
 use futures::future::join_all;
 use weir_log::Step;
 use weir_plan::{Prefix, Range};
-use weir_types::{Key, Position};
+use weir_types::{Key, Position, TableId};
 
 use super::Flows;
 use super::demand::Mode;
@@ -19,20 +20,23 @@ use super::lookups::Lookups;
 use super::run::Run;
 use crate::cells::{Basis, Hole, Interest};
 use crate::keys::{Delta, Part, Patch, Shape, Span};
-use crate::limits::{LEAST_ALLOWANCE, PRIVATE_FLOWS_AT_ONCE};
+use crate::limits::{BRIDGE_ALLOWANCE, LEAST_ALLOWANCE, PRIVATE_FLOWS_AT_ONCE};
 use crate::operators::{Allowance, Flow, patches_of};
 
 /// What may be spent on moving a key.
 #[derive(Clone, Copy)]
 pub struct Effort {
     pub cost: u64,
-    pub may_look_up: bool,
+    pub may_flow: bool,
 }
 
 impl Effort {
+    /// That which runs no operator.
+    pub const WITHOUT_FLOW: Effort = Effort { cost: BRIDGE_ALLOWANCE, may_flow: false };
+
     /// That for a heavy key, which would otherwise be computed again at this `cost`.
     pub fn for_heavy_key(cost: u64) -> Effort {
-        Effort { cost: cost.saturating_add(LEAST_ALLOWANCE), may_look_up: true }
+        Effort { cost: cost.saturating_add(LEAST_ALLOWANCE), may_flow: true }
     }
 }
 
@@ -68,7 +72,7 @@ impl<'a, L: Lookups> Replayer<'a, L> {
         let span = (position, start);
         let patches = self.changes_of(&followed.shape, &hole.id.key, span, effort).await;
         let bridged = patches.and_then(|it| backlog.changes.lock().bridge_from(position, it));
-        if bridged.is_none() {
+        if bridged.is_none() && effort.may_flow {
             *failure = Some((position, effort.cost));
         }
         bridged
@@ -97,12 +101,15 @@ impl<'a, L: Lookups> Replayer<'a, L> {
             };
             let is_sparse = spans != [(from, to)] && Arc::ptr_eq(first, last);
             let parts = if is_sparse { spans.iter().map(part).collect() } else { vec![&steps[..]] };
-            let mut found = self.flow_privately((shape, key), &parts, effort).await;
+            if !effort.may_flow {
+                return are_quiet(shape.table, &parts).then(Vec::new);
+            }
+            let mut found = self.flow_privately((shape, key), &parts, effort.cost).await;
             // The store may have kept only the first position.
             let is_known =
                 |all: &Vec<Patch>| all.iter().all(|it| !matches!(it.delta, Delta::Unknown));
-            if is_sparse && effort.may_look_up && !found.as_ref().is_some_and(is_known) {
-                found = self.flow_privately((shape, key), &[&steps[..]], effort).await;
+            if is_sparse && !found.as_ref().is_some_and(is_known) {
+                found = self.flow_privately((shape, key), &[&steps[..]], effort.cost).await;
             }
             patches = found?;
         } else {
@@ -145,7 +152,7 @@ impl<'a, L: Lookups> Replayer<'a, L> {
         &self,
         (shape, key): (&Arc<Shape>, &Key),
         parts: &[&[Arc<Step>]],
-        Effort { cost: allowance, may_look_up }: Effort,
+        allowance: u64,
     ) -> Option<Vec<Patch>> {
         let Some([first, ..]) = parts.first() else { return Some(Vec::new()) };
         let graph = self.flows.cells.live.read().private_graph(shape, &first.state.catalog);
@@ -166,11 +173,8 @@ impl<'a, L: Lookups> Replayer<'a, L> {
                 tokio::task::yield_now().await;
             }
             let mut runs = Vec::from_iter(some.iter().map(start));
-            if may_look_up {
-                join_all(Vec::from_iter(runs.iter_mut().map(Run::finish))).await;
-            }
+            join_all(Vec::from_iter(runs.iter_mut().map(Run::finish))).await;
             for mut run in runs {
-                run.finish_with_what_is_at_hand().await.then_some(())?;
                 let found = run.flow.take_finished().pop()?.patches?.pop().unwrap_or_default().all;
                 lease.grow(Patch::size_of_all(&found)).ok()?;
                 patches.extend(found);
@@ -194,7 +198,7 @@ impl<'a, L: Lookups> Replayer<'a, L> {
         let catalog = self.flows.stream.at(from.min(to))?.state.catalog.clone();
         let (index, columns) = (catalog.index(range.index)?, range.key.columns().count());
         let shape = Arc::new(Shape::new(index, columns, Part::of(range)?, &catalog));
-        let effort = Effort { cost: allowance, may_look_up: true };
+        let effort = Effort { cost: allowance, may_flow: true };
         let mut patches =
             self.changes_of(&shape, &range.key, (from.min(to), from.max(to)), effort).await?;
         if to < from {
@@ -205,4 +209,15 @@ impl<'a, L: Lookups> Replayer<'a, L> {
         }
         self.flows.cells.patched(&shape, (prefix, range.rows), &patches)
     }
+}
+
+/// Whether nothing that the rows of a `table` come from happens in some `parts` of the stream, each of which begins with the step before.
+fn are_quiet(table: TableId, parts: &[&[Arc<Step>]]) -> bool {
+    let Some([first, ..]) = parts.first() else { return true };
+    let catalog = &first.state.catalog;
+    let (beneath, is_windowed) = (catalog.beneath(table), catalog.is_windowed(table));
+    parts.iter().flat_map(|steps| steps.array_windows()).all(|[before, step]| {
+        !step.entry.changes.tables().any(|it| beneath.contains(&it))
+            && (!is_windowed || before.window_time() == step.window_time())
+    })
 }

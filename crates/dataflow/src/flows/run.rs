@@ -87,15 +87,6 @@ impl<L: Lookups> Run<L> {
         }
     }
 
-    /// Finishes, unless that would take a lookup. Says whether it has.
-    pub async fn finish_with_what_is_at_hand(&mut self) -> bool {
-        while !self.flow.is_done() && self.flow.take_questions().is_empty() {
-            let cost = self.advance();
-            self.quantum.spend(cost * FOLLOWING_FUEL).await;
-        }
-        self.flow.is_done()
-    }
-
     fn advance(&mut self) -> u64 {
         let flows = self.source.flows();
         let has_room = match self.mode.is_shared() {

@@ -2,6 +2,7 @@
 //!
 //! Usually an owner has it at [exactly](super::exact) that position. Otherwise the asker opens its hole first. So however long the
 //! owner takes, the asker has gathered the changes that lie between its own position and that of the head, and can undo them.
+//! A fill that is further back than that begins again, and one that is ahead of both owners waits for them.
 //! The readers of one key at one worker share those [changes](crate::cells::Backlog), and take turns to ask, so one reply serves them all.
 //!
 //! Only at its owners is a cell worth what computing it has cost. Any other copy saves no more than asking again,
@@ -10,13 +11,14 @@
 use std::sync::Arc;
 
 use futures::future::join;
+use tokio::time::Instant;
 use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
 use weir_plan::Range;
 use weir_types::{Position, Result};
 
 use super::Owners;
-use super::limits::{FILL_BRIDGE_ALLOWANCE, OWNERS};
+use super::limits::{LAG_PATIENCE, OWNERS};
 use super::messages::{Head, Purpose, Reply, Seek};
 use super::moving::move_head;
 use super::owner::{Audience, Computes};
@@ -53,11 +55,14 @@ impl Owners {
             }
         }
         let (_pin, mut hole) = (self.cells.pin(at), self.admission.open_ahead(range));
-        let ask = Box::pin(self.ask_owners(filler, range, step, least_rows, silent, asker));
+        // A head from before the hole could not be kept without its changes being replayed.
+        let from = hole.as_ref().filter(|_| asker.can_move()).map_or(at, |it| at.max(it.start()));
+        let wanted = (range, least_rows, from);
+        let ask = Box::pin(self.ask_owners(filler, wanted, step, silent, asker));
         let reply = match &hole {
             Some(hole) => {
                 let effort = match asker {
-                    Asker::Fill => Effort { cost: FILL_BRIDGE_ALLOWANCE, may_look_up: true },
+                    Asker::Fill => Effort::WITHOUT_FLOW,
                     _ => Effort::for_heavy_key(self.directory.known_cost(range)),
                 };
                 let replayer = Replayer::new(filler);
@@ -120,8 +125,8 @@ impl Owners {
     pub async fn make_ready(&self, filler: &Arc<impl Computes>, range: &Range) {
         let step = self.peers.stream.head().outline();
         if self.directory.can_own(range, &step) {
-            self.ask_owners(filler, range, &step, range.rows / 2 + 1, Vec::new(), Asker::Snapshot)
-                .await;
+            let wanted = (range, range.rows / 2 + 1, step.position);
+            self.ask_owners(filler, wanted, &step, Vec::new(), Asker::Snapshot).await;
         }
     }
 
@@ -133,30 +138,47 @@ impl Owners {
         owners.get(me.0 as usize % OWNERS).filter(|_| has_all).or(owners.first()).copied()
     }
 
-    /// Asks each owner in turn that has not been `tried`, for as long as it is at work.
+    /// Asks each owner in turn that has not been `tried`, for as long as it is at work, for `least_rows` of a `range` from `at` on.
+    /// The head is of an earlier position only if the owners are behind.
     async fn ask_owners(
         &self,
         filler: &Arc<impl Computes>,
-        range: &Range,
+        (range, least_rows, at): (&Range, usize, Position),
         step: &Arc<Step>,
-        least_rows: usize,
         mut tried: Vec<WorkerId>,
         asker: Asker<'_>,
     ) -> Reply {
-        let at = step.position;
+        // The head of an owner that is behind, that owner, and until when a better one is waited for.
+        let mut early = None::<(Head, WorkerId, Instant)>;
         loop {
             let head = self.peers.stream.head().outline();
-            let placement = &head.state.placement;
-            // Fills come in crowds, so if no owner answers they still share one flight, here.
-            let last_resort = self.peers.me(placement).filter(|_| matches!(asker, Asker::Fill));
-            let mut owners =
-                self.directory.owners_of(range, step, placement).into_iter().chain(last_resort);
-            let Some(owner) = owners.find(|it| !tried.contains(it)) else { return Reply::Absent };
-            let (purpose, asker) = (Purpose::Read, self.peers.me(placement));
-            let seek = Seek { range: range.clone(), at, least_rows, purpose, asker, read_at: None };
+            let (placement, purpose) = (&head.state.placement, Purpose::Read);
+            let me = self.peers.me(placement);
+            let mut owners = self.directory.owners_of(range, step, placement);
+            match &early {
+                // Any other would have to copy the key from those, and so could only compute it.
+                Some((_, behind, _)) => {
+                    owners.truncate(OWNERS);
+                    owners.sort_by_key(|it| it == behind);
+                }
+                // Fills come in crowds, so if no owner answers they still share one flight, here.
+                None => owners.extend(me.filter(|_| asker.can_move())),
+            }
+            let Some(owner) = owners.into_iter().find(|it| !tried.contains(it)) else {
+                return early.map_or(Reply::Absent, |(head, ..)| Reply::Head(head));
+            };
+            let seek =
+                Seek { range: range.clone(), at, least_rows, purpose, asker: me, read_at: None };
             match self.owner.seek(filler, owner, &head.state, seek).await {
                 Reply::Working => self.directory.note_heavy(range),
                 Reply::Absent => tried.push(owner),
+                Reply::Head(head) if head.at < at && asker.can_move() => {
+                    let deadline = early.map_or(Instant::now() + LAG_PATIENCE, |it| it.2);
+                    if Instant::now() >= deadline {
+                        return Reply::Head(head);
+                    }
+                    early = Some((head, owner, deadline));
+                }
                 reply => return reply,
             }
         }

@@ -20,8 +20,8 @@ pub const KEYS_PER_OFFER: usize = 64;
 pub const PEERS_PATIENCE: Duration = Duration::from_secs(5);
 pub const RESTORE_ATTEMPTS: u32 = 4;
 
-/// A fill spends at most this on the changes to a heavy key from before it asked. It would rather begin again.
-pub const FILL_BRIDGE_ALLOWANCE: u64 = 4 << 10;
+/// How long a fill waits for either owner of a heavy key to reach its position, before it takes the key there itself.
+pub const LAG_PATIENCE: Duration = Duration::from_secs(2);
 /// A head of this size has about as many rows as an upquery would give it.
 pub const FULL_HEAD_BYTES: usize = 96 << 10;
 /// The most keys that are remembered to be heavy. Then the cheaper half are forgotten.

@@ -231,7 +231,15 @@ impl Owner {
     ) -> BoxFuture<'static, Reply> {
         Box::pin(async move {
             let step = timeout(POLL, self.cells.reach(seek.at)).await;
-            if !step.is_ok_and(|step| self.directory.can_own(&seek.range, &step)) {
+            let (is_behind, step) = (step.is_err(), step.unwrap_or_else(|_| self.cells.reached()));
+            if !self.directory.can_own(&seek.range, &step) {
+                return Reply::Absent;
+            } else if is_behind && seek.purpose != Purpose::BackUp {
+                // If it said that it has nothing, the key would be computed again just because the cluster is busy.
+                return self
+                    .head_of(&seek.range, seek.least_rows)
+                    .map_or(Reply::Absent, Reply::Head);
+            } else if is_behind {
                 return Reply::Absent;
             }
             match timeout(POLL, self.find_head(&filler, &seek)).await.unwrap_or(Reply::Working) {

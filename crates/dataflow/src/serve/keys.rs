@@ -1,7 +1,8 @@
 //! An owner's side of [`GetKeys`]. At exactly the asker's position it gives keys from its cells, or by light upqueries.
 //! The other purposes are for [heavy keys](crate::owners).
 //!
-//! It may decline any key, and the asker then computes that itself.
+//! It may decline any key, and the asker then computes that itself. It replays no changes: a cell has its version at that
+//! position, or soon will, or is of no use.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -15,7 +16,8 @@ use weir_plan::Range;
 use weir_planted::Bug;
 use weir_types::{Position, blocking};
 
-use super::limits::{CELLS_PATIENCE, MAX_EXACT_REQUESTS, MAX_REPLAY_COST, MAX_REPLY_BYTES};
+use super::limits::{CELLS_PATIENCE, MAX_EXACT_REQUESTS, MAX_REPLY_BYTES};
+use crate::asker::Asker;
 use crate::cells::{CellId, Version};
 use crate::fill::{Filler, Source};
 use crate::owners::{GetKeys, Head, LEAST_MEDIUM_COST, Purpose, Reply, Seek};
@@ -69,10 +71,12 @@ impl KeyServer {
         };
         let costs = Vec::from_iter(ranges.iter().map(cost_of));
         // The asker may be an operator for which this worker's own are waiting.
-        let patience = CELLS_PATIENCE[usize::from(costs.iter().any(Option::is_some))];
-        let _ = timeout(patience, self.filler.cells.reach(at)).await;
+        let has_any = costs.iter().any(Option::is_some);
+        let reached = timeout(CELLS_PATIENCE[usize::from(has_any)], self.filler.cells.reach(at));
+        // One that is so far behind takes on no work that its asker can do.
+        (reached.await.is_ok() || !has_any).then_some(())?;
         let at = if Bug::RecallAtAnyPosition.is_planted() { self.filler.cells.now().0 } else { at };
-        let versions = self.filler.recall_all(at, &ranges, MAX_REPLAY_COST).await;
+        let versions = self.filler.recall_all(at, &ranges, Asker::Fill).await;
         let (mut replies, mut missing) = (Vec::with_capacity(ranges.len()), Vec::new());
         for ((range, version), cost) in ranges.iter().zip(versions).zip(costs) {
             replies.push(match version.zip(cost) {
@@ -99,7 +103,8 @@ impl KeyServer {
         step: Arc<Step>,
         ranges: Vec<Range>,
     ) -> Option<Vec<Reply>> {
-        let (source, tuning) = (Source::light(&self.filler, &step), self.filler.tuning);
+        let source = Source::light(&self.filler, &step).asked_by(Asker::Fill);
+        let tuning = self.filler.tuning;
         let outcomes =
             source.upquerier().heads(&ranges, Some(tuning.max_light_cost())).await.ok()?;
         let keep = |(range, outcome)| match outcome {

@@ -5,10 +5,7 @@ use std::time::Duration;
 /// The most requests for an exact position that an owner answers at once, and the most rows that it sends for one, in bytes.
 pub const MAX_EXACT_REQUESTS: usize = 1024;
 pub const MAX_REPLY_BYTES: usize = 256 << 10;
-/// The most that it spends on taking a key to the asker's position. A worker that is far ahead or behind would otherwise make work for
-/// the owners of all its keys, and so make them late in turn.
-pub const MAX_REPLAY_COST: u64 = 2 * crate::limits::HEAVY_COPY_COST;
-/// How long a home waits for its cells to reach the asker's position, before it does without: if it has none of the keys, and if it has.
+/// How long a home waits for its cells to reach the asker's position, before it does without if it has none of the keys, and else declines.
 pub const CELLS_PATIENCE: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(150)];
 
 /// A new view's key is computed ahead if it seems to cost so many times what a light one may. From files that is about 50 ms.
