@@ -37,6 +37,9 @@ pub const TALLIED_LISTS: usize = 16 << 10;
 pub const PREFETCHED_HEAD_BYTES: usize = 1024;
 /// After it has yielded, patching goes on for as long as it waited, up to so much fuel.
 pub const MAX_PATCHING_FUEL: u64 = 16 * fuel::SLICE;
+/// It goes on so many times as long while the cells are further than this behind the stream, by the log's clock.
+pub const HURRIED_SHARE: u64 = 4;
+pub const HURRYING_LAG_MICROS: i64 = 150_000;
 
 /// What testing a changed row against the filter costs, for one shape.
 pub const FILTER_FUEL: u64 = 16;
@@ -209,6 +212,8 @@ pub const SHAPE_COST: u64 = 1024;
 /// A key has paid for being followed once it has been read after so many changes. With reads at random, a key that is worth
 /// following averages 1.7 or more.
 pub const PAYING_READS: u8 = 2;
+/// One that is read after every batch is dropped once its reads have saved less than so many in a row have cost.
+pub const MAX_DEFAULTS: u8 = 8;
 /// So many upqueries are made for a key's changes before it is known what one costs, or as many as it could afford light ones.
 pub const TRIED_UPQUERIES: u64 = 2;
 /// One key or shape is remembered to have been followed in vain for so many bytes of the cache, and at least so many are.

@@ -1,6 +1,7 @@
 //! One cell: the [head](crate::cells::head) of one key, with what it costs to keep and to do without.
 //!
-//! A cell is dropped once following its key has cost, since it was last read, as much as fetching it again would. A copy of
+//! A cell is dropped once following its key has cost, since it was last read, as much as fetching it again would. So is one
+//! that is read after every batch, if batches keep costing more than those reads save. A copy of
 //! another worker's cell is cheap to fetch, so a key that is written more than it is read comes to be followed only there.
 
 use std::sync::Arc;
@@ -13,8 +14,8 @@ use super::live::Followed;
 use crate::cache::Weigh;
 use crate::keys::{Part, Patch, Shape, ShapeId};
 use crate::limits::{
-    COST_PER_PAST, LEAST_DEAR_COST, LEAST_PAST_BYTES, LEAST_SPARED_COST, MAX_PAST_POSITIONS,
-    PAST_BYTES_PER_COST, PATCH_COST, PAYING_READS, REPRIEVES,
+    COST_PER_PAST, LEAST_DEAR_COST, LEAST_PAST_BYTES, LEAST_SPARED_COST, MAX_DEFAULTS,
+    MAX_PAST_POSITIONS, PAST_BYTES_PER_COST, PATCH_COST, PAYING_READS, REPRIEVES,
 };
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -85,6 +86,9 @@ pub struct Cell {
     /// What following has cost since it was last read, and how often it has been read after a change.
     spent: std::cell::Cell<u32>,
     reads: std::cell::Cell<u8>,
+    /// How many more reads it would take to pay for the last changes, and how often in a row those have not come.
+    owed_reads: std::cell::Cell<u8>,
+    defaults: std::cell::Cell<u8>,
     /// How often it has been spared from eviction for its cost, since it was last of use.
     spared: std::cell::Cell<u8>,
     /// Whether it has been read since it was last [sustained](Self::sustain).
@@ -114,6 +118,8 @@ impl Cell {
             cost: cost as u32,
             spent: 0.into(),
             reads: 0.into(),
+            owed_reads: 0.into(),
+            defaults: 0.into(),
             spared: 0.into(),
             was_read: false.into(),
         }
@@ -140,7 +146,8 @@ impl Cell {
     /// Many threads read a hot cell, so it is written only if it must be.
     #[inline]
     pub fn note_read(&self) {
-        if (self.spent.get(), self.spared.get(), self.was_read.get()) != (0, 0, true) {
+        let debts = (self.spent.get(), self.owed_reads.get());
+        if (debts, self.spared.get(), self.was_read.get()) != ((0, 0), 0, true) {
             self.spared.set(0);
             self.forgive_upkeep();
         }
@@ -149,7 +156,16 @@ impl Cell {
 
     fn forgive_upkeep(&self) {
         self.was_read.set(true);
-        self.reads.set(self.reads.get().saturating_add((self.spent.take() > 0).into()));
+        let owed = match self.spent.take() {
+            0 if self.owed_reads.get() == 0 => return,
+            0 => self.owed_reads.get() - 1,
+            spent => (u64::from(spent) / self.price()).try_into().unwrap_or(u8::MAX),
+        };
+        self.owed_reads.set(owed);
+        if owed == 0 {
+            self.reads.set(self.reads.get().saturating_add(1));
+            self.defaults.set(0);
+        }
     }
 
     /// Whether it is worth replacing `other`, a cell of the same key.
@@ -217,7 +233,9 @@ impl Cell {
     /// Counts the `cost` of working out some changes to its key. Says whether it is still worth keeping, which goes by the earlier
     /// changes: this cost cannot be saved any more, and a read may come before the next.
     pub fn pays(&self, cost: u64) -> bool {
-        let is_worth_it = self.upkeep_left() > 0;
+        let left = self.upkeep_left();
+        self.defaults.set(self.defaults.get() + u8::from(self.owed_reads.take() > 0));
+        let is_worth_it = left > 0 && self.defaults.get() < MAX_DEFAULTS;
         self.spend(cost);
         is_worth_it
     }
@@ -241,6 +259,7 @@ impl Cell {
         if let Some(left) = upkeep.checked_sub(owed).zip(bytes.checked_sub(self.heap_size())) {
             (*upkeep, *bytes) = left;
             self.spent.set(0);
+            self.defaults.set(0);
             self.spared.set(0);
             self.head.version.pay_shared_cost();
         }
@@ -249,7 +268,8 @@ impl Cell {
 
     /// What keeping it has lost if it is dropped now, unless its reads have paid for that.
     pub fn loss(&self) -> Option<u64> {
-        (self.reads.get() < PAYING_READS).then(|| self.price())
+        let has_paid = self.reads.get() >= PAYING_READS && self.defaults.get() < MAX_DEFAULTS;
+        (!has_paid).then(|| self.price())
     }
 }
 
@@ -314,6 +334,23 @@ mod tests {
         let test = a_dear_cell_can_be_read_at_every_position_of_a_long_batch;
         let failure = crate::planted::failure(weir_planted::Bug::StretchVersionOverBatch, test);
         assert!(failure.is_some_and(|it| it.contains("a cheap cell")));
+    }
+
+    /// Law 13, where writes are so many that every batch costs more than the key does.
+    #[test]
+    fn a_cell_is_given_up_if_its_reads_keep_saving_less_than_each_batch_costs() {
+        let batches_kept = |prices: &[u64], reads: usize| {
+            let cell = empty(0);
+            let is_kept = |&&prices: &&u64| {
+                let pays = cell.pays(prices * cell.price() + 1);
+                (0..reads).filter(|_| pays).for_each(|_| cell.note_read());
+                pays
+            };
+            (prices.iter().cycle().take(100).take_while(is_kept).count(), cell.loss().is_some())
+        };
+        assert_eq!(batches_kept(&[10], 3), (MAX_DEFAULTS.into(), true));
+        assert_eq!(batches_kept(&[10], 11), (100, false));
+        assert_eq!(batches_kept(&[1000, 0, 0], 1), (100, false), "one large write decides nothing");
     }
 
     /// Law 10: what is spent on a cell between two reads is bounded, however many changes come.

@@ -24,8 +24,8 @@ use super::pins::Pin;
 use super::version::{Current, Frontier, Versions};
 use crate::keys::{Family, Filter, Shape, ShapeId};
 use crate::limits::{
-    LEAST_PAST_BYTES, MAX_BRIDGES, MAX_PAST_BYTES, MERGED_MISS_COST, MISS_COST, PAST_SHARE,
-    PAYING_READS, SHAPE_COST,
+    LEAST_PAST_BYTES, MAX_BRIDGES, MAX_DEFAULTS, MAX_PAST_BYTES, MERGED_MISS_COST, MISS_COST,
+    PAST_SHARE, PAYING_READS, SHAPE_COST,
 };
 use crate::operators::{Graph, Nodes, Output};
 use crate::planted;
@@ -45,6 +45,8 @@ pub struct Followed {
     /// What fetching all its cells again would cost, and all that they have been charged together. Both are only for an operator's.
     price_of_cells: AtomicU64,
     shared_cost: AtomicU64,
+    /// How many batches in a row have each cost more than all its cells.
+    dear_batches: AtomicU64,
     /// How far its cells have come. That is no further than its operator.
     frontier: Frontier,
 }
@@ -68,6 +70,7 @@ impl Followed {
             past_bytes,
             price_of_cells,
             shared_cost,
+            dear_batches: 0.into(),
             frontier,
         })
     }
@@ -94,13 +97,17 @@ impl Followed {
         (SHAPE_COST + self.price_of_cells.load(Relaxed)).min((u32::MAX / 2).into())
     }
 
-    /// Counts a `cost` of following it that no key has been charged for. Says whether it is still worth following. One large write
-    /// never decides that: its cost cannot be saved any more, and says little of those to come.
+    /// Counts a `cost` of following it that no key has been charged for. Says whether it is still worth following. A few large writes
+    /// never decide that: their cost cannot be saved any more, and says little of those to come.
     pub fn pays(&self, cost: u64) -> bool {
         let price = self.price_of_all();
         self.shared_cost.fetch_add(cost, Relaxed);
-        u64::from(self.frontier.charge(cost.min(price) as u32)) <= price
-            || self.operator.as_ref().is_some_and(|it| it.is_awaited())
+        let dear = if cost > price { self.dear_batches.load(Relaxed) + 1 } else { 0 };
+        self.dear_batches.store(dear, Relaxed);
+        let most = if dear > MAX_DEFAULTS.into() { (u32::MAX / 2).into() } else { price };
+        let owed = self.unpaid() + cost.min(price);
+        self.frontier.charge(cost.min(most) as u32);
+        owed <= price || self.operator.as_ref().is_some_and(|it| it.is_awaited())
     }
 
     /// What of that its reads have yet to pay.
@@ -289,6 +296,7 @@ impl Live {
             past_bytes: self.past_bytes,
             price_of_cells: 0.into(),
             shared_cost: 0.into(),
+            dear_batches: 0.into(),
             frontier,
         });
         self.shapes.insert(id, followed.clone());
@@ -421,4 +429,21 @@ impl Live {
         }
         Following { tables, operators, tested, graph }
     }
+}
+
+#[test]
+fn a_shape_is_given_up_if_its_reads_keep_saving_less_than_each_batch_costs() {
+    let batches_kept = |costs: &[u64], reads: usize| {
+        let followed = Followed::alone(super::head::tests::shape(crate::keys::Part::First));
+        let version = followed.begin_version(0);
+        version.set_price(SHAPE_COST);
+        let is_kept = |&&cost: &&u64| {
+            let pays = followed.pays(cost * SHAPE_COST);
+            (0..reads).for_each(|_| version.pay_shared_cost());
+            pays
+        };
+        costs.iter().cycle().take(100).take_while(is_kept).count()
+    };
+    assert_eq!(batches_kept(&[10], 3), usize::from(MAX_DEFAULTS) + 1);
+    assert_eq!([batches_kept(&[10], 10), batches_kept(&[1000, 1000, 1], 1)], [100; 2]);
 }

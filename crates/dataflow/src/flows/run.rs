@@ -33,7 +33,7 @@ pub struct Run<L> {
     /// What the upqueries for its lookups may still cost, once it has had to make one.
     allowance: Option<Arc<AtomicU64>>,
     slices: u32,
-    quantum: Quantum,
+    pub quantum: Quantum,
 }
 
 impl<L: Lookups> Run<L> {

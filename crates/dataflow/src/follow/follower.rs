@@ -21,8 +21,8 @@ use crate::cells::{Following, Operator};
 use crate::fill::Filler;
 use crate::flows::{Mode, Run};
 use crate::limits::{
-    CHURNED_LANE_COST, CHURNED_LANES, LANE_COST, LEAST_ALLOWANCE, LEAST_SIEVED_OPERATORS,
-    MAX_SIEVED_ROWS, PATCHED_ROWS,
+    CHURNED_LANE_COST, CHURNED_LANES, HURRYING_LAG_MICROS, LANE_COST, LEAST_ALLOWANCE,
+    LEAST_SIEVED_OPERATORS, MAX_SIEVED_ROWS, PATCHED_ROWS,
 };
 use crate::operators::{Allowance, Flow, Kept};
 use crate::tasks::{Patience, Quantum};
@@ -98,6 +98,8 @@ impl Follower {
         if has_dropped {
             self.upkeep.evictor.has_dead_cells.notify_one();
         }
+        let lag = self.filler.peers.stream.head().entry.time - steps[0].entry.time;
+        self.quantum.hurry(lag > HURRYING_LAG_MICROS);
         self.prefetch_filter(&following, &steps[1..]);
         self.filler.flows.take_in_hints(&following, &steps);
         self.lanes.review(&following, self.upkeep.evictor.following_cost.get(), last.entry.time);
@@ -105,10 +107,11 @@ impl Follower {
         let (mut tasks, mut outcomes) = (self.start_runs(&following, &steps), Vec::new());
         let own = tasks.pop().unwrap_or_default();
         let start = |runs| {
-            let (upkeep, following) = (self.upkeep.clone(), following.clone());
-            tokio::spawn(async move {
-                upkeep.follow_lane(&following, runs, end, &mut Quantum::new()).await
-            })
+            let (upkeep, following, mut quantum) =
+                (self.upkeep.clone(), following.clone(), self.quantum);
+            tokio::spawn(
+                async move { upkeep.follow_lane(&following, runs, end, &mut quantum).await },
+            )
         };
         let others = Vec::from_iter(tasks.into_iter().map(start));
 

@@ -56,6 +56,7 @@ impl Upkeep {
         (end, patience): (Position, Patience),
         quantum: &mut Quantum,
     ) -> Vec<(Run<Filler>, Option<Arc<Pin>>)> {
+        runs.iter_mut().for_each(|run| run.quantum = *quantum);
         if runs.iter().any(|run| !run.flow.is_done()) && !self.filler.tuning.churns(end, 0, 4) {
             let patience = async {
                 let [least, most] = patience.waits();
@@ -68,6 +69,7 @@ impl Upkeep {
                 () = patience => {}
             }
         }
+        runs.first().inspect(|run| *quantum = run.quantum);
         // The positions of those that are left behind stay readable: the cells keep the one that is published.
         let mut outcomes = Vec::new();
         for mut run in runs {
@@ -103,7 +105,7 @@ impl Upkeep {
         mut run: Run<Filler>,
         end: Arc<Pin>,
     ) {
-        let mut quantum = Quantum::new();
+        let mut quantum = run.quantum;
         if self.filler.tuning.is_churned {
             sleep(Duration::from_millis(end.position().0 % 8 * 3)).await;
         }
