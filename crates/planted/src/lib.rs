@@ -79,6 +79,10 @@ pub enum Bug {
     ReadOperatorThatIsBehind,
     /// A new cell does not get the changes from before its hole was opened.
     SkipBridge,
+    /// A new cell of a materialization is taken to have missed no change, although the follower has met its key.
+    OverlookChangeBeforeHole,
+    /// Or although its window has moved.
+    OverlookTickBeforeHole,
     /// An open hole gathers no changes.
     GatherNothing,
     /// A change to a partner is dropped although it alters the outcome of a test above the join.

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use weir_log::Step;
 use weir_plan::{Prefix, Range};
+use weir_planted::Bug;
 use weir_types::{Key, Position, TableId};
 
 use super::Flows;
@@ -22,6 +23,7 @@ use crate::cells::{Basis, Hole, Interest};
 use crate::keys::{Delta, Part, Patch, Shape, Span};
 use crate::limits::{BRIDGE_ALLOWANCE, LEAST_ALLOWANCE, PRIVATE_FLOWS_AT_ONCE};
 use crate::operators::{Allowance, Flow, patches_of};
+use crate::planted;
 
 /// What may be spent on moving a key.
 #[derive(Clone, Copy)]
@@ -217,7 +219,9 @@ fn are_quiet(table: TableId, parts: &[&[Arc<Step>]]) -> bool {
     let catalog = &first.state.catalog;
     let (beneath, is_windowed) = (catalog.beneath(table), catalog.is_windowed(table));
     parts.iter().flat_map(|steps| steps.array_windows()).all(|[before, step]| {
-        !step.entry.changes.tables().any(|it| beneath.contains(&it))
-            && (!is_windowed || before.window_time() == step.window_time())
+        let is_written = step.entry.changes.tables().any(|it| beneath.contains(&it));
+        let has_moved = is_windowed && before.window_time() != step.window_time();
+        (!is_written || planted::has(Bug::OverlookChangeBeforeHole))
+            && (!has_moved || planted::has(Bug::OverlookTickBeforeHole))
     })
 }
