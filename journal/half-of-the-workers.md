@@ -18,16 +18,32 @@ The price is no DDL while most workers are away. The rule and its argument are a
 ## What checking the first design found
 
 - **Counting by id is wrong with one copy.** Of four workers, a copy of the first and the last are half, while the original and the other two are over half. So members are whole addresses, and a move is a change of members.
-  If most move at once, no half is left at the old addresses, and ids count. If one of three is dead and another moves, DDL waits for `weir forget`. The first rule did not.
+  If most move at once, no half is left at the old addresses: see [below](#when-most-workers-move).
 - **A forced log cannot know that it has passed a later set of members,** since all who knew may be silent or restored. Hence the 15 s after an epoch, and the short lifetime of a small roll call.
 - **The worker that calls the roll for all may be the dead one.** Each reader now turns to the next.
 
 The first version gave the hour only to *over* half of the largest size. A test showed that three workers, which are four while one is replaced, then had only 15 s ever after, with one down. Half is now enough, and an epoch waits for over half instead.
 
-That wait then went by address too, and so lasted an hour when half of the workers had moved while the voters rebooted. A test of real processes hung on it. It now goes by id.
+That wait then went by address too, and so lasted an hour when half of the workers had moved while the voters rebooted. A test of real processes hung on it. It now takes the same evidence as a move.
 
 An independent test then read a view as an earlier change had left it, after a later one had completed. The earlier had ended in `40003` when most workers were cut off, and had been left to the cluster, which was refused like any client.
 So it was still to come when the workers returned, and raced the next. A migration that is in the log now goes on without half of the workers, and only its completion waits for them (the scene `change-in-doubt`).
+
+## When most workers move
+
+At first ids counted if most members had moved, and after an epoch. That let copies of most folders complete a migration which their originals, cut off from the voters, then missed. Release 0.3 had no such hole, and the manual could only warn of it.
+An old address now counts as having heard only when its process is known to have ended.
+
+| Evidence, all argued | |
+|---|---|
+| Another worker reports from that location | Taken. It costs nothing |
+| The moved worker can listen at its former port, on the same host | Taken. It is one field of a report |
+| An operator's word, `weir forget --moved`, or the hour | Taken, for all other moves |
+| The old address refuses connections | No: a firewall that cuts the original off can refuse them too |
+| The folder is no copy, by its mark | No: a snapshot of a volume keeps the mark |
+| The folder was stopped cleanly | No: the original may have started again since. The log would have to record each life of each worker |
+
+The price: after most workers move to other hosts at once, DDL needs that command or that hour. Reads and writes go on within 5 s as before. The scene is `change-through-copies-of-all`.
 
 ## What is weaker
 

@@ -104,6 +104,13 @@ impl Controller {
         self.forgotten.insert(worker);
     }
 
+    /// Takes an operator's word that nothing runs at the addresses which workers have moved away from. Gives those.
+    pub fn forget_former_addresses(&mut self, state: &ClusterState) -> Vec<Address> {
+        let former = Vec::from_iter(state.former_addresses().cloned());
+        self.forgotten.extend(former.iter().cloned());
+        former
+    }
+
     /// Takes in the largest commit request that a voter says it can hold.
     pub fn observe_voter(&mut self, voter: Address, capacity_bytes: u64) {
         self.voter_capacities.insert(voter, capacity_bytes);

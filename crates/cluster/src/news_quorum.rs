@@ -10,13 +10,14 @@
 //! 2. They take over once half of the present ones have heard of that, so that no earlier placement gets its answers. Failing that, they
 //!    do after [`ROLL_LIFETIME`], when no roll call by an earlier placement counts any more.
 //!
-//! A worker that has moved may be a copy, whose original still answers at the old address. So it does not speak for that address, unless
-//! most members have moved. That is wrong only if so many are copies, and their originals run on without the log.
+//! A worker that has moved may be a copy, whose original still answers at the old address. So it does not speak for that address. That
+//! counts as having heard once it is known that the process there has ended since, because a later one answers only after a proof. It is
+//! known if another worker reports from that location, if the moved worker has [found it free](crate::Report::vacated), or if an operator says so.
 //!
 //! A log that begins an [epoch](crate::Lineage) may have forgotten later members. A worker in the new epoch answers no call from
 //! an older one, so a forgotten roll call can be answered only by those that have not heard of the epoch. So no news completes, and
 //! no members change, for as long as a roll call of so many could count. That is [`SHORT_ROLL_LIFETIME`] if they are under half of the
-//! largest quorum so far. That leaves out the workers whose very joining the log has forgotten, and the originals of copies: with
+//! largest quorum so far. That leaves out the workers whose very joining the log has forgotten: with
 //! enough of those, a later quorum goes on serving the schema of its own history.
 //!
 //! A cluster has a quorum from format 4 on. Until then it goes by [another rule](crate::roll), since release 0.3 does. The first
@@ -132,6 +133,13 @@ impl ClusterState {
         if quorum.sets().all(has_most) { quorum.lifetime(answered.len()) } else { Duration::ZERO }
     }
 
+    /// The addresses that still count for news, although their workers have moved away.
+    pub fn former_addresses(&self) -> impl Iterator<Item = &Address> {
+        let members = self.news_quorum.iter().flat_map(|quorum| &quorum.members);
+        let placement = &self.placement;
+        members.filter(|it| placement.worker_at(it).is_none() && moved(placement, it).is_some())
+    }
+
     /// Whether it is to have its first quorum now.
     fn is_due_for_quorum(&self) -> bool {
         let placement = &self.placement;
@@ -152,12 +160,18 @@ impl ClusterState {
             |it: &&Member| quorum.has(&it.address) && reports.recent(&it.address, now).is_none();
         let silent = placement.workers.values().find(is_silent);
         let is_left_out = |it: &Member| it.up && !it.draining && !quorum.has(&it.address);
-        match silent.filter(|_| !quorum.is_able(placement)) {
-            Some(Member { address, .. }) => Some(format!(
+        let former = self.former_addresses().find(|it| reports.recent(it, now).is_none());
+        let is_stuck = !quorum.is_able(placement);
+        match (silent.filter(|_| is_stuck), former.filter(|_| is_stuck)) {
+            (_, Some(address)) => Some(format!(
+                "changes of the schema wait until the workers that have moved are known to have stopped \
+                 at their former addresses, such as {address}: if they have, run `weir forget --moved`"
+            )),
+            (Some(Member { address, .. }), None) => Some(format!(
                 "changes of the schema wait for workers that may be serving without the log, such as \
                  {address}: start it, if need be with an empty folder, or run `weir forget` on it"
             )),
-            None => (quorum.doubt.is_some()
+            (None, None) => (quorum.doubt.is_some()
                 || quorum.next.is_some()
                 || placement.workers.values().any(is_left_out))
             .then(unsettled),
@@ -181,9 +195,23 @@ pub(crate) struct Hearing<'a> {
 }
 
 impl Hearing<'_> {
-    fn has_heard(&self, worker: &Address, version: u64) -> bool {
-        self.forgotten.contains(worker)
-            || self.reports.last(worker).is_some_and(|it| it.placement >= version)
+    /// How many members of `quorum` answer no roll call by a placement before `version`.
+    fn count_aware(&self, quorum: &NewsQuorum, placement: &Placement, version: u64) -> usize {
+        let mut locations = BTreeSet::new();
+        for report in self.reports.all() {
+            if report.progress.placement >= version {
+                locations.insert(report.address.as_str());
+            }
+            let vacated = report.vacated.iter().filter(|(_, seen)| *seen >= version);
+            locations.extend(vacated.map(|(former, _)| former.as_str()));
+        }
+        let is_aware =
+            |it: &Address| self.forgotten.contains(it) || locations.contains(it.as_str());
+        quorum.count(|it| {
+            is_aware(it)
+                || (Bug::CountCopyAsOriginal.is_planted()
+                    && moved(placement, it).is_some_and(is_aware))
+        })
     }
 }
 
@@ -202,10 +230,8 @@ impl QuorumChanges {
         };
         let mut quorum = present.clone();
         quorum.doubt.take_if(|&mut since| {
-            // Half and over half still meet by address. This wait is only for members that the log has forgotten.
-            let has_heard =
-                |it: &Address| hearing.has_heard(moved(placement, it).unwrap_or(it), since);
-            waited(0, since) >= present.lifetime(present.count(|it| !has_heard(it)))
+            let unaware = present.members.len() - hearing.count_aware(present, placement, since);
+            waited(0, since) >= present.lifetime(unaware)
         });
         let wanted = wanted_members(state, present, hearing);
         match quorum.next.take().filter(|(_, next)| *next == wanted) {
@@ -254,13 +280,6 @@ fn half_have_heard(
     version: u64,
     hearing: &Hearing,
 ) -> bool {
-    let have_most_moved = quorum.count(|it| moved(placement, it).is_some()) * 2
-        > quorum.members.len()
-        || Bug::CountCopyAsOriginal.is_planted();
-    let has_heard = |it: &Address| {
-        hearing.has_heard(it, version)
-            || moved(placement, it)
-                .is_some_and(|it| have_most_moved && hearing.has_heard(it, version))
-    };
-    quorum.count(has_heard) * 2 >= quorum.members.len() || Bug::ChangeQuorumUnheard.is_planted()
+    hearing.count_aware(quorum, placement, version) * 2 >= quorum.members.len()
+        || Bug::ChangeQuorumUnheard.is_planted()
 }

@@ -52,6 +52,9 @@ pub struct Report {
     /// The last position that is synced in its copy of the log, while that is growing.
     #[serde(default, with = "weir_format::Since::<4>")]
     pub log_copied: Option<Position>,
+    /// A former address of its own, on its machine, at which nothing listened after it had seen this version of the placement.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub vacated: Option<(Address, u64)>,
 }
 
 /// How many more bytes a worker's disk can take of the stream.
@@ -221,6 +224,11 @@ impl Reports {
     pub(crate) fn recent(&self, address: &Address, now: Duration) -> Option<&Report> {
         let (report, heard) = self.latest.get(address)?;
         (now.saturating_sub(*heard) < SILENCE).then_some(report)
+    }
+
+    /// The last word of each worker that is a member or has not fallen silent.
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Report> {
+        self.latest.values().map(|(report, _)| report)
     }
 
     pub(crate) fn all_recent(&self, now: Duration) -> impl Iterator<Item = &Report> {

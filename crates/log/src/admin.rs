@@ -16,7 +16,7 @@ use crate::reach::{MEND_LINKS, broken_links};
 use crate::voter::recovery::Obstacle;
 use crate::voter::stakes::{AskStakes, READ_TIMEOUT};
 use crate::voter::standing::{
-    AskObstacle, AskPossibleLoss, Force, Forget, Found, Inquire, Inspect, Standing,
+    AskObstacle, AskPossibleLoss, Force, Forget, ForgetMoved, Found, Inquire, Inspect, Standing,
 };
 use crate::voter::types::term;
 
@@ -608,6 +608,15 @@ pub async fn forget(endpoint: &Endpoint, voters: &[Address], worker: Address) ->
         })?;
     }
     Ok(())
+}
+
+/// Says that every worker which has moved has stopped at its former address, so that changes of the schema need not wait for that. Gives those addresses.
+pub async fn forget_moved(endpoint: &Endpoint, voters: &[Address]) -> Result<Vec<Address>> {
+    let ask = async {
+        let leader = reported_status(endpoint, voters).await.leader?;
+        endpoint.call(&leader, ForgetMoved, CALL_TIMEOUT).await.ok()?
+    };
+    ask.await.ok_or_else(|| Error::new(SqlState::CANNOT_CONNECT_NOW, "the log has no leader"))
 }
 
 async fn command(endpoint: &Endpoint, voters: &[Address], command: Command) -> Result<()> {

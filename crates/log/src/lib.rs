@@ -35,8 +35,8 @@ mod stream;
 mod voter;
 
 pub use admin::{
-    LogStatus, VoterRole, VoterStatus, drain, force_recovery, forget, init, replace_voter, shrink,
-    status,
+    LogStatus, VoterRole, VoterStatus, drain, force_recovery, forget, forget_moved, init,
+    replace_voter, shrink, status,
 };
 pub use disk::{FileDisk, LogDisk, SimulatedDisk, create_durable_directory};
 pub use draws::{BlockSize, Drawn};

@@ -183,15 +183,29 @@ pub struct Forget {
     #[command(flatten)]
     voters: Voters,
     /// The worker, by the address that `weir status` shows.
-    #[arg(value_name = "HOST:PORT", value_parser = Address::from_str)]
-    worker: Address,
+    #[arg(value_name = "HOST:PORT", value_parser = Address::from_str, required_unless_present = "moved")]
+    worker: Option<Address>,
+    /// Says instead that every worker which has moved has stopped at its former address.
+    #[arg(long, conflicts_with = "worker")]
+    moved: bool,
 }
 
 impl Forget {
     pub async fn run(self) -> Result<()> {
         let client = self.voters.client()?;
-        weir_log::forget(&client.endpoint, client.voters, self.worker.clone()).await?;
-        out!("{} is not waited for any longer. See `weir status`", self.worker)?;
+        let forgotten = match self.worker {
+            Some(worker) => {
+                weir_log::forget(&client.endpoint, client.voters, worker.clone()).await?;
+                vec![worker]
+            }
+            None => weir_log::forget_moved(&client.endpoint, client.voters).await?,
+        };
+        if forgotten.is_empty() {
+            out!("Nothing waits for a former address.")?;
+        }
+        for worker in forgotten {
+            out!("{worker} is not waited for any longer. See `weir status`")?;
+        }
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! A worker's folder is one member, at whatever address it is started.
 
 use std::fs;
+use std::net::TcpListener;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -60,6 +61,29 @@ fn workers_that_all_move_and_crash_and_move_back_keep_their_shards() -> Result<(
     cluster.wait_healthy()?;
     assert_eq!(cluster.metrics()?.get("weir_store_rows_copied_total")?, 0.0);
     Ok(())
+}
+
+#[test]
+fn the_schema_waits_for_an_operator_while_something_listens_where_most_workers_were() -> Result<()>
+{
+    let mut cluster = cluster(3)?;
+    let ids = cluster.workers.iter().map(id_of).collect::<Result<Vec<_>>>()?;
+    let mut former = Vec::new();
+    restart_all(&mut cluster, |worker| {
+        former.push(TcpListener::bind(worker.listen())?);
+        worker.relocate()
+    })?;
+    await_members(&cluster.workers, &ids)?;
+    let mut client = cluster.workers[0].connect()?;
+    client.batch_execute("UPDATE t SET id = 0 WHERE id = 1")?;
+    let refusal = client.batch_execute("CREATE TABLE u (id int PRIMARY KEY)").unwrap_err();
+    assert_eq!(refusal.code().map(|code| code.code()), Some("57P03"));
+    assert!(cluster.status()?["problems"].to_string().contains("weir forget --moved"));
+
+    let output = cluster.command("forget").arg("--moved").output()?;
+    assert_eq!(String::from_utf8(output.stdout)?.matches("is not waited for").count(), 3);
+    cluster.wait_healthy()?;
+    Ok(client.batch_execute("CREATE TABLE u (id int PRIMARY KEY)")?)
 }
 
 #[test]

@@ -10,7 +10,7 @@ use weir_store::{Bucket, Engine};
 use weir_types::{IndexId, Row, RowCodec};
 
 use crate::node::{Disk, Node};
-use crate::rollback::forget_the_awaited;
+use crate::rollback::{forget_the_awaited, forgetting_moved};
 use crate::world::World;
 
 /// A store's keys start with an index, which is zero for its own records, and then a shard.
@@ -26,6 +26,11 @@ pub fn await_health(world: &mut World) -> Result<()> {
     world.until(100, |world| {
         forget_the_awaited(world);
         let status = world.status_since(since).context("there is no status")?;
+        if world.has_crossed_machines && status.problems.concat().contains("`weir forget --moved`")
+        {
+            let forgetting = forgetting_moved(world);
+            world.outside.spawn(forgetting);
+        }
         ensure!(status.healthy, "the cluster is not healthy: {:#?}", status.problems);
         let cluster = status.cluster.context("there is no leader")?;
         ensure!(cluster.moving_shards == 0, "shards are still moving: {cluster:#?}");

@@ -97,6 +97,12 @@ fn forgetting(world: &World, worker: Name) -> impl Future<Output = Result<()>> +
     async move { Ok(weir_log::forget(&endpoint, &voters, worker).await?) }
 }
 
+/// Runs `weir forget --moved`.
+pub fn forgetting_moved(world: &World) -> impl Future<Output = Result<()>> + use<> {
+    let (endpoint, voters) = (world.endpoint.clone(), world.shape.voter_addresses());
+    async move { Ok(weir_log::forget_moved(&endpoint, &voters).await.map(drop)?) }
+}
+
 /// Checks that every voter waits for `worker`, and forces them to go on without it.
 pub fn force_past(world: &mut World, worker: Name) -> Result<()> {
     ensure!(waiting_for(world, worker) == world.voters(), "some voter does not wait for {worker}");

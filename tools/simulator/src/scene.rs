@@ -202,6 +202,8 @@ pub enum Scene {
     CopyBesideOriginal,
     /// Nor does it change the schema while its original may be serving without the log.
     ChangeThroughCopy,
+    /// Nor do copies of all the folders, until an operator says that the originals have stopped.
+    ChangeThroughCopiesOfAll,
     /// A change waits for a writer whose worker has lost its place to a copy of its folder.
     WriterLosesItsPlace,
     /// With one voter of three away, the others' processes crash and restart in turn. Writes go on within 2 s.
@@ -347,6 +349,7 @@ impl Scene {
             Scene::CopyBesideOriginal => moves::copy_beside_original(world),
             Scene::WriterLosesItsPlace => moves::writer_loses_its_place(world),
             Scene::ChangeThroughCopy => outages::through_copy(world),
+            Scene::ChangeThroughCopiesOfAll => outages::through_copies_of_all(world),
             Scene::WorkersFarApart => log_copies::far_apart(world),
             Scene::FailedCopiers => log_copies::failed_copiers(world),
             Scene::StuckCopies => log_copies::stuck_copies_hold_no_log(world),

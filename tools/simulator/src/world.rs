@@ -46,6 +46,8 @@ pub struct World {
     pub editions: Option<Editions>,
     /// The newest placement that any worker has ever had, even one that has since forgotten it.
     pub newest_placement: Arc<Placement>,
+    /// Whether the faults have started some worker's folder on another machine.
+    pub has_crossed_machines: bool,
     workers_added: usize,
     /// The workers that have gone for good, each with its last address.
     removed: BTreeMap<Name, Address>,
@@ -74,6 +76,7 @@ impl World {
             verdict_so_far: Box::new(|| Ok(())),
             editions,
             newest_placement: Arc::default(),
+            has_crossed_machines: false,
             workers_added: 0,
             removed: BTreeMap::new(),
             status,

@@ -243,6 +243,7 @@ fn missing_a_change_of_the_schema() {
         (Bug::TrustShrunkRoll, "change-after-lost-removal"),
         (Bug::ChangeQuorumUnheard, "change-through-most-being-new"),
         (Bug::CountCopyAsOriginal, "change-through-copy"),
+        (Bug::CountCopyAsOriginal, "change-through-copies-of-all"),
     ] {
         fails_its_scene(bug, scene, "0");
     }

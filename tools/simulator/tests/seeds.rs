@@ -66,6 +66,7 @@ fn a_folder_is_one_replica_wherever_it_is_started() {
         "workers-move-without-the-log",
         "copy-beside-original",
         "change-through-copy",
+        "change-through-copies-of-all",
         "writer-loses-its-place",
     ] {
         simulate(&["0..2", "--scene", scene]);

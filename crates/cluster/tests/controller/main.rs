@@ -299,6 +299,7 @@ fn a_restart_voids_what_was_durable_and_a_late_report_does_not_restore_it() {
         has_sessions: false,
         stores_set_aside: 0,
         log_copied: None,
+        vacated: None,
         connectivity: Default::default(),
         progress,
     };

@@ -24,6 +24,13 @@ fn copy(rig: &mut Rig, number: usize, to: Address) {
     rig.workers.insert(to, copy);
 }
 
+/// Stops worker `number`, and starts its folder at another port of its machine.
+fn relocate(rig: &mut Rig, number: usize) {
+    rig.worker(number).vacated = Some(address(number));
+    copy(rig, number, at(&format!("new{number}"), number));
+    rig.worker(number).silent = true;
+}
+
 fn members(rig: &Rig) -> Vec<String> {
     rig.placement().workers.values().map(|it| format!("{:?}", it.address)).collect()
 }
@@ -32,10 +39,7 @@ fn members(rig: &Rig) -> Vec<String> {
 fn a_member_moves_once_it_has_been_down_for_a_second_and_keeps_all_that_it_had() {
     let mut rig = cluster(4, 4);
     let shards = Vec::from_iter(rig.placement().shards_of(WorkerId(0)));
-    for number in 0..4 {
-        copy(&mut rig, number, at(&format!("new{number}"), number));
-        rig.worker(number).silent = true;
-    }
+    (0..4).for_each(|number| relocate(&mut rig, number));
     rig.run_ms(2500);
     assert_eq!(rig.transcript(), ["w0 is down", "w1 is down", "w2 is down", "w3 is down"]);
     rig.settle();
@@ -50,14 +54,49 @@ fn an_epoch_does_not_wait_for_the_addresses_that_members_have_left() {
     for moving in [2, 4] {
         let mut rig = cluster(4, 4);
         rig.settle();
-        for number in 0..moving {
-            copy(&mut rig, number, at(&format!("new{number}"), number));
-            rig.worker(number).silent = true;
-        }
+        (0..moving).for_each(|number| relocate(&mut rig, number));
         rig.begin_epoch();
         rig.run_ms(5000);
         assert!(rig.state.may_make_news(&at("new0", 0)), "{:?}", rig.status().problems);
     }
+}
+
+#[test]
+fn copies_of_most_workers_make_no_news_until_their_originals_are_forgotten_or_an_hour_has_passed() {
+    for (moving, begins_epoch, is_forgotten) in
+        [(3, false, true), (4, false, true), (2, true, true), (4, false, false)]
+    {
+        let mut rig = cluster(4, 4);
+        rig.settle();
+        for number in 0..moving {
+            copy(&mut rig, number, at(&format!("new{number}"), number));
+            rig.worker(number).silent = true;
+        }
+        if begins_epoch {
+            rig.begin_epoch();
+        }
+        rig.run_ms(if is_forgotten { 60_000 } else { ROLL_LIFETIME.as_millis() as u64 });
+        assert!(!rig.state.may_make_news(&at("new0", 0)));
+        assert!(rig.status().problems.concat().contains("`weir forget --moved`"));
+        if is_forgotten {
+            assert_eq!(rig.controller.forget_former_addresses(&rig.state).len(), moving);
+        }
+        rig.run_ms(5000);
+        assert!(rig.state.may_make_news(&at("new0", 0)), "{:?}", rig.status().problems);
+    }
+}
+
+#[test]
+fn workers_that_take_each_others_locations_show_that_nothing_else_runs_there() {
+    let mut rig = cluster(4, 4);
+    rig.settle();
+    let taken = |number: usize| at(address((number + 1) % 4).as_str(), number);
+    for number in 0..4 {
+        copy(&mut rig, number, taken(number));
+        rig.worker(number).silent = true;
+    }
+    rig.run_ms(5000);
+    assert!(rig.state.may_make_news(&taken(0)), "{:?}", rig.status().problems);
 }
 
 #[test]

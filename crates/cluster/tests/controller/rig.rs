@@ -31,6 +31,8 @@ pub struct Worker {
     /// Each step of this doubles the time between its flushes.
     pub slowness: u32,
     pub log_copied: Option<Position>,
+    /// A former address that it finds free.
+    pub vacated: Option<Address>,
     incarnation: i64,
     /// How many ticks each of its shards still needs.
     copies: BTreeMap<ShardId, u32>,
@@ -169,6 +171,7 @@ impl Rig {
                     has_sessions: worker.has_sessions,
                     stores_set_aside: 0,
                     log_copied: worker.log_copied,
+                    vacated: worker.vacated.clone().map(|it| (it, progress.placement)),
                     connectivity: worker.connectivity.clone(),
                     progress,
                 },

@@ -16,6 +16,7 @@ mod roll_call;
 mod route;
 mod submit;
 mod uplink;
+mod vacating;
 mod window;
 
 use std::sync::Arc;
@@ -173,6 +174,7 @@ impl Stream {
             has_sessions: false,
             stores_set_aside: 0,
             log_copied: None,
+            vacated: None,
             capacity_bytes: capacity_of(config.memory_bytes),
             connectivity: Connectivity::Good,
             progress,
@@ -231,6 +233,7 @@ impl Stream {
         tokio::spawn(shared.clone().fetch_entries());
         tokio::spawn(shared.clone().catch_up_with_peers());
         tokio::spawn(shared.clone().probe_periodically());
+        tokio::spawn(shared.clone().watch_former_address());
         tokio::spawn(shared.clone().forward_commit_requests(queue));
         Self(shared)
     }

@@ -223,6 +223,11 @@ impl Leadership {
         self.controller.lock().forget(worker);
     }
 
+    pub fn forget_former_addresses(&self) -> Vec<Address> {
+        let state = self.member.ledger.applied().state;
+        self.controller.lock().forget_former_addresses(&state)
+    }
+
     pub fn policy(&self) -> Policy {
         *self.policy.lock()
     }

@@ -126,6 +126,16 @@ impl Request for Forget {
     type Reply = ();
 }
 
+/// Tells the leader that nothing runs at the addresses which workers have moved away from. It gives those that still counted.
+#[derive(Serialize, Deserialize)]
+pub struct ForgetMoved;
+
+impl Request for ForgetMoved {
+    const METHOD: &'static str = "log.forget_moved";
+    const ANY_NODE: bool = true;
+    type Reply = Option<Vec<Address>>;
+}
+
 impl Shared {
     pub(super) fn serve_standing(self: &Arc<Self>) {
         self.serve(|voter, AskObstacle| async move {
@@ -150,6 +160,9 @@ impl Shared {
                 Some(leadership) => leadership.forget(worker),
                 None => voter.recovery.lock().forget(worker),
             }
+        });
+        self.serve(|voter, ForgetMoved| async move {
+            Some(voter.leadership()?.forget_former_addresses())
         });
         self.serve(|voter, Found { cluster, workers }| async move {
             let _one_at_a_time = voter.founding.lock();

@@ -35,6 +35,7 @@ impl Nemesis {
             world.node(first).disk = old;
         }
         self.moved_at = Some(world.now());
+        world.has_crossed_machines |= how < 2;
         match how {
             0 => names.windows(2).for_each(|pair| world.swap_locations(pair[0], pair[1])),
             1 => names.windows(2).for_each(|pair| world.swap_folders(pair[0], pair[1])),
@@ -56,6 +57,7 @@ impl Nemesis {
             return;
         }
         let copy = world.add_worker_on(disk);
+        world.has_crossed_machines = true;
         info!("{copy} runs a copy of the folder of {original}");
         for _ in 0..world.random.random_range(1..=3) {
             let (name, duration) =

@@ -8,7 +8,7 @@ use super::{execute, expect_refusal};
 use crate::convergence::await_health;
 use crate::network::Name;
 use crate::node::Disk;
-use crate::rollback::{FLUSHING, back_up, force_past, forget, restore};
+use crate::rollback::{FLUSHING, back_up, force_past, forget, forgetting_moved, restore};
 use crate::sql;
 use crate::world::World;
 
@@ -138,6 +138,27 @@ pub fn through_copy(world: &mut World) -> Result<String> {
     world.until(500, |world| execute(world, 4, &define(2)))?;
     expect_refusal(world, 0, &read(2))?;
     Ok("the copy changed the schema only once half of the workers had heard of it".to_owned())
+}
+
+pub fn through_copies_of_all(world: &mut World) -> Result<String> {
+    raise_bound(world)?;
+    world.run_for(FLUSHING);
+    let originals = world.workers();
+    for original in &originals {
+        world.add_worker_on(world.nodes[original].disk.backup());
+    }
+    // To the originals, this is an outage of the voters.
+    keep_with_the_log(world, &[4, 5, 6, 7]);
+    world.run_for(20_000);
+    execute(world, 4, "INSERT INTO quiet VALUES (1, 0)")?;
+    expect_refusal(world, 4, &define(2))?;
+    execute(world, 0, &read(1))?;
+
+    originals.into_iter().for_each(|original| world.remove_worker(original).kill());
+    let forgetting = forgetting_moved(world);
+    world.perform("their addresses are forgotten", forgetting)??;
+    world.until(500, |world| execute(world, 4, &define(2)))?;
+    Ok("the copies took writes, and changed the schema only on an operator's word".to_owned())
 }
 
 pub fn through_returning_worker(world: &mut World) -> Result<String> {
