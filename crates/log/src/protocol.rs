@@ -257,6 +257,15 @@ impl Request for CopyLog {
     type Reply = Option<Copied>;
 }
 
+/// Asks a voter for the entry at its base. The base itself has the whole catalog.
+#[derive(Serialize, Deserialize)]
+pub struct AskCut;
+
+impl Request for AskCut {
+    const METHOD: &'static str = "log.cut";
+    type Reply = Option<Stamp>;
+}
+
 /// Asks a worker to sync its copy of the log up to an entry. The reply is whether it has.
 #[derive(Serialize, Deserialize)]
 pub struct AwaitCopy(pub Stamp);

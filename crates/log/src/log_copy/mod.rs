@@ -126,7 +126,8 @@ impl LogCopy {
             self.0.disk.cut(segment, offset).await?;
             self.0.state.lock().contents.end = Place { segment: segment + 1, offset: 0 };
         }
-        self.write(vec![Record::Base(base), Record::Purge(id)], 0).await?;
+        // A base has the whole catalog, whose size is not known until it is encoded.
+        self.write(vec![Record::Base(base), Record::Purge(id)], usize::MAX).await?;
         let needed = self.0.state.lock().contents.first_needed_segment();
         self.remove_before(needed).await
     }
@@ -146,7 +147,7 @@ impl LogCopy {
         Ok(())
     }
 
-    /// Makes one append of `records`, whose entries have so many `bytes`.
+    /// Makes one append of `records`, which may have so many `bytes`.
     async fn write(&self, mut records: Vec<Record>, bytes: usize) -> io::Result<()> {
         let mut end = self.0.state.lock().contents.end;
         if end.offset >= self.0.disk.segment_bytes() {

@@ -1,14 +1,17 @@
 //! Who keeps a copy of the log, how much of it, and in how much room. It does no I/O.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
 use weir_cluster::{Placement, Stamp, WorkerId};
 
 use super::Extent;
+use crate::voter::types::{Checkpoint, stamp};
 
 const COPIES: usize = 3;
+/// Each may keep an earlier catalog in memory. The voters' cut is some five of them behind the head.
+const MAX_CANDIDATES: usize = 12;
 
 /// A new copy starts near the head, and the voters' cut reaches it in less than this. If the cut stands still,
 /// the copy is made again from there.
@@ -46,6 +49,28 @@ pub fn may_grow_to(bytes: u64, room: u64) -> bool {
 /// Whether a copy of so many `bytes` must go, to leave `room` for rows.
 pub fn must_yield(bytes: u64, room: u64) -> bool {
     bytes > room / YIELD_DIVISOR
+}
+
+/// Checkpoints that a worker has in memory anyway, at which its copy can be cut. To fetch the voters' instead is to decode the whole catalog.
+#[derive(Default)]
+pub struct Candidates(BTreeMap<Stamp, Checkpoint>);
+
+impl Candidates {
+    pub fn add(&mut self, checkpoint: Checkpoint) {
+        if self.0.len() == MAX_CANDIDATES {
+            let middle = *self.0.keys().nth(MAX_CANDIDATES / 2).expect("it is full");
+            self.0.remove(&middle);
+        }
+        self.0.insert(stamp(checkpoint.id), checkpoint);
+    }
+
+    /// The one to go by in place of a voter's `cut`: the last up to there, unless that would make the `copy` seem shorter or more useful than it is.
+    pub fn choose(&mut self, copy: &Extent, cut: Stamp) -> Option<Checkpoint> {
+        let (&at, checkpoint) = self.0.range(..=cut).next_back()?;
+        let chosen = (at == cut || (copy.has(at) && copy.has(cut))).then(|| checkpoint.clone());
+        self.0 = self.0.split_off(&at);
+        chosen
+    }
 }
 
 /// What to do with a copy, once it is known where the voters' log starts.
@@ -108,6 +133,20 @@ mod tests {
         assert_eq!(after(vec![Adjustment::Down(WorkerId(2))]), [0, 3, 4]);
         assert_eq!(after(vec![Adjustment::Down(WorkerId(3))]), [0, 4, 1]);
         assert_eq!(after(vec![Adjustment::DiskFull(WorkerId(0), true)]), [1, 4, 5]);
+    }
+
+    #[test]
+    fn a_copy_is_cut_at_the_workers_own_checkpoints_while_it_has_the_voters_cut() {
+        let (copy, mut candidates) = (extent(50, 500, &[]), Candidates::default());
+        for position in (40..400).step_by(20) {
+            let id = crate::voter::types::log_id(stamp(0, position));
+            candidates.add(Checkpoint { id, ..Checkpoint::founding(1, Default::default()) });
+        }
+        assert_eq!(candidates.0.len(), MAX_CANDIDATES);
+        let chosen = [30, 40, 55, 65, 70, 390, 501]
+            .map(|cut| candidates.choose(&copy, stamp(0, cut)).map(|it| it.id.index));
+        assert_eq!(chosen, [None, Some(40), None, Some(60), Some(60), Some(380), None]);
+        assert_eq!(candidates.0.len(), 1);
     }
 
     #[test]

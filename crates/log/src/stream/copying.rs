@@ -17,13 +17,14 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use weir_cluster::Stamp;
+use weir_net::Address;
 use weir_planted::Bug;
 use weir_types::Position;
 
 use super::{IN_TOUCH, Shared, Stream};
-use crate::log_copy::policy::{Coverage, Upkeep, copiers, may_grow_to, must_yield};
+use crate::log_copy::policy::{Candidates, Coverage, Upkeep, copiers, may_grow_to, must_yield};
 use crate::log_copy::{Extent, FORMAT, LogCopy};
-use crate::protocol::{AwaitCopy, BATCH_BYTES, Copied, CopyLog};
+use crate::protocol::{AskCut, AwaitCopy, BATCH_BYTES, Copied, CopyLog};
 use crate::voter::types::{Checkpoint, RaftEntry, log_id, size_of, stamp};
 
 /// The least time between two appends, unless a flush waits or a batch is full.
@@ -65,7 +66,7 @@ struct Notes {
     /// The last entry that some copy is known to have.
     confirmed: Stamp,
     volunteers_until: Option<Instant>,
-    /// A voter's base, until the copy has been brought in line with it.
+    /// A voter's base or a little less, until the copy has been brought in line with it.
     cut: Option<Checkpoint>,
 }
 
@@ -207,9 +208,7 @@ impl Shared {
 
     /// Asks some voter for its base, or for the entries after a stamp. It gives only what leads to this worker's head.
     async fn ask_voter(&self, after: Option<Stamp>) -> Option<Copied> {
-        let head = self.window.head().outline();
-        let seats = head.state.voters.seats();
-        let voter = &seats[(self.host.random() as usize).checked_rem(seats.len())?];
+        let (head, voter) = (self.window.head().outline(), &self.any_voter()?);
         let request = CopyLog { after: after.map(log_id), target: log_id(head.stamp()) };
         match self.endpoint.call(voter, request, VOTER_TIMEOUT).await.ok()?? {
             // Later entries may not be committed.
@@ -225,16 +224,42 @@ impl Shared {
         }
     }
 
+    fn any_voter(&self) -> Option<Address> {
+        let voters = self.window.head().state.voters.clone();
+        let seats = voters.seats();
+        Some(seats[(self.host.random() as usize).checked_rem(seats.len())?].clone())
+    }
+
     async fn watch_cut(self: Arc<Self>, copying: Arc<Copying>) {
+        let mut candidates = Candidates::default();
         loop {
             sleep(CUT_INTERVAL).await;
-            if copying.copy.extent().is_some()
-                && self.has_caught_up()
-                && let Some(Copied::Base(base)) = self.ask_voter(None).await
-            {
-                copying.notes.lock().cut = Some(base);
+            match copying.copy.extent() {
+                None => candidates = Candidates::default(),
+                Some(copy) if self.has_caught_up() => {
+                    if let Some(base) = self.find_cut(&copy, &mut candidates).await {
+                        copying.notes.lock().cut = Some(base);
+                    }
+                }
+                Some(_) => {}
             }
         }
+    }
+
+    /// A voter's base, or a checkpoint a little before it.
+    async fn find_cut(&self, copy: &Extent, candidates: &mut Candidates) -> Option<Checkpoint> {
+        let head = self.window.head().stamp();
+        self.window.checkpoint_at(head).into_iter().for_each(|own| candidates.add(own));
+        let cut = self.endpoint.call(&self.any_voter()?, AskCut, CUT_INTERVAL).await;
+        let is_ours = |cut: &Stamp| self.window.head().state.lineage.has(*cut);
+        if let Some(base) =
+            cut.ok().flatten().filter(is_ours).and_then(|cut| candidates.choose(copy, cut))
+        {
+            return Some(base);
+        }
+        let Copied::Base(base) = self.ask_voter(None).await? else { return None };
+        candidates.add(base.clone());
+        Some(base)
     }
 }
 

@@ -22,7 +22,7 @@ use super::types::{Checkpoint, LogId, Vote, stamp};
 use super::{Member, Shared};
 use crate::folder_mark::{AskLastContact, AskProvenance};
 use crate::freshness::Moment;
-use crate::protocol::{CompareHead, CopyLog, OfferEntries, Parting};
+use crate::protocol::{AskCut, CompareHead, CopyLog, OfferEntries, Parting};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A voter that may go on by its receipt at first waits only this long for a node, which may be away.
@@ -32,6 +32,9 @@ const SURVEY_PAUSE: Duration = Duration::from_millis(50);
 impl Shared {
     pub(super) fn serve_recovery(self: &Arc<Self>) {
         self.serve(|voter, request: CopyLog| async move { voter.copy_out(request).await });
+        self.serve(|voter, AskCut| async move {
+            voter.member().and(voter.storage.contents().base.as_ref()).map(|base| stamp(base.id))
+        });
         self.serve(|voter, head: CompareHead| async move { voter.compare_head(head).await });
         self.serve(|voter, OfferEntries(head, extents)| async move {
             voter.compare_head(CompareHead { extents, ..head }).await
