@@ -47,7 +47,7 @@ D, E and F see only that the voters are gone. Any time for which they serve is t
 
 **Test.** The scenes `change-after-lost-excuse` and `change-after-lost-removal` in `tools/simulator/src/scene/outages.rs`, and `a_roll_call_lasts_long_only_with_most_of_every_past_set_of_members` in `crates/cluster/tests/controller/roll.rs`.
 Beside that, `no_roll_call_counts_without_the_members_that_left_before_format_3`, `a_roll_call_needs_most_of_the_members_that_release_0_2_had` and the property `nor_than_a_set_from_before_format_3_would`.
-`voters_that_return_from_a_restored_copy_do_not_wait_for_its_workers` pins the limit. Expected to fail, for the cost: `workers_that_all_have_new_addresses_serve_through_an_outage`.
+`voters_that_return_from_a_restored_copy_do_not_wait_for_its_workers` pins the limit. From format 4 the cost is gone: `a_roll_call_counts_for_an_hour_when_every_worker_has_been_replaced` in `news_quorum.rs` there.
 
 **Cost.** A cluster that has moved most of its workers to new addresses serves through an outage for 15 s, or not at all. One in which 0.2 had removed half of its workers never does. No bound serves for over an hour. After a forced recovery with any worker away, DDL waits 15 s.
 An epoch begins when most voters restart together, or the only one does, or one is forced. Changes of the schema, of settings and of sequences then wait for the workers' next reports.

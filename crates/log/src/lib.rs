@@ -17,7 +17,6 @@
 //! request is applied at most once.
 
 mod admin;
-mod advice;
 mod clock;
 mod disk;
 mod draws;

@@ -171,15 +171,8 @@ impl Shared {
         {
             self.first_proof.lock().get_or_insert(position);
             let (as_of, arrival) = (sent.plus(waited), self.host.uptime());
-            self.proofs.add(Proof {
-                position,
-                as_of,
-                everywhere,
-                complete,
-                time,
-                arrival,
-                is_overdue,
-            });
+            let proof = Proof { position, as_of, everywhere, complete, time, arrival, is_overdue };
+            self.proofs.add(proof);
             // Voters listen for longer than this before they go on without a worker.
             self.endpoint.prove_epoch(as_of.uptime.min(arrival) + IN_TOUCH);
         }

@@ -390,15 +390,8 @@ impl Leadership {
             // It is read after the round, so it is not before the time of any entry that the proof covers.
             let (time, arrival) = (self.now(), self.host.uptime());
             let complete = self.complete_news();
-            self.proofs.add(Proof {
-                position,
-                as_of,
-                everywhere,
-                complete,
-                time,
-                arrival,
-                is_overdue,
-            });
+            let proof = Proof { position, as_of, everywhere, complete, time, arrival, is_overdue };
+            self.proofs.add(proof);
             let _ = timeout_at(began + PROOF_INTERVAL, self.proofs.demanded()).await;
         }
     }
