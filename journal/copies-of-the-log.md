@@ -80,3 +80,9 @@ Release 0.3 and `ba544971`, which has the copies, the ids and the split of `Cell
 | `ba544971` | 60,129 (132) | 40,269 (196); 27,700 (285); 44,958 (177) |
 
 That decides nothing: the medians are equal, and the one quiet pair is 8% slower. No checked answer was wrong or stale, and both sides failed 2 to 7 requests in each run. It should be repeated on a quiet host. The copies' cost at 50,000 writes a second has not been measured.
+
+## Finding the cut
+
+Each worker with a copy fetched a voter's base every 5 s, to cut the copy there. A base has the whole catalog, which took about 10 ms to decode on a thread that serves clients, and was then encoded again on that thread.
+To decode it on the blocking pool would only move that work. The worker has the same states in memory, so it now keeps one every 5 s, asks a voter for the position alone, and cuts at its last one up to there.
+So a copy is up to 5 s longer. It still fetches a base while its copy is too new to reach the cut, and once after a start. The encoding is on the blocking pool. The gain was not measured.

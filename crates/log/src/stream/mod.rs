@@ -227,13 +227,7 @@ impl Stream {
         shared.start_copying();
         tokio::spawn(shared.clone().forward_draws(wishes));
         shared.start_lock_calls();
-        tokio::spawn(shared.clone().compare_with_voters());
-        tokio::spawn(shared.clone().confirm_periodically());
-        tokio::spawn(shared.clone().confirm_on_demand());
-        tokio::spawn(shared.clone().fetch_entries());
-        tokio::spawn(shared.clone().catch_up_with_peers());
-        tokio::spawn(shared.clone().probe_periodically());
-        tokio::spawn(shared.clone().watch_former_address());
+        shared.start_following();
         tokio::spawn(shared.clone().forward_commit_requests(queue));
         Self(shared)
     }
@@ -535,6 +529,17 @@ impl Stream {
 }
 
 impl Shared {
+    /// Starts the tasks that keep it in touch with the log and with the other workers.
+    fn start_following(self: &Arc<Self>) {
+        tokio::spawn(self.clone().compare_with_voters());
+        tokio::spawn(self.clone().confirm_periodically());
+        tokio::spawn(self.clone().confirm_on_demand());
+        tokio::spawn(self.clone().fetch_entries());
+        tokio::spawn(self.clone().catch_up_with_peers());
+        tokio::spawn(self.clone().probe_periodically());
+        tokio::spawn(self.clone().watch_former_address());
+    }
+
     fn epoch(&self) -> u64 {
         self.window.head().stamp().term.epoch()
     }
