@@ -106,6 +106,23 @@ impl Recorder {
         Ok(pages)
     }
 
+    /// Shows `take` the `open` ones of `heads` that can be computed from the rows at hand, on which the answer then rests.
+    fn compute_in_place(
+        &self,
+        heads: Heads,
+        open: impl Iterator<Item = usize>,
+        mut take: impl FnMut(usize, Prefix),
+    ) {
+        let (filler, mut used, mut rows) = (&self.views.0.filler, self.used.lock(), 0);
+        // The rows beneath are no waste of the plan's.
+        let rest_on = |index, ground| used.add((index, 0), ground, self.step.position);
+        filler.compute_in_place(&self.step, (heads, open), rest_on, |nth, prefix| {
+            rows += prefix.rows.len();
+            take(nth, prefix);
+        });
+        used.rows += rows;
+    }
+
     fn note(&self, index: IndexId, rows: usize, ground: Ground) {
         self.used.lock().add((index, rows), ground, self.step.position);
     }
@@ -182,10 +199,15 @@ impl Snapshot for Recorder {
 
     fn at_hand(&self, range: &Range) -> Option<Prefix> {
         let (parts, at) = (&self.views.0, self.step.position);
-        let (prefix, ground) = match self.purpose {
+        let found = match self.purpose {
             Purpose::Read(_) => parts.filler.at_hand.get(range, at),
-            Purpose::Watch => parts.filler.at_hand.get_cached(range, at),
-        }?;
+            Purpose::Watch => Some(parts.filler.at_hand.get_cached(range, at)?),
+        };
+        let Some((prefix, ground)) = found else {
+            let mut computed = None;
+            self.compute_in_place(range.as_heads()?, 0..1, |_, prefix| computed = Some(prefix));
+            return computed;
+        };
         self.note(range.index, prefix.rows.len(), ground);
         Some(prefix)
     }
@@ -197,13 +219,20 @@ impl Snapshot for Recorder {
     fn lend(&self, heads: Heads, take: &mut dyn FnMut(usize, Lent)) {
         let (at_hand, at, mut used) =
             (&self.views.0.filler.at_hand, self.step.position, self.used.lock());
-        let mut add = |nth, head: Lent, ground| {
+        let mut is_open = SmallVec::<[bool; 64]>::from_elem(true, heads.keys.len());
+        let mut add = |nth: usize, head: Lent, ground| {
             used.add((heads.index, head.rows.len()), ground, at);
+            is_open[nth] = false;
             take(nth, head);
         };
         match self.purpose {
             Purpose::Read(_) => at_hand.lend(heads, at, add),
-            Purpose::Watch => at_hand.lend_cached(heads, at, &mut add),
+            Purpose::Watch => return at_hand.lend_cached(heads, at, &mut add),
+        }
+        drop(used);
+        if is_open.contains(&true) {
+            let open = (0..is_open.len()).filter(|&nth| is_open[nth]);
+            self.compute_in_place(heads, open, |nth, prefix| take(nth, prefix.lent()));
         }
     }
 

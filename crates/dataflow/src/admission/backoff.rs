@@ -57,11 +57,13 @@ impl Backoffs {
         owed == 0
     }
 
-    /// Has a name that it does not know owe so much, as if it had been tried in vain once.
-    pub fn owe_at_first(&self, hash: u64, owed: u32) {
-        if self.slot(hash).load(Relaxed) & TAG != hash & TAG {
+    /// Has a name that it does not know owe so much, as if it had been tried in vain once. Says whether it was such a name.
+    pub fn owe_at_first(&self, hash: u64, owed: u32) -> bool {
+        let is_new = self.slot(hash).load(Relaxed) & TAG != hash & TAG;
+        if is_new {
             self.set(hash, Backoff { tries: 1, owed });
         }
+        is_new
     }
 
     /// Notes that it has been dropped, with this `loss` unless its reads had paid for it.

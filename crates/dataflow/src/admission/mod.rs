@@ -1,7 +1,8 @@
 //! Decides which keys become cells. Any choice gives the same answers.
 //!
 //! A key of a table is always admitted. One of a materialization is, unless it or its shape has lately been followed in vain, and
-//! must [back off](backoff). Most keys are read only once at any one worker, so one that its owner holds is not copied the first time.
+//! must [back off](backoff). Most keys are read only once at any one worker, so one that its owner holds, or that can be computed in place,
+//! is not kept the first time.
 
 mod backoff;
 
@@ -67,6 +68,11 @@ impl Admission {
         if let Some(id) = CellId::of(range) {
             self.backoffs.owe_at_first(hash_of(&id), (cost + MISS_COST + 1) as u32);
         }
+    }
+
+    /// Notes that a key has been computed in place, and says whether that has happened to it lately.
+    pub fn has_come_again(&self, id: &CellId) -> bool {
+        !self.backoffs.owe_at_first(hash_of(id), 1)
     }
 
     /// Notes that a key is no longer followed, with this `loss` unless its reads had paid for it.

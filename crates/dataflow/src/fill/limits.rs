@@ -1,6 +1,9 @@
-//! The bounds on the portions of long upqueries.
+//! The bounds on short keys, and on the portions of long upqueries.
 
 use std::time::Duration;
+
+/// A key that costs more than this always becomes a cell. Its reader would have to check as many rows, each time that it is hit.
+pub const MAX_UNKEPT_COST: u64 = 128;
 
 /// How many portions of each kind a worker computes at once, for each of its cores. They also wait for disks and for other workers.
 pub const PORTIONS_PER_CORE: usize = 4;

@@ -6,6 +6,7 @@ use weir_net::Host;
 pub struct Metrics {
     pub upqueries: Counter,
     pub keys_computed: Counter,
+    pub keys_in_place: Counter,
     pub portions: Counter,
 }
 
@@ -17,6 +18,10 @@ impl Metrics {
             keys_computed: counter(
                 "view_keys_computed",
                 "Holes of materializations that were filled",
+            ),
+            keys_in_place: counter(
+                "view_keys_in_place",
+                "Keys of materializations that were computed from rows at hand, and not kept",
             ),
             portions: counter(
                 "upquery_portions",

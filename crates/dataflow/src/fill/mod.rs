@@ -8,6 +8,7 @@
 
 mod background;
 mod fetch;
+mod in_place;
 mod keep;
 mod limits;
 mod lookups;

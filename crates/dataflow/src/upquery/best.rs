@@ -2,14 +2,13 @@
 
 use weir_plan::{Prefix, Range, RowOrder};
 use weir_planted::Bug;
-use weir_types::{Key, Lease, PackedRow, PackedRows, Packer, Result, Row};
+use weir_types::{Budget, Key, Lease, PackedRow, PackedRows, Packer, Result, Row, Value};
 
 use super::helpers::Reduced;
 use super::limits::{
     LEAST_PAGE_ROWS, MAX_HEAD_BYTES, MAX_PAGE_BYTES, MAX_SPARE_ROWS, MAX_WHOLE_BYTES,
     MAX_WHOLE_ROWS, PAGE_SHARE,
 };
-use super::replay::Replay;
 
 /// The first of the rows that have been offered for a range.
 pub(super) struct Best<'r> {
@@ -28,8 +27,7 @@ pub(super) struct Best<'r> {
 }
 
 impl<'r> Best<'r> {
-    pub fn new(range: &'r Range, replay: &Replay) -> Best<'r> {
-        let budget = replay.sources.budget;
+    pub fn new(range: &'r Range, budget: &Budget) -> Best<'r> {
         let (max_rows, max_bytes) = match (&range.bounds, range.rows) {
             (Some(_), LEAST_PAGE_ROWS..) => {
                 (usize::MAX, (budget.limit() / PAGE_SHARE).clamp(MAX_HEAD_BYTES, MAX_PAGE_BYTES))
@@ -87,32 +85,34 @@ impl<'r> Best<'r> {
 
     /// There is no `order` if it can be offered only one row.
     pub fn offer(&mut self, rows: &[Row], order: Option<&RowOrder>) -> Result<()> {
-        for row in rows {
-            let mut key = Key::EMPTY;
-            for by in order.iter().flat_map(|order| &order.columns) {
-                key.push_sorted(&row[by.column], by.descending, by.nulls_first);
-            }
-            if self.range.bounds.as_deref().is_some_and(|(start, end)| key < *start || key >= *end)
-            {
-                continue;
-            }
-            self.seen += 1;
-            if self.edge.as_ref().is_some_and(|edge| (key > *edge) != self.range.reverse) {
-                continue;
-            }
-            let row = PackedRow::pack(row);
-            self.bytes += row.as_bytes().len();
-            self.rows.push((key, row));
-            if self.rows.len() / 2 > self.max_rows || self.bytes / 2 > self.max_bytes {
-                self.keep_first(self.max_rows);
-            }
-        }
+        rows.iter().for_each(|row| self.offer_one(row, order));
         // A row's sort key is no larger than itself.
         let bytes = 2 * self.bytes + size_of_val(&self.rows[..]);
         if bytes > self.lease.used() + MAX_HEAD_BYTES / 16 {
             self.lease.resize(bytes)
         } else {
             Ok(())
+        }
+    }
+
+    /// The same for one row, which it does not charge.
+    pub fn offer_one(&mut self, row: &[Value], order: Option<&RowOrder>) {
+        let mut key = Key::EMPTY;
+        for by in order.iter().flat_map(|order| &order.columns) {
+            key.push_sorted(&row[by.column], by.descending, by.nulls_first);
+        }
+        if self.range.bounds.as_deref().is_some_and(|(start, end)| key < *start || key >= *end) {
+            return;
+        }
+        self.seen += 1;
+        if self.edge.as_ref().is_some_and(|edge| (key > *edge) != self.range.reverse) {
+            return;
+        }
+        let row = PackedRow::pack(row);
+        self.bytes += row.as_bytes().len();
+        self.rows.push((key, row));
+        if self.rows.len() / 2 > self.max_rows || self.bytes / 2 > self.max_bytes {
+            self.keep_first(self.max_rows);
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use weir_plan::{Derivation, Referring, Route, Way};
-use weir_types::{Key, Result, Row, Value};
+use weir_types::{Key, Result, Value};
 
 use super::groups::Merging;
 use super::limits::BATCH_ROWS;
@@ -62,25 +62,26 @@ enum First {
     Values(Box<Merging>),
 }
 
-impl FanOut {
-    /// The probe for the rows of `outer` that refer to `partner`, unless none can.
-    fn referring(&self, outer: &Probe, partner: &Row) -> Option<Probe> {
-        let (Way::Referrers(referring), Some(Derivation::Join(join))) =
-            (&self.route.way, self.route.table.derivation.as_deref())
-        else {
-            unreachable!("it looks for referrers")
-        };
-        let part = &join.parts[referring.nth];
-        let (key, kept) = partner.split_at(part.key.len());
-        (part.null_safe || !key.iter().any(Value::is_null)).then_some(())?;
-        let others = referring.others.iter().map(|&at| &outer.values[at]);
-        let known = &outer.values[self.route.pins.len()..];
-        Some(Probe::new(
-            outer.owner,
-            key.iter().chain(others).chain(known).chain(kept).cloned().collect(),
-        ))
-    }
+/// The values of the probe for the rows of an `outer` one that refer to `partner`, unless none can.
+pub(super) fn referring_values<'a>(
+    route: &'a Route,
+    outer: &'a [Value],
+    partner: &'a [Value],
+) -> Option<impl Iterator<Item = Value> + 'a> {
+    let (Way::Referrers(referring), Some(Derivation::Join(join))) =
+        (&route.way, route.table.derivation.as_deref())
+    else {
+        unreachable!("it looks for referrers")
+    };
+    let part = &join.parts[referring.nth];
+    let (key, kept) = partner.split_at(part.key.len());
+    (part.null_safe || !key.iter().any(Value::is_null)).then_some(())?;
+    let (others, known) =
+        (referring.others.iter().map(|&at| &outer[at]), &outer[route.pins.len()..]);
+    Some(key.iter().chain(others).chain(known).chain(kept).cloned())
+}
 
+impl FanOut {
     /// Takes in what the first stage finds next, and says whether it had not ended.
     async fn find_more(&mut self, replay: &Replay<'_>) -> Result<bool> {
         match &mut self.first {
@@ -89,8 +90,10 @@ impl FanOut {
                 for Piece { probe, found, .. } in pieces {
                     let at = self.places[probe];
                     for partner in &found.rows {
-                        let probe = self.referring(&self.probes[at], partner);
-                        self.waiting.extend(probe.map(|probe| (at, probe)));
+                        let Probe { owner, values, .. } = &self.probes[at];
+                        let values = referring_values(&self.route, values, partner);
+                        self.waiting
+                            .extend(values.map(|it| (at, Probe::new(*owner, it.collect()))));
                     }
                 }
             }

@@ -69,11 +69,10 @@ impl Heads {
         let probes =
             ranges.iter().enumerate().map(|(at, range)| Probe::new(at, range.key.values()));
         let probes = Vec::from_iter(probes);
-        let mut heads = Vec::from_iter(
-            ranges
-                .iter()
-                .map(|range| Best { keeps_all: self.keeps_all, ..Best::new(range, &replay) }),
-        );
+        let mut heads = Vec::from_iter(ranges.iter().map(|range| Best {
+            keeps_all: self.keeps_all,
+            ..Best::new(range, replay.sources.budget)
+        }));
         if let Some(mut scatter) = Scatter::new(&self.route, &probes, &replay).map(Box::new) {
             let (head, order) = (&mut heads[0], &self.order);
             while let Some(gathered) = Box::pin(scatter.gather(Some(head), &replay)).await? {
@@ -122,7 +121,7 @@ impl Heads {
         max_cost: Option<u64>,
     ) -> Result<Outcome<Prefix>> {
         let (replay, values) = (upquery.replay(1, max_cost), range.key.values());
-        let (key, mut head) = (access.key_for(&values), [Best::new(range, &replay)]);
+        let (key, mut head) = (access.key_for(&values), [Best::new(range, replay.sources.budget)]);
         let bounds = range.bounds.as_deref().map(|(start, end)| {
             let (start, _) = moved(start, (&range.key, &key));
             let (end, is_cut) = moved(end, (&range.key, &key));

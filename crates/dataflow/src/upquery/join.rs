@@ -34,6 +34,19 @@ fn parts_of(route: &Route) -> (&StoredJoin, &Joining) {
     }
 }
 
+/// Puts the partners that are `known` to a probe, which has `given` them after its pins, in their places in a `row`.
+pub(super) fn place_known(
+    join: &StoredJoin,
+    known: &[usize],
+    mut given: &[Value],
+    row: &mut [Value],
+) {
+    for &nth in known {
+        let columns = given.split_off(..join.parts[nth].columns.len()).expect("it is known");
+        row[join.start_of(nth)..][..columns.len()].clone_from_slice(columns);
+    }
+}
+
 struct Join {
     route: Arc<Route>,
     probes: Arc<[Probe]>,
@@ -220,12 +233,12 @@ impl Join {
             probes.push((probe, *owner));
             values.extend_from_slice(&root);
             values.resize(start + width, Value::Null);
-            let mut given = &given[self.route.pins.len()..];
-            for &nth in &joining.known {
-                let columns =
-                    given.split_off(..join.parts[nth].columns.len()).expect("it is known");
-                values[start + join.start_of(nth)..][..columns.len()].clone_from_slice(columns);
-            }
+            place_known(
+                join,
+                &joining.known,
+                &given[self.route.pins.len()..],
+                &mut values[start..],
+            );
         }
         Batch { probes, values, width, rounds: 0, given: 0, partners: Vec::new() }
     }

@@ -14,6 +14,18 @@ pub const MAX_COST_IN_TRANSACTION: u64 = 16 << 10;
 /// After more writes than this, it does so rather than amend a kept key by all of them.
 pub const FEW_WRITES: usize = 64;
 
+/// A key is computed in place if it costs up to this, and has no wider row. So many go together, and may cost so much in all.
+pub const MAX_IN_PLACE_COST: u64 = 512;
+pub const MAX_IN_PLACE_ROW_BYTES: usize = 1024;
+pub const IN_PLACE_KEYS: usize = 32;
+pub const MAX_IN_PLACE_BATCH_COST: u64 = 2 * MAX_IN_PLACE_COST;
+/// It cannot pause, so it takes no further batch once it has spent this. Nor may the expressions of one step spend more.
+pub const IN_PLACE_FUEL: u64 = weir_types::fuel::SLICE / 4;
+pub const IN_PLACE_ROW_FUEL: u64 = 64;
+/// After so many attempts in a row have given no key, one is made only for each so many that could be.
+pub const VAIN_ATTEMPTS: u8 = 16;
+pub const RESTED_ATTEMPTS: u8 = 8;
+
 /// How many rows are joined, or looked for, together.
 pub const BATCH_ROWS: usize = 1024;
 /// A batch also ends once the bytes of its rows and the fuel of their expressions come to this.

@@ -16,12 +16,14 @@ mod feed;
 mod groups;
 mod head;
 mod helpers;
+mod in_place;
 mod index;
 mod join;
 mod limits;
 mod open;
 mod outcome;
 mod pairs;
+mod recipe;
 mod replay;
 mod routes;
 mod scatter;
@@ -37,12 +39,13 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::RwLock;
 use weir_exec::{Materializations, Page, Snapshot, Sources, Uncommitted};
-use weir_plan::{Catalog, Derivation, Lookup, Prefix, Range, Target};
+use weir_plan::{Catalog, Derivation, Heads, Lookup, Prefix, Range, Target};
 use weir_types::{Budget, Key, Result, Row, TableId};
 
 pub use self::helpers::{Helpers, Reduced, Task};
-use self::limits::MAX_CATALOGS;
+use self::in_place::Shortcut;
 pub(crate) use self::limits::MAX_WHOLE_ROWS;
+use self::limits::{MAX_CATALOGS, MAX_IN_PLACE_COST};
 pub use self::outcome::Outcome;
 use self::replay::{Probe, Replay, Reuse};
 use self::routes::Routes;
@@ -66,6 +69,12 @@ impl Upqueries {
     /// The key that the upquery of `range` looks up first. If it reads every shard, one that stands for the range.
     pub(crate) fn first_key(&self, catalog: &Arc<Catalog>, range: &Range) -> Key {
         self.routes(catalog).first_key(range)
+    }
+
+    /// The way to compute keys like `heads` [in place](in_place), if they are of a materialization and there is one.
+    pub(crate) fn shortcut(&self, catalog: &Arc<Catalog>, heads: Heads) -> Option<Arc<Shortcut>> {
+        let columns = heads.keys.first()?.columns().count();
+        self.routes(catalog).shortcut(heads.index, columns)
     }
 
     fn routes(&self, catalog: &Arc<Catalog>) -> Arc<Routes> {
@@ -110,11 +119,41 @@ impl<'a> Upquery<'a> {
         let kind = |range: &Range| (range.index, range.key.columns().count());
         by_kind(ranges, kind, |ranges| async move {
             let heads = self.routes.heads(ranges[0]);
-            let outcomes = heads.compute(self, ranges, max_cost).await?;
+            let outcomes = self.heads_alike(&heads, ranges, max_cost).await?;
             outcomes.iter().for_each(|outcome| heads.note_cost(outcome));
             Ok(outcomes)
         })
         .await
+    }
+
+    /// Those that can be are computed in place.
+    async fn heads_alike(
+        self,
+        heads: &routes::Heads,
+        mut ranges: Vec<&Range>,
+        max_cost: Option<u64>,
+    ) -> Result<Vec<Outcome<Prefix>>> {
+        let (Sources { snapshot, budget, .. }, mut done) = (self.sources, vec![None; ranges.len()]);
+        if let Some(shortcut) = &heads.shortcut
+            && self.transaction.is_none()
+            && ranges.iter().all(|range| range.bounds.is_none())
+        {
+            let most = MAX_IN_PLACE_COST.min(max_cost.unwrap_or(u64::MAX));
+            let mut take = |at: usize, value, cost| done[at] = Some(Outcome::Done { value, cost });
+            shortcut.compute(
+                (&mut |it, take| snapshot.lend(it, take), budget),
+                &ranges,
+                most,
+                &mut take,
+            );
+        }
+        let mut is_done = done.iter().map(Option::is_some);
+        ranges.retain(|_| is_done.next() == Some(false));
+        let mut rest = match ranges.is_empty() {
+            true => Vec::new().into_iter(),
+            false => Box::pin(heads.compute(self, ranges, max_cost)).await?.into_iter(),
+        };
+        Ok(done.into_iter().filter_map(|outcome| outcome.or_else(|| rest.next())).collect())
     }
 }
 

@@ -9,12 +9,14 @@ use parking_lot::RwLock;
 use weir_plan::{Anchor, Catalog, Derivation, Prefix, Range, Route, RowOrder, Walk, Way};
 use weir_types::{HashMap, IndexId, Key, TableId, Value};
 
+use super::in_place::Shortcut;
 use super::limits::{AVERAGED_KEYS, GUESSED_COST, MAX_AVERAGED_COST};
 use super::outcome::Outcome;
 
 pub(super) struct Routes {
     pub catalog: Arc<Catalog>,
     heads: Memo<(IndexId, usize), Arc<Heads>>,
+    shortcuts: Memo<(IndexId, usize), Option<Arc<Shortcut>>>,
     routes: Memo<(TableId, Vec<usize>), Arc<Route>>,
     anchors: Memo<TableId, Option<Arc<Anchor>>>,
 }
@@ -37,12 +39,24 @@ impl<K: Eq + Hash, V: Clone> Memo<K, V> {
 
 impl Routes {
     pub fn new(catalog: Arc<Catalog>) -> Routes {
-        Routes { catalog, heads: Memo::new(), routes: Memo::new(), anchors: Memo::new() }
+        let (heads, shortcuts) = (Memo::new(), Memo::new());
+        Routes { catalog, heads, shortcuts, routes: Memo::new(), anchors: Memo::new() }
     }
 
     pub fn heads(&self, range: &Range) -> Arc<Heads> {
-        let (index, columns) = (range.index, range.key.columns().count());
+        self.heads_of(range.index, range.key.columns().count())
+    }
+
+    fn heads_of(&self, index: IndexId, columns: usize) -> Arc<Heads> {
         self.heads.get((index, columns), || Arc::new(Heads::new(&self.catalog, index, columns)))
+    }
+
+    /// That of keys with so many `columns` of any `index`, unless it is on disk.
+    pub fn shortcut(&self, index: IndexId, columns: usize) -> Option<Arc<Shortcut>> {
+        self.shortcuts.get((index, columns), || {
+            self.catalog.index(index).filter(|it| it.ready && !self.catalog.is_on_disk(it))?;
+            self.heads_of(index, columns).shortcut.clone()
+        })
     }
 
     pub fn route(&self, table: TableId, columns: &[usize]) -> Arc<Route> {
@@ -73,6 +87,7 @@ pub(super) struct Heads {
     /// take an upquery for that group.
     pub keeps_all: bool,
     pub walk: Option<Walk>,
+    pub shortcut: Option<Arc<Shortcut>>,
     /// A moving sum of what its keys have cost. Absent if a key is one lookup, which brings one row.
     pub costs: Option<AtomicU64>,
 }
@@ -93,7 +108,9 @@ impl Heads {
             catalog.is_virtual(groups.source)
                 && index.columns.iter().any(|&it| it >= groups.key.len())
         });
-        Heads { route, keeps_all, is_single, order, walk, costs }
+        let shortcut =
+            Shortcut::of((&route, catalog), (!is_single).then(|| order.clone()), keeps_all);
+        Heads { route, keeps_all, is_single, order, walk, shortcut, costs }
     }
 
     /// What its keys have lately cost, or nothing if no other worker could give one for less.

@@ -185,7 +185,7 @@ impl Upquerier<'_> {
         let mut found = replay.open_uncached(&route, vec![Probe { owner: 0, values, portion }]);
         if let Some((range, edge)) = head {
             let kind = self.routes.heads(&range);
-            let mut best = Best::new(&range, &replay).within(edge, max_bytes);
+            let mut best = Best::new(&range, replay.sources.budget).within(edge, max_bytes);
             while let Some(pieces) = found.next(&replay).await? {
                 pieces.iter().try_for_each(|it| best.offer(&it.found.rows, Some(&kind.order)))?;
             }
