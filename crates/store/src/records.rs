@@ -14,6 +14,7 @@ use crate::backfill::{Cursors, Debts, Intake};
 use crate::engine::{Batch, EngineError, Snapshot, Write};
 use crate::holdings::Holding;
 use crate::keys;
+use crate::segments::Usual;
 use crate::split::Inheritance;
 
 /// The version of the encoding of keys and rows. Each record has a [version](Versioned) of its own.
@@ -38,6 +39,8 @@ enum Record {
     Inheritance,
     /// Releases 0.2 and 0.3 neither write nor read it.
     Worker,
+    /// Nor this, which is only a forecast.
+    Uses,
 }
 
 impl Record {
@@ -94,6 +97,7 @@ pub struct Records {
     pub inheritance: Arc<Inheritance>,
     /// As they were read.
     pub cursors: Cursors,
+    pub uses: Vec<Usual>,
 }
 
 impl Records {
@@ -119,12 +123,18 @@ impl Records {
             debts: Record::Debts.read(snapshot)?,
             inheritance: Record::Inheritance.read(snapshot)?,
             cursors: Record::Cursors.read(snapshot)?,
+            uses: Record::Uses.read(snapshot).unwrap_or_default(),
         }))
     }
 
     /// Adds to `batch` how far the backfills have come.
     pub fn note(cursors: &Cursors, batch: &mut Batch) {
         Record::Cursors.write(cursors, batch);
+    }
+
+    /// Likewise how the indexes are used.
+    pub fn note_uses(uses: &[Usual], batch: &mut Batch) {
+        Record::Uses.write(&uses, batch);
     }
 
     /// Adds to `batch` whatever differs from `written`, and makes that the new `written`.

@@ -20,7 +20,7 @@ use crate::history::History;
 use crate::messages::{Ask, CopyPage, Inventory, Keep, Withdraw};
 use crate::records::Records;
 use crate::repair::Remedy;
-use crate::segments::CopyLists;
+use crate::segments::{AskUses, CopyLists};
 use crate::server::Server;
 use crate::space::Promises;
 use crate::staging::Depot;
@@ -101,12 +101,15 @@ impl Store {
         ));
         let lacks_id = self.records.as_ref().is_some_and(|it| it.worker.is_none());
         endpoint.withhold_format(lacks_id);
-        let writer = Writer::new(
+        *segments.forecast.saved.lock() =
+            self.records.as_ref().map_or_else(Vec::new, |it| it.uses.clone());
+        let mut writer = Writer::new(
             self.engine.clone(),
             history.clone(),
             endpoint.address().clone(),
             self.records,
         );
+        writer.forecast = segments.forecast.clone();
         stream.report(writer.progress());
         let replica = Arc::new(Replica {
             engine: self.engine,
@@ -169,6 +172,10 @@ fn serve(endpoint: &Endpoint, server: &Arc<Server>, replica: &Replica) {
     endpoint.serve(move |request: CopyPage| reader.clone().copy_page(request));
     let reader = server.clone();
     endpoint.serve(move |request: CopyLists| reader.clone().copy_lists(request));
+    let forecast = server.segments.forecast.clone();
+    endpoint.serve(move |AskUses| {
+        std::future::ready(forecast.latest.lock().as_deref().unwrap_or_default().to_vec())
+    });
     let history = server.history.clone();
     endpoint.serve(move |Keep(positions)| {
         positions.into_iter().for_each(|position| history.keep(position));

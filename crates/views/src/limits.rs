@@ -7,7 +7,7 @@ use weir_types::fuel;
 /// Answers have one part in this many of the caches' room, and cells the rest. A lost answer is computed from
 /// memory, and a lost cell is fetched.
 pub const ANSWERS_SHARE: usize = 3;
-/// Together they are sure of this many parts of the room for caches, beside the store's one.
+/// Together they are sure of this many parts of the room for caches, beside the store's nine.
 pub const CACHE_PARTS: usize = 3;
 /// A worker that starts fills at most one part in this many of its room for cells with another's.
 pub const COPIED_CELLS_SHARE: usize = 2;

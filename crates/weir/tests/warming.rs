@@ -84,3 +84,33 @@ fn restart(worker: &mut Node) -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn segments_are_loaded_before_any_read_by_a_newcomer_and_after_a_restart_of_all() -> Result<()> {
+    let options = Options { voters: 1, workers: 2, ..Options::new(env!("CARGO_BIN_EXE_weir")) };
+    let mut cluster = Cluster::start(options)?;
+    cluster.await_newest_format()?;
+    cluster.workers[0].connect()?.batch_execute(
+        "CREATE TABLE stories (id int PRIMARY KEY, title text);
+         INSERT INTO stories SELECT n, 'story ' || n FROM generate_series(1, 20000) n;
+         CREATE MATERIALIZED VIEW pages WITH (key = 'id') AS
+             SELECT a.id, b.title FROM stories a JOIN stories b ON b.id = a.id + 10000",
+    )?;
+    let await_segments = |worker: &Node| {
+        wait_for("its segments", || {
+            ensure!(worker.metrics()?.get("weir_store_segments")? as u32 > 1, "it has too few");
+            Ok(())
+        })
+    };
+    for worker in &cluster.workers {
+        let mut client = worker.connect()?;
+        let read = client.prepare("SELECT * FROM pages WHERE id = $1")?;
+        (1..3000).try_for_each(|id: i32| client.query(&read, &[&id]).map(drop))?;
+        await_segments(worker)?;
+    }
+    await_segments(cluster.add_worker()?)?;
+
+    cluster.workers.iter_mut().try_for_each(|worker| worker.stop().map(drop))?;
+    cluster.workers.iter_mut().try_for_each(Node::start)?;
+    cluster.workers.iter().try_for_each(await_segments)
+}

@@ -27,6 +27,9 @@ pub const LEAST_AWAITED_CELLS: u64 = 32 << 10;
 /// How long it waits to reach its donor's position, and for how long it then copies at most.
 pub const CATCH_UP_PATIENCE: Duration = Duration::from_secs(60);
 pub const MAX_WARMING: Duration = Duration::from_secs(10);
+/// If its donor has so many bytes of segments, it is also not ready until it has loaded its own, or for so long.
+pub const LEAST_AWAITED_BYTES: usize = 64 << 20;
+pub const MAX_LOADING: Duration = Duration::from_secs(20);
 /// One reply has the cells of at most so many slots of the donor's cache, and about so many bytes of rows.
 pub const MAX_DONATED_SLOTS: u32 = 1024;
 pub const MAX_DONATED_BYTES: usize = 128 << 10;

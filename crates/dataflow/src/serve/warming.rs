@@ -20,8 +20,9 @@ use weir_plan::{Prefix, Range};
 use weir_types::Position;
 
 use super::limits::{
-    CATCH_UP_PATIENCE, DONORS_ASKED, FEW_WORKERS_PER_REPLICA, LEAST_AWAITED_CELLS,
-    MAX_DONATED_BYTES, MAX_DONATED_SLOTS, MAX_WARMING, WARMING_POLL,
+    CATCH_UP_PATIENCE, DONORS_ASKED, FEW_WORKERS_PER_REPLICA, LEAST_AWAITED_BYTES,
+    LEAST_AWAITED_CELLS, MAX_DONATED_BYTES, MAX_DONATED_SLOTS, MAX_LOADING, MAX_WARMING,
+    WARMING_POLL,
 };
 use crate::cells::Cells;
 use crate::fill::Filler;
@@ -141,14 +142,17 @@ impl Warmer {
         }
     }
 
-    /// Copies cells from the warmest of a few workers, up to the `room` that there is by then. While it copies many, this
-    /// worker says that it is warming.
+    /// Copies cells from the warmest of a few workers, up to the `room` that there is by then, and has the segments loaded that it uses.
+    /// While those are many, this worker says that it is warming.
     pub async fn warm(self: Arc<Self>, room: impl FnOnce() -> usize) {
         let began = Instant::now();
-        if let Some((donor, stock)) = self.find_donor().await {
-            self.filler.peers.stream.report_warming(stock.cells >= LEAST_AWAITED_CELLS);
-            self.copy_from(donor, stock, room).await;
-            self.filler.peers.stream.report_warming(false);
+        match self.find_donor().await {
+            Some((donor, stock)) => {
+                self.filler.peers.stream.report_warming(stock.cells >= LEAST_AWAITED_CELLS);
+                self.copy_from(donor, stock, room).await;
+                self.filler.peers.stream.report_warming(false);
+            }
+            None => _ = self.filler.shards.foresee_uses(None).await,
         }
         let (cells_copied, took) = (self.donated.get(), began.elapsed());
         tracing::info!(cells_copied, ?took, "warming has ended");
@@ -161,6 +165,9 @@ impl Warmer {
         room: impl FnOnce() -> usize,
     ) {
         if timeout(CATCH_UP_PATIENCE, self.filler.cells.reach_unhurried(stock.at)).await.is_ok() {
+            let is_large =
+                self.filler.shards.foresee_uses(Some(&donor)).await >= LEAST_AWAITED_BYTES;
+            is_large.then(|| self.filler.peers.stream.report_warming(true));
             let placement = self.filler.peers.stream.head().state.placement.clone();
             // Among many workers, most of a donor's cells are of keys that only it is asked for.
             let most_workers = FEW_WORKERS_PER_REPLICA * placement.replication();
@@ -175,6 +182,9 @@ impl Warmer {
             let tasks =
                 JoinSet::from_iter((0..self.filler.shards.cores()).map(|_| warming.clone().copy()));
             let _ = timeout(MAX_WARMING, tasks.join_all()).await;
+            if is_large {
+                let _ = timeout(MAX_LOADING, self.filler.shards.until_foreseen_are_loaded()).await;
+            }
         }
     }
 
@@ -196,7 +206,7 @@ impl Warmer {
         };
         let stocks =
             join_all(others.iter().take(DONORS_ASKED).map(ask)).await.into_iter().flatten();
-        stocks.filter(|(_, stock)| stock.cells > 0).max_by_key(|(_, stock)| stock.cells)
+        stocks.max_by_key(|(_, stock)| stock.cells)
     }
 
     fn accept(&self, cells: Vec<(Range, Prefix, u64)>, step: &Arc<Step>) {

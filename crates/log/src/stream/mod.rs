@@ -433,6 +433,11 @@ impl Stream {
         self.0.news.lock().views_applied = applied;
     }
 
+    /// What was last [reported](Self::report_views), or else the greatest position.
+    pub fn views_applied(&self) -> Position {
+        self.0.news.lock().views_applied
+    }
+
     /// Sets what the leader is told of the room on this worker's disk.
     pub fn report_room(&self, room: Room) {
         self.0.news.lock().own.room = room;

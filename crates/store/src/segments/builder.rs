@@ -3,6 +3,8 @@
 //! Adding lists one by one would wait for memory and allocate for each. So their records are first dealt into *bins* by their hash.
 //! Once all have come, the size of the table is known, and each page is allocated once. A bin's pages fit the processor's cache.
 
+use std::sync::Arc;
+
 use slab::Slab;
 
 use super::lists::{
@@ -10,6 +12,7 @@ use super::lists::{
     place_among, push_record, size_of_record, weight,
 };
 use super::pace::Pace;
+use super::symbols::Symbols;
 use crate::chunks;
 
 const BINS: usize = 64;
@@ -19,6 +22,8 @@ const MOST_GROWTH: usize = 64 << 10;
 
 /// Takes entries that come a list at a time, each in order.
 pub struct Builder {
+    /// Those with which all its values have been compressed.
+    pub symbols: Option<Arc<Symbols>>,
     bins: Box<[Bin; BINS]>,
     page_bytes: usize,
     long: Slab<Blocks>,
@@ -42,7 +47,7 @@ impl Default for Builder {
     fn default() -> Self {
         let bins = Box::new(std::array::from_fn(|_| Bin::default()));
         let (page_bytes, long, block_bytes, column, len, blocks, last) = Default::default();
-        Builder { bins, page_bytes, long, block_bytes, column, len, blocks, last }
+        Builder { symbols: None, bins, page_bytes, long, block_bytes, column, len, blocks, last }
     }
 }
 
@@ -125,7 +130,9 @@ impl Builder {
             });
         }
         self.long.shrink_to_fit();
-        Lists::of((pages, self.page_bytes), (self.long, self.block_bytes))
+        let mut lists = Lists::of((pages, self.page_bytes), (self.long, self.block_bytes));
+        lists.symbols = self.symbols;
+        lists
     }
 }
 

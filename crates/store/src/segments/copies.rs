@@ -19,6 +19,7 @@ use super::lists::{Block, Entries, Lists, Name};
 use super::load::{Copy, PATIENCE, SLICE_BYTES};
 use super::pace::Pace;
 use super::rule::Outcome;
+use super::symbols::Symbols;
 use super::{Segment, Segments, State};
 use crate::client::Shared;
 use crate::messages::Declined;
@@ -55,6 +56,7 @@ impl Request for CopyLists {
 #[derive(Serialize, Deserialize)]
 pub struct CopiedLists {
     pub stamps: Stamps,
+    pub symbols: Option<Arc<Symbols>>,
     /// A chunk with an entry for each list: its first column, and then its length and its entries.
     #[serde(with = "weir_types::shared")]
     pub lists: Bytes,
@@ -107,8 +109,10 @@ impl Segments {
             return Err(Declined::NotHeld);
         };
         let segment = index.segments.get(usize::from(shard.0)).ok_or(Declined::NotHeld)?;
-        let (parts, bytes) = match &*segment.state.read() {
-            State::Resident(held) => (held.lists.parts(), held.lists.bytes()),
+        let (parts, bytes, symbols) = match &*segment.state.read() {
+            State::Resident(held) => {
+                (held.lists.parts(), held.lists.bytes(), held.lists.symbols.clone())
+            }
             State::Absent | State::Loading(_) => {
                 segment.uses.fetch_add(uses, Relaxed);
                 return Err(Declined::NotHeld);
@@ -130,7 +134,8 @@ impl Segments {
         while first < parts && lists.len() < full_bytes {
             let (end, mut long) = (parts.min(first + step), Vec::new());
             let copy = |from: &Lists| {
-                (from.parts() >= parts).then_some(())?;
+                // It may have been loaded again since the last run.
+                (from.parts() >= parts && from.symbols == symbols).then_some(())?;
                 (first..end).for_each(|part| copy_part(from, (part, parts), &mut lists, &mut long));
                 Some(())
             };
@@ -146,7 +151,7 @@ impl Segments {
             stamps.push((end, position));
             first = end;
         }
-        Ok(CopiedLists { stamps: Stamps { parts, ..stamps }, lists: lists.into() })
+        Ok(CopiedLists { stamps: Stamps { parts, ..stamps }, symbols, lists: lists.into() })
     }
 
     /// Shows `look` the lists of a segment, if it is resident, while they have no part of an entry. Gives the position that they were at.
@@ -217,8 +222,12 @@ impl Copy {
 
     /// Takes the reply to that. It blocks.
     pub fn take(&mut self, copied: CopiedLists, pace: &Pace) -> Result<(), Outcome> {
-        let (CopiedLists { stamps, lists }, known) = (copied, &mut self.load.stamps);
-        known.parts = stamps.parts;
+        let (CopiedLists { stamps, symbols, lists }, known) = (copied, &mut self.load.stamps);
+        // A home that has loaded the segment again has chosen other symbols.
+        if !known.runs.is_empty() && self.builder.symbols != symbols {
+            return Err(Outcome::Failed);
+        }
+        (known.parts, self.builder.symbols) = (stamps.parts, symbols);
         stamps.runs.into_iter().for_each(|run| known.push(run));
         let mut rest = &lists[..];
         while !rest.is_empty() {

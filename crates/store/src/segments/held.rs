@@ -3,14 +3,16 @@
 //! A reader takes one *piece* of a list at a time, and then lets go of the lock. So neither side ever waits for long.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use weir_planted::Bug;
 use weir_types::{Digest, Position};
 
 use super::lists::{Block, Entries, Lists, Name, block_with, edited, first_key};
+use super::symbols::Symbols;
 
 /// A reader looks through all the edits since its position, so only this many are kept, and this much.
-const MAX_UNDOS: usize = 512;
+const MAX_UNDOS: usize = 4096;
 const MAX_UNDO_BYTES: usize = 256 << 10;
 
 pub struct Held {
@@ -60,6 +62,8 @@ pub struct Piece {
     block: Option<Block>,
     copied: Vec<u8>,
     spare: Vec<u8>,
+    /// Present if their values are compressed.
+    pub symbols: Option<Arc<Symbols>>,
     /// Whether the list goes on, and the key with which to seek the next piece.
     pub has_more: bool,
     pub next: Vec<u8>,
@@ -73,7 +77,7 @@ impl Piece {
 
     /// Lets go of whatever is large.
     pub fn release(&mut self) {
-        self.block = None;
+        (self.block, self.symbols) = (None, None);
         if self.copied.capacity().max(self.spare.capacity()) > MAX_UNDO_BYTES {
             *self = Piece::default();
         }
@@ -167,6 +171,7 @@ impl Held {
         let (undos, list) = (self.undos_of(name, at)?, self.lists.get(name));
         let (mut start, mut end) = (None, None);
         piece.copied.clear();
+        piece.symbols = self.lists.symbols.clone().filter(|_| list.len > 0 || at < self.edited);
         piece.block = match list.entries {
             Entries::Short(chunk) => {
                 piece.copied.extend_from_slice(chunk);

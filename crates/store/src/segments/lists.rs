@@ -12,6 +12,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use weir_types::{Digest, prefetch_all, prefetch_value};
 
+use super::symbols::Symbols;
 use crate::chunks;
 use crate::keys::KEPT_BYTES;
 
@@ -49,6 +50,8 @@ pub struct Lists {
     long: Slab<Blocks>,
     page_bytes: usize,
     block_bytes: usize,
+    /// Present if its values are compressed. All that it gives has them as they are stored.
+    pub symbols: Option<Arc<Symbols>>,
 }
 
 /// A list, as its page has it.
@@ -90,13 +93,14 @@ impl Lists {
         (pages, page_bytes): (Vec<Box<[u8]>>, usize),
         (long, block_bytes): (Slab<Blocks>, usize),
     ) -> Lists {
-        Lists { pages, long, page_bytes, block_bytes }
+        Lists { pages, long, page_bytes, block_bytes, symbols: None }
     }
 
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
         let pages = (self.pages.len(), self.page_bytes);
         Lists::bytes_of(pages, (self.long.capacity(), self.block_bytes))
+            + self.symbols.as_ref().map_or(0, |symbols| symbols.bytes())
             + (self.pages.capacity() - self.pages.len()) * size_of::<Box<[u8]>>()
     }
 
@@ -171,7 +175,8 @@ impl Lists {
 
     /// Puts or deletes the entry of a list that has `key`, and gives the value that it had.
     pub fn edit(&mut self, name: Name, key: &[u8], value: Option<&[u8]>) -> Option<Vec<u8>> {
-        let place = self.place(name.digest);
+        let marked = self.symbols.as_ref().and(value).map(Symbols::plain);
+        let (place, value) = (self.place(name.digest), marked.as_deref().or(value));
         let page = std::mem::take(&mut self.pages[place]);
         let (span, len, record) = find(&page, name.column);
         let mut chunk = Vec::new();

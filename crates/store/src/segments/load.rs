@@ -20,6 +20,7 @@ use super::follow::Load;
 use super::group_scan::Scan;
 use super::pace::Pace;
 use super::rule::{Outcome, Role, Wanted};
+use super::symbols::{Encoder, SAMPLE_BYTES};
 use crate::client::Shared;
 use crate::history::Version;
 use crate::server::Server;
@@ -37,6 +38,7 @@ const LAST_EDITS: usize = 64;
 pub struct Copy {
     pub load: Load,
     pub builder: Builder,
+    encoder: Option<Encoder>,
     part: Part,
     /// The engine's key to go on from, unless it has all.
     pub next: Option<Bytes>,
@@ -49,7 +51,7 @@ impl Copy {
         let part =
             (load.index.layout.index, Bucket::of(load.shard, load.index.segments.len() as u16));
         let next = Some(Bytes::copy_from_slice(&keys::shard_prefix(part.0, part.1)));
-        Copy { load, builder: Builder::default(), part, next, max_bytes }
+        Copy { load, builder: Builder::default(), encoder: None, part, next, max_bytes }
     }
 
     /// Adds the next entry. Its key is from after the index and the bucket.
@@ -60,7 +62,23 @@ impl Copy {
         if latest.is_empty() || !key[1..].starts_with(latest) {
             self.builder.begin(keys::first_column(key));
         }
-        self.builder.push(&key[1 + self.builder.column().len()..], value);
+        let encoded = self.encoder.as_ref().map(|encoder| encoder.encode(value));
+        let rest = &key[1 + self.builder.column().len()..];
+        self.builder.push(rest, encoded.as_deref().unwrap_or(value));
+    }
+
+    /// Has it compress its values, if the first of those on this worker's disk show that to pay. It must have none yet.
+    pub fn compress(&mut self, version: &Version) {
+        let (prefix, mut sample, mut bytes) =
+            (keys::shard_prefix(self.part.0, self.part.1), Vec::new(), 0);
+        // The load itself finds any damage.
+        let _ = version.rows.scan_once(&prefix, &prefix, &mut |_, value| {
+            bytes += value.len().max(1);
+            sample.extend((bytes <= SAMPLE_BYTES).then(|| value.to_vec()));
+            if bytes < SAMPLE_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        self.encoder = Encoder::for_sample(&sample);
+        self.builder.symbols = self.encoder.as_ref().map(Encoder::symbols);
     }
 
     /// Has what it takes counted, and says whether it may go on.
@@ -103,6 +121,9 @@ impl Copy {
             let is_late = Bug::CopyGroupsLate.is_planted();
             let disk = || if is_late { server.history.latest().1 } else { disk.clone() };
             return Scan::new(grouping).run(self, disk, wanted, pace);
+        }
+        if wanted.is_large {
+            pace.work(|| self.compress(&disk));
         }
         while self.next.is_some() {
             let read = pace.work(|| self.read(&disk)).map_err(|error| server.note(error));

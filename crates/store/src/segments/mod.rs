@@ -6,18 +6,19 @@
 //!
 //! | | |
 //! |---|---|
-//! | [`lists`], [`held`] | One segment's entries, now and a moment ago |
+//! | [`lists`], [`held`], [`symbols`] | One segment's entries, now and a moment ago, and how its values are compressed |
 //! | [`changes`] | Which keys have changed, and when |
 //! | [`read`], [`pages`] | Lookups: heads that are lent, and any other as a replica would answer it |
 //! | [`follow`] | The one writer. Only it begins, installs, patches and drops a segment |
 //! | [`load`], [`copies`], [`builder`], [`pace`] | Load a segment from the disk or from a home's memory, in a part of the time |
 //! | [`grouping`], [`groups`], [`group_scan`] | Segments of a materialization, with an entry for each group of an index's rows |
-//! | [`rule`], [`upkeep`] | Which segments are worth their memory, and the task that sees to that |
+//! | [`rule`], [`upkeep`], [`forecast`] | Which segments are worth their memory, the task that sees to that, and what it expects at a start |
 
 mod builder;
 mod changes;
 mod copies;
 mod follow;
+mod forecast;
 mod group_scan;
 mod grouping;
 mod groups;
@@ -28,6 +29,7 @@ mod pace;
 mod pages;
 mod read;
 mod rule;
+mod symbols;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -48,9 +50,11 @@ pub use self::changes::KeyHash;
 use self::changes::{Changes, Sets, Table};
 pub(crate) use self::copies::{CopiedLists, CopyLists};
 use self::follow::Follower;
+pub(crate) use self::forecast::{AskUses, Forecast};
 use self::grouping::Grouping;
 use self::held::Held;
 pub use self::read::Resident;
+pub(crate) use self::rule::Usual;
 use crate::engine::Batch;
 use crate::layout::Layout;
 
@@ -79,6 +83,9 @@ pub struct Segments {
     follower: Mutex<Follower>,
     /// The indexes that have been read, and are not in the directory.
     asked: Mutex<HashSet<IndexId>>,
+    pub(crate) forecast: Arc<Forecast>,
+    /// Whether the segments that are awaited are more than a few of those that are resident.
+    is_filling: AtomicBool,
     /// What they may still grow by.
     spare_bytes: Arc<AtomicUsize>,
     /// What one entry may add even if that is more. The next review makes up for it.
@@ -156,6 +163,8 @@ impl Segments {
             resident_since: boxcar::Vec::new(),
             follower: Mutex::new(Follower::new(step.state.clone())),
             asked: Mutex::default(),
+            forecast: Arc::default(),
+            is_filling: false.into(),
             spare_bytes: Arc::default(),
             overdraft_bytes: 0.into(),
             rows_per_page,

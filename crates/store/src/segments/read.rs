@@ -65,6 +65,7 @@ pub struct Walk {
     bound: Vec<u8>,
     /// Where the entries of a piece start, to go through them backwards.
     offsets: Vec<usize>,
+    decoded: Vec<u8>,
 }
 
 thread_local! {
@@ -120,7 +121,7 @@ impl ListAt<'_> {
     pub fn walk(
         self,
         ((start, end), reverse): (Span, bool),
-        Walk { piece, bound, offsets }: &mut Walk,
+        Walk { piece, bound, offsets, decoded }: &mut Walk,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Option<(usize, KeyHash)> {
         let mut seek = match end {
@@ -142,6 +143,9 @@ impl ListAt<'_> {
                 Seek::Start | Seek::End => (start, end),
             };
             let (chunk, mut has_ended) = (piece.chunk(), !piece.has_more);
+            let mut visit = |key: &[u8], value: &[u8]| {
+                visit(key, piece.symbols.as_ref().map_or(value, |it| it.decode(value, decoded)))
+            };
             let mut rest = chunk;
             offsets.clear();
             while let (left, Some((key, value))) = (rest.len(), chunks::take(&mut rest)) {

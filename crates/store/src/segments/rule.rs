@@ -4,6 +4,7 @@
 //! much as the usual one of its [role](Role). They come and go together, and a shard that a worker inherits is loaded before it is missed.
 //! Their size is not known until one has been read. That one is tried first, and is given up once it has more than its uses would pay for.
 
+use serde::{Deserialize, Serialize};
 use weir_types::{IndexId, ShardId};
 
 /// What a lookup saves by not going to a file or to another worker.
@@ -29,7 +30,10 @@ const IDLE_SHARE: f32 = 100.0;
 /// It takes the place of others only if it saves so many times as much for each byte.
 const ADVANTAGE: f32 = 2.0;
 /// Loads leave one part in so many of the room, for the segments' growth and the room's own changes.
-const SLACK_SHARE: usize = 8;
+const SLACK_SHARE: usize = 16;
+/// An index is large if all its shards would take one part in so many of the room, and each has so many bytes.
+const LARGE_SHARE: usize = 32;
+const LARGE_BYTES: usize = 128 << 10;
 /// What a load may always read.
 const LEAST_LOAD_BYTES: usize = 64 << 10;
 /// The seconds to wait after a load that has failed. They double with each further one.
@@ -103,6 +107,8 @@ pub struct Wanted {
     pub max_bytes: usize,
     /// Likewise if its groups have more rows than this.
     pub max_rows: usize,
+    /// Whether its index is so large that memory is dearer than the time to [decode](super::symbols) its rows.
+    pub is_large: bool,
 }
 
 #[derive(Default)]
@@ -110,6 +116,8 @@ pub struct Plan {
     pub drops: Vec<(IndexId, ShardId)>,
     /// First those that save most for the time that they take.
     pub loads: Vec<Wanted>,
+    /// Those of the indexes whose shards are mostly in use.
+    pub usuals: Vec<Usual>,
 }
 
 impl Role {
@@ -144,6 +152,15 @@ impl Tally {
         };
         self.rows *= fade(KNOWLEDGE_TIME);
         self.wait = (self.wait - seconds).max(0.0);
+    }
+
+    /// Takes it to be like the `usual` one of its `role`, as far as it knows no better.
+    pub fn expect(&mut self, usual: &Usual, role: Role) {
+        self.uses = self.uses.max(usual.uses[usize::from(role.is_home())]);
+        if self.bytes == 0.0 {
+            (self.bytes, self.upkeep) = (usual.bytes, usual.upkeep);
+            self.rows = usual.scan_bytes / BYTES_PER_ROW;
+        }
     }
 
     pub fn note(&mut self, outcome: Outcome) {
@@ -181,7 +198,12 @@ impl Tally {
 }
 
 /// What the shards of one index have in common.
-struct Usual {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Usual {
+    pub index: IndexId,
+    shards: usize,
+    /// What all those that are resident take.
+    pub resident_bytes: usize,
     /// The uses of a segment of which this worker is not a home, and of one of which it is.
     uses: [f32; 2],
     upkeep: f32,
@@ -202,6 +224,9 @@ impl Usual {
         let uses = [false, true]
             .map(|is_home| median(&|it| (it.role.is_home() == is_home).then_some(it.tally.uses)));
         Usual {
+            index: shards[0].index,
+            shards: shards.len(),
+            resident_bytes: shards.iter().map(|it| it.bytes).sum(),
             uses,
             upkeep: median(&|it| (it.tally.bytes > 0.0).then_some(it.tally.upkeep)),
             bytes: median(&|it| (it.tally.bytes > 0.0).then_some(it.tally.bytes)),
@@ -217,6 +242,8 @@ struct Ranked<'a> {
     savings: f32,
     upkeep: f32,
     load_cost: f32,
+    /// How many shards its index has.
+    shards: usize,
     /// What it gains for each byte.
     density: f32,
 }
@@ -235,7 +262,7 @@ impl<'a> Ranked<'a> {
         let (savings, load_cost) =
             (uses * SAVING, LOAD_COST + (guess + scan_bytes) * role.byte_cost());
         let density = (savings - upkeep) / (bytes + 1024) as f32;
-        Ranked { standing, bytes, savings, upkeep, load_cost, density }
+        Ranked { standing, bytes, savings, upkeep, load_cost, shards: usual.shards, density }
     }
 
     /// The most that its load may cost.
@@ -276,6 +303,7 @@ pub fn plan(all: &[Standing], room: usize) -> Plan {
                 Stage::Absent => wanted.push(ranked),
             }
         }
+        plan.usuals.extend(usual.uses.iter().any(|&uses| uses >= 1.0).then_some(usual));
     }
     for ranked in [&mut held, &mut wanted] {
         ranked.sort_by(|a, b| b.density.total_cmp(&a.density));
@@ -309,7 +337,8 @@ pub fn plan(all: &[Standing], room: usize) -> Plan {
         let (max_bytes, max_rows) =
             (paid.min(room - taken + bytes / SLACK_SHARE), 2 * paid / BYTES_PER_ROW as usize);
         let urgency = (ranked.savings - ranked.upkeep) / ranked.load_cost;
-        loads.push((urgency, Wanted { index, shard, role, max_bytes, max_rows }));
+        let is_large = bytes >= LARGE_BYTES.max(room / LARGE_SHARE / ranked.shards);
+        loads.push((urgency, Wanted { index, shard, role, max_bytes, max_rows, is_large }));
         taken += bytes;
     }
     loads.sort_by(|(a, _), (b, _)| b.total_cmp(a));

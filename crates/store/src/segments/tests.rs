@@ -99,6 +99,9 @@ impl Rig {
 
     fn finish(&self, load: Load) -> bool {
         let (version, mut copy) = (self.history.at(load.at).unwrap(), Copy::of(load, usize::MAX));
+        if (copy.load.at.0 + u64::from(copy.load.shard.0)).is_multiple_of(2) {
+            copy.compress(&version);
+        }
         while copy.next.is_some() {
             copy.read(&version).unwrap();
         }

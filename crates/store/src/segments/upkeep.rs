@@ -10,12 +10,13 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_cluster::ClusterState;
+use weir_log::Stream;
 use weir_net::{Address, Host};
-use weir_types::{Position, ShardId};
+use weir_types::{HashMap, IndexId, Key, Position, ShardId};
 
 use super::changes::Sets;
 use super::pace::{Pace, Paces};
-use super::rule::{self, Plan, Role, Stage, Standing, Wanted};
+use super::rule::{self, Plan, Role, Stage, Standing, Usual, Wanted};
 use super::{Residency, Segment, Segments, State};
 use crate::client::Shared;
 use crate::history::Version;
@@ -27,11 +28,11 @@ const SEGMENTS_PER_INTERVAL: usize = 8 << 10;
 const HASTE: usize = 3;
 /// How often the debugging log has a line for each index.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
-/// A segment can be read at the positions of so many reviews.
-const PAST_REVIEWS: usize = 6;
+/// A segment can be read at the positions that the views have had in so long, however far they lag.
+const PAST_TIME: Duration = Duration::from_millis(1200);
 
-/// Segments are sure of this many parts of the room for caches, beside the views' three.
-const CACHE_PARTS: usize = 4;
+/// Segments are sure of this many parts of the room for caches, beside the views' three. `journal/segments.md` has what a byte saves each.
+const CACHE_PARTS: usize = 9;
 /// A large entry may take them beyond their room by one part in so many. If it would take more, the indexes that it changes are dropped.
 const OVERDRAFT_SHARE: usize = 16;
 /// They leave this much of their room alone, so a small worker keeps all for statements, which they yield to only slowly.
@@ -43,6 +44,9 @@ const TABLE_GROWTH: usize = 4;
 const TABLE_SHARE: usize = 24;
 /// How long the table before the last is kept.
 const EARLIER_TABLE_TIME: Duration = Duration::from_secs(120);
+
+/// A worker has filled its memory once it awaits no more than one segment for so many that it has.
+const RESIDENT_PER_AWAITED: usize = 8;
 
 /// How many loads are under way for each core that they may take.
 const LOADS_PER_THREAD: usize = 6;
@@ -59,12 +63,13 @@ struct Reviewer {
     segments: Arc<Segments>,
     host: Host,
     address: Address,
+    stream: Stream,
     residency: Residency,
     /// When the last was, and how many segments it saw.
     last: Instant,
     surveyed: usize,
-    /// The positions of the last few.
-    past: VecDeque<Position>,
+    /// When each of the last few was, and the views' position then.
+    past: VecDeque<(Instant, Position)>,
     table_replaced: Instant,
     reported: Instant,
     own_bytes: Gauge,
@@ -137,6 +142,7 @@ impl Reviewer {
         Reviewer {
             segments: shared.local.segments.clone(),
             host: host.clone(),
+            stream: shared.stream.clone(),
             address: shared.endpoint.address().clone(),
             residency,
             last: Instant::now(),
@@ -169,17 +175,21 @@ impl Reviewer {
         let segments = &self.segments;
         segments.directory.load().is_empty()
             && segments.asked.lock().is_empty()
+            && segments.forecast.expected.lock().is_empty()
             && self.table_bytes.get() == 0
     }
 
     /// Drops what should go. Gives the rest of the plan, and the memory that is then taken.
     fn review(&mut self, room: usize, (disk, state): (&Version, &ClusterState)) -> (Plan, usize) {
         let segments = self.segments.clone();
-        let asked = std::mem::take(&mut *segments.asked.lock());
+        let mut asked = std::mem::take(&mut *segments.asked.lock());
+        let expected = segments.forecast.expected.lock().clone();
+        let expected = HashMap::from_iter(expected.into_iter().map(|it| (it.index, it)));
+        asked.extend(expected.keys());
         if room > 0 && !asked.is_empty() {
             segments.write().add_indexes(asked);
         }
-        let all = self.survey(&self.roles(disk, state));
+        let all = self.survey(&self.roles(disk, state), &expected);
         if self.reported.elapsed() >= REPORT_INTERVAL && tracing::enabled!(tracing::Level::DEBUG) {
             self.reported = Instant::now();
             all.chunk_by(|a, b| a.index == b.index).for_each(|shards| report(shards, state));
@@ -223,7 +233,13 @@ impl Reviewer {
         self.own_bytes.set(own as i64);
         self.mirror_bytes.set(mirrored as i64);
         self.resident.set(resident as i64);
-        self.awaited.set((kept.count() - resident + plan.loads.len()) as i64);
+        let awaited = kept.count() - resident + plan.loads.len();
+        self.awaited.set(awaited as i64);
+        segments.is_filling.store(awaited * RESIDENT_PER_AWAITED > resident, Relaxed);
+        *segments.forecast.latest.lock() = Some(std::mem::take(&mut plan.usuals).into());
+        if !expected.is_empty() {
+            segments.forecast.expected.lock().clear();
+        }
         segments.spare_bytes.store(room.saturating_sub(own + mirrored + overhead), Relaxed);
         segments.overdraft_bytes.store(room / OVERDRAFT_SHARE, Relaxed);
         (plan, own + mirrored + overhead)
@@ -232,8 +248,11 @@ impl Reviewer {
     /// What this worker is to each shard.
     fn roles(&self, disk: &Version, state: &ClusterState) -> Vec<Role> {
         let (placement, me) = (&state.placement, state.placement.worker_at(&self.address));
+        // One that is not up yet is about to be the home that it was.
+        let is_home =
+            |shard, me| placement.is_home(shard, me) || placement.claim((shard, &Key::EMPTY), me).0;
         let role = |shard| match disk.holds(shard) {
-            true if me.is_some_and(|me| placement.is_home(shard, me)) => Role::Home,
+            true if me.is_some_and(|me| is_home(shard, me)) => Role::Home,
             true => Role::Replica,
             false => Role::Mirror,
         };
@@ -241,12 +260,14 @@ impl Reviewer {
     }
 
     /// Brings every tally up to date, and lets go of old edits.
-    fn survey(&mut self, roles: &[Role]) -> Vec<Standing> {
+    fn survey(&mut self, roles: &[Role], expected: &HashMap<IndexId, Usual>) -> Vec<Standing> {
         let seconds = std::mem::replace(&mut self.last, Instant::now()).elapsed().as_secs_f32();
-        self.past.push_back(self.segments.applied());
-        let oldest = if self.past.len() > PAST_REVIEWS { self.past.pop_front() } else { None };
+        self.past.push_back((self.last, self.segments.applied().min(self.stream.views_applied())));
+        let past = std::iter::from_fn(|| self.past.pop_front_if(|it| it.0.elapsed() >= PAST_TIME));
+        let oldest = past.last().map(|(_, position)| position);
         let mut all = Vec::with_capacity(self.surveyed);
         for (&id, index) in &*self.segments.directory.load_full() {
+            let expected = expected.get(&id);
             for (segment, shard) in index.segments.iter().zip((0..).map(ShardId)) {
                 let (stage, bytes) = segment.look(oldest);
                 // Most are zero, and reading is far cheaper than swapping.
@@ -259,6 +280,7 @@ impl Reviewer {
                     Some(Role::Home) if index.grouping.is_some() => Role::HomeOfGroups,
                     role => role.copied().unwrap_or(Role::Mirror),
                 };
+                expected.inspect(|usual| tally.expect(usual, role));
                 all.push(Standing { index: id, shard, role, stage, bytes, tally: *tally });
             }
         }
@@ -308,6 +330,7 @@ impl Reviewer {
                     role: it.role,
                     max_bytes,
                     max_rows: usize::MAX,
+                    is_large: self.host.random().is_multiple_of(8),
                 })
                 .collect();
             plan.loads.sort_by_cached_key(|_| self.host.random());

@@ -30,6 +30,7 @@ use crate::holdings::{Holding, Holdings};
 use crate::keys;
 use crate::layout::Schema;
 use crate::records::{Reached, Records};
+use crate::segments::Forecast;
 use crate::sorter::Sorters;
 use crate::split::Inheritance;
 use crate::staging::Inspections;
@@ -65,6 +66,8 @@ pub struct Writer {
     sorters: Sorters,
     written_keys: WrittenKeys,
     written: Option<Records>,
+    /// Has what to save of how the indexes are used.
+    pub forecast: Arc<Forecast>,
     durable: Position,
     condition: Condition,
     /// Where the condition last got worse.
@@ -105,6 +108,7 @@ impl Writer {
             unreadable: None,
             written_keys: WrittenKeys::after(position),
             written,
+            forecast: Arc::default(),
             durable: position,
             condition: Condition::Sound,
             unsound_since: position,
@@ -271,6 +275,8 @@ impl Writer {
         let needed = self.durable < self.position || self.holdings.has_unsaved() || lacks_id;
         let mut batch = Batch::default();
         Records::note(self.intake.cursors(), &mut batch);
+        let uses = self.forecast.latest.lock().clone();
+        uses.inspect(|uses| Records::note_uses(uses, &mut batch));
         (needed && !self.is_provisional() && self.commit(batch)).then(|| {
             self.holdings.begin_flush();
             self.position

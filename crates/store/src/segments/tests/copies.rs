@@ -41,7 +41,7 @@ fn a_mirror_takes_each_edit_once_however_far_it_is_behind_its_home() {
     let ids = Vec::from_iter(indexes().iter().map(|it| it.id).chain((0..3).map(primary_of)));
     mirror.write().add_indexes(ids.clone());
     rig.load_all();
-    let (mut replies, mut refused) = (0, 0);
+    let (mut replies, mut refused, mut compressed) = (0, 0, 0);
     for (&index, shard) in ids.iter().flat_map(|it| (0..SHARDS).map(move |n| (it, ShardId(n)))) {
         let load = rig.segments.write().begin_load(index, shard);
         load.into_iter().for_each(|load| rig.finish_groups(load));
@@ -65,6 +65,7 @@ fn a_mirror_takes_each_edit_once_however_far_it_is_behind_its_home() {
             if !is_hasty {
                 backlog.drain(..).for_each(|step| mirror.write().apply(&step));
             }
+            compressed += usize::from(copy.builder.symbols.is_some());
             copy.finish(Ok(()), &mirror, &Pace::default());
             let segment = &mirror.directory.load()[&index].segments[usize::from(shard.0)];
             refused += usize::from(segment.look(None).0 == Stage::Absent);
@@ -72,7 +73,7 @@ fn a_mirror_takes_each_edit_once_however_far_it_is_behind_its_home() {
         assert_eq!(contents(&mirror, index, shard), contents(&rig.segments, index, shard));
     }
     assert_eq!(refused, ids.len() * usize::from(SHARDS), "a copy that is ahead is not installed");
-    assert!(replies > 8 * refused, "{replies}");
+    assert!(replies > 8 * refused && compressed > 0, "{replies}, {compressed}");
 }
 
 #[test]
@@ -105,4 +106,29 @@ fn a_home_gives_no_copy_from_before_the_askers_position_nor_of_part_of_an_entry(
         drop(writing);
         assert_eq!(copy.join().unwrap().stamps.last(), step.position);
     });
+}
+
+#[test]
+fn a_copy_is_given_up_if_its_home_comes_to_compress_in_another_way() {
+    let (mut rig, memory) = (Rig::new(7), weir_types::Budget::new(1 << 30));
+    rig.segments.rows_per_page = 2;
+    rig.write(3000, 0.0);
+    rig.load_all();
+    let (mirror, index, shard) = (Segments::of_nothing(), indexes()[0].id, ShardId(0));
+    let step = rig.step(Entry::default());
+    rig.segments.write().apply(&step);
+    mirror.restart(&step);
+    mirror.spare_bytes.store(usize::MAX, std::sync::atomic::Ordering::Relaxed);
+    mirror.write().add_indexes([index]);
+    let mut copy = Copy::of(mirror.write().begin_load(index, shard).unwrap(), usize::MAX);
+    let mut take = |rig: &Rig| {
+        let mut request = copy.request().unwrap();
+        request.from = request.from.map(|_| (1, 2));
+        copy.take(rig.segments.copy_lists(&request, &memory).unwrap(), &Pace::default()).is_ok()
+    };
+    assert!(take(&rig));
+    // The rig compresses at every other position.
+    rig.drop_segment(index, shard.0);
+    rig.load_all();
+    assert!(!take(&rig));
 }
