@@ -78,8 +78,10 @@ impl Shards {
                 .metric("store_shards_asked", "Lookups made by this worker; each asks one shard"),
             remote_requests: host
                 .metric("store_remote_requests", "Batches of lookups sent to other workers"),
-            hedges: host
-                .metric("store_hedges", "Batches that were slow, and went to another replica too"),
+            hedges: host.metric(
+                "store_hedges",
+                "Batches that went to a second replica, since one was slow",
+            ),
             pages_withheld: host
                 .metric("store_pages_withheld", "Replies that had to wait for room on this worker"),
             held_by_writes: host.metric(

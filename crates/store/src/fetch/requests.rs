@@ -43,6 +43,7 @@ impl Fetch<'_> {
                 routing.next_probe(&chooser, lookup.target.shard(placement.shard_count()))
         {
             let replica = (worker, placement.address(worker).clone());
+            shared.hedges.inc();
             shared.clone().probe(replica, (self.at, self.priority), (lookup.clone(), None));
         }
         let (mut resting, mut last_choice) = (Vec::new(), None);
