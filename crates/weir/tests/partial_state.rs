@@ -32,6 +32,11 @@ fn options() -> Options {
     Options::new(env!("CARGO_BIN_EXE_weir"))
 }
 
+/// By default an index comes into memory by the clock, which changes what is counted. In files the counts are exact.
+fn in_files_and_by_default() -> [Options; 2] {
+    [Options { keeping: Some("filed".into()), ..options() }, options()]
+}
+
 /// Adds a story with votes from accounts 0 to `votes`, excluded.
 fn add_story(client: &mut Client, id: i64, title: &str, votes: i64) {
     client.execute("INSERT INTO stories VALUES ($1, $2)", &[&id, &title]).unwrap();
@@ -338,8 +343,8 @@ impl Audience {
     const AUTHORS: i64 = 5;
     const POSTS: i64 = 5000;
 
-    fn of(viewers: u64) -> Audience {
-        let cluster = Cluster::start(Options { voters: 1, workers: 1, ..options() }).unwrap();
+    fn of(viewers: u64, options: &Options) -> Audience {
+        let cluster = Cluster::start(Options { voters: 1, workers: 1, ..options.clone() }).unwrap();
         let mut client = cluster.workers[0].connect().unwrap();
         let (authors, posts, bytes) = (Self::AUTHORS, Self::POSTS, Self::BODY_BYTES);
         let schema = format!(
@@ -381,8 +386,8 @@ fn expect_feed(client: &mut Client, viewer: u64, newest: i64) {
 #[test]
 fn a_write_costs_the_same_however_many_cached_answers_it_changes() {
     const WRITES: i64 = 10;
-    let [few, many] = [50, 1000].map(|viewers| {
-        let audience = Audience::of(viewers);
+    let cost_with = |viewers, options: &Options| {
+        let audience = Audience::of(viewers, options);
         // This waits until all the answers are cached.
         audience.bytes();
         let Audience { cluster, mut client, .. } = audience;
@@ -400,29 +405,40 @@ fn a_write_costs_the_same_however_many_cached_answers_it_changes() {
         });
         assert_eq!(later, [viewers - 1, 0]);
         spent
-    });
+    };
+    let [in_files, by_default] = in_files_and_by_default();
+    let [few, many] = [50, 1000].map(|viewers| cost_with(viewers, &in_files));
     assert_eq!(few, many);
     let [cells_sought, misses, _] = many;
     assert!((WRITES..=4 * WRITES).contains(&(cells_sought as i64)), "{cells_sought} were sought");
     assert_eq!(misses, 1);
+    // The one miss counts the rows that it takes from a segment.
+    let [sought, misses, rows] = cost_with(1000, &by_default);
+    let is_flat =
+        sought <= cells_sought && rows <= Audience::AUTHORS as u64 * (1 + Audience::PAGE as u64);
+    assert!(is_flat && misses == 1, "{sought} cells, {misses} misses, {rows} rows");
 }
 
 /// Law 11.
 #[test]
 fn a_cached_answer_takes_about_its_rows_and_what_all_share_is_held_once() {
+    in_files_and_by_default().iter().for_each(weigh_answers_and_cells);
+}
+
+fn weigh_answers_and_cells(options: &Options) {
     let page_bytes = (Audience::PAGE * Audience::BODY_BYTES) as u64;
     let [few, many] = [50, 1000].map(|viewers| {
-        let [answers, cells] = Audience::of(viewers).bytes();
+        let [answers, cells] = Audience::of(viewers, options).bytes();
         let each = answers / viewers;
         assert!((page_bytes..page_bytes * 5 / 4).contains(&each), "{each} bytes for each answer");
         (viewers, cells)
     });
-    // A viewer adds a list of five authors to the cells, and none of their posts.
-    let each = (many.1 - few.1) / (many.0 - few.0);
+    // A viewer adds a list of five authors to the cells, and none of their posts. A list that is resident has no cell.
+    let each = many.1.saturating_sub(few.1) / (many.0 - few.0);
     assert!(each < page_bytes / 4, "{each} bytes of cells for each viewer");
     // Of those, only the first few of each author are held.
     let (shared, all_posts) =
-        (few.1 - each * few.0, Audience::POSTS as usize * Audience::BODY_BYTES);
+        (few.1.saturating_sub(each * few.0), Audience::POSTS as usize * Audience::BODY_BYTES);
     assert!(shared < all_posts as u64 / 10, "{shared} bytes of cells are shared");
 }
 
