@@ -85,8 +85,6 @@ pub const ROWS_PER_TASK: usize = 512;
 pub const CHANGES_PER_TASK: usize = PREFETCHED_CELLS;
 /// So many changed rows are tested before a flow begins, so that it need not visit the operators which want none. That takes about a millisecond.
 pub const MAX_SIEVED_ROWS: usize = 4096;
-/// That tests them for the whole graph. Fewer operators than this, when they catch up, make only their own tests.
-pub const LEAST_SIEVED_OPERATORS: usize = 16;
 /// A gate tests a row in at most so many ways, and a flow remembers so many tests in all.
 pub const MAX_GATE_WAYS: usize = 16;
 pub const MAX_NOTED_TESTS: usize = 128 << 10;

@@ -208,11 +208,11 @@ impl Following {
         self.graph.as_ref()
     }
 
-    /// One that has at least some `wanted` operators, for lookups under `catalog`.
+    /// One that has just some `wanted` operators, for lookups under `catalog`.
     pub fn graph_for(&self, catalog: &Arc<Catalog>, wanted: &[Arc<Operator>]) -> Arc<Graph> {
         if let Some(graph) = self.graph().filter(|graph| Arc::ptr_eq(&graph.nodes.catalog, catalog))
         {
-            return graph.clone();
+            return Arc::new(graph.part_for(wanted.iter().map(|operator| operator.table)));
         }
         let shapes = wanted.iter().flat_map(|operator| &self.operators[&operator.table].1);
         Arc::new(Graph::new(catalog, shapes.map(|followed| followed.shape.clone())))

@@ -22,9 +22,9 @@ use crate::fill::Filler;
 use crate::flows::{Mode, Run};
 use crate::limits::{
     CHURNED_LANE_COST, CHURNED_LANES, HURRYING_LAG_MICROS, LANE_COST, LEAST_ALLOWANCE,
-    LEAST_SIEVED_OPERATORS, MAX_SIEVED_ROWS, PATCHED_ROWS,
+    MAX_SIEVED_ROWS, PATCHED_ROWS,
 };
-use crate::operators::{Allowance, Flow, Kept};
+use crate::operators::{Allowance, Flow};
 use crate::tasks::{Patience, Quantum};
 
 /// The one task of a worker that moves its cells from one position to the next.
@@ -167,7 +167,9 @@ impl Follower {
     fn start_runs(&mut self, following: &Following, steps: &[Arc<Step>]) -> Vec<Vec<Run<Filler>>> {
         let Follower { filler, upkeep, behind, lanes, .. } = self;
         let (reached, end) = (steps[0].position, steps[steps.len() - 1].position);
-        let Some(graph) = following.graph() else { return Vec::new() };
+        if following.graph().is_none() {
+            return Vec::new();
+        }
         if filler.tuning.is_churned {
             let operators = following.operators.values().map(|(operator, _)| operator);
             operators
@@ -188,7 +190,7 @@ impl Follower {
         let mode = Mode::new(None);
         let demand = filler.flows.demand(&mode);
         let in_step = |lane: usize| {
-            let is_ours = |table| !behind.contains(&table) && lanes.of(table) == lane;
+            let (graph, is_ours) = (lanes.graph(lane), |table| !behind.contains(&table));
             let allowance = Allowance { bytes: allowance.bytes / lanes.count(), ..allowance };
             let mut flow =
                 Flow::of_affected(graph.clone(), steps.to_vec(), is_ours, Some(&demand), allowance);
@@ -212,8 +214,7 @@ impl Follower {
             all.extend_from_slice(&steps[1..]);
             let graph = following.graph_for(&all[0].state.catalog, &operators);
             let outputs = Vec::from_iter(operators.iter().map(|operator| operator.table));
-            let kept = (outputs.len() >= LEAST_SIEVED_OPERATORS).then_some(&demand as &dyn Kept);
-            let flow = Flow::sieved(graph, all, &outputs, kept, allowance);
+            let flow = Flow::sieved(graph, all, &outputs, Some(&demand), allowance);
             Some(Run::new(filler.clone(), flow, None))
         };
         let rejoining = starts.into_iter().filter_map(start);

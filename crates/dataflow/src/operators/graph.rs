@@ -151,6 +151,12 @@ impl Graph {
         graph
     }
 
+    /// The part of it that keeps the cells of those `tables` which are its outputs. No change passes its gates for the sake of others.
+    pub fn part_for(&self, tables: impl Iterator<Item = TableId>) -> Graph {
+        let output = |table| self.uses[self.nodes.number_of(table)?].output.clone();
+        Graph::over(self.nodes.clone(), tables.filter_map(output))
+    }
+
     /// The paths whose notes any gate needs, in order. A gate above a source that wants every change still needs those of
     /// the tables beneath that.
     fn find_paths(&self) -> Vec<Path> {
