@@ -51,12 +51,8 @@ impl Site {
     }
 
     fn spread(posts: u64, workers: usize) -> Result<Site> {
-        Site::keeping(posts, workers, None)
-    }
-
-    fn keeping(posts: u64, workers: usize, way: Option<&str>) -> Result<Site> {
-        let (options, keeping) = (Options::new(env!("CARGO_BIN_EXE_weir")), way.map(Into::into));
-        let cluster = Cluster::start(Options { voters: 1, workers, keeping, ..options })?;
+        let options = Options::new(env!("CARGO_BIN_EXE_weir"));
+        let cluster = Cluster::start(Options { voters: 1, workers, ..options })?;
         let client = cluster.workers[0].connect()?;
         let mut site = Site { cluster, client };
         site.run("SET weir.consistency = 'strict'")?;
@@ -280,8 +276,7 @@ fn the_move_of_a_window_costs_the_rows_that_leave_it() -> Result<()> {
         "SELECT tag AS k, count(*) AS n FROM tags JOIN posts ON id = post WHERE due > now() GROUP BY 1",
     ];
     expect_flat(100, |posts| {
-        // A small key whose rows are resident may be computed again instead, since that is cheaper than following it.
-        let mut site = Site::keeping(posts, 1, Some("filed"))?;
+        let mut site = Site::start(posts)?;
         site.run(
             "ALTER TABLE posts ADD due timestamptz DEFAULT '2100-01-01', ADD serial int;
              UPDATE posts SET serial = id;

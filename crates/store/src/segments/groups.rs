@@ -19,6 +19,8 @@ use crate::{chunks, keys};
 
 /// What may be read for a group that is computed on the spot. A count of a whole list reads one row.
 const SPOT: Budget = Budget::new(128, 16 << 10, fuel::SLICE / 16).for_whole_lists();
+/// The same for some of a list's groups. All its rows are read for those, where an upquery may have an index for just their own.
+const SPOT_IN_LIST: Budget = Budget::new(16, 16 << 10, fuel::SLICE / 16).for_whole_lists();
 
 impl Index {
     /// Gives `write` the key and the value of each edit that a change of a row makes. Says whether it could work them out.
@@ -133,7 +135,8 @@ impl Segments {
             list.extend(&grouping.literals);
             let (target, selection) = (Target::Key(list), grouping.selection.clone());
             let lookup = Lookup { index: grouping.source, target, selection };
-            let Some((page, hash)) = self.select_within(SPOT, &lookup, at) else { continue };
+            let budget = if key.columns().count() > 1 { SPOT_IN_LIST } else { SPOT };
+            let Some((page, hash)) = self.select_within(budget, &lookup, at) else { continue };
             rows.clear();
             if page.resume.is_none()
                 && page.found.errors.is_empty()
