@@ -15,7 +15,7 @@ use weir_plan::{Prefix, Range};
 use weir_types::{HashMap, Position, Result};
 
 use super::directory::Directory;
-use super::limits::{CALL_PATIENCE, HEDGE_SLACK, LEAST_MEDIUM_COST, SUSPICION};
+use super::limits::{CALL_PATIENCE, HEDGE_SLACK, LEAST_MEDIUM_COST, SUSPICION, WELL_HOME_FACTOR};
 use super::messages::{FORMAT, GetKeys, Purpose, Reply, Seek};
 use crate::admission::Admission;
 use crate::limits::COPY_COST;
@@ -94,7 +94,7 @@ impl ExactFetches {
         };
         let (request, patience) = (
             GetKeys(ranges.iter().map(seek).collect()),
-            Patience { slack: HEDGE_SLACK, factor: 1 },
+            Patience { slack: HEDGE_SLACK, factor: WELL_HOME_FACTOR },
         );
         self.peers.endpoint.ask(state.placement.address(owner), &request, patience, CALL_PATIENCE)
     }

@@ -33,6 +33,8 @@ pub const LEAST_MEDIUM_COST: u64 = 64;
 /// A home may need a few round trips, so it has this much longer than a lookup. A home that loses is passed over for so long.
 pub const HEDGE_SLACK: Duration = Duration::from_millis(20);
 pub const SUSPICION: Duration = Duration::from_millis(500);
+/// One that is answering other calls has so many times as long. Its asker would only do the same work, with more round trips.
+pub const WELL_HOME_FACTOR: u32 = 8;
 
 /// How long an owner holds a request before it says that it is still at work, and how long its caller waits.
 pub const POLL: Duration = Duration::from_millis(200);
