@@ -1,5 +1,6 @@
 //! Fixed orders of events that random faults seldom line up, or that take minutes of real time.
 
+mod apart;
 mod commits;
 mod damage;
 mod following;
@@ -156,6 +157,8 @@ pub enum Scene {
     Following,
     /// The same, while each worker holds other keys, and so drops most changes by their far keys.
     FarKeys,
+    /// Workers that are far apart replay no change for a read, and compute no heavy key again.
+    WorkersApart,
     /// Every voter comes back on an old disk, and the log goes on from the workers.
     RolledBackLog,
     /// The workers stop one by one after the last write, and the voters come back on old or empty disks. Nothing is lost.
@@ -272,6 +275,9 @@ impl Scene {
             max_blocking: 0,
             ..shape
         };
+        if matches!(self, Scene::WorkersApart) {
+            return Shape::plain(apart::WORKERS, 1);
+        }
         let (Scene::Following | Scene::FarKeys) = self else { return shape };
         let keeping = if seed.is_multiple_of(2) { Keeping::Usual } else { Keeping::Churned };
         Shape { keeping, view_memory_bytes: 16 << 20, rows_per_page: None, ..shape }
@@ -335,6 +341,7 @@ impl Scene {
             Scene::EveryWayToAnswer => every_way_to_answer(world),
             Scene::Following => following::following(world, Spread::Shared),
             Scene::FarKeys => following::following(world, Spread::Apart),
+            Scene::WorkersApart => apart::workers_apart(world),
             Scene::RolledBackLog => crate::rollback::rolled_back_log(world),
             Scene::UnevenWorkers => crate::rollback::uneven_workers(world),
             Scene::VotersOnOtherFolders => crate::rollback::voters_on_other_folders(world),

@@ -175,6 +175,8 @@ fn following_wrongly() {
         Bug::KeepKeysOverTruncate,
         Bug::ReadOperatorThatIsBehind,
         Bug::SkipBridge,
+        Bug::OverlookChangeBeforeHole,
+        Bug::OverlookTickBeforeHole,
         Bug::GatherNothing,
         Bug::OverlookTestOfPartner,
         Bug::GatePartnerByAnyKey,

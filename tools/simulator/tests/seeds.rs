@@ -120,6 +120,7 @@ fn every_scene_passes() {
         "every-way-to-answer",
         "following",
         "far-keys",
+        "workers-apart",
         "rolled-back-log",
         "uneven-workers",
         "voters-on-other-folders",
