@@ -119,6 +119,12 @@ pub const LOOKUP_ATTEMPTS: u32 = 10;
 pub const LOOKUP_PAUSE: Duration = Duration::from_millis(50);
 /// A flow for one key or one write has a client waiting, and little to lose.
 pub const PRIVATE_LOOKUP_ATTEMPTS: u32 = 3;
+/// A ranking of counts takes differences while its reserve spans at least so much, and those save lookups of about this cost each.
+pub const LEAST_COUNT_GAP: i64 = 4;
+pub const GROUP_LOOKUP_COST: u64 = 512;
+/// It has at most so many bounds on the groups that it does not list. So many rankings are remembered to have needed lookups.
+pub const MAX_BOUNDS: usize = 1024;
+pub const FLAT_RANKINGS: usize = 256;
 /// So many of a group's rows stand in for it, where only its difference matters.
 pub const STAND_IN_ROWS: usize = 4;
 /// The most groups that become cells because one flow has looked them up.

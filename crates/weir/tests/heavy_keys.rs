@@ -312,6 +312,57 @@ fn an_order_that_is_learned_has_its_heavy_keys_computed_before_they_are_read() {
     assert_eq!(cost(&cluster, [COMPUTED], read), [0]);
 }
 
+#[test]
+fn a_ranking_of_the_groups_of_a_join_is_followed_without_counting_those_that_it_does_not_list() {
+    const TAGS: u64 = 2000;
+    const WRITES: u64 = 300;
+    // Tag 0 is on every story. Tag n is on one in n, so that even the rarest takes many lookups to count.
+    let (cluster, mut client) = start_small(
+        3,
+        &format!(
+            "CREATE TABLE taggings (story int, tag int, PRIMARY KEY (story, tag));
+             INSERT INTO taggings SELECT story, 0 FROM generate_series(1, {TAGS} * 10) story;
+             INSERT INTO taggings SELECT story, tag
+                 FROM generate_series(10, {TAGS}) tag, generate_series(tag, {TAGS} * 10, tag) story;
+             CREATE MATERIALIZED VIEW related WITH (key = 'tag') AS {RELATED}"
+        ),
+    );
+    let page = "WHERE tag = 0 ORDER BY together DESC, other LIMIT 8";
+    let read = |worker: usize| {
+        let mut client = cluster.workers[worker % 3].connect().unwrap();
+        client.batch_execute("SET weir.consistency = strict").unwrap();
+        text_rows(&mut client, &format!("SELECT * FROM related {page}")).unwrap()
+    };
+    wait_for("the ranking to have two owners", || {
+        read(0);
+        anyhow::ensure!(total(&cluster, "weir_heavy_keys_backed_up_total") > 0);
+        Ok(())
+    })
+    .unwrap();
+    let mut write = |sql: String| client.batch_execute(&sql).unwrap();
+    let [computed, keys] = cost(&cluster, [COMPUTED, "weir_view_keys_computed_total"], || {
+        for nth in 1..=WRITES {
+            // Stories with a prime number beyond the tags have only tag 0.
+            write(format!("INSERT INTO taggings VALUES (2003, {})", TAGS - 5 * nth));
+            write(format!("DELETE FROM taggings WHERE (story, tag) = ({nth} * 10, 10)"));
+        }
+        (0..3).for_each(|worker| drop(read(worker)));
+    });
+    assert!(computed == 0 && keys < WRITES / 10, "{computed} heavy keys, and {keys} in all");
+    // One of those comes to the top, in steps that the reserve can take and in one that it cannot.
+    for stories in (0..20).map(|it| 10 * it + 1..=10 * it + 10).chain([201..=1900]) {
+        let stories = format!("generate_series({}, {})", stories.start(), stories.end());
+        write(format!("INSERT INTO taggings SELECT {stories}, {TAGS} ON CONFLICT DO NOTHING"));
+    }
+    let expected = text_rows(&mut client, &format!("SELECT * FROM ({RELATED}) r {page}")).unwrap();
+    assert_eq!(expected[0][1], Some(TAGS.to_string()));
+    (0..3).for_each(|worker| assert_eq!(read(worker), expected));
+}
+
+const RELATED: &str = "
+    SELECT a.tag, b.tag AS other, count(*) AS together
+    FROM taggings a JOIN taggings b ON b.story = a.story AND b.tag <> a.tag GROUP BY a.tag, b.tag";
+
 /// Waits until so many heavy keys are in the checkpoints of both their owners.
 fn wait_for_checkpoints(cluster: &Cluster, keys: u64) {
     wait_for("the checkpoints", || {

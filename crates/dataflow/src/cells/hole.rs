@@ -97,6 +97,11 @@ impl Hole {
         let interest = Interest::new(followed.clone(), &self.id.key);
         let prefix = cells.fitting(prefix, self.wanted, followed)?;
         let mut cell = Cell::new(interest, (prefix, self.wanted), at, cost);
+        if let Some(ranking) = followed.shape.ranking().filter(|_| cell.head.depth() < usize::MAX)
+            && let Some(is_steep) = cell.head.prefers_difference(ranking, 1, cost)
+        {
+            cells.flat_rankings.note(self.id.index, !is_steep);
+        }
         let (fetched, pinned) = (cell.head.first(), cells.pinned());
         let _open = followed.holes.lock();
         let changes = self.backlog.changes.lock();
@@ -194,6 +199,8 @@ impl Cells {
         (prefix, wanted): (Prefix, usize),
         patches: &[Patch],
     ) -> Option<Prefix> {
+        // Only rows in reserve can be let go for the sake of differences.
+        let wanted = if shape.ranking().is_some() && !prefix.is_complete { 1 } else { wanted };
         let at = Position(0);
         let mut head =
             Head::new(self.versions.begin(None), prefix, at, wanted).with_reserve(&shape.rank);

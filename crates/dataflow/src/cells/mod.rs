@@ -6,6 +6,7 @@
 
 mod backlog;
 mod cell;
+mod flat;
 pub mod head;
 mod hole;
 mod live;
@@ -27,6 +28,7 @@ use weir_types::{Budget, Position, fuel};
 
 pub use self::backlog::{Backlog, Fetch};
 pub use self::cell::{Cell, CellId, Interest};
+use self::flat::FlatRankings;
 pub use self::head::Version;
 pub use self::hole::Hole;
 pub use self::live::{Basis, Followed, Following, Live, Operator};
@@ -47,6 +49,7 @@ pub struct Cells {
     pub versions: Arc<Versions>,
     pub(crate) filter: Arc<Filter>,
     pub(crate) live: RwLock<Live>,
+    pub(crate) flat_rankings: FlatRankings,
     pins: Arc<Pins>,
     /// The last step that has been applied in full. Its position and its time can be had without a lock.
     applied: watch::Sender<Arc<Step>>,
@@ -73,6 +76,7 @@ impl Cells {
             live: RwLock::new(Live::new(head.clone(), filter.clone(), versions.clone(), bytes)),
             versions,
             filter,
+            flat_rankings: FlatRankings::default(),
             pins: Arc::default(),
             position: head.position.0.into(),
             time: head.entry.time.into(),

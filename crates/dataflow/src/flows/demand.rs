@@ -13,7 +13,7 @@ use weir_types::{Digest, IndexId, Key, PackedRows, Position, TableId};
 
 use super::upcoming::Upcoming;
 use crate::at_hand::AtHand;
-use crate::cells::{CellId, Cells};
+use crate::cells::{Cell, CellId, Cells};
 use crate::far::{FarKeys, Hop, Links};
 use crate::keys::{Part, Probe, Shape};
 use crate::operators::Kept;
@@ -103,6 +103,15 @@ impl Kept for Demand<'_> {
             self.cells.cache.section(&id).peek(&id).is_some_and(|it| it.head.lend(at, 0).is_some());
         let followed = || self.cells.live.read().shape(id.shape());
         goes_back || followed().is_some_and(|it| it.holes.was_spoiled(key.digest()))
+    }
+
+    fn prefers_difference(&self, shape: &Shape, key: &Key, gain: i64) -> bool {
+        let id = CellId::in_shape(shape, key);
+        let section = self.cells.cache.section(&id);
+        let of_cell =
+            |(cell, ranking): (&Cell, _)| cell.head.prefers_difference(ranking, gain, cell.cost());
+        let preference = section.peek(&id).zip(shape.ranking()).and_then(of_cell);
+        preference.unwrap_or_else(|| !self.cells.flat_rankings.has(shape.index))
     }
 
     fn prefetch(&self, index: IndexId, keys: &[Key]) {

@@ -54,6 +54,13 @@ impl Difference {
         Ok(())
     }
 
+    /// What it adds to the `nth` aggregate of `groups`, which is a count.
+    pub fn count(&self, groups: &Groups, nth: usize) -> i64 {
+        let linear = groups.aggregates[..nth].iter().filter(|it| !Groups::is_extreme(it)).count();
+        let count = self.linear.accumulators[linear].finish(&groups.aggregates[nth]);
+        count.ok().and_then(|it| it.as_int()).expect("it is a count")
+    }
+
     /// Whether it changes nothing.
     pub fn is_empty(&self) -> bool {
         !self.is_unknown && self.linear.is_empty() && self.values.is_empty()

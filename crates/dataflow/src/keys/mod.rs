@@ -2,10 +2,12 @@
 
 mod difference;
 mod filter;
+mod ranking;
 mod shape;
 mod tested;
 
 pub use self::difference::Difference;
 pub use self::filter::{Family, Filter, Probe};
+pub use self::ranking::CountRanking;
 pub use self::shape::{Delta, Part, Patch, Shape, ShapeId};
 pub use self::tested::{FlowTests, Span, Tested};

@@ -9,6 +9,7 @@ use weir_types::{IndexId, Key, PackedRow, Position, RowCodec, TableId, Value, pr
 
 use super::difference::Difference;
 use super::filter::{Family, Probe};
+use super::ranking::CountRanking;
 
 /// What a cell has of its key's rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -97,6 +98,7 @@ pub struct Shape {
     pub rank: RowOrder,
     /// Its groups, if a group's key says where its row belongs.
     placed_by_key: Option<Arc<Derivation>>,
+    ranking: Option<CountRanking>,
 }
 
 impl Shape {
@@ -126,7 +128,10 @@ impl Shape {
             table.derivation.is_some() && (placed_by_key.is_none() || catalog.is_virtual(source));
         let origin =
             sorted[..columns].first().map_or(table.id, |&it| origin_of(table.id, it, catalog));
+        let first = rank.columns.first().filter(|_| part != Part::Any);
         Shape {
+            ranking: first
+                .and_then(|&by| CountRanking::new(table.id, &sorted[..columns], by, catalog)),
             index: index.id,
             codec,
             columns,
@@ -149,7 +154,12 @@ impl Shape {
         (self.index, self.columns, self.part)
     }
 
-    /// Whether its cells can take a [`Delta::Group`].
+    /// Present if its cells rank groups by a count. They too can take a [`Delta::Group`], but may then run short.
+    pub fn ranking(&self) -> Option<&CountRanking> {
+        self.ranking.as_ref()
+    }
+
+    /// Whether a [`Delta::Group`] is all that its cells ever need.
     pub fn takes_differences(&self) -> bool {
         self.placed_by_key.is_some()
     }

@@ -50,6 +50,11 @@ pub trait Kept {
         true
     }
 
+    /// Whether a key of a ranking of counts had better get a difference with this `gain` than have its group looked up.
+    fn prefers_difference(&self, _: &Shape, _: &Key, _gain: i64) -> bool {
+        false
+    }
+
     /// Says that some keys of an index will soon be asked for.
     fn prefetch(&self, _: IndexId, _: &[Key]) {}
 

@@ -2,7 +2,7 @@
 //!
 //! A change takes its old row from one group and adds its new row to another. That [difference](Difference) patches
 //! the group's cell with no lookup, and is dropped if the group is a hole. The group's own row is looked up only for
-//! a consumer, for a cell that is sorted by an aggregate, or when a `min` or a `max` may have gone.
+//! a consumer, for a cell that is sorted by an aggregate and cannot do without, or when a `min` or a `max` may have gone.
 
 use std::sync::Arc;
 
@@ -221,13 +221,15 @@ impl Work<'_> {
         };
         let seeks_extreme = difference.may_lose_extreme(&plan.groups) && !self.kept.is_private();
         let wants_row = |shape: &Shape| {
-            !shape.takes_differences()
-                || seeks_extreme
-                    && self.kept.wants_next_extreme(
-                        shape,
-                        &shape.key_of(difference.key()),
-                        self.start(),
-                    )
+            let key = || shape.key_of(difference.key());
+            match shape.ranking() {
+                Some(ranking) => {
+                    difference.may_lose_extreme(&plan.groups)
+                        || !self.kept.prefers_difference(shape, &key(), ranking.gain(&difference))
+                }
+                None if !shape.takes_differences() => true,
+                None => seeks_extreme && self.kept.wants_next_extreme(shape, &key(), self.start()),
+            }
         };
         // Cells come and go meanwhile, so each shape is asked about only once.
         let by_row = shapes.iter().filter(|shape| wants_row(shape)).map(|shape| shape.id());

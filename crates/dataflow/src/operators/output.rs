@@ -71,7 +71,8 @@ impl Work<'_> {
     /// Whether both `sides` of a row come after all that the cell with `key` has, in a node's shape `nth`. Counts it if so.
     fn is_below_floor(&mut self, (number, nth): (usize, usize), key: &Key, sides: Sides) -> bool {
         let (shape, state) = (&self.graph.shapes(number)[nth], &mut self.states[number]);
-        if shape.is_single() {
+        // A ranking of counts has bounds on the rows below its floor, and so must hear of those too.
+        if shape.is_single() || shape.ranking().is_some() {
             return false;
         }
         state.patches_of(nth);

@@ -11,6 +11,7 @@
 mod edits;
 mod pasts;
 mod reserve;
+mod unlisted;
 
 use std::ops::RangeInclusive;
 
@@ -137,15 +138,19 @@ impl Head {
         let since = self.reserve.as_ref().map_or(self.since, |it| self.since.max(it.since));
         let has_all = self.depth() == usize::MAX || planted::has(Bug::TakeUnlistedGroupAsAbsent);
         (has_all && since <= at).then_some(())?;
+        let is_overlooked = |row: &[u8], shown: &PackedRows| {
+            Bug::OverlookListedGroup.is_planted() && shown.iter().any(|it| it == row)
+        };
+        let shown = self.prefix.rows.clone();
+        Some(self.row_of(primary).filter(|row| !is_overlooked(row, &shown)).into_iter().collect())
+    }
+
+    /// The row that starts with a `primary` key, if it has that.
+    fn row_of(&mut self, primary: &Key) -> Option<&[u8]> {
         let length = primary.columns().count();
         let reserved = self.reserve.as_mut().and_then(|reserve| reserve.find(primary, length));
-        let shown = || self.prefix.rows.iter().find(|row| leading_key(row, length) == *primary);
-        Some(
-            reserved
-                .or_else(|| shown().filter(|_| !Bug::OverlookListedGroup.is_planted()))
-                .into_iter()
-                .collect(),
-        )
+        reserved
+            .or_else(|| self.prefix.rows.iter().find(|row| leading_key(row, length) == *primary))
     }
 
     /// The place of the last row that it has, unless it has all.
@@ -202,9 +207,10 @@ impl Head {
     ) -> Effect {
         let (first, at) = positions.into_inner();
         assert!(first >= self.since, "changes come in order");
-        let patched = match shape.part {
-            Part::Any => Ok(Some(Prefix { is_complete: true, ..Prefix::default() })),
-            _ => self.patched(shape, deltas, at),
+        let patched = match (shape.part, shape.ranking()) {
+            (Part::Any, _) => Ok(Some(Prefix { is_complete: true, ..Prefix::default() })),
+            (_, Some(ranking)) => self.patched_ranking((shape, ranking), deltas, at),
+            (_, None) => self.patched(shape, deltas, at),
         };
         let Ok(patched) = patched else { return Effect::Lost };
         let Some(prefix) = patched else { return Effect::Unseen };

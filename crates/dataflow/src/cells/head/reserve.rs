@@ -24,7 +24,9 @@ pub(super) struct Reserve {
     /// The position of its last change.
     pub since: Position,
     /// How many rows it began with. It grows to twice that.
-    depth: usize,
+    pub depth: usize,
+    /// For each of some buckets of groups, the most that one beyond its floor counts, once such a group has had a difference.
+    pub bounds: Option<Box<[i64]>>,
     bytes: usize,
     is_short: bool,
 }
@@ -39,6 +41,7 @@ impl Reserve {
             floor: floor.map(|row| rank.key(row)),
             since,
             depth: prefix.rows.len(),
+            bounds: None,
             bytes: 0,
             is_short: false,
         };
@@ -52,14 +55,15 @@ impl Reserve {
     }
 
     pub fn size(&self) -> usize {
-        size_of::<Reserve>() + self.bytes * (1 + usize::from(self.places.is_some()))
+        let bounds = self.bounds.as_deref().map_or(0, size_of_val);
+        size_of::<Reserve>() + bounds + self.bytes * (1 + usize::from(self.places.is_some()))
     }
 
     pub fn is_complete(&self) -> bool {
         self.floor.is_none()
     }
 
-    pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
+    pub fn rows(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
         self.rows.values().map(|row| &**row)
     }
 
@@ -100,6 +104,17 @@ impl Reserve {
             }
         }
         self.trim();
+    }
+
+    /// Raises its floor above a `place`, and gives the rows that it loses by that, unless it would have none left.
+    pub fn cut_from(&mut self, place: &Key, at: Position) -> Option<Vec<Box<[u8]>>> {
+        if self.ends_before(place) {
+            return Some(Vec::new());
+        }
+        let cut = self.rows.split_off(place);
+        cut.iter().for_each(|(place, row)| self.forget(place, row));
+        (self.floor, self.since) = (Some(self.rows.last_key_value()?.0.clone()), at);
+        Some(cut.into_values().collect())
     }
 
     /// The `most` rows that are to be shown, of those that come `before` it and its own. It keeps the others.
@@ -155,6 +170,7 @@ impl Reserve {
         {
             let (place, row) = self.rows.pop_last().expect("there are two");
             self.forget(&place, &row);
+            self.bounds = None;
             self.floor = self.rows.last_key_value().map(|(last, _)| last.clone());
         }
     }

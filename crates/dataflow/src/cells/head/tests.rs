@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use weir_plan::{Catalog, Column, Index, Table};
+use weir_expr::{Aggregate, Expr};
+use weir_plan::{Catalog, Column, Derivation, Groups, Index, Table};
 use weir_types::{IndexId, Packer, TableId, Type, Value};
 
 use super::*;
@@ -19,6 +20,21 @@ pub fn shape(part: Part) -> Shape {
     let [primary, index] = [0, 1].map(|it| Index::new(IndexId(2 + it as u32), table.id, vec![it]));
     catalog.apply(&[table.into(), primary.into(), index.clone().into()]);
     Shape::new(&index, 0, part, &catalog)
+}
+
+/// The counts of the rows of a materialization by their one column, from the greatest down.
+pub fn ranking_of_counts() -> Shape {
+    let (mut catalog, count) = (Catalog::default(), Aggregate::count_rows());
+    for id in 0..3 {
+        let columns = ["id", "count", "state"].map(|name| Column::new(name, Type::Int8)).into();
+        let (key, aggregates) = (vec![Expr::Column(0)], vec![count.clone()]);
+        let groups = |source| Groups { source, filter: None, window: None, key, aggregates };
+        let derivation = (id > 0).then(|| Arc::new(Derivation::Groups(groups(TableId(id)))));
+        let table = Table::new(TableId(id + 1), format!("t{id}"), columns, IndexId(id + 11));
+        let primary = Index::new(table.primary, table.id, vec![0]);
+        catalog.apply(&[Table { derivation, ..table }.into(), primary.into()]);
+    }
+    Shape::new(&Index::new(IndexId(20), TableId(3), vec![1]), 0, Part::Last, &catalog)
 }
 
 fn row(id: i64, score: i64) -> PackedRow {
