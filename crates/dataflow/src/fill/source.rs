@@ -100,7 +100,7 @@ impl Snapshot for Source<'_> {
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         let is_scan = lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_)));
         let priority = match (self.is_heavy, is_scan) {
-            (true, true) => Priority::Backfill,
+            (true, true) if !self.filler.owners.are_awaited() => Priority::Backfill,
             (false, false) => Priority::Miss,
             _ => Priority::Scan,
         };
@@ -115,7 +115,10 @@ impl Snapshot for Source<'_> {
     async fn pause(&self) -> Result<()> {
         self.filler.shards.keep(self.step.position);
         match self.is_heavy {
-            true => self.filler.background.pause(&self.turn, &self.filler.budget).await,
+            true => {
+                let Filler { background, budget, owners, .. } = &**self.filler;
+                background.pause(&self.turn, budget, owners.are_awaited()).await
+            }
             false => tokio::task::yield_now().await,
         }
         Ok(())

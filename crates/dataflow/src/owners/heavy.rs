@@ -108,9 +108,7 @@ impl Owners {
                 return Err(Asker::too_early());
             }
             None => {
-                let turn = self.owner.turn_to_compute(range, Audience::OneReader);
-                let _turn = self.shards.keep_during(at, turn).await;
-                let Some(head) = self.owner.compute_here(filler, step, range).await? else {
+                let Some(head) = self.compute_for_reader(filler, step, range).await? else {
                     return Ok(Had::Failed);
                 };
                 keep(head.clone(), u64::MAX);
@@ -119,6 +117,20 @@ impl Owners {
         };
         let version = self.cells.get(range, at);
         Ok(Had::Cell(version.unwrap_or(Version { prefix, since: at, dependency: None }), cost))
+    }
+
+    /// Computes a key at `step`, since no owner's head could be taken there.
+    async fn compute_for_reader(
+        &self,
+        filler: &Arc<impl Computes>,
+        step: &Arc<Step>,
+        range: &Range,
+    ) -> Result<Option<Head>> {
+        let (index, key) = (range.index.0, range.key.digest().0);
+        tracing::debug!(index, key, "a heavy key is computed for one reader");
+        let turn = self.owner.turn_to_compute(range, Audience::OneReader);
+        let _turn = self.shards.keep_during(step.position, turn).await;
+        self.owner.compute_here(filler, step, range).await
     }
 
     /// Returns once an owner has a heavy key, or none will.
@@ -150,6 +162,7 @@ impl Owners {
     ) -> Reply {
         // The head of an owner that is behind, that owner, and until when a better one is waited for.
         let mut early = None::<(Head, WorkerId, Instant)>;
+        let mut _waiter = None;
         loop {
             let head = self.peers.stream.head().outline();
             let (placement, purpose) = (&head.state.placement, Purpose::Read);
@@ -170,7 +183,10 @@ impl Owners {
             let seek =
                 Seek { range: range.clone(), at, least_rows, purpose, asker: me, read_at: None };
             match self.owner.seek(filler, owner, &head.state, seek).await {
-                Reply::Working => self.directory.note_heavy(range),
+                Reply::Working => {
+                    self.directory.note_heavy(range);
+                    _waiter = (!matches!(asker, Asker::Snapshot)).then(|| self.waiters.clone());
+                }
                 Reply::Absent => tried.push(owner),
                 Reply::Head(head) if head.at < at && asker.can_move() => {
                     let deadline = early.map_or(Instant::now() + LAG_PATIENCE, |it| it.2);

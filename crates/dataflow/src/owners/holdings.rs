@@ -87,7 +87,12 @@ impl Holdings {
             match cells.sustain(&id, cost, (&mut upkeep, &mut bytes)) {
                 Some(true) => _ = self.add(&range, cost, now),
                 Some(false) if now - read_at < MAX_UNREAD_MICROS => {}
-                _ => self.remove(&range),
+                outcome => {
+                    let (index, key) = (range.index.0, range.key.digest().0);
+                    let is_lost = outcome.is_none();
+                    tracing::debug!(index, key, cost, is_lost, "a heavy key is no longer held");
+                    self.remove(&range)
+                }
             }
         }
     }

@@ -533,9 +533,14 @@ impl Owner {
         step: &Arc<Step>,
         range: &Range,
     ) -> Result<Option<Head>> {
-        let outcome = filler.compute_heavy(step, range).await?;
+        let began = Instant::now();
+        let outcome = filler.compute_heavy(step, range).await?.done();
         self.computed.inc();
-        Ok(outcome.done().map(|(prefix, cost)| Head { prefix, at: step.position, cost }))
+        let (index, took, cost) = (range.index.0, began.elapsed(), outcome.as_ref().map(|it| it.1));
+        let table = step.state.catalog.index(range.index).map(|it| it.table.0);
+        let key = range.key.digest().0;
+        tracing::debug!(table, index, key, cost, ?took, "a heavy key has been computed");
+        Ok(outcome.map(|(prefix, cost)| Head { prefix, at: step.position, cost }))
     }
 }
 
