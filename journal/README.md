@@ -50,6 +50,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [reading-at-a-position](reading-at-a-position.md): three ways to read rows as of one exact position.
 - [segments](segments.md): the shards of indexes that are read most, in memory and on any worker; the table of changes; and one home for each shard.
 - [direct-reads](direct-reads.md): a reader of our own for RocksDB's files, when it may be used, and what it gained.
+- [warming-segments](warming-segments.md): mirrors are copied from a home's memory, large segments are compressed, and a worker that starts loads what it will need.
 - [reading-in-place](reading-in-place.md): fills read resident rows with no cell, and an answer checks their keys in the table of changes.
 - [resident-groups](resident-groups.md): counts and sums as segments, added up once by a replica and copied to any worker.
 - [cold-reads](cold-reads.md): what a store beyond memory keeps resident, RocksDB's settings that were tried, and why reads from a disk stay at two fifths of the rate.

@@ -27,9 +27,9 @@ That is 0.9 GB for 40 million counts, where the plan had 0.7 for two such. A cha
 |---|---|
 | Send the index, and add it up at each worker | 5 GB to each of 40 workers (argued) |
 | Have a replica add up a shard for each asker, by the usual lookup | Built first, and it needs no new message. But 40 workers scan the table 40 times, about 3,000 s of a core (argued). And each page of 2,048 rows goes through the serving threads, as [the first loader of indexes](segments.md#loading) did. At 50,000 accounts most reads still went to files after 25 s. It was replaced before it was committed |
-| **A replica adds up only its own segment, and a mirror is a copy of that** | Chosen (`group_loads.rs`) |
+| **A replica adds up only its own segment, and a mirror is a copy of that** | Chosen (`group_scan.rs`) |
 
-The copy is one reply of up to 64 MiB. It is taken 64 pages at a time, and the lists that have changed since the asker's position are read through their undos.
+[Any mirror is now copied so](warming-segments.md#copying-a-mirror), at any later position. At first the copy was one reply of up to 64 MiB. It was taken 64 pages at a time, and the lists that had changed since the asker's position were read through their undos.
 A replica that lacks the segment takes the asker's uses for its own, and the asker tries again in 5 s. So the scan happens once the cluster's uses pay for it. The request is new, so a cluster with workers of 0.3 has no mirrors of groups.
 
 The rule for residency went by bytes, and a count by topic has few bytes and many rows. So a load of groups is also charged 16 bytes for each row, and stops at what its uses have paid for. One that is given up triples the price of the next.
@@ -58,5 +58,4 @@ It was measured together with [reading in place](reading-in-place.md#what-it-gai
 ## What is left
 
 - An unknown group stays so until its segment is loaded again. A table whose greatest values are often deleted or updated slowly loses its segment's use, and is then reloaded.
-- A mirror is copied only if its replica can still go back to the asker's position, which is 512 edits. The shard of a very hot key may take several tries.
 - Only the primary key of a materialization is served. A list of groups in another order is still a cell.

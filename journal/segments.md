@@ -1,6 +1,6 @@
 # Segments: indexes in memory
 
-All figures are single runs on a busy machine.
+All figures are single runs on a busy machine. [A later entry](warming-segments.md) has changed how segments are chosen and loaded, and their share of memory.
 
 ## The problem
 
@@ -131,8 +131,5 @@ In the last run a worker had 660 MB of segments after a minute, and loading them
 
 ## What stands in the way now
 
-- **A load takes a miss and an allocation for each list,** which is three fifths of its time. A mirror could instead be sent the home's pages as they are, with no scan and no building.
-- **Nothing is loaded before it is used,** so a worker that has restarted, or takes over a lost one's shards, reads files for its first seconds.
 - **A scan with no key reads files,** even where its segment is resident. The chunks served those too.
 - **Decoding a row takes 0.1 µs,** so ten rows cost five times their lookup.
-- **Segments have four sevenths of the room for caches** once answers want the rest. That split is fixed, and not by what each saves.

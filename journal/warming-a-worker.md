@@ -1,6 +1,6 @@
 # Warming a worker that has just started
 
-**Partly superseded:** [segments](segments.md) have replaced the chunks, and are loaded when they are used, not at a start.
+**Partly superseded:** [segments](segments.md) have replaced the chunks, and a worker that starts [loads those that it expects to use](warming-segments.md#roles-and-forecasts).
 
 **Problem.** The site held 67,000 reads a second in one run of three, and 115,000 in the others. That run [lost its trials](a-flat-profile.md#what-is-left) before their crash, while the worker that the last trial had killed was cold.
 It was easy to repeat. At 60,000 reads a second on seven busy cores, read p99 was 360 and 70 ms with four workers, of which one had served for ten seconds. With three warm ones it was 14 ms both times.

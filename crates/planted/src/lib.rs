@@ -181,6 +181,12 @@ pub enum Bug {
     OverlookResidentRows,
     /// The groups of a segment are added up later than the position from which their changes are gathered.
     CopyGroupsLate,
+    /// A mirror takes the edits that its copy had already.
+    ReplayCopiedEdits,
+    /// A mirror is installed before its worker has reached the position of its copy.
+    InstallCopyEarly,
+    /// A list is read from before its segment's edits, although it has changed since.
+    TakeChangedListAsUnchanged,
     /// A resident group keeps its `min` or `max` when the row with that value goes.
     KeepLostExtremeInMirror,
     /// A resident group that is unknown is taken to have no rows.

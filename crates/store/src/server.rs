@@ -42,6 +42,8 @@ const QUEUED: Budget = Budget::new(16 << 10, 512 << 10, fuel::PAGE);
 const DISK_THREADS: usize = 16;
 /// How often such a lookup is first attempted again.
 const COLD_RETRIES: usize = 2;
+/// Background work is read from segments if they have half of so many of its first lookups.
+const SAMPLED_QUESTIONS: usize = 16;
 
 pub struct Server {
     pub history: Arc<History>,
@@ -193,7 +195,9 @@ impl Server {
             lookup.target.key().is_some_and(|key| self.segments.has(lookup.index, key))
         };
         // An idle thread must not take the segments' locks.
-        let is_idle = priority == Priority::Backfill && !questions.first().is_some_and(is_resident);
+        let sample = &questions[..questions.len().min(SAMPLED_QUESTIONS)];
+        let is_idle = priority == Priority::Backfill
+            && 2 * sample.iter().filter(|it| is_resident(it)).count() < sample.len().max(1);
         if is_idle {
             questions.iter().for_each(|(lookup, _)| self.segments.note_miss(lookup));
         }

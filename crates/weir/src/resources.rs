@@ -22,6 +22,8 @@ const SMALL_MEMORY: u64 = 4 * LEAST_MEMORY;
 const FIXED_OVERHEAD: u64 = 32 * MIB;
 /// What the two engines take to flush and compact, whatever they are given. The store's caches pay.
 const ENGINE_BUFFERS: u64 = 8 * MIB;
+/// An engine seldom needs its whole part of the memory beyond this, so caches may have half of that too. The measured size decides.
+const LARGE_MEMORY: u64 = 4 * GIB;
 /// What can be allocated between two looks at the resident size, and before caches have shrunk.
 const BURST_BYTES: u64 = 24 * MIB;
 /// Caches stop growing an eighth of the memory before the target, or this much. It is for the engine's memtables
@@ -65,7 +67,7 @@ pub struct Memory {
     pub engine: u64,
     /// Of that, what a worker's cells always have.
     pub rows: u64,
-    /// Of that, all else that a worker does.
+    /// Of that, all else that a worker does. In a large one it overlaps the engine's.
     pub work: u64,
     /// Of that, the most for a worker's cached answers and further cells.
     pub views: u64,
@@ -95,7 +97,7 @@ impl Limits {
             usable,
             engine: store / 4 * 3,
             rows: store / 4,
-            work: usable - usable / 4,
+            work: usable - usable / 4 + usable.saturating_sub(LARGE_MEMORY) / 32 * 3,
             views,
         })
     }
@@ -137,6 +139,8 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
     let slack = (total / 8).min(MAX_SLACK_BYTES) as isize;
     let statm = File::open("/proc/self/statm")?;
     let spare = slack + (SPARE_BYTES + total / SPARE_SHARE) as isize;
+    // A large process stops its caches a little sooner, and so keeps its huge pages.
+    let slack_for_growth = if total > LARGE_MEMORY { spare + BURST_BYTES as isize } else { slack };
     let (mut had_spare, mut reserve) = (false, allocator::Reserve::default());
     #[cfg(target_os = "linux")]
     let code_in_pieces = std::sync::Once::new();
@@ -167,7 +171,7 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
             // Most excesses pass by themselves within a few looks, and what is evicted is gone.
             let for_caches = headroom.max(headroom / 4);
             pool.observe(Headroom {
-                for_growth: headroom - slack,
+                for_growth: headroom - slack_for_growth,
                 for_caches,
                 for_leases: headroom + margin,
                 for_floor: headroom + margin + BURST_BYTES as isize / 2,

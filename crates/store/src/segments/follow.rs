@@ -313,7 +313,7 @@ impl Writing<'_> {
     /// Makes a segment resident, given its `lists` with all the edits that `load` has taken, unless that has been given up or is ahead.
     pub fn install(&mut self, load: &Load, mut lists: Lists) -> bool {
         let (applied, numbers) = (self.segments.applied(), &self.segments.resident_since);
-        if load.stamps.last() > applied
+        if load.stamps.last() > applied && !Bug::InstallCopyEarly.is_planted()
             || load.replay(&mut lists).is_none()
             || numbers.count() == MAX_SEGMENTS && self.follower.free_numbers.is_empty()
         {
@@ -387,7 +387,7 @@ impl Load {
                 Write::Put(key, value) => (parts(key), Some(value)),
                 Write::Delete(key) | Write::DeletePrefix(key) => (parts(key), None),
             };
-            if !self.stamps.cover(name, position) {
+            if !self.stamps.cover(name, position) || Bug::ReplayCopiedEdits.is_planted() {
                 let value = self.index.value_after(lists, (name, rest), value);
                 lists.edit(name, rest, value.as_deref());
             }

@@ -1,7 +1,7 @@
 //! Keeps loads to their part of a worker's cores.
 //!
-//! They take some of what clients leave, so as not to show in their latency. But a worker that has nothing left may be overloaded for
-//! lack of those very segments, and idle time would never come. There they take as much as on one that is idle.
+//! They take some of what clients leave, so as not to show in their latency. But a worker may have little left for lack of those very
+//! segments, and idle time would never come. So they may also take twice what the misses do, and on an overloaded worker as much as on an idle one.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -14,6 +14,8 @@ use weir_net::Host;
 const LEAST_SHARE: f32 = 0.125;
 const MOST_SHARE: f32 = 0.5;
 const SHARE_OF_SPARE: f32 = 0.6;
+/// The time that they may take for each that is lost to misses.
+const SHARE_OF_LOST: f32 = 2.0;
 /// A worker whose threads have had work for so much of the time is overloaded.
 const OVERLOADED: f32 = 0.9;
 /// A slice that seems long has most likely waited for the disk or for its core.
@@ -65,21 +67,24 @@ impl Paces {
         Paces { all, cores, last: (Instant::now(), host.busy_time()) }
     }
 
-    /// Sets them by how busy the worker has been since the last call.
-    pub fn adjust(&mut self, host: &Host) {
+    /// Sets them by how busy the worker has been since the last call, and by the cores that it has `lost` to misses.
+    pub fn adjust(&mut self, host: &Host, lost: f32) {
         if host.has_threads() {
             let (then, before) =
                 std::mem::replace(&mut self.last, (Instant::now(), host.busy_time()));
             let busy = self.last.1.saturating_sub(before).div_duration_f32(self.last.0 - then);
-            let slowness = self.all.len() as f32 / (share(busy) * self.cores as f32);
+            let cores = share(busy, lost / self.cores as f32) * self.cores as f32;
+            let slowness = self.all.len() as f32 / cores;
             self.all.iter().for_each(|pace| pace.slowness.store(slowness.to_bits(), Relaxed));
         }
     }
 }
 
-fn share(busy: f32) -> f32 {
+fn share(busy: f32, lost: f32) -> f32 {
     match busy < OVERLOADED {
-        true => ((1.0 - busy) * SHARE_OF_SPARE).clamp(LEAST_SHARE, MOST_SHARE),
+        true => {
+            ((1.0 - busy) * SHARE_OF_SPARE).max(lost * SHARE_OF_LOST).clamp(LEAST_SHARE, MOST_SHARE)
+        }
         false => MOST_SHARE,
     }
 }
@@ -87,7 +92,8 @@ fn share(busy: f32) -> f32 {
 #[test]
 fn loads_overload_no_worker_that_clients_do_not() {
     for busy in (0..=85).map(|percent| percent as f32 / 100.0) {
-        assert!(share(busy) >= LEAST_SHARE && busy + share(busy) < 1.0, "at {busy}");
+        assert!(share(busy, 0.05) >= LEAST_SHARE && busy + share(busy, 0.05) < 1.0, "at {busy}");
     }
-    assert_eq!([0.0, 1.0, f32::NAN].map(share), [MOST_SHARE; 3]);
+    assert_eq!([0.0, 1.0, f32::NAN].map(|busy| share(busy, 0.0)), [MOST_SHARE; 3]);
+    assert_eq!(share(0.8, 0.3), MOST_SHARE, "unless it is busy with misses");
 }

@@ -103,8 +103,9 @@ impl ListAt<'_> {
     #[inline]
     fn within(self, held: &Held) -> (KeyHash, Position) {
         let hash = KeyHash::of(held.number, self.name.digest);
-        let is_as_now =
-            self.at < held.floor() && self.segments.unchanged_upto(&[hash], self.at).is_some();
+        let is_as_now = self.at < held.floor()
+            && (self.segments.unchanged_upto(&[hash], self.at).is_some()
+                || Bug::TakeChangedListAsUnchanged.is_planted());
         (hash, if is_as_now { held.floor() } else { self.at })
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_types::{IndexId, ShardId};
 
 /// What a lookup saves by not going to a file or to another worker.
-const SAVING: f32 = 36.0;
+pub const SAVING: f32 = 36.0;
 const EDIT_COST: f32 = 2.0;
 /// A load costs this much, and this much more for each byte from the disk, and from a home.
 const LOAD_COST: f32 = 1000.0;
@@ -109,6 +109,14 @@ pub struct Wanted {
     pub max_rows: usize,
     /// Whether its index is so large that memory is dearer than the time to [decode](super::symbols) its rows.
     pub is_large: bool,
+}
+
+/// The bytes that segments may take.
+#[derive(Clone, Copy)]
+pub struct Room {
+    pub to_keep: usize,
+    /// It is no more.
+    pub to_load: usize,
 }
 
 #[derive(Default)]
@@ -282,7 +290,7 @@ impl<'a> Ranked<'a> {
 }
 
 /// What to do about `all` the segments, with those of one index together, if they may take `room`.
-pub fn plan(all: &[Standing], room: usize) -> Plan {
+pub fn plan(all: &[Standing], room: Room) -> Plan {
     let (mut plan, mut held, mut wanted) = (Plan::default(), Vec::new(), Vec::new());
     let mut buffer = Vec::new();
     for shards in all.chunk_by(|a, b| a.index == b.index) {
@@ -314,10 +322,10 @@ pub fn plan(all: &[Standing], room: usize) -> Plan {
         plan.drops.push((standing.index, standing.shard));
         bytes
     };
-    while taken > room {
+    while taken > room.to_keep {
         taken -= drop_worst(&mut held);
     }
-    let (room, mut loads) = (room - room / SLACK_SHARE, Vec::new());
+    let (room, mut loads) = (room.to_load - room.to_load / SLACK_SHARE, Vec::new());
     for ranked @ Ranked { standing, bytes, density, .. } in wanted {
         let needed = (taken + bytes.max(LEAST_LOAD_BYTES)).saturating_sub(room);
         // One of no known size has only what is free.

@@ -348,6 +348,10 @@ fn a_list_that_has_not_changed_is_read_further_back_than_the_edits_are_kept() {
     assert!(count((true, true)) > 200 && count((false, false)) > 10, "{outcomes:?}");
 }
 
+fn plan(all: &[Standing], room: usize) -> rule::Plan {
+    rule::plan(all, rule::Room { to_keep: room, to_load: room })
+}
+
 /// A segment of `bytes` that has had so many `uses` a second for a minute.
 fn standing(index: u32, stage: Stage, (uses, role): (u32, Role), bytes: usize) -> Standing {
     let mut tally = Tally::default();
@@ -360,7 +364,7 @@ fn standing(index: u32, stage: Stage, (uses, role): (u32, Role), bytes: usize) -
 fn what_saves_most_for_each_byte_is_held() {
     const MB: usize = 1 << 20;
     let outcome = |all: &[Standing], room| {
-        let plan = rule::plan(all, room);
+        let plan = plan(all, room);
         let drops = Vec::from_iter(plan.drops.iter().map(|(index, _)| index.0));
         (Vec::from_iter(plan.loads.iter().map(|it| it.index.0)), drops)
     };
@@ -375,6 +379,10 @@ fn what_saves_most_for_each_byte_is_held() {
     assert_eq!(outcome(&all, 30 * MB), (vec![3, 2], vec![]));
     assert_eq!(outcome(&all, 15 * MB), (vec![3, 2], vec![5]));
     assert_eq!(outcome(&all, 5 * MB), (vec![3], vec![5]));
+
+    let shrunk = rule::plan(&all[3..], rule::Room { to_keep: 100 * MB, to_load: 0 });
+    assert!(shrunk.drops.is_empty());
+    assert_eq!(rule::plan(&all[..4], rule::Room { to_keep: 100 * MB, to_load: MB }).loads, []);
 
     let (mut idle, mut edited) = (all[4], all[4]);
     (0..400).for_each(|_| idle.tally.advance(1.0, (0, 0), (Stage::Resident, 10 * MB)));
@@ -393,10 +401,10 @@ fn one_shard_of_an_index_of_unknown_size_is_tried_and_only_as_far_as_its_uses_pa
         ..standing(1, Stage::Absent, (3, Role::Replica), 0)
     };
     let mut all = [0, 1, 2].map(shard);
-    let [tried] = rule::plan(&all, 1 << 30).loads[..] else { panic!("one is to be tried") };
+    let [tried] = plan(&all, 1 << 30).loads[..] else { panic!("one is to be tried") };
     assert!(tried.max_bytes < 8 << 20);
     all[0].tally.note(Outcome::LargerThan(tried.max_bytes));
-    assert_eq!(rule::plan(&all, 1 << 30).loads, []);
+    assert_eq!(plan(&all, 1 << 30).loads, []);
 }
 
 #[test]
@@ -407,7 +415,7 @@ fn the_shards_of_an_index_go_by_the_usual_one_of_their_role() {
             ..standing(1, Stage::Absent, uses, 10 << 20)
         };
         let all = Vec::from_iter(shards.iter().zip(0..).map(shard));
-        let mut loads = Vec::from_iter(rule::plan(&all, 1 << 30).loads.iter().map(|it| it.shard.0));
+        let mut loads = Vec::from_iter(plan(&all, 1 << 30).loads.iter().map(|it| it.shard.0));
         loads.sort_unstable();
         loads
     };

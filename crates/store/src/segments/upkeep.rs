@@ -16,7 +16,7 @@ use weir_types::{HashMap, IndexId, Key, Position, ShardId};
 
 use super::changes::Sets;
 use super::pace::{Pace, Paces};
-use super::rule::{self, Plan, Role, Stage, Standing, Usual, Wanted};
+use super::rule::{self, Plan, Role, Room, Stage, Standing, Usual, Wanted};
 use super::{Residency, Segment, Segments, State};
 use crate::client::Shared;
 use crate::history::Version;
@@ -30,6 +30,8 @@ const HASTE: usize = 3;
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// A segment can be read at the positions that the views have had in so long, however far they lag.
 const PAST_TIME: Duration = Duration::from_millis(1200);
+/// Or in so long, and for so long, after some reader has found them too short. An operator that is late must not be slowed further.
+const LONG_PAST_TIME: Duration = Duration::from_secs(20);
 
 /// Segments are sure of this many parts of the room for caches, beside the views' three. `journal/segments.md` has what a byte saves each.
 const CACHE_PARTS: usize = 9;
@@ -37,6 +39,9 @@ const CACHE_PARTS: usize = 9;
 const OVERDRAFT_SHARE: usize = 16;
 /// They leave this much of their room alone, so a small worker keeps all for statements, which they yield to only slowly.
 const UNCACHED_BYTES: usize = 64 << 20;
+
+/// Once the room has shrunk from under them, they do not grow for so long. Its cause mostly returns, and each load would be in vain.
+const REGROWTH_DELAY: Duration = Duration::from_secs(20);
 
 /// The table of changes starts with this, and grows by this factor when it is crowded, up to one part in so many of the room.
 const FIRST_TABLE_BYTES: usize = 64 << 10;
@@ -70,8 +75,14 @@ struct Reviewer {
     surveyed: usize,
     /// When each of the last few was, and the views' position then.
     past: VecDeque<(Instant, Position)>,
+    /// How many lookups had passed a segment by, and when that was last seen to rise.
+    passed_over: (u64, Option<Instant>),
     table_replaced: Instant,
     reported: Instant,
+    /// The cores that misses have cost between the last two.
+    lost: f32,
+    /// The room that was last too small, and when.
+    shrunk: Option<(usize, Instant)>,
     own_bytes: Gauge,
     mirror_bytes: Gauge,
     table_bytes: Gauge,
@@ -94,9 +105,15 @@ impl Shared {
         let waker = crowded.clone();
         let mut share = self.local.memory.pool().cache(CACHE_PARTS, move || waker.notify_one());
         let (mut due, mut taken) = (Instant::now() + REVIEW_INTERVAL, 0);
+        let mut placed = 0;
         loop {
             sleep(REVIEW_INTERVAL / 10).await;
-            let _ = timeout_at(due, crowded.notified()).await;
+            let _ = timeout_at(due.min(Instant::now() + REVIEW_INTERVAL), crowded.notified()).await;
+            // It may have inherited the shards of a worker that is lost.
+            let version = self.stream.head().state.placement.version;
+            if std::mem::replace(&mut placed, version) != version {
+                due = Instant::now();
+            }
             let room = match residency {
                 Residency::ByUse => {
                     share.room().saturating_sub(UNCACHED_BYTES.min(share.room() / 4 * 3))
@@ -108,7 +125,7 @@ impl Shared {
             if Instant::now() < due && (taken <= room || !reviewer.has_any()) {
                 continue;
             }
-            paces.adjust(&replica.host);
+            paces.adjust(&replica.host, reviewer.lost);
             let (disk, mut outcome) = (replica.history.latest().1, Default::default());
             if !reviewer.is_idle() {
                 let state = self.stream.head().state.clone();
@@ -148,8 +165,11 @@ impl Reviewer {
             last: Instant::now(),
             surveyed: 0,
             past: VecDeque::new(),
+            passed_over: (0, None),
             table_replaced: Instant::now(),
             reported: Instant::now(),
+            lost: 0.0,
+            shrunk: None,
             own_bytes: host.metric(
                 "store_resident_bytes",
                 "Memory of the segments of this worker's own shards",
@@ -196,7 +216,8 @@ impl Reviewer {
         }
         self.surveyed = all.len();
         let overhead = self.size_table(room, !all.is_empty()) + all.len() * size_of::<Segment>();
-        let mut plan = rule::plan(&all, room.saturating_sub(overhead));
+        let for_segments = self.steady(room.saturating_sub(overhead), &all);
+        let mut plan = rule::plan(&all, for_segments);
         if self.residency != Residency::ByUse {
             self.force(&all, room, &mut plan);
         }
@@ -245,6 +266,15 @@ impl Reviewer {
         (plan, own + mirrored + overhead)
     }
 
+    /// The part of `room` that `all` the segments may count on.
+    fn steady(&mut self, room: usize, all: &[Standing]) -> Room {
+        if all.iter().map(|it| it.bytes).sum::<usize>() > room {
+            self.shrunk = Some((room, Instant::now()));
+        }
+        self.shrunk.take_if(|(_, when)| when.elapsed() >= REGROWTH_DELAY);
+        Room { to_keep: room, to_load: self.shrunk.map_or(room, |(least, _)| least.min(room)) }
+    }
+
     /// What this worker is to each shard.
     fn roles(&self, disk: &Version, state: &ClusterState) -> Vec<Role> {
         let (placement, me) = (&state.placement, state.placement.worker_at(&self.address));
@@ -263,9 +293,14 @@ impl Reviewer {
     fn survey(&mut self, roles: &[Role], expected: &HashMap<IndexId, Usual>) -> Vec<Standing> {
         let seconds = std::mem::replace(&mut self.last, Instant::now()).elapsed().as_secs_f32();
         self.past.push_back((self.last, self.segments.applied().min(self.stream.views_applied())));
-        let past = std::iter::from_fn(|| self.past.pop_front_if(|it| it.0.elapsed() >= PAST_TIME));
+        if self.segments.passed_over.get() > self.passed_over.0 {
+            self.passed_over = (self.segments.passed_over.get(), Some(self.last));
+        }
+        let is_short = self.passed_over.1.is_some_and(|when| when.elapsed() < LONG_PAST_TIME);
+        let time = if is_short { LONG_PAST_TIME } else { PAST_TIME };
+        let past = std::iter::from_fn(|| self.past.pop_front_if(|it| it.0.elapsed() >= time));
         let oldest = past.last().map(|(_, position)| position);
-        let mut all = Vec::with_capacity(self.surveyed);
+        let (mut all, mut missed) = (Vec::with_capacity(self.surveyed), 0.0);
         for (&id, index) in &*self.segments.directory.load_full() {
             let expected = expected.get(&id);
             for (segment, shard) in index.segments.iter().zip((0..).map(ShardId)) {
@@ -274,6 +309,7 @@ impl Reviewer {
                 let take =
                     |it: &AtomicU32| if it.load(Relaxed) > 0 { it.swap(0, Relaxed) } else { 0 };
                 let counts = (take(&segment.uses), take(&segment.edits));
+                missed += if stage == Stage::Resident { 0.0 } else { counts.0 as f32 };
                 let mut tally = segment.tally.lock();
                 tally.advance(seconds, counts, (stage, bytes));
                 let role = match roles.get(usize::from(shard.0)) {
@@ -284,6 +320,7 @@ impl Reviewer {
                 all.push(Standing { index: id, shard, role, stage, bytes, tally: *tally });
             }
         }
+        self.lost = missed * rule::SAVING / 1e6 / seconds.max(f32::EPSILON);
         all
     }
 
