@@ -79,6 +79,11 @@ Workers of 13 GiB stopped at 10.4 GB, since the engine was set aside 2.6 and use
 
 The second and third were found by reading, and their gains were not measured apart.
 
+## Lookups in bulk
+
+On twelve workers one view probed an index of follows 180,000 times a second on each, and so kept 2.1 GB of mirrors, while the homes lacked room for their comments. At full size that index would have taken nearly all the room.
+A remote lookup among hundreds costs about 5 µs, and not 36. So of 64 or more that come together, only one in eight counts for a use.
+
 ## Roles, and forecasts
 
 A segment is taken to be used at least as much as the median shard of its index, among those of which this worker is a home or among the others. A mean would let one hot key load a whole index.
@@ -91,5 +96,4 @@ When clients are there from the first second, loading is the limit anyway, so a 
 
 - **A scan with no key reads files.** Its cursor is a key of the engine, which must mean the same on every replica, and a segment is in the order of hashes.
 - **An edit takes about 2 µs, and each index that a write might touch a little more.** With everything mirrored that was 10 µs a write on each worker, in small entries.
-- **Keys that come in thousands are credited like single ones,** though a batch saves far less for each. One view's probes so kept 2.1 GB of mirrors.
 - **A worker that comes back is a home at once,** and reads files while its heirs still have its segments.

@@ -22,6 +22,7 @@ use crate::large_pages::{Allowance, LargePages};
 use crate::messages::Question;
 use crate::ordered::merge;
 use crate::routing::Routing;
+use crate::segments::is_use;
 use crate::server::Server;
 use crate::{Backfills, Page, Priority, Residency, Segments, Shipment};
 
@@ -325,7 +326,8 @@ impl Shared {
         let remote = questions
             .iter()
             .filter(|(it, _)| disk.shard_count > 0 && !disk.holds_target(&it.target));
-        remote.for_each(|(lookup, _)| self.local.segments.note_miss(lookup));
+        let uses = remote.enumerate().filter(|(nth, _)| is_use(*nth, questions.len()));
+        uses.for_each(|(_, (lookup, _))| self.local.segments.note_miss(lookup));
         drop(disk);
         // Boxed, so that the common case above has a small future.
         Box::pin(Fetch::new(self, at, priority, questions).run(inline)).await

@@ -54,7 +54,7 @@ pub(crate) use self::forecast::{AskUses, Forecast};
 use self::grouping::Grouping;
 use self::held::Held;
 pub use self::read::Resident;
-pub(crate) use self::rule::Usual;
+pub(crate) use self::rule::{Usual, is_use};
 use crate::engine::Batch;
 use crate::layout::Layout;
 

@@ -11,7 +11,7 @@ use weir_types::{Digest, Key, Packer, Position};
 
 use super::held::{Held, Piece, Seek};
 use super::lists::{Lists, Name};
-use super::{Index, KeyHash, Segment, Segments, State};
+use super::{Index, KeyHash, Segment, Segments, State, is_use};
 use crate::chunks;
 use crate::keys::KEPT_BYTES;
 use crate::ordered::MAX_PREFIX_BYTES;
@@ -234,7 +234,9 @@ impl Segments {
                         && let Some(resident) =
                             self.head(index, (segment, digest, key), (heads, at), buffers)
                     {
-                        segment.uses.fetch_add(1, Relaxed);
+                        if is_use(first + nth, heads.keys.len()) {
+                            segment.uses.fetch_add(1, Relaxed);
+                        }
                         (lent, rows) = (lent + 1, rows + resident.len as u64);
                         take(first + nth, resident);
                     }

@@ -10,6 +10,9 @@ use weir_types::{IndexId, ShardId};
 /// What a lookup saves by not going to a file or to another worker.
 pub const SAVING: f32 = 36.0;
 const EDIT_COST: f32 = 2.0;
+/// Lookups that come so many together share their requests, and one of the second number counts for a use.
+const BULK: usize = 64;
+const BULK_PER_USE: usize = 8;
 /// A load costs this much, and this much more for each byte from the disk, and from a home.
 const LOAD_COST: f32 = 1000.0;
 const READ_BYTE_COST: f32 = 0.006;
@@ -126,6 +129,12 @@ pub struct Plan {
     pub loads: Vec<Wanted>,
     /// Those of the indexes whose shards are mostly in use.
     pub usuals: Vec<Usual>,
+}
+
+/// Whether the `nth` of a batch of `len` lookups counts for a use of its segment.
+#[inline]
+pub fn is_use(nth: usize, len: usize) -> bool {
+    len < BULK || nth.is_multiple_of(BULK_PER_USE)
 }
 
 impl Role {

@@ -6,6 +6,7 @@ mod measurements;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use weir_cluster::{Adjustment, ClusterState, Command, Entry, Replica, WorkerId};
@@ -58,7 +59,7 @@ impl Rig {
         rig.apply(Entry::default());
         rig.segments.write().add_indexes(indexes().iter().map(|index| index.id));
         rig.segments.write().replace_table(Sets::within(1 << 20));
-        rig.segments.spare_bytes.store(usize::MAX, std::sync::atomic::Ordering::Relaxed);
+        rig.segments.spare_bytes.store(usize::MAX, Relaxed);
         rig
     }
 
@@ -295,7 +296,7 @@ fn whatever_changes_rows_behind_the_stream_drops_segments_and_loads() {
         rig.apply(Entry::default());
     };
     let too_large = |rig: &mut Rig| {
-        rig.segments.spare_bytes.store(0, std::sync::atomic::Ordering::Relaxed);
+        rig.segments.spare_bytes.store(0, Relaxed);
         rig.write(3000, 0.0);
     };
     for event in [&gap as &dyn Fn(&mut Rig), &split, &doubt, &too_large] {
@@ -324,7 +325,7 @@ fn loads_together_take_no_more_than_is_spare() {
     };
     let copies = [0, 1].map(copy);
     let most = copies.iter().map(|copy| copy.builder.bytes()).max().unwrap();
-    rig.segments.spare_bytes.store(most, std::sync::atomic::Ordering::Relaxed);
+    rig.segments.spare_bytes.store(most, Relaxed);
     assert_eq!(copies.map(|copy| copy.account().is_ok()), [true, false]);
 }
 
@@ -424,4 +425,21 @@ fn the_shards_of_an_index_go_by_the_usual_one_of_their_role() {
     assert_eq!(loaded(&[(500, home), (500, home), (0, home), (0, mirror)]), [0, 1, 2]);
     assert_eq!(loaded(&[(5000, mirror), (0, mirror), (0, mirror), (0, home)]), [0]);
     assert_eq!(loaded(&[(1, home), (1, mirror)]), [0]);
+}
+
+#[test]
+fn lookups_in_bulk_count_for_fewer_uses() {
+    let mut rig = Rig::new(8);
+    rig.load_all();
+    let index = rig.segments.directory.load()[&indexes()[0].id].clone();
+    let keys = Vec::from_iter((0..640).map(|_| rig.key(&indexes()[0])));
+    let uses = [16, 640].map(|batch| {
+        let take = || index.segments.iter().map(|it| it.uses.swap(0, Relaxed)).sum::<u32>();
+        take();
+        for keys in keys.chunks(batch) {
+            rig.segments.lend(Heads::new(indexes()[0].id, keys, 1), rig.position, |_, _| {});
+        }
+        take()
+    });
+    assert_eq!(uses, [640, 80]);
 }

@@ -1,6 +1,7 @@
 //! A mirror that is copied in pieces, while both workers take entries at their own pace.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Release;
 
 use super::groups::primary_of;
 use super::*;
@@ -37,7 +38,7 @@ fn a_mirror_takes_each_edit_once_however_far_it_is_behind_its_home() {
         state: rig.state.clone(),
     });
     rig.segments.rows_per_page = 2;
-    mirror.spare_bytes.store(usize::MAX, std::sync::atomic::Ordering::Relaxed);
+    mirror.spare_bytes.store(usize::MAX, Relaxed);
     let ids = Vec::from_iter(indexes().iter().map(|it| it.id).chain((0..3).map(primary_of)));
     mirror.write().add_indexes(ids.clone());
     rig.load_all();
@@ -97,12 +98,12 @@ fn a_home_gives_no_copy_from_before_the_askers_position_nor_of_part_of_an_entry(
     // The entry's edits are in, and its position is not published until the writer lets go.
     let mut writing = segments.write();
     writing.apply(&step);
-    segments.applied.store(at.0, std::sync::atomic::Ordering::Release);
+    segments.applied.store(at.0, Release);
     std::thread::scope(|scope| {
         let copy = scope.spawn(|| segments.copy_lists(&request(at), &memory).unwrap());
         // This only gives a wrong copy the time to be made.
         std::thread::sleep(std::time::Duration::from_millis(50));
-        segments.applied.store(step.position.0, std::sync::atomic::Ordering::Release);
+        segments.applied.store(step.position.0, Release);
         drop(writing);
         assert_eq!(copy.join().unwrap().stamps.last(), step.position);
     });
@@ -118,7 +119,7 @@ fn a_copy_is_given_up_if_its_home_comes_to_compress_in_another_way() {
     let step = rig.step(Entry::default());
     rig.segments.write().apply(&step);
     mirror.restart(&step);
-    mirror.spare_bytes.store(usize::MAX, std::sync::atomic::Ordering::Relaxed);
+    mirror.spare_bytes.store(usize::MAX, Relaxed);
     mirror.write().add_indexes([index]);
     let mut copy = Copy::of(mirror.write().begin_load(index, shard).unwrap(), usize::MAX);
     let mut take = |rig: &Rig| {
