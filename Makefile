@@ -32,7 +32,7 @@ demo: build
 	@target/release/lanternpost demo $(ARGS)
 
 test:
-	@scripts/prerequisites build lint postgres psql redis strace network browser drivers
+	@scripts/prerequisites build lint postgres psql redis strace network browser monitoring drivers
 	@scripts/test
 
 # The gate for a merge: the linters, and each area's cheap tests, in the dev profile. For a part: make quick AREAS="views store"

@@ -176,7 +176,10 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [databases-in-one-catalog](databases-in-one-catalog.md): only names keep databases apart, a binding is for one search path, and what `pg_dump` needed.
 - [printing-definitions](printing-definitions.md): the kept text of a view is edited for today's names, and bound again as a check.
 - [backing-up-the-bound-schema](backing-up-the-bound-schema.md): a backup is one transaction, and keeps the catalog rather than SQL for it. **Partly superseded:** the previous encoding of the schema is still restored, and each run of a restore has a fencing token.
-- [watching-without-cost](watching-without-cost.md): sampled reads, and figures that are gathered only when asked for. **Partly superseded:** lanes are gone, and a view is charged only for its answers.
+- [watching-without-cost](watching-without-cost.md): sampled reads, and figures that are gathered only when asked for. **Partly superseded:** lanes are gone, and the next says what a view is charged for.
+- [charging-a-view](charging-a-view.md): a view's cost in writes and memory, from counts that were kept already.
+- [reading-the-past](reading-the-past.md): `weir.as_of` reads at a few snapshots that all workers choose alike, and what they cost.
+- [looking-like-a-standby](looking-like-a-standby.md): what a follower tells drivers, and a dropped column that fails only its views.
 - [a-cutover-that-refuses](a-cutover-that-refuses.md): a cutover that refuses.
 - [keeping-the-upstreams-defaults](keeping-the-upstreams-defaults.md): how a cutover learns the settings that the application's sessions had, and whom it gives them to.
 - [following-by-identity](following-by-identity.md): following by identity.

@@ -20,7 +20,7 @@ DATABASE = [
 CONTENTS = """SELECT (SELECT md5(string_agg(id || name || share || seen, '' ORDER BY id)) FROM owners), (SELECT sum(id + owner + n) FROM items),
     (SELECT n FROM totals WHERE owner = 7), current_setting('weir.give_up_after'),
     (SELECT string_agg(relname, ' ' ORDER BY relname) FROM pg_class WHERE relname LIKE 'only%' OR relname LIKE '%unfinished%'),
-    (SELECT string_agg(rolname, ' ' ORDER BY rolname) FROM pg_roles WHERE rolname <> 'pg_database_owner'), (SELECT count(*) FROM pg_constraint), """ + ", ".join(
+    (SELECT string_agg(rolname, ' ' ORDER BY rolname) FROM pg_roles WHERE rolname !~ '^pg_'), (SELECT count(*) FROM pg_constraint), """ + ", ".join(
     f"(SELECT id FROM owners WHERE share = '{digit * length}.{'7' * length}'), (SELECT id FROM owners WHERE name = '{digit * length}')"
     for digit in "12" for length in (60, 600, 2400))
 

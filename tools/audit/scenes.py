@@ -241,6 +241,7 @@ class Scene(Operator):
         self.send("CREATE UNIQUE INDEX ON notes (n)", kind="migration", expected=["23505"])
         assert eventually(lambda: mib() > 25, 60), "the indexes were not flushed"
         self.migrate("DROP INDEX by_body", "DROP MATERIALIZED VIEW common")
+        self.must("ALTER SYSTEM SET weir.history = 0")  # Until now the history has kept them, and it must let them go.
         for most, what in [(14, "indexes"), (1, "a table")]:  # The rows have under 13 MiB.
             eventually(lambda: mib() <= most, PATIENCE)
             self.observe(41, f"the MiB of a store, after dropping {what}", max(mib(), most), most)

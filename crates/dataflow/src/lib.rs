@@ -50,7 +50,9 @@ mod upquery;
 pub use crate::asker::Asker;
 pub use crate::at_hand::{AtHand, Ground};
 pub use crate::cache::{Cache, Weigh};
-pub use crate::cells::{Cells, Current, Dependency, Pin, Version, Versions};
+pub use crate::cells::{
+    Cells, Current, Dependency, Ledger, Pin, Version, Versions, bytes_by_index,
+};
 pub use crate::dataflow::{Config, Dataflow};
 pub use crate::fill::Filler;
 pub use crate::flows::amend_head;

@@ -34,3 +34,16 @@ pub use function::Function;
 pub use resolve::{Enums, Resolver, Typed};
 pub use sort::{SortKey, compare_rows};
 pub use subplan::FIRST_SUBPLAN_ARGUMENT;
+
+/// Reads a position in PostgreSQL's write-ahead log, such as `16/B374D848`.
+pub fn parse_lsn(text: &str) -> weir_types::Result<u64> {
+    let half = |digits: &str| {
+        let is_hex = digits.len() <= 8 && digits.bytes().all(|it| it.is_ascii_hexdigit());
+        u64::from_str_radix(digits, 16).ok().filter(|_| is_hex)
+    };
+    let number = text.split_once('/').and_then(|(high, low)| Some(half(high)? << 32 | half(low)?));
+    number.ok_or_else(|| {
+        let message = format!("invalid input syntax for type pg_lsn: \"{text}\"");
+        weir_types::Error::new(weir_types::SqlState::INVALID_TEXT_REPRESENTATION, message)
+    })
+}

@@ -9,15 +9,15 @@ use weir_cluster::{Command, CommitRequest, Setting};
 use weir_log::Step;
 use weir_plan::{Object, OutputColumn, Read, SearchPath};
 use weir_sql::ddl::{fence_of, restore_object, superseded};
-use weir_sql::{Environment, Isolation, TransactionModes};
+use weir_sql::{Environment, Isolation, Recovery, TransactionModes};
 use weir_txn::outcome::{Rows, Tag};
 use weir_types::datetime::Zone;
 use weir_types::{Error, Notice, Result, Row, Severity, SqlState, Type, Value};
 
 use super::Session;
 use crate::settings::{
-    self, DEFAULT_ISOLATION, GIVE_UP_AFTER, ISOLATION, MAX_BACKFILL_RATE, MAX_STALENESS, READ_ONLY,
-    RESTORE_RUN, Values, on_off,
+    self, AFTER_LSN, AS_OF, DEFAULT_ISOLATION, GIVE_UP_AFTER, HISTORY, IN_HOT_STANDBY, ISOLATION,
+    LOG_MIN_DURATION, MAX_BACKFILL_RATE, MAX_STALENESS, READ_ONLY, RESTORE_RUN, Values, on_off,
 };
 
 /// With less, one election would refuse reads or give up on healthy workers.
@@ -35,16 +35,35 @@ pub(super) struct VisibleSettings {
     max_backfill_rate: u32,
     process_id: i32,
     max_connections: u32,
+    history: Duration,
+    log_threshold: Option<Duration>,
+    recovery: Recovery,
     pub(crate) statement_time: Option<i64>,
     pub literal_zone: Option<Zone>,
 }
 
+impl VisibleSettings {
+    fn is_standby(&self) -> bool {
+        matches!(self.recovery, Recovery::Standby { .. })
+    }
+}
+
 impl Environment for VisibleSettings {
+    fn recovery(&self) -> Recovery {
+        self.recovery
+    }
+
     fn setting(&self, name: &str) -> Option<String> {
         Some(match name.to_ascii_lowercase().as_str() {
             ISOLATION => self.isolation.name().to_owned(),
             DEFAULT_ISOLATION => self.default_isolation.name().to_owned(),
-            READ_ONLY => on_off(self.read_only).to_owned(),
+            READ_ONLY => on_off(self.read_only || self.is_standby()).to_owned(),
+            IN_HOT_STANDBY => on_off(self.is_standby()).to_owned(),
+            HISTORY => settings::show_duration(self.history),
+            LOG_MIN_DURATION => self.log_threshold.map_or("-1".to_owned(), settings::show_duration),
+            AS_OF => {
+                self.values.past.as_ref().map(|it| it.shown(&self.values.zone)).unwrap_or_default()
+            }
             MAX_STALENESS => settings::show_duration(self.max_staleness),
             GIVE_UP_AFTER => settings::show_duration(self.give_up_after),
             MAX_BACKFILL_RATE => self.max_backfill_rate.to_string(),
@@ -87,7 +106,10 @@ impl Session {
     /// Applies a setting that the client gave on connecting.
     pub fn configure(&mut self, name: &str, value: &str) -> Result<()> {
         let name = name.to_ascii_lowercase();
-        self.settings.set(&name, Some(value), false, self.worker.session_budget())?;
+        match &*name {
+            AS_OF => self.set_as_of(Some(value), false)?,
+            _ => self.settings.set(&name, Some(value), false, self.worker.session_budget())?,
+        }
         self.settings.keep_as_initial();
         Ok(())
     }
@@ -143,6 +165,9 @@ impl Session {
             max_backfill_rate: head.state.settings.max_backfill_rate.map_or(0, NonZeroU32::get),
             process_id: self.guard.activity.pid(),
             max_connections: self.max_connections,
+            history: crate::past::history(&head.state.catalog),
+            log_threshold: self.log_threshold(),
+            recovery: self.recovery(&head),
             statement_time: transaction.map(|_| self.worker.now()),
             literal_zone: None,
             custom: self.custom_settings.names.clone(),
@@ -165,11 +190,12 @@ impl Session {
         }
         match name {
             settings::ROLE | settings::USER => self.assume(name, value, local)?,
+            AS_OF => self.set_as_of(value, local)?,
             _ => {
-                if value.is_some() && settings::is_for_backups(name) {
-                    let latest = &self.worker.stream().head().state.catalog;
-                    let role = latest.roles().get(self.role()).filter(|role| role.superuser);
-                    role.ok_or_else(|| settings::denied(name))?;
+                if value.is_some() && settings::takes_superuser(name) && !self.is_superuser() {
+                    return Err(settings::denied(name));
+                } else if name == AFTER_LSN && value.is_some_and(|it| !it.is_empty()) {
+                    self.expect_lsn()?;
                 }
                 self.custom_settings.note(name, self.worker.session_budget())?;
                 self.settings.set(name, value, local, self.worker.session_budget())?;
@@ -198,6 +224,15 @@ impl Session {
         };
         let defaults = weir_cluster::Settings::default();
         let setting = match name {
+            HISTORY => {
+                let history = value.map(crate::past::parse_history).transpose()?;
+                return Box::pin(self.store_setting(name, history)).await;
+            }
+            LOG_MIN_DURATION => {
+                let value = value.map(|it| settings::canonical(name, it)).transpose()?;
+                let threshold = value.as_deref().and_then(settings::parse_duration);
+                return Box::pin(self.store_setting(name, threshold)).await;
+            }
             MAX_STALENESS => Setting::MaxStaleness(duration(defaults.max_staleness)?),
             GIVE_UP_AFTER => Setting::GiveUpAfter(duration(defaults.give_up_after)?),
             DEFAULT_ISOLATION => {

@@ -15,7 +15,7 @@ impl Session {
     /// The time, if the next statement is to be a sample. Other hits have no time to read the clock.
     #[inline]
     pub(super) fn start_of_sample(&self) -> Option<Instant> {
-        self.statement_sampler.is_due().then(Instant::now)
+        (self.statement_sampler.is_due() || self.times_hits).then(Instant::now)
     }
 
     /// Notes a read that was answered at once, or by a fill that was started ahead of its turn.
@@ -32,6 +32,9 @@ impl Session {
         if calls > 0 {
             queries.note((&statement.source, binding), calls, waited, true);
         }
+        if !waited.is_zero() {
+            self.log_if_slow(&statement.source, waited, None);
+        }
     }
 
     /// Notes a read that was shed or stopped without having come to [`execute`](Self::execute).
@@ -44,8 +47,13 @@ impl Session {
         &mut self,
         statement: &Prepared,
         began: Instant,
-        outcome: Option<&mut Outcome>,
+        mut outcome: Option<&mut Outcome>,
     ) {
+        let time = began.elapsed() + self.waited;
+        // An `EXECUTE` is logged as what it runs.
+        if statement.executes().is_none() {
+            self.log_if_slow(&statement.source, time, outcome.as_deref_mut());
+        }
         use Statement::{Chain, Delete, Insert, LockRows, Query, Update};
         let LastBinding::Whole(binding) = statement.last_binding() else { return };
         match binding.statement {
@@ -54,7 +62,7 @@ impl Session {
             _ => return,
         }
         let weight = self.statement_sampler.weigh(&self.worker.queries().pace);
-        let time = began.elapsed() + std::mem::take(&mut self.waited);
+        self.waited = Duration::ZERO;
         let rows = match outcome {
             Some(Outcome::Rows(rows)) => Some(rows),
             _ => None,

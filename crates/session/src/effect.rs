@@ -170,6 +170,14 @@ impl Session {
                 self.guard.check()?;
                 Box::pin(self.watch(channel, query)).await?.into()
             }
+            (Effect::ResetStatements, &Value::Int(role), &Value::Int(database))
+                if let Value::Int(id) = call[2] =>
+            {
+                let (worker, which) =
+                    (&self.worker, weir_txn::queries::Reset { role, database, id });
+                self.guard.run(worker.system_tables().reset_statements(worker, which)).await?;
+                Value::text("")
+            }
             (Effect::Unwatch, &Value::Int(id), _) => self.unwatch(id)?.into(),
             (Effect::SetConfig, Value::Text(name), value) => {
                 let name = name.to_ascii_lowercase();

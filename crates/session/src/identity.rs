@@ -8,7 +8,7 @@ use weir_types::{Error, Notice, Result, SqlState};
 
 use super::Session;
 use crate::Worker;
-use crate::settings::{ROLE, USER, denied, is_for_backups};
+use crate::settings::{ROLE, USER, denied, is_for_backups, is_looked_up, takes_superuser};
 
 impl Worker {
     /// A catalog within the cluster's staleness bound, so that no old password lets anyone in.
@@ -40,7 +40,7 @@ impl Session {
         if asked.is_assigned(USER) && asked.get(USER) != Some(&role.name) {
             return Err(Error::unsupported("session_authorization in the startup packet"));
         }
-        if let Some(name) = asked.assigned_names().find(|it| is_for_backups(it) && !role.superuser)
+        if let Some(name) = asked.assigned_names().find(|it| takes_superuser(it) && !role.superuser)
         {
             return Err(denied(name));
         }
@@ -48,6 +48,7 @@ impl Session {
         for (name, value) in catalog.roles().settings_of(role, database.id) {
             if !self.settings.current.is_assigned(name)
                 && !is_for_backups(name)
+                && !is_looked_up(name)
                 && let Err(error) = self.configure(name, value)
             {
                 self.notices.push(Notice::warning(error.code, error.message.clone()));
@@ -62,8 +63,15 @@ impl Session {
             }
             result => result?,
         }
+        self.note_standby();
         self.settings.keep_as_initial();
         Ok(())
+    }
+
+    /// Whether its role is a superuser, by the latest catalog.
+    pub(crate) fn is_superuser(&self) -> bool {
+        let latest = &self.worker.stream().head().state.catalog;
+        latest.roles().get(self.role()).is_some_and(|role| role.superuser)
     }
 
     /// The role whose rights the session has now.

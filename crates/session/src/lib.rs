@@ -16,6 +16,7 @@ mod control;
 mod costs;
 mod cursor;
 mod effect;
+mod execute;
 mod explain;
 mod formats;
 mod identity;
@@ -23,13 +24,17 @@ mod listen;
 mod literals;
 mod load;
 mod locks;
+mod migrate;
 mod orphans;
 mod parts;
+mod past;
 mod prepare;
 mod read;
 mod recall;
 mod sending;
 pub mod settings;
+mod slow_log;
+mod standby;
 mod temporary;
 mod time;
 mod transaction;
@@ -45,11 +50,8 @@ use smol_str::SmolStr;
 use tokio::time::Instant;
 use weir_exec::LastValues;
 pub use weir_exec::{Budget, Lease, Recording};
-use weir_expr::Context;
 pub use weir_jobs::Load;
 use weir_plan::Relations;
-use weir_sql::{Arguments, Statement};
-use weir_txn::contention::Contention;
 use weir_txn::grant::MemoryGrant;
 pub use weir_txn::input::{Copying, Input};
 use weir_txn::interrupt::Guard;
@@ -61,11 +63,9 @@ pub use weir_txn::outcome::{
 pub use weir_txn::pace;
 use weir_txn::relation_locks::RelationLocks;
 use weir_txn::running::RunningStatement;
-use weir_txn::schema::draft::Request;
 pub use weir_txn::sessions::Registration;
 pub use weir_txn::statement::{Prepared, Repetition, Script, Source};
-use weir_txn::writes;
-use weir_types::{Error, HashMap, Notice, Position, Result, SqlState, blocking, fuel};
+use weir_types::{Error, HashMap, Notice, Position, Result, SqlState};
 use weir_views::Sampler;
 pub use worker::Worker;
 
@@ -80,9 +80,6 @@ pub(crate) use self::recall::Recalled;
 pub use self::sending::AnswerRoom;
 use self::transaction::Transaction;
 use crate::settings::{Reported, Settings};
-
-/// About what the simplest statement costs, unless its answer is cached.
-const STATEMENT_FUEL: u64 = 8192;
 
 /// Whether a statement shares an implicit transaction with others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,6 +131,8 @@ pub struct Session {
     statement_sampler: Sampler,
     /// How long the statement that is next has waited already, having been started ahead.
     waited: std::time::Duration,
+    /// Whether `log_min_duration_statement` was last found so short that even a hit must be timed.
+    times_hits: bool,
     batching: write::Batching,
     locks: locks::Locking,
     /// Those of its transaction, or of the autocommit write that it is running.
@@ -192,6 +191,7 @@ impl Session {
             sampler: Sampler::default(),
             statement_sampler: Sampler::default(),
             waited: Default::default(),
+            times_hits: false,
             batching: write::Batching::default(),
             lost_locks: Relations::default(),
             first_deadline: None,
@@ -274,101 +274,6 @@ impl Session {
         &self.worker.shares().messages
     }
 
-    /// Runs a statement.
-    pub async fn execute(
-        &mut self,
-        statement: &Arc<Prepared>,
-        input: &Input,
-        company: Company,
-    ) -> Result<Outcome> {
-        let began = Instant::now();
-        let mut outcome = self.run(statement, input, company).await;
-        self.note_run(statement, began, outcome.as_mut().ok());
-        outcome
-    }
-
-    async fn run(
-        &mut self,
-        statement: &Arc<Prepared>,
-        input: &Input,
-        company: Company,
-    ) -> Result<Outcome> {
-        self.check_not_failed(&statement.source)?;
-        // A script or a pipeline of statements that never wait must not keep the thread either.
-        pace(STATEMENT_FUEL).await;
-        (self.locks.is_used, self.locks.contention.role) = (true, Some(self.role()));
-        self.start_clock();
-        // The catalog can change what a statement does, but not what kind it is. So this binding tells
-        // the kind, and whatever depends on a catalog or a zone must come from the one that runs.
-        let binding = statement.last_binding();
-        if binding.whole().is_none_or(|it| it.view_read.is_none()) || self.transaction.is_some() {
-            // Any that are left were bound and not run, and must not go on for as long as this does.
-            self.ahead.clear();
-        }
-        let only_reads = binding.reads_data
-            && matches!(binding.statement, Statement::Query { locking: false, .. });
-        if !only_reads || company == Company::Batch {
-            self.promote_batch();
-            let has_rows_to_delete = || binding.statement.writes() && self.deletes_rows_at_commit();
-            if company != Company::Alone || has_rows_to_delete() {
-                self.open_implicit();
-            }
-        }
-        if statement.may_change_what_queries_give() {
-            Box::pin(self.start_portals_before(statement)).await?;
-            self.start_clock();
-        }
-        self.admit_role(&binding).await?;
-        Ok(match &binding.statement {
-            Statement::Query { locking, .. } => {
-                Outcome::Rows(self.query(statement, input.params(), *locking, company).await?)
-            }
-            Statement::CopyOut { .. } => {
-                let rows = self.query(statement, input.params(), false, company).await?;
-                let ran = statement.last_binding();
-                let Statement::CopyOut { query, format, .. } = &ran.statement else {
-                    unreachable!()
-                };
-                let (format, columns) = (format.clone(), query.columns.clone());
-                Outcome::CopyOut(Box::new(CopyOut { format, columns, rows }))
-            }
-            Statement::Truncate(_) if self.transaction.is_none() => {
-                Box::pin(self.truncate(statement)).await?
-            }
-            Statement::Insert(_)
-            | Statement::Update(_)
-            | Statement::Delete(_)
-            | Statement::Chain { .. }
-            | Statement::Truncate(_)
-            | Statement::CopyIn(_) => Box::pin(self.write(statement, input)).await?,
-            Statement::Lock { .. } => Box::pin(self.lock_explicitly(statement)).await?,
-            Statement::Ddl(_) => Box::pin(self.change_schema(statement, input)).await?,
-            Statement::Execute { name, arguments } => {
-                Box::pin(self.execute_named(statement, name, arguments, input)).await?
-            }
-            Statement::Declare { name, query, hold } => {
-                Box::pin(self.declare((name, *hold), query, statement, input.params())).await?
-            }
-            Statement::Fetch { name, count, returns_rows } => {
-                // It was bound before there was such a cursor.
-                if *returns_rows && statement.columns().is_none() {
-                    return self.portal(name).and(Err(Prepared::outdated()));
-                }
-                Box::pin(self.advance(name, *count, statement)).await?
-            }
-            Statement::Perform { .. } => Box::pin(self.perform(statement, input.params())).await?,
-            Statement::Explain(..) => {
-                Outcome::Rows(Box::pin(self.explain(statement, input.params())).await?)
-            }
-            // Its names are looked up by the path and the schema of today.
-            Statement::SetConstraints { .. } => {
-                let binding = self.current_binding(statement).await?;
-                self.control(&binding.statement).await?
-            }
-            other => self.control(other).await?,
-        })
-    }
-
     /// Notes that the batch is a simple query of several statements. As in PostgreSQL, no other may declare a cursor.
     pub fn begin_script(&mut self) {
         self.is_in_script = true;
@@ -398,7 +303,8 @@ impl Session {
         let result = self.guard.run(rows.fetch()).await;
         self.note_work(began);
         self.note_locks(rows.is_finished()).await;
-        if self.transaction.is_some() { result.map_err(transaction::expired) } else { result }
+        let can_retry = self.transaction.is_some() && self.past().is_none();
+        if can_retry { result.map_err(transaction::expired) } else { result }
     }
 
     /// Takes note of an error, which fails any transaction, and gives it as it is to be reported.
@@ -416,6 +322,7 @@ impl Session {
         // A lone statement loses its snapshot when this worker is behind replicas that restarted.
         if error.code == SqlState::SNAPSHOT_TOO_OLD {
             error.code = SqlState::CANNOT_CONNECT_NOW;
+            error = self.past().map_or(error, |past| past.lost());
         }
         self.worker.metrics().count_error(&error);
         self.ahead.after_error();
@@ -442,139 +349,6 @@ impl Session {
         error
     }
 
-    async fn change_schema(&mut self, statement: &Prepared, input: &Input) -> Result<Outcome> {
-        if let Statement::Ddl(ddl) = &statement.last_binding().statement {
-            self.provide_for_temporary(ddl)?;
-        }
-        let is_alone = self.transaction.is_none();
-        // Its literals are read in the zone that the session has now.
-        let binding = match &statement.last_binding().statement {
-            Statement::Ddl(ddl) if ddl.has_query() => {
-                self.ensure_snapshot().await?;
-                self.admit(statement, None).await?
-            }
-            _ => self.current_binding(statement).await?,
-        };
-        let Statement::Ddl(ddl) = &binding.statement else { unreachable!() };
-        self.check_writable(ddl.tag())?;
-        if let Some((name, value)) = ddl.setting() {
-            settings::canonical(&name, &value)?;
-            if settings::is_for_backups(&name) {
-                return Err(settings::denied(&name));
-            }
-        }
-        if let tag @ ("CREATE DATABASE" | "DROP DATABASE") = ddl.tag() {
-            self.refuse_in_block(tag)?;
-        }
-        if ddl.is_concurrent() {
-            self.refuse_in_block(&format!("{} CONCURRENTLY", ddl.tag()))?;
-        }
-        let (role, needs) = (self.role(), binding.needs.clone());
-        let mut request = Request { ddl: ddl.clone(), role, needs, statement: None };
-        request.ddl.has_iso_intervals = self.has_iso_intervals();
-        if self.transaction.is_some() {
-            let query = (&binding.relations, input.params());
-            let rows =
-                Box::pin(self.stage(request, query, is_alone)).await?.filter(|_| ddl.has_query());
-            return Ok(rows.map_or(Outcome::done(ddl.reported_tag()), |it| {
-                Outcome::Done(Tag::counted("SELECT", it))
-            }));
-        }
-        let request = request.alone(statement.source.parsed.text(), self.zone(), &binding.catalog);
-        Box::pin(self.migrate(request)).await?;
-        Ok(Outcome::done(ddl.reported_tag()))
-    }
-
-    async fn migrate(&mut self, request: Request) -> Result<()> {
-        self.guard.activity.detach();
-        let locker = Some(self.locks.locker.clone()).filter(|it| it.has_locks());
-        let (position, notices) =
-            self.worker.migrations().run_under(locker, request, self.guard.clone()).await?;
-        self.floor = self.floor.max(position);
-        self.note_present();
-        self.horizon = None;
-        self.notices.extend(notices);
-        self.prepare_views(position).await;
-        Ok(())
-    }
-
-    /// Waits until the views that it has published `at` a position answer at once, unless it is set not to.
-    pub(crate) async fn prepare_views(&mut self, at: Position) {
-        if self.settings.current.prepares_views() {
-            self.notices.extend(self.worker.migrations().prepare_views(at, &self.guard).await);
-        }
-    }
-
-    /// A `TRUNCATE` that is a transaction of its own, and so need not name any row.
-    async fn truncate(&mut self, statement: &Prepared) -> Result<Outcome> {
-        loop {
-            let step = self.guard.run(self.worker.latest()).await?;
-            let binding = self.rebind(statement, &step.state.catalog).await?;
-            let Statement::Truncate(tables) = &binding.statement else { unreachable!() };
-            let verb = writes::verb(&binding.statement);
-            self.check_writable(verb)?;
-            let mut contention = Box::new(Contention::new(self.locks.locker.clone()));
-            let (migrations, locks) =
-                (self.worker.migrations(), (&mut self.relation_locks, &mut *contention));
-            if let Some(at) =
-                Box::pin(migrations.truncate(tables, &step, locks, &self.guard)).await?
-            {
-                self.relation_locks.release();
-                (self.floor, self.horizon) = (self.floor.max(at), None);
-                return Ok(Outcome::done(verb));
-            }
-        }
-    }
-
-    /// `EXECUTE`.
-    async fn execute_named(
-        &mut self,
-        statement: &Prepared,
-        name: &str,
-        arguments: &Arguments,
-        input: &Input,
-    ) -> Result<Outcome> {
-        let target = self.statement(name)?.clone();
-        let binding = target.last_binding();
-        if matches!(binding.statement, Statement::Execute { .. } | Statement::CopyIn(_)) {
-            return Err(Error::unsupported("EXECUTE of EXECUTE or COPY"));
-        }
-        if target.columns() != statement.columns() {
-            return Err(Prepared::outdated());
-        }
-        let (params, _lease) = self.evaluate_arguments(arguments, &target, input.params()).await?;
-        self.execute(&target, &Input::Params(params[..].into()), Company::Alone).await
-    }
-
-    /// The parameters that the `arguments` of an `EXECUTE` give its `target`. They may use its `own`.
-    async fn evaluate_arguments(
-        &mut self,
-        arguments: &Arguments,
-        target: &Prepared,
-        own: &[weir_types::Value],
-    ) -> Result<(weir_types::Row, Lease)> {
-        // They may call functions, and must get the definitions that the statement itself will.
-        if !target.params().is_empty() {
-            self.await_news_for_read().await?;
-            if self.transaction.is_some() {
-                Box::pin(self.renew_schema(&target.last_binding())).await?;
-            }
-        }
-        let (catalog, is_iso) = (self.catalog(), self.has_iso_intervals());
-        let arguments =
-            arguments.bind(target.params(), &catalog, self.zone(), self.path(), is_iso)?;
-        // Only a transaction gives the arguments and the statement the same `now()`.
-        if arguments.iter().any(|argument| argument.uses_now()) {
-            self.open_implicit();
-        }
-        let context = Context::new(own, self.now());
-        let (budget, compute) = (self.budget(), || weir_expr::evaluate(&arguments, &[], &context));
-        let (params, mut lease) = blocking::if_long(|| fuel::on_lease(budget, compute)).await?;
-        let params = params?;
-        lease.resize(params.heap_size())?;
-        Ok((params, lease))
-    }
-
     fn start_clock(&mut self) {
         let timeout = self.settings.current.statement_timeout;
         self.guard.deadline = timeout.map(|timeout| Instant::now() + timeout);
@@ -583,7 +357,8 @@ impl Session {
 
     /// The value of `now()`.
     fn now(&self) -> i64 {
-        self.transaction.as_ref().map_or_else(|| self.worker.now(), |transaction| transaction.began)
+        let began = || self.transaction.as_ref().map(|transaction| transaction.began);
+        self.past().map(|past| past.time).or_else(began).unwrap_or_else(|| self.worker.now())
     }
 }
 
@@ -592,17 +367,4 @@ impl Drop for Session {
         self.end_reads();
         self.rest();
     }
-}
-
-/// Thousands of statements may be running, and each is counted at a fixed size. And a future is copied whole on its
-/// way to the heap, so every read would pay for the largest kind of statement.
-#[test]
-fn a_running_statement_is_small() {
-    fn size_of_future<'a, F>(
-        _: impl FnOnce(&'a mut Session, &'a Arc<Prepared>, &'a Input, Company) -> F,
-    ) -> usize {
-        size_of::<F>()
-    }
-    let bytes = size_of_future(Session::execute);
-    assert!(bytes <= 5 << 10, "{bytes}");
 }

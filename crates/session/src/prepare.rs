@@ -191,7 +191,7 @@ impl Session {
             binding.statement,
             Query { .. } | CopyOut { .. } | Insert(_) | Update(_) | Delete(_) | Chain { .. }
         );
-        uses_rows && self.in_block()
+        uses_rows && self.in_block() && self.past().is_none()
     }
 
     /// A statement to take the place of one that is outdated, with the columns that it has now. Its
@@ -524,7 +524,10 @@ impl Session {
 
     pub(super) fn catalog(&self) -> Arc<Catalog> {
         let latest = || self.worker.stream().head().state.catalog.clone();
-        self.pinned_catalog().cloned().unwrap_or_else(latest)
+        match self.past() {
+            Some(past) => past.catalog(&latest()),
+            None => self.pinned_catalog().cloned().unwrap_or_else(latest),
+        }
     }
 
     fn columns_of(&self, statement: &Statement) -> Result<Option<Vec<OutputColumn>>> {

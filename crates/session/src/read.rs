@@ -127,6 +127,7 @@ impl Session {
             && self.transaction.is_none()
             && self.batch.is_none()
             && self.ahead.is_empty()
+            && self.past().is_none()
             && binding.whole().is_some_and(|it| it.view_read.is_some())
             && !binding.is_locking()
     }
@@ -181,7 +182,7 @@ impl Session {
     }
 
     fn horizon_at_hand(&self) -> Option<Horizon> {
-        if self.settings.current.consistency == Consistency::Strict {
+        if self.settings.current.consistency == Consistency::Strict || self.past().is_some() {
             return None;
         }
         let stream = self.worker.stream();
@@ -266,10 +267,13 @@ impl Session {
             self.note_schema_read(Some((&statement.source, &binding)));
             let context = Context::new(params, self.now());
             self.note_present_of(&binding);
+            self.note_replay_shown(&binding);
             return guard.run(self.scratch().query(&binding, &context)).await.map(Rows::streamed);
         }
         self.uncounted_reads += 1;
-        if self.transaction.is_some() {
+        if self.past().is_some() {
+            return guard.run(Box::pin(self.query_past(statement, params))).await;
+        } else if self.transaction.is_some() {
             return guard.run(self.query_in_transaction(statement, params)).await;
         }
         let began = Instant::now();

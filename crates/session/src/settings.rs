@@ -35,6 +35,13 @@ pub const MAX_STALENESS: &str = "weir.max_staleness";
 pub const MAX_BACKFILL_RATE: &str = "weir.max_backfill_rate";
 /// The name of the time after which a worker that is down is replaced.
 pub const GIVE_UP_AFTER: &str = "weir.give_up_after";
+/// The time that the session reads at, and how far back that can be.
+pub(crate) const AS_OF: &str = "weir.as_of";
+pub(crate) const HISTORY: &str = "weir.history";
+/// A position in the upstream's log, which reads must reflect.
+pub(crate) const AFTER_LSN: &str = "weir.after_lsn";
+pub(crate) const LOG_MIN_DURATION: &str = "log_min_duration_statement";
+pub(crate) const IN_HOT_STANDBY: &str = "in_hot_standby";
 const COPY: &str = "weir.copy";
 const PREPARE_VIEWS: &str = "weir.prepare_views";
 /// The run of a restore that the session's `setval` and `ALTER SYSTEM` are steps of, if any.
@@ -50,6 +57,16 @@ pub(crate) const READ_ONLY: &str = "transaction_read_only";
 /// Only a superuser may set one, and only for its own session.
 pub(crate) fn is_for_backups(name: &str) -> bool {
     [ALL_DATABASES, BACKUP_SHARE, RESTORE_RUN].iter().any(|it| it.eq_ignore_ascii_case(name))
+}
+
+/// Whether only a superuser may set it.
+pub(crate) fn takes_superuser(name: &str) -> bool {
+    is_for_backups(name) || name == LOG_MIN_DURATION
+}
+
+/// Whether it is looked up in the catalog whenever it is needed, so that a new value reaches the sessions that are open.
+pub(crate) fn is_looked_up(name: &str) -> bool {
+    matches!(name, HISTORY | LOG_MIN_DURATION)
 }
 
 pub(crate) fn denied(name: &str) -> Error {
@@ -109,6 +126,10 @@ pub(crate) struct Values {
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
     pub idle_in_transaction_timeout: Option<Duration>,
+    /// The moment of `weir.as_of`, which is not among the `assigned`.
+    pub past: Option<Arc<crate::past::Past>>,
+    pub after_lsn: Option<weir_cluster::Lsn>,
+    pub is_standby: bool,
     pub zone: Zone,
     pub has_iso_intervals: bool,
     pub path: SearchPath,
@@ -199,6 +220,9 @@ impl Values {
         };
         let duration = |name| parse_duration(assigned.get(name)?);
         self.max_staleness = duration(MAX_STALENESS);
+        let lsn = assigned.get(AFTER_LSN).and_then(|it| weir_expr::parse_lsn(it).ok());
+        self.after_lsn = lsn.map(weir_cluster::Lsn);
+        self.is_standby = assigned.contains_key(IN_HOT_STANDBY);
         self.lock_timeout = duration("lock_timeout").filter(|limit| !limit.is_zero());
         self.statement_timeout = duration("statement_timeout").filter(|limit| !limit.is_zero());
         self.idle_in_transaction_timeout = duration(IDLE_TIMEOUT).filter(|limit| !limit.is_zero());
@@ -295,6 +319,19 @@ impl Settings {
         for values in [&mut self.initial, &mut self.lasting, &mut self.current] {
             values.path.temporary = claim.as_ref().map(|it| it.name.clone());
             values.temporary.clone_from(&claim);
+        }
+    }
+
+    pub(crate) fn set_past(&mut self, past: Option<Arc<crate::past::Past>>, local: bool) {
+        if !local {
+            self.lasting.past.clone_from(&past);
+        }
+        self.current.past = past;
+    }
+
+    pub(crate) fn set_standby(&mut self, is_standby: bool) {
+        for values in [&mut self.initial, &mut self.lasting, &mut self.current] {
+            values.assign(IN_HOT_STANDBY, is_standby.then(|| "on".to_owned()));
         }
     }
 

@@ -197,6 +197,7 @@ impl Session {
     pub(crate) fn is_read_only(&self) -> bool {
         let default = || self.settings.current.default_read_only();
         self.transaction.as_ref().map_or_else(default, |open| open.read_only)
+            || self.past().is_some()
     }
 
     pub(crate) fn check_writable(&self, verb: &str) -> Result<()> {

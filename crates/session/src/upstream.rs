@@ -109,6 +109,10 @@ impl Session {
         floor: Position,
         now: i64,
     ) -> (Freshness, Position) {
+        let floor = match self.after_lsn(id, floor) {
+            Ok(floor) => floor,
+            Err(lsn) => return (Freshness::After(lsn), floor),
+        };
         if let Some(&(_, barrier)) = self.barriers.known.iter().find(|(known, _)| *known == id) {
             return (Freshness::Proved, floor.max(barrier));
         }
@@ -119,6 +123,7 @@ impl Session {
         let earliest = sent.saturating_sub(bound.as_micros().try_into().unwrap_or(i64::MAX));
         let is_strict_by_default = || {
             settings.max_staleness <= Some(usual)
+                && settings.after_lsn.is_none()
                 && (self.transaction.is_some() || self.needs_latest(binding))
         };
         let freshness = match settings.consistency {
@@ -144,7 +149,7 @@ impl Session {
             let (time, floor) = match self.demand(binding, id, floor, now) {
                 (Freshness::Proved, floor) => (None, floor),
                 (Freshness::AsOf(time), floor) => (Some(time), floor),
-                (Freshness::Latest | Freshness::LatestOrAsOf(_), _) => return None,
+                _ => return None,
             };
             tables.first_readable(self.worker.stream(), id, floor, time)
         })
@@ -162,6 +167,15 @@ impl Session {
             return Ok(at_hand);
         }
         for id in SmallVec::<[_; 2]>::from_iter(tables.subscriptions()) {
+            floor = match self.after_lsn(id, floor) {
+                Ok(floor) => floor,
+                Err(lsn) => {
+                    self.worker
+                        .upstreams()
+                        .await_readable((tables, id), floor, Freshness::After(lsn))
+                        .await?
+                }
+            };
             let (freshness, least) = if is_fresh {
                 (Freshness::Proved, floor)
             } else {
@@ -210,7 +224,9 @@ impl Session {
         began: i64,
     ) -> Result<()> {
         let will_do = |id| match self.demand(binding, id, snapshot.position, began) {
-            (Freshness::AsOf(time), _) => is_fresh(snapshot, id, time),
+            (Freshness::AsOf(time), _) => {
+                is_fresh(snapshot, id, time) && self.has_lsn_at(snapshot, id)
+            }
             (freshness, floor) => freshness == Freshness::Proved && floor == snapshot.position,
         };
         if !tables.subscriptions().all(will_do) {

@@ -9,6 +9,7 @@ use weir_upstream::Upstreams;
 
 use crate::Recalled;
 use crate::listen::{Channels, Topics};
+use crate::past::Moments;
 use crate::temporary::Claims;
 
 /// A node that serves SQL. Clones share everything.
@@ -23,6 +24,7 @@ struct Parts {
     channels: Arc<Channels>,
     topics: Arc<Topics>,
     claims: Arc<Claims>,
+    moments: Arc<Moments>,
 }
 
 impl Worker {
@@ -32,6 +34,7 @@ impl Worker {
         let claims = Claims::start(&gateway, &migrations);
         let (recalled, channels) = Default::default();
         Worker(Arc::new(Parts {
+            moments: Moments::start(&gateway),
             gateway,
             migrations,
             upstreams,
@@ -60,6 +63,10 @@ impl Worker {
 
     pub(crate) fn claims(&self) -> &Arc<Claims> {
         &self.0.claims
+    }
+
+    pub(crate) fn moments(&self) -> &Moments {
+        &self.0.moments
     }
 
     pub(crate) fn recalled(&self) -> &Recalled {

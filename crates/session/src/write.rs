@@ -209,10 +209,12 @@ impl Session {
         }
         self.start_clock();
         let saved = self.last_values.save();
-        let job = |(statement, input): (Arc<Prepared>, Input)| {
-            Some(self.job(self.admit_together(&statement)?.binding(), input, &saved))
+        let (began, (statements, inputs)): (_, (Vec<_>, Vec<_>)) =
+            (tokio::time::Instant::now(), writes.into_iter().unzip());
+        let job = |(statement, input): (&Arc<Prepared>, Input)| {
+            Some(self.job(self.admit_together(statement)?.binding(), input, &saved))
         };
-        let Some(jobs) = writes.into_iter().map(job).collect::<Option<Vec<_>>>() else {
+        let Some(jobs) = statements.iter().zip(inputs).map(job).collect::<Option<Vec<_>>>() else {
             return Vec::new();
         };
         // Alone, a write can wait for its locks.
@@ -236,7 +238,9 @@ impl Session {
             self.last_values.restore(&saved);
         }
         self.batching.note(verdicts.is_empty());
-        verdicts.into_iter().map_while(|verdict| self.conclude(verdict)).collect()
+        let results = Vec::from_iter(verdicts.into_iter().map_while(|it| self.conclude(it)));
+        statements[..results.len()].iter().for_each(|it| self.note_run(it, began, None));
+        results
     }
 
     fn job(&self, binding: Arc<Binding>, input: Input, saved: &SavedValues) -> Job {

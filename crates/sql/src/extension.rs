@@ -18,7 +18,7 @@ pub(crate) const PLPGSQL: &str = "plpgsql";
 /// A dump takes an extension with a low oid to be built in. These are above any that a catalog hands out.
 const FIRST_OID: u32 = 3 << 29;
 
-pub(crate) static EXTENSIONS: [Extension; 8] = [
+pub(crate) static EXTENSIONS: [Extension; 9] = [
     Extension {
         oid: 13500,
         name: PLPGSQL,
@@ -81,6 +81,13 @@ pub(crate) static EXTENSIONS: [Extension; 8] = [
                     .split(' ')
                     .any(|it| it == name)
         },
+    },
+    Extension {
+        oid: FIRST_OID + 7,
+        name: "pg_stat_statements",
+        version: "1.10",
+        comment: "track planning and execution statistics of all SQL statements executed",
+        has: |name| name == "pg_stat_statements_reset",
     },
 ];
 

@@ -36,7 +36,7 @@ mod symbol;
 mod system;
 mod viewpoint;
 
-pub use bind::{Arguments, Environment, bind, unknown_setting};
+pub use bind::{Arguments, Environment, Recovery, bind, unknown_setting};
 pub use depth::STACK_BYTES;
 pub use footprint::footprint;
 pub use needs::{Needs, usable_schemas};

@@ -239,7 +239,10 @@ fn still_allows(
 
 /// Whether `role` has what a statement needs. One that may set a sequence may draw from it too.
 fn meets(role: &Role, need: (ObjectId, Privilege), catalog: &Catalog) -> bool {
+    let is_shown = |id| SystemTable::with_id(id).is_some_and(SystemTable::is_for_monitors);
     catalog.allows(role, need.0, need.1)
+        || matches!(need, (ObjectId::Table(id), Privilege::Select) if catalog.table(id).is_none() && is_shown(id))
+            && catalog.roles().monitors(role)
         || matches!(need, (ObjectId::Sequence(_), Privilege::Usage))
             && catalog.allows(role, need.0, Privilege::Update)
 }

@@ -266,6 +266,8 @@ pub enum Effect {
     Watch,
     /// `weir_unwatch`, of a `bigint`.
     Unwatch,
+    /// `pg_stat_statements_reset`, of the oids of a role and a database, and a `bigint`. Zero stands for any.
+    ResetStatements,
 }
 
 impl Effect {

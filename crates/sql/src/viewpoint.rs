@@ -110,7 +110,7 @@ impl<'a> Viewpoint<'a> {
         match self.catalog.roles().get(id) {
             Some(role) => &role.name,
             None if id == RoleId::DATABASE_OWNER => "pg_database_owner",
-            None => Role::ROOT_NAME,
+            None => id.monitor_name().unwrap_or(Role::ROOT_NAME),
         }
     }
 

@@ -231,6 +231,14 @@ impl Engine for RocksEngine {
         self.generations.has_room_for(prefixes)
     }
 
+    fn sizes(&self, prefixes: &[&[u8]]) -> Vec<u64> {
+        self.generations.sizes(prefixes)
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        self.stored_bytes.load(Ordering::Relaxed)
+    }
+
     fn space(&self) -> Space {
         self.generations.space()
     }

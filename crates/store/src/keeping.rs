@@ -42,6 +42,13 @@ impl Request for KeepEverywhere {
     type Reply = ();
 }
 
+impl crate::Shards {
+    /// Keeps a position readable on this worker alone, if it is called every few seconds.
+    pub fn keep_here(&self, at: Position) {
+        self.backfills().replica().history.keep(at);
+    }
+}
+
 #[derive(Default)]
 pub struct OldPositions {
     /// The stream's head of [`AGE_SECONDS`] ago. A position before it has to be kept if it is in use.

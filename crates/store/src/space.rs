@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep};
 use weir_cluster::Room;
 
@@ -97,6 +98,11 @@ impl Replica {
     /// A task of its own, since on a full disk the writer and the flushes stand still.
     pub async fn watch_space(self: Arc<Self>) {
         let mut had_room = true;
+        let [stored, room]: [Gauge; 2] = [
+            ("store_disk_bytes", "What the store's files take"),
+            ("store_room_bytes", "The room for more rows, above the disk's reserve"),
+        ]
+        .map(|(name, help)| self.host.metric(name, help));
         loop {
             sleep(UPKEEP_INTERVAL).await;
             let (as_of, space) = (self.history.applied(), self.space().await);
@@ -104,6 +110,8 @@ impl Replica {
                 tracing::error!("the disk is full; waiting for space");
             }
             self.report_space(as_of, space);
+            stored.set(self.engine.stored_bytes() as i64);
+            room.set(space.for_rows.try_into().unwrap_or(i64::MAX));
         }
     }
 

@@ -78,6 +78,10 @@ pub trait SystemTables: Send + Sync {
         step: &Arc<Step>,
         catalog: &Catalog,
     ) -> Result<Vec<Row>>;
+
+    /// Has every worker forget what some statements have cost.
+    async fn reset_statements(&self, gateway: &Gateway, which: crate::queries::Reset)
+    -> Result<()>;
 }
 
 /// The parts of a worker through which statements read and commit. Clones share everything.
@@ -299,7 +303,8 @@ impl Gateway {
         &self.0.shards
     }
 
-    pub(crate) fn system_tables(&self) -> &dyn SystemTables {
+    /// What makes the rows of the system tables.
+    pub fn system_tables(&self) -> &dyn SystemTables {
         &*self.0.system
     }
 

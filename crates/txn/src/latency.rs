@@ -43,6 +43,12 @@ impl Latencies {
         other.steps.iter().for_each(|(&step, calls)| *self.steps.entry(step).or_default() += calls);
     }
 
+    /// A time that all of them took at least, rounded down to a step.
+    pub fn least(&self) -> Duration {
+        let below = self.steps.keys().next().and_then(|step| step.checked_sub(1));
+        below.map_or(Duration::ZERO, top_of)
+    }
+
     /// A time that so many `percent` were within, rounded up to a step, if there were any.
     pub fn percentile(&self, percent: u64) -> Option<Duration> {
         let mut left = self.calls * (100 - percent) / 100;

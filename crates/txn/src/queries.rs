@@ -1,4 +1,4 @@
-//! What each shape of statement has cost this worker, for `weir_queries`.
+//! What each shape of statement has cost this worker, for `weir_queries` and `pg_stat_statements`.
 //!
 //! Statements are sampled, so all that most pay is a count in their session. A worker that runs fewer than a thousand
 //! a second samples every one, and a slow statement is always noted. The shapes that have cost least give way to new ones.
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use weir_plan::{NamespaceId, SearchPath};
+use weir_plan::{NamespaceId, RoleId, SearchPath};
 use weir_types::{HashMap, ReaderId, Type};
 use weir_views::Pace;
 
@@ -54,6 +54,24 @@ pub struct Example {
 
 /// A shape of statement in one database.
 pub type Shape = (NamespaceId, Arc<str>);
+/// A shape as one role runs it.
+pub type RoleShape = (RoleId, Shape);
+
+/// Which shapes are to be forgotten. Zero stands for any.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Reset {
+    /// The oid of a role.
+    pub role: i64,
+    /// That of a database.
+    pub database: i64,
+    /// The [id](id_of) of a shape.
+    pub id: i64,
+}
+
+/// The `queryid` of a shape.
+pub fn id_of(shape: &str) -> i64 {
+    xxhash_rust::xxh3::xxh3_64(shape.as_bytes()) as i64
+}
 
 /// The shapes that a worker has run.
 pub struct Queries {
@@ -66,11 +84,11 @@ pub struct Queries {
 
 #[derive(Default)]
 struct Known {
-    shapes: HashMap<Shape, (Costs, Option<Arc<Example>>)>,
+    shapes: HashMap<RoleShape, (Costs, Option<Arc<Example>>)>,
     bytes: usize,
 }
 
-fn bytes_of((_, shape): &Shape, example: Option<&Example>) -> usize {
+fn bytes_of((_, (_, shape)): &RoleShape, example: Option<&Example>) -> usize {
     let example = example.map_or(0, |it| it.text.len() + size_of_val(&it.params[..]));
     SHAPE_BYTES + shape.len() + example
 }
@@ -95,7 +113,8 @@ impl Queries {
         time: Duration,
         is_cached: bool,
     ) {
-        let (shape, calls) = ((binding.path().database, source.shape()), u64::from(calls));
+        let SearchPath { database, role, .. } = *binding.path();
+        let (shape, calls) = ((role, (database, source.shape())), u64::from(calls));
         let read = binding.view_read.as_ref().or(binding.timed_read.as_ref());
         let forms = [binding].into_iter().chain(binding.without_ties.as_deref());
         let reads = forms.filter_map(|form| form.view_read.as_ref().or(form.timed_read.as_ref()));
@@ -121,10 +140,21 @@ impl Queries {
         self.histograms[usize::from(binding.statement.writes())].note(time, calls);
     }
 
+    /// Forgets some shapes.
+    pub fn reset(&self, Reset { role, database, id }: Reset) {
+        let known = &mut *self.known.lock();
+        known.shapes.retain(|(own_role, shape), _| {
+            let all =
+                [(database, shape.0.0.into()), (role, own_role.0.into()), (id, id_of(&shape.1))];
+            all.into_iter().any(|(wanted, own)| wanted != 0 && wanted != own)
+        });
+        known.count_bytes();
+    }
+
     /// Every shape, the costliest first.
-    pub fn all(&self) -> Vec<(Shape, Costs, Option<Arc<Example>>)> {
+    pub fn all(&self) -> Vec<(RoleShape, Costs, Option<Arc<Example>>)> {
         let known = self.known.lock();
-        let copy = |(shape, (costs, example)): (&Shape, &(Costs, Option<_>))| {
+        let copy = |(shape, (costs, example)): (&RoleShape, &(Costs, Option<_>))| {
             (shape.clone(), costs.clone(), example.clone())
         };
         let mut all = Vec::from_iter(known.shapes.iter().map(copy));
@@ -142,6 +172,10 @@ impl Known {
             costs.times.time + Duration::from_micros(costs.times.calls)
         });
         self.shapes.extend(all.drain(all.len() / 2..));
+        self.count_bytes();
+    }
+
+    fn count_bytes(&mut self) {
         let bytes =
             self.shapes.iter().map(|(shape, (_, example))| bytes_of(shape, example.as_deref()));
         self.bytes = bytes.sum();

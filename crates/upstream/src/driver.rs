@@ -122,7 +122,7 @@ impl Upstreams {
         let connection = server.connect(&self.0.gateway).await?;
         let (term, subscription) = Term::claim(self, id, false)
             .await
-            .map(|(term, step)| (term, subscription_at(&step)))?;
+            .map(|(term, step)| (Term { choice: server.choice, ..term }, subscription_at(&step)))?;
         let Err(error) =
             follow::follow(&term, &subscription?, connection, (waiters, failures)).await;
         Err(error)

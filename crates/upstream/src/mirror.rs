@@ -243,7 +243,7 @@ pub fn evolve(editor: &mut Editor, old: &Shape, new: &Shape) -> Result<()> {
     ensure_types(editor, new)?;
     let kept =
         Vec::from_iter(old.columns.iter().filter_map(|it| Some((it, new.column(it.number)?))));
-    keep_only(editor, old, &kept)?;
+    keep_only(editor, (old, new), &kept)?;
     let name = new.name();
     let mut alter = |action: String| editor.run(&format!("ALTER TABLE {name} {action}"));
     for column in &new.columns {
@@ -273,12 +273,17 @@ pub fn evolve(editor: &mut Editor, old: &Shape, new: &Shape) -> Result<()> {
 }
 
 /// Drops the columns of `old` that are not `kept`, and gives the others their new names.
-fn keep_only(editor: &mut Editor, old: &Shape, kept: &[Kept]) -> Result<()> {
+fn keep_only(editor: &mut Editor, (old, new): (&Shape, &Shape), kept: &[Kept]) -> Result<()> {
     let name = old.name();
     let mut alter = |action: String| editor.run(&format!("ALTER TABLE {name} {action}"));
     let gone = old.columns.iter().filter(|it| kept.iter().all(|(was, _)| was.number != it.number));
     for was in gone.sorted_by_key(|it| !it.is_generated) {
-        alter(format!("DROP COLUMN {}", quote_ident(&was.name)))?;
+        // A view is disabled only if nothing could take the place of its column.
+        let has_heir = |it: &ColumnShape| {
+            it.name == was.name || new.is_same_table(old) && it.number == was.number
+        };
+        let behavior = if new.columns.iter().any(has_heir) { "RESTRICT" } else { "CASCADE" };
+        alter(format!("DROP COLUMN {} {behavior}", quote_ident(&was.name)))?;
     }
     // Two columns may have swapped their names.
     let renamed = || kept.iter().filter(|(was, column)| was.name != column.name);
@@ -322,7 +327,7 @@ fn reshape(
     for (was, _) in kept.iter().filter(|(was, column)| was.is_generated && !column.is_generated) {
         editor.run(&format!("{alter} ALTER {} DROP EXPRESSION", quote_ident(&was.name)))?;
     }
-    keep_only(editor, old, kept)?;
+    keep_only(editor, (old, new), kept)?;
     // They share a statement, since a view may compare two of the columns.
     let mut actions = Vec::new();
     for (was, column) in kept {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::{ClusterState, Obstacle, Settings, Subscription, Unreadable};
+use weir_cluster::{ClusterState, Lsn, Obstacle, Settings, Subscription, Unreadable};
 use weir_log::Step;
 use weir_net::Request;
 use weir_plan::SubscriptionId;
@@ -40,6 +40,13 @@ pub enum Freshness {
     Latest,
     /// All, or else those up to this time if the upstream is lost.
     LatestOrAsOf(i64),
+    /// Those before this place in its log. It is not asked.
+    After(Lsn),
+}
+
+/// Whether `step` has all that the upstream of the subscription `id` has committed before `lsn`, or all that it will get.
+pub fn has_reached(step: &Step, id: SubscriptionId, lsn: Lsn) -> bool {
+    following(step, id).is_none_or(|it| it.position.lsn >= lsn)
 }
 
 /// The subscription, unless it has stopped following.
@@ -90,6 +97,7 @@ impl Upstreams {
         let usual_bound = Settings::default().max_staleness.as_micros() as i64;
         let will_do = |head: &Step| match freshness {
             Freshness::AsOf(time) => is_fresh(head, id, time),
+            Freshness::After(lsn) => has_reached(head, id, lsn),
             Freshness::LatestOrAsOf(time) if !is_fresh(head, id, stream.now() - usual_bound) => {
                 is_fresh(head, id, time)
             }
@@ -101,15 +109,19 @@ impl Upstreams {
                 if will_do(&head) {
                     return head.position;
                 }
+                let next = head.position.next();
                 drop(head);
-                sleep(RETRY_PAUSE).await;
+                match freshness {
+                    Freshness::After(_) => drop(stream.wait_for(next).await),
+                    _ => sleep(RETRY_PAUSE).await,
+                }
             }
         };
         tokio::select! {
             biased;
             () = async {}, if freshness == Freshness::Proved => Position(0),
             position = without_barrier => position,
-            position = self.barrier(id) => position,
+            position = self.barrier(id), if !matches!(freshness, Freshness::After(_)) => position,
         }
     }
 

@@ -19,7 +19,7 @@ use weir_txn::schema::footprint::Footprint;
 use weir_types::{Change, Error, Position, Result, SqlState};
 
 use crate::editor::Editor;
-use crate::wire::{Connection, Server};
+use crate::wire::{Choice, Connection, Server};
 use crate::{POSTPONED, SettingCheck, Upstreams};
 
 /// Has a connection's queries fail rather than wait behind the upstream's own migrations.
@@ -34,6 +34,8 @@ pub struct Term {
     pub id: SubscriptionId,
     pub number: u64,
     pub definition: Arc<SubscriptionDefinition>,
+    /// A term keeps to one host, and so to one history.
+    pub choice: Choice,
 }
 
 /// Whether a change of the schema may wait for other migrations, and be one itself.
@@ -96,6 +98,7 @@ impl Term {
             id,
             number,
             definition,
+            choice: Choice::default(),
         }
     }
 
@@ -110,14 +113,20 @@ impl Term {
         if latest == Some(self.number) { Ok(()) } else { Err(superseded()) }
     }
 
+    pub fn server(&self) -> Result<Server> {
+        let mut server = Server::of(&self.definition)?;
+        server.choice = self.choice.clone();
+        Ok(server)
+    }
+
     /// A new connection to the upstream.
     pub async fn connect(&self) -> Result<Connection> {
-        Server::of(&self.definition)?.connect(&self.gateway).await
+        self.server()?.connect(&self.gateway).await
     }
 
     /// The same, for the commands of logical replication.
     pub async fn connect_for_replication(&self) -> Result<Connection> {
-        Server::of(&self.definition)?.connect_for_replication(&self.gateway).await
+        self.server()?.connect_for_replication(&self.gateway).await
     }
 
     /// The same, with [`IMPATIENCE`].

@@ -239,6 +239,16 @@ impl Views {
         all
     }
 
+    /// What following each materialization has cost here lately.
+    pub fn ledger(&self) -> &weir_dataflow::Ledger {
+        &self.0.cells.ledger
+    }
+
+    /// About how much memory the cells of each index take.
+    pub fn cell_bytes(&self) -> weir_types::HashMap<weir_types::IndexId, u64> {
+        weir_dataflow::bytes_by_index(&self.0.cells)
+    }
+
     /// Every cached answer as a read would find it, under a name that means the same on every worker.
     /// Looking changes nothing.
     pub fn cached_answers(&self) -> Vec<(Name, Answer)> {

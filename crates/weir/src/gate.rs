@@ -128,7 +128,7 @@ impl Gate {
             _ if self.tls.is_none() => {}
             Trust::Plain => return Ok((StatusCode::FORBIDDEN, "use https\n").into_response()),
             Trust::Encrypted => {
-                let check = tokio::time::timeout(PASSWORD_PATIENCE, self.admits(request.headers()));
+                let check = tokio::time::timeout(PASSWORD_PATIENCE, self.admits(&request));
                 if check.await != Ok(Some(true)) {
                     let challenge = [(WWW_AUTHENTICATE, "Basic realm=\"Weir\", charset=\"UTF-8\"")];
                     let text = "this takes a certificate, or on a worker a superuser's password\n";
@@ -151,15 +151,20 @@ impl Gate {
             && name != without_port(own.as_str())
     }
 
-    /// Whether the headers have a superuser's password, if they have any and this node can tell.
-    async fn admits(&self, headers: &HeaderMap) -> Option<bool> {
+    /// Whether a request has a superuser's password, if it has any and this node can tell. For the metrics, which quote no
+    /// row, a monitor's will do.
+    async fn admits(&self, request: &Request<Incoming>) -> Option<bool> {
+        let is_for_metrics = matches!(request.uri().path(), "/metrics" | "/metrics/cluster");
+        let headers = request.headers();
         let encoded = headers.get(AUTHORIZATION)?.to_str().ok()?.strip_prefix("Basic ")?;
         let decoded = String::from_utf8(BASE64_STANDARD.decode(encoded).ok()?).ok()?;
         let (user, password) = decoded.split_once(':')?;
         let Role::Worker(worker) = self.role.get()? else { return None };
         let look_up = || async {
             let catalog = worker.fresh_catalog().await.ok()?;
-            let role = catalog.roles().named(user).filter(|role| role.superuser && role.login);
+            let role = catalog.roles().named(user).filter(|role| {
+                role.login && (role.superuser || is_for_metrics && catalog.roles().monitors(role))
+            });
             let verifier = role.and_then(|role| role.password.clone());
             Some(verifier.unwrap_or_else(|| Verifier::decoy(user, None)))
         };

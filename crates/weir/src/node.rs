@@ -173,6 +173,7 @@ impl Node {
             Pages { host: host.clone(), endpoint: endpoint.clone(), voters, role: role.clone() };
         let loopback = self.voters.security.relies_on_loopback().then(|| self.http.clone());
         tokio::spawn(pages.serve(http, loopback));
+        tokio::spawn(crate::resources::export(host.clone(), folder.join(""), memory.total));
 
         let mut mark = None;
         let run = async {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::{ByteSize, GIB, MIB};
+use prometheus_client::metrics::gauge::Gauge;
 use weir_types::Headroom;
 
 use crate::allocator;
@@ -38,6 +39,7 @@ const MEMORY_PER_PENDING: u64 = 128 << 10;
 /// The descriptors that sessions cannot take, unless that is over half of them.
 const RESERVED_FILES: u64 = 3072;
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+const EXPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// How many looks have found the process above its target.
 static EXCESSES: AtomicU64 = AtomicU64::new(0);
@@ -184,6 +186,31 @@ pub fn watch_resident_size(total: u64, pool: weir_types::Memory) -> Result<()> {
         tracing::warn!("cannot read the resident size; going by estimates alone");
     })?;
     Ok(())
+}
+
+/// Keeps the metrics of the process's memory, and of the disk that has its `folder`, for ever.
+pub async fn export(host: weir_net::Host, folder: std::path::PathBuf, limit: u64) {
+    let gauges = [
+        ("memory_limit_bytes", "What --memory allows this node"),
+        ("memory_resident_bytes", "The resident size of its process"),
+        ("disk_size_bytes", "The size of the file system that has its folder"),
+        ("disk_free_bytes", "What is free there"),
+    ];
+    let gauges: [Gauge; 4] = gauges.map(|(name, help)| host.metric(name, help));
+    loop {
+        let folder = folder.clone();
+        let measure = move || {
+            let resident = File::open("/proc/self/statm").ok().and_then(|it| resident_bytes(&it));
+            let disk = rustix::fs::statvfs(&folder).ok();
+            let [size, free] =
+                disk.map_or([0; 2], |it| [it.f_blocks, it.f_bavail].map(|n| n * it.f_frsize));
+            [limit, resident.unwrap_or(0) as u64, size, free]
+        };
+        for (gauge, value) in gauges.iter().zip(host.blocking(measure).await) {
+            gauge.set(value as i64);
+        }
+        tokio::time::sleep(EXPORT_INTERVAL).await;
+    }
 }
 
 /// Returns the freed blocks that the calling thread keeps, if the process has been too large since it last did.

@@ -142,6 +142,8 @@ fn footprint(cluster: &Cluster) -> Result<(u64, u64)> {
 fn a_thousand_migrations_under_writes_leak_nothing() -> Result<()> {
     let cluster = cluster()?;
     let (mut client, mut writer) = (cluster.workers[0].connect()?, cluster.workers[1].connect()?);
+    // The history would keep the dropped indexes for longer than this runs.
+    client.batch_execute("ALTER SYSTEM SET weir.history = 0")?;
     client.batch_execute("CREATE TABLE t (id bigint PRIMARY KEY, a bigint, b text)")?;
     client.batch_execute("INSERT INTO t SELECT g, g % 50, md5(g::text) || md5((-g)::text) FROM generate_series(1, 5000) g")?;
     let view = |what| {

@@ -340,6 +340,8 @@ async fn clients_need_tls_and_the_right_password() {
         root.query_one("SELECT secret FROM users", &[]).await.unwrap().get::<_, &str>(0) == long
     );
 
+    let monitor = "CREATE USER watcher PASSWORD 'tin' IN ROLE pg_monitor";
+    printed(&mut certs.psql(cluster.workers[0].sql(), &certs.operator(), monitor));
     let port = cluster.workers[0].http();
     assert_eq!(http(TcpStream::connect(port).await.unwrap(), "/metrics", "").await, "403");
     for refused in ["", "weir:wrong", "web:correct horse"] {
@@ -348,6 +350,8 @@ async fn clients_need_tls_and_the_right_password() {
     for path in ["/", "/api/overview", "/metrics", "/metrics/cluster"] {
         assert_eq!(certs.https(port, path, "").await, "401");
         assert_eq!(certs.https(port, path, "weir:battery staple").await, "200");
+        let for_monitors = if path.starts_with("/metrics") { "200" } else { "401" };
+        assert_eq!(certs.https(port, path, "watcher:tin").await, for_monitors);
     }
     let port = cluster.voters[0].http();
     let operator = weir_net::Tls::load(&certs.path("operator")).unwrap();

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use survey::{
-    Condition, Definition, Details, Fields, Point, Survey, Topic, ViewFacts, WorkerFacts,
+    Condition, Costs, Definition, Details, Fields, Point, Survey, Topic, ViewFacts, WorkerFacts,
 };
 pub use weir_jobs::MigrationFacts;
 use weir_jobs::{Migrations, Relief, pace_backfills};

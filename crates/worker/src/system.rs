@@ -47,6 +47,7 @@ impl weir_txn::SystemTables for Tables {
         }
         Ok(match table.name() {
             "pg_stat_activity" => survey::sessions(worker, table, catalog).await,
+            "pg_stat_statements" => survey::statements(worker, table).await,
             "pg_locks" => crate::locks::rows(worker).await?,
             "weir_advice" => survey::advice(step),
             "weir_backup" => vec![backup::row(step)?],
@@ -60,6 +61,7 @@ impl weir_txn::SystemTables for Tables {
                 .collect(),
             "weir_operators" => survey::operators(step),
             "weir_queries" => survey::queries(worker, catalog).await,
+            "weir_sizes" => survey::sizes(worker, step, catalog).await,
             "weir_subscription_tables" => weir_upstream::status::tables(step),
             "weir_subscriptions" => weir_upstream::status::subscriptions(step, worker.now()),
             "weir_views" => survey::views(worker, step).await,
@@ -67,6 +69,14 @@ impl weir_txn::SystemTables for Tables {
             "weir_workers" => workers(step),
             name => unreachable!("no rows are made for {name}"),
         })
+    }
+
+    async fn reset_statements(
+        &self,
+        worker: &Gateway,
+        which: weir_txn::queries::Reset,
+    ) -> Result<()> {
+        survey::reset_statements(worker, which).await
     }
 }
 

@@ -9,6 +9,7 @@ mod cell;
 mod flat;
 pub mod head;
 mod hole;
+mod ledger;
 mod live;
 mod patch;
 mod pins;
@@ -31,6 +32,7 @@ pub use self::cell::{Cell, CellId, Interest};
 use self::flat::FlatRankings;
 pub use self::head::Version;
 pub use self::hole::Hole;
+pub use self::ledger::{Ledger, bytes_by_index};
 pub use self::live::{Basis, Followed, Following, Live, Operator};
 pub use self::patch::{Visit, Visited};
 pub use self::pins::Pin;
@@ -47,6 +49,8 @@ pub struct Cells {
     pub cache: Cache<CellId, Cell>,
     /// Their versions.
     pub versions: Arc<Versions>,
+    /// What following them has cost lately.
+    pub ledger: Ledger,
     pub(crate) filter: Arc<Filter>,
     pub(crate) live: RwLock<Live>,
     pub(crate) flat_rankings: FlatRankings,
@@ -73,6 +77,7 @@ impl Cells {
         let (filter, versions) = (Arc::new(Filter::new(bytes)), Arc::<Versions>::default());
         Cells {
             cache: Cache::new(bytes),
+            ledger: Ledger::default(),
             live: RwLock::new(Live::new(head.clone(), filter.clone(), versions.clone(), bytes)),
             versions,
             filter,

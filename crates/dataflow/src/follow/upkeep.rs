@@ -140,6 +140,7 @@ impl Upkeep {
                 (sum(Patches::cost), PATCH_COST * sum(|it| it.all.len() as u64));
             operator.recent_cost.fetch_add(cost + patching, Relaxed);
             self.evictor.following_cost.inc_by(cost + patching);
+            self.filler.cells.ledger.note(operator.table, cost + patching);
             let Some(patches) = patches else {
                 let loss = (!self.filler.tuning.is_churned).then_some(cost.max(SHAPE_COST));
                 self.evictor.evict_operator(operator, shapes, loss);

@@ -11,9 +11,10 @@ use crate::function::{Builtin, lenient, strict, volatile};
 #[rustfmt::skip]
 pub(super) static TABLE: &[Builtin] = &[
     strict("entry for(T, T[], T[]) -> T", |a| ok(entry(&a.values[0], a.array(1), a.array(2)))),
-    // These two give the same each time. Being volatile keeps them from other nodes, which lack them in release 0.3.
+    // These three give the same each time. Being volatile keeps them from other nodes, which lack them in release 0.3.
     volatile("with names(T, T, T[], T[]) -> T", |a| with_names(a.first(), &a.values[1], a.array(2), a.array(3))),
     volatile("types named(T[], T[], T[]) -> regtype[]", types_named),
+    volatile("lsn number(text) -> numeric", lsn_number),
     strict("privileges in(text[], T[], T[]) -> T[]", privileges),
     strict("name parts(text) -> text[]", |a| name_parts(a.text(0))),
     strict("numbered elements(T[]) -> T[]", |a| ok(a.array(0).iter().zip(1_i64..).map(|(x, n)| Value::Record([x.clone(), n.into()].into())).collect::<Vec<Value>>())),
@@ -23,6 +24,12 @@ pub(super) static TABLE: &[Builtin] = &[
     strict("size name(int8) -> text", |a| ok(pretty_size(a.int(0)))),
     strict("size name(numeric) -> text", pretty_numeric_size),
 ];
+
+/// A `pg_lsn`, of which Weir holds only the text, as a count of bytes.
+fn lsn_number(a: Args) -> Result<Value> {
+    let Some(text) = a.values[0].as_str() else { return Ok(Value::Null) };
+    Value::parse_text(&Type::Numeric(None), &crate::parse_lsn(text)?.to_string())
+}
 
 /// The answer that goes with `key`, which is sought among the sorted `keys`.
 fn entry(key: &Value, keys: &[Value], answers: &[Value]) -> Option<Value> {

@@ -14,7 +14,7 @@ use weir_scram::Verifier;
 use crate::{Catalog, Namespace, NamespaceId, Object, ObjectId, SharedMap};
 
 /// The identity of a [`Role`]. A role that is dropped and made again is another role.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoleId(pub u32);
 
 impl RoleId {
@@ -24,6 +24,14 @@ impl RoleId {
     pub const ROOT: RoleId = RoleId(10);
     /// What stands for the owner of a database, as the owner of its schema `public`.
     pub const DATABASE_OWNER: RoleId = RoleId(6171);
+    /// The roles of PostgreSQL whose members may [monitor](Roles::monitors), with their names. No catalog holds them.
+    pub const MONITORS: [(RoleId, &str); 2] =
+        [(RoleId(3373), "pg_monitor"), (RoleId(3375), "pg_read_all_stats")];
+
+    /// Its name, if it is one of those.
+    pub fn monitor_name(self) -> Option<&'static str> {
+        Some(Self::MONITORS.iter().find(|it| it.0 == self)?.1)
+    }
 }
 
 /// Something that can be granted.
@@ -189,7 +197,15 @@ impl Roles {
 
     /// Whether `role` has the rights of `other`, and may become it.
     pub fn acts_for(&self, role: &Role, other: RoleId) -> bool {
-        role.superuser || self.memberships(role).iter().any(|group| group.id == other)
+        let has = |it: &&Role| {
+            it.id == other || other.monitor_name().is_some() && it.member_of.contains(&other)
+        };
+        role.superuser || self.memberships(role).iter().any(has)
+    }
+
+    /// Whether `role` may see what the cluster and every session are doing, though not the rows that it may not read.
+    pub fn monitors(&self, role: &Role) -> bool {
+        RoleId::MONITORS.iter().any(|&(id, _)| self.acts_for(role, id))
     }
 
     /// The settings that a session of `role` starts with in `database`. Of two for one name, the first prevails.

@@ -15,6 +15,10 @@ enum Domain {
     Text,
     Bool,
     Duration,
+    /// A duration, or -1 for never.
+    Threshold,
+    /// A position in PostgreSQL's log, or nothing.
+    Lsn,
     /// One of these words.
     Choice(&'static [&'static str]),
     /// PostgreSQL has other values, but Weir only the default, which has these other spellings.
@@ -64,7 +68,7 @@ static DEFINITIONS: &[Definition] = &[
     // Every value above zero asks for the shortest exact form.
     quiet("extra_float_digits", "1", Domain::Only(&["2", "3"])),
     quiet(IDLE_TIMEOUT, "0", Domain::Duration),
-    reported("in_hot_standby", "off", Domain::Fixed),
+    reported(IN_HOT_STANDBY, "off", Domain::Fixed),
     reported("integer_datetimes", "on", Domain::Fixed),
     reported("IntervalStyle", "postgres", Domain::Among(&["postgres", "iso_8601"])),
     reported(IS_SUPERUSER, "on", Domain::Fixed),
@@ -72,6 +76,7 @@ static DEFINITIONS: &[Definition] = &[
     quiet("lc_collate", "C", Domain::Fixed),
     quiet("lc_ctype", "C.UTF-8", Domain::Fixed),
     quiet("lock_timeout", "0", Domain::Duration),
+    quiet(LOG_MIN_DURATION, "-1", Domain::Threshold),
     quiet("max_connections", "0", Domain::Fixed),
     quiet("max_identifier_length", "63", Domain::Fixed),
     quiet("max_index_keys", "32", Domain::Fixed),
@@ -91,6 +96,9 @@ static DEFINITIONS: &[Definition] = &[
     quiet(READ_ONLY, "off", Domain::Bool),
     // Every script of pg_dump 17 and later begins by turning it off.
     quiet("transaction_timeout", "0", Domain::Only(&["0ms", "0s", "0min", "0h", "0d"])),
+    quiet(AFTER_LSN, "", Domain::Lsn),
+    quiet(AS_OF, "", Domain::Text),
+    quiet(HISTORY, "15min", Domain::Fixed),
     quiet("weir.consistency", "auto", Domain::Choice(&["auto", "session", "strict", "bounded"])),
     quiet(COPY, "auto", Domain::Choice(&["auto", "staged"])),
     quiet(GIVE_UP_AFTER, "1min", Domain::Fixed),
@@ -203,7 +211,13 @@ pub fn canonical(name: &str, value: &str) -> Result<String> {
             let value = Value::parse_text(&Type::Bool, value).map_err(|_| invalid())?;
             Ok(on_off(value.is_true()).to_owned())
         }
-        Domain::Duration => parse_duration(value).map(show_duration).ok_or_else(invalid),
+        Domain::Threshold | Domain::Lsn if value.trim() == default => Ok(default.to_owned()),
+        Domain::Duration | Domain::Threshold => {
+            parse_duration(value).map(show_duration).ok_or_else(invalid)
+        }
+        Domain::Lsn => weir_expr::parse_lsn(value)
+            .map(|it| weir_cluster::Lsn(it).to_string())
+            .map_err(|_| invalid()),
         // PostgreSQL's one value that demands more than a commit here gives.
         Domain::Choice(_) if name == SYNCHRONOUS_COMMIT && squeeze(value) == "remote_apply" => {
             Err(unsupported().with_hint("Readers can set weir.consistency to 'strict' instead."))

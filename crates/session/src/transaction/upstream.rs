@@ -21,7 +21,9 @@ impl Session {
         let (settings, usual) = (&self.settings.current, Settings::default().max_staleness);
         let is_strict = match settings.consistency {
             Consistency::Strict => true,
-            Consistency::Auto => settings.max_staleness <= Some(usual),
+            Consistency::Auto => {
+                settings.max_staleness <= Some(usual) && settings.after_lsn.is_none()
+            }
             _ => false,
         };
         if !is_strict || self.is_read_committed() {
@@ -64,7 +66,8 @@ impl Session {
             !is_read_committed && tables.subscriptions().all(|id| open.fresh_for.contains(&id));
         loop {
             let snapshot = self.data().workspace.step().clone();
-            if is_fresh && tables.unreadable_at(&snapshot).is_none() {
+            let has_lsn = tables.subscriptions().all(|id| self.has_lsn_at(&snapshot, id));
+            if is_fresh && has_lsn && tables.unreadable_at(&snapshot).is_none() {
                 break;
             }
             let floor = guard.run(self.await_upstream(read, snapshot.position, is_fresh)).await?;

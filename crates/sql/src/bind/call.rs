@@ -56,7 +56,8 @@ const IGNORE_SUBSCRIPTS: [&str; 7] = [
 ];
 
 /// The functions that a session performs, and that no expression can call.
-const EFFECTS: [&str; 8] = [
+const EFFECTS: [&str; 9] = [
+    "pg_stat_statements_reset",
     "setval",
     "set_config",
     "pg_sleep",
@@ -124,8 +125,15 @@ impl Binder<'_> {
                 "a column definition list is required for functions returning \"record\""
             );
         }
-        if let ("pg_sequence_last_value", [sequence]) = (name, &call.args[..]) {
-            return self.expr(&super::system::last_value_of(sequence)?);
+        if let Some(subquery) = super::system::subquery_for(name, &call.args)? {
+            reject_aggregate_syntax(name, call)?;
+            self.may_introspect(name)?;
+            return self.expr(&subquery);
+        }
+        if super::standby::FUNCTIONS.contains(&name) {
+            reject_aggregate_syntax(name, call)?;
+            let args = by_position(name, call, self.arguments(call)?)?;
+            return self.of_session(|binder| binder.standby_function(name, args));
         }
         Resolver::refuse_if_absent(name)?;
         reject_aggregate_syntax(name, call)?;
@@ -525,13 +533,6 @@ fn fixed_answer(name: &str) -> Option<Typed> {
     Some(match name {
         "pg_client_encoding" | "getdatabaseencoding" => (Expr::literal("UTF8"), Type::Name),
         "pg_trigger_depth" => (Expr::literal(0), Type::Int4),
-        // Every worker takes writes.
-        "pg_is_in_recovery" => (Expr::FALSE, Type::Bool),
-        "pg_last_xact_replay_timestamp" => (Expr::NULL, Type::TimestampTz),
-        "pg_is_wal_replay_paused" => {
-            let code = weir_types::SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
-            (Expr::Fail(Error::new(code, "recovery is not in progress")), Type::Bool)
-        }
         _ => return None,
     })
 }

@@ -14,6 +14,7 @@ use weir_types::{Error, Result, SqlState, Type};
 
 use super::Binder;
 use super::collation::{Collation, Operand, strongest};
+use super::standby::{FUNCTIONS, LSN};
 use crate::ast;
 
 const FOR_ALL: &str = "To do so everywhere, run ALTER SUBSCRIPTION ... SET (collation = 'C'), \
@@ -68,8 +69,10 @@ impl Binder<'_> {
             // That an operator or a function does not take text would be no help.
             let is_mistyped = |error: &Error| MISTYPED.contains(&error.code);
             if !is_cast_to_text && value.as_ref().err().is_none_or(is_mistyped) {
-                for operand in operands.iter().filter(|it| !passes_along(syntax, it)) {
-                    self.require_known_type(&operand.collation, "computing with a value")?;
+                for (nth, operand) in operands.iter().enumerate() {
+                    if !passes_along(syntax, (nth, operand)) {
+                        self.require_known_type(&operand.collation, "computing with a value")?;
+                    }
                 }
             }
             let value = value?;
@@ -93,11 +96,12 @@ impl Binder<'_> {
     /// Fails if a value with this `collation` is of a type that Weir lacks, or has such a field. `what` would be done to it.
     pub(super) fn require_known_type(&self, collation: &Collation, what: &str) -> Result<()> {
         let Some(Foreign::Type { name, .. }) = lacking_type(collation) else { return Ok(()) };
-        self.refusals.raise(
-            Error::unsupported(format_args!("{what} of the upstream's type {name}")).with_hint(
-                "Weir holds only the text of such a value. To go by that, cast it to text.",
-            ),
-        )
+        let hint = match &**name {
+            LSN => "To compare two positions, call pg_wal_lsn_diff.",
+            _ => "Weir holds only the text of such a value. To go by that, cast it to text.",
+        };
+        let what = format_args!("{what} of the upstream's type {name}");
+        self.refusals.raise(Error::unsupported(what).with_hint(hint))
     }
 
     /// Fails unless Weir finds the same values of `ty` equal as the upstream does.
@@ -183,10 +187,14 @@ fn lacking_type(collation: &Collation) -> Option<&Foreign> {
     collation.foreign.as_deref().filter(|it| it.collation().is_none())
 }
 
-/// Whether `node` means the same for `operand` as it would if Weir had its type.
-fn passes_along(node: &NodeEnum, operand: &Operand) -> bool {
+/// Whether `node` means the same for its `nth` `operand` as it would if Weir had that one's type.
+fn passes_along(node: &NodeEnum, (nth, operand): (usize, &Operand)) -> bool {
     let Some(lacking) = lacking_type(&operand.collation) else { return true };
+    let is_lsn = matches!(lacking, Foreign::Type { name, .. } if name == LSN);
     match node {
+        NodeEnum::FuncCall(call) if is_lsn && FUNCTIONS.contains(&name_of(call)) => true,
+        // The first operand of a simple `CASE` is compared.
+        NodeEnum::CaseExpr(case) => is_lsn && (nth > 0 || case.arg.is_none()),
         NodeEnum::AIndirection(_) => operand.ty.has_record(),
         NodeEnum::ColumnRef(_) | NodeEnum::ParamRef(_) | NodeEnum::RowExpr(_) => true,
         NodeEnum::NullTest(_) => !matches!(lacking, Foreign::Type { is_composite: true, .. }),

@@ -126,10 +126,6 @@ impl Binder<'_> {
                 1,
             ) => (&[Oid], Bool),
             (
-                "pg_table_size" | "pg_relation_size" | "pg_total_relation_size" | "pg_indexes_size",
-                1,
-            ) => (&[Type::RegClass], Int8),
-            (
                 "has_table_privilege" | "has_any_column_privilege" | "has_sequence_privilege",
                 2 | 3,
             )
@@ -145,8 +141,6 @@ impl Binder<'_> {
                 1,
             ) => (&[Oid], Text),
             ("oidvectortypes", 1) => (&[Type::Int2Vector], Text),
-            ("pg_database_size" | "pg_tablespace_size", 1) => (&[Text], Int8),
-            ("pg_relation_size", 2) => (&[Type::RegClass, Text], Int8),
             ("pg_stat_get_live_tuples" | "pg_stat_get_dead_tuples", 1) => (&[Oid], Int8),
             ("pg_relation_is_updatable", 2) => (&[Type::RegClass, Bool], Int4),
             ("pg_column_is_updatable", 3) => (&[Type::RegClass, Type::Int2, Bool], Bool),
@@ -331,7 +325,7 @@ impl Binder<'_> {
                     Expr::when(is_table, Expr::literal(ALL_WRITES), Expr::literal(0))
                 }
             }
-            // No one node knows a table's size.
+            // Weir keeps no count of a table's rows.
             _ => Expr::NULL,
         }
     }
@@ -391,8 +385,8 @@ impl Binder<'_> {
             |oid: u32, name: &str| if by == Type::Oid { oid.into() } else { Value::text(name) };
         let (ty, answers): (_, Vec<(Value, bool)>) = match name {
             "pg_has_role" => {
-                let all =
-                    roles.iter().map(|it| (key(it.id.0, &it.name), roles.acts_for(role, it.id)));
+                let all = roles.iter().map(|it| (it.id, &*it.name)).chain(RoleId::MONITORS);
+                let all = all.map(|(id, name)| (key(id.0, name), roles.acts_for(role, id)));
                 (by.clone(), all.collect())
             }
             "has_database_privilege" => {

@@ -48,6 +48,7 @@ mod session;
 mod share;
 mod sources;
 mod spread;
+mod standby;
 mod styles;
 mod subplan;
 mod subquery;
@@ -90,6 +91,7 @@ pub(crate) use self::restate::{
 use self::scope::Scope;
 pub use self::session::unknown_setting;
 use self::share::Sharing;
+pub use self::standby::Recovery;
 pub(crate) use self::styles::{Defined, prints_interval};
 pub(crate) use self::types::{is_bare, time_precision, type_name};
 pub(crate) use self::whole_rows::following_new_column;
@@ -113,6 +115,11 @@ pub trait Environment {
     /// The number that the client was told on connecting.
     fn process_id(&self) -> i32 {
         0
+    }
+
+    /// Whether the session's database follows an upstream, and how far it has come.
+    fn recovery(&self) -> Recovery {
+        Recovery::Primary(0)
     }
 
     /// When the statement began, if that was after its transaction did.

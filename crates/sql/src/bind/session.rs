@@ -64,8 +64,19 @@ impl Binder<'_> {
             ("pg_notify", 2) => (Effect::Notify, [&["text"], &["text"], &[]], Type::Void),
             ("weir_watch", 2) => (Effect::Watch, [&["text"], &["text"], &[]], Type::Int8),
             ("weir_unwatch", 1) => (Effect::Unwatch, [&["int8"], &[], &[]], Type::Bool),
+            ("pg_stat_statements_reset", 0..=3) => {
+                (Effect::ResetStatements, [&["oid"], &["oid"], &["int8"]], Type::Void)
+            }
             _ => return Ok(None),
         };
+        let arity = if effect == Effect::ResetStatements { 3 } else { call.args.len() };
+        let zero = node(NodeEnum::AConst(protobuf::AConst {
+            val: Some(protobuf::a_const::Val::Ival(protobuf::Integer::default())),
+            ..Default::default()
+        }));
+        let given = calls.iter().flat_map(|(_, call)| {
+            call.args.iter().chain(std::iter::repeat(&zero)).take(arity).zip(takes)
+        });
         // These could name the column, which is about to be replaced.
         if [&select.sort_clause, &select.group_clause, &select.distinct_clause]
             .iter()
@@ -73,12 +84,10 @@ impl Binder<'_> {
         {
             return Ok(None);
         }
-        let target_list =
-            calls.iter().flat_map(|(_, call)| call.args.iter().zip(takes)).map(|(arg, casts)| {
-                let val =
-                    Some(Box::new(casts.iter().fold(arg.clone(), |arg, ty| cast_to(arg, ty))));
-                node(NodeEnum::ResTarget(Box::new(ResTarget { val, ..ResTarget::default() })))
-            });
+        let target_list = given.map(|(arg, casts)| {
+            let val = Some(Box::new(casts.iter().fold(arg.clone(), |arg, ty| cast_to(arg, ty))));
+            node(NodeEnum::ResTarget(Box::new(ResTarget { val, ..ResTarget::default() })))
+        });
         let target_list = before.iter().cloned().chain(target_list).collect();
         let mut arguments = SelectStmt { target_list, ..select.clone() };
         let has_offset = keep_skipped_rows(&mut arguments)?;
@@ -100,7 +109,7 @@ impl Binder<'_> {
             self.session = session;
             part?
         };
-        let (calls, arity) = (calls.len(), call.args.len());
+        let calls = calls.len();
         columns.splice(columns.len() - calls * arity - usize::from(has_offset).., results);
         Ok(Some(Statement::Perform { effect, calls, arity, has_offset, arguments, columns }))
     }

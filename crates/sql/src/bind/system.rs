@@ -20,7 +20,7 @@ impl Binder<'_> {
         alias: Option<&Alias>,
     ) -> Result<Source> {
         let (name, width) = (table.name(), table.columns().count());
-        // These can show keys and other data. Nothing can be granted on them, so they take a superuser.
+        // These can show keys and other data. Nothing can be granted on them, so they take a superuser or a monitor.
         self.uses.extend(table.is_for_operators().then_some(ObjectId::Table(table.id)));
         let oid = Expr::literal(table.id.0);
         let plan = self.system_rows(table)?.project([columns(0..width), vec![oid]].concat());
@@ -47,16 +47,9 @@ impl Binder<'_> {
             return Ok(Plan::Constant { rows: rows.collect(), width: table.width() });
         }
         let width = table.width();
-        if table.lists_sessions() {
-            return Ok(table.seen_by(
-                self.viewpoint.path.role,
-                Plan::Table { id: table.id, width },
-                self.catalog,
-            ));
-        }
         let argument = table.argument(&self.viewpoint.path);
         let test = argument.map(|it| Expr::Column(width - 1).equals(Expr::Literal(it)));
-        Ok(filter(Plan::Table { id: table.id, width }, test))
+        Ok(table.seen_from(&self.viewpoint, filter(Plan::Table { id: table.id, width }, test)))
     }
 
     /// The one row of a sequence, which is made of its row in `pg_sequences`.
@@ -112,17 +105,49 @@ fn options_query(call: &Node) -> Result<SelectStmt> {
     Err(ast::malformed())
 }
 
-/// The subquery that `pg_sequence_last_value(sequence)` stands for. Its names hide none that the argument may use.
-pub(super) fn last_value_of(sequence: &Node) -> Result<Node> {
-    let mut query = crate::parse::query(&format!(
-        r#"SELECT (SELECT ".value" FROM (SELECT s.last_value, c.oid FROM pg_catalog.pg_sequences s
+/// The subquery that a call of `name` stands for, if it is one of the functions that read a system table. Its names hide
+/// none that the arguments may use.
+pub(super) fn subquery_for(name: &str, args: &[Node]) -> Result<Option<Node>> {
+    let sizes = |table: &str, value: &str| {
+        format!(
+            "SELECT {value}, c.oid FROM pg_catalog.{table} c LEFT JOIN pg_catalog.weir_sizes s ON s.oid = c.oid AND s.is_database = {}",
+            table == "pg_database"
+        )
+    };
+    let (own, indexes) = ("coalesce(s.table_bytes, 0)", "coalesce(s.index_bytes, 0)");
+    let all = &format!("{own} + {indexes}");
+    let rows = match (name, args.len()) {
+        ("pg_sequence_last_value", 1) => "SELECT s.last_value, c.oid FROM pg_catalog.pg_sequences s
             JOIN pg_catalog.pg_namespace n ON n.nspname = s.schemaname
-            JOIN pg_catalog.pg_class c ON c.relnamespace = n.oid AND c.relname = s.sequencename
-        ) ".sequences" (".value", ".id") WHERE ".id" = ({})::regclass::oid)"#,
-        super::write(sequence)?
+            JOIN pg_catalog.pg_class c ON c.relnamespace = n.oid AND c.relname = s.sequencename"
+            .to_owned(),
+        ("pg_table_size", 1) | ("pg_relation_size", 1 | 2) => sizes("pg_class", own),
+        ("pg_indexes_size", 1) => sizes("pg_class", indexes),
+        ("pg_total_relation_size", 1) => sizes("pg_class", all),
+        ("pg_database_size", 1) => sizes("pg_database", &format!("{all}, c.datname")),
+        ("pg_tablespace_size", 1) => format!(
+            "SELECT (SELECT sum({all})::int8 FROM pg_catalog.weir_sizes s WHERE is_database AND c.spcname = 'pg_default'), c.spcname, c.oid
+            FROM pg_catalog.pg_tablespace c"
+        ),
+        _ => return Ok(None),
+    };
+    let subject = super::write(&args[0])?;
+    let (key, test) = match name {
+        "pg_database_size" | "pg_tablespace_size" => {
+            (r#"".name", ".id""#, format!(r#"({subject})::text IN (".name"::text, ".id"::text)"#))
+        }
+        _ => (r#"".id""#, format!(r#"".id" = ({subject})::regclass::oid"#)),
+    };
+    // All rows are in the main fork.
+    let fork =
+        args.get(1).map(|it| Ok(format!("* (({})::text = 'main')::int4", super::write(it)?)));
+    let fork: Result<_> = fork.transpose();
+    let mut query = crate::parse::query(&format!(
+        r#"SELECT (SELECT ".value" {} FROM ({rows}) ".rows" (".value", {key}) WHERE {test})"#,
+        fork?.unwrap_or_default()
     ))?;
     match query.target_list.pop().and_then(|it| it.node) {
-        Some(NodeEnum::ResTarget(item)) => Ok(ast::required(&item.val)?.clone()),
+        Some(NodeEnum::ResTarget(item)) => Ok(Some(ast::required(&item.val)?.clone())),
         _ => Err(ast::malformed()),
     }
 }

@@ -237,8 +237,12 @@ impl Editor {
         &mut self,
         id: TableId,
         number: usize,
-        behavior: DropBehavior,
+        mut behavior: DropBehavior,
     ) -> Result<()> {
+        if self.is_subscriptions && behavior == DropBehavior::DropCascade {
+            self.disable_views_on(id, number)?;
+            behavior = DropBehavior::DropRestrict;
+        }
         self.drop_generated_from(&self.table(id), number, behavior)?;
         if self.catalog.primary_key(&self.table(id)).names(number) {
             self.unset_primary_key(id)?;

@@ -31,6 +31,8 @@ pub(super) struct Editor {
     pub has_iso_intervals: bool,
     /// Who sent the statement, and where its names are looked for.
     pub path: SearchPath,
+    /// Whether a subscription did.
+    pub is_subscriptions: bool,
     pub advise: Advise,
     pub notices: Vec<Notice>,
     pub rewrite: Option<super::rewrite::Rewrite>,
@@ -48,6 +50,7 @@ impl Editor {
             zone,
             check_zones,
             has_iso_intervals: false,
+            is_subscriptions: false,
             path,
             advise,
             notices,

@@ -14,6 +14,7 @@ mod broken;
 mod comment;
 mod constraint;
 mod dependents;
+mod disable;
 mod domain;
 mod drop;
 mod editor;
@@ -349,6 +350,7 @@ impl Ddl {
         let mut editor = Editor::new(catalog, now, advise);
         (editor.zone, editor.check_zones) = (self.zone.clone(), zones::of_checks(&self.text)?);
         editor.has_iso_intervals = self.has_iso_intervals;
+        editor.is_subscriptions = self.is_subscriptions;
         // Nothing may come to depend on another database.
         editor.path = SearchPath { crosses_databases: false, ..self.path.clone() };
         editor.viewpoint().database()?;

@@ -33,6 +33,11 @@ pub(super) fn password_of(alter: &AlterRoleStmt) -> Option<&str> {
     (is_current || !role.rolename.is_empty()).then_some(&role.rolename)
 }
 
+/// A stand-in for the predefined role with this name.
+fn monitor(name: &str) -> Option<Role> {
+    RoleId::MONITORS.iter().find(|it| it.1 == name).map(|&(id, name)| Role::new(id, name))
+}
+
 impl Editor {
     pub(super) fn create_role(&mut self, create: &CreateRoleStmt) -> Result<()> {
         let name = &create.role;
@@ -68,7 +73,10 @@ impl Editor {
                 "createdb" => role.creates_databases = ast::option_flag(option)?,
                 "addroleto" => {
                     for group in &cast!(ast::required(&option.arg)?, List).items {
-                        role.member_of.insert(self.role(cast!(group, RoleSpec))?.id);
+                        let group = cast!(group, RoleSpec);
+                        role.member_of.insert(
+                            monitor(&group.rolename).map_or_else(|| self.role(group), Ok)?.id,
+                        );
                     }
                 }
                 // These say what is true of every role.
@@ -151,6 +159,10 @@ impl Editor {
 
     pub(super) fn role_named(&self, name: &str) -> Result<Role> {
         let Some(role) = self.catalog.roles().named(name) else {
+            refuse(
+                monitor(name).is_some(),
+                &format!("using {name} other than to give it members"),
+            )?;
             bail!(UNDEFINED_OBJECT, "role \"{name}\" does not exist")
         };
         Ok(Role::clone(role))
@@ -166,7 +178,8 @@ impl Editor {
         for group in &grant.granted_roles {
             for member in &grant.grantee_roles {
                 fuel::check_stop()?;
-                let group = self.role_named(&cast!(group, AccessPriv).priv_name)?;
+                let name = &cast!(group, AccessPriv).priv_name;
+                let group = monitor(name).map_or_else(|| self.role_named(name), Ok)?;
                 let mut member = self.role(cast!(member, RoleSpec))?;
                 let above = self.catalog.roles().memberships(&group);
                 if !grant.is_grant {

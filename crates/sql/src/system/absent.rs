@@ -55,7 +55,8 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(3764, "pg_ts_template", "oid:oid tmplname:name tmplnamespace:oid tmplinit:oid tmpllexize:oid", Empty),
     Declaration(12013, "pg_rules", "schemaname:name tablename:name rulename:name definition:text", Empty),
     Declaration(12014, "pg_publication_tables", "pubname:name schemaname:name tablename:name", Empty),
-    Declaration(12015, "pg_replication_slots", "slot_name:name plugin:name slot_type:text database:name active:bool active_pid:int4", Empty),
+    Declaration(12015, "pg_replication_slots", "slot_name:name plugin:name slot_type:text database:name active:bool active_pid:int4
+        temporary:bool restart_lsn:text confirmed_flush_lsn:text wal_status:text safe_wal_size:int8", Empty),
     Declaration(12016, "pg_stats", "schemaname:name tablename:name attname:name null_frac:float4 avg_width:int4
         n_distinct:float4 most_common_vals:text[] most_common_freqs:float4[] histogram_bounds:text[] correlation:float4", Empty),
     Declaration(3596, "pg_seclabel", "objoid:oid classoid:oid objsubid:int4 provider:text label:text", Empty),

@@ -37,7 +37,7 @@ pub(super) static TABLES: &[Declaration] = &[
 /// The roles that `pg_roles` lists.
 pub(crate) fn role_ids(at: &Viewpoint) -> impl Iterator<Item = RoleId> {
     let real = at.catalog.roles().iter().map(|role| role.id).filter(|&id| id != RoleId::PUBLIC);
-    real.chain([RoleId::DATABASE_OWNER])
+    real.chain([RoleId::DATABASE_OWNER]).chain(RoleId::MONITORS.map(|it| it.0))
 }
 
 /// A role as a list of privileges names it.
@@ -184,7 +184,7 @@ fn members(at: &Viewpoint) -> Rows {
     let pairs =
         roles.iter().flat_map(|member| member.member_of.iter().map(|&group| (group, member.id)));
     pairs
-        .filter(|(group, _)| roles.get(*group).is_some())
+        .filter(|(group, _)| roles.get(*group).is_some() || group.monitor_name().is_some())
         .map(|(group, member)| row![group.0, member.0])
         .collect()
 }

@@ -6,12 +6,12 @@
 
 mod absent;
 pub(crate) mod access;
-mod activity;
 mod classes;
 pub(crate) mod comments;
 pub(crate) mod definitions;
 mod depend;
 pub(crate) mod domains;
+mod monitoring;
 pub(crate) mod objects;
 mod postgres;
 pub(crate) mod routines;
@@ -82,13 +82,13 @@ static WEIR: &[Declaration] = &[
     Declaration(
         12511,
         "weir_views",
-        "name:text key:text kept:text condition:text reads_per_second:float8 hit_ratio:float8 lag_ms:float8 bytes:int8 keys:int8",
+        "name:text key:text kept:text condition:text reads_per_second:float8 hit_ratio:float8 lag_ms:float8 bytes:int8 keys:int8 write_cost:float8 memory_bytes:int8 index_bytes:int8",
         Source::Worker,
     ),
     Declaration(
         12512,
         "weir_hot_keys",
-        "name:text key:text value:text reads_per_second:float8",
+        "name:text key:text value:text reads_per_second:float8 .view:oid",
         Source::Worker,
     ),
     Declaration(
@@ -106,7 +106,7 @@ static WEIR: &[Declaration] = &[
     Declaration(
         12515,
         "weir_health",
-        "healthy:bool problems:text[] advice:text[] replicas:int4 replicas_wanted:int4 moving_shards:int4 warnings:text[]",
+        "healthy:bool problems:text[] advice:text[] replicas:int4 replicas_wanted:int4 moving_shards:int4 warnings:text[] .plain_problems:text[]",
         Source::Worker,
     ),
     Declaration(
@@ -175,7 +175,7 @@ static TABLES: LazyLock<Vec<SystemTable>> = LazyLock::new(|| {
         (PG_CATALOG, statistics::TABLES),
         (PG_CATALOG, WEIR),
         (INFORMATION_SCHEMA, standard::TABLES),
-        (PG_CATALOG, activity::TABLES),
+        (PG_CATALOG, monitoring::TABLES),
     ];
     let tables = schemas.into_iter().flat_map(|(schema, declarations)| {
         declarations.iter().map(move |&Declaration(oid, name, columns, source)| {
@@ -260,14 +260,6 @@ impl SystemTable {
     /// The name and the type of each column.
     pub fn fields(&self) -> impl Iterator<Item = (&'static str, &Type)> {
         self.columns.iter().map(|column| (column.name, &column.ty))
-    }
-
-    /// Whether it tells of the running cluster, rather than of the catalog. The map of replicas is
-    /// for applications, and gives away no address.
-    pub(crate) fn is_for_operators(&self) -> bool {
-        matches!(self.source, Source::Worker)
-            && !matches!(self.name, "weir_homes" | "pg_locks")
-            && !self.lists_sessions()
     }
 
     /// Whether the role that makes `read` could see a sequence's value by the catalog `before`, and cannot by the `latest`.

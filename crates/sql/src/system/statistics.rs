@@ -1,4 +1,5 @@
-//! The views of statistics for databases, tables and indexes. Tools use them as lists. Weir keeps no such counts, so all are NULL.
+//! The views of statistics for databases, tables and indexes. Tools use them as lists. Weir keeps no such counts, so all are NULL,
+//! but for those of what it never does, such as to archive or to cancel a query for a standby.
 
 use super::objects::{Kind, relations};
 use super::{Declaration, Rows, Source, row};
@@ -21,6 +22,15 @@ const OF_BLOCKS: &str =
 const OF_INDEXES: &str = "relid:oid indexrelid:oid schemaname:name relname:name indexrelname:name
     idx_scan:int8=NULL idx_tup_read:int8=NULL idx_tup_fetch:int8=NULL";
 
+const OF_CONFLICTS: &str =
+    "datid:oid datname:name confl_tablespace:int8=0 confl_lock:int8=0 confl_snapshot:int8=0
+    confl_bufferpin:int8=0 confl_deadlock:int8=0";
+const OF_WRITER: &str = "checkpoints_timed:int8=0 checkpoints_req:int8=0 checkpoint_write_time:float8=0
+    checkpoint_sync_time:float8=0 buffers_checkpoint:int8=0 buffers_clean:int8=0 maxwritten_clean:int8=0 buffers_backend:int8=0
+    buffers_backend_fsync:int8=0 buffers_alloc:int8=0 stats_reset:timestamptz=epoch";
+const OF_ARCHIVER: &str = "archived_count:int8=0 last_archived_wal:text=NULL last_archived_time:timestamptz=NULL
+    failed_count:int8=0 last_failed_wal:text=NULL last_failed_time:timestamptz=NULL stats_reset:timestamptz=epoch";
+
 pub(super) static TABLES: &[Declaration] = &[
     Declaration(12030, "pg_stat_all_tables", OF_TABLES, Source::Catalog(tables)),
     Declaration(12031, "pg_stat_user_tables", OF_TABLES, Source::Catalog(tables)),
@@ -29,6 +39,9 @@ pub(super) static TABLES: &[Declaration] = &[
     Declaration(12034, "pg_stat_all_indexes", OF_INDEXES, Source::Catalog(indexes)),
     Declaration(12035, "pg_stat_user_indexes", OF_INDEXES, Source::Catalog(indexes)),
     Declaration(12036, "pg_stat_database", OF_DATABASES, Source::Catalog(databases)),
+    Declaration(12037, "pg_stat_database_conflicts", OF_CONFLICTS, Source::Catalog(databases)),
+    Declaration(12038, "pg_stat_bgwriter", OF_WRITER, Source::Catalog(|_| vec![Vec::new()])),
+    Declaration(12039, "pg_stat_archiver", OF_ARCHIVER, Source::Catalog(|_| vec![Vec::new()])),
 ];
 
 fn databases(at: &Viewpoint) -> Rows {

@@ -32,12 +32,16 @@ struct Usage {
 }
 
 impl Generations {
-    pub fn has_room_for(&self, prefixes: &[&[u8]]) -> bool {
+    pub fn sizes(&self, prefixes: &[&[u8]]) -> Vec<u64> {
         let ends = Vec::from_iter(prefixes.iter().map(|prefix| end_of(prefix)));
         let ranges = prefixes.iter().zip(&ends).map(|(start, end)| Range::new(start, end));
         let sizes = self.current().db.get_approximate_sizes(&Vec::from_iter(ranges));
+        sizes.unwrap_or_else(|_| vec![0; prefixes.len()])
+    }
+
+    pub fn has_room_for(&self, prefixes: &[&[u8]]) -> bool {
         let in_memory = if prefixes.is_empty() { 0 } else { self.bytes_in_memory() };
-        self.has_room(sizes.map_or(0, |sizes| sizes.iter().sum()) + in_memory)
+        self.has_room(self.sizes(prefixes).iter().sum::<u64>() + in_memory)
     }
 
     /// Whether so many bytes could be written, besides what is yet to be flushed.

@@ -110,6 +110,14 @@ pub trait Engine: Send + Sync {
     fn wait_for_space(&self, _waits: bool) {}
     /// Whether the disk has room for another copy of what is under `prefixes`, and a reserve beyond.
     fn has_room_for(&self, prefixes: &[&[u8]]) -> bool;
+    /// About how much of the disk the keys under each of `prefixes` take, as of the last flush. It may block.
+    fn sizes(&self, prefixes: &[&[u8]]) -> Vec<u64> {
+        vec![0; prefixes.len()]
+    }
+    /// Likewise for all that it has, with what only old snapshots need. It does not block.
+    fn stored_bytes(&self) -> u64 {
+        0
+    }
     /// Blocks for a while before something that failed is tried again, and meanwhile tells of a full disk.
     /// It gives the error back if nothing is to [wait for space](Self::wait_for_space).
     fn pause_after(&self, _error: EngineError) -> Result<(), EngineError> {

@@ -194,6 +194,12 @@ impl Segments {
         Position(self.applied.load(Acquire))
     }
 
+    /// The memory that each index has here.
+    pub(crate) fn sizes(&self) -> Vec<(IndexId, u64)> {
+        let bytes = |it: &Index| it.segments.iter().map(|it| it.state.read().bytes() as u64).sum();
+        self.directory.load().iter().map(|(&id, index)| (id, bytes(index))).collect()
+    }
+
     /// Whether a lookup of `key` would now be answered from memory.
     pub fn has(&self, index: IndexId, key: &Key) -> bool {
         let is_resident = |index: &Arc<Index>| {

@@ -12,7 +12,7 @@ use weir_types::Result;
 
 use super::{documents, literal};
 use crate::term::Term;
-use crate::wire::{Connection, Server};
+use crate::wire::Connection;
 
 pub const ISOLATION: &str = "default_transaction_isolation";
 
@@ -95,7 +95,7 @@ impl Defaults {
     }
 
     async fn fetch(term: &Term, connection: &mut Connection) -> Result<Defaults> {
-        let (server, mut defaults) = (Server::of(&term.definition)?, Defaults::default());
+        let (server, mut defaults) = (term.server()?, Defaults::default());
         let names = SERVER_SETTINGS.map(|(name, _)| name);
         // Its search path is the application's, so nothing is left to that.
         let sql = format!(

@@ -16,7 +16,7 @@ use weir_net::Socket;
 use weir_types::{Error, Result, SqlState};
 
 pub use self::options::ConnectionOptions;
-pub use self::server::Server;
+pub use self::server::{Choice, Server};
 use crate::limits::SILENCE_TIMEOUT;
 
 const HEADER_BYTES: usize = 5;

@@ -108,10 +108,12 @@ impl ConnectionOptions {
         let (user, password) = login.split_once(':').unwrap_or((login, ""));
         let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));
         let (address, database) = rest.split_once('/').unwrap_or((rest, ""));
-        let (host, port) = match address.strip_prefix('[') {
-            Some(rest) => rest.split_once("]:").or_else(|| Some((rest.strip_suffix(']')?, "")))?,
-            None => address.split_once(':').unwrap_or((address, "")),
-        };
+        let places = address.split(',').map(|address| match address.strip_prefix('[') {
+            Some(rest) => rest.split_once("]:").or_else(|| Some((rest.strip_suffix(']')?, ""))),
+            None => address.split_once(':').or(Some((address, ""))),
+        });
+        let (hosts, ports): (Vec<_>, Vec<_>) = places.collect::<Option<_>>()?;
+        let (host, port) = (&*hosts.join(","), &*ports.join(","));
         let names = ["user", "password", "host", "port", "dbname"];
         for (name, value) in names.into_iter().zip([user, password, host, port, database]) {
             if !value.is_empty() {

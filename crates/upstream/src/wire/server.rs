@@ -1,8 +1,10 @@
 //! A connection string, and the connections that are made from it. No error here quotes the string.
 
 use std::fmt;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use itertools::Itertools;
 use postgres_protocol::message::frontend;
 use tokio::time::timeout;
 use weir_cluster::{ConnectionString, SubscriptionDefinition};
@@ -16,6 +18,7 @@ use super::{Connection, login};
 use crate::limits::{LOGIN_TIMEOUT, message_bytes};
 
 const POSTGRES_PORT: u16 = 5432;
+const FAILED: &str = "could not connect to the upstream: ";
 
 /// Values are printed as Weir reads them, names are qualified, and no default of the role or the database gets in the way.
 /// The timeouts have the upstream take back the locks, snapshots and slots of a worker that is paused or cut off.
@@ -81,10 +84,14 @@ struct Mode<'a> {
     kept: &'a [&'a str],
 }
 
+/// Which of several hosts has been found to be the primary. The connections that share one all go there.
+pub type Choice = Arc<OnceLock<Address>>;
+
 /// A database of a PostgreSQL server, and how to log in to it. It prints without its password.
 pub struct Server {
-    host: String,
-    address: Address,
+    /// The name and the address of each host that may be the primary, in the order in which they are tried.
+    hosts: Vec<(String, Address)>,
+    pub(crate) choice: Choice,
     user: String,
     password: Option<String>,
     database: String,
@@ -123,12 +130,7 @@ impl Server {
                 return Err(Error::unsupported(format!("{which}the connection option {name}")));
             }
         }
-        let host = options.take("host").filter(|it| !it.contains([',', '/', '@']));
-        let host = host.ok_or_else(|| invalid("it must name one host, and no socket"))?;
-        let port = options.take("port").map_or(Ok(POSTGRES_PORT), |it| it.trim().parse());
-        let port = port.map_err(|_| invalid("its port is no number"))?;
-        let address =
-            if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
+        let hosts = hosts(&mut options)?;
         let user = options.take("user").ok_or_else(|| invalid("it must name a user"))?;
         let seconds = options.take("connect_timeout").map(|it| it.trim().parse::<i32>());
         let login_timeout = match seconds {
@@ -139,8 +141,8 @@ impl Server {
         };
         let (mode, roots) = (options.take("sslmode"), options.take("sslrootcert"));
         let server = Server {
-            host,
-            address: address.into(),
+            hosts,
+            choice: Choice::default(),
             password: options.take("password"),
             database: options.take("dbname").unwrap_or_else(|| user.clone()),
             user,
@@ -183,19 +185,53 @@ impl Server {
     }
 
     async fn open(&self, gateway: &Gateway, mode: Mode<'_>) -> Result<Connection> {
+        let is_candidate =
+            |it: &&(String, Address)| self.choice.get().is_none_or(|chosen| *chosen == it.1);
+        let mut failures = Vec::new();
+        for host in self.hosts.iter().filter(is_candidate) {
+            let open = async {
+                let mut connection = self.open_at(host, gateway, mode).await?;
+                if self.hosts.len() > 1 && connection.values("SHOW in_hot_standby").await? == ["on"]
+                {
+                    return Err(failed("it is a standby"));
+                }
+                Ok(connection)
+            };
+            match open.await {
+                Ok(connection) if *self.choice.get_or_init(|| host.1.clone()) == host.1 => {
+                    return Ok(connection);
+                }
+                Ok(_) => {}
+                Err(error) if self.hosts.len() == 1 => return Err(error),
+                Err(error) => failures.push(format!(
+                    "{}: {}",
+                    host.1,
+                    error.message.trim_start_matches(FAILED)
+                )),
+            }
+        }
+        Err(failed(failures.join("; ")))
+    }
+
+    async fn open_at(
+        &self,
+        (host, address): &(String, Address),
+        gateway: &Gateway,
+        mode: Mode<'_>,
+    ) -> Result<Connection> {
         let open = async {
-            let mut socket = gateway.host().connect(&self.address).await.map_err(failed)?;
+            let mut socket = gateway.host().connect(address).await.map_err(failed)?;
             if !self.encryption.negotiate(&mut socket).await.map_err(failed)? {
                 return self.log_in(socket, gateway, mode).await;
             }
-            let outcome = match self.encryption.secure(socket, &self.host).await {
+            let outcome = match self.encryption.secure(socket, host).await {
                 Ok(socket) => self.log_in(socket, gateway, mode).await,
                 Err(error) => Err(failed(error)),
             };
             match outcome {
                 // The server may take this role only without TLS.
                 Err(first) if self.encryption.is_optional() => {
-                    let socket = gateway.host().connect(&self.address).await.map_err(failed)?;
+                    let socket = gateway.host().connect(address).await.map_err(failed)?;
                     let second = self.log_in(socket, gateway, mode).await;
                     second.map_err(|it| first.with_detail(format!("Without TLS, {}.", it.message)))
                 }
@@ -233,12 +269,32 @@ impl Server {
 
 impl fmt::Display for Server {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "postgres://{}@{}/{}", self.user, self.address, self.database)
+        let addresses = self.hosts.iter().map(|it| &it.1).format(",");
+        write!(f, "postgres://{}@{addresses}/{}", self.user, self.database)
     }
 }
 
+/// Takes out the options `host` and `port`. As in libpq, one port serves for all hosts.
+fn hosts(options: &mut ConnectionOptions) -> Result<Vec<(String, Address)>> {
+    let [hosts, ports] = ["host", "port"].map(|name| options.take(name).unwrap_or_default());
+    let [hosts, ports] = [&hosts, &ports].map(|list| Vec::from_iter(list.split(',')));
+    if hosts.iter().any(|it| it.is_empty() || it.contains(['/', '@'])) {
+        return Err(invalid("it must name a host, and no socket"));
+    } else if ports.len() != 1 && ports.len() != hosts.len() {
+        return Err(invalid("it must have one port, or one for each host"));
+    }
+    let located = |(host, port): (&str, &&str)| {
+        let port = if port.is_empty() { Ok(POSTGRES_PORT) } else { port.trim().parse() };
+        let port = port.map_err(|_| invalid("its port is no number"))?;
+        let address =
+            if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") };
+        Ok((host.to_owned(), address.into()))
+    };
+    hosts.into_iter().zip(ports.iter().cycle()).map(located).collect()
+}
+
 fn failed(cause: impl fmt::Display) -> Error {
-    Error::new(SqlState::CONNECTION_FAILURE, format!("could not connect to the upstream: {cause}"))
+    Error::new(SqlState::CONNECTION_FAILURE, format!("{FAILED}{cause}"))
 }
 
 #[test]
@@ -254,6 +310,21 @@ fn an_option_that_would_not_be_obeyed_is_refused() {
     ] {
         let text = ConnectionString::new(&format!("host=db user=me {option}"));
         assert!(Server::parse(&text).is_err(), "{option}");
+    }
+}
+
+#[test]
+fn several_hosts_take_their_ports_as_in_libpq() {
+    let parse = |text| Server::parse(&ConnectionString::new(text)).map(|it| it.to_string()).ok();
+    for (text, hosts) in [
+        ("postgres://me@a:1,[::1],b:2/me", Some("a:1,[::1]:5432,b:2")),
+        ("postgres://me@a,b", Some("a:5432,b:5432")),
+        ("user=me host=a,b port=7", Some("a:7,b:7")),
+        ("user=me host=a,b port=1,2,3", None),
+        ("user=me host=a,", None),
+        ("user=me host=a,/tmp", None),
+    ] {
+        assert_eq!(parse(text), hosts.map(|it| format!("postgres://me@{it}/me")), "{text}");
     }
 }
 

@@ -76,11 +76,18 @@ impl Pages {
 
 type ViewGauge = (&'static str, &'static str, fn(&ViewFacts) -> Option<f64>);
 
-const VIEW_GAUGES: [ViewGauge; 7] = [
+const VIEW_GAUGES: [ViewGauge; 10] = [
     ("reads_per_second", "Reads lately", |view| Some(view.reads_per_second)),
     ("hit_ratio", "The part of reads whose answer was cached", |view| view.hit_ratio),
     ("lag_seconds", "How far behind the log it is", |view| Some(view.lag_ms / 1e3)),
     ("bytes", "Memory held by its cached answers", |view| Some(view.bytes as f64)),
+    ("write_cost", "Rows that writes work on for it in a second", |view| {
+        Some(view.costs?.write_cost)
+    }),
+    ("memory_bytes", "Its share of all memory", |view| Some(view.costs?.memory_bytes as f64)),
+    ("index_bytes", "Its share of one copy of the indexes", |view| {
+        Some(view.costs?.index_bytes as f64)
+    }),
     ("keys", "Answers cached", |view| Some(view.keys as f64)),
     ("serving", "0 while more indexes are being made for it", |view| {
         Some(u8::from(view.condition == Condition::Serving).into())

@@ -23,6 +23,7 @@ mod replica_identities;
 mod rows;
 mod schema;
 mod setup;
+mod standby;
 mod tls;
 mod upgrade;
 

@@ -94,8 +94,8 @@ fn a_table_that_cannot_be_followed_stops_alone_until_it_can() {
     assert!(pair.here(&error_of("docs")).contains("list of columns"));
     assert!(pair.here(&error_of("parent")).contains("inherit"));
 
-    pair.here("CREATE VIEW numbers AS SELECT n FROM notes");
-    pair.there("INSERT INTO lists VALUES (1, '[5:6]={1,2}'); ALTER TABLE notes DROP n; INSERT INTO other VALUES (1)");
+    pair.here("CREATE VIEW numbers AS SELECT n + 1 FROM notes");
+    pair.there("INSERT INTO lists VALUES (1, '[5:6]={1,2}'); ALTER TABLE notes ALTER n TYPE uuid USING NULL; INSERT INTO other VALUES (1)");
     pair.assert_same(&["other"]);
     for (table, reason) in [("lists", "items"), ("notes", "numbers")] {
         pair.refused(&format!("TABLE {table}"), "55000");
@@ -113,6 +113,49 @@ fn a_table_that_cannot_be_followed_stops_alone_until_it_can() {
         pair.await_state(table, "following");
         pair.assert_same(&[table]);
     }
+}
+
+#[test]
+fn a_dropped_column_fails_only_the_views_that_use_it() {
+    let mut pair = Pair::following(
+        small(),
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int, c int, d int); INSERT INTO t VALUES (1, 2, 3, 4, 5)",
+    );
+    for view in [
+        "VIEW plain AS SELECT id, a FROM t",
+        "MATERIALIZED VIEW keyed WITH (key = 'a') AS SELECT a, count(*) FROM t GROUP BY a",
+        "MATERIALIZED VIEW above AS SELECT count(*) FROM plain",
+        "VIEW beside AS SELECT id, t.b FROM plain JOIN t USING (id)",
+        "MATERIALIZED VIEW spared WITH (key = 'b') AS SELECT b, count(*) FROM t GROUP BY b",
+        "VIEW later AS SELECT c FROM t",
+    ] {
+        pair.here(&format!("CREATE {view}"));
+    }
+    pair.there("ALTER TABLE t DROP a");
+    pair.there("INSERT INTO t VALUES (2, 3)");
+    pair.assert_same(&["t"]);
+    assert_eq!(pair.recopies(), 0);
+    for read in ["TABLE plain", "SELECT * FROM keyed WHERE a = 2", "TABLE above", "TABLE beside"] {
+        assert!(pair.refused(read, "42703").contains("dropped column a of table t"), "{read}");
+    }
+    pair.await_answer("SELECT count FROM spared WHERE b = 3", "2");
+    assert_eq!(pair.here("SELECT cardinality(warnings) FROM weir_health"), "4");
+    pair.here("SET TimeZone = 'Asia/Tokyo'");
+    assert!(pair.refused("TABLE plain", "42703").contains("dropped column a"));
+    assert!(pair.here("SELECT pg_get_viewdef('plain')").contains("FROM"));
+
+    // Such views are in the way of no later change, even one that takes a copy.
+    pair.there("ALTER TABLE t DROP c, ALTER d TYPE text, ADD a text DEFAULT 'new'");
+    pair.assert_same(&["t"]);
+    pair.refused("TABLE later", "42703");
+    pair.refused("TABLE plain", "42703");
+    let (restored, _) = pair.backed_up_and_restored();
+    let mut client = restored.workers[0].connect().unwrap();
+    assert_eq!(crate::answer(&mut client, "TABLE plain").unwrap_err().code().code(), "42703");
+
+    pair.here("CREATE OR REPLACE VIEW plain AS SELECT id, 0 AS a FROM t; DROP VIEW later, beside; DROP MATERIALIZED VIEW keyed");
+    assert_eq!(pair.here("TABLE above"), "2");
+    assert_eq!(pair.here("SELECT cardinality(warnings) FROM weir_health"), "0");
 }
 
 #[test]

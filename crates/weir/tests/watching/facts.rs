@@ -4,10 +4,9 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use anyhow::ensure;
-use postgres::Client;
-use weir_harness::{Cluster, Options, Ports, http_get, text_rows, wait_for};
+use weir_harness::{Cluster, Options, Ports, http_get, wait_for};
 
-use crate::WEIR;
+use crate::{WEIR, lines};
 
 const SCHEMA: &str = r#"
     CREATE TABLE votes (voter int, story int, PRIMARY KEY (story, voter));
@@ -15,14 +14,6 @@ const SCHEMA: &str = r#"
     CREATE MATERIALIZED VIEW counts WITH (key = 'story') AS SELECT story, count(*) FROM votes GROUP BY story;
     CREATE MATERIALIZED VIEW "tw""in" WITH (key = 'story') AS SELECT story, count(*) FROM votes GROUP BY story;
     CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM votes"#;
-
-/// Each row as one line.
-fn lines(client: &mut Client, sql: &str) -> Vec<String> {
-    let line = |row: Vec<Option<String>>| {
-        row.into_iter().map(|value| value.unwrap_or("-".into())).collect::<Vec<_>>().join(" ")
-    };
-    text_rows(client, sql).unwrap().into_iter().map(line).collect()
-}
 
 /// Ten workers make a tree of two levels.
 #[test]

@@ -59,19 +59,18 @@ impl Details {
     pub(super) async fn gather(worker: Gateway, topic: Topic) -> Details {
         let (catalog, mut details) =
             (worker.stream().head().state.catalog.clone(), Details::default());
-        let table = |name| SystemTable::all().find(|it| it.name() == name).expect("it is declared");
         match topic {
             Topic::Queries => {
                 let rows = super::queries(&worker, &catalog).await;
-                details.queries = listed(table("weir_queries"), rows, ("query", Value::Null));
+                details.queries = listed("weir_queries", rows, ("query", Value::Null));
             }
             Topic::Sessions => {
                 let activity = table("pg_stat_activity");
                 let sessions = super::sessions(&worker, activity, &catalog).await;
-                details.sessions = listed(activity, sessions, ("state", "idle".into()));
+                details.sessions = listed(activity.name(), sessions, ("state", "idle".into()));
                 // Without a leader there are no row locks to show.
                 let locks = crate::locks::rows(&worker).await.unwrap_or_default();
-                details.locks = listed(table("pg_locks"), locks, ("granted", true.into()));
+                details.locks = listed("pg_locks", locks, ("granted", true.into()));
                 let tables = catalog.tables().map(|it| (it.oid().to_string(), &it.name));
                 let views = catalog.views().map(|it| (it.id.0.to_string(), &it.name));
                 let names = BTreeMap::from_iter(tables.chain(views));
@@ -85,8 +84,13 @@ impl Details {
     }
 }
 
+fn table(name: &str) -> &'static SystemTable {
+    SystemTable::all().find(|it| it.name() == name).expect("it is declared")
+}
+
 /// The first `rows` of a table, once those that have a value in a column have been put `last`.
-fn listed(table: &SystemTable, mut rows: Vec<Row>, last: (&str, Value)) -> Vec<Fields> {
+pub(super) fn listed(name: &str, mut rows: Vec<Row>, last: (&str, Value)) -> Vec<Fields> {
+    let table = table(name);
     let column = table.fields().position(|(name, _)| name == last.0).expect("it has the column");
     rows.sort_by_key(|row| row[column] == last.1);
     let fields = |row: &Row| {

@@ -45,6 +45,7 @@ pub(super) async fn record(worker: Gateway) {
     let mut before = totals();
     loop {
         sleep(TICK).await;
+        worker.views().ledger().tick();
         stream.report_sessions(!worker.sessions().is_empty());
         stream.report_failing_reader(worker.views().failing());
         let (after, (number, began, busy_before, counts_before)) = (totals(), before);

@@ -7,13 +7,16 @@ mod details;
 mod history;
 mod queries;
 mod sessions;
+mod statements;
 mod suggestion;
 mod tables;
 mod tally;
 pub(crate) mod tree;
+mod weights;
 
 use std::time::Duration;
 
+use futures::future::join;
 use serde::{Deserialize, Serialize};
 use weir_exec::{Vertex, diagram};
 use weir_jobs::{MigrationFacts, progress};
@@ -28,8 +31,11 @@ pub use self::details::{Details, Fields, Topic};
 pub use self::history::Point;
 pub(crate) use self::queries::queries;
 pub(crate) use self::sessions::sessions;
+pub(crate) use self::statements::{reset_statements, statements};
 pub(crate) use self::tables::{advice, health, hot_keys, operators, views, worker_activity};
 pub use self::tally::WorkerFacts;
+pub use self::weights::Costs;
+pub(crate) use self::weights::sizes;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// Twice the time after which an idle leader appends an entry.
@@ -44,6 +50,9 @@ pub struct Survey {
     pub views: Vec<ViewFacts>,
     /// The migrations that are running.
     pub migrations: Vec<MigrationFacts>,
+    /// The rows of `weir_subscriptions`.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub subscriptions: Vec<Fields>,
 }
 
 /// One way to read a view, over all workers. Rates are of the last few seconds.
@@ -71,6 +80,9 @@ pub struct ViewFacts {
     pub keys: u64,
     /// The keys that are read most, with their reads in a second.
     pub hot_keys: Vec<(String, f64)>,
+    /// What it costs, unless some workers are of a release that cannot tell.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub costs: Option<Costs>,
 }
 
 /// Whether a view has all that Weir means to give it. It is read either way.
@@ -126,7 +138,25 @@ impl Survey {
                 tally.views.remove(&reader.id).unwrap_or_default(),
             )
         });
-        Survey { views: views.collect(), workers: tally.workers, migrations: progress(&step.state) }
+        let (views, migrations) = (views.collect(), progress(&step.state));
+        Survey { views, workers: tally.workers, migrations, subscriptions: Vec::new() }
+    }
+
+    /// Likewise, with the costs of the views and the subscriptions.
+    async fn take_in_full(worker: &Gateway, step: &Step) -> Survey {
+        if step.state.format.0 < weir_cluster::FORMAT_AFTER_0_3 {
+            return Survey::take(worker, step).await;
+        }
+        let (mut survey, mut costs) =
+            join(Survey::take(worker, step), weights::of_views(worker, step)).await;
+        for view in &mut survey.views {
+            view.costs.insert(costs.remove(&view.id).unwrap_or_default()).memory_bytes +=
+                view.bytes;
+        }
+        let rows = weir_upstream::status::subscriptions(step, worker.now());
+        survey.subscriptions =
+            details::listed("weir_subscriptions", rows, ("state", "following".into()));
+        survey
     }
 }
 
@@ -163,6 +193,7 @@ impl ViewFacts {
             bytes: usage.bytes,
             keys: usage.keys,
             hot_keys: usage.hot_keys.iter().map(show).collect(),
+            costs: None,
         }
     }
 }
@@ -173,13 +204,16 @@ pub(crate) fn serve(worker: &Gateway) {
     tree::serve::<queries::ListQueries>(worker);
     tree::serve::<sessions::ListSessions>(worker);
     tree::serve::<history::Recall>(worker);
+    tree::serve::<weights::Weigh>(worker);
+    tree::serve::<statements::ListStatements>(worker);
+    tree::serve::<weir_txn::queries::Reset>(worker);
     tokio::spawn(history::record(worker.clone()));
     let asked = worker.clone();
     worker.endpoint().serve(move |topic| Details::gather(asked.clone(), topic));
     let surveyor = worker.clone();
     worker.endpoint().serve(move |TakeSurvey| {
         let worker = surveyor.clone();
-        async move { Survey::take(&worker, &worker.stream().head()).await }
+        async move { Survey::take_in_full(&worker, &worker.stream().head()).await }
     });
     let stream = worker.stream().clone();
     worker.endpoint().serve(move |Define(reader)| {

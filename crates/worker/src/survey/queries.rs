@@ -14,7 +14,7 @@ use super::tables::round;
 use super::tree::{self, Question};
 
 /// The most shapes that are passed up the tree.
-const MAX_SHAPES: usize = 2000;
+pub(super) const MAX_SHAPES: usize = 2000;
 /// Each worker looks for a suggestion for so many of its costliest.
 const MAX_SUGGESTIONS: usize = 20;
 
@@ -29,7 +29,7 @@ impl Question for ListQueries {
 
     async fn answer(self, worker: &Gateway) -> Shapes {
         let (head, mut shapes) = (worker.stream().head(), Shapes::new());
-        for ((database, shape), mut costs, example) in worker.queries().all() {
+        for ((_, (database, shape)), mut costs, example) in worker.queries().all() {
             costs.reader.take_if(|id| head.state.catalog.reader(*id).is_none());
             let suggestion = match example.filter(|_| shapes.len() < MAX_SUGGESTIONS) {
                 Some(example) => {
@@ -38,21 +38,23 @@ impl Question for ListQueries {
                 }
                 None => None,
             };
-            shapes.insert((database, shape.to_string()), (costs, suggestion));
+            add(&mut shapes, ((database, shape.to_string()), (costs, suggestion)));
         }
         shapes
     }
 
     fn merge(shapes: &mut Shapes, other: Shapes) {
-        for (shape, (costs, suggestion)) in other {
-            let known = shapes.entry(shape).or_default();
-            known.0.add(&costs);
-            known.1 = known.1.take().or(suggestion);
-        }
+        other.into_iter().for_each(|shape| add(shapes, shape));
         if shapes.len() > MAX_SHAPES {
             *shapes = costliest_first(std::mem::take(shapes)).take(MAX_SHAPES).collect();
         }
     }
+}
+
+fn add(shapes: &mut Shapes, (shape, (costs, suggestion)): <Shapes as IntoIterator>::Item) {
+    let known = shapes.entry(shape).or_default();
+    known.0.add(&costs);
+    known.1 = known.1.take().or(suggestion);
 }
 
 fn costliest_first(shapes: Shapes) -> impl Iterator<Item = <Shapes as IntoIterator>::Item> {

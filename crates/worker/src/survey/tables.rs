@@ -9,7 +9,7 @@ use weir_types::{Row, Value};
 use super::{Survey, key_columns, readers};
 
 pub(crate) async fn views(worker: &Gateway, step: &Step) -> Vec<Row> {
-    let rows = Survey::take(worker, step).await.views.into_iter().map(|view| {
+    let rows = Survey::take_in_full(worker, step).await.views.into_iter().map(|view| {
         Row::from([
             view.name.into(),
             view.key.into(),
@@ -20,6 +20,9 @@ pub(crate) async fn views(worker: &Gateway, step: &Step) -> Vec<Row> {
             round(view.lag_ms),
             Value::Int(view.bytes as i64),
             Value::Int(view.keys as i64),
+            view.costs.map(|it| round(it.write_cost)).into(),
+            view.costs.map(|it| it.memory_bytes as i64).into(),
+            view.costs.map(|it| it.index_bytes as i64).into(),
         ])
     });
     rows.collect()
@@ -28,8 +31,10 @@ pub(crate) async fn views(worker: &Gateway, step: &Step) -> Vec<Row> {
 pub(crate) async fn hot_keys(worker: &Gateway, step: &Step) -> Vec<Row> {
     let mut rows = Vec::new();
     for view in Survey::take(worker, step).await.views {
+        let oid = step.state.catalog.reader(view.id).map(|(view, _)| view.id.0);
         rows.extend(view.hot_keys.into_iter().map(|(value, rate)| {
-            Row::from([Value::text(&view.name), Value::text(&view.key), value.into(), round(rate)])
+            let (name, key) = (Value::text(&view.name), Value::text(&view.key));
+            Row::from([name, key, value.into(), round(rate), oid.into()])
         }));
     }
     rows
@@ -79,7 +84,11 @@ pub(crate) fn advice(step: &Step) -> Vec<Row> {
 
 pub(crate) async fn health(worker: &Gateway, step: &Step) -> Vec<Row> {
     let status = weir_log::status(worker.endpoint(), step.state.voters.seats()).await;
+    let mut plain_problems = status.problems.clone();
     let status = status.with_subscriptions();
+    if status.problems.len() > plain_problems.len() {
+        plain_problems.push("a subscription has a problem".to_owned());
+    }
     let count = |n: usize| Value::Int(n as i64);
     let cluster = status.cluster.as_ref();
     vec![Row::from([
@@ -93,6 +102,7 @@ pub(crate) async fn health(worker: &Gateway, step: &Step) -> Vec<Row> {
             cluster
                 .map_or_else(|| step.state.catalog.warnings(), |cluster| cluster.warnings.clone()),
         ),
+        array(plain_problems),
     ])]
 }
 

@@ -93,7 +93,7 @@ function showFigures(heard, workers, views) {
     trend("Writes/s", total("writeRate"), count),
     trend("Hit ratio", partial.length ? hits / sum(partial, (view) => view.reads_per_second) : null, percent),
     trend("Worst lag", views.length ? Math.max(...views.map((view) => view.lag_ms)) : null, duration),
-    trend("Memory of views", total("view_bytes"), bytes),
+    trend("Cached answers", total("view_bytes"), bytes),
     figure("Workers up", up, html("a", { class: dots.length > 24 ? "dots many" : "dots", href: "#nodes" }, dots)),
   );
 }

@@ -1,4 +1,4 @@
-// The pages of queries, of sessions with their locks, and of the last hour.
+// The pages of queries, of sessions with their locks, and of the last hour; and the list of subscriptions.
 
 import { byId, bytes, count, duration, html, percent, tag } from "./draw.js";
 import { plot } from "./plot.js";
@@ -56,6 +56,24 @@ const lockTable = new Table(byId("locks"), {
   search: byId("session-search"),
   searchIn,
 });
+
+const subscriptionTable = new Table(byId("subscriptions"), {
+  columns: [
+    text("Name", "name"),
+    text("State", "state", (state) => tag({ following: "good", retrying: "bad" }[state] ?? "poor", state)),
+    text("Upstream", "upstream"),
+    { title: "Lag", value: (row) => row.lag_ms && Number(row.lag_ms), show: duration, numeric: true },
+    number("Tables", "tables", count),
+    number("Stopped", "tables_stopped", count),
+    text("Last error", "last_error", code),
+  ],
+  identify: (row) => row.name,
+});
+
+export function showSubscriptions(rows) {
+  byId("subscriptions-card").hidden = !rows.length;
+  subscriptionTable.show(rows);
+}
 
 const percentiles = (field) => ({ p99: (point) => point[field][1], median: (point) => point[field][0] });
 const PLOTS = [

@@ -1,7 +1,7 @@
 // Asks the node for an overview every few seconds, while the page can be seen, and shows it.
 
 import { showCluster, showHealth } from "./cluster.js";
-import { DETAILS } from "./details.js";
+import { DETAILS, showSubscriptions } from "./details.js";
 import { byId } from "./draw.js";
 import { chooseView, showViews } from "./views.js";
 
@@ -44,6 +44,7 @@ async function refresh() {
   if (!overview) return;
   showCluster(overview);
   showViews(overview.survey);
+  showSubscriptions(overview.survey?.subscriptions ?? []);
   await refreshDetails();
 }
 

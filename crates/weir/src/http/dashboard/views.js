@@ -6,6 +6,14 @@ import { Table } from "./table.js";
 
 const SLOW_MS = 500;
 const NAMES_SHOWN = 6;
+const KEYS_SHOWN = 10;
+const TRENDS = [
+  ["Reads/s", "reads_per_second", count],
+  ["Hit ratio", "hit_ratio", percent],
+  ["Lag", "lag_ms", duration],
+  ["Write cost", "write_cost", count],
+  ["Memory", "memory_bytes", bytes],
+];
 const HINT = "Point at an operator to see all of it.";
 
 const history = new History();
@@ -24,7 +32,9 @@ const table = new Table(byId("views"), {
     { title: "Reads/s", value: (view) => view.reads_per_second, show: count, numeric: true },
     { title: "Hits", value: (view) => view.hit_ratio, show: percent, numeric: true },
     { title: "Lag", value: (view) => view.lag_ms, show: lag, numeric: true },
-    { title: "Memory", value: (view) => view.bytes, show: bytes, numeric: true },
+    { title: "Write cost", value: (view) => view.write_cost, show: count, numeric: true },
+    { title: "Memory", value: (view) => view.memory_bytes, show: bytes, numeric: true },
+    { title: "Indexes", value: (view) => view.index_bytes, show: bytes, numeric: true },
   ],
   identify: (view) => view.id,
   sortBy: 2,
@@ -34,11 +44,24 @@ const table = new Table(byId("views"), {
 });
 table.body.onclick = (event) => event.target.closest("a") || event.target.closest("tr")?.querySelector("a").click();
 
+const keyTable = new Table(byId("hottest"), {
+  columns: [
+    { title: "Key", value: (hot) => hot.key, show: (key) => html("code", { title: key }, key) },
+    { title: "View", value: (hot) => hot.view.name, show: (name, hot) => link(name, hot.view) },
+    { title: "Reads/s", value: (hot) => hot.rate, show: count, numeric: true },
+  ],
+  identify: (hot) => `${hot.view.id} ${hot.key}`,
+  sortBy: 2,
+});
+
 export function showViews(survey) {
-  views = survey?.views ?? [];
+  views = (survey?.views ?? []).map((view) => ({ memory_bytes: view.bytes, ...view, ...view.costs }));
   for (const view of views) {
-    for (const field of ["reads_per_second", "hit_ratio", "lag_ms", "bytes"]) history.add(`${view.id} ${field}`, view[field]);
+    for (const [, field] of TRENDS) history.add(`${view.id} ${field}`, view[field]);
   }
+  const keys = views.filter((view) => view.key).flatMap((view) => view.hot_keys.map(([key, rate]) => ({ view, key, rate })));
+  keyTable.show(keys.sort((a, b) => b.rate - a.rate).slice(0, KEYS_SHOWN));
+  byId("hottest-card").hidden = !keys.length;
   byId("view-count").textContent = views.length || "";
   byId("no-views").hidden = views.length > 0;
   byId("no-views").textContent = survey ? "None yet. CREATE MATERIALIZED VIEW makes one." : "No worker answers.";
@@ -60,13 +83,8 @@ function draw() {
 
   const about = `${view.key ? `by ${view.key}` : "no key"} · ${count(view.keys)} answers cached`;
   byId("view-heading").replaceChildren(html("h2", {}, view.name, tag(keeping(view))), html("span", { class: "quiet" }, about));
-  const trend = (label, field, show) => figure(label, show(view[field]), history.line(`${view.id} ${field}`));
-  byId("view-figures").replaceChildren(
-    trend("Reads/s", "reads_per_second", count),
-    trend("Hit ratio", "hit_ratio", percent),
-    trend("Lag", "lag_ms", duration),
-    trend("Memory", "bytes", bytes),
-  );
+  const trend = ([label, field, show]) => figure(label, show(view[field]), history.line(`${view.id} ${field}`));
+  byId("view-figures").replaceChildren(...TRENDS.map(trend));
   byId("hot-keys").replaceChildren(...hotKeys(view));
   define(view);
 }
