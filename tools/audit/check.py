@@ -3,7 +3,7 @@
 A read is right if its answers are the model's at some cut that real time, the staleness bound and its connection allow.
 If there is none, those bounds are lifted one at a time, and the first that makes room names the promise.
 """
-import bisect, collections, itertools, math, multiprocessing, os, re
+import bisect, collections, itertools, math, multiprocessing, os, re, signal
 
 import schema
 from clients import IN_DOUBT
@@ -187,7 +187,8 @@ class Checker:
         self.bound_by_connections()
         processes = min(len(os.sched_getaffinity(0)), 8, 1 + len(self.reads) // 300)
         edges = [len(self.reads) * part // processes for part in range(processes + 1)]
-        with multiprocessing.get_context("fork").Pool(processes) as pool:
+        # A pool ends its processes by SIGTERM. One that handled it in Python could miss it while it waits, and hang the pool.
+        with multiprocessing.get_context("fork").Pool(processes, signal.signal, (signal.SIGTERM, signal.SIG_DFL)) as pool:
             for wrong in pool.map(judge_reads, map(range, edges, edges[1:]), chunksize=1):
                 for place, promise, text in wrong:
                     self.violated(promise, self.reads[place], text)
