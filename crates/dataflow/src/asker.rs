@@ -17,6 +17,8 @@ pub enum Asker<'a> {
     Fill,
     /// A flow, with what the upqueries for all its lookups may still cost. Beyond that they fail with [`unfit`].
     Flow(&'a AtomicU64),
+    /// The same, for the sake of cells that are cheaper than a heavy key. It does without one that no owner has just there.
+    CheapFlow(&'a AtomicU64),
 }
 
 impl Asker<'_> {
@@ -30,9 +32,14 @@ impl Asker<'_> {
         matches!(self, Asker::Fill)
     }
 
+    /// Whether a key may be brought to it by replaying changes.
+    pub(crate) fn may_replay(self) -> bool {
+        matches!(self, Asker::Snapshot | Asker::Flow(_))
+    }
+
     /// Counts the `cost` of an upquery. Fails if that leaves nothing.
     pub(crate) fn spend(self, cost: u64) -> Result<()> {
-        let Asker::Flow(left) = self else { return Ok(()) };
+        let (Asker::Flow(left) | Asker::CheapFlow(left)) = self else { return Ok(()) };
         let before = left.update(Relaxed, Relaxed, |left| left.saturating_sub(cost));
         if before > cost { Ok(()) } else { Err(unfit()) }
     }
@@ -44,6 +51,8 @@ pub enum Had {
     Cell(Version, u64),
     /// By an upquery, at this cost.
     Upquery(Prefix, u64),
+    /// It is heavy, and its [asker](Asker::CheapFlow) does without.
+    Forgone,
     /// An expression fails for it.
     Failed,
 }

@@ -57,7 +57,7 @@ impl Filler {
                 let keep = |(range, had)| match had {
                     Had::Cell(version, _) => Ok(version),
                     Had::Upquery(prefix, cost) => Ok(self.keep(range, prefix, step, cost)),
-                    Had::Failed => Err(unfit()),
+                    Had::Forgone | Had::Failed => Err(unfit()),
                 };
                 // A key that fails does not keep the others from being kept.
                 Vec::from_iter(ranges.iter().zip(self.obtain(step, ranges, asker).await?).map(keep))
@@ -218,6 +218,7 @@ impl Filler {
         let outcome = |had| match had {
             Had::Cell(version, cost) => Outcome::Done { value: version.prefix, cost },
             Had::Upquery(value, cost) => Outcome::Done { value, cost },
+            Had::Forgone => Outcome::Heavy,
             Had::Failed => Outcome::Failed,
         };
         Ok(self.obtain(step, ranges, asker).await?.into_iter().map(outcome).collect())
@@ -269,7 +270,7 @@ impl Filler {
                 return Some(version);
             }
         }
-        (self.tuning.is_dear(cost) && !asker.can_move()).then_some(())?;
+        (self.tuning.is_dear(cost) && asker.may_replay()).then_some(())?;
         let (latest, prefix, _) = self.cells.latest(range)?;
         let replayer = Replayer::new(self);
         let prefix = Box::pin(replayer.replay_to((range, prefix), (latest, at), cost)).await?;

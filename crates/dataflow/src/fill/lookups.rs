@@ -54,8 +54,11 @@ async fn answer_questions(
     LookupLimits { attempts: max_attempts, allowance, budget }: LookupLimits,
 ) -> Vec<Answer> {
     let lease = Mutex::new(budget.lease());
-    let round =
-        Round { filler: &filler, step: &step, kind, asker: Asker::Flow(&allowance), lease: &lease };
+    let asker = match kind {
+        Kind::CheapRows(_) => Asker::CheapFlow(&allowance),
+        _ => Asker::Flow(&allowance),
+    };
+    let round = Round { filler: &filler, step: &step, kind, asker, lease: &lease };
     let (mut answers, mut attempts) = (Vec::with_capacity(questions.len()), 1);
     while answers.len() < questions.len() {
         let batch = &questions[answers.len()..questions.len().min(answers.len() + LOOKUP_BATCH)];
@@ -119,6 +122,7 @@ impl Round<'_> {
         }
         let known = |outcome| match outcome {
             Outcome::Done { value, cost } => (value, Some(cost)),
+            Outcome::Heavy if matches!(kind, Kind::CheapRows(_)) => (Fact::TooDear, None),
             Outcome::Heavy | Outcome::Failed => (Fact::Unknown, None),
         };
         Ok(match kind {
@@ -139,7 +143,7 @@ impl Round<'_> {
                 let found = source.upquerier().referrers(table, nth, &keys, Some(cost)).await?;
                 found.into_iter().map(|rows| known(rows.map(fact))).collect()
             }
-            Kind::Rows(_) => {
+            Kind::Rows(_) | Kind::CheapRows(_) => {
                 let rows = filler.recall_or_compute(step, &ranges, asker).await?.into_iter();
                 rows.map(|it| known(it.map(|prefix| Fact::Rows([prefix.rows].into())))).collect()
             }

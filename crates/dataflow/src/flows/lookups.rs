@@ -29,6 +29,8 @@ pub enum Kind {
     OnDisk(Position),
     Stretches,
     Rows(TableId),
+    /// The same, for keys that cost less than any heavy one. They would rather be fetched again than have one brought to them.
+    CheapRows(TableId),
     Lists(TableId, Position),
     /// The rows of a materialization that cross the edge of a window, and the most rows that could be followed.
     Spans(TableId, Position, usize),

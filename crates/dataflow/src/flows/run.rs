@@ -112,11 +112,18 @@ impl<L: Lookups> Run<L> {
             let index = first.state.catalog.index(range.index);
             index.filter(|index| !first.state.catalog.is_on_disk(index)).map(|index| index.table)
         };
+        let tuning = flows.cells.tuning;
+        let is_cheap =
+            |left| left < tuning.max_light_cost() || tuning.churns(first.position, left, 3);
         for question in questions {
             let kind = match &question {
-                Question::Row(range) => {
-                    materialization(range).map_or(Kind::OnDisk(first.position), Kind::Rows)
-                }
+                Question::Row(range) => match materialization(range) {
+                    None => Kind::OnDisk(first.position),
+                    Some(table) if self.flow.left_for(&question).is_some_and(is_cheap) => {
+                        Kind::CheapRows(table)
+                    }
+                    Some(table) => Kind::Rows(table),
+                },
                 Question::Ahead(_) => Kind::Stretches,
                 Question::List(range, at, most) => match materialization(range) {
                     None => Kind::OnDisk(*at),
@@ -143,7 +150,7 @@ impl<L: Lookups> Run<L> {
         };
         for (kind, questions) in kinds {
             let step = match kind {
-                Kind::Rows(_) | Kind::Stretches => first,
+                Kind::Rows(_) | Kind::CheapRows(_) | Kind::Stretches => first,
                 Kind::OnDisk(at)
                 | Kind::Lists(_, at)
                 | Kind::Spans(_, at, _)

@@ -2,7 +2,7 @@
 //!
 //! A lookup for a row whose key is known is *held* in that key's account. When the flow has nothing else to do, each account
 //! lets its lookups go, unless they would cost more than computing the key again. Then none is made, and the key becomes a hole.
-//! A key that passed the filter by chance has no cell, and so can pay for nothing.
+//! A key that passed the filter by chance has no cell, and so can pay for nothing. A lookup may also prove too dear only once it has been let go.
 
 use weir_types::{HashMap, Key};
 
@@ -113,12 +113,24 @@ impl Accounts {
         has_refused
     }
 
+    /// What the key has left for which the upquery for `question` is being made, if it is for any one key.
+    pub fn left_for(&self, question: &Question) -> Option<u64> {
+        self.payers.get(question).map(|&number| self.all[number].left)
+    }
+
     /// Charges what the upquery for `question` has cost to the key that it was made for.
     pub fn bill(&mut self, question: &Question, cost: u64) {
         if let Some(account) = self.payers.get(question).map(|&number| &mut self.all[number]) {
             (account.billed, account.left) =
                 (account.billed + cost, account.left.saturating_sub(cost));
             account.least_bill = Some(account.least_bill.map_or(cost, |least| least.min(cost)));
+        }
+    }
+
+    /// Has that key afford nothing more.
+    pub fn exhaust(&mut self, question: &Question) {
+        if let Some(&number) = self.payers.get(question) {
+            self.all[number].left = 0;
         }
     }
 

@@ -25,8 +25,8 @@ pub trait Kept {
     /// The last place in the order of `shape` at which anything wants the rows of a key that it [may have](Self::may_have).
     fn floor(&self, shape: &Shape, key: &Key) -> Option<Key>;
 
-    /// The group with a primary `key` `at` a position, or that there is none, if a cell of `shape` has all the groups that it
-    /// could be among.
+    /// The group with a primary `key` `at` a position, if a cell of `shape` has it. Or that there is none, if that has all the
+    /// groups that it could be among.
     fn listed_group(&self, shape: &Shape, key: &Key, at: Position) -> Option<PackedRows>;
 
     /// What computing the cells of a materialization again would cost.
@@ -90,6 +90,8 @@ pub enum Fact {
     /// The rows, in pages.
     Rows(SmallVec<[PackedRows; 1]>),
     Extreme(Value),
+    /// It would cost more than the key that was to [pay](super::accounts) for it has left. Another key may still ask.
+    TooDear,
     /// There is none to be had.
     Unknown,
 }

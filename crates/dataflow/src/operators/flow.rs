@@ -239,12 +239,24 @@ impl Flow {
         self.facts.bills.insert(question, cost);
     }
 
+    /// What the upquery for a `question` may cost, unless no one key pays for it.
+    pub fn left_for(&self, question: &Question) -> Option<u64> {
+        self.facts.accounts.left_for(question)
+    }
+
     pub fn answer(&mut self, question: Question, fact: Fact) {
-        if let Fact::Rows(pages) = &fact {
-            self.bytes += pages.iter().map(PackedRows::heap_size).sum::<usize>();
+        match &fact {
+            Fact::Rows(pages) => {
+                self.bytes += pages.iter().map(PackedRows::heap_size).sum::<usize>()
+            }
+            Fact::TooDear => self.facts.accounts.exhaust(&question),
+            Fact::Extreme(_) | Fact::Unknown => {}
         }
         self.facts.accounts.note_answered(&question);
-        self.facts.known.insert(question, Some(fact));
+        match fact {
+            Fact::TooDear => self.facts.known.remove(&question),
+            fact => self.facts.known.insert(question, Some(fact)),
+        };
         self.facts.is_any_new = true;
     }
 

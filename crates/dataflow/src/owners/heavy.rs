@@ -54,6 +54,9 @@ impl Owners {
                 return Ok(Had::Upquery(head.prefix, cost));
             }
         }
+        if matches!(asker, Asker::CheapFlow(_)) {
+            return Ok(Had::Forgone);
+        }
         let (_pin, mut hole) = (self.cells.pin(at), self.admission.open_ahead(range));
         // A head from before the hole could not be kept without its changes being replayed.
         let from = hole.as_ref().filter(|_| asker.can_move()).map_or(at, |it| at.max(it.start()));

@@ -132,17 +132,18 @@ impl Head {
         self.version.prefetch();
     }
 
-    /// The row that starts with a `primary` key, or that there is none, if it has all rows as they are `at` a position
-    /// that it has reached.
+    /// The row that starts with a `primary` key, as it is `at` a position that it has reached, if it has that row. If it has all
+    /// rows, it can also tell that there is none.
     pub fn find(&mut self, primary: &Key, at: Position) -> Option<PackedRows> {
         let since = self.reserve.as_ref().map_or(self.since, |it| self.since.max(it.since));
         let has_all = self.depth() == usize::MAX || planted::has(Bug::TakeUnlistedGroupAsAbsent);
-        (has_all && since <= at).then_some(())?;
+        (since <= at).then_some(())?;
         let is_overlooked = |row: &[u8], shown: &PackedRows| {
             Bug::OverlookListedGroup.is_planted() && shown.iter().any(|it| it == row)
         };
         let shown = self.prefix.rows.clone();
-        Some(self.row_of(primary).filter(|row| !is_overlooked(row, &shown)).into_iter().collect())
+        let found = self.row_of(primary).filter(|row| !is_overlooked(row, &shown));
+        (has_all || found.is_some()).then(|| found.into_iter().collect())
     }
 
     /// The row that starts with a `primary` key, if it has that.

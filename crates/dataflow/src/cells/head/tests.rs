@@ -147,3 +147,16 @@ fn a_head_keeps_the_version_before_its_last_and_those_that_are_pinned() {
     let lengths = (0..=8).filter_map(|at| Some(head.read(Position(at), 9)?.prefix.rows.len()));
     assert_eq!(Vec::from_iter(lengths), [3, 7, 8]);
 }
+
+#[test]
+fn a_head_that_lacks_some_rows_finds_those_that_it_has_and_cannot_tell_of_others() {
+    let (table, shape) = (BTreeMap::from_iter((0..9).map(|id| (id, id))), shape(Part::First));
+    let version = Arc::new(Versions::default()).begin(None);
+    let mut head =
+        Head::new(version, first(&table, shape.part, 4), Position(5), 2).with_reserve(&shape.rank);
+    let mut found = |id, at| Some(head.find(&Key::of([Value::Int(id)]), Position(at))?.len());
+    assert_eq!(
+        [found(1, 5), found(3, 5), found(4, 5), found(1, 4)],
+        [Some(1), Some(1), None, None]
+    );
+}

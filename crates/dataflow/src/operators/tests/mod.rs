@@ -49,6 +49,8 @@ struct World {
     cells: Vec<(Arc<Shape>, Range, RefCell<Head>)>,
     /// How often an expression or a lookup fails.
     failures: f64,
+    /// Whether half of the keys are [poor](is_poor).
+    has_poor_keys: bool,
     tally: Tally,
 }
 
@@ -93,7 +95,11 @@ impl Kept for World {
         let is_held =
             self.cells.iter().any(|(of, range, _)| of.probe == shape.probe && range.key == *key);
         // Only where lookups fail is any cell expected to be lost.
-        let left = if self.failures > 0.0 { key.digest().0 % 200 } else { u64::MAX };
+        let left = match self.failures > 0.0 {
+            true => key.digest().0 % 200,
+            false if self.has_poor_keys && is_poor(key) => POOR_UPKEEP,
+            false => u64::MAX,
+        };
         Some(if is_held { left } else { 0 })
     }
 
@@ -124,6 +130,7 @@ impl World {
             shapes,
             cells,
             failures,
+            has_poor_keys: false,
             tally,
         };
         world.append(Database::default(), Vec::new());
@@ -306,7 +313,11 @@ impl World {
             assert!(cost > 0 || flow.is_done() || !asked.is_empty(), "it waits for nothing");
             asked.shuffle(&mut self.rng);
             for question in asked.split_off(self.rng.random_range(0..=asked.len())) {
-                let fact = self.fact(&question);
+                let is_cheap = flow.left_for(&question).is_some_and(|left| left <= POOR_UPKEEP);
+                let fact = match question {
+                    Question::Row(_) if self.has_poor_keys && is_cheap => Fact::TooDear,
+                    _ => self.fact(&question),
+                };
                 if let Question::Row(range) = &question {
                     looked_up.push(range.clone());
                 }
@@ -383,6 +394,11 @@ impl World {
                     Effect::Unseen => {}
                     Effect::Changed => self.tally.changed += 1,
                     Effect::Lost => {
+                        let is_spared = self.has_poor_keys && !is_poor(&range.key);
+                        assert!(
+                            !is_spared || head.depth() == 0,
+                            "{range:?} could pay, and is lost"
+                        );
                         self.tally.unknown += usize::from(head.depth() > 0);
                         return false;
                     }
@@ -403,6 +419,12 @@ impl World {
         }
     }
 }
+
+/// Such a key can afford many lookups, but no upquery proves cheap enough for it.
+fn is_poor(key: &Key) -> bool {
+    key.digest().0.is_multiple_of(2)
+}
+const POOR_UPKEEP: u64 = 1 << 20;
 
 fn step_at(position: usize, catalog: &Arc<Catalog>) -> Step {
     let position = Position(position as u64);
@@ -487,6 +509,13 @@ fn that_comparison_catches_planted_bugs() {
 fn what_cannot_be_followed_is_evicted_and_the_rest_stays_exact() {
     let tally = sum((400..800).map(|seed| play(seed, 0.03, 0.0)));
     assert!(tally.changed > 5_000 && tally.unknown > 100 && tally.lost > 100, "{tally:?}");
+}
+
+#[test]
+fn a_row_that_is_too_dear_for_one_key_is_still_looked_up_for_another() {
+    let world = |seed| World { has_poor_keys: true, ..World::new(seed, 0.0) };
+    let tally = sum((1000..1300).map(|seed| play_in(world(seed), 0.0)));
+    assert!(tally.changed > 5_000 && tally.unknown > 100 && tally.lost == 0, "{tally:?}");
 }
 
 #[test]
