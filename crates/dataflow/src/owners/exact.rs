@@ -83,7 +83,7 @@ impl ExactFetches {
 
     fn call(
         &self,
-        owner: WorkerId,
+        (owner, factor): (WorkerId, u32),
         state: &ClusterState,
         at: Position,
         ranges: &[Range],
@@ -92,17 +92,15 @@ impl ExactFetches {
             let (least_rows, purpose) = (range.rows / 2 + 1, Purpose::Exact);
             Seek { range: range.clone(), at, least_rows, purpose, asker: None, read_at: None }
         };
-        let (request, patience) = (
-            GetKeys(ranges.iter().map(seek).collect()),
-            Patience { slack: HEDGE_SLACK, factor: WELL_HOME_FACTOR },
-        );
+        let (request, patience) =
+            (GetKeys(ranges.iter().map(seek).collect()), Patience { slack: HEDGE_SLACK, factor });
         self.peers.endpoint.ask(state.placement.address(owner), &request, patience, CALL_PATIENCE)
     }
 
-    /// The reply of an `owner` for a heavy key, unless it cannot be reached.
+    /// The reply of an `owner` for a heavy key, unless it cannot be reached. If it is slow, the `other` may give the key sooner.
     pub async fn ask(
         &self,
-        owner: WorkerId,
+        (owner, other): (WorkerId, Option<WorkerId>),
         state: &ClusterState,
         at: Position,
         range: &Range,
@@ -110,7 +108,21 @@ impl ExactFetches {
         if state.format < FORMAT {
             return Some(Reply::Heavy);
         }
-        let reply = self.call(owner, state, at, std::slice::from_ref(range)).await.ok()?.pop();
+        let ask = |owner| self.call((owner, 1), state, at, std::slice::from_ref(range));
+        let mut call = ask(owner);
+        let hedge = async {
+            let other = other?;
+            self.hedged.inc();
+            ask(other).await.ok()?.pop().filter(|reply| reply.head().is_some())
+        };
+        let reply = match call.reply_or_slow().await.ok()? {
+            Some(mut replies) => replies.pop(),
+            None => tokio::select! {
+                biased;
+                replies = call => replies.ok()?.pop(),
+                Some(reply) = hedge => Some(reply),
+            },
+        };
         self.fetched.inc_by(reply.iter().filter_map(Reply::head).count() as u64);
         Some(reply.unwrap_or(Reply::Heavy))
     }
@@ -125,7 +137,7 @@ impl ExactFetches {
     ) -> Result<Vec<Outcome<Prefix>>> {
         let most = self.tuning.max_light_cost();
         let suspect = || _ = self.suspects.lock().insert(owner, Instant::now() + SUSPICION);
-        let mut call = self.call(owner, &step.state, step.position, ranges);
+        let mut call = self.call((owner, WELL_HOME_FACTOR), &step.state, step.position, ranges);
         let replies = match call.reply_or_slow().await.transpose() {
             Some(replies) => replies,
             None => {

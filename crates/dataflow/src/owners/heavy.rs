@@ -41,11 +41,11 @@ impl Owners {
         let (at, latest) = (step.position, self.peers.stream.head().outline());
         let placement = &latest.state.placement;
         let (is_owner, mut silent) = (self.directory.is_owner(range, step, placement), Vec::new());
-        if let Some(owner) = self
-            .usual_owner(range, step, placement)
+        if let Some((owner, other)) = self
+            .usual_owners(range, step, placement)
             .filter(|_| !is_owner && least_rows <= range.rows / 2 + 1)
         {
-            let reply = self.exact.ask(owner, &latest.state, at, range).await;
+            let reply = self.exact.ask((owner, other), &latest.state, at, range).await;
             silent.extend(reply.is_none().then_some(owner));
             if let Some(Reply::Head(head) | Reply::Computed(head)) = reply {
                 self.directory.note_cost(range, head.cost);
@@ -145,12 +145,21 @@ impl Owners {
         }
     }
 
-    /// The owner that this worker asks first. Half the workers ask the second, once that is known to have the key.
-    fn usual_owner(&self, range: &Range, step: &Step, placement: &Placement) -> Option<WorkerId> {
-        let (owners, me) =
+    /// The owner that this worker asks first, and the other if that is known to have the key too. Half the workers then
+    /// begin with the second.
+    fn usual_owners(
+        &self,
+        range: &Range,
+        step: &Step,
+        placement: &Placement,
+    ) -> Option<(WorkerId, Option<WorkerId>)> {
+        let (mut owners, me) =
             (self.directory.owners_of(range, step, placement), self.peers.me(placement)?);
         let has_all = self.cells.tuning.is_worth_two_owners(self.directory.known_cost(range));
-        owners.get(me.0 as usize % OWNERS).filter(|_| has_all).or(owners.first()).copied()
+        owners.truncate(if has_all { OWNERS } else { 1 });
+        let first = (me.0 as usize).checked_rem(owners.len())?;
+        owners.rotate_left(first);
+        Some((owners[0], owners.get(1).copied()))
     }
 
     /// Asks each owner in turn that has not been `tried`, for as long as it is at work, for `least_rows` of a `range` from `at` on.
