@@ -133,11 +133,7 @@ impl Round<'_> {
             Kind::Referrers(table, nth, _, most) => {
                 let primary =
                     catalog.primary_key(catalog.table(table).expect("it is there")).columns.len();
-                let fact = |rows: Vec<Row>| {
-                    let mut packer = Packer::default();
-                    rows.iter().for_each(|row| packer.pack(&row[..primary]));
-                    Fact::Rows([packer.finish()].into())
-                };
+                let fact = |rows: Vec<Row>| keys_of(&rows, primary);
                 let (source, cost) =
                     (Source::light(filler, step), (most as u64).saturating_mul(LOOKUP_COST));
                 let found = source.upquerier().referrers(table, nth, &keys, Some(cost)).await?;
@@ -214,6 +210,13 @@ impl Round<'_> {
             prefix = Box::pin(filler.read_through(step, &rest)).await?.remove(0);
         }
     }
+}
+
+/// So many of the first `columns` of each of some `rows`.
+fn keys_of(rows: &[Row], columns: usize) -> Fact {
+    let mut packer = Packer::default();
+    rows.iter().for_each(|row| packer.pack(&row[..columns]));
+    Fact::Rows([packer.finish()].into())
 }
 
 /// Whether a lookup that has failed in this way may soon succeed.

@@ -48,10 +48,7 @@ impl Owners {
             let reply = self.exact.ask((owner, other), &latest.state, at, range).await;
             silent.extend(reply.is_none().then_some(owner));
             if let Some(Reply::Head(head) | Reply::Computed(head)) = reply {
-                self.directory.note_cost(range, head.cost);
-                let cost = head.cost.min(HEAVY_COPY_COST);
-                self.admission.note_fetched(range, cost);
-                return Ok(Had::Upquery(head.prefix, cost));
+                return Ok(self.copy_of(range, head));
             }
         }
         if matches!(asker, Asker::CheapFlow(_)) {
@@ -120,6 +117,14 @@ impl Owners {
         };
         let version = self.cells.get(range, at);
         Ok(Had::Cell(version.unwrap_or(Version { prefix, since: at, dependency: None }), cost))
+    }
+
+    /// The `head` that an owner has given at exactly the position, with what keeping it would save.
+    fn copy_of(&self, range: &Range, head: Head) -> Had {
+        self.directory.note_cost(range, head.cost);
+        let cost = head.cost.min(HEAVY_COPY_COST);
+        self.admission.note_fetched(range, cost);
+        Had::Upquery(head.prefix, cost)
     }
 
     /// Computes a key at `step`, since no owner's head could be taken there.
