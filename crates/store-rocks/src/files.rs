@@ -25,6 +25,8 @@ const BYTES_READ_FORWARDS: usize = 4 << 10;
 const MAX_SKIPPED_FORWARDS: u64 = 64;
 /// How many deleted rows in a row an [attempt](fuel::attempt) steps over. There may be millions.
 const MAX_SKIPPED_IN_ATTEMPT: u64 = 1024;
+/// How RocksDB tells that from a block that is not in its cache.
+const TOO_MANY_SKIPPED: &str = "keys skipped";
 
 /// A scan goes back to direct reads after a key that has just been written, unless the last such was fewer rows ago.
 const LEAST_DIRECT_ROWS: usize = 256;
@@ -80,13 +82,15 @@ impl engine::Snapshot for Files {
     fn scan(&self, prefix: &[u8], from: &[u8], visit: Visitor) -> Result<(), EngineError> {
         // The cache should not help a scan of a whole shard.
         let is_cached = through_first_column(prefix).is_some();
-        end_read(self.visit_forwards((from, &end_of(prefix)), |it| it.fill_cache(is_cached), visit))
+        self.past_gaps((from, &end_of(prefix)), false, visit, |part, visit| {
+            self.visit_forwards(part, |it| it.fill_cache(is_cached), visit)
+        })
     }
 
     fn scan_between(&self, span: Span, reverse: bool, visit: Visitor) -> Result<(), EngineError> {
-        end_read(match reverse {
-            true => self.visit_backwards(span, visit),
-            false => self.visit_forwards(span, |_| {}, visit),
+        self.past_gaps(span, reverse, visit, |part, visit| match reverse {
+            true => self.visit_backwards(part, visit),
+            false => self.visit_forwards(part, |_| {}, visit),
         })
     }
 
@@ -104,6 +108,23 @@ impl Files {
 
     fn generation(&self) -> &Generation {
         self.snapshot.borrow_owner()
+    }
+
+    /// Has `read` visit all of `span` but its [gaps](crate::gaps).
+    #[inline]
+    fn past_gaps(
+        &self,
+        span: Span,
+        reverse: bool,
+        visit: Visitor,
+        read: impl Fn(Span, Visitor) -> Flow,
+    ) -> Result<(), EngineError> {
+        let Generation { gaps, ticks, .. } = self.generation();
+        let flow = gaps.visit((span, reverse), (self.tick, ticks), visit, read);
+        if matches!(&flow, Err(Failure::RocksDb(it)) if it.as_ref().contains(TOO_MANY_SKIPPED)) {
+            gaps.watch(span, ticks);
+        }
+        end_read(flow)
     }
 
     fn directly(&self, (start, end): Span, reverse: bool, visit: Visitor) -> Outcome {

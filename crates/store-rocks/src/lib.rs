@@ -13,6 +13,7 @@ mod deleted;
 mod direct;
 mod disk_watch;
 mod files;
+mod gaps;
 mod generations;
 mod heads;
 mod level_zero;
@@ -263,6 +264,7 @@ impl Engine for RocksEngine {
         self.generations.pace_compactions();
         let generation = self.generation();
         self.level_zero.tighten(&generation);
+        generation.gaps.tend();
         generation.large_value_bytes.store(self.large_value_bytes, Ordering::Relaxed);
         self.stored_bytes
             .store(generation.property(properties::LIVE_SST_FILES_SIZE), Ordering::Relaxed);

@@ -64,6 +64,11 @@ impl Ticks {
         outcome
     }
 
+    /// The tick of the last change that has begun.
+    pub fn begun(&self) -> Tick {
+        self.begun.load(SeqCst)
+    }
+
     /// A tick up to which all changes have ended.
     pub fn settled(&self) -> Tick {
         self.settled.load(SeqCst)

@@ -34,6 +34,7 @@ pub struct Generation {
     pub db: DB,
     pub ticks: Ticks,
     pub direct: Direct,
+    pub gaps: crate::gaps::Gaps,
     pub disk: DiskWatch,
     pub counts: KnownCounts,
     /// See [`turn_to_iterate`](Self::turn_to_iterate).
@@ -87,6 +88,7 @@ impl Generation {
         let generation = Arc::new(Self {
             ticks: Ticks::default(),
             direct: Direct::default(),
+            gaps: Default::default(),
             disk: DiskWatch::default(),
             counts: KnownCounts::default(),
             large_values: OnceLock::new(),
@@ -136,6 +138,7 @@ impl Generation {
     ) -> Result<(), EngineError> {
         self.ticks.change(change, |tick| {
             tick.inspect(|&tick| self.direct.note(change, tick));
+            self.gaps.note(change);
             write()
         })
     }
