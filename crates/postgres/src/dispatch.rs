@@ -4,6 +4,7 @@ use weir_types::{Error, Result};
 
 use crate::connection::Connection;
 use crate::frontend::Message;
+use crate::whole_block::is_just;
 
 /// One that waits for a full worker reads no further once it holds this much input. There may be thousands.
 const WAITING_INPUT_BYTES: usize = 1 << 10;
@@ -116,8 +117,6 @@ impl Connection {
 
     /// Whether `message` is part of a statement that is just one of these `words`.
     fn is_one_of(&self, words: &[&str], message: &Message) -> bool {
-        let text = self.text_of(message).unwrap_or_default();
-        let word = text.trim_matches(|c: char| c == ';' || c.is_ascii_whitespace());
-        words.iter().any(|other| word.eq_ignore_ascii_case(other))
+        is_just(self.text_of(message).unwrap_or_default(), words)
     }
 }

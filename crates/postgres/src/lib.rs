@@ -32,6 +32,7 @@ mod statement;
 mod task_pool;
 mod tentative;
 mod unready;
+mod whole_block;
 mod wire;
 
 pub use copy::CopyReader;

@@ -38,6 +38,9 @@ impl Connection {
             return self.run(request, self.company_of_read()).await;
         }
         let company = self.company().await?;
+        if company == Company::Batch {
+            self.look_ahead_in_input(request.statement.text());
+        }
         let writes = self.lone_writes(request);
         if writes.len() > 1 {
             let work = Box::pin(async { Ok(self.session.write_together(writes).await) });

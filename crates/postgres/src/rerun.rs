@@ -197,6 +197,7 @@ impl Connection {
     /// Takes back all that the client would be told from the place `start` on, since a statement has failed there.
     async fn fail_at(&mut self, start: usize) {
         self.wire.take_back(start);
+        self.session.fail_earlier();
         // The client takes it that its later messages were skipped. A name may have been used more than once.
         for Mention { statement, told, .. } in
             self.transcript.mentions.iter().rev().filter(|it| it.start >= start)

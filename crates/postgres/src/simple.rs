@@ -23,7 +23,8 @@ impl Connection {
         if company == Company::Batch {
             self.session.begin_script();
         }
-        for source in script.iter() {
+        for (nth, source) in script.iter().enumerate() {
+            self.look_ahead_in_script(script[nth..].iter().map(|it| it.parsed.text()));
             self.query_one(source, company).await?;
         }
         self.sync().await

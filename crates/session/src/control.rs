@@ -7,6 +7,7 @@ use weir_txn::statement::Source;
 use weir_types::{Error, Notice, Result, SqlState};
 
 use super::Session;
+use crate::transaction::whole_block::WholeBlock;
 
 impl Session {
     pub(super) async fn control(&mut self, statement: &Statement) -> Result<Outcome> {
@@ -91,13 +92,18 @@ impl Session {
             let message = "there is already a transaction in progress";
             self.notices.push(Notice::warning(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        self.open_implicit().explicit = true;
+        if self.whole_block == Some(WholeBlock::Expected) {
+            self.whole_block = Some(WholeBlock::Begun);
+        }
+        self.open_implicit().explicit = self.whole_block.is_none();
         self.set_modes(modes)
     }
 
     async fn end(&mut self, commit: bool, chain: bool) -> Result<Outcome> {
         if chain {
             self.block(if commit { "COMMIT AND CHAIN" } else { "ROLLBACK AND CHAIN" })?;
+        } else if let Some(block) = &mut self.whole_block {
+            *block = WholeBlock::Committing;
         } else if !self.in_block() {
             let message = "there is no transaction in progress";
             self.notices.push(Notice::warning(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
@@ -119,6 +125,7 @@ impl Session {
             self.roll_back();
             self.relation_locks.release();
         }
+        self.whole_block = None;
         self.portals.take_back(held);
         self.relation_locks.until_released().await;
         self.portals.end_transaction();

@@ -34,6 +34,9 @@ impl Session {
         company: Company,
     ) -> Result<Outcome> {
         self.check_not_failed(&statement.source)?;
+        if self.outgrows_batch(statement) {
+            self.leave_batch();
+        }
         // A script or a pipeline of statements that never wait must not keep the thread either.
         pace(STATEMENT_FUEL).await;
         (self.locks.is_used, self.locks.contention.role) = (true, Some(self.role()));

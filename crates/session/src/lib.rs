@@ -148,6 +148,7 @@ pub struct Session {
     grant: MemoryGrant,
     /// Whether the error that is about to be reported has ended a block.
     has_lost_block: bool,
+    whole_block: Option<transaction::whole_block::WholeBlock>,
     /// Whether its batch is a simple query of several statements.
     is_in_script: bool,
     /// How many rows are first asked for of a query that starts now, if it may be [left before its end](parts).
@@ -169,6 +170,7 @@ impl Session {
         Session {
             grant: worker.shares().statements.grant(),
             has_lost_block: false,
+            whole_block: None,
             is_in_script: false,
             first_part: None,
             locks: locks::Locking::new(&worker),
@@ -311,6 +313,7 @@ impl Session {
     pub fn abort(&mut self, error: Error) -> Error {
         let mut error = self.grant.excuse(error);
         self.conceal_values(&mut error);
+        self.leave_batch();
         let was_in_block = std::mem::take(&mut self.has_lost_block) || self.in_block();
         // Only a client that has made a transaction expects 40001. All else that can be run again has been.
         if error.code == SqlState::SERIALIZATION_FAILURE

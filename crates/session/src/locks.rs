@@ -92,7 +92,7 @@ pub(super) fn unlocks_before_its_rows(statement: &Statement, result: &Result<Out
 }
 
 /// Whether `statement` only reads and writes the rows of tables. It does not sleep, migrate or list locks.
-fn waits_only_for_locks(statement: &Statement) -> bool {
+pub(super) fn waits_only_for_locks(statement: &Statement) -> bool {
     let is_system = |it: &Plan| matches!(it, Plan::Table { id, .. } if is_system_table(*id));
     match statement {
         Statement::Chain { steps, .. } => steps.iter().all(waits_only_for_locks),
@@ -131,11 +131,12 @@ impl Session {
     /// Whether [`lock_batch`](Self::lock_batch) must come before the `next` statement.
     pub fn must_lock_batch(&self, next: &Prepared) -> bool {
         self.has_repeatable_work()
-            && match &next.binding.lock().statement {
-                Statement::Begin(_) | Statement::StartTransaction(_) => true,
-                Statement::Commit { .. } => false,
-                next => self.locks.locker.has_unlocked() || unlocks(next),
-            }
+            && (self.outgrows_batch(next)
+                || match &next.binding.lock().statement {
+                    Statement::Begin(_) | Statement::StartTransaction(_) => true,
+                    Statement::Commit { .. } => false,
+                    next => self.locks.locker.has_unlocked() || unlocks(next),
+                })
     }
 
     /// Sees that nobody can tell the batch's locks from those that it would have in PostgreSQL by the `next` statement.

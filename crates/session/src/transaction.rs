@@ -20,6 +20,7 @@ mod skipping_cursor;
 mod snapshot;
 mod statements;
 mod upstream;
+pub(crate) mod whole_block;
 
 use std::time::Duration;
 

@@ -96,7 +96,7 @@ impl Session {
         let Some(open) = &self.transaction else { return false };
         let may_write = || !open.read_only && self.catalog().may_write(self.role());
         open.data.as_ref().is_some_and(|data| data.has_written())
-            || (open.explicit || open.is_rerun) && may_write()
+            || (open.explicit || open.is_rerun || self.whole_block.is_some()) && may_write()
     }
 
     /// Says whether others may have changed the relations' rows while it took the locks.

@@ -30,6 +30,7 @@ mod transactions;
 mod transcripts;
 mod unnamed;
 mod watches;
+mod whole_blocks;
 
 use weir_harness::{Cluster, Options};
 
