@@ -93,6 +93,9 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [batches-of-packed-fields](batches-of-packed-fields.md): cursors pass a page's rows together and still packed, and joins share their rounds of misses.
 - [large-queries](large-queries.md): scans stay packed, partial groups stop when they do not reduce, and a deep page reads each row once.
 - [racing-plans](racing-plans.md): plans that only the data can choose between run by turns; and what two more schemas showed.
+- [declared-indexes](declared-indexes.md): partial indexes that leave rows out, orders in mixed directions, later pages of a ranking, and a queue's deleted rows.
+- [scouting-before-a-race](scouting-before-a-race.md): reading a few rows of each plan to choose the first.
+- [other-applications](other-applications.md): blocks that arrive whole, two more workloads, and what a transaction's round trips cost.
 - [reaching-the-index](reaching-the-index.md): optional filters, ranges under a limit, lists of pairs, `EXISTS`, and tests before lookups.
 - [sampling-for-joins](sampling-for-joins.md): a query that joins whole tables samples them, and a fuzzer looks for quadratic plans.
 - [counting-rows-beside-postgresql](counting-rows-beside-postgresql.md): a fuzzer counts the rows that statements read, and the first figures.

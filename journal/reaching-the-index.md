@@ -34,5 +34,4 @@ Each rule below was tried on its own reproduction, so each figure is that rule's
 
 ## Still open
 
-Later pages of a ranking, partial indexes and those in mixed directions, a queue behind its deleted rows, a block that arrives whole, and the refused forms of `CREATE INDEX` on views.
-A walk that loses its race has by then read some thousands of rows, since its first round asks every shard.
+[Declared indexes](declared-indexes.md), [scouts](scouting-before-a-race.md) and [other applications](other-applications.md) take up what was left here.

@@ -637,7 +637,7 @@ Lists 10 to 15 were found at `7dcebcae`, and the others while those were being f
 - [table-lock-passes-a-rejoining-worker](new-table-lock-passes-a-rejoining-worker.md): `LOCK TABLE` passed the writers of a worker that had yet to rejoin
 - [table-lock-passes-a-restarted-worker](new-table-lock-passes-a-restarted-worker.md): A worker that had just restarted wrote to a table that another had locked
 - [commit-frees-locks-before-its-ddl](new-commit-frees-locks-before-its-ddl.md): `COMMIT` freed a transaction's locks before its DDL took effect
-- [computed-key-gets-another-keys-error](new-computed-key-gets-another-keys-error.md) (**open**): A read whose key is a costly expression gets another key's error
+- [computed-key-gets-another-keys-error](new-computed-key-gets-another-keys-error.md): A read whose key is a costly expression gets another key's error
 - [computing-replica-is-taken-to-be-stuck](new-computing-replica-is-taken-to-be-stuck.md): A read got `57P03` while its replica computed wide entries of an index
 - [costly-index-fails-its-reads](new-costly-index-fails-its-reads.md) (**open**): Reads got the internal error `XXW01` from an index that was too costly to compute
 - [costly-storm-is-not-shed](new-costly-storm-is-not-shed.md): A storm of costly misses is not shed, and all of it times out

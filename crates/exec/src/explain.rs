@@ -168,7 +168,13 @@ fn describe_step(step: &Step, catalog: &Catalog) -> String {
                     format!("{sign}{} {value}", if *is_in { "=" } else { "" })
                 })
             };
-            let direction = if scan.reverse { " backwards" } else { "" };
+            let name = |place: usize| {
+                column_name(scan.access.table, scan.order.columns[place].column, catalog)
+            };
+            let turns =
+                scan.turns.iter().enumerate().filter(|(nth, it)| *nth > 0 || it.moves_nulls);
+            let direction = if scan.reverse { " backwards" } else { "" }.to_owned()
+                + &clause("turning at", turns.map(|(_, it)| name(it.place)));
             let ties = ["ties from", "ties to"].into_iter().zip(&scan.ties);
             let ties = ties.map(|(word, edge)| clause(word, edge.iter().map(|(value, _)| value)));
             let range = clause("then", bounds.filter_map(bound)) + &{ ties }.join("");

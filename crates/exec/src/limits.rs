@@ -43,8 +43,14 @@ pub const MERGED_SHARES: usize = 2;
 pub const HEAD_GROWTH: usize = 4;
 /// The longest head of a list that a scan asks for, and so that is cached.
 pub const MAX_HEAD_ROWS: usize = 1024;
+/// Likewise for a list of which any part costs as much as the whole. That is not asked for of a head that is so large already.
+pub const MAX_COMPUTED_HEAD_ROWS: usize = 16 << 10;
+pub const LARGE_HEAD_BYTES: usize = 96 << 10;
 /// The most rows that it asks for at a time after that.
 pub const PAGE_ROWS: usize = 4096;
+
+/// A scan that [turns](crate::step::Turn) sorts so many rows that tie. It reads a longer run from its other end.
+pub const MAX_SORTED_TIES: usize = 24;
 
 /// After so many lookups of single rows in one list, this many of its first rows are read instead.
 pub const MIN_SIBLINGS: usize = 3;
@@ -74,8 +80,14 @@ pub const RACED_ROW_FUEL: u64 = 1 << 10;
 pub const FAVOURITE_SHARE: u64 = 3;
 /// However badly a plan has lost before, it starts once the favourite has wasted this much.
 pub const MAX_HANDICAP_FUEL: u64 = 512 << 10;
+/// One that scouts have found to begin with many rows waits for this much at least.
+pub const LONG_RIVAL_HANDICAP_FUEL: u64 = 64 << 10;
 /// A race is decided once the rows that it has given take so many bytes.
 pub const MAX_RACED_BYTES: usize = 256 << 10;
+/// A list is short if a scout comes to its end within so many rows. A range is if it has fewer than so many in each of a few shards.
+pub const SCOUTED_ROWS: usize = 32;
+pub const SCOUTED_ROWS_OF_SHARD: usize = 8;
+pub const SCOUTED_SHARDS: u16 = 2;
 /// What a lookup in the store counts as there, and a row that the store has scanned.
 pub const STORE_LOOKUP_FUEL: u64 = 1 << 10;
 pub const STORE_ROW_FUEL: u64 = 64;

@@ -116,7 +116,10 @@ impl MemorySnapshot {
         let table = projected.map_or(index.table, |(source, _)| source.id);
         let rows = self.rows.range((table, Key::EMPTY)..).take_while(|((id, _), _)| *id == table);
         let rows = rows.map(|(_, row)| PackedRow::pack(row)).filter_map(|row| match projected {
-            None => Some(Ok(row)),
+            None => {
+                let value = |column| order.value(row.as_bytes(), column);
+                index.sieve().is_none_or(|sieve| sieve.passes(value)).then_some(Ok(row))
+            }
             Some((source, join)) => {
                 let row = join.project(&source.unpack(row.as_bytes())).transpose()?;
                 Some(row.map(|row| PackedRow::pack(&row)).map_err(|_| weir_plan::unfit()))

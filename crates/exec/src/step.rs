@@ -4,7 +4,7 @@
 //! side of a join may be run once for each left row. It then sees that row's values as more parameters.
 
 use std::hash::{Hash, Hasher};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use itertools::Itertools;
 use weir_expr::{Aggregate, Expr, SortKey};
@@ -77,9 +77,21 @@ pub(crate) struct Race {
     pub record: Record,
 }
 
-/// The fuel that each plan of a [`Race`] has lately wasted. It is no part of what the step means, so a copy starts afresh.
+/// How a [`Race`] has lately gone. It is no part of what the step means, so a copy starts afresh.
 #[derive(Debug, Default)]
-pub(crate) struct Record(pub [AtomicU64; MAX_RACED_PLANS]);
+pub(crate) struct Record {
+    /// The fuel that each plan has wasted.
+    pub waste: [AtomicU64; MAX_RACED_PLANS],
+    /// Whether the usual favourite has won with no waste, so that it needs no scouts.
+    pub is_calm: AtomicBool,
+}
+
+/// A list or a range of a table's index, with which a plan begins.
+pub(crate) struct Start<'s> {
+    pub access: &'s Access,
+    /// As [`Edges`], if its bounds have one.
+    pub edges: Option<(&'s [SortKey], &'s Bounds, &'s Ties)>,
+}
 
 impl Clone for Record {
     fn clone(&self) -> Self {
@@ -108,6 +120,8 @@ pub(crate) struct Scan {
     pub access: Access,
     pub order: RowOrder,
     pub reverse: bool,
+    /// If there are any, they say in which order it gives its rows. The first is at the column after the key.
+    pub turns: Vec<Turn>,
     /// What is known of the column after the key. It only saves reading rows that a filter would drop.
     pub bounds: Option<Bounds>,
     /// Where to start and to end among the rows that tie with an edge of those bounds, in the index's order.
@@ -121,8 +135,32 @@ pub(crate) struct Scan {
     pub is_single: bool,
     /// Whether the step above is likely to stop before the last row.
     pub is_limited: bool,
+    /// Whether any part of its list takes all of that to be computed, so that one long head is better than pages.
+    pub is_computed_whole: bool,
     /// Whether each row is then looked up in the table, for columns that the index lacks.
     pub is_too_narrow: bool,
+}
+
+/// How a [`Scan`] reads the columns of its sort key, from one of them up to that of the next turn.
+#[derive(Clone, Copy, Debug, Hash)]
+pub(crate) struct Turn {
+    pub place: usize,
+    pub reverse: bool,
+    /// Whether the NULLs of that one column go to its other end.
+    pub moves_nulls: bool,
+}
+
+impl Turn {
+    /// The order that `turns` make of a sort key with these `columns`.
+    pub fn order(turns: &[Turn], columns: &[SortKey]) -> Vec<SortKey> {
+        let turned = |(place, by): (usize, &SortKey)| {
+            let Some(turn) = turns.iter().rfind(|turn| turn.place <= place) else { return *by };
+            let is_moved = turn.moves_nulls && turn.place == place;
+            let nulls_first = by.nulls_first ^ turn.reverse ^ is_moved;
+            SortKey { descending: by.descending != turn.reverse, nulls_first, ..*by }
+        };
+        columns.iter().enumerate().map(turned).collect()
+    }
 }
 
 /// See [`Scan::ties`].
@@ -334,6 +372,35 @@ impl Step {
         Step::Race(Box::new(Race { plans, head_start, record: Record::default() }))
     }
 
+    /// What it reads first, if it finds all else from there, and that is less than a whole index. It reads one
+    /// of each group, whichever a race finds to be best.
+    pub fn starts(&self) -> Option<Vec<Vec<Start<'_>>>> {
+        let edges = match self {
+            Step::Scan(scan) => {
+                let columns = &scan.order.columns[scan.access.key.len()..];
+                scan.bounds.as_ref().map(|bounds| (columns, bounds, &scan.ties))
+            }
+            Step::Pushdown(it) => {
+                it.edges.as_ref().map(|it| (&it.columns[..], &it.bounds, &it.ties))
+            }
+            Step::Union { inputs, .. } => {
+                let starts = inputs.iter().map(Step::starts).collect::<Option<Vec<_>>>()?;
+                return Some(starts.into_iter().flatten().collect());
+            }
+            Step::Join(join) if matches!(join.method, Method::Hash(..)) => return None,
+            Step::Race(race) => {
+                let of_plans = race.plans.iter().filter_map(Step::starts);
+                let any = of_plans.filter_map(|it| it.into_iter().exactly_one().ok()).concat();
+                return (!any.is_empty()).then(|| vec![any]);
+            }
+            Step::Recursive(_) => return None,
+            _ => return self.inputs().first()?.starts(),
+        };
+        let edges = edges.filter(|(_, bounds, _)| bounds.least.is_some() || bounds.most.is_some());
+        let access = self.access().filter(|it| !it.is_virtual)?;
+        (!access.key.is_empty() || edges.is_some()).then(|| vec![vec![Start { access, edges }]])
+    }
+
     /// The plans of a race, or else itself.
     pub fn plans(&self) -> &[Step] {
         if let Step::Race(race) = self { &race.plans } else { std::slice::from_ref(self) }
@@ -508,7 +575,7 @@ impl Step {
             step => (step, &[][..]),
         };
         let Step::Scan(scan) = step else { return None };
-        Some((scan, tests, limit))
+        scan.turns.is_empty().then_some((scan, tests, limit))
     }
 
     /// What it reads, if it reads an index.

@@ -148,7 +148,7 @@ fn held_columns(index: &Index, catalog: &Catalog) -> [Selection; 2] {
     let select =
         |filter, project| Selection { filter, project: Some(project), ..Selection::default() };
     let of_table = match catalog.projected(index) {
-        None => select(None, held.clone()),
+        None => select(index.sieve().map(weir_plan::Sieve::test), held.clone()),
         Some((_, join)) => {
             let root = &join.parts[0];
             let computed = join.computed.iter().map(|expr| expr.substitute(&root.columns));

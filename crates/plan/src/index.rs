@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use weir_expr::{Context, Expr, SortKey};
 use weir_types::{IndexId, Result, TableId, Value};
 
-use crate::{Definition, Timing};
+use crate::{Definition, Sieve, Timing};
 
 /// A copy of a table's rows, ordered by some columns and sharded by the first of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub struct Index {
     pub ready: bool,
     /// Whether Weir made it, for a view, rather than a user.
     pub implicit: bool,
-    /// Its `WHERE`, if it has one. It holds every row all the same, and is not `unique`.
+    /// Its `WHERE`, if it has one. It is then not `unique`, and may be [sparse](Index::sieve).
     pub partial: Option<Partial>,
     /// The columns that it holds besides those of its sort key, in order, unless it holds all. A read of it gives
     /// nothing of meaning for the others. Only an index that Weir made can be *narrow* in this way.
@@ -113,6 +113,9 @@ pub struct Partial {
     pub definition: Definition,
     /// Whether two rows that meet it may not share a key without NULLs.
     pub unique: bool,
+    /// The rows that are stored, which include those.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub sieve: Sieve,
 }
 
 impl Index {
@@ -179,6 +182,21 @@ impl Index {
         self.partial.as_ref().map(|partial| &partial.predicate)
     }
 
+    /// What a row must pass to be in it, unless it has all.
+    pub fn sieve(&self) -> Option<&Sieve> {
+        self.partial.as_ref().map(|partial| &partial.sieve).filter(|sieve| !sieve.is_open())
+    }
+
+    /// Whether it lacks some rows.
+    pub fn is_sparse(&self) -> bool {
+        self.sieve().is_some()
+    }
+
+    /// Its `WHERE` for when it enforces nothing, if that still says how it is stored.
+    pub fn partial_as_stored(&self) -> Option<Partial> {
+        self.partial.clone().filter(|_| self.is_sparse()).map(|it| Partial { unique: false, ..it })
+    }
+
     /// Whether `row` meets its predicate.
     pub fn covers(&self, row: &[Value]) -> Result<bool> {
         self.predicate().map_or(Ok(true), |predicate| predicate.holds(row, &Context::default()))
@@ -201,8 +219,13 @@ impl Index {
         reordered.copied().unwrap_or(SortKey::ascending(column))
     }
 
-    /// The columns that rows can be looked up by: those before the first that is reordered.
+    /// The columns that any row of its table can be looked up by. A sparse one has none.
     pub fn key_columns(&self) -> &[usize] {
+        if self.is_sparse() { &[] } else { self.own_key_columns() }
+    }
+
+    /// Those that the rows which it has can be: the columns before the first that is reordered.
+    pub fn own_key_columns(&self) -> &[usize] {
         let is_usual = |column: &&usize| self.reordered.iter().all(|key| key.column != **column);
         &self.columns[..self.columns.iter().take_while(is_usual).count()]
     }

@@ -41,6 +41,7 @@ mod routine;
 mod row_lock;
 mod sequence;
 mod shared_map;
+mod sieve;
 mod system;
 mod table;
 mod table_function;
@@ -88,10 +89,11 @@ pub use routine::{Inlined, Parameter, ParameterMode, Returns, Routine, RoutineBo
 pub use row_lock::{KeyLock, KeyLockKind, LockStrength, LockTarget, LockingQuery, WaitPolicy};
 pub use sequence::{Restart, Sequence, SequenceState};
 pub use shared_map::SharedMap;
+pub use sieve::Sieve;
 pub use system::{SystemRead, is_system_table};
 pub use table::{Check, ForeignKey, OnCommit, ReferentialAction, Table, Timing};
 pub use table_function::{TableFunction, TableFunctionKind};
-pub use unique::is_unique;
+pub use unique::{is_declared_unique, is_unique};
 pub use view::{Reader, View};
 pub use write::{
     ConflictAction, CopyEncoding, CopyFormat, CopyIn, Delete, Insert, OnConflict, Read, Returning,

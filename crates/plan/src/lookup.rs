@@ -79,7 +79,7 @@ pub enum Reduce {
         /// What to compute.
         aggregates: Vec<Aggregate>,
     },
-    /// Keeps the first of them, sorted by [`total_order`].
+    /// Keeps the first of them, sorted by [`total_order`]. With no order, it may keep any.
     First {
         /// The order.
         order: Vec<SortKey>,

@@ -20,6 +20,8 @@ pub struct SystemRead {
     pub table: TableId,
     /// What its last column is to equal, or NULL. A table that depends on who reads it is told that in this way.
     pub argument: weir_types::Value,
+    /// The other columns that its tests give a value. Rows with another need not be made.
+    pub given: Vec<(usize, weir_types::Value)>,
     /// Filled in when it runs: the sequences that its transaction has made or restarted, of which the log knows nothing yet.
     pub own_sequences: Vec<(SequenceId, SequenceState)>,
 }
@@ -27,12 +29,13 @@ pub struct SystemRead {
 impl SystemRead {
     /// A read of `table`, which has `width` columns, for the rows that pass `tests`.
     pub fn new(table: TableId, width: usize, tests: &[Expr]) -> SystemRead {
-        let argument = tests.iter().flat_map(Expr::conjuncts).find_map(|test| {
+        let given = tests.iter().flat_map(Expr::conjuncts).filter_map(|test| {
             let Expr::Compare(Comparison::Eq, a, b) = test else { return None };
-            let is_last = |side: &Expr| side.as_column() == width.checked_sub(1);
-            [(a, b), (b, a)].into_iter().find(|(side, _)| is_last(side))?.1.as_literal()
+            let pin = |a: &Expr, b: &Expr| a.as_column().zip(b.as_literal().cloned());
+            pin(a, b).or_else(|| pin(b, a))
         });
-        let argument = argument.cloned().unwrap_or(weir_types::Value::Null);
-        SystemRead { table, argument, own_sequences: Vec::new() }
+        let (last, given): (Vec<_>, _) = given.partition(|(column, _)| column + 1 == width);
+        let argument = last.into_iter().next().map(|(_, value)| value).unwrap_or_default();
+        SystemRead { table, argument, given, own_sequences: Vec::new() }
     }
 }

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use weir_expr::Expr;
 use weir_types::Value;
 
-use crate::{Catalog, JoinKey, JoinKind, Plan};
+use crate::{Catalog, JoinKey, JoinKind, Numbering, Plan};
 
 /// Joins can make the question take exponential time, so it is given up after this many operators.
 const MAX_OPERATORS_TRIED: usize = 5_000;
@@ -13,21 +13,46 @@ const MAX_OPERATORS_TRIED: usize = 5_000;
 /// Whether no two rows of `plan` can agree on all of `columns`. Of a table's constraints only the primary
 /// key is trusted, since any other can be dropped under a view.
 pub fn is_unique(plan: &Plan, columns: &[usize], catalog: &Catalog) -> bool {
-    is_unique_within(plan, columns, catalog, &Cell::new(MAX_OPERATORS_TRIED))
+    is_unique_within(plan, columns, (catalog, false), &Cell::new(MAX_OPERATORS_TRIED))
+}
+
+/// Likewise for a unique index on a view. It also knows the numbers of rows, and the constants that tell a union's branches
+/// apart. No plan has a use for those, since no index leads to them.
+pub fn is_declared_unique(plan: &Plan, columns: &[usize], catalog: &Catalog) -> bool {
+    is_unique_within(plan, columns, (catalog, true), &Cell::new(MAX_OPERATORS_TRIED))
+}
+
+/// The value that all the rows of `plan` have in `column`, if that is plain to see.
+fn constant(plan: &Plan, column: usize) -> Option<&Value> {
+    match plan {
+        Plan::Project { input, exprs } => {
+            exprs[column].as_literal().or_else(|| constant(input, exprs[column].as_column()?))
+        }
+        Plan::Filter { input, .. } => constant(input, column),
+        _ => None,
+    }
+}
+
+/// Whether any two `branches` have different constants in one of `columns`.
+fn are_apart(branches: &[Plan], columns: &[usize]) -> bool {
+    let differ = |a: &Plan, b: &Plan| {
+        let pairs = columns.iter().filter_map(|&it| constant(a, it).zip(constant(b, it)));
+        { pairs }.any(|(a, b)| a.sql_cmp(b).is_ne())
+    };
+    branches.iter().enumerate().all(|(nth, a)| branches[..nth].iter().all(|b| differ(a, b)))
 }
 
 /// A join may ask twice about its right side, so this gives up after so many `tries`.
 fn is_unique_within(
     plan: &Plan,
     columns: &[usize],
-    catalog: &Catalog,
+    known @ (catalog, is_declared): (&Catalog, bool),
     tries: &Cell<usize>,
 ) -> bool {
     if tries.replace(tries.get().saturating_sub(1)) == 0 {
         return false;
     }
-    let is_unique =
-        |plan: &Plan, columns: &[usize]| is_unique_within(plan, columns, catalog, tries);
+    let is_unique = |plan: &Plan, columns: &[usize]| is_unique_within(plan, columns, known, tries);
     let covers = |needed: &[usize]| needed.iter().all(|column| columns.contains(column));
     match plan {
         Plan::Table { id, .. } => {
@@ -54,7 +79,11 @@ fn is_unique_within(
         }
         Plan::TopK { input, top } => {
             let keeps_one = top.limit == Some(Expr::Literal(Value::Int(1))) && !top.with_ties;
-            keeps_one && covers(&top.partition) || is_unique(input, &split(columns, input).0)
+            let is_numbered = top.numbering == Some(Numbering::RowNumber)
+                && is_declared
+                && columns.contains(&input.width());
+            (keeps_one || is_numbered) && covers(&top.partition)
+                || is_unique(input, &split(columns, input).0)
         }
         Plan::Join { kind: JoinKind::Semi | JoinKind::Anti, left, .. } => is_unique(left, columns),
         Plan::Join { kind, left, right, on, .. } => {
@@ -67,6 +96,9 @@ fn is_unique_within(
                 return is_unique(left, &joined(&of_left, |key| key.left));
             }
             is_unique(right, &joined(&of_right, |key| key.right)) && is_unique(left, &of_left)
+        }
+        Plan::Union(branches) if is_declared && are_apart(branches, columns) => {
+            branches.iter().all(|branch| is_unique(branch, columns))
         }
         Plan::Union(_) => plan.as_barrier().is_some_and(|view| is_unique(view, columns)),
         Plan::Window { input, .. } => is_unique(input, &split(columns, input).0),

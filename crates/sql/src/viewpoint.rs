@@ -36,6 +36,8 @@ pub(crate) struct Viewpoint<'a> {
     pub needs: Rc<RefCell<Needs>>,
     /// Whether it reads a text whose author has been found to have the use of every schema that the text names.
     pub is_authorized: bool,
+    /// While the rows of a system table are made: the one relation whose parts are asked for, if there is one.
+    pub only_relation: Option<i64>,
 }
 
 /// What the name of a relation can mean.
@@ -58,11 +60,17 @@ impl Named<'_> {
 }
 
 impl<'a> Viewpoint<'a> {
+    /// Whether the parts of the relation with this `oid` are asked for.
+    pub fn asks_for(&self, oid: u32) -> bool {
+        self.only_relation.is_none_or(|only| only == i64::from(oid))
+    }
+
     pub fn new(catalog: &'a Catalog, path: SearchPath) -> Viewpoint<'a> {
         let mut viewpoint = Viewpoint {
             catalog,
             path,
             listed: Vec::new(),
+            only_relation: None,
             needs: Rc::default(),
             is_authorized: false,
         };

@@ -14,13 +14,13 @@ use weir_cluster::{ClusterState, MigrationId};
 use weir_log::Stream;
 use weir_net::{Endpoint, Host};
 use weir_plan::{Lookup, Prefix, Range, RowOrder, Selection, Target};
-use weir_types::{Error, Position, Result, ShardId};
+use weir_types::{Error, Packer, Position, Result, ShardId};
 
 use crate::fetch::Fetch;
 use crate::keeping::OldPositions;
 use crate::large_pages::{Allowance, LargePages};
 use crate::messages::Question;
-use crate::ordered::merge;
+use crate::ordered::{merge, ties_after};
 use crate::routing::Routing;
 use crate::segments::is_use;
 use crate::server::Server;
@@ -193,11 +193,16 @@ impl Shards {
                     parts = vec![merge(parts, range, &order)];
                 }
                 let merged = merge(parts, range, &order);
-                if merged.is_complete
-                    || merged.rows.len() >= range.rows / 2
-                    || rows >= range.rows.min(MAX_ROWS_PER_SHARD)
-                {
+                let is_enough = |it: &Prefix| it.is_complete || it.rows.len() >= range.rows / 2;
+                if is_enough(&merged) || rows >= range.rows.min(MAX_ROWS_PER_SHARD) {
                     break merged;
+                }
+                // But all the rows that tie in the first column are in one shard.
+                if let Some(ties) = ties_after(&merged, range, &order) {
+                    let ties = prefixes(vec![question(ties.key.shard(count), ties)]).await?;
+                    let mut packer = Packer::default();
+                    merged.rows.iter().chain(ties[0].rows.iter()).for_each(|row| packer.push(row));
+                    break Prefix { rows: packer.finish(), is_complete: false };
                 }
                 rows = range.rows.min(MAX_ROWS_PER_SHARD);
             });

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_cluster::ClusterState;
-use weir_plan::{Catalog, Index, RowOrder, SharedMap, Table};
+use weir_plan::{Catalog, Index, RowOrder, SharedMap, Sieve, Table};
 use weir_types::{Digest, IndexId, Key, PackedRow, RowCodec, ShardId, TableId, Value};
 
 use crate::Bucket;
@@ -31,6 +31,8 @@ pub struct Layout {
     /// Whether it keeps each row in the same shard as the source's primary key does.
     pub is_sharded_like_table: bool,
     pub computation: Option<Computation>,
+    /// What a row must pass to have an entry, if the index is sparse.
+    sieve: Sieve,
     codec: RowCodec,
 }
 
@@ -78,6 +80,7 @@ impl Layout {
             table: table.clone(),
             is_sharded_like_table: shard_column == Some(primary.columns[0]),
             computation: projected.map(|(_, join)| Computation::new(join, source, primary)),
+            sieve: index.sieve().cloned().unwrap_or_default(),
             codec: RowCodec::new(&columns, index.held.as_deref()),
             shard_column,
             columns,
@@ -114,6 +117,7 @@ impl Layout {
         entry: &mut Entry,
     ) -> bool {
         let key = match &self.computation {
+            None if !self.sieve.passes(|column| self.order.value(row, column)) => return false,
             None => self.order.key(row),
             Some(computation) => {
                 entry.computed.clear();

@@ -29,7 +29,7 @@ impl Reader<'_> {
         if !range.key.is_empty() {
             return self.first_of_length(range, range.key.stored_order().0, budget);
         }
-        let (header, mut stretches) = (keys::shard_prefix(layout.index, bucket), Vec::new());
+        let (header, mut lengths) = (keys::shard_prefix(layout.index, bucket), Vec::new());
         let mut least = Some(0);
         while let Some(from) = least.take() {
             let mut next = None;
@@ -38,8 +38,21 @@ impl Reader<'_> {
                 ControlFlow::Break(())
             })?;
             if let Some(length) = next {
-                stretches.push(self.first_of_length(range, length, budget)?);
+                lengths.push(length);
                 least = length.checked_add(1);
+            }
+        }
+        // Greater numbers are longer. Once a stretch has filled the page, the others are read only as far as that got.
+        if range.reverse {
+            lengths.reverse();
+        }
+        let (mut stretches, mut wanted) = (Vec::new(), range.clone());
+        for length in lengths {
+            let first = stretches.push_mut(self.first_of_length(&wanted, length, budget)?);
+            if let Some(last) = first.rows.iter().last().filter(|_| !first.is_complete) {
+                let ((start, end), last) = (wanted.span(), layout.order.key(last));
+                let bounds = if range.reverse { (last, end) } else { (start, last) };
+                wanted.bounds = Some(Box::new(bounds));
             }
         }
         budget.charge_seek();
@@ -86,6 +99,18 @@ impl Reader<'_> {
         budget.charge_seek();
         Ok(Prefix { rows: packer.finish(), is_complete })
     }
+}
+
+/// What is left of `range` in the list that its `first` rows end with, if they end with several of that, and leave room for more.
+pub fn ties_after(first: &Prefix, range: &Range, order: &RowOrder) -> Option<Range> {
+    let mut rows = first.rows.iter().skip(first.rows.len().checked_sub(2)?);
+    let (before, last) = rows.next().zip(rows.next())?;
+    let key = order.prefix(last, 1);
+    let (start, end) = range.after(&order.key(last)).span();
+    let (start, end) = (start.max(key.clone()), end.min(key.past()));
+    let is_due = order.prefix(before, 1) == key && first.rows.heap_size() < MAX_PREFIX_BYTES / 8;
+    let (bounds, rows) = (Some(Box::new((start, end))), range.rows - first.rows.len());
+    is_due.then_some(Range { key, bounds, rows, ..*range })
 }
 
 /// The first rows of `range`, given the first of each of its parts.

@@ -21,6 +21,8 @@ pub struct Range<'a> {
     end: Option<Vec<u8>>,
     /// The next column, and how many rows are wanted, if they are the first by it.
     first: Option<(usize, usize)>,
+    /// How many rows are wanted, if any will do.
+    enough: Option<usize>,
     /// The bounds of an index's first column, if they are to be applied to each of its lengths in turn.
     each_length: Option<EachLength>,
 }
@@ -38,8 +40,12 @@ impl<'a> Range<'a> {
     pub fn of(lookup: &Lookup, layout: &'a Layout, bucket: Bucket) -> Range<'a> {
         let key = if let Target::Key(key) = &lookup.target { key.clone() } else { Key::EMPTY };
         let (selection, column) = (&*lookup.selection, layout.columns[key.columns().count()]);
-        let mut range =
-            Range { layout, bucket, key, start: None, end: None, first: None, each_length: None };
+        let enough = match &selection.reduce {
+            Reduce::First { order, limit } if order.is_empty() => Some(*limit),
+            _ => None,
+        };
+        let (start, end, first, each_length) = Default::default();
+        let mut range = Range { layout, bucket, key, start, end, first, enough, each_length };
         if layout.order.columns[range.key.columns().count()]
             != weir_expr::SortKey::ascending(column)
         {
@@ -88,6 +94,7 @@ impl<'a> Range<'a> {
         self.start.is_none()
             && self.end.is_none()
             && self.first.is_none()
+            && self.enough.is_none()
             && self.each_length.is_none()
     }
 
@@ -122,6 +129,9 @@ impl<'a> Range<'a> {
 
     /// Takes note that `held` rows have been selected, up to the packed `row`. Only its ties may yet be wanted.
     pub fn reach(&mut self, row: &[u8], held: usize) {
+        if self.enough.is_some_and(|enough| held >= enough) {
+            self.end = Some(Vec::new());
+        }
         if let Some((column, _)) = self.first.take_if(|(_, limit)| held >= (*limit).max(1)) {
             self.end = Some(self.past(&self.layout.order.value(row, column)));
         }

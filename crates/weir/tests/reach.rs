@@ -164,3 +164,84 @@ fn the_first_row_for_each_computed_value_is_learned() -> Result<()> {
         )
     })
 }
+
+#[test]
+fn a_short_list_or_range_is_found_before_a_long_one_is_read() -> Result<()> {
+    let mut depot = Depot::start("filed")?;
+    for (sql, rows) in [
+        ("SELECT count(*) FROM parcels WHERE depot = 1 AND sent BETWEEN 10 AND 21", &["4"][..]),
+        ("SELECT id FROM parcels WHERE sent < 2 ORDER BY id LIMIT 5", &["59999", "60000"]),
+        ("SELECT count(*) FROM parcels WHERE code = 'c7' OR sent < 3", &["4"]),
+        ("SELECT id FROM parcels WHERE sent > (SELECT max(sent) - 1 FROM parcels)", &["1"]),
+        ("SELECT EXISTS (SELECT FROM parcels WHERE (sent, id) < (30000, 0))", &["t"]),
+    ] {
+        let [read] = depot.cost([ROWS_READ], sql, rows)?;
+        ensure!(read < 150, "{sql} read {read} rows");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_partial_index_has_only_its_rows_however_they_come_and_go() -> Result<()> {
+    Depot::each(hold_parcels)
+}
+
+fn hold_parcels(mut depot: Depot) -> Result<()> {
+    depot.client.batch_execute(
+        "ALTER TABLE parcels ADD state text DEFAULT 'gone';
+         UPDATE parcels SET state = 'held' WHERE id IN (3, 6, 9)",
+    )?;
+    depot
+        .client
+        .batch_execute("CREATE INDEX held ON parcels (depot, sent) WHERE state = 'held'")?;
+    let page = "SELECT id FROM parcels WHERE depot = 0 AND state = $1 ORDER BY sent LIMIT 2";
+    depot.client.batch_execute(&format!("PREPARE page (text) AS {page}"))?;
+    for (write, rows) in [
+        ("SELECT", &["9", "6"][..]),
+        ("UPDATE parcels SET state = 'held' WHERE id = 12", &["12", "9"]),
+        ("UPDATE parcels SET sent = -1 WHERE id IN (3, 15)", &["3", "12"]),
+        ("UPDATE parcels SET state = NULL WHERE id IN (3, 12, 15)", &["9", "6"]),
+        ("BEGIN; UPDATE parcels SET state = 'held' WHERE id = 15", &["15", "9"]),
+        ("COMMIT; DELETE FROM parcels WHERE id IN (6, 15, 18)", &["9"]),
+        ("ALTER TABLE parcels ALTER sent TYPE numeric", &["9"]),
+    ] {
+        depot.client.batch_execute(write)?;
+        for sql in ["EXECUTE page ('held')", &page.replace("$1", "'held'")] {
+            let [read] = depot.cost([ROWS_READ], sql, rows)?;
+            ensure!(
+                read < 100 || write.starts_with("ALTER"),
+                "after {write}, {sql} read {read} rows"
+            );
+        }
+    }
+    depot.cost([ROWS_READ], "EXECUTE page ('gone')", &["60000", "59997"])?;
+    // A view needs all the rows, and keeps them when the index goes.
+    depot.client.batch_execute(
+        "CREATE MATERIALIZED VIEW latest WITH (key = 'depot') AS
+           SELECT depot, min(sent), count(*) FROM parcels GROUP BY depot",
+    )?;
+    depot.cost([ROWS_READ], "SELECT * FROM latest WHERE depot = 1", &["1|2|20000"])?;
+    depot.client.batch_execute("DROP INDEX held")?;
+    depot.cost([ROWS_READ], "SELECT * FROM latest WHERE depot = 2", &["2|1|20000"])?;
+    depot.cost([ROWS_READ], "EXECUTE page ('held')", &["9"]).map(drop)
+}
+
+#[test]
+fn later_pages_of_a_ranking_do_not_compute_it_again() -> Result<()> {
+    let mut depot = Depot::start("filed")?;
+    depot.client.batch_execute(
+        "CREATE TABLE scans (parcel int, nth int, PRIMARY KEY (parcel, nth));
+         INSERT INTO scans SELECT i, nth FROM generate_series(1, 4000) i, generate_series(0, i % 2) nth;
+         CREATE MATERIALIZED VIEW handled AS SELECT parcel, count(*) AS n FROM scans GROUP BY parcel;
+         CREATE INDEX ON handled (n DESC, parcel)",
+    )?;
+    let mut read = 0;
+    for after in (3000..3800).step_by(40) {
+        let page = format!(
+            "SELECT parcel FROM handled WHERE n < 1 OR n = 1 AND parcel > {after} ORDER BY n DESC, parcel LIMIT 1"
+        );
+        read += depot.cost([ROWS_READ], &page, &[&(after + 2).to_string()])?[0];
+    }
+    ensure!(read <= 4 * 6000, "20 pages read {read} rows");
+    Ok(())
+}

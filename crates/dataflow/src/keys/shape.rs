@@ -94,6 +94,8 @@ pub struct Shape {
     order: RowOrder,
     /// Present if the index is narrow.
     codec: Option<RowCodec>,
+    /// Present if it is sparse.
+    sieve: Option<Box<weir_plan::Sieve>>,
     /// The order of the rows within a cell.
     pub rank: RowOrder,
     /// Its groups, if a group's key says where its row belongs.
@@ -134,6 +136,7 @@ impl Shape {
                 .and_then(|&by| CountRanking::new(table.id, &sorted[..columns], by, catalog)),
             index: index.id,
             codec,
+            sieve: index.sieve().cloned().map(Box::new),
             columns,
             part,
             table: table.id,
@@ -148,6 +151,12 @@ impl Shape {
             rank,
             placed_by_key,
         }
+    }
+
+    /// Whether its index has a packed `row` of its table.
+    #[inline]
+    pub fn has(&self, row: &[u8]) -> bool {
+        self.sieve.as_ref().is_none_or(|sieve| sieve.passes(|it| self.order.value(row, it)))
     }
 
     pub fn id(&self) -> ShapeId {

@@ -215,6 +215,7 @@ impl Timeline {
     ) -> Option<Timeline> {
         let fits = |index: &Index| {
             index.ready
+                && !index.is_sparse()
                 && index.sort_key(index.columns[0]) == SortKey::ascending(column)
                 && read.iter().all(|&column| catalog.holds(index, column))
         };
@@ -379,6 +380,7 @@ impl Link {
             let lead = |index: &Index| Vec::from_iter(index.key_columns().iter().map_while(place));
             let indexes =
                 nodes.catalog.indexes_of(node.table.id).iter().filter(|index| index.ready);
+            let indexes = indexes.filter(|index| !index.is_sparse());
             let index = indexes.rev().max_by_key(|index| lead(index).len())?;
             let key = Some(lead(index)).filter(is_enough)?;
             let columns = index.columns[..key.len()].to_vec();

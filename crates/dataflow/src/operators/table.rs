@@ -30,6 +30,9 @@ pub fn patches_of(
     for number in numbers {
         if kept.may_have(shape.probe, digests.map_or(of_no_key, |digests| digests[number]), at) {
             let (row, sign) = rows.row(number);
+            if !shape.has(row.as_bytes()) {
+                continue;
+            }
             let (key, row) = (shape.key_of_packed(row.as_bytes()), shape.narrowed(row));
             // An update of other columns than a narrow index holds is no change to its cells.
             let is_undone = |last: &mut Patch| {

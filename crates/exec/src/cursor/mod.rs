@@ -35,9 +35,11 @@ mod race;
 mod recursion;
 mod run;
 mod scan;
+mod scout;
 mod siblings;
 mod sort;
 mod system;
+mod turning;
 mod window;
 
 use weir_plan::TableFunction;
@@ -99,6 +101,9 @@ use row;
 fn open<'a>(step: &'a Step, params: &Row, run: &mut Run) -> Input<'a> {
     let own = || params.clone();
     Input::new(match step {
+        Step::Scan(scan) if !scan.turns.is_empty() => {
+            Box::new(turning::TurningCursor::new(scan, own()))
+        }
         Step::Scan(scan) => Box::new(scan::ScanCursor::new(scan, own())),
         Step::Pushdown(pushdown) => Box::new(pushdown::PushdownCursor::new(pushdown, None, own())),
         Step::System(table) => Box::new(system::System::new(table.clone())),
@@ -140,7 +145,7 @@ fn open<'a>(step: &'a Step, params: &Row, run: &mut Run) -> Input<'a> {
         &Step::WorkingTable { param, width } => {
             Box::new(recursion::WorkingTable::new(params[param].clone(), width))
         }
-        Step::Race(race) => Box::new(race::Racing::new(race, params, run)),
+        Step::Race(race) => Box::new(race::Racing::new(race, params)),
         Step::Fallback { eager, lazy } => {
             Box::new(Fallback { input: open(eager, params, run), lazy: Some(lazy), params: own() })
         }

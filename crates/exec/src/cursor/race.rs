@@ -3,6 +3,7 @@
 //!
 //! The *favourite* is the plan that has lately wasted least. It runs alone for as long as it gives rows for its fuel, and only
 //! then do the others get turns. A row is given when the first plan comes to it, and the race ends when any plan does.
+//! Unless that has lately gone well, [scouts](super::scout) go first, and a plan that begins with few rows is the favourite.
 //! Each plan gives a prefix of the same rows in the same order, so what is given is such a prefix too.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,12 +11,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use weir_types::{HashMap, Result, Row};
 
 use super::batch::{Queue, Rows};
+use super::scout::Scouts;
 use super::{Batch, Cursor, Input, Next, Run, open};
 use crate::limits::{
-    FAVOURITE_SHARE, MAX_HANDICAP_FUEL, MAX_RACED_BYTES, MAX_RACED_PLANS, RACE_TURN_FUEL,
-    RACED_ROW_FUEL,
+    FAVOURITE_SHARE, LONG_RIVAL_HANDICAP_FUEL, MAX_HANDICAP_FUEL, MAX_RACED_BYTES, MAX_RACED_PLANS,
+    RACE_TURN_FUEL, RACED_ROW_FUEL, RANGE_TURNS,
 };
-use crate::step::Race;
+use crate::step::{Race, Record};
 
 pub(super) struct Racing<'a> {
     race: &'a Race,
@@ -23,6 +25,8 @@ pub(super) struct Racing<'a> {
     /// Those that are still in the race, the favourite first.
     runners: Vec<Runner<'a>>,
     given: Given,
+    /// Present until the favourite is chosen. It has the scouts that have been sent, in the order of the runners.
+    scouts: Option<Vec<Scouts>>,
 }
 
 struct Runner<'a> {
@@ -31,6 +35,10 @@ struct Runner<'a> {
     input: Option<Input<'a>>,
     /// What the favourite must waste before that turn.
     handicap: u64,
+    /// What it may spend before that counts as waste.
+    head_start: u64,
+    /// Whether scouts have put another before it.
+    is_passed_over: bool,
     fuel: u64,
     rows: usize,
 }
@@ -50,8 +58,8 @@ struct Given {
 type Times = [usize; MAX_RACED_PLANS];
 
 impl Runner<'_> {
-    fn waste(&self, race: &Race) -> u64 {
-        self.fuel.saturating_sub(race.head_start + RACED_ROW_FUEL * self.rows as u64)
+    fn waste(&self) -> u64 {
+        self.fuel.saturating_sub(self.head_start + RACED_ROW_FUEL * self.rows as u64)
     }
 }
 
@@ -108,22 +116,59 @@ impl Given {
 }
 
 impl<'a> Racing<'a> {
-    pub fn new(race: &'a Race, params: &Row, run: &mut Run) -> Self {
+    pub fn new(race: &'a Race, params: &Row) -> Self {
         let runner = |plan: usize| {
-            let handicap = race.record.0[plan].load(Relaxed);
-            Runner { plan, input: None, handicap, fuel: 0, rows: 0 }
+            let handicap = race.record.waste[plan].load(Relaxed);
+            Runner {
+                plan,
+                input: None,
+                handicap,
+                head_start: race.head_start,
+                is_passed_over: false,
+                fuel: 0,
+                rows: 0,
+            }
         };
         let mut runners = Vec::from_iter((0..race.plans.len()).map(runner));
         runners.sort_by_key(|runner| runner.handicap);
-        runners[0].input = Some(open(&race.plans[runners[0].plan], params, run));
-        Racing { race, params: params.clone(), runners, given: Given::default() }
+        let scouts = (!race.record.is_calm.load(Relaxed)).then(Vec::new);
+        let (params, given) = (params.clone(), Given::default());
+        Racing { race, params, runners, given, scouts }
+    }
+
+    /// Scouts for the favourite, and if that begins with many rows, for the others. Says whether the race can begin.
+    fn scout(&mut self, run: &mut Run) -> bool {
+        while let Some(sent) = &mut self.scouts {
+            let reports = sent.iter().map(|scouts| scouts.report(run));
+            let Some(reports) = reports.collect::<Option<Vec<_>>>() else { return false };
+            let short = reports.iter().enumerate().filter_map(|(at, rows)| Some(((*rows)?, at)));
+            if let Some((_, at)) = short.min() {
+                self.runners[..at].iter_mut().for_each(|it| it.is_passed_over = true);
+                self.runners[..=at].rotate_right(1);
+                self.runners[0].head_start += RANGE_TURNS * RACE_TURN_FUEL;
+                self.scouts = None;
+            } else if sent.len() == self.runners.len() {
+                for (rival, _) in
+                    self.runners.iter_mut().zip(sent).skip(1).filter(|it| it.1.are_any())
+                {
+                    rival.handicap = rival.handicap.max(LONG_RIVAL_HANDICAP_FUEL);
+                }
+                self.scouts = None;
+            } else {
+                let end = if sent.is_empty() { 1 } else { self.runners.len() };
+                for runner in &self.runners[sent.len()..end] {
+                    sent.push(Scouts::send(&self.race.plans[runner.plan], &self.params, run));
+                }
+            }
+        }
+        true
     }
 
     /// The place of the runner that has had least of its share.
     fn whose_turn(&self) -> usize {
         let used = |&at: &usize| match &self.runners[at] {
-            favourite if at == 0 => favourite.waste(self.race),
-            it => it.handicap.min(MAX_HANDICAP_FUEL) + FAVOURITE_SHARE * it.waste(self.race),
+            favourite if at == 0 => favourite.waste(),
+            it => it.handicap.min(MAX_HANDICAP_FUEL) + FAVOURITE_SHARE * it.waste(),
         };
         (0..self.runners.len()).min_by_key(used).expect("the last runner stays")
     }
@@ -137,12 +182,16 @@ impl<'a> Racing<'a> {
     /// Leaves only the runner at this place, and puts it ahead of those that it has beaten in later races.
     fn decide_for(&mut self, at: usize) {
         let winner = self.runners.swap_remove(at);
-        let (waste, record) = (winner.waste(self.race), &self.race.record.0);
+        let (waste, Record { waste: record, is_calm }) = (winner.waste(), &self.race.record);
+        let was_calm = at == 0 && waste == 0;
         // All threads share the record, and it seldom changes.
+        if !self.runners.is_empty() && is_calm.load(Relaxed) != was_calm {
+            is_calm.store(was_calm, Relaxed);
+        }
         if record[winner.plan].load(Relaxed) != waste {
             record[winner.plan].store(waste, Relaxed);
         }
-        for loser in self.runners.drain(..).filter(|loser| loser.input.is_some()) {
+        for loser in self.runners.drain(..).filter(|it| it.input.is_some() || it.is_passed_over) {
             record[loser.plan].fetch_max(waste + RACE_TURN_FUEL, Relaxed);
         }
         self.runners.push(winner);
@@ -158,7 +207,7 @@ impl<'a> Racing<'a> {
 
 impl Cursor for Racing<'_> {
     fn next(&mut self, run: &mut Run, out: &mut Batch, most: usize) -> Result<Next> {
-        while !run.is_spent() {
+        while self.scout(run) && !run.is_spent() {
             if self.must_decide(run) {
                 self.decide_for(self.leader());
             }

@@ -14,8 +14,8 @@ use weir_types::{Key, PackedRow, Result, Row, Value, fuel, prefetch_all};
 
 use super::{Batch, Cursor, Next, Run, Ticket, row};
 use crate::limits::{
-    CHEAP_FUEL, HEAD_GROWTH, MAX_HEAD_ROWS, MAX_PREFETCHED_BYTES, PAGE_ROWS, PASSED_ROW_FUEL,
-    ROW_FUEL,
+    CHEAP_FUEL, HEAD_GROWTH, LARGE_HEAD_BYTES, MAX_COMPUTED_HEAD_ROWS, MAX_HEAD_ROWS,
+    MAX_PREFETCHED_BYTES, PAGE_ROWS, PASSED_ROW_FUEL, ROW_FUEL,
 };
 use crate::scope::Scope;
 use crate::step::{Access, Bounds, Scan, Ties};
@@ -187,13 +187,42 @@ impl Reading {
             if self.span.is_none() {
                 return Ok(false);
             }
+            // Only a cached answer gains by a head, which may be far from the first row that is wanted.
+            let is_descending = edges.0[0].descending != scan.reverse;
+            let start = if is_descending { &bounds.most } else { &bounds.least };
+            if start.is_some() && run.scope.is_some() && !scan.access.is_virtual {
+                self.range.bounds = self.span.clone();
+            }
         }
+        self.open(scan, run);
+        Ok(true)
+    }
+
+    #[inline]
+    fn open(&mut self, scan: &Scan, run: &Run) {
         self.recorded = Recorded::Part(None);
         // A table that the transaction itself made has no other rows.
         if scan.is_limited && run.range_recorder().is_some() || self.record_all(scan, run) {
             self.wait = Wait::Asking;
         }
-        Ok(true)
+    }
+
+    /// A part of the rows of a scan that [turns](super::turning): those of a span within a key, in some direction. It has begun.
+    pub fn of_part(
+        scan: &Scan,
+        (key, span, reverse): (Key, (Key, Key), bool),
+        is_overlaid: bool,
+        run: &Run,
+    ) -> Reading {
+        let is_head = if reverse { span.1 == key.past() } else { span.0 == key };
+        let mut reading = Reading { is_overlaid, ..Reading::new(scan, key) };
+        if span.0 < span.1 {
+            reading.span = Some(Box::new(span));
+            reading.range.reverse = reverse;
+            reading.range.bounds = reading.span.clone().filter(|_| !is_head);
+            reading.open(scan, run);
+        }
+        reading
     }
 
     /// Its key, if it is ready to [receive](Self::receive) its first head.
@@ -231,7 +260,7 @@ impl Reading {
             Some((start, end)) => KeyRange { start, end },
             None => KeyRange::of(&self.range.key),
         };
-        if scan.reverse {
+        if self.range.reverse {
             part.start = last
         } else {
             part.end = last.past()
@@ -263,7 +292,7 @@ impl Reading {
         // It can be no longer after all, if its rows are large.
         let is_longer_head = self.range.bounds.is_none();
         if is_longer_head && prefix.rows.len() <= self.prefix.rows.len() && !prefix.is_complete {
-            self.range.rows = MAX_HEAD_ROWS;
+            self.range.rows = self.range.rows.max(MAX_HEAD_ROWS);
             return;
         }
         let passed = if is_longer_head { self.passed } else { 0 };
@@ -306,11 +335,19 @@ impl Reading {
         let rows = self.prefix.rows.len().max(self.range.rows) * HEAD_GROWTH;
         if self.range.bounds.is_none() && has_started && self.range.rows < MAX_HEAD_ROWS {
             self.range.rows = rows.min(MAX_HEAD_ROWS);
+        } else if self.range.bounds.is_none()
+            && scan.is_computed_whole
+            && self.range.rows < MAX_COMPUTED_HEAD_ROWS
+            && self.prefix.rows.heap_size() < LARGE_HEAD_BYTES
+        {
+            self.range.rows = MAX_COMPUTED_HEAD_ROWS;
         } else {
             self.range.bounds = self.span.clone();
             if has_started {
                 self.range = self.range.after(&scan.order.key(self.row()));
                 self.range.rows = rows.min(self.page_rows(run));
+            } else if self.range.rows == MAX_COMPUTED_HEAD_ROWS {
+                self.range.rows = scan.first_rows;
             }
         }
         self.ask(scan, run);
@@ -344,10 +381,13 @@ impl Reading {
             let mut is_wanted = true;
             if let Some((start, end)) = self.span.as_deref() {
                 let bounded = 1 + scan.ties[0].len().max(scan.ties[1].len());
-                let key = scan.order.prefix(row(), scan.access.key.len() + bounded);
+                let key = match scan.turns.is_empty() {
+                    true => scan.order.prefix(row(), scan.access.key.len() + bounded),
+                    false => scan.order.key(row()),
+                };
                 fuel::count(PASSED_ROW_FUEL + key.heap_size() as u64);
                 let (is_below, is_above) = (key < *start, key >= *end);
-                if if scan.reverse { is_below } else { is_above } {
+                if if self.range.reverse { is_below } else { is_above } {
                     return Some(false);
                 }
                 is_wanted = !is_below && !is_above;

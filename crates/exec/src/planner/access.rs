@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use weir_expr::{Expr, SortKey};
-use weir_plan::{Derivation, Index, RowOrder, StoredJoin, Table};
+use weir_plan::{Derivation, Index, Route, RowOrder, Sieve, StoredJoin, Table};
 use weir_types::{Error, Result, SqlState, TableId, Type, Value, fuel};
 
 use super::estimate::{
@@ -18,11 +18,11 @@ use super::estimate::{
 };
 use super::facts::{Pin, as_bound, as_pin, bounds, edge_among_ties};
 use super::order::Sorted;
-use super::{Planner, can_send, sorted};
+use super::{Constant, Planner, can_send, sorted};
 use crate::limits::{
     FIRST_ROWS, MAX_HEAD_ROWS, MAX_ORDER_COLUMNS, PLANNED_OPERATOR_FUEL, SPARE_ROWS,
 };
-use crate::step::{Access, Bounds, Edges, Limit, Pushdown, Scan, Step};
+use crate::step::{Access, Bounds, Edges, Limit, Pushdown, Scan, Step, Turn};
 
 /// What the rows of a source must pass.
 #[derive(Clone, Default)]
@@ -58,6 +58,7 @@ struct Fit {
     /// How many keys of the wanted order it gives, if it is read in this direction.
     ordered: usize,
     reverse: bool,
+    turns: Vec<Turn>,
     is_single: bool,
     /// Whether it is taken to find one row. Under a key that is yet to be verified, no answer rests on that.
     seems_single: bool,
@@ -139,16 +140,17 @@ impl Planner<'_> {
         // A walk of a whole index only hopes to end soon, so anything that narrows the rows may beat it.
         let most_rows = if best.key == 0 { TABLE_ROWS } else { CATEGORY_ROWS };
         // A range of all shards is not tried for each row of a join, or in a view, whose answer would depend on it.
-        let may_scatter = self.is_run_once() && (self.is_query || !self.reads_views);
+        let may_scatter = self.is_run_once() && self.is_ad_hoc();
         let narrowing = |fit: &Fit| {
             let is_selective = |column: &usize| {
                 request.pins.iter().any(|(pin, rows)| pin.column == *column && *rows < most_rows)
             };
             let key = fit.index.columns[..fit.key].iter().copied().filter(is_selective);
-            BTreeSet::from_iter(key.chain(fit.ranged.filter(|_| fit.key > 0 || may_scatter)))
+            let others = fit.index.sieve().into_iter().flat_map(Sieve::columns).chain(fit.ranged);
+            BTreeSet::from_iter(key.chain(others.filter(|_| fit.key > 0 || may_scatter)))
         };
         let indexes = self.catalog.indexes_of(request.table.id).iter();
-        let fits = indexes.filter(|it| self.is_complete(it)).map(|it| self.fit(request, it));
+        let fits = indexes.filter(|it| self.has_rows(it, request)).map(|it| self.fit(request, it));
         let (mut known, mut rivals) = (vec![narrowing(best)], Vec::new());
         for fit in fits.sorted_by_key(|fit| Reverse((fit.key, fit.ordered, fit.covers))) {
             let columns = narrowing(&fit);
@@ -194,7 +196,14 @@ impl Planner<'_> {
                 && want.rows.is_none()
                 && fit.bounds.is_none()
                 && self.scope.is_none_or(|scope| !scope.has_written_beneath(id));
-        let is_pushed = has_pages && fit.covers && fit.ordered == 0 && (fit.key == 0 || is_reduced);
+        // The store finds its range from the tests that it is sent.
+        let is_bounded_apart =
+            |column| request.bounding.iter().any(|it| it.columns().contains(&column));
+        let is_pushed = has_pages
+            && fit.covers
+            && fit.ordered == 0
+            && (fit.key == 0 || is_reduced)
+            && !fit.ranged.is_some_and(is_bounded_apart);
         let sent =
             tests.iter().take_while(|test| is_pushed && self.is_pristine(id) && can_send(test));
         let left = tests.split_off(sent.count());
@@ -214,17 +223,20 @@ impl Planner<'_> {
                 None => FIRST_ROWS,
             };
             let (order, columns) = (RowOrder::of(&fit.index, &self.catalog), columns.clone());
+            let is_computed_whole = want.rows.is_some() && self.is_computed_whole(&fit, &order);
             let (reverse, bounds, ties) = (fit.reverse, fit.bounds, fit.ties);
             Step::Scan(Box::new(Scan {
                 access,
                 order,
                 reverse,
+                turns: fit.turns,
                 bounds,
                 ties,
                 columns,
                 first_rows,
                 is_single: fit.is_single,
                 is_limited: want.rows.is_some() && !fit.is_single,
+                is_computed_whole,
                 is_too_narrow: false,
             }))
         };
@@ -237,6 +249,18 @@ impl Planner<'_> {
             step => step.filter(left.iter().map(placed).collect()),
         };
         (step, columns)
+    }
+
+    /// See [`Scan::is_computed_whole`]. The index of `fit` has this `order`.
+    fn is_computed_whole(&self, fit: &Fit, order: &RowOrder) -> bool {
+        let can_walk = |next: &SortKey| {
+            let route = Route::new(&self.catalog, fit.index.table, &fit.index.columns[..fit.key]);
+            route.walk(*next, &self.catalog).is_some()
+        };
+        self.advisor.is_none()
+            && fit.ordered > 0
+            && !self.catalog.is_on_disk(&fit.index)
+            && order.columns.get(fit.key).is_some_and(|next| !can_walk(next))
     }
 
     /// A pin for each column that `tests` give a value, with the rows that it leaves. The fewest come first.
@@ -273,10 +297,33 @@ impl Planner<'_> {
         }
     }
 
+    /// Whether `index` has all the rows that `request` is for. A view rests on no sparse one, which its owner may drop.
+    fn has_rows(&self, index: &Index, request: &Request) -> bool {
+        let written_in = |test: &Expr| {
+            let mut test = test.clone();
+            test.visit_mut(&mut |node| {
+                if let Expr::Param(number) = *node
+                    && let Some(nth) = number.checked_sub(self.first_constant)
+                    && let Some(Constant { expr: value @ Expr::Literal(_), .. }) =
+                        self.constants.get(nth)
+                {
+                    *node = value.clone();
+                }
+            });
+            test
+        };
+        let is_implied = |sieve: &Sieve| {
+            sieve.is_implied_by(&request.tests.iter().map(written_in).collect_vec())
+        };
+        self.is_complete(index)
+            && index.sieve().is_none_or(|sieve| self.advisor.is_none() && is_implied(sieve))
+    }
+
     /// The best index, which is made if that is allowed and none will do. Also guesses the rows.
     fn best_fit(&mut self, request: &Request) -> Result<(Fit, f64)> {
         let table = request.table;
-        let indexes = self.catalog.indexes_of(table.id).iter().filter(|i| self.is_complete(i));
+        let indexes =
+            self.catalog.indexes_of(table.id).iter().filter(|it| self.has_rows(it, request));
         let mut fits = indexes.map(|index| self.fit(request, index)).collect_vec();
         let rows =
             if fits.iter().any(|fit| fit.seems_single) { 1.0 } else { request.rows(&request.pins) };
@@ -308,7 +355,7 @@ impl Planner<'_> {
     }
 
     fn fit(&self, request: &Request, index: &Arc<Index>) -> Fit {
-        let key = index.key_columns().iter().take_while(|&&c| request.pin(c).is_some()).count();
+        let key = index.own_key_columns().iter().take_while(|&&c| request.pin(c).is_some()).count();
         let pins =
             request.pins.iter().filter(|(pin, _)| index.columns[..key].contains(&pin.column));
         let pins = pins.cloned().collect_vec();
@@ -330,16 +377,30 @@ impl Planner<'_> {
                 ties,
                 ordered,
                 reverse: false,
+                turns: Vec::new(),
                 is_single,
                 seems_single,
                 covers,
                 cost,
             };
         }
-        let rest = &RowOrder::of(&index, &self.catalog).columns[key..];
+        let sort_key = RowOrder::of(&index, &self.catalog).columns;
+        let rest = &sort_key[key..];
         let bounds = rest.first().and_then(|next| request.bounds(next.column));
         let has_edge = bounds.as_ref().is_some_and(|b| b.least.is_some() || b.most.is_some());
-        let (mut ordered, reverse) = request.order_by(rest);
+        let ((mut ordered, mut reverse), mut turns) = (request.order_by(rest), Vec::new());
+        // A view gets an index in its own order, and a join merges its lists faster than it could turn them.
+        let may_turn = self.is_ad_hoc()
+            && request.table.derivation.is_none()
+            && request.want.rows.is_some()
+            && self.is_run_once();
+        if may_turn && ordered < request.want.order.len() {
+            let (turned, met) =
+                request.with_facts(&sort_key, |it| it.turns(key, &request.want.order));
+            if met > ordered {
+                (ordered, reverse, turns) = (met, turned[0].reverse, turned);
+            }
+        }
         let mut cost = match key {
             _ if seems_single => 1.02,
             0 if has_edge => RANGE_ROWS,
@@ -351,6 +412,8 @@ impl Planner<'_> {
         }
         cost *= if key == 0 && ordered > 0 { MERGED_ROW_COST } else { 1.0 };
         cost *= if covers { 1.0 } else { LOOKED_UP_ROW_COST };
+        cost *= if index.is_sparse() { FILTER_SHARE } else { 1.0 };
+        cost *= if turns.is_empty() { 1.0 } else { 1.05 };
         // Other things being equal, no new index is made.
         cost *= if self.advisor.as_ref().is_some_and(|a| a.has_made(index.id)) { 1.1 } else { 1.0 };
         let ties = [true, false].map(|is_start| edge_among_ties(request.tests, rest, is_start));
@@ -362,6 +425,7 @@ impl Planner<'_> {
             ties,
             ordered,
             reverse: reverse && ordered > 0,
+            turns,
             is_single,
             seems_single,
             covers,
@@ -434,13 +498,17 @@ impl Request<'_> {
 
     /// How many keys of the wanted order are met by rows sorted by `given` that have passed the tests, and whether in reverse.
     fn order_by(&self, given: &[SortKey]) -> (usize, bool) {
-        let is_fixed = &|column| self.pin(column).is_some();
-        let may_be_null = &|column| self.may_be_null(column);
         let [forward, backward] = [false, true].map(|is_reversed| {
-            Sorted { by: given, is_reversed, is_total: true, is_fixed, may_be_null }
-                .meets(&self.want.order)
+            self.with_facts(given, |it| Sorted { is_reversed, ..it }.meets(&self.want.order))
         });
         (forward.max(backward), backward > forward)
+    }
+
+    /// Lends out what is known of an index's rows that are sorted `by` some keys, and have passed the tests.
+    fn with_facts<T>(&self, by: &[SortKey], ask: impl FnOnce(Sorted) -> T) -> T {
+        let is_fixed = &|column| self.pin(column).is_some();
+        let may_be_null = &|column| self.may_be_null(column);
+        ask(Sorted { by, is_reversed: false, is_total: true, is_fixed, may_be_null })
     }
 
     /// The pinned columns, and then those of the order if it `is_ordered`, or else one with a range.

@@ -39,7 +39,11 @@ impl Planner<'_> {
         let is_single = group.iter().all(|&column| pins(&below, column) || is_fixed(input, column));
         let of_input = |key: &SortKey| Some(SortKey { column: *group.get(key.column)?, ..*key });
         let is_lazy = want.rows.is_some() && !is_single && !self.has_effect(input);
-        let order = Vec::from_iter(want.order.iter().map_while(of_input).filter(|_| is_lazy));
+        let mut order = Vec::from_iter(want.order.iter().map_while(of_input).filter(|_| is_lazy));
+        // Any few distinct values are soonest found in an index that has them in order.
+        if is_lazy && want.order.is_empty() && aggregates.is_empty() && self.is_ad_hoc() {
+            order.extend(group.iter().copied().map(SortKey::ascending));
+        }
         let is_reduced = aggregates.iter().all(|a| a.is_linear() && a.exprs().all(can_send));
 
         let extremes = match group {
@@ -54,15 +58,15 @@ impl Planner<'_> {
         let planned = extremes.map_or_else(|| self.plan(input, below, &wanted), Ok)?;
 
         let ordered = planned.ordered.min(wanted.order.len());
-        let is_partial =
-            is_reduced && planned.step.plans().iter().all(|it| self.as_reducible(it).is_some());
+        let is_reducible = |step: &Step| is_reduced && self.as_reducible(step).is_some();
+        let is_partial = planned.step.plans().iter().any(is_reducible);
         let is_free = ordered == 0 && !group.is_empty();
         let may_split = is_free
             && self.reads_views
             && !self.has_volatile
             && planned.step.all().any(|it| it.access().is_some());
         let grouping = |step| Grouping {
-            is_partial,
+            is_partial: is_reducible(&step),
             may_split,
             is_streamed: is_free
                 && aggregates.is_empty()
@@ -78,7 +82,7 @@ impl Planner<'_> {
             rows: if is_single { 1.0 } else { (planned.rows * FILTER_SHARE).max(1.0) },
             startup: if ordered > 0 { planned.startup + 1.0 } else { planned.cost },
             cost: planned.cost,
-            ordered: if is_single { want.order.len() } else { ordered },
+            ordered: if is_single { want.order.len() } else { ordered.min(want.order.len()) },
             is_single: is_single || planned.is_single,
         };
         Ok(planned.filter(above))
@@ -139,6 +143,16 @@ impl Planner<'_> {
             let (cost, count) =
                 (self.cost_within_limit(&planned, &want), Some(Expr::literal(1_i64)));
             let limit = Box::new(Limit { count, ..Limit::default() });
+            let any_one = |mut step: Step| {
+                if want.order.is_empty()
+                    && self.as_reducible(&step).is_some()
+                    && let Step::Pushdown(pushdown) = &mut step
+                {
+                    pushdown.first = Some(Limit::clone(&limit));
+                }
+                step
+            };
+            let planned = planned.wrap(|step| step.map_plans(any_one));
             firsts.push(Planned {
                 cost,
                 rows: 1.0,

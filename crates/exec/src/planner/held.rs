@@ -141,6 +141,7 @@ impl Planner<'_> {
             access: Access { index: primary.id, key: key.collect(), ..scan.access.clone() },
             order: RowOrder::of(primary, &self.catalog),
             reverse: false,
+            turns: Vec::new(),
             bounds: None,
             ties: Default::default(),
             first_rows: 1,

@@ -147,6 +147,7 @@ impl Compiled {
             let is_tested = !(join.kind.keeps_right() && join.residual.is_empty())
                 || join.right.all().any(|step| matches!(step, Step::Filter { .. }));
             (!is_keyed || is_tested && join.kind != JoinKind::Left)
+                && !join.left.is_single()
                 && step.inputs().iter().all(|it| !it.accesses().is_empty())
         };
         seek::whole_reads(&self.step) > 0 && self.step.all().any(may_be_long)
@@ -217,7 +218,8 @@ impl<'a> Planner<'a> {
     /// Likewise, but gives none whose cost is thought to grow with the size of a table, or to depend on a [switch](switches).
     pub fn compile_if_keyed(&mut self, plan: Plan, order: &[SortKey]) -> Option<Compiled> {
         let (compiled, is_keyed) = panics::contain(|| self.statement(plan.clone(), order)).ok()?;
-        (is_keyed && !Switches::of(&plan, &compiled).may_give_keys()).then_some(compiled)
+        (is_keyed && !Switches::of(&plan, &compiled, &self.catalog).may_give_keys())
+            .then_some(compiled)
     }
 
     /// Also says whether its cost is thought not to grow with the size of a table.
@@ -376,14 +378,16 @@ impl<'a> Planner<'a> {
             self.as_reducible(step)
                 .is_some_and(|it| it.project.iter().all(|expr| expr.as_column().is_some()))
         };
-        let is_sent = planned.step.plans().iter().all(only_copies)
+        let is_sent = planned.step.plans().iter().any(only_copies)
             && exprs.len() <= width.max(1) + 1
             && exprs.iter().all(can_send);
         if !is_sent {
             return planned.wrap(|input| input.project(width, exprs));
         }
         let send = |mut step| {
-            let Step::Pushdown(pushdown) = &mut step else { unreachable!("all are reducible") };
+            let (true, Step::Pushdown(pushdown)) = (only_copies(&step), &mut step) else {
+                return step.project(width, exprs.clone());
+            };
             pushdown.project = exprs.iter().map(|it| it.substitute(&pushdown.project)).collect();
             step
         };
@@ -394,6 +398,11 @@ impl<'a> Planner<'a> {
     fn as_reducible<'s>(&self, step: &'s Step) -> Option<&'s Pushdown> {
         let Step::Pushdown(pushdown) = step else { return None };
         (pushdown.first.is_none() && self.is_pristine(pushdown.access.table)).then_some(pushdown)
+    }
+
+    /// Whether it plans a statement of tables as they are. Nothing will be built for that, and no view's reads go by its plan.
+    fn is_ad_hoc(&self) -> bool {
+        self.advisor.is_none() && (self.is_query || !self.reads_views)
     }
 
     /// Whether what is being planned is run once, and not for each row of a join.

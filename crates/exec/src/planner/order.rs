@@ -3,10 +3,11 @@
 //! The answer rests on facts about the rows: that a column has one value, or no NULL. A fact that a test establishes
 //! is true only above that test. So whoever reads beneath a filter must ask again, without the filter's facts.
 
+use itertools::Itertools;
 use weir_expr::SortKey;
 use weir_plan::Table;
 
-use crate::step::Scan;
+use crate::step::{Scan, Turn};
 
 /// What is known of the order of some rows.
 pub(super) struct Sorted<'a> {
@@ -50,6 +51,26 @@ impl<'a> Sorted<'a> {
         wanted.len()
     }
 
+    /// How a scan with a key of so many columns must turn to come nearest to `wanted`, and how many keys of that it then meets.
+    pub fn turns(&self, key: usize, wanted: &[SortKey]) -> (Vec<Turn>, usize) {
+        let mut turns = vec![Turn { place: key, reverse: false, moves_nulls: false }];
+        let is_free = |by: &SortKey| !(self.is_fixed)(by.column);
+        let given = self.by.iter().enumerate().skip(key).filter(|(_, by)| is_free(by));
+        let free = wanted.iter().filter(|by| is_free(by)).unique_by(|by| by.column);
+        let pairs = given.zip(free).take_while(|((_, by), wanted)| by.column == wanted.column);
+        for ((place, by), wanted) in pairs {
+            let reverse = by.descending != wanted.descending;
+            let moves_nulls =
+                (self.may_be_null)(by.column) && (by.nulls_first != reverse) != wanted.nulls_first;
+            turns.pop_if(|first| first.place == place);
+            if moves_nulls || turns.last().is_none_or(|last| last.reverse != reverse) {
+                turns.push(Turn { place, reverse, moves_nulls });
+            }
+        }
+        let met = Sorted { by: &Turn::order(&turns, self.by)[key..], ..*self }.meets(wanted);
+        (turns, met)
+    }
+
     fn agrees(&self, key: &SortKey, wanted: &SortKey) -> bool {
         let nulls_agree = (key.nulls_first != self.is_reversed) == wanted.nulls_first;
         key.column == wanted.column
@@ -73,6 +94,7 @@ impl Scan {
         // A limit above it may add a column of numbers.
         let of_table =
             |by: &SortKey| Some(SortKey { column: *self.columns.get(by.column)?, ..*by });
-        rows.meets(&Vec::from_iter(order.iter().map_while(of_table))) == order.len()
+        self.turns.is_empty()
+            && rows.meets(&Vec::from_iter(order.iter().map_while(of_table))) == order.len()
     }
 }

@@ -381,7 +381,8 @@ impl Estimator<'_, '_> {
         };
         let indexes =
             self.planner.catalog.indexes_of(id).iter().filter(|it| self.planner.is_complete(it));
-        let cost = indexes.map(|index| cost(index)).reduce(f64::min)?;
+        let cost =
+            indexes.filter(|it| !it.is_sparse()).map(|index| cost(index)).reduce(f64::min)?;
         Some(Estimate { rows, cost, row_bytes: sample.row_bytes() })
     }
 }

@@ -3,12 +3,13 @@
 //! A plan for any parameters can take no key from those. It suits only the runs in which they pass every row.
 
 use weir_expr::{Context, Expr};
-use weir_plan::Plan;
+use weir_plan::{Catalog, Plan, Sieve};
 use weir_types::{Value, fuel};
 
 use super::Compiled;
 use super::facts::has_params;
 use super::long_lists::as_long_list;
+use super::query::tables_of;
 use super::seek::whole_reads;
 use crate::caveat::tests_of;
 use crate::limits::CHEAP_FUEL;
@@ -21,11 +22,13 @@ pub(crate) struct Switches {
     when_off: Vec<Expr>,
     /// The lists that rows are tested against. A [long one](super::long_lists) is better written into a plan.
     lists: Vec<Expr>,
+    /// The values that sparse indexes of its tables are for. Only a plan that has one written in can read such an index.
+    sieved: Vec<Value>,
 }
 
 impl Switches {
     /// Those of `plan` that could shorten what its `compiled` plan reads.
-    pub fn of(plan: &Plan, compiled: &Compiled) -> Switches {
+    pub fn of(plan: &Plan, compiled: &Compiled, catalog: &Catalog) -> Switches {
         let general = &compiled.step;
         let is_list = |step: &Step| {
             step.access().is_some() && !matches!(step, Step::Scan(it) if it.is_single)
@@ -60,7 +63,10 @@ impl Switches {
                 }
             });
         }
-        Switches { when_off: tests.filter_map(switch).collect(), lists }
+        let indexes = tables_of(plan).into_iter().flat_map(|table| catalog.indexes_of(table));
+        let sieves = indexes.filter(|_| !reads_view).filter_map(|index| index.sieve());
+        let sieved = sieves.flat_map(Sieve::values).cloned().collect();
+        Switches { when_off: tests.filter_map(switch).collect(), lists, sieved }
     }
 
     pub fn may_give_keys(&self) -> bool {
@@ -72,6 +78,7 @@ impl Switches {
         let value =
             |it: &Expr| fuel::attempt(CHEAP_FUEL, || it.eval(&[], &Context::new(params, 0)))?.ok();
         self.when_off.iter().all(|it| value(it).is_some_and(|it| it.is_true()))
+            && !self.sieved.iter().any(|it| params.contains(it))
             && self.lists.iter().filter_map(value).all(|it| as_long_list(&it).is_none())
     }
 }

@@ -81,12 +81,16 @@ impl Planner<'_> {
         let is_reduced = count.is_some() && !limit.with_ties && !limit.order.is_empty();
         let wanted = Want { order: limit.order.clone(), rows, is_reduced };
         let mut planned = self.plan(input, below, &wanted)?;
-        if let Step::Pushdown(pushdown) = &mut planned.step
-            && is_reduced
-            && self.is_pristine(pushdown.access.table)
-        {
-            pushdown.first = Some(limit.clone());
-        }
+        let takes_any = count.is_some() && limit.order.is_empty() && input.width() == 0;
+        planned.step = planned.step.map_plans(|mut step| {
+            if let Step::Pushdown(pushdown) = &mut step
+                && (is_reduced || takes_any && !limit.with_ties)
+                && self.is_pristine(pushdown.access.table)
+            {
+                pushdown.first = Some(limit.clone());
+            }
+            step
+        });
         let mut planned = sorted(planned, limit.clone());
         if count.is_some() && !self.has_volatile {
             planned = planned.wrap(|step| sorted_early(*step));

@@ -4,6 +4,7 @@
 
 use std::borrow::Cow;
 
+use itertools::Itertools;
 use weir_expr::Expr;
 use weir_plan::{JoinKind, Plan};
 use weir_types::Result;
@@ -12,9 +13,9 @@ use super::block::{Block, Test, members};
 use super::estimate::{PAGE_ROWS, Planned, Want};
 use super::facts::{equality, list_of_rows, lists, where_true};
 use super::seek::whole_reads;
-use super::{Planner, union};
+use super::{Planner, sorted, union};
 use crate::limits::{MAX_BLOCK_JOINS, MAX_BRANCHES, MAX_VARIANTS};
-use crate::step::{Access, Step};
+use crate::step::{Access, Limit, Step};
 
 impl Planner<'_> {
     pub(super) fn best_variant(&mut self, mut block: Block, want: &Want) -> Result<Planned> {
@@ -24,7 +25,7 @@ impl Planner<'_> {
         {
             return Ok(best);
         }
-        let mut sampled = self.samples.map(|_| block.clone());
+        let sampled = self.samples.map(|_| block.clone());
         for _ in 0..MAX_VARIANTS {
             let (mut chosen, mut crossed) = (None, None);
             if best.is_single && best.is_keyed()
@@ -67,13 +68,27 @@ impl Planner<'_> {
             };
             block = chosen;
         }
+        self.with_splits(&block, sampled, want, best)
+    }
+
+    /// The `best` plan for `block`, unless its branches are better read apart. If there are samples, that was `sampled` at first.
+    fn with_splits(
+        &mut self,
+        block: &Block,
+        mut sampled: Option<Block>,
+        want: &Want,
+        mut best: Planned,
+    ) -> Result<Planned> {
         let is_repeatable = !block.sources.iter().any(|source| self.is_volatile(&source.plan));
         let is_poor = best.effort(want) > PAGE_ROWS.powi(4) || !best.is_keyed();
-        for Split { replaced, branches } in splits(&block, want) {
-            if !is_poor || !is_repeatable || self.tries_left == 0 {
+        let (mut rival, mut has_split) = (None, false);
+        for Split { replaced, branches } in splits(block, want) {
+            // A walk under a limit only seems cheaper than the branches that have been found.
+            let is_settled = replaced.is_none() && best.is_keyed() && has_split && self.is_ad_hoc();
+            if is_settled || !is_poor || !is_repeatable || self.tries_left == 0 {
                 continue;
             }
-            let branches = branches.into_iter().map(|test| with_test(&block, replaced, test));
+            let branches = branches.into_iter().map(|test| with_test(block, replaced, test));
             let Some(branches) = branches.collect::<Option<Vec<_>>>() else { continue };
             let planned = branches.iter().map(|branch| {
                 let guessed = self.arrange(branch, want)?;
@@ -82,14 +97,38 @@ impl Planner<'_> {
             let planned = planned.collect::<Result<_>>()?;
             let planned = union(planned, want);
             best.rows = best.rows.min(planned.rows);
+            if planned.is_keyed() && planned.effort(want) < 0.5 * best.effort(want) {
+                (best, sampled, rival, has_split) = (planned, None, None, true);
+                continue;
+            }
             if planned.effort(want) < 0.5 * best.effort(want) {
                 (best, sampled) = (planned, None);
             }
+            if replaced.is_some() && rival.is_none() && !best.is_keyed() {
+                rival = self.by_ranges(block, &branches)?;
+            }
         }
-        match sampled {
-            Some(written) => self.by_samples([&written, &block], want, best),
-            None => Ok(best),
+        let best = match sampled {
+            Some(written) => self.by_samples([&written, block], want, best)?,
+            None => best,
+        };
+        let Some(rival) = rival else { return Ok(best) };
+        let order = want.order.iter().copied().take(best.ordered).collect();
+        let rival = sorted(rival, Limit { order, ..Limit::default() }).step;
+        Ok(best.wrap(|step| Step::race([step.plans(), &[rival]].concat())))
+    }
+
+    /// The union of the `branches` of `block`, if each begins with a list or a range. A range is guessed to be long, so
+    /// that can only be a rival.
+    fn by_ranges(&mut self, block: &Block, branches: &[Block]) -> Result<Option<Planned>> {
+        if !(self.may_race(block) && self.is_ad_hoc()) {
+            return Ok(None);
         }
+        let planned = branches.iter().map(|branch| self.arrange(branch, &Want::default()));
+        let planned = union(planned.collect::<Result<_>>()?, &Want::default());
+        // Ranges of one index, as a keyset has, are read as one already.
+        let is_spread = !planned.step.accesses().iter().map(|it| it.index).all_equal();
+        Ok((is_spread && planned.step.starts().is_some()).then_some(planned))
     }
 }
 

@@ -110,7 +110,7 @@ impl Planner<'_> {
                 });
                 cases
                     .chain(&mut aggregate.filter)
-                    .for_each(|test| self.hoist_from(test, true, true));
+                    .for_each(|test| self.hoist_from(test, true, (true, false)));
             }
         }
         // A system table is told who reads it by a test against a literal.
@@ -119,8 +119,11 @@ impl Planner<'_> {
             Plan::Filter { input, .. } => !input.operators().any(is_system),
             other => matches!(other, Plan::Join { .. }),
         };
+        // Another view's tests may fail for the rows that this one's leave out.
+        let takes_costly = !is_of_view
+            || is_test && plan.operators().any(|below| matches!(below, Plan::View { .. }));
         for expr in plan.exprs_mut() {
-            self.hoist_from(expr, is_test, is_of_view);
+            self.hoist_from(expr, is_test, (is_of_view, takes_costly));
         }
         if let Plan::Filter { input, predicate } = plan
             && let Plan::View { id, .. } = **input
@@ -139,7 +142,14 @@ impl Planner<'_> {
         plan.children_mut().into_iter().for_each(|input| self.hoist(input, is_of_view));
     }
 
-    fn hoist_from(&mut self, expr: &mut Expr, is_test: bool, is_of_view: bool) {
+    /// A constant with no parameter was too costly to fold, or has failed. It is hoisted if this `takes_costly` ones, and should
+    /// it fail again, the statement is planned without that.
+    fn hoist_from(
+        &mut self,
+        expr: &mut Expr,
+        is_test: bool,
+        place @ (is_of_view, takes_costly): (bool, bool),
+    ) {
         if self.kept.contains(expr) {
             return;
         }
@@ -154,12 +164,15 @@ impl Planner<'_> {
             let is_hoisted = match operand {
                 Expr::Param(_) | Expr::Literal(Value::Null | Value::Bool(_)) => false,
                 Expr::Literal(_) => !is_of_view,
-                // One that is still here and has no parameter has failed, and must only where it is reached.
-                _ => self.computes_constants && operand.is_constant() && has_params(operand),
+                _ => {
+                    self.computes_constants
+                        && operand.is_constant()
+                        && (has_params(operand) || takes_costly)
+                }
             };
             match compares && is_hoisted {
-                true => self.make_param(operand, column, is_of_view),
-                false => self.hoist_from(operand, is_test, is_of_view),
+                true => self.make_param(operand, column, is_of_view && has_params(operand)),
+                false => self.hoist_from(operand, is_test, place),
             }
         }
     }

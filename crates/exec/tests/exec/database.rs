@@ -57,7 +57,12 @@ impl Open {
         match statement {
             Statement::Ddl(ddl) => {
                 let before = self.catalog.clone();
-                self.catalog = Arc::new(ddl.apply(&before, 0, advise)?.catalog);
+                self.catalog = Arc::new(
+                    ddl.clone()
+                        .in_format(weir_format::Version::NEWEST)
+                        .apply(&before, 0, advise)?
+                        .catalog,
+                );
                 self.transaction.set_catalog(self.catalog.clone());
                 for constraint in Constraint::added(&before, &self.catalog) {
                     block_on(self.transaction.verify(&constraint, 0))?;

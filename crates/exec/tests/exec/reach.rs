@@ -161,3 +161,33 @@ fn an_aggregate_that_no_read_selects_is_not_computed() {
     assert_eq!(database.run("SELECT n FROM depots WHERE depot = 1").unwrap(), ["13334"]);
     assert!(database.run("SELECT failing FROM depots WHERE depot = 1").is_err());
 }
+
+#[test]
+fn an_index_gives_its_columns_in_any_directions() {
+    let mut database = Database::after(
+        "CREATE TABLE notes (id int PRIMARY KEY, board int, pin int, at int);
+         CREATE INDEX ON notes (pin, at);
+         CREATE INDEX ON notes (board, pin, at);
+         INSERT INTO notes SELECT i, i % 2, nullif(least(i % 40, 4), 2), nullif(CASE WHEN i % 5 = 0 THEN 7 ELSE i % 499 END, 3)
+           FROM generate_series(1, 6000) i",
+    );
+    let directions = ["", "DESC", "NULLS FIRST", "DESC NULLS LAST"];
+    let orders = directions.iter().cartesian_product(directions).cartesian_product(["", "DESC"]);
+    let tests = ["true", "board = 1", "board = 1 AND pin >= 1 AND pin < 4"];
+    for (((pin, at), id), tests) in orders.cartesian_product(tests) {
+        let sql = |plus: &str, rows: usize| {
+            let order = format!("pin{plus} {pin}, at {at}, id {id}");
+            format!("SELECT id FROM notes WHERE {tests} ORDER BY {order} LIMIT {rows}")
+        };
+        let sorted = database.run(&sql(" + 0", 6000)).unwrap();
+        assert_eq!(database.run(&sql("", 6000)).unwrap(), sorted, "{}", sql("", 6000));
+        database.snapshot.take_cost();
+        assert_eq!(database.run(&sql("", 3)).unwrap(), sorted[..3]);
+        let (_, read) = database.snapshot.take_cost();
+        assert!(read < 300, "{} read {read} rows", sql("", 3));
+
+        let mut open = database.begin();
+        open.run("UPDATE notes SET pin = nullif(id % 6, 5), at = id % 11 WHERE id < 60").unwrap();
+        assert_eq!(open.run(&sql("", 400)), open.run(&sql(" + 0", 400)), "{}", sql("", 400));
+    }
+}

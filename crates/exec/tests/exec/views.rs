@@ -149,7 +149,8 @@ fn what_cannot_be_done_is_refused() {
         ("CREATE TABLE t (a int PRIMARY KEY DEFERRABLE)", "0A000"),
         ("CREATE UNIQUE INDEX ON tally (n)", "0A000"),
         ("CREATE MATERIALIZED VIEW v WITH (key = 'nothing') AS SELECT 1", "42703"),
-        ("CREATE MATERIALIZED VIEW v WITH (fillfactor = 10) AS SELECT 1", "22023"),
+        ("CREATE MATERIALIZED VIEW v WITH (fillfactor = 5) AS SELECT 1", "22023"),
+        ("CREATE MATERIALIZED VIEW v WITH (keys = 'a') AS SELECT 1", "22023"),
         ("CREATE OR REPLACE MATERIALIZED VIEW tally AS SELECT * FROM best", "42P17"),
         ("CREATE OR REPLACE MATERIALIZED VIEW votes AS SELECT 1", "42809"),
     ] {

@@ -94,7 +94,8 @@ impl Access {
         let (next, mut pins) = (SortKey::ascending(leaf.pins[nth].as_column()?), leaf.pins.clone());
         pins[nth] = Expr::NULL;
         let indexes = catalog.indexes_of(leaf.table.id).iter();
-        let fitting = indexes.filter(|it| it.ready && catalog.is_on_disk(it)).filter_map(|index| {
+        let indexes = indexes.filter(|it| it.ready && !it.is_sparse());
+        let fitting = indexes.filter(|it| catalog.is_on_disk(it)).filter_map(|index| {
             let access = Access::of(index, catalog, &pins, &leaf.selection);
             let order = RowOrder::of(index, catalog);
             (order.columns.get(access.key.len()) == Some(&next)).then_some(access)
@@ -248,8 +249,9 @@ pub(super) fn selectivity(catalog: &Catalog, table: &Table, pin: &Expr) -> u8 {
 fn holds_all(catalog: &Catalog, index: &Index, pins: &[Expr], selection: &Selection) -> bool {
     let Selection { filter, project, .. } = selection;
     let exprs = pins.iter().chain(filter).chain(project.iter().flatten());
-    index.held.is_none()
-        || project.is_some() && exprs.flat_map(Expr::columns).all(|it| catalog.holds(index, it))
+    let has_columns = index.held.is_none()
+        || project.is_some() && exprs.flat_map(Expr::columns).all(|it| catalog.holds(index, it));
+    has_columns && !index.is_sparse()
 }
 
 /// For each group column of `selection`, the table's column that it is, unless it makes no groups.

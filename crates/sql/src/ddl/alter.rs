@@ -54,12 +54,20 @@ impl Editor {
     pub(super) fn alter_table(&mut self, alter: &AlterTableStmt) -> Result<()> {
         let kind = kind_named(alter.objtype())?;
         refuse(
-            !matches!(kind, "table" | "index"),
+            !matches!(kind, "table" | "index" | "materialized view"),
             &format!("this form of ALTER {}", kind.to_uppercase()),
         )?;
+        if let Some((view, nth)) = self.subject_reader(alter.relation.as_ref(), kind)? {
+            return self.alter_reader(view, nth, &alter.cmds);
+        }
         let id = match self.subject(alter.relation.as_ref()) {
+            Ok(Object::View(view)) if view.materialized && kind != "index" => {
+                return self.alter_reader(View::clone(&view), 0, &alter.cmds);
+            }
             Ok(Object::Table(table)) if kind == "table" => table.id,
-            Ok(Object::Index(index)) => return self.alter_index(&index, &alter.cmds),
+            Ok(Object::Index(index)) if kind != "materialized view" => {
+                return self.alter_index(&index, &alter.cmds);
+            }
             Ok(other) => return Err(wrong_kind(other.name(), kind)),
             Err(missing) => return self.skip(alter.missing_ok, missing),
         };
@@ -330,6 +338,11 @@ impl Editor {
 
     pub(super) fn rename(&mut self, rename: &RenameStmt) -> Result<()> {
         refuse(rename.relation.is_none(), "renaming anything but a relation or a part of one")?;
+        if let Ok(kind) = kind_named(rename.rename_type())
+            && let Some((view, nth)) = self.subject_reader(rename.relation.as_ref(), kind)?
+        {
+            return self.rename_reader(view, nth, &rename.newname);
+        }
         let object = match self.subject(rename.relation.as_ref()) {
             Ok(object) => object,
             Err(missing) => return self.skip(rename.missing_ok, missing),
@@ -341,6 +354,9 @@ impl Editor {
                 check_free(table, &new)?;
                 self.edit_table(table.id, |table| table.columns[number].name = new);
                 self.check_whole_rows(table)
+            }
+            (ObjectType::ObjectColumn, Object::View(view)) => {
+                self.rename_view_column(view, old, new)
             }
             (ObjectType::ObjectTabconstraint, Object::Table(table)) => {
                 self.rename_constraint(table, old, new)

@@ -29,6 +29,8 @@ pub(super) struct Editor {
     pub check_zones: std::collections::BTreeMap<String, Zone>,
     /// Whether the statement's session has `IntervalStyle = iso_8601`.
     pub has_iso_intervals: bool,
+    /// Whether a new partial index may leave rows out.
+    pub may_be_sparse: bool,
     /// Who sent the statement, and where its names are looked for.
     pub path: SearchPath,
     /// Whether a subscription did.
@@ -51,6 +53,7 @@ impl Editor {
             check_zones,
             has_iso_intervals: false,
             is_subscriptions: false,
+            may_be_sparse: false,
             path,
             advise,
             notices,

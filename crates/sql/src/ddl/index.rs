@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use pg_query::Node;
 use pg_query::protobuf::{IndexElem, IndexStmt, SortByDir, SortByNulls};
 use weir_expr::{Expr, SortKey};
-use weir_plan::{Catalog, Definition, Index, IndexClauses, Object, ObjectId, Partial, Table};
+use weir_plan::{
+    Catalog, Definition, Index, IndexClauses, Object, ObjectId, Partial, Sieve, Table,
+};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, fuel};
 
 use super::editor::{Editor, index_name_parts, wrong_kind};
@@ -99,7 +101,10 @@ impl Editor {
         predicate: Option<(Expr, Definition)>,
     ) -> Result<()> {
         check_key_types(columns.iter().map(|&column| &table.columns[column].ty))?;
+        let sieve = predicate.as_ref().filter(|_| self.may_be_sparse).map(|(it, _)| Sieve::of(it));
+        let sieve = sieve.unwrap_or_default();
         let twins = self.catalog.indexes_of(table.id).iter();
+        let twins = twins.filter(|it| sieve.is_open() && !it.is_sparse());
         let twins =
             twins.filter(|it| it.implicit && it.columns == columns && it.reordered.is_empty());
         let (whole, narrow): (Vec<_>, Vec<_>) = twins.cloned().partition(|it| it.held.is_none());
@@ -123,6 +128,7 @@ impl Editor {
                 predicate,
                 definition,
                 unique,
+                sieve,
             }),
             ..index
         });
@@ -157,7 +163,7 @@ impl Editor {
             unique: false,
             constraint: false,
             implicit: true,
-            partial: None,
+            partial: index.partial_as_stored(),
             clauses: IndexClauses::default(),
             ..index.clone()
         });

@@ -153,8 +153,11 @@ impl Editor {
             for column in new.columns.iter_mut().chain(new.clauses.columns_mut()) {
                 *column = likeness.places[column];
             }
-            if let Some(Partial { predicate, definition, .. }) = &mut new.partial {
+            if let Some(Partial { predicate, definition, sieve, .. }) = &mut new.partial {
                 (*predicate, *definition) = likeness.moved(predicate, definition)?;
+                if !sieve.is_open() {
+                    *sieve = weir_plan::Sieve::of(predicate);
+                }
             }
             let schema = table.belongs.schema;
             let named_after = [&new.columns[..], &new.clauses.included].concat();

@@ -44,6 +44,7 @@ mod temporary;
 mod truncate;
 mod users;
 mod view;
+mod view_parts;
 mod widen;
 mod zones;
 
@@ -108,6 +109,8 @@ pub struct Ddl {
     checks_bodies: bool,
     /// Whether the session that runs it has `IntervalStyle = iso_8601`. A binding does not say, since sessions share it.
     pub has_iso_intervals: bool,
+    /// Whether every node of its cluster knows [sparse](weir_plan::Sieve) indexes.
+    may_be_sparse: bool,
     /// If it is in a `DO` block, the errors that this passes over.
     tolerated: Option<Vec<SqlState>>,
     /// The query of `CREATE TABLE AS`. Like any other query, it was bound to one catalog.
@@ -209,6 +212,7 @@ impl Ddl {
             default_collation: Default::default(),
             checks_bodies: false,
             has_iso_intervals: false,
+            may_be_sparse: false,
             tolerated: None,
             origin: Origin::default(),
         })
@@ -221,6 +225,11 @@ impl Ddl {
     /// The same statement, as a subscription runs it.
     pub fn by_subscription(self) -> Ddl {
         Ddl { is_subscriptions: true, ..self }
+    }
+
+    /// The same statement, for a cluster in this `format`.
+    pub fn in_format(self, format: weir_format::Version) -> Ddl {
+        Ddl { may_be_sparse: format >= weir_format::Version(4), ..self }
     }
 
     pub(crate) fn checking_bodies(self, checks_bodies: bool) -> Ddl {
@@ -349,8 +358,9 @@ impl Ddl {
     fn try_apply(&self, catalog: &Catalog, now: i64, advise: Advise) -> Result<Applied> {
         let mut editor = Editor::new(catalog, now, advise);
         (editor.zone, editor.check_zones) = (self.zone.clone(), zones::of_checks(&self.text)?);
-        editor.has_iso_intervals = self.has_iso_intervals;
         editor.is_subscriptions = self.is_subscriptions;
+        (editor.has_iso_intervals, editor.may_be_sparse) =
+            (self.has_iso_intervals, self.may_be_sparse);
         // Nothing may come to depend on another database.
         editor.path = SearchPath { crosses_databases: false, ..self.path.clone() };
         editor.viewpoint().database()?;

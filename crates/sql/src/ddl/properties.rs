@@ -161,7 +161,7 @@ impl Editor {
 }
 
 /// The storage parameters that `command` leaves.
-fn altered_options(
+pub(super) fn altered_options(
     kept: &[String],
     command: &AlterTableCmd,
     known: &[&str],

@@ -36,6 +36,8 @@ struct Request<'a> {
     statement: &'a str,
     /// The key's columns, for a materialized view.
     key: Option<Vec<String>>,
+    /// Its [storage parameters](super::storage).
+    storage: Vec<String>,
     zone: Zone,
     is_unpopulated: bool,
     replace: bool,
@@ -52,6 +54,7 @@ impl Editor {
             query: ast::required(&create.query)?,
             statement,
             key: None,
+            storage: Vec::new(),
             is_unpopulated: false,
             zone: self.zone.clone(),
             replace: create.replace,
@@ -68,7 +71,7 @@ impl Editor {
         let into = ast::required(&create.into)?;
         refuse(!into.table_space_name.is_empty(), "TABLESPACE")?;
         refuse(!matches!(&*into.access_method, "" | "heap"), "a table access method")?;
-        let Options { key, zone } =
+        let Options { key, zone, storage } =
             options(&[&into.options[..], &commented_options(statement)?].concat())?;
         self.define(Request {
             name: self.new_name(into.rel.as_ref())?,
@@ -77,6 +80,7 @@ impl Editor {
             statement,
             key: Some(key.unwrap_or_default()),
             zone: zone.unwrap_or_else(|| self.zone.clone()),
+            storage,
             is_unpopulated: into.skip_data,
             replace,
             if_not_exists: create.if_not_exists,
@@ -147,6 +151,7 @@ impl Editor {
         if let Some(key) = key {
             let key = key_of(&view, &key.iter().map(String::as_str).collect::<Vec<_>>())?;
             view.readers.push(self.reader(&view, None, key, old.as_deref()));
+            view.readers[0].clauses.options.clone_from(&request.storage);
         }
         match old {
             Some(old) => self.replace(&old, view),
@@ -367,7 +372,8 @@ pub fn learn(
 
 /// No write may fail because of a view. So an index on one is unique only if the view's query makes it so.
 fn check_unique(view: &View, reader: &Reader, catalog: &Catalog) -> Result<()> {
-    if !reader.clauses.is_unique || weir_plan::is_unique(&view.query.plan, &reader.key, catalog) {
+    let is_unique = || weir_plan::is_declared_unique(&view.query.plan, &reader.key, catalog);
+    if !reader.clauses.is_unique || is_unique() {
         return Ok(());
     }
     Err(Error::unsupported(
@@ -414,10 +420,11 @@ fn key_of(view: &View, names: &[&str]) -> Result<Vec<usize>> {
 struct Options {
     key: Option<Vec<String>>,
     zone: Option<Zone>,
+    storage: Vec<String>,
 }
 
 fn options(nodes: &[Node]) -> Result<Options> {
-    let mut options = Options::default();
+    let (mut options, mut others) = (Options::default(), Vec::new());
     for node in nodes {
         let option: &DefElem = cast!(node, DefElem);
         let value = || match option.arg.as_deref().map(ast::node).transpose()? {
@@ -425,19 +432,21 @@ fn options(nodes: &[Node]) -> Result<Options> {
             _ => ast::option_text(option),
         };
         let (space, name) = (&option.defnamespace, option.defname.as_str());
-        if !space.is_empty() {
-            bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\"");
-        }
         let is_repeated = match name {
-            "key" => options.key.replace(key_columns(&value()?)).is_some(),
-            "timezone" => options.zone.replace(Zone::of_session(&value()?)?).is_some(),
-            _ => bail!(INVALID_PARAMETER_VALUE, "unrecognized parameter \"{name}\""),
+            "key" if space.is_empty() => options.key.replace(key_columns(&value()?)).is_some(),
+            "timezone" if space.is_empty() => {
+                options.zone.replace(Zone::of_session(&value()?)?).is_some()
+            }
+            _ => {
+                others.push(node.clone());
+                false
+            }
         };
         if is_repeated {
             bail!(INVALID_PARAMETER_VALUE, "parameter \"{name}\" specified more than once");
         }
     }
-    Ok(options)
+    Ok(Options { storage: super::storage::set(&[], &others, super::storage::OF_TABLE)?, ..options })
 }
 
 /// The options that a dump has put in a comment, where PostgreSQL passes over them.

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use pg_query::protobuf::{ColumnDef, TypeName};
 use pg_query::{Node, NodeEnum};
 use weir_expr::Expr;
-use weir_plan::{Catalog, Column, Definition, Index, Object, ObjectId, Partial, Plan, Table, View};
+use weir_plan::{
+    Catalog, Column, Definition, Index, Object, ObjectId, Partial, Plan, Sieve, Table, View,
+};
 use weir_types::{Error, IndexId, Result, SqlState, TableId, Type, Value, fuel};
 
 use super::constraint::check_comparable;
@@ -342,13 +344,14 @@ impl Editor {
             let text = Text::Kept(&old.definition);
             let (predicate, definition) = bind::predicate(text, &table, &self.catalog)?;
             // Another predicate may cover other rows, and only a new index is tested for duplicates.
-            let base = if old.unique && predicate != old.predicate {
+            let sieve = if old.sieve.is_open() { Sieve::default() } else { Sieve::of(&predicate) };
+            let base = if old.unique && predicate != old.predicate || sieve != old.sieve {
                 self.disown(&index);
                 Index::new(IndexId(self.fresh_id()), id, index.columns.clone())
             } else {
                 Index::clone(&index)
             };
-            let partial = Some(Partial { predicate, definition, unique: old.unique });
+            let partial = Some(Partial { predicate, definition, unique: old.unique, sieve });
             self.put(Index {
                 name: index.name.clone(),
                 partial,

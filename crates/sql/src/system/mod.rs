@@ -286,7 +286,11 @@ impl SystemTable {
         }
         let path = path_in(&read.argument)
             .ok_or_else(|| weir_types::Error::unsupported("a system table in this place"))?;
-        let viewpoint = Viewpoint::new(catalog, path);
+        let mut viewpoint = Viewpoint::new(catalog, path);
+        let is_relation =
+            |column: usize| matches!(self.columns[column].name, "attrelid" | "adrelid");
+        let mut given = read.given.iter().filter(|(column, _)| is_relation(*column));
+        viewpoint.only_relation = given.find_map(|(_, oid)| oid.as_int());
         let rows = match self.source {
             Source::Catalog(rows) => rows(&viewpoint),
             Source::Sequences(rows) => rows(&viewpoint, values),

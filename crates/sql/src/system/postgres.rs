@@ -121,9 +121,10 @@ fn classes(at: &Viewpoint) -> Rows {
             }
             Kind::View(view) if view.materialized => {
                 let all = definitions::options(view).into_iter();
-                let all =
-                    Vec::from_iter(all.map(|(name, value)| Value::from(format!("{name}={value}"))));
-                options = (!all.is_empty() && !definitions::is_portable(at)).then_some(all);
+                let own = all.filter(|_| !definitions::is_portable(at));
+                let own = own.map(|(name, value)| format!("{name}={value}"));
+                let storage = view.readers.iter().take(1).flat_map(|it| &it.clauses.options);
+                options = listed(&Vec::from_iter(own.chain(storage.cloned())));
                 HEAP
             }
             Kind::Index(ref key) => {
@@ -173,7 +174,7 @@ pub(super) fn collation_of(column: &weir_plan::Column) -> u32 {
 
 fn attributes(at: &Viewpoint) -> Rows {
     let mut rows = Vec::new();
-    for relation in relations(at) {
+    for relation in relations(at).into_iter().filter(|it| at.asks_for(it.oid)) {
         rows.extend(relation.places().map(|(number, column)| {
             let identity = match column.identity {
                 Some(Identity::Always) => "a",
@@ -211,7 +212,7 @@ fn attributes(at: &Viewpoint) -> Rows {
 }
 
 fn defaults(at: &Viewpoint) -> Rows {
-    let all = objects::defaults(at);
+    let all = objects::defaults(at).filter(|(_, table, ..)| at.asks_for(table.oid()));
     all.map(|(oid, table, number, it)| {
         row![
             oid,

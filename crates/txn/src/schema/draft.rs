@@ -196,6 +196,7 @@ impl Draft {
 
     /// Adds a statement that runs at the time `now`, unless it fails.
     pub fn stage(&mut self, ddl: &Ddl, now: i64) -> Result<Vec<Notice>> {
+        let ddl = &ddl.clone().in_format(self.origin.state.format);
         let Applied { catalog, notices, fill } = ddl.apply(&self.catalog, now, advise)?;
         self.fill = fill.map(Arc::new);
         if ddl.is_restore() {

@@ -93,7 +93,7 @@ impl<'a> Declared<'a> {
                 && self.base.table(filled_from).is_some()
                 && self.target.is_on_disk(index)
             {
-                let (unique, partial) = (false, None);
+                let (unique, partial) = (false, index.partial_as_stored());
                 let mut hidden = Index { ready: false, unique, partial, ..Index::clone(index) };
                 hidden.clauses.timing = weir_plan::Timing::NotDeferrable;
                 self.edits.push(hidden.into());
@@ -146,7 +146,8 @@ impl<'a> Declared<'a> {
                 Edit::Put(Object::Index(index)) => {
                     let named = index.columns.iter().chain(&index.clauses.included);
                     let named = named.chain(index.held.iter().flatten());
-                    index.table == table.id && named.copied().any(is_new)
+                    let tested = index.predicate().into_iter().flat_map(|it| it.columns());
+                    index.table == table.id && named.copied().chain(tested).any(is_new)
                 }
                 Edit::Put(Object::Table(stored)) => {
                     self.target.beneath(stored.id).contains(&table.id)

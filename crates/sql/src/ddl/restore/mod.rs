@@ -324,10 +324,11 @@ impl Editor {
     }
 }
 
-/// `index`, as one that is about no row, and so refuses none. Like any partial index, it holds them all.
+/// `index`, as one that is about no row, and so refuses none. It stores the rows that `index` does.
 fn unenforced(index: &Index) -> Index {
     let definition = weir_plan::Definition { sql: "SELECT false".into(), ..Default::default() };
-    let partial = Some(Partial { predicate: Expr::FALSE, definition, unique: false });
+    let sieve = index.sieve().cloned().unwrap_or_default();
+    let partial = Some(Partial { predicate: Expr::FALSE, definition, unique: false, sieve });
     let mut index = Index { unique: false, constraint: false, partial, ..index.clone() };
     index.clauses.timing = Timing::NotDeferrable;
     index
