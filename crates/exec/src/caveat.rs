@@ -63,6 +63,22 @@ pub(crate) fn sorts_for_limit(step: &Step) -> bool {
     matches!(step, Step::Sort(sort) if sort.presorted == 0 && sort.limit.count.is_some())
 }
 
+/// Whether `input` gathers a list of which `exprs` take only some elements, as in `(array_agg(x ORDER BY at))[1]`.
+fn picks_from_list(input: &Step, exprs: &[Expr]) -> bool {
+    fn takes_all(expr: &Expr, list: &Expr) -> bool {
+        match expr {
+            Expr::Call(by, args) if by.name() == "array element" && args[0] == *list => false,
+            _ => expr == list || expr.children().any(|part| takes_all(part, list)),
+        }
+    }
+    let Step::Aggregate(grouping) = input else { return false };
+    let lists = grouping.aggregates.iter().positions(|of| of.function.is_ordered());
+    lists.map(|nth| Expr::Column(grouping.group.len() + nth)).any(|list| {
+        exprs.iter().any(|it| it.contains(&|node| *node == list))
+            && !exprs.iter().any(|it| takes_all(it, &list))
+    })
+}
+
 /// A walk over the steps of one read.
 struct Review<'a> {
     compiled: &'a Compiled,
@@ -133,6 +149,10 @@ impl<'a> Review<'a> {
             }
             Step::Aggregate(grouping) => {
                 self.why_unmaterialized(grouping).map(|why| (Waste::Aggregates, why))
+            }
+            Step::Project { input, exprs } if picks_from_list(input, exprs) && !has_other => {
+                let why = "all of a list is gathered for one of its elements, which DISTINCT ON or a subquery with LIMIT 1 would find by an index";
+                Some((Waste::Aggregates, why))
             }
             _ if sorts_for_limit(step) && !has_other && !self.has_few(step, &[]) => {
                 let why = "an index can hold an order only by a view's columns, and only if those come from one row of a table and what that refers to";

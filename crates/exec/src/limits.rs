@@ -84,8 +84,10 @@ pub const MAX_HANDICAP_FUEL: u64 = 512 << 10;
 pub const LONG_RIVAL_HANDICAP_FUEL: u64 = 64 << 10;
 /// A race is decided once the rows that it has given take so many bytes.
 pub const MAX_RACED_BYTES: usize = 256 << 10;
-/// A list is short if a scout comes to its end within so many rows. A range is if it has fewer than so many in each of a few shards.
+/// A list is short if a scout comes to its end within so many rows: the favourite's, and then a rival's. A range is
+/// if it has fewer than so many in each of a few shards.
 pub const SCOUTED_ROWS: usize = 32;
+pub const SCOUTED_ROWS_OF_RIVAL: usize = 64;
 pub const SCOUTED_ROWS_OF_SHARD: usize = 8;
 pub const SCOUTED_SHARDS: u16 = 2;
 /// What a lookup in the store counts as there, and a row that the store has scanned.

@@ -15,9 +15,9 @@ use super::scout::Scouts;
 use super::{Batch, Cursor, Input, Next, Run, open};
 use crate::limits::{
     FAVOURITE_SHARE, LONG_RIVAL_HANDICAP_FUEL, MAX_HANDICAP_FUEL, MAX_RACED_BYTES, MAX_RACED_PLANS,
-    RACE_TURN_FUEL, RACED_ROW_FUEL, RANGE_TURNS,
+    RACE_TURN_FUEL, RACED_ROW_FUEL, RANGE_TURNS, SCOUTED_ROWS, SCOUTED_ROWS_OF_RIVAL,
 };
-use crate::step::{Race, Record};
+use crate::step::{Race, Record, Step};
 
 pub(super) struct Racing<'a> {
     race: &'a Race,
@@ -131,7 +131,10 @@ impl<'a> Racing<'a> {
         };
         let mut runners = Vec::from_iter((0..race.plans.len()).map(runner));
         runners.sort_by_key(|runner| runner.handicap);
-        let scouts = (!race.record.is_calm.load(Relaxed)).then(Vec::new);
+        // A scan begins with a few rows by itself, but the store's first page may have thousands.
+        let first = race.plans[runners[0].plan].all().find(|step| step.access().is_some());
+        let reads_page = matches!(first, Some(Step::Pushdown(it)) if !it.access.key.is_empty());
+        let scouts = (reads_page || !race.record.is_calm.load(Relaxed)).then(Vec::new);
         let (params, given) = (params.clone(), Given::default());
         Racing { race, params, runners, given, scouts }
     }
@@ -155,9 +158,12 @@ impl<'a> Racing<'a> {
                 }
                 self.scouts = None;
             } else {
-                let end = if sent.is_empty() { 1 } else { self.runners.len() };
+                let (end, rows) = match sent.is_empty() {
+                    true => (1, SCOUTED_ROWS),
+                    false => (self.runners.len(), SCOUTED_ROWS_OF_RIVAL),
+                };
                 for runner in &self.runners[sent.len()..end] {
-                    sent.push(Scouts::send(&self.race.plans[runner.plan], &self.params, run));
+                    sent.push(Scouts::send(&self.race.plans[runner.plan], &self.params, rows, run));
                 }
             }
         }

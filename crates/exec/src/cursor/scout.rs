@@ -13,7 +13,7 @@ use weir_types::{ShardId, Value, fuel};
 use super::scan::{key_of, span_of};
 use super::{Run, Ticket};
 use crate::Page;
-use crate::limits::{CHEAP_FUEL, SCOUTED_ROWS, SCOUTED_ROWS_OF_SHARD, SCOUTED_SHARDS};
+use crate::limits::{CHEAP_FUEL, SCOUTED_ROWS_OF_SHARD, SCOUTED_SHARDS};
 use crate::scope::Scope;
 use crate::step::{Access, Bounds, Start, Step};
 
@@ -23,12 +23,12 @@ pub(super) struct Scouts(Vec<Vec<Scout>>);
 enum Scout {
     /// About how many rows there are, unless they are many.
     Back(Option<usize>),
-    InList(Ticket<Prefix>),
+    InList(Ticket<Prefix>, usize),
     InRange(Ticket<Vec<Page>>),
 }
 
-fn length(head: &Prefix) -> Option<usize> {
-    Some(head.rows.len()).filter(|&rows| head.is_complete && rows <= SCOUTED_ROWS)
+fn length(head: &Prefix, most: usize) -> Option<usize> {
+    Some(head.rows.len()).filter(|&rows| head.is_complete && rows <= most)
 }
 
 /// Any few rows whose `column` is within `bounds`.
@@ -74,7 +74,7 @@ fn rows_in(pages: &[Page], shards: u16) -> Option<usize> {
 
 impl Scout {
     /// There is none if its key or its bounds are costly to compute, or fail.
-    fn send(start: &Start, params: &[Value], run: &mut Run) -> Option<Scout> {
+    fn send(start: &Start, (params, rows): (&[Value], usize), run: &mut Run) -> Option<Scout> {
         let (index, context) = (start.access.index, run.context(params));
         run.scope.is_none_or(|scope| scope.knows(start.access)).then_some(())?;
         let Some(key) = fuel::attempt(CHEAP_FUEL, || key_of(start.access, run, params))?.ok()?
@@ -85,15 +85,15 @@ impl Scout {
             let round = round_for(start, &context, run.snapshot.shard_count())?;
             return Some(Scout::InRange(run.request_pages(round)));
         }
-        let mut range = Range::head(index, key, SCOUTED_ROWS);
+        let mut range = Range::head(index, key, rows);
         if let Some(edges) = start.edges {
             let span = fuel::attempt(CHEAP_FUEL, || span_of(&range.key, edges, &context))?.ok()?;
             let Some(span) = span else { return Some(Scout::Back(Some(0))) };
             range.bounds = Some(Box::new(span));
         }
         Some(match run.at_hand(&range) {
-            Some(head) => Scout::Back(length(&head)),
-            None => Scout::InList(run.request_range(range)),
+            Some(head) => Scout::Back(length(&head, rows)),
+            None => Scout::InList(run.request_range(range), rows),
         })
     }
 
@@ -101,17 +101,18 @@ impl Scout {
     fn report(&self, run: &Run) -> Option<Option<usize>> {
         Some(match self {
             Scout::Back(rows) => *rows,
-            Scout::InList(ticket) => length(ticket.get()?),
+            Scout::InList(ticket, most) => length(ticket.get()?, *most),
             Scout::InRange(ticket) => rows_in(ticket.get()?, run.snapshot.shard_count()),
         })
     }
 }
 
 impl Scouts {
-    pub fn send(plan: &Step, params: &[Value], run: &mut Run) -> Scouts {
+    /// Each reads up to so many `rows` of a list.
+    pub fn send(plan: &Step, params: &[Value], rows: usize, run: &mut Run) -> Scouts {
         let Some(starts) = plan.starts() else { return Scouts(vec![Vec::new()]) };
         let mut send = |group: &Vec<Start>| {
-            group.iter().filter_map(|start| Scout::send(start, params, run)).collect()
+            group.iter().filter_map(|start| Scout::send(start, (params, rows), run)).collect()
         };
         Scouts(starts.iter().map(&mut send).collect())
     }

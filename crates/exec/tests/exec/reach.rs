@@ -163,6 +163,31 @@ fn an_aggregate_that_no_read_selects_is_not_computed() {
 }
 
 #[test]
+fn a_partial_index_serves_the_tests_that_imply_its_condition() {
+    for (condition, tests) in [
+        ("done IS NULL", "done IS NULL"),
+        ("NOT failed", "failed = false"),
+        ("failed IS FALSE AND tries % 2 = 0", "NOT failed"),
+        ("tries < 2", "tries = 0"),
+        ("tries IN (0, 1)", "tries IN (1, 0)"),
+        ("tries <> 5 AND next IS NOT NULL", "tries <= 4 AND next > queued"),
+    ] {
+        let database = &mut Database::after(&format!(
+            "CREATE TABLE tasks (id int PRIMARY KEY, queued int NOT NULL, done int, failed bool, tries int, next int);
+             CREATE INDEX ON tasks (queued) WHERE {condition};
+             INSERT INTO tasks SELECT i, i, i, true, 5, NULL FROM generate_series(1, {ROWS} / 4) i;
+             INSERT INTO tasks VALUES (0, {ROWS}, NULL, false, 0, {ROWS} + 1)"
+        ));
+        check(
+            database,
+            &format!("SELECT id FROM tasks WHERE {tests} ORDER BY queued LIMIT 1"),
+            &["0"],
+        );
+        assert_eq!(database.run("SELECT id FROM tasks ORDER BY queued LIMIT 1").unwrap(), ["1"]);
+    }
+}
+
+#[test]
 fn an_index_gives_its_columns_in_any_directions() {
     let mut database = Database::after(
         "CREATE TABLE notes (id int PRIMARY KEY, board int, pin int, at int);

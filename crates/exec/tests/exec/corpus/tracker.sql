@@ -116,3 +116,6 @@ SELECT * FROM v WHERE user_id = 5 ORDER BY updated DESC LIMIT 10;
 
 VIEW v (user_id) AS SELECT assignee_id AS user_id, id, updated FROM issues UNION SELECT w.user_id, i.id, i.updated FROM watchers w JOIN issues i ON i.id = w.issue_id;
 SELECT * FROM v WHERE user_id = 1 ORDER BY updated DESC LIMIT 10;
+
+VIEW v (project_id) AS SELECT project_id, (array_agg(title ORDER BY updated DESC, id))[1] FROM issues GROUP BY project_id;
+SELECT * FROM v WHERE project_id = 1; -- grows: all of a list
