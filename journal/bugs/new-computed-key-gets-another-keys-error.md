@@ -8,6 +8,6 @@
 
 **Cause.** The binder folds only cheap constants. The planner took any constant that was left, and had no parameter, for one that had failed. So it made no parameter of it, and the test stayed above the view's filter, which then met every row.
 
-**Fix.** Every constant that a statement compares with becomes a parameter (`exec/src/planner/views.rs`). One that does fail has the statement planned again without it, as was done already for those with parameters.
+**Fix.** Such a constant becomes a parameter wherever something beneath its test could fail (`exec/src/planner/views.rs`). One that does fail has the statement planned again without it, as was done already for those with parameters.
 
 **Test.** `tests/sql/planner.slt`, "A key that is too costly to fold".

@@ -119,9 +119,14 @@ impl Planner<'_> {
             Plan::Filter { input, .. } => !input.operators().any(is_system),
             other => matches!(other, Plan::Join { .. }),
         };
-        // Another view's tests may fail for the rows that this one's leave out.
-        let takes_costly = !is_of_view
-            || is_test && plan.operators().any(|below| matches!(below, Plan::View { .. }));
+        // What is beneath may fail for the rows that these tests leave out. Otherwise a large value is better kept out of keys.
+        let may_fail = |below: &Plan| {
+            matches!(below, Plan::View { .. })
+                || !is_of_view && below.exprs().into_iter().any(Expr::can_fail)
+        };
+        let takes_costly = is_test
+            && plan.exprs().into_iter().any(Expr::can_fail)
+            && plan.operators().skip(1).any(may_fail);
         for expr in plan.exprs_mut() {
             self.hoist_from(expr, is_test, (is_of_view, takes_costly));
         }
