@@ -246,7 +246,7 @@ impl Views {
 
     /// About how much memory the cells of each index take.
     pub fn cell_bytes(&self) -> weir_types::HashMap<weir_types::IndexId, u64> {
-        weir_dataflow::bytes_by_index(&self.0.cells)
+        weir_dataflow::bytes_by_index(&self.0.cells.cache)
     }
 
     /// Every cached answer as a read would find it, under a name that means the same on every worker.

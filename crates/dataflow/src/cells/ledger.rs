@@ -6,8 +6,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use weir_types::{HashMap, IndexId, TableId};
 
-use super::Cells;
-use crate::cache::Weigh;
+use super::cell::{Cell, CellId};
+use crate::cache::{Cache, Weigh};
 use crate::limits::ENTRY_BYTES;
 
 /// Rates cover this period so far, and the whole of the one before.
@@ -62,9 +62,9 @@ impl Ledger {
 }
 
 /// About how much memory the `cells` of each index take.
-pub fn bytes_by_index(cells: &Cells) -> HashMap<IndexId, u64> {
-    let (most, mut all) = (MAX_CELLS_COUNTED / cells.cache.sections().count(), HashMap::default());
-    for section in cells.cache.sections() {
+pub fn bytes_by_index(cells: &Cache<CellId, Cell>) -> HashMap<IndexId, u64> {
+    let (most, mut all) = (MAX_CELLS_COUNTED / cells.sections().count(), HashMap::default());
+    for section in cells.sections() {
         let weight = section.len().div_ceil(most);
         for (id, cell) in section.iter().take(section.len() / weight.max(1)) {
             let bytes = ENTRY_BYTES + id.heap_size() + cell.heap_size();
