@@ -36,8 +36,8 @@ SCALE=2 WORKERS=16 MEMORY=512MiB scripts/site --rate 1500 --reads-per-write 2 --
 The peak with 500,000 accounts on four workers could not be compared on so busy a machine. Alternate runs gave 21,000 and 6,000 reads a second before, and 13,000 and 10,000 after.
 Fills for a read were 0.67 and 0.75 before, and 0.68 and 0.71 after. Operators' rows were 7.7 and 9.0, and then 5.3 and 9.1.
 
-An owner used to carry a key to any asker's position by a private flow, for up to the key's whole cost. On 40 machines that was a quarter of a saturated worker's time: a late worker made work for all owners, and made them late. It now spends at most 1,024 rows.
-Beyond that it computes a light key at that position, and the asker of a heavy one moves the head itself. This has not been measured at full size.
+An owner used to carry a key to any asker's position by a private flow, for up to the key's whole cost. On 40 machines that was a quarter of a saturated worker's time: a late worker made work for all owners, and made them late. It then spent at most 1,024 rows.
+Beyond that it computed a light key at that position, and the asker of a heavy one moved the head itself. That did not bound the sum, and [no owner replays anything now](workers-apart.md).
 
 A hot key's load on an owner is bounded by the same rule. A worker keeps a copy as soon as it would ask more often than following costs, so it asks at most about once for each 640 rows of the key's upkeep, and the two owners share that.
 A grace for answers over such keys was argued and left out: a session's floor rises with every fresh answer, so a busy connection could not use it.
@@ -72,7 +72,6 @@ The first test of a restart passed, and then recomputed a key on a busier machin
 ## What the tests of cost no longer show
 
 - With teams went the test that exactly one worker computes a join that is written more than read. Its successor shows that at most one follows it, and bounds the rows that all workers read for a key's writes and its read.
-- The law of moving windows runs with rows in files. With resident rows it read 1,341 rows a round where the bound is 400. Tried by hand, keys of 71 rows were then computed again at reads, and keys of 1,142 were not. We take that to be the rule of upkeep, but did not trace it in the test itself. Our first guess, that each lookup wasted 128 rows on adding up a long list, was a real waste and not the cause.
 - The tests of `reach.rs`, of heavy counts and of a medium key ran only with rows in files for a while, and now run by default too. We had blamed segments for a count that varied, and that was wrong: a walk of one key
   scanned 5,975 to 10,493 rows against a bound of 10,000, in files too (over it in 1 run of 20, and in 3 of 20 by default). Its fuel and its requests were the same in every run, and only the store's pages differed. So that test now compares fuel.
 - Two scenes of slow writes keep their rows in files. They are about precedence, and a round trip for each row is only how their writes come to be slow.

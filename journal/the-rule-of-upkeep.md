@@ -41,6 +41,7 @@ A key or a shape that was followed in vain backs off: its misses must cost what 
 | **Hold all, try two, project from the cheapest, and let go as many as the mean allows** | Built |
 
 A cell is judged by what it had cost *before* the present batch. That batch's cost is sunk, and a hot count that takes a hundred patches in one batch is read before the next.
+A read used to forgive any sum, which [broke the rule at many writes a second](workers-apart.md#the-rule-of-upkeep-at-many-writes).
 
 ## What each change gains
 
