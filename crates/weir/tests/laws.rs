@@ -34,6 +34,8 @@ const ROWS_READ: &str = "weir_store_rows_scanned_total";
 const BACKFILLED: &str = "weir_store_rows_backfilled_total";
 const LOGGED: &str = "weir_stream_bytes_total";
 const FOLLOWED: &str = "weir_operator_cost_total";
+const MISSES: &str = "weir_view_misses_total";
+const IN_PLACE: &str = "weir_view_keys_in_place_total";
 const COMPUTED: &str = "weir_view_keys_computed_total";
 
 /// The numbers of posts.
@@ -51,8 +53,12 @@ impl Site {
     }
 
     fn spread(posts: u64, workers: usize) -> Result<Site> {
-        let options = Options::new(env!("CARGO_BIN_EXE_weir"));
-        let cluster = Cluster::start(Options { voters: 1, workers, ..options })?;
+        Site::keeping(posts, workers, None)
+    }
+
+    fn keeping(posts: u64, workers: usize, way: Option<&str>) -> Result<Site> {
+        let (options, keeping) = (Options::new(env!("CARGO_BIN_EXE_weir")), way.map(Into::into));
+        let cluster = Cluster::start(Options { voters: 1, workers, keeping, ..options })?;
         let client = cluster.workers[0].connect()?;
         let mut site = Site { cluster, client };
         site.run("SET weir.consistency = 'strict'")?;
@@ -428,5 +434,41 @@ fn a_large_write_leaves_a_costly_index_to_a_backfill() -> Result<()> {
         site.run(&format!("SELECT id FROM hashed WHERE k = '{rows}'"))?;
         ensure!(site.cluster.metrics()?.get(ROWS_READ)? < scanned + 100.0, "the index is not used");
     }
+    Ok(())
+}
+
+#[test]
+fn a_short_key_whose_rows_are_in_memory_takes_no_upquery_and_its_answer_lasts_as_they_do()
+-> Result<()> {
+    let mut site = Site::keeping(SIZES[0], 1, Some("mirrored"))?;
+    site.run(VIEWS)?;
+    // Each is of a key that has not been read, and the first few have the indexes loaded.
+    let mut topics = 100..;
+    wait_for("the indexes to be in memory", || {
+        let topic = topics.next().unwrap_or_default();
+        site.run(&format!("INSERT INTO posts VALUES (-{topic}, 0, {topic})"))?;
+        let read = format!("SELECT * FROM standings WHERE topic = {topic}");
+        let ([in_place], metrics) =
+            (site.cost([IN_PLACE], |site| site.run(&read))?, site.cluster.metrics()?);
+        ensure!(in_place == 1 && metrics.get("weir_store_segments_awaited")? == 0.0);
+        Ok(())
+    })?;
+    let standing =
+        |topic| (1..=SIZES[0]).filter(|id| id % 7 == topic).map(|id| id % 10).sum::<u64>();
+    let mut read_after = |write: &str, topic: u64, expected: u64| {
+        site.run(write)?;
+        site.cost([MISSES, IN_PLACE, COMPUTED], |site| {
+            let value =
+                site.value(&format!("SELECT standing FROM standings WHERE topic = {topic}"))?;
+            ensure!(value == expected.to_string(), "{value} after {write}");
+            Ok(())
+        })
+    };
+    assert_eq!(read_after("", 4, standing(4))?, [1, 1, 0]);
+    assert_eq!(read_after("INSERT INTO posts VALUES (1001, 0, 3)", 4, standing(4))?, [0, 0, 0]);
+    assert_eq!(read_after("INSERT INTO posts VALUES (1002, 0, 4)", 4, standing(4) + 2)?, [1, 1, 0]);
+    assert_eq!(read_after("", 5, standing(5))?, [1, 1, 0]);
+    read_after("UPDATE authors SET karma = 3", 5, 3 * standing(5))?;
+    read_after("", 4, 3 * (standing(4) + 2))?;
     Ok(())
 }

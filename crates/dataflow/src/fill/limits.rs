@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-/// A key that costs more than this always becomes a cell. Its reader would have to check as many rows, each time that it is hit.
-pub const MAX_UNKEPT_COST: u64 = 128;
+/// The reader of a cheaper key rests on its few rows even if it makes a cell of it. Its answer is then true from further back.
+pub const LEAST_COST_TO_REST_ON_CELL: u64 = 32;
 
 /// How many portions of each kind a worker computes at once, for each of its cores. They also wait for disks and for other workers.
 pub const PORTIONS_PER_CORE: usize = 4;

@@ -19,7 +19,7 @@ use super::best::Best;
 use super::fan_out::referring_values;
 use super::join::place_known;
 use super::limits::{
-    IN_PLACE_FUEL, IN_PLACE_KEYS, IN_PLACE_ROW_FUEL, MAX_IN_PLACE_BATCH_COST,
+    IN_PLACE_FUEL, IN_PLACE_KEYS, IN_PLACE_ROW_FUEL, MAX_IN_PLACE_BATCH_COST, MAX_IN_PLACE_COST,
     MAX_IN_PLACE_ROW_BYTES, RESTED_ATTEMPTS, VAIN_ATTEMPTS,
 };
 use super::recipe::{Derived, Ingredient, Lookup, Recipe, Rows};
@@ -83,6 +83,7 @@ impl Shortcut {
         if ranges.is_empty() || !self.attempts.is_due() {
             return;
         }
+        let max_cost = max_cost.min(MAX_IN_PLACE_COST);
         let (meter, mut has_gained) = (Meter::start(), false);
         for (first, ranges) in (0..).step_by(IN_PLACE_KEYS).zip(ranges.chunks(IN_PLACE_KEYS)) {
             let mut probes = Sheet::new(1, ranges.len());

@@ -44,8 +44,8 @@ use weir_types::{Budget, Key, Result, Row, TableId};
 
 pub use self::helpers::{Helpers, Reduced, Task};
 use self::in_place::Shortcut;
+use self::limits::MAX_CATALOGS;
 pub(crate) use self::limits::MAX_WHOLE_ROWS;
-use self::limits::{MAX_CATALOGS, MAX_IN_PLACE_COST};
 pub use self::outcome::Outcome;
 use self::replay::{Probe, Replay, Reuse};
 use self::routes::Routes;
@@ -138,7 +138,7 @@ impl<'a> Upquery<'a> {
             && self.transaction.is_none()
             && ranges.iter().all(|range| range.bounds.is_none())
         {
-            let most = MAX_IN_PLACE_COST.min(max_cost.unwrap_or(u64::MAX));
+            let most = max_cost.unwrap_or(u64::MAX);
             let mut take = |at: usize, value, cost| done[at] = Some(Outcome::Done { value, cost });
             shortcut.compute(
                 (&mut |it, take| snapshot.lend(it, take), budget),

@@ -2,6 +2,7 @@
 //! out of order or not at all. Indexes may be dropped and tables emptied meanwhile.
 
 mod far;
+mod in_place;
 pub mod model;
 mod store;
 
