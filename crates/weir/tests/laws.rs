@@ -472,3 +472,16 @@ fn a_short_key_whose_rows_are_in_memory_takes_no_upquery_and_its_answer_lasts_as
     read_after("", 4, 3 * (standing(4) + 2))?;
     Ok(())
 }
+
+#[test]
+fn a_list_that_is_read_further_outdates_no_answer() -> Result<()> {
+    let mut site = Site::keeping(SIZES[0], 1, Some("filed"))?;
+    site.run("CREATE MATERIALIZED VIEW bylines WITH (key = 'author') AS SELECT * FROM posts")?;
+    let reads = [5, 400]
+        .map(|rows| format!("SELECT * FROM bylines WHERE author = 0 ORDER BY id LIMIT {rows};"));
+    let read = |site: &mut Site| reads.iter().try_for_each(|read| site.run(read));
+    site.cost([MISSES], read)?;
+    site.vote(1..2, 1)?;
+    assert_eq!(site.cost([MISSES], read)?, [0]);
+    Ok(())
+}

@@ -169,7 +169,7 @@ impl Cells {
     fn insert(
         &self,
         id: CellId,
-        cell: Cell,
+        mut cell: Cell,
         fetched: &Version,
         is_current: impl FnOnce(&Interest) -> bool,
     ) -> Result<Option<Dependency>, Box<(CellId, Cell)>> {
@@ -188,8 +188,14 @@ impl Cells {
             return Err(Box::new((id, cell)));
         }
 
+        // Up to a position that the cache has yet to reach, the other's rows may change and change back.
+        let is_as_fetched = fetched.dependency == Some(cell.head.version.dependency)
+            && fetched.since <= self.now().0;
+        let inherited = section.peek_mut(&id).filter(|_| is_as_fetched).and_then(|mut other| {
+            cell.head.succeed(&mut other.head).then_some(cell.head.version.dependency)
+        });
         section.insert(id, cell);
-        Ok(fetched.dependency)
+        Ok(inherited.or(fetched.dependency))
     }
 
     /// A head of which so many rows are `wanted`, after some `patches`.

@@ -199,6 +199,20 @@ impl Head {
         (self.prefix, self.since) = (prefix, self.since.max(reserve.since));
     }
 
+    /// Goes on with the version of a `former` head of its key, which it is to replace, if that version was true where this head begins and
+    /// has no row that this lacks. The cache must have reached that position. So a list that is read further outdates no answer. Says whether it does.
+    pub fn succeed(&mut self, former: &mut Head) -> bool {
+        let (own, shown) = (&self.prefix, &former.prefix);
+        let is_heir = former.since <= self.since
+            && former.version.has_reached(self.since)
+            && (own.is_complete || !shown.is_complete)
+            && own.rows.as_bytes().starts_with(shown.rows.as_bytes());
+        if is_heir {
+            std::mem::swap(&mut self.version, &mut former.version);
+        }
+        is_heir
+    }
+
     /// Applies the changes that were made at some `positions`, in order, as one. It has no version in between.
     pub fn apply<'d>(
         &mut self,
