@@ -141,6 +141,9 @@ impl Views {
             rows => rows,
         };
         query.homing.iter().for_each(|it| it.costs.note_fill(used.fetched, used.has_scanned));
+        if let (Some(Ok(rows)), 1..) = (&rows, used.fetched) {
+            self.note_fetching_fill(query, params, rows);
+        }
         let (fuel, usual) = (FILL_FUEL + used.fuel, query.usual_fuel.load(Relaxed));
         query.usual_fuel.store((7 * usual + fuel.min(fuel::SLICE)) / 8, Relaxed);
         for index in std::mem::take(&mut used.whole) {

@@ -485,3 +485,24 @@ fn a_list_that_is_read_further_outdates_no_answer() -> Result<()> {
     assert_eq!(site.cost([MISSES], read)?, [0]);
     Ok(())
 }
+
+#[test]
+fn a_hot_key_whose_every_fill_must_fetch_is_left_mostly_to_its_home() -> Result<()> {
+    const READS: u64 = 8 * 16;
+    let mut site = Site::keeping(SIZES[0], 8, Some("fetched"))?;
+    site.run("CREATE MATERIALIZED VIEW ballots WITH (key = 'post') AS SELECT * FROM votes")?;
+    let mut votes = 1..;
+    let mut round = |site: &mut Site| {
+        (0..READS).zip(&mut votes).try_for_each(|(read, vote)| {
+            site.vote(vote..vote + 1, 1 + read % 8)?;
+            site.run(&format!("SELECT * FROM ballots WHERE post = {}", 1 + read % 8))
+        })
+    };
+    round(&mut site)?;
+    // A worker that has just joined is given its keys little by little.
+    wait_for("reads to be forwarded", || {
+        let [forwarded] = site.cost(["weir_view_reads_forwarded_total"], &mut round)?;
+        ensure!(forwarded > READS / 2, "{forwarded} were");
+        Ok(())
+    })
+}

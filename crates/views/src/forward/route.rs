@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::sync::OwnedSemaphorePermit;
 use weir_cluster::{ClusterState, Placement, WorkerId};
-use weir_types::{Key, Position, Value};
+use weir_types::{Key, PackedRows, Position, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::home::limits::MAX_REPLY_BYTES;
 use crate::home::{FORWARD_FUEL, MAX_PARAMS_BYTES, Slot};
 use crate::keeping::Keeping;
 use crate::parts::Views;
@@ -69,6 +70,19 @@ impl Views {
             homes.tally.buy(slot, homing);
             None
         })
+    }
+
+    /// Notes that a fill here has had to fetch something for these `rows`. If a home could have given them, it is asked next time.
+    pub(crate) fn note_fetching_fill(
+        &self,
+        query: &ViewQuery,
+        params: &[Value],
+        rows: &PackedRows,
+    ) {
+        let homing = query.homing.as_ref().filter(|_| rows.heap_size() <= MAX_REPLY_BYTES);
+        if let Some(key) = homing.and_then(|homing| homing.key(params)) {
+            self.0.homes.tally.sell(self.0.homes.tally.slot(query.reader, &key));
+        }
     }
 
     /// To the first of a key's homes that is warm and prompt, unless this worker comes before it.

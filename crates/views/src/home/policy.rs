@@ -3,7 +3,8 @@
 //! To forward a read is to pay rent, and to fetch its cells is to buy. As in the ski rental problem, a gateway rents a key
 //! until it has paid the price, and so never pays twice what the best choice would have cost. The price of a statement's
 //! keys goes by the cells that they have needed, and by how many shards are on other workers. So a small cluster forwards
-//! little, and a large one every cold key. However hot a key is, its home gets only a few of its reads from each gateway.
+//! little, and a large one every cold key. A fill that fetches anything uses up what has been paid. So a key stays bought only while
+//! the gateway keeps its answer or its cells, and then its home gets only a few of its reads from there, however hot it is.
 //!
 //! A cheap statement that reads only resident rows is never forwarded: it fetches nothing, and its fill costs less than a forward.
 //! Nothing is gained by buying a statement that reads all shards for each fill. That is always left to its home.
@@ -66,6 +67,13 @@ impl Tally {
         if self.count(slot) != KEPT {
             self.0[slot.0].store(slot.1 | KEPT, Relaxed);
             homing.costs.note_key();
+        }
+    }
+
+    /// Has a key that was bought be rented again.
+    pub fn sell(&self, slot: Slot) {
+        if self.count(slot) == KEPT {
+            self.0[slot.0].store(slot.1, Relaxed);
         }
     }
 }
