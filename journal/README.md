@@ -53,6 +53,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [warming-segments](warming-segments.md): mirrors are copied from a home's memory, large segments are compressed, and a worker that starts loads what it will need.
 - [reading-in-place](reading-in-place.md): fills read resident rows with no cell, and an answer checks their keys in the table of changes.
 - [resident-groups](resident-groups.md): counts and sums as segments, added up once by a replica and copied to any worker.
+- [keys-in-place](keys-in-place.md): short keys of joins are computed with no future and no cell; what misses cost by view, and which stay at their gateway.
 - [cold-reads](cold-reads.md): what a store beyond memory keeps resident, RocksDB's settings that were tried, and why reads from a disk stay at two fifths of the rate.
 - [resident-chunks](resident-chunks.md): RocksDB was nine tenths of a lookup, so the rows in use are kept merged in front of it; and how scans spread, and disks are kept off serving threads. **Superseded** by segments.
 - [copying-a-shard](copying-a-shard.md): a new replica becomes exact under writes, with no spool. **Partly superseded:** a damaged store is now rewritten beside itself, and a disk keeps a reserve.

@@ -45,7 +45,7 @@ A feed asks for 32 rows of each of its lists, and uses 20 in all. From cells tha
 
 Each level now asks for all its keys in one batch. A list is unpacked only in the columns that its selection reads, and a partner that is at hand is copied into its place with no probe, row or hash table.
 
-A second, synchronous interpreter of routes would have spared the boxed futures too. It was not built, since it would have been a second copy of the rules for joins and groups. What it could gain is in the last section.
+A second, synchronous interpreter of routes would have spared the boxed futures too. It was not built, since it would have been a second copy of the rules for joins and groups. What it could gain is in the last section. [It was built later](keys-in-place.md).
 
 ### Forwarding
 
