@@ -33,7 +33,7 @@ A table is now built in bulk (`builder.rs`). Records are dealt into 64 bins by t
 | Reads in the first minute | 390,000 | 675,000 |
 
 The first run had less priority over other work, so trust the first two rows. Loading takes 5 ns a byte, and about two more for the sockets and fresh pages. The roofline of a copy is about 1.5: two copies, a page fault, and an allocation for 224 bytes.
-On twelve real workers with their full-size share, loads went from 17 to about 130 MB a second, and filled 8 GB in two minutes under load.
+On twelve real workers with their full-size share, loads ran at about 130 MB a second, and filled 8 GB in two minutes under load. After a restart of all, 70,000 reads a second were served in about 70 s, which a change to heavy keys had its part in.
 
 | Trap | Planted bug |
 |---|---|
@@ -55,7 +55,7 @@ Scaled to the full size, a worker's own shards of the indexes that are read take
 | **FSST for each value** | Chosen (`symbols.rs`). A lookup decodes only its own rows. Stories went from 34.5 MB to 19.6, comments from 21 to 10, and accounts from 13.7 to 10.6 |
 
 The site's texts have sixteen words, so real ones will shrink less. Indexes of numbers do not shrink, and a sample shows that.
-Only an index that would take a 32nd of the room is compressed. Choosing its symbols takes about 10 ms for each segment. Rows that are written later stay as they are, so a segment whose rows are all rewritten grows back until it is loaded again.
+Only an index that would take a 32nd of the room is compressed. Choosing symbols was a tenth of loading here, where segments have a few MB. On twelve workers the mirrors of stories went from 1.5 GB to 0.84, and a home's comments in one index from 446 MB to 181. Rows that are written later stay as they are, so a segment whose rows are all rewritten grows back until it is loaded again.
 
 ## The split of memory
 
@@ -92,8 +92,15 @@ So a lost worker's heir loads its shards at the next review, which a change of t
 A worker that starts takes a peer's medians for its own uses, or those that it last saved (`forecast.rs`). With over 64 MB to load from a peer's forecast, it is not ready until it has most of that, or for 20 s.
 When clients are there from the first second, loading is the limit anyway, so a forecast gains only the time before they come, and the first reviews.
 
+## What it costs
+
+`scripts/beyond-memory` took 35 to 48 µs a read at 128 and 512 MiB, and 36 to 47 before, in three runs each. The machine was too busy to show less than a fifth.
+At 6,000 reads a second, from 45 s after a start, read p99 in each second was 9 to 53 ms, and 34 in that of a worker's crash. No run has compared the tail with and without loads.
+
 ## What stands in the way now
 
 - **A scan with no key reads files.** Its cursor is a key of the engine, which must mean the same on every replica, and a segment is in the order of hashes.
 - **An edit takes about 2 µs, and each index that a write might touch a little more.** With everything mirrored that was 10 µs a write on each worker, in small entries.
+- **Groups are added up from files,** even where their rows are resident. That was 5% of a worker while it warmed.
+- **A replica that is no home reads its own files,** though the home has the rows in memory. That is a sixth of the lookups that miss a mirror on twelve workers, and a twentieth on forty (argued).
 - **A worker that comes back is a home at once,** and reads files while its heirs still have its segments.
