@@ -42,7 +42,7 @@ On twelve real workers with their full-size share, loads ran at about 130 MB a s
 | A run has a part of an entry. The home checks its last edit under the segment's lock, and else waits for the writer | |
 | The home loads the segment again meanwhile, with other symbols. The copy is given up | |
 
-A cluster that still has workers of 0.3 has no mirrors.
+`segments/tests/copies.rs` failed for each of the four when its condition was switched off. The simulator was not tried with them. A cluster that still has workers of 0.3 has no mirrors.
 
 ## Compressing values
 
@@ -101,6 +101,7 @@ At 6,000 reads a second, from 45 s after a start, read p99 in each second was 9 
 
 - **A scan with no key reads files.** Its cursor is a key of the engine, which must mean the same on every replica, and a segment is in the order of hashes.
 - **An edit takes about 2 µs, and each index that a write might touch a little more.** With everything mirrored that was 10 µs a write on each worker, in small entries.
+- **The homes' rarer indexes do not all fit.** On twelve workers half of the fills that waited did so for one lookup of their own disk.
 - **Groups are added up from files,** even where their rows are resident. That was 5% of a worker while it warmed.
 - **A replica that is no home reads its own files,** though the home has the rows in memory. That is a sixth of the lookups that miss a mirror on twelve workers, and a twentieth on forty (argued).
 - **A worker that comes back is a home at once,** and reads files while its heirs still have its segments.
