@@ -24,3 +24,5 @@ Cells are summed by index from a sample, since a walk of them all would hold up 
 a histogram's buckets. Sizes come from RocksDB's estimates of key ranges, and are of one copy: three times as much would look like bloat to anyone who knows the table from PostgreSQL.
 
 Only a sample of hits is timed, unless `log_min_duration_statement` is so low that a hit could reach it.
+Pipelined hits of one key took a median of 1,352 ns of the worker's processor time with all this, and 1,372 ns without. That is of 138 alternating runs of each `dev` build on one core of a busy machine, whose quartiles were
+20% apart from the median, so it shows no change but could not rule out one of 2%. By the code, a hit tests three more flags.
