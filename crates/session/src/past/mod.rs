@@ -1,8 +1,8 @@
 //! `weir.as_of`: reads of the tables and views as they were at a [moment](moments) of the past.
 //!
-//! While it is set, the session's catalog is that of the moment, with today's rights, and each query is computed from the
-//! store at the moment's position. It takes no cached answer and no lock, and can write nothing. A replica that lacks the
-//! position declines, so a read gives the rows of the moment or fails. See `journal/reading-the-past.md`.
+//! While it is set, the session's catalog is that of the moment, and each query is computed from the store at the
+//! moment's position. It takes the rights of both then and today, uses no cached answer and no lock, and can write nothing. A
+//! replica that lacks the position declines, so a read gives the rows of the moment or fails. See `journal/reading-the-past.md`.
 
 mod moments;
 
@@ -15,6 +15,7 @@ use weir_log::Step;
 use weir_plan::{Catalog, LockMode, RoleId};
 use weir_sql::{Effect, Statement};
 use weir_txn::pins::Pin;
+use weir_txn::statement::Binding;
 use weir_txn::workspace::Purpose;
 use weir_types::datetime::Zone;
 use weir_types::{Error, Result, SqlState, Type, Value};
@@ -148,6 +149,24 @@ impl Session {
                 .with_hint(format!("RESET {AS_OF} first.")));
         }
         Ok(())
+    }
+
+    /// Fails unless the role could have run `binding` at the session's moment too, if it has one. A right that was granted
+    /// since may be for what is left once secrets have been dropped, deleted or hidden by a view.
+    pub(crate) fn check_was_allowed(&self, binding: &Binding) -> Result<()> {
+        let Some(past) = self.past().filter(|_| binding.needs.names_a_relation()) else {
+            return Ok(());
+        };
+        let (head, then) = (self.worker.stream().head(), &past.step.state.catalog);
+        let is_superuser =
+            head.state.catalog.roles().get(self.role()).is_some_and(|it| it.superuser);
+        let role = then.roles().get(self.role()).map_or(RoleId::PUBLIC, |it| it.id);
+        if is_superuser || binding.needs.check(role, then).is_ok() {
+            return Ok(());
+        }
+        let message = format!("permission denied as of {}", past.shown(self.zone()));
+        Err(Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)
+            .with_detail("To read the past, a role needs the right both then and now."))
     }
 
     pub(crate) async fn query_past(

@@ -130,24 +130,69 @@ fn tables_and_views_are_as_they_were_whatever_has_been_done_to_them() {
 }
 
 #[test]
-fn the_past_is_only_read_and_by_the_rights_of_today() {
+fn a_right_that_was_granted_since_shows_nothing_of_the_past() {
     let (cluster, mut root) = start(
         1,
-        &format!("{NOTES}; CREATE SEQUENCE s; CREATE USER old; GRANT SELECT ON notes TO old"),
+        "CREATE TABLE people (id int PRIMARY KEY, secret text); INSERT INTO people VALUES (1, 'x'), (2, 'y');
+         CREATE VIEW listed AS SELECT id FROM people; CREATE USER guest; CREATE USER joiner;
+         CREATE ROLE staff; GRANT SELECT ON people, listed TO staff;
+         CREATE FUNCTION secrets() RETURNS text STABLE LANGUAGE sql AS 'SELECT max(secret) FROM people';
+         CREATE TABLE open (id int PRIMARY KEY); GRANT SELECT ON open TO PUBLIC",
     );
     let set = format!("SET weir.as_of = '{}'", next_moment(&cluster));
-    root.batch_execute("CREATE USER new; GRANT SELECT ON notes TO new; DELETE FROM notes").unwrap();
-    let [mut old, mut new] = ["old", "new"].map(|it| connect_as(&cluster.workers[0], it));
-    for client in [&mut old, &mut new] {
+    for change in [
+        "DROP FUNCTION secrets; ALTER TABLE people DROP secret",
+        "CREATE OR REPLACE VIEW listed AS SELECT id FROM people WHERE id = 1",
+        "CREATE USER new; GRANT SELECT ON people, listed TO guest, new; GRANT staff TO joiner",
+        "CREATE USER boss SUPERUSER",
+    ] {
+        root.batch_execute(change).unwrap();
+    }
+    for role in ["guest", "new", "joiner"] {
+        let mut client = connect_as(&cluster.workers[0], role);
+        assert_eq!(lines(&mut client, "PREPARE p AS TABLE listed; EXECUTE p"), ["1"]);
+        client.batch_execute(&set).unwrap();
+        for read in [
+            "TABLE people",
+            "TABLE listed",
+            "EXECUTE p",
+            "SELECT secrets()",
+            "COPY people TO STDOUT",
+            "EXPLAIN ANALYZE TABLE people",
+            "DECLARE c CURSOR WITH HOLD FOR TABLE people",
+            "SELECT set_config('a.b', (SELECT max(secret) FROM people), false)",
+        ] {
+            assert_eq!(code(&mut client, read), "42501", "{role}: {read}");
+        }
+        assert_eq!(lines(&mut client, "SELECT count(*) FROM open"), ["0"]);
+        assert_eq!(lines(&mut client, "RESET weir.as_of; TABLE listed"), ["1"]);
+    }
+    let mut boss = connect_as(&cluster.workers[0], "boss");
+    assert_eq!(lines(&mut boss, &format!("{set}; SELECT secrets()")), ["y"]);
+}
+
+#[test]
+fn the_past_is_only_read_and_by_rights_that_are_still_held() {
+    let (cluster, mut root) = start(
+        1,
+        &format!(
+            "{NOTES}; CREATE SEQUENCE s; CREATE USER former; CREATE USER reader; GRANT SELECT ON notes TO former, reader"
+        ),
+    );
+    let set = format!("SET weir.as_of = '{}'", next_moment(&cluster));
+    root.batch_execute("DELETE FROM notes").unwrap();
+    let [mut former, mut reader] =
+        ["former", "reader"].map(|it| connect_as(&cluster.workers[0], it));
+    for client in [&mut former, &mut reader] {
         assert_eq!(lines(client, &format!("{set}; SELECT count(*) FROM notes")), ["1000"]);
         assert_eq!(code(client, "TABLE total"), "42501");
     }
-    root.batch_execute("REVOKE SELECT ON notes FROM old").unwrap();
-    assert_eq!(code(&mut old, "SELECT count(*) FROM notes"), "42501");
+    root.batch_execute("REVOKE SELECT ON notes FROM former").unwrap();
+    assert_eq!(code(&mut former, "SELECT count(*) FROM notes"), "42501");
 
     assert_eq!(code(&mut root, &format!("BEGIN; TABLE notes; {set}")), "25001");
     root.batch_execute("ROLLBACK").unwrap();
-    assert_eq!(code(&mut root, &format!("ALTER ROLE new {set}")), "42501");
+    assert_eq!(code(&mut root, &format!("ALTER ROLE reader {set}")), "42501");
     for (value, expected) in [
         ("tomorrow", "22023"),
         ("3000-01-01", "22023"),
@@ -177,11 +222,11 @@ fn the_past_is_only_read_and_by_the_rights_of_today() {
     assert_eq!(code(&mut root, "SET weir.history = 0"), "55P02");
     assert_eq!(code(&mut root, "ALTER SYSTEM SET weir.history = '2d'"), "22023");
     root.batch_execute("ALTER SYSTEM SET weir.history = 0").unwrap();
-    assert_eq!(lines(&mut new, "SHOW weir.history"), ["0"]);
+    assert_eq!(lines(&mut reader, "SHOW weir.history"), ["0"]);
     wait_for("the history to go", || root.batch_execute(&set).err().context("it is there"))
         .unwrap();
     // A session keeps the moment that it has.
-    assert_eq!(lines(&mut new, "SELECT count(*) FROM notes"), ["1000"]);
+    assert_eq!(lines(&mut reader, "SELECT count(*) FROM notes"), ["1000"]);
 }
 
 /// Transfers keep the total, and each adds a row. So rows of two positions would not add up.
