@@ -32,13 +32,13 @@ demo: build
 	@target/release/lanternpost demo $(ARGS)
 
 test:
-	@scripts/prerequisites build lint postgres psql redis strace network browser monitoring drivers
+	@scripts/prerequisites build lint postgres psql redis strace network browser monitoring drivers s3
 	@scripts/test
 
 # The gate for a merge: the linters, and each area's cheap tests, in the dev profile. For a part: make quick AREAS="views store"
 .PHONY: quick
 quick:
-	@scripts/prerequisites build lint postgres psql
+	@scripts/prerequisites build lint postgres psql s3
 	@scripts/quick $(AREAS)
 
 # The expected failures: a script for each of the README's known issues. Some need root.

@@ -180,6 +180,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [grants-in-the-catalog](grants-in-the-catalog.md): every statement is checked against its role, at little cost to a read.
 - [databases-in-one-catalog](databases-in-one-catalog.md): only names keep databases apart, a binding is for one search path, and what `pg_dump` needed.
 - [printing-definitions](printing-definitions.md): the kept text of a view is edited for today's names, and bound again as a check.
+- [backups-in-a-bucket](backups-in-a-bucket.md): S3, compression, and the restore of one table. Why there is no archive of the log yet.
 - [backing-up-the-bound-schema](backing-up-the-bound-schema.md): a backup is one transaction, and keeps the catalog rather than SQL for it. **Partly superseded:** the previous encoding of the schema is still restored, and each run of a restore has a fencing token.
 - [watching-without-cost](watching-without-cost.md): sampled reads, and figures that are gathered only when asked for. **Partly superseded:** lanes are gone, and the next says what a view is charged for.
 - [charging-a-view](charging-a-view.md): a view's cost in writes and memory, from counts that were kept already.

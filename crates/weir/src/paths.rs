@@ -11,14 +11,17 @@ use clap::{Arg, Command, Error};
 /// `command`, with that check on each of its paths, and on those of its subcommands.
 pub fn refusing_urls(command: Command) -> Command {
     let check = |arg: Arg| match arg.get_value_parser().type_id() == TypeId::of::<PathBuf>() {
-        true => arg.value_parser(LocalPath),
+        true => arg.value_parser(LocalPath { wanted: "a path on this machine" }),
         false => arg,
     };
     command.mut_args(check).mut_subcommands(refusing_urls)
 }
 
 #[derive(Clone)]
-struct LocalPath;
+pub struct LocalPath {
+    /// What its refusal says that the argument takes.
+    pub wanted: &'static str,
+}
 
 impl TypedValueParser for LocalPath {
     type Value = PathBuf;
@@ -37,9 +40,10 @@ impl TypedValueParser for LocalPath {
         };
         // The rest of it may hold a password.
         let message = format!(
-            "{} takes a path on this machine, not a URL such as {scheme}://... \
+            "{} takes {}, not a URL such as {scheme}://... \
              If you do mean a local folder named '{scheme}:', put ./ before it\n",
-            arg.map(Arg::to_string).unwrap_or_default()
+            arg.map(Arg::to_string).unwrap_or_default(),
+            self.wanted
         );
         Err(Error::raw(ErrorKind::ValueValidation, message).with_cmd(command))
     }

@@ -1,5 +1,7 @@
 //! A restored backup equals its source at the backup's position, and nothing else is restored.
 
+#[path = "backups/buckets.rs"]
+mod buckets;
 mod dumps;
 mod releases;
 
@@ -177,11 +179,21 @@ fn held_beside(
     others: &[SocketAddr],
     worker: SocketAddr,
 ) -> Result<(Child, mpsc::Sender<()>)> {
+    held_command(|workers| weir(verb, dir, workers), others, worker, 1_000_000)
+}
+
+/// Likewise, for any `command` and after so many `bytes`.
+fn held_command(
+    command: impl Fn(&[SocketAddr]) -> Command,
+    others: &[SocketAddr],
+    worker: SocketAddr,
+    bytes: u64,
+) -> Result<(Child, mpsc::Sender<()>)> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
-    let child = weir(verb, dir, &[others, &[listener.local_addr()?]].concat()).spawn()?;
+    let child = command(&[others, &[listener.local_addr()?]].concat()).spawn()?;
     let (stopped, stops) = mpsc::channel();
     let relay = move |mut from: TcpStream, mut to: TcpStream, stopped: mpsc::Sender<_>| {
-        if let Ok(1_000_000) = io::copy(&mut (&from).take(1_000_000), &mut to) {
+        if io::copy(&mut (&from).take(bytes), &mut to).is_ok_and(|it| it == bytes) {
             let (resume, resumed) = mpsc::channel::<()>();
             let _ = stopped.send(resume);
             let _ = resumed.recv();
@@ -506,7 +518,7 @@ fn only_a_whole_backup_is_restored_and_only_into_a_new_cluster() -> Result<()> {
     run_all(&mut client, BANK);
     add_ballast(&mut client)?;
     let expected = contents(&mut client)?;
-    succeeds(weir("backup", &dir, &from).arg("--max-rate=100MiB").output());
+    succeeds(weir("backup", &dir, &from).args(["--max-rate=100MiB", "--no-compress"]).output());
     fails(weir("backup", &dir, &from).output(), "is not empty");
     fails(weir("restore", &dir, &from).output(), "the cluster is not new");
     assert_holds(&mut client, &expected)?;
@@ -557,6 +569,24 @@ fn assert_damage_is_found(dir: &Path, to: &[SocketAddr]) -> Result<()> {
     fs::rename(dir.join("000001.copy"), dir.join("aside"))?;
     fails(weir("restore", dir, to).output(), "cannot read 000001.copy");
     Ok(fs::rename(dir.join("aside"), dir.join("000001.copy"))?)
+}
+
+#[test]
+fn no_damage_to_a_compressed_file_passes_the_check() -> Result<()> {
+    let (dir, _) = backup_of(ORDERS)?;
+    let check = || weir("restore", dir.path(), &[]).arg("--check").output();
+    let path = dir.path().join("000000.copy.zst");
+    let intact = fs::read(&path)?;
+    succeeds(check());
+    for at in 0..intact.len() {
+        let mut flipped = intact.clone();
+        flipped[at] ^= 1 << (at % 8);
+        for damaged in [flipped, intact[..at].to_vec(), [&intact, &intact[..=at]].concat()] {
+            fs::write(&path, damaged)?;
+            fails(check(), "000000.copy.zst, of public.orders, is damaged");
+        }
+    }
+    Ok(())
 }
 
 /// Starts a restore that stops just before it sends `word`, and returns then. It goes on when the
@@ -1023,7 +1053,10 @@ fn an_array_of_types_is_read_back_from_a_backup_and_from_copy() -> Result<()> {
 #[test]
 fn a_check_reads_the_rows_and_the_schema_and_not_only_their_checksums() -> Result<()> {
     use sha2::{Digest, Sha256};
-    let (dir, _) = backup_of(&["CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)"])?;
+    let (source, dir) = (cluster(1)?, tempfile::tempdir()?);
+    let statements = ["CREATE TABLE t (id int)", "INSERT INTO t VALUES (1)"];
+    run_all(&mut source.workers[0].connect()?, &statements);
+    succeeds(weir("backup", dir.path(), &addresses(&source)).arg("--no-compress").output());
     let (path, hash) =
         (dir.path().join("manifest.json"), |text: &str| format!("{:x}", Sha256::digest(text)));
     // No string of this manifest has a colon and a space.

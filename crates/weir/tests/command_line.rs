@@ -142,7 +142,7 @@ fn a_url_is_refused_wherever_a_path_is_wanted() {
     let dir = tempfile::tempdir().unwrap();
     let run = |line: &str| refusal(Command::new(WEIR).current_dir(&dir).args(line.split(' ')));
     for line in [
-        "backup s3://bucket/x",
+        "backup gs://bucket/x",
         "backup s3:/bucket/x",
         "backup postgres://me:hunter2@127.0.0.1/weir",
         "backup x --certs gs://bucket",

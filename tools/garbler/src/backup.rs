@@ -1,8 +1,8 @@
 //! A backup's folder, which must be refused or give exactly what was put in it.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
-use crate::archive::{Archive, Manifest};
+use crate::archive::{Archive, Folder, Manifest};
 use crate::cluster::Machines;
 use crate::disk::{Files, new_folder};
 
@@ -16,25 +16,25 @@ pub struct Backup {
 
 impl Backup {
     pub fn new() -> Self {
-        Self::write().expect("the folder has room")
+        Machines::new().run(Self::write()).expect("the folder has room")
     }
 
-    fn write() -> anyhow::Result<Self> {
+    async fn write() -> anyhow::Result<Self> {
         let folder = new_folder();
-        let archive = Archive::create(folder.path())?;
+        let archive = Archive::create(Arc::new(Folder(folder.path().into())), true).await?;
         let mut part = archive.write(0, "public.t")?;
-        part.push(ROWS)?;
+        part.push(ROWS).await?;
         let manifest = Manifest {
             position: 12,
             made_by: "0.1.0".into(),
             tables: vec!["public.t".into()],
-            parts: vec![part.finish()?],
+            parts: vec![part.finish().await?],
             statements: vec!["SELECT setval('s', 3)".into()],
             image: "00ff".into(),
         };
         let meaning = serde_json::to_string(&manifest)?;
         let names = ["manifest.json".to_owned(), manifest.parts[0].file.clone()];
-        archive.seal(manifest)?;
+        archive.seal(manifest).await?;
         let read = |name| Ok((String::clone(name), fs::read(folder.path().join(name))?));
         Ok(Self { files: names.iter().map(read).collect::<anyhow::Result<_>>()?, meaning })
     }
@@ -51,7 +51,7 @@ impl Backup {
             fs::write(folder.path().join(name), bytes).expect("the folder has room");
         }
         let found = Machines::new().run(async {
-            let (archive, manifest) = Archive::open(folder.path())?;
+            let (archive, manifest) = Archive::open(Arc::new(Folder(folder.path().into()))).await?;
             let meaning = serde_json::to_string(&manifest)?;
             assert_eq!(meaning, self.meaning, "damage to the manifest was taken for data");
             let mut rows = Vec::new();

@@ -8,7 +8,7 @@
 extern crate weir_store_rocks as _;
 
 #[expect(dead_code, reason = "the binary has no library, and uses more of this than is fuzzed")]
-#[path = "../../../crates/weir/src/backup/archive.rs"]
+#[path = "../../../crates/weir/src/backup/archive/mod.rs"]
 mod archive;
 mod backup;
 mod client;

@@ -14,6 +14,7 @@ mod ports;
 mod random_ddl;
 mod random_sql;
 mod redis;
+mod s3;
 
 use std::net::SocketAddr;
 use std::process::Command;
@@ -30,6 +31,7 @@ pub use crate::ports::Ports;
 pub use crate::random_ddl::random_ddl;
 pub use crate::random_sql::RandomSql;
 pub use crate::redis::Redis;
+pub use crate::s3::S3;
 
 /// How long [`wait_for`] waits: enough for a busy two-core machine, so that reaching it means "never".
 pub const PATIENCE: Duration = Duration::from_secs(120);

@@ -12,7 +12,8 @@ use weir_sql::{Environment, Statement};
 use weir_types::{Budget, Row};
 
 use super::archive::{Archive, Manifest, Part};
-use super::restore::{BAR, begin_call, copy_of, finish_call};
+use super::progress::{BAR, bar};
+use super::restore::{begin_call, copy_of, finish_call};
 
 /// The longest number that a run can have.
 const RUN: i64 = i64::MAX;
@@ -30,7 +31,7 @@ impl Environment for Session {
     }
 }
 
-fn bind(sql: &str, catalog: &Catalog) -> Result<Statement> {
+pub fn bind(sql: &str, catalog: &Catalog) -> Result<Statement> {
     let [parsed] = &weir_sql::parse(sql)?[..] else { bail!("it is not one statement") };
     Ok(weir_sql::bind(parsed, catalog, &[], &Session)?.statement)
 }
@@ -55,7 +56,7 @@ pub fn schema(manifest: &Manifest) -> Result<Catalog> {
 
 /// Fails unless every file is as it was written, and all its rows can be read into the tables of `catalog`.
 pub async fn rows(archive: &Archive, manifest: &Manifest, catalog: &Catalog) -> Result<()> {
-    let bar = super::bar(Some(manifest.bytes()), BAR).with_prefix("Checking");
+    let bar = bar("Checking", Some(manifest.bytes()), BAR);
     for part in &manifest.parts {
         rows_of(part, archive, catalog, &bar).await?;
     }

@@ -6,24 +6,28 @@
 //! its scans their lowest priority.
 
 mod archive;
+mod bucket;
 mod check;
+mod location;
 mod patience;
+mod progress;
 mod reader;
 mod restore;
+mod table;
 mod workers;
 
 use std::num::NonZeroU64;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
-use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
+use indicatif::{HumanBytes, HumanCount};
 use tokio_postgres::{Client, Row};
 use weir_plan::Catalog;
 
 use self::archive::{Archive, Manifest};
+use self::location::Location;
 use self::patience::Patience;
 use self::reader::{PositionLost, Reader};
 pub use self::restore::Restore;
@@ -34,6 +38,8 @@ use crate::output::out;
 const BEGIN: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY";
 const SNAPSHOT: &str = "SELECT * FROM pg_catalog.weir_backup";
 const SUBSCRIPTIONS: &str = "SELECT name FROM pg_catalog.weir_subscriptions";
+/// That of the schema of a cluster in format 4. A backup of an earlier one is not compressed, so that release 0.3 can restore it.
+const FIRST_COMPRESSED_IMAGE: u32 = 9;
 /// How often a backup is begun.
 const MAX_ATTEMPTS: u32 = 10;
 /// How long it waits for a followed table that is being copied or is catching up, and how often it looks.
@@ -44,9 +50,9 @@ const UPSTREAM_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Backup {
-    /// Where to put it: a folder that is empty, or does not exist.
-    #[arg(value_name = "DIR")]
-    dir: PathBuf,
+    /// Where to put it: a folder or s3://BUCKET/PREFIX, which is empty or does not exist. S3 takes the AWS_* variables.
+    #[arg(value_name = "PLACE")]
+    place: Location,
     #[command(flatten)]
     pub workers: Workers,
     /// The most to read in a second, such as 20MiB.
@@ -55,6 +61,9 @@ pub struct Backup {
     /// Succeed even if a followed table has stopped, and is left out with what depends on it, or is behind its upstream.
     #[arg(long)]
     allow_partial: bool,
+    /// Write the rows as plain text, and not under zstd.
+    #[arg(long)]
+    no_compress: bool,
 }
 
 /// Sessions, the first of which has taken a snapshot.
@@ -70,9 +79,11 @@ struct Begun {
 
 impl Backup {
     pub async fn run(self) -> Result<()> {
+        let dir = self.place.reach().await?;
         let begun = self.begin().await?;
-        let archive = Archive::create(&self.dir)?;
-        let dir = self.dir.display();
+        let format = begun.manifest.image.split_once(':').and_then(|(it, _)| it.parse().ok());
+        let compresses = !self.no_compress && format >= Some(FIRST_COMPRESSED_IMAGE);
+        let archive = Archive::create(dir.clone(), compresses).await?;
         let failed = || format!("{dir} is not a backup; remove it, and run this again");
         let is_partial =
             unless_stopped(self.complete(begun, &archive)).await.with_context(failed)?;
@@ -153,7 +164,7 @@ impl Backup {
                     drop(clients);
                     check::rows(archive, &manifest, &catalog).await?;
                     let summary = summary(&manifest);
-                    archive.seal(manifest)?;
+                    archive.seal(manifest).await?;
                     out!("Backed up {summary}")?;
                     return Ok(is_partial);
                 }
@@ -200,11 +211,6 @@ async fn snapshot(client: &Client) -> Result<(Row, bool)> {
         client.batch_execute("ROLLBACK").await.map_err(explain)?;
         tokio::time::sleep(FOLLOWED_POLL).await;
     }
-}
-
-fn bar(length: Option<u64>, template: &str) -> ProgressBar {
-    let bar = length.map_or_else(ProgressBar::no_length, ProgressBar::new);
-    bar.with_style(ProgressStyle::with_template(template).expect("it is valid"))
 }
 
 fn summary(manifest: &Manifest) -> String {

@@ -22,6 +22,7 @@ use weir_sql::BACKUP_SHARE;
 
 use super::archive::{Archive, Manifest, Part};
 use super::patience::Patience;
+use super::progress::{COUNTER, bar};
 use crate::client::explain;
 use crate::output::out;
 
@@ -124,7 +125,7 @@ impl Reader {
             position: manifest.position,
             tables: manifest.tables.clone(),
             parts_begun: AtomicUsize::new(0),
-            bar: super::bar(None, "{bytes}, {bytes_per_sec}"),
+            bar: bar("Backing up", None, COUNTER),
             max_rate,
             paced: Instant::now().into(),
         });
@@ -132,7 +133,11 @@ impl Reader {
         let parts = reader.read_all(clients, &mut tasks).await;
         tasks.shutdown().await;
         reader.bar.finish_and_clear();
-        archive.discard(reader.parts_begun.load(Relaxed), parts.as_deref().unwrap_or_default())?;
+        let (begun, kept) =
+            (reader.parts_begun.load(Relaxed), parts.as_deref().unwrap_or_default());
+        if let Err(error) = archive.discard(begun, kept).await {
+            out!("WARNING: some files that no manifest names may be left: {error:#}")?;
+        }
         parts
     }
 
@@ -212,6 +217,8 @@ impl Reader {
     async fn read(&self, share: &mut Share) -> Result<()> {
         self.keep_to(&share.session, &share.shards).await?;
         while let Some(table) = self.tables.get(share.done.len()) {
+            let count = (share.done.len() + 1, self.tables.len());
+            self.bar.set_message(format!(", table {} of {}", count.0, count.1));
             let parts = share.session.persist(|| self.copy(&share.session, table)).await;
             share.done.push(parts.context(table.clone())?);
         }
@@ -225,15 +232,15 @@ impl Reader {
         let begin = || self.archive.write(self.parts_begun.fetch_add(1, Relaxed), table);
         let (mut parts, mut writer, mut unpaced_bytes) = (Vec::new(), begin()?, 0);
         while let Some(row) = session.reply(rows.try_next()).await? {
-            if writer.push(&row)? >= PART_BYTES {
-                parts.push(std::mem::replace(&mut writer, begin()?).finish()?);
+            if writer.push(&row).await? >= PART_BYTES {
+                parts.push(std::mem::replace(&mut writer, begin()?).finish().await?);
             }
             unpaced_bytes += row.len() as u64;
             if unpaced_bytes >= STRIDE_BYTES {
                 self.pace(std::mem::take(&mut unpaced_bytes)).await;
             }
         }
-        parts.push(writer.finish()?);
+        parts.push(writer.finish().await?);
         // A pooler between here and the worker could have spread the statements over sessions.
         let share =
             session.reply(session.client.query_one(&format!("SHOW {BACKUP_SHARE}"), &[])).await?;

@@ -7,7 +7,6 @@
 //! which the next run drops. So the log refuses a step that a paused worker or a slow run sends late.
 
 use std::cell::RefCell;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -22,8 +21,11 @@ use weir_net::Host;
 use weir_sql::ddl::{RESTORE_MARKER, fence_of};
 
 use super::archive::{Archive, Manifest, Part};
+use super::location::Location;
 use super::patience::{Patience, patiently};
-use super::{Workers, bar, check, summary, unless_stopped};
+use super::progress::{BAR, bar};
+use super::table::Table;
+use super::{Workers, check, summary, unless_stopped};
 use crate::client::{code_of, explain};
 use crate::migrate::show_progress;
 use crate::output::{err, out};
@@ -42,31 +44,59 @@ const STAGED_BYTES: u64 = 256 << 10;
 /// Long enough for the load of a worker that has gone to be undone.
 const BUSY_PATIENCE: Duration = Duration::from_secs(30);
 const BUSY_POLL: Duration = Duration::from_millis(100);
-pub(super) const BAR: &str =
-    "{prefix:.bold} {bar:30} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
 const UNFINISHED: &str = "the restore did not finish. Keep clients away, and once weir_migrations \
                           is empty run this again";
 
 #[derive(clap::Args)]
 pub struct Restore {
-    /// A folder from `weir backup`.
-    #[arg(value_name = "DIR")]
-    dir: PathBuf,
+    /// A folder or s3://BUCKET/PREFIX from `weir backup`. S3 takes the AWS_* variables.
+    #[arg(value_name = "PLACE")]
+    place: Location,
     #[command(flatten)]
     pub workers: Workers,
     /// Only checks that the backup is complete and undamaged, and that its schema and rows can be read. It needs no cluster.
     #[arg(long)]
     check: bool,
+    /// Restores only the rows of this table, as SQL names it. The cluster may be in use, and must have that table, with no rows.
+    #[arg(long, value_name = "NAME")]
+    table: Option<String>,
+    /// Puts those rows in this empty table instead.
+    #[arg(long, value_name = "NAME", requires = "table")]
+    into: Option<String>,
 }
 
 impl Restore {
     pub async fn run(self) -> Result<()> {
-        let (archive, manifest) = Archive::open(&self.dir)?;
-        check::rows(&archive, &manifest, &check::schema(&manifest)?).await?;
+        let (archive, mut manifest) = Archive::open(self.place.reach().await?).await?;
+        let catalog = check::schema(&manifest)?;
+        let table = self.table.as_ref().map(|name| Table::find(name, &catalog)).transpose()?;
+        manifest.parts.retain(|part| table.as_ref().is_none_or(|it| it.name == part.table));
+        check::rows(&archive, &manifest, &catalog).await?;
         out!("Checked {}", summary(&manifest))?;
-        if self.check {
-            return Ok(());
+        match table {
+            _ if self.check => Ok(()),
+            Some(table) => self.restore_table(&table, archive, manifest).await,
+            None => self.restore_all(archive, manifest).await,
         }
+    }
+
+    async fn restore_table(
+        &self,
+        table: &Table,
+        archive: Archive,
+        manifest: Manifest,
+    ) -> Result<()> {
+        let connect = async || self.workers.first()?.connect_to_all_databases().await;
+        let (client, target) =
+            (patiently(connect).await?, self.into.as_ref().unwrap_or(&table.name));
+        let loaded = unless_stopped(table.load(&client, target, &archive, &manifest)).await;
+        loaded.with_context(|| {
+            format!("nothing was restored, or else all: see whether {target} has the rows")
+        })?;
+        out!("Restored {} into {target}", summary(&manifest))
+    }
+
+    async fn restore_all(&self, archive: Archive, manifest: Manifest) -> Result<()> {
         let clients = patiently(async || self.workers.connect().await).await?;
         let watcher = patiently(async || self.workers.first()?.connect().await).await?;
         wait_until_idle(&watcher).await?;
@@ -146,7 +176,7 @@ fn read_fence(run: i64) -> String {
 }
 
 /// Runs `sql`, which must be one whole transaction.
-async fn execute(client: &Client, sql: &str) -> Result<()> {
+pub(super) async fn execute(client: &Client, sql: &str) -> Result<()> {
     let mut patience = Patience::default();
     while let Err(error) = client.batch_execute(sql).await {
         patience.wait_out(explain(error)).await?;
@@ -161,7 +191,7 @@ async fn load(clients: &[Client], archive: &Archive, manifest: &Manifest, run: i
         let truncate = format!("TRUNCATE public.{}, {}", fence_of(run), tables.join(", "));
         execute(&clients[0], &truncate).await?;
     }
-    let bar = bar(Some(manifest.bytes()), BAR).with_prefix("Loading");
+    let bar = bar("Loading", Some(manifest.bytes()), BAR);
     let parts = RefCell::new(manifest.parts.iter().filter(|part| part.bytes > 0));
     let next = || parts.borrow_mut().next();
     let work = async |client| {
@@ -177,6 +207,12 @@ async fn load(clients: &[Client], archive: &Archive, manifest: &Manifest, run: i
     Ok(())
 }
 
+/// Prepares a session for a `COPY` of so many `bytes`.
+pub(super) async fn choose_way(client: &Client, bytes: u64) -> Result<()> {
+    let way = if bytes >= STAGED_BYTES { "staged" } else { "auto" };
+    execute(client, &format!("SET weir.copy = '{way}'")).await
+}
+
 async fn send(
     client: &Client,
     archive: &Archive,
@@ -184,8 +220,7 @@ async fn send(
     run: i64,
     bar: &ProgressBar,
 ) -> Result<()> {
-    let way = if part.bytes >= STAGED_BYTES { "staged" } else { "auto" };
-    execute(client, &format!("SET weir.copy = '{way}'")).await?;
+    choose_way(client, part.bytes).await?;
     let (mut attempts, mut patience) = (1..MAX_ATTEMPTS, Patience::default());
     loop {
         let Err(error) = send_once(client, archive, part, run, bar).await else { return Ok(()) };

@@ -1,0 +1,159 @@
+//! A backup under a prefix of an S3 bucket. Each session holds a few pieces of a file at a time, and nothing touches a local disk.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::buffered::BufWriter;
+use object_store::path::Path;
+use object_store::{BackoffConfig, Error, ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::io::AsyncWriteExt;
+use weir_net::Host;
+
+use super::archive::{Chunks, Place, Upload};
+
+/// One request carries this much. S3 takes no less than 5 MiB.
+const PIECE_BYTES: usize = 8 << 20;
+const PIECES_IN_FLIGHT: usize = 3;
+/// How long a request is repeated once the store has been seen to work.
+const OUTAGE: Duration = Duration::from_secs(60);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// How often any other is, since a wrong address is the likelier cause.
+const HASTY_RETRIES: usize = 3;
+
+pub struct Bucket {
+    url: String,
+    prefix: Path,
+    patient: Arc<dyn ObjectStore>,
+    hasty: Arc<dyn ObjectStore>,
+}
+
+impl fmt::Display for Bucket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.url)
+    }
+}
+
+impl Bucket {
+    /// Takes all else from the `AWS_*` variables, and fails unless the bucket can be listed.
+    pub async fn connect(name: &str, prefix: Path) -> Result<Self> {
+        // It fails only if that has been done.
+        let _ = Arc::unwrap_or_clone(weir_net::tls_provider()).install_default();
+        let url = format!("s3://{name}/{prefix}").trim_end_matches('/').to_owned();
+        let builder = AmazonS3Builder::from_env().with_bucket_name(name);
+        let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+        if let Some(endpoint) = endpoints.iter().find_map(|key| builder.get_config_value(key)) {
+            check_endpoint(&endpoint)?;
+        }
+        let store = |max_retries| -> Result<Arc<dyn ObjectStore>> {
+            let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, ..BackoffConfig::default() };
+            let retry = RetryConfig { backoff, max_retries, retry_timeout: OUTAGE };
+            let store = builder.clone().with_retry(retry).build();
+            Ok(Arc::new(store.context("the AWS_* variables are wrong")?))
+        };
+        let bucket =
+            Self { url, prefix, patient: store(usize::MAX)?, hasty: store(HASTY_RETRIES)? };
+        let listed = bucket.is_empty(&bucket.hasty).await;
+        listed.with_context(|| format!("cannot list {bucket}: see the AWS_* variables"))?;
+        Ok(bucket)
+    }
+
+    async fn is_empty(&self, store: &Arc<dyn ObjectStore>) -> Result<bool> {
+        Ok(store.list(Some(&self.prefix)).try_next().await?.is_none())
+    }
+
+    fn path(&self, name: &str) -> Path {
+        self.prefix.clone().join(name)
+    }
+}
+
+/// The library would panic on some of these, and say only "builder error" of others.
+fn check_endpoint(endpoint: &str) -> Result<()> {
+    let uri = endpoint.parse::<hyper::Uri>().ok().filter(|it| it.host().is_some());
+    let scheme = uri.as_ref().and_then(|it| it.scheme_str());
+    ensure!(
+        matches!(scheme, Some("http" | "https")),
+        "AWS_ENDPOINT_URL must be a URL, such as https://HOST:PORT"
+    );
+    ensure!(
+        scheme == Some("https") || std::env::var_os("AWS_ALLOW_HTTP").is_some(),
+        "AWS_ENDPOINT_URL has no TLS, and a backup holds every row and password: to accept that, set AWS_ALLOW_HTTP=true"
+    );
+    Ok(())
+}
+
+#[async_trait]
+impl Place for Bucket {
+    async fn claim(&self) -> Result<String> {
+        ensure!(self.is_empty(&self.patient).await?, "{self} is not empty");
+        Ok(format!("{:08x}-", Host::real().random() as u32))
+    }
+
+    fn create(&self, name: &str) -> Result<Box<dyn Upload>> {
+        let writer = BufWriter::with_capacity(self.patient.clone(), self.path(name), PIECE_BYTES);
+        Ok(Box::new(Object(Some(writer.with_max_concurrency(PIECES_IN_FLIGHT)))))
+    }
+
+    async fn publish(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        ensure!(self.open(name).await?.is_none(), "another backup has been made there meanwhile");
+        let mut object = self.create(name)?;
+        object.push(bytes.into()).await?;
+        object.finish().await
+    }
+
+    async fn open(&self, name: &str) -> Result<Option<Chunks>> {
+        let (store, path) = (self.patient.clone(), self.path(name));
+        let size = match store.head(&path).await {
+            Err(Error::NotFound { .. }) => return Ok(None),
+            found => found?.size,
+        };
+        // A request has a time limit, so each runs by itself, however slowly its bytes are then taken.
+        let pieces = stream::iter((0..size).step_by(PIECE_BYTES)).map(move |start| {
+            let (store, path) = (store.clone(), path.clone());
+            let range = start..size.min(start + PIECE_BYTES as u64);
+            tokio::spawn(async move { store.get_range(&path, range).await })
+        });
+        Ok(Some(pieces.buffered(PIECES_IN_FLIGHT).map(|piece| Ok(piece??)).boxed()))
+    }
+
+    async fn remove(&self, names: Vec<String>) -> Result<()> {
+        let paths = Vec::from_iter(names.iter().map(|name| Ok(self.path(name))));
+        let mut outcomes = self.hasty.delete_stream(stream::iter(paths).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            if !matches!(outcome, Err(Error::NotFound { .. })) {
+                outcome?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// An object that is being written, until it is finished.
+struct Object(Option<BufWriter>);
+
+#[async_trait]
+impl Upload for Object {
+    async fn push(&mut self, bytes: Bytes) -> Result<()> {
+        Ok(self.0.as_mut().context("it is finished")?.put(bytes).await?)
+    }
+
+    async fn finish(&mut self) -> Result<()> {
+        self.0.as_mut().context("it is finished")?.shutdown().await?;
+        self.0 = None;
+        Ok(())
+    }
+}
+
+impl Drop for Object {
+    /// The pieces of an upload that is given up would stay in the bucket, unseen.
+    fn drop(&mut self) {
+        if let Some(mut writer) = self.0.take() {
+            tokio::spawn(async move { writer.abort().await });
+        }
+    }
+}
