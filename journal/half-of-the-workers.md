@@ -37,13 +37,13 @@ An old address now counts as having heard only when its process is known to have
 | Evidence, all argued | |
 |---|---|
 | Another worker reports from that location | Taken. It costs nothing |
-| The moved worker can listen at its former port, on the same host | Taken. It is one field of a report |
+| The moved worker can listen at its former address, and reach itself there | Taken. It is one field of a report |
 | An operator's word, `weir forget --moved`, or the hour | Taken, for all other moves |
 | The old address refuses connections | No: a firewall that cuts the original off can refuse them too |
 | The folder is no copy, by its mark | No: a snapshot of a volume keeps the mark |
 | The folder was stopped cleanly | No: the original may have started again since. The log would have to record each life of each worker |
 
-The price: after most workers move to other hosts at once, DDL needs that command or that hour. Reads and writes go on within 5 s as before. The scene is `change-through-copies-of-all`.
+The price: after most workers move to other machines at once, DDL needs that command or that hour. Reads and writes go on within 5 s as before. The scene is `change-through-copies-of-all`.
 
 ## What is weaker
 

@@ -17,6 +17,8 @@ An independent audit saw writes stop after a voter was killed soon after a resta
 
 A worker likewise took a starting voter for one of 0.3, and offered it no entries for a round. From format 4 it no longer does.
 
+On real processes, the test failed in none of 300 runs after the fix. The audit's scene, with a shorter pause, failed in 18 runs of 25 before and in none of 25 after. All ran on a very busy machine.
+
 **Wrong guesses.** A kill between an append's sync and its receipt is harmless, since the disk may have more. And the cluster did have format 4, since `weir init` waits for that at the leader.
 
 **What stays.** A voter that has *rebooted* while the log still begins before the raise has a receipt only once it has applied that, a few milliseconds after it hears of a leader.

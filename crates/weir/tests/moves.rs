@@ -64,6 +64,18 @@ fn workers_that_all_move_and_crash_and_move_back_keep_their_shards() -> Result<(
 }
 
 #[test]
+fn workers_that_all_move_to_another_ip_of_their_machine_need_no_operator() -> Result<()> {
+    let mut cluster = cluster(3)?;
+    restart_all(&mut cluster, Node::relocate_to_other_ip)?;
+    wait_for("a change of the schema through moved workers", || {
+        let mut client = cluster.workers[0].connect()?;
+        let moved = "SELECT FROM weir_workers WHERE address LIKE '127.0.0.2:%'";
+        ensure!(client.query(moved, &[])?.len() == 3);
+        Ok(client.batch_execute("CREATE TABLE IF NOT EXISTS u (id int PRIMARY KEY)")?)
+    })
+}
+
+#[test]
 fn the_schema_waits_for_an_operator_while_something_listens_where_most_workers_were() -> Result<()>
 {
     let mut cluster = cluster(3)?;
@@ -78,6 +90,7 @@ fn the_schema_waits_for_an_operator_while_something_listens_where_most_workers_w
     client.batch_execute("UPDATE t SET id = 0 WHERE id = 1")?;
     let refusal = client.batch_execute("CREATE TABLE u (id int PRIMARY KEY)").unwrap_err();
     assert_eq!(refusal.code().map(|code| code.code()), Some("57P03"));
+    assert!(refusal.as_db_error().and_then(|it| it.hint()).unwrap().contains("forget --moved"));
     assert!(cluster.status()?["problems"].to_string().contains("weir forget --moved"));
 
     let output = cluster.command("forget").arg("--moved").output()?;

@@ -114,6 +114,11 @@ impl Node {
         self.replace_word(self.listen().to_string().into(), "--listen", 1)
     }
 
+    /// Has a worker that is down listen for its peers at another address of loopback, which [`Node::listen`] does not show.
+    pub fn relocate_to_other_ip(&mut self) -> Result<()> {
+        self.replace_word(format!("127.0.0.2:{}", self.listen().port()).into(), "--listen", 1)
+    }
+
     /// Gives it back the port that it was launched with.
     pub fn relocate_back(&mut self) -> Result<()> {
         self.moved_to = None;

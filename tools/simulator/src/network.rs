@@ -97,6 +97,12 @@ struct Port {
     backlog: Option<mpsc::UnboundedSender<Stream>>,
 }
 
+impl Port {
+    fn backlog(&self) -> Option<mpsc::UnboundedSender<Stream>> {
+        self.backlog.clone().filter(|it| !it.is_closed())
+    }
+}
+
 /// One direction of a connection. It lasts as long as its reader.
 struct Pipe {
     from: Name,
@@ -153,10 +159,22 @@ impl Network {
         wires.now
     }
 
-    pub fn listen(&self, owner: Name, address: &Address) -> Box<dyn Listener> {
-        let (backlog, accepted) = mpsc::unbounded_channel();
-        self.0.lock().ports.insert(address.clone(), Port { owner, backlog: Some(backlog) });
-        Box::new(Backlog(accepted.into()))
+    /// Has `address` lead to the machine `owner` from now on.
+    pub fn assign(&self, owner: Name, address: &Address) {
+        self.0.lock().ports.insert(address.location(), Port { owner, backlog: None });
+    }
+
+    /// Fails if the address leads to another machine, or something listens there.
+    pub fn listen(&self, owner: Name, address: &Address) -> io::Result<Box<dyn Listener>> {
+        let (ports, (backlog, accepted)) = (&mut self.0.lock().ports, mpsc::unbounded_channel());
+        match ports.get(&address.location()) {
+            Some(port) if port.owner != owner => Err(io::ErrorKind::AddrNotAvailable.into()),
+            Some(port) if port.backlog().is_some() => Err(io::ErrorKind::AddrInUse.into()),
+            _ => {
+                ports.insert(address.location(), Port { owner, backlog: Some(backlog) });
+                Ok(Box::new(Backlog(accepted.into())))
+            }
+        }
     }
 
     /// Waits without limit for a machine that cannot be reached, as a real attempt nearly does.
@@ -179,7 +197,7 @@ impl Network {
         if wires.is_cut(from, to) || wires.is_cut(to, from) || is_barred {
             return Ok(None);
         }
-        let backlog = port.backlog.clone().ok_or(io::ErrorKind::ConnectionRefused)?;
+        let backlog = port.backlog().ok_or(io::ErrorKind::ConnectionRefused)?;
         let (ours, theirs) = (wires.open(to, from), wires.open(from, to));
         drop(wires);
         let _ = backlog.send(Stream { network: self.clone(), incoming: theirs });

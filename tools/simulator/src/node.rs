@@ -113,6 +113,7 @@ impl Node {
         self.network.power_on(self.name);
         let process = Process::new(self.name, &self.network, &self.quirks, seed);
         let (host, location) = (process.host().clone(), self.last_address.location());
+        self.network.assign(self.name, &location);
         let started = boot(
             self.name,
             location,

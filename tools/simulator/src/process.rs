@@ -127,7 +127,7 @@ struct Simulated {
 #[async_trait]
 impl Machine for Simulated {
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
-        Ok(self.network.listen(self.name, address))
+        self.network.listen(self.name, address)
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Socket>> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use weir_cluster::{Command, CommitRequest, CommitRequestId};
+use weir_cluster::{ClusterState, Command, CommitRequest, CommitRequestId};
 use weir_types::{Error, Position, Result, SqlState};
 
 use super::{
@@ -44,7 +44,13 @@ impl Stream {
             if commands.iter().any(is_news) && !commands.iter().any(goes_on_with_migration) {
                 let able = timeout(PATIENCE, Box::pin(shared.until_it_may_make_news(born))).await;
                 let has_log = || shared.proofs.any_within(IN_TOUCH) && self.head().position >= born;
-                able.map_err(|_| if has_log() { too_few_workers() } else { Refusal::Unavailable })?;
+                able.map_err(|_| {
+                    if has_log() {
+                        too_few_workers(&self.head().state)
+                    } else {
+                        Refusal::Unavailable
+                    }
+                })?;
             }
             Ok::<_, Refusal>((head, born))
         };
@@ -147,12 +153,13 @@ impl Shared {
     }
 }
 
-fn too_few_workers() -> Refusal {
+fn too_few_workers(state: &ClusterState) -> Refusal {
     let message = "no schema, setting or sequence is changed until enough workers can hear of it";
     let error = Error::new(SqlState::CANNOT_CONNECT_NOW, message);
-    Refusal::Rejected(
-        error.with_hint("That takes half of them, and a member as the gateway. See `weir status`."),
-    )
+    Refusal::Rejected(error.with_hint(match state.former_addresses().next() {
+        Some(_) => "Workers have moved. If they have stopped at their former addresses, run `weir forget --moved`.",
+        None => "That takes half of them, and a member as the gateway. See `weir status`.",
+    }))
 }
 
 /// A migration that is in the log is in doubt already. If it were held back until the workers return, it could come after a later one.
