@@ -12,6 +12,7 @@ use weir_harness::{Cluster, Metrics, Options, text_rows, wait_for};
 const WORKERS: usize = 5;
 const COMPUTED: &str = "weir_heavy_keys_computed_total";
 const PORTIONS: &str = "weir_upquery_portions_total";
+const URGENT_PORTIONS: &str = "weir_upquery_urgent_portions_total";
 const SLOW_HOMES: &str = "weir_key_fetches_hedged_total";
 const ROWS_READ: &str = "weir_store_rows_scanned_total";
 const HEDGES: &str = "weir_store_hedges_total";
@@ -247,6 +248,7 @@ fn a_new_view_has_its_heavy_keys_ready_when_its_statement_returns() {
     });
     assert_eq!(shown.first(), Some(&vec![Some("score, front, best".to_owned())]));
     assert_eq!(total(&cluster, COMPUTED), 3);
+    assert!(total(&cluster, PORTIONS) > 0 && total(&cluster, URGENT_PORTIONS) == 0);
     let best = expected_best(&mut client, |_| true);
     let reads = [
         "SELECT * FROM score WHERE id = 0".into(),
@@ -448,8 +450,9 @@ fn a_whole_ranking_is_joined_where_its_shards_are() {
             vec![format!("SELECT * FROM front {BEST}"); WORKERS],
         );
         let read = || assert!(read_together(&cluster, &reads).iter().all(|rows| *rows == expected));
-        let [portions, computed, rows, hedges] =
-            cost(&cluster, [PORTIONS, COMPUTED, ROWS_READ, HEDGES], read);
+        let [portions, urgent, computed, rows, hedges] =
+            cost(&cluster, [PORTIONS, URGENT_PORTIONS, COMPUTED, ROWS_READ, HEDGES], read);
+        assert!(urgent >= WORKERS as u64, "readers waited, and {urgent} portions were urgent");
         assert!(
             computed == 1 && portions >= WORKERS as u64,
             "{computed} times, in {portions} portions"

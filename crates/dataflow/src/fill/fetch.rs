@@ -288,12 +288,17 @@ impl Filler {
 }
 
 impl Computes for Filler {
+    fn hurry(&self, step: &Step, range: &Range) {
+        step.state.catalog.index(range.index).inspect(|it| self.background.hurry(it.table));
+    }
+
     async fn compute_heavy(
         self: &Arc<Self>,
         step: &Arc<Step>,
         range: &Range,
     ) -> Result<Outcome<Prefix>> {
-        let source = Source::heavy(self, step);
+        let index = step.state.catalog.index(range.index).expect("a range is of an index");
+        let source = Source::heavy(self, step, index.table);
         let upquerier = source.upquerier();
         Ok(Box::pin(upquerier.heads(std::slice::from_ref(range), None)).await?.remove(0))
     }

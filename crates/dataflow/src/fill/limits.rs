@@ -14,6 +14,8 @@ pub const SUSPENDED_PORTION_BYTES: usize = 1 << 20;
 pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 pub const PING_PATIENCE: Duration = Duration::from_millis(1500);
 pub const PORTION_PATIENCE: Duration = Duration::from_secs(600);
+/// For how long work stays urgent after its last sign of a reader. Those come with each ping.
+pub const URGENCY: Duration = PING_INTERVAL.saturating_mul(2);
 /// The rows in a portion in tests, and the most bytes that come back for one: usually, and at times.
 pub const CHURNED_PORTION_ROWS: usize = 4;
 pub const CHURNED_REDUCED_BYTES: [usize; 2] = [64 << 10, 1];

@@ -8,6 +8,7 @@ pub struct Metrics {
     pub keys_computed: Counter,
     pub keys_in_place: Counter,
     pub portions: Counter,
+    pub urgent_portions: Counter,
 }
 
 impl Metrics {
@@ -22,6 +23,10 @@ impl Metrics {
             keys_in_place: counter(
                 "view_keys_in_place",
                 "Keys of materializations that were computed from rows at hand, and not kept",
+            ),
+            urgent_portions: counter(
+                "upquery_urgent_portions",
+                "Portions that it was given while a reader waited for them",
             ),
             portions: counter(
                 "upquery_portions",

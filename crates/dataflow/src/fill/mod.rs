@@ -25,6 +25,7 @@ use weir_types::Budget;
 
 pub use self::background::Background;
 pub use self::metrics::Metrics;
+pub use self::portions::Hurry;
 pub use self::source::Source;
 use crate::admission::Admission;
 use crate::at_hand::AtHand;

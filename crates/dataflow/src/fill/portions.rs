@@ -11,13 +11,15 @@ use tokio::time::sleep;
 use weir_cluster::WorkerId;
 use weir_log::Step;
 use weir_net::{NewestFormat, Request};
-use weir_types::{Position, ShardId};
+use weir_types::{Position, ShardId, TableId};
 
 use super::Filler;
 use super::limits::{
     CHURNED_PORTION_ROWS, CHURNED_REDUCED_BYTES, PING_INTERVAL, PING_PATIENCE, PORTION_PATIENCE,
 };
 use super::source::Source;
+use super::turns::Kind;
+use crate::owners::FORMAT;
 use crate::tasks::{Movable, on_own_task};
 use crate::upquery::{Helpers, Outcome, Reduced, Task};
 
@@ -38,28 +40,43 @@ impl Helpers for Source<'_> {
     }
 
     fn send(&self, worker: WorkerId, task: Task) -> BoxFuture<'static, Option<Outcome<Reduced>>> {
-        let (filler, step) = (self.filler.clone(), self.step.clone());
+        let (filler, step, heavy) = (self.filler.clone(), self.step.clone(), self.heavy);
         Box::pin(async move {
-            let (endpoint, at) = (&filler.peers.endpoint, step.position);
+            let (endpoint, at, table) = (&filler.peers.endpoint, step.position, task.table());
             let address =
                 filler.peers.stream.head().state.placement.workers.get(&worker)?.address.clone();
-            if address == *endpoint.address() {
-                return filler.reduce(step, task).await;
-            }
+            // Whoever computes a light key is waiting for it.
+            let is_urgent = || heavy.is_none_or(|it| filler.background.is_urgent(it));
+            let (is_here, can_hurry) =
+                (address == *endpoint.address(), step.state.format >= FORMAT);
             let is_lost = async {
                 loop {
                     sleep(PING_INTERVAL).await;
                     filler.shards.keep(at);
-                    let is_up = filler.peers.stream.head().state.placement.is_up(worker);
-                    if !is_up || endpoint.call(&address, NewestFormat, PING_PATIENCE).await.is_err()
-                    {
+                    let has_answered = match is_urgent() {
+                        true if is_here => (filler.background.hurry(table), true).1,
+                        _ if is_here => true,
+                        _ if !filler.peers.stream.head().state.placement.is_up(worker) => false,
+                        true if can_hurry => {
+                            endpoint.call(&address, Hurry(table), PING_PATIENCE).await.is_ok()
+                        }
+                        _ => endpoint.call(&address, NewestFormat, PING_PATIENCE).await.is_ok(),
+                    };
+                    if !has_answered {
                         return;
                     }
                 }
             };
+            let reduce = async {
+                if is_here {
+                    return filler.reduce(step.clone(), task, is_urgent()).await;
+                }
+                let help = Help { at, task, is_urgent: can_hurry && is_urgent() };
+                endpoint.call(&address, help, PORTION_PATIENCE).await.ok()?
+            };
             tokio::select! {
                 biased;
-                reply = endpoint.call(&address, Help { at, task }, PORTION_PATIENCE) => reply.ok()?,
+                reduced = reduce => reduced,
                 () = is_lost => None,
             }
         })
@@ -77,7 +94,8 @@ impl Helpers for Source<'_> {
 }
 
 impl Filler {
-    pub(crate) async fn help(self: Arc<Self>, Help { at, task }: Help) -> Option<Outcome<Reduced>> {
+    pub(crate) async fn help(self: Arc<Self>, help: Help) -> Option<Outcome<Reduced>> {
+        let Help { at, task, is_urgent } = help;
         on_own_task(async move {
             let (step, table) = (self.peers.step_for_peer(at).await?, task.table());
             // Nothing says that its sender has given it up. One that still wants it, at an old snapshot, computes it itself.
@@ -89,19 +107,29 @@ impl Filler {
             };
             tokio::select! {
                 biased;
-                reduced = self.reduce(step, task) => reduced,
+                reduced = self.reduce(step, task, is_urgent) => reduced,
                 () = is_dropped => None,
             }
         })
         .await
     }
 
-    fn reduce(self: &Arc<Self>, step: Arc<Step>, task: Task) -> Movable<Option<Outcome<Reduced>>> {
-        let filler = self.clone();
+    fn reduce(
+        self: &Arc<Self>,
+        step: Arc<Step>,
+        task: Task,
+        is_urgent: bool,
+    ) -> Movable<Option<Outcome<Reduced>>> {
+        let (filler, table) = (self.clone(), task.table());
+        if is_urgent {
+            self.background.hurry(table);
+            self.metrics.urgent_portions.inc();
+        }
         let reduce = async move {
-            let (source, mut lease) = (Source::heavy(&filler, &step), filler.budget.lease());
+            let (source, mut lease) = (Source::heavy(&filler, &step, table), filler.budget.lease());
             lease.grow(task.size()).ok()?;
-            let turn = filler.background.turns.take((task.kind(), task.is_scan())).await;
+            let kind = Kind { number: task.kind(), is_scan: task.is_scan(), is_urgent };
+            let turn = filler.background.turns.take(kind).await;
             *source.turn.lock() = Some(turn);
             filler.metrics.portions.inc();
             source.upquerier().reduce(task).await.ok()
@@ -115,6 +143,18 @@ impl Filler {
 pub struct Help {
     pub at: Position,
     pub task: Task,
+    /// Whether a reader waits for it.
+    #[serde(default, with = "weir_format::Since::<4>")]
+    pub is_urgent: bool,
+}
+
+/// Says that a reader waits for the portions of a materialization that have been asked for.
+#[derive(Serialize, Deserialize)]
+pub struct Hurry(pub TableId);
+
+impl Request for Hurry {
+    const METHOD: &'static str = "owner.hurry";
+    type Reply = ();
 }
 
 impl Request for Help {

@@ -14,7 +14,7 @@ use weir_exec::{Page, Snapshot};
 use weir_log::Step;
 use weir_plan::{Heads, Lent, Lookup, Prefix, Range, Target};
 use weir_store::Priority;
-use weir_types::{Account, Result};
+use weir_types::{Account, Result, TableId};
 
 use super::Filler;
 use super::turns::Turn;
@@ -25,8 +25,8 @@ use crate::upquery::Upquerier;
 pub struct Source<'a> {
     pub filler: &'a Arc<Filler>,
     pub step: &'a Arc<Step>,
-    /// Whether it is for a heavy key, which gives way to other reads.
-    is_heavy: bool,
+    /// The materialization, if it is for a heavy key of one. That gives way to other reads.
+    pub heavy: Option<TableId>,
     /// Who wants the keys beneath.
     asker: Asker<'static>,
     /// Its turn, if it is for a portion of another upquery.
@@ -38,7 +38,7 @@ impl<'a> Source<'a> {
     pub fn light(filler: &'a Arc<Filler>, step: &'a Arc<Step>) -> Self {
         let memory = Account::unattended(&filler.budget);
         let (asker, turn) = (Asker::Snapshot, Mutex::default());
-        Source { filler, step, is_heavy: false, asker, turn, memory }
+        Source { filler, step, heavy: None, asker, turn, memory }
     }
 
     /// The same, but it fails with [`Asker::too_early`] if that is how `asker` would.
@@ -46,8 +46,8 @@ impl<'a> Source<'a> {
         Source { asker: if asker.can_move() { Asker::Fill } else { Asker::Snapshot }, ..self }
     }
 
-    pub fn heavy(filler: &'a Arc<Filler>, step: &'a Arc<Step>) -> Self {
-        Source { is_heavy: true, ..Source::light(filler, step) }
+    pub fn heavy(filler: &'a Arc<Filler>, step: &'a Arc<Step>, table: TableId) -> Self {
+        Source { heavy: Some(table), ..Source::light(filler, step) }
     }
 
     /// To be called before it waits for other portions, which could otherwise be waiting for its turn.
@@ -99,9 +99,9 @@ impl Snapshot for Source<'_> {
 
     async fn pages(&self, lookups: Vec<(Lookup, Option<Bytes>)>) -> Result<Vec<Page>> {
         let is_scan = lookups.iter().any(|(lookup, _)| matches!(lookup.target, Target::Shard(_)));
-        let priority = match (self.is_heavy, is_scan) {
-            (true, true) if !self.filler.owners.are_awaited() => Priority::Backfill,
-            (false, false) => Priority::Miss,
+        let priority = match (self.heavy, is_scan) {
+            (Some(table), true) if !self.filler.background.is_urgent(table) => Priority::Backfill,
+            (None, false) => Priority::Miss,
             _ => Priority::Scan,
         };
         self.filler.metrics.upqueries.inc_by(lookups.len() as u64);
@@ -114,12 +114,10 @@ impl Snapshot for Source<'_> {
 
     async fn pause(&self) -> Result<()> {
         self.filler.shards.keep(self.step.position);
-        match self.is_heavy {
-            true => {
-                let Filler { background, budget, owners, .. } = &**self.filler;
-                background.pause(&self.turn, budget, owners.are_awaited()).await
-            }
-            false => tokio::task::yield_now().await,
+        let Filler { background, budget, .. } = &**self.filler;
+        match self.heavy {
+            Some(table) => background.pause(table, &self.turn, budget).await,
+            None => tokio::task::yield_now().await,
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //!
 //! Those of one materialization are taken in order, so that of many cold keys the first is soon done. The materializations
 //! take turns, and a long portion gives way now and then, so neither many keys nor costly ones keep another view waiting.
+//! [Urgent](super::background) portions have places of their own.
 
 use std::sync::Arc;
 
@@ -12,12 +13,18 @@ use weir_types::Budget;
 use super::limits::{PORTIONS_PER_CORE, SLICES_PER_TURN, SUSPENDED_PORTION_BYTES};
 use crate::tasks::Semaphores;
 
-/// A number for a materialization, and whether its portion is of a shard.
-type Kind = (u64, bool);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Kind {
+    /// A number for its materialization.
+    pub number: u64,
+    /// Whether the portion is of a shard.
+    pub is_scan: bool,
+    pub is_urgent: bool,
+}
 
 pub struct Turns {
     count: usize,
-    places: [Arc<Semaphore>; 2],
+    places: [Arc<Semaphore>; 4],
     /// Only the first of each queue waits for a place.
     queues: Semaphores<Kind>,
     /// No more of one kind are begun than there are places.
@@ -35,7 +42,7 @@ pub struct Turn {
 impl Turns {
     pub fn new(cores: usize) -> Turns {
         let (count, (queues, begun)) = (PORTIONS_PER_CORE * cores, Default::default());
-        Turns { count, places: [(); 2].map(|()| Arc::new(Semaphore::new(count))), queues, begun }
+        Turns { count, places: [(); 4].map(|()| Arc::new(Semaphore::new(count))), queues, begun }
     }
 
     pub async fn take(&self, kind: Kind) -> Turn {
@@ -43,13 +50,22 @@ impl Turns {
         Turn { kind, slices: 0, place: self.place(kind).await, _begun }
     }
 
-    async fn place(&self, kind @ (_, is_scan): Kind) -> Option<OwnedSemaphorePermit> {
+    async fn place(&self, kind: Kind) -> Option<OwnedSemaphorePermit> {
         let _first = self.queues.acquire(kind, 1).await;
-        self.places[usize::from(is_scan)].clone().acquire_owned().await.ok()
+        self.places[2 * usize::from(kind.is_urgent) + usize::from(kind.is_scan)]
+            .clone()
+            .acquire_owned()
+            .await
+            .ok()
     }
 
     /// Counts a slice of a portion, unless its `turn` has ended. After many it queues again, if `budget` can cover its wait.
-    pub async fn give_way(&self, turn: &Mutex<Option<Turn>>, budget: &Budget) {
+    pub async fn give_way(
+        &self,
+        turn: &Mutex<Option<Turn>>,
+        budget: &Budget,
+        is_urgent: impl Fn() -> bool,
+    ) {
         let leave = |turn: &mut Turn| {
             turn.slices += 1;
             turn.slices.is_multiple_of(SLICES_PER_TURN).then_some(())?;
@@ -57,7 +73,7 @@ impl Turns {
             turn.place.take().map(|_| (turn.kind, lease))
         };
         let Some((kind, _lease)) = turn.lock().as_mut().and_then(leave) else { return };
-        let place = self.place(kind).await;
+        let place = self.place(Kind { is_urgent: is_urgent(), ..kind }).await;
         if let Some(turn) = &mut *turn.lock() {
             turn.place = place;
         }
@@ -68,9 +84,11 @@ impl Turns {
 async fn a_short_portion_is_done_before_any_long_one_of_another_materialization() {
     let (turns, budget, order) = (Turns::new(1), Budget::new(1 << 30), Mutex::new(Vec::new()));
     let compute = async |slices: usize| {
-        let turn = Mutex::new(Some(turns.take((slices as u64, false)).await));
+        let turn = Mutex::new(Some(
+            turns.take(Kind { number: slices as u64, is_scan: false, is_urgent: false }).await,
+        ));
         for _ in 0..slices {
-            turns.give_way(&turn, &budget).await;
+            turns.give_way(&turn, &budget, || false).await;
             tokio::task::yield_now().await;
         }
         order.lock().push(slices);

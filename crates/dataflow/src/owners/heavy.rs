@@ -11,14 +11,14 @@
 use std::sync::Arc;
 
 use futures::future::join;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use weir_cluster::{Placement, WorkerId};
 use weir_log::Step;
 use weir_plan::Range;
 use weir_types::{Position, Result};
 
 use super::Owners;
-use super::limits::{LAG_PATIENCE, OWNERS};
+use super::limits::{LAG_PATIENCE, OWNERS, POLL};
 use super::messages::{Head, Purpose, Reply, Seek};
 use super::moving::move_head;
 use super::owner::{Audience, Computes};
@@ -58,7 +58,7 @@ impl Owners {
         // A head from before the hole could not be kept without its changes being replayed.
         let from = hole.as_ref().filter(|_| asker.can_move()).map_or(at, |it| at.max(it.start()));
         let wanted = (range, least_rows, from);
-        let ask = Box::pin(self.ask_owners(filler, wanted, step, silent, asker));
+        let ask = Box::pin(self.ask_owners(filler, wanted, step, silent, Some(asker)));
         let reply = match &hole {
             Some(hole) => {
                 let effort = match asker {
@@ -136,9 +136,18 @@ impl Owners {
     ) -> Result<Option<Head>> {
         let (index, key) = (range.index.0, range.key.digest().0);
         tracing::debug!(index, key, "a heavy key is computed for one reader");
-        let turn = self.owner.turn_to_compute(range, Audience::OneReader);
-        let _turn = self.shards.keep_during(step.position, turn).await;
-        self.owner.compute_here(filler, step, range).await
+        let compute = async {
+            let turn = self.owner.turn_to_compute(range, Audience::OneReader);
+            let _turn = self.shards.keep_during(step.position, turn).await;
+            self.owner.compute_here(filler, step, range).await
+        };
+        let mut compute = Box::pin(compute);
+        loop {
+            filler.hurry(step, range);
+            if let Ok(head) = timeout(POLL, &mut compute).await {
+                return head;
+            }
+        }
     }
 
     /// Returns once an owner has a heavy key, or none will.
@@ -146,7 +155,7 @@ impl Owners {
         let step = self.peers.stream.head().outline();
         if self.directory.can_own(range, &step) {
             let wanted = (range, range.rows / 2 + 1, step.position);
-            self.ask_owners(filler, wanted, &step, Vec::new(), Asker::Snapshot).await;
+            self.ask_owners(filler, wanted, &step, Vec::new(), None).await;
         }
     }
 
@@ -168,18 +177,18 @@ impl Owners {
     }
 
     /// Asks each owner in turn that has not been `tried`, for as long as it is at work, for `least_rows` of a `range` from `at` on.
-    /// The head is of an earlier position only if the owners are behind.
+    /// The head is of an earlier position only if the owners are behind. With no `asker`, nobody waits for it.
     async fn ask_owners(
         &self,
         filler: &Arc<impl Computes>,
         (range, least_rows, at): (&Range, usize, Position),
         step: &Arc<Step>,
         mut tried: Vec<WorkerId>,
-        asker: Asker<'_>,
+        asker: Option<Asker<'_>>,
     ) -> Reply {
+        let can_move = asker.is_some_and(Asker::can_move);
         // The head of an owner that is behind, that owner, and until when a better one is waited for.
         let mut early = None::<(Head, WorkerId, Instant)>;
-        let mut _waiter = None;
         loop {
             let head = self.peers.stream.head().outline();
             let (placement, purpose) = (&head.state.placement, Purpose::Read);
@@ -192,20 +201,17 @@ impl Owners {
                     owners.sort_by_key(|it| it == behind);
                 }
                 // Fills come in crowds, so if no owner answers they still share one flight, here.
-                None => owners.extend(me.filter(|_| asker.can_move())),
+                None => owners.extend(me.filter(|_| can_move)),
             }
             let Some(owner) = owners.into_iter().find(|it| !tried.contains(it)) else {
                 return early.map_or(Reply::Absent, |(head, ..)| Reply::Head(head));
             };
-            let seek =
-                Seek { range: range.clone(), at, least_rows, purpose, asker: me, read_at: None };
+            let asker = asker.and(me);
+            let seek = Seek { range: range.clone(), at, least_rows, purpose, asker, read_at: None };
             match self.owner.seek(filler, owner, &head.state, seek).await {
-                Reply::Working => {
-                    self.directory.note_heavy(range);
-                    _waiter = (!matches!(asker, Asker::Snapshot)).then(|| self.waiters.clone());
-                }
+                Reply::Working => self.directory.note_heavy(range),
                 Reply::Absent => tried.push(owner),
-                Reply::Head(head) if head.at < at && asker.can_move() => {
+                Reply::Head(head) if head.at < at && can_move => {
                     let deadline = early.map_or(Instant::now() + LAG_PATIENCE, |it| it.2);
                     if Instant::now() >= deadline {
                         return Reply::Head(head);

@@ -50,6 +50,11 @@ impl Holdings {
             known.range.rows = known.range.rows.max(range.rows);
             return false;
         }
+        if all.len() >= MAX_HOLDINGS {
+            let cheapest =
+                all.iter().min_by_key(|(_, it)| it.cost).filter(|(_, it)| it.cost < cost);
+            cheapest.map(|(id, _)| id.clone()).map(|id| all.remove(&id));
+        }
         let has_room = all.len() < MAX_HOLDINGS;
         if has_room {
             all.insert(id, Holding { range: range.clone(), cost, read_at, is_new: true });

@@ -7,7 +7,7 @@ use weir_net::Request;
 use weir_plan::{Prefix, Range};
 use weir_types::Position;
 
-/// The first format that has [`GetKeys`]. Until the cluster has it, each [`Seek`] is sent alone, and none is [`Purpose::Exact`].
+/// The first format that has [`GetKeys`]. Until the cluster has it, each [`Seek`] is sent alone, with a purpose that 0.3 knows.
 pub const FORMAT: Version = Version(4);
 
 /// Asks their owner for some keys. All are for one position, and have one purpose.
@@ -23,6 +23,7 @@ pub struct Seek {
     /// A cell with fewer rows will not do, unless it has all that its key has, or all that fit.
     pub least_rows: usize,
     pub purpose: Purpose,
+    /// Absent if no reader waits for the key, which is then computed in idle time.
     pub asker: Option<WorkerId>,
     /// When a key that is to be backed up was last read, by the log's clock, if that is known.
     #[serde(default, with = "weir_format::Since::<4>")]
@@ -40,6 +41,8 @@ pub enum Purpose {
     BackUp,
     /// Compute it if it is light. The head is of exactly the position, and has no reserve.
     Exact,
+    /// Like [`Copy`](Self::Copy), but restore it if its checkpoint has it. That of the asker does not.
+    Restore,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -50,8 +50,6 @@ pub struct Owners {
     admission: Arc<Admission>,
     peers: Peers,
     shards: Shards,
-    /// Each fill or flow that has been told to wait for a heavy key has a clone.
-    waiters: Arc<()>,
 }
 
 /// Where a range that no cell has is to be computed.
@@ -72,12 +70,7 @@ impl Owners {
         let flights = Flights::within(pool, flight_bytes);
         let owner = Arc::new(Owner::new(host, &parts, directory.clone(), flights));
         let Parts { cells, admission, peers, shards, .. } = parts;
-        Owners { directory, exact, owner, cells, admission, peers, shards, waiters: Arc::default() }
-    }
-
-    /// Whether some reader here waits for a heavy key that is being computed.
-    pub fn are_awaited(&self) -> bool {
-        Arc::strong_count(&self.waiters) > 1
+        Owners { directory, exact, owner, cells, admission, peers, shards }
     }
 
     /// Where to get a `range` that no cell here will do for. Another worker's cell will, if it has `least_rows`.

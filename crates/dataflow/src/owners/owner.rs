@@ -42,6 +42,9 @@ use crate::upquery::{Outcome, Upqueries};
 
 /// Computes heavy keys. Upqueries read through the filler, which asks for heavy keys itself, so it is given as a parameter.
 pub trait Computes: Lookups {
+    /// Says that a reader waits for the key of `range` just now.
+    fn hurry(&self, step: &Step, range: &Range);
+
     /// The first rows of `range` at `step`, whatever they cost.
     fn compute_heavy(
         self: &Arc<Self>,
@@ -236,9 +239,9 @@ impl Owner {
                 return Reply::Absent;
             } else if is_behind && seek.purpose != Purpose::BackUp {
                 // If it said that it has nothing, the key would be computed again just because the cluster is busy.
-                return self
-                    .head_of(&seek.range, seek.least_rows)
-                    .map_or(Reply::Absent, Reply::Head);
+                let is_saved = seek.purpose != Purpose::Copy && self.is_saved(&seek.range).await;
+                let without = if is_saved { Reply::Working } else { Reply::Absent };
+                return self.head_of(&seek.range, seek.least_rows).map_or(without, Reply::Head);
             } else if is_behind {
                 return Reply::Absent;
             }
@@ -251,10 +254,17 @@ impl Owner {
         })
     }
 
+    /// Whether the key of `range` is in the checkpoint that this worker has started with, and is still restoring.
+    async fn is_saved(&self, range: &Range) -> bool {
+        self.restorer.has(&CellId::of(range).expect("it can be kept")).await
+    }
+
     /// Notes that this worker has a key with this `cost` for the cluster, unless that is too little to matter.
     fn hold(&self, seek: &Seek, cost: u64) {
         self.directory.note_cost(&seek.range, cost);
-        if self.cells.tuning.is_worth_two_owners(cost) && seek.purpose != Purpose::Copy {
+        if self.cells.tuning.is_worth_two_owners(cost)
+            && !matches!(seek.purpose, Purpose::Copy | Purpose::Restore)
+        {
             let is_new =
                 self.holdings.add(&seek.range, cost, seek.read_at.unwrap_or(self.cells.now().1));
             self.backed_up.inc_by((is_new && seek.purpose == Purpose::BackUp).into());
@@ -269,10 +279,17 @@ impl Owner {
                 self.hold(seek, head.cost);
                 return Reply::Head(head);
             }
+            if purpose == Purpose::Read && seek.asker.is_some() {
+                filler.hurry(&self.cells.reached(), &seek.range);
+            }
             let flight = match purpose {
+                Purpose::Restore if self.is_saved(&seek.range).await => {
+                    let seek = Seek { purpose: Purpose::BackUp, asker: None, ..seek.clone() };
+                    self.flight(filler, &id, &seek)
+                }
                 Purpose::Read | Purpose::BackUp => self.flight(filler, &id, seek),
                 Purpose::Exact => None,
-                Purpose::Copy => {
+                Purpose::Copy | Purpose::Restore => {
                     let flights = self.flights.by_key.lock();
                     flights.get(&id).filter(|flight| flight.is_computing.load(Relaxed)).cloned()
                 }
@@ -419,9 +436,17 @@ impl Owner {
         let has_all = async || {
             let step = self.cells.reach_unhurried(self.peers.stream.latest().await.ok()?).await;
             let placement = &step.state.placement;
-            placement
-                .is_up(self.peers.me(placement)?)
-                .then(|| placement.up_workers().len() == placement.workers.len())
+            placement.is_up(self.peers.me(placement)?).then_some(())?;
+            // After a quick restart of all, the log has not noticed that any was away.
+            let is_serving = async |&worker| {
+                let (endpoint, address) = (&self.peers.endpoint, placement.address(worker));
+                step.state.format < FORMAT
+                    || address == endpoint.address()
+                    || endpoint.call(address, GetKeys(Vec::new()), CALL_PATIENCE).await.is_ok()
+            };
+            let up = placement.up_workers();
+            let are_serving = || join_all(Vec::from_iter(up.iter().map(is_serving)));
+            Some(up.len() == placement.workers.len() && !are_serving().await.contains(&false))
         };
         let wait = async || {
             let mut deadline = None;
@@ -452,9 +477,14 @@ impl Owner {
             None => self.directory.owners_of(range, &step, placement).into_iter().collect(),
         };
         peers.retain(|&peer| Some(peer) != me && placement.is_up(peer));
+        // Two that have saved it must not wait for each other.
+        let may_wait = step.state.format >= FORMAT
+            && seek.purpose == Purpose::Read
+            && !self.is_saved(range).await;
+        let purpose = if may_wait { Purpose::Restore } else { Purpose::Copy };
         let head = loop {
             let ask = async |peer| {
-                let seek = Seek { at, purpose: Purpose::Copy, asker: me, ..seek.clone() };
+                let seek = Seek { at, purpose, asker: me, ..seek.clone() };
                 (peer, self.seek(filler, peer, &step.state, seek).await)
             };
             let (asked, mut head) = (std::mem::take(&mut peers).into_iter().map(ask), None);

@@ -13,7 +13,7 @@ use self::keys::KeyServer;
 pub use self::prepare::Preparation;
 pub use self::warming::Warmer;
 use self::warming::{CountCells, Donor};
-use crate::fill::Filler;
+use crate::fill::{Filler, Hurry};
 use crate::tasks::on_own_task;
 
 /// Answers other workers, for the life of the node.
@@ -25,6 +25,11 @@ pub fn serve(filler: &Arc<Filler>) {
     endpoint.serve(move |seek| single_keys.clone().answer_one(seek));
     tokio::spawn(filler.owners.owner.clone().keep_custody(filler.clone()));
     endpoint.serve(move |help| helper.clone().help(help));
+    let hurried = filler.clone();
+    endpoint.serve(move |Hurry(table)| {
+        hurried.background.hurry(table);
+        std::future::ready(())
+    });
     let counter = filler.clone();
     endpoint.serve(move |request| count_lists(counter.clone(), request));
     let donor = Arc::new(Donor {
