@@ -352,6 +352,7 @@ impl Program {
             } else if evaluation.work() > patience {
                 return Ok(Ran::TooLong);
             }
+            snapshot.note_given(packer.size().0);
         }
     }
 }

@@ -53,6 +53,9 @@ pub trait Snapshot: Send + Sync {
         None
     }
 
+    /// Takes note that a program which has not ended has given so many rows.
+    fn note_given(&self, _rows: usize) {}
+
     /// Lets other work run, between two slices of a query's.
     async fn pause(&self) -> Result<()> {
         tokio::task::yield_now().await;

@@ -69,9 +69,9 @@ impl Drop for Review<'_> {
         used.fuel += self.spent;
         let (rows, fuel) = (used.rows, FILL_FUEL + used.fuel);
         // It may have been stopped while it waited for the first pages of a scan.
-        let was_scanning = self.kept.is_none() && !used.whole.is_empty();
-        let is_wasteful =
-            was_scanning || self.query.program.is_wasteful(rows, self.kept.unwrap_or(1));
+        let was_scanning = self.kept.is_none() && used.given == 0 && !used.whole.is_empty();
+        let is_wasteful = was_scanning
+            || self.query.program.is_wasteful(rows, self.kept.unwrap_or(used.given.max(1)));
         if is_wasteful {
             parts.metrics.wasted_fuel.inc_by(fuel);
         }

@@ -141,6 +141,8 @@ pub struct Used {
     /// The indexes that were read once the dependencies had become too many, or from end to end.
     pub whole: BTreeSet<IndexId>,
     pub rows: usize,
+    /// How many rows of the answer it had made, when it last paused or waited.
+    pub given: usize,
     /// How many cells and pages were not at hand, and whether any drew on all shards.
     pub fetched: usize,
     pub has_scanned: bool,
@@ -275,6 +277,10 @@ impl Snapshot for Recorder {
 
     fn materializations(&self) -> Option<&dyn Materializations> {
         Some(self.views.upqueries())
+    }
+
+    fn note_given(&self, rows: usize) {
+        self.used.lock().given = rows;
     }
 
     async fn pause(&self) -> Result<()> {

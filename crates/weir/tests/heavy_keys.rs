@@ -361,6 +361,28 @@ fn a_ranking_of_the_groups_of_a_join_is_followed_without_counting_those_that_it_
     (0..3).for_each(|worker| assert_eq!(read(worker), expected));
 }
 
+#[test]
+fn a_long_answer_that_is_given_up_is_not_taken_for_a_wasteful_one() {
+    const FOLLOWERS: u64 = 300_000;
+    let (cluster, mut client) = start_small(
+        1,
+        "CREATE TABLE follows (follower int, followee int, PRIMARY KEY (follower, followee));
+         CREATE MATERIALIZED VIEW fans WITH (key = 'account') AS
+             SELECT followee AS account, follower FROM follows EXCEPT SELECT follower, followee FROM follows",
+    );
+    load(&mut client, "follows", (1..=FOLLOWERS).map(|follower| format!("{follower}\t0")));
+    let read = "SELECT * FROM fans WHERE account = 0 ORDER BY follower";
+    let attempt = |timeout_ms: u64| {
+        client.batch_execute(&format!("SET statement_timeout = {timeout_ms}")).ok()?;
+        text_rows(&mut client, read).ok()
+    };
+    let rows = (0..).map(|nth| 1 << nth).find_map(attempt).unwrap();
+    assert_eq!(rows.len() as u64, FOLLOWERS);
+    let [spent, wasted] = ["weir_view_fill_fuel_total", "weir_view_wasted_fuel_total"]
+        .map(|metric| total(&cluster, metric));
+    assert!(wasted < spent / 20, "{wasted} of {spent} is thought to be wasted");
+}
+
 const RELATED: &str = "
     SELECT a.tag, b.tag AS other, count(*) AS together
     FROM taggings a JOIN taggings b ON b.story = a.story AND b.tag <> a.tag GROUP BY a.tag, b.tag";
