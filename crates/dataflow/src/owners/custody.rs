@@ -96,7 +96,8 @@ impl Owner {
             let mut held = Vec::new();
             for some in offers.chunks(KEYS_PER_OFFER) {
                 let seeks = some.iter().map(|(_, seek)| seek.clone()).collect();
-                let replies = self.seek_all(filler, owner, &step.state, seeks).await;
+                let replies =
+                    self.seek_all(filler, owner, &step.state, seeks).await.unwrap_or_default();
                 held.extend(
                     some.iter()
                         .zip(replies)
@@ -134,6 +135,7 @@ impl Owner {
             tokio::task::yield_now().await;
         }
         let count = keys.len();
+        tracing::trace!(indexes = ?Vec::from_iter(keys.iter().map(|it| it.range.index.0)), "saving");
         let checkpoint = match count {
             0 if self.saved.get() == 0 => return,
             0 => None,
@@ -170,11 +172,19 @@ impl Owner {
             let purpose = match owners.iter().position(|&it| Some(it) == self.peers.me(placement)) {
                 Some(0) => Purpose::Read,
                 Some(1..OWNERS) => Purpose::BackUp,
+                // A worker that has restarted may be called down for a moment. It would lose its whole checkpoint.
+                _ if self.peers.me(placement).is_some_and(|me| !placement.is_up(me)) => {
+                    sleep(POLL).await;
+                    continue;
+                }
                 _ => return,
             };
             let (at, least_rows, read_at) = (step.position, range.rows / 2 + 1, Some(read_at));
             let seek = Seek { range: range.clone(), at, least_rows, purpose, asker: None, read_at };
-            if !matches!(self.clone().answer(filler.clone(), seek).await, Reply::Working) {
+            let reply = self.clone().answer(filler.clone(), seek).await;
+            if !matches!(reply, Reply::Working) {
+                let (index, is_lost) = (range.index.0, matches!(reply, Reply::Absent));
+                tracing::trace!(index, is_lost, "restoring a heavy key has ended");
                 return;
             }
         }

@@ -17,7 +17,7 @@ use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 use weir_cluster::{ClusterState, WorkerId};
 use weir_log::{LogDisk, Step};
-use weir_net::Host;
+use weir_net::{CallError, Host};
 use weir_plan::{Prefix, Range};
 use weir_store::Shards;
 use weir_types::{Budget, HashMap, IndexId, Lease, Memory, Result};
@@ -73,6 +73,7 @@ pub struct Owner {
     pub(super) restorer: Restorer,
     /// Held while a checkpoint is written.
     pub(super) writing: tokio::sync::Mutex<()>,
+    started_at: Instant,
     is_cluster_back: OnceCell<()>,
     pub(super) host: Host,
     pub(super) cells: Arc<Cells>,
@@ -160,6 +161,7 @@ impl Owner {
             restorer: Restorer::new(parts.disk.clone(), max_bytes, &flights.budget),
             holdings,
             writing: tokio::sync::Mutex::default(),
+            started_at: Instant::now(),
             is_cluster_back: OnceCell::new(),
             host: host.clone(),
             restored: counter(
@@ -195,23 +197,22 @@ impl Owner {
         state: &ClusterState,
         seek: Seek,
     ) -> Reply {
-        self.seek_all(filler, worker, state, vec![seek]).await.pop().unwrap_or(Reply::Absent)
+        let replies = self.seek_all(filler, worker, state, vec![seek]).await;
+        replies.unwrap_or_default().pop().unwrap_or(Reply::Absent)
     }
 
-    /// Likewise for some keys. It may give replies only for the first.
+    /// Likewise for some keys. It may give replies only for the first, and fails if the worker cannot be reached.
     pub(super) async fn seek_all(
         self: &Arc<Self>,
         filler: &Arc<impl Computes>,
         worker: WorkerId,
         state: &ClusterState,
         seeks: Vec<Seek>,
-    ) -> Vec<Reply> {
+    ) -> Result<Vec<Reply>, CallError> {
         let (endpoint, address) = (&self.peers.endpoint, state.placement.address(worker));
         if address == endpoint.address() {
-            return join_all(Vec::from_iter(
-                seeks.into_iter().map(|it| self.clone().answer(filler.clone(), it)),
-            ))
-            .await;
+            let answer = |seek| self.clone().answer(filler.clone(), seek);
+            return Ok(join_all(Vec::from_iter(seeks.into_iter().map(answer))).await);
         }
         let alone = async |seek| {
             endpoint
@@ -220,11 +221,11 @@ impl Owner {
                 .unwrap_or(Reply::Absent)
         };
         let replies = match state.format >= FORMAT {
-            true => endpoint.call(address, GetKeys(seeks), CALL_PATIENCE).await.unwrap_or_default(),
+            true => endpoint.call(address, GetKeys(seeks), CALL_PATIENCE).await?,
             false => join_all(Vec::from_iter(seeks.into_iter().map(alone))).await,
         };
         self.copied.inc_by(replies.iter().filter_map(Reply::head).count() as u64);
-        replies
+        Ok(replies)
     }
 
     pub fn answer(
@@ -385,6 +386,9 @@ impl Owner {
         };
         let reply = match copy {
             None if seek.purpose == Purpose::Read => {
+                let (index, key, asker) =
+                    (seek.range.index.0, seek.range.key.digest().0, seek.asker);
+                tracing::debug!(index, key, ?asker, "nobody has a heavy key");
                 flight.is_computing.store(true, Relaxed);
                 self.compute_and_keep(filler, seek).await?
             }
@@ -482,10 +486,19 @@ impl Owner {
             && seek.purpose == Purpose::Read
             && !self.is_saved(range).await;
         let purpose = if may_wait { Purpose::Restore } else { Purpose::Copy };
+        let began = Instant::now();
         let head = loop {
             let ask = async |peer| {
                 let seek = Seek { at, purpose, asker: me, ..seek.clone() };
-                (peer, self.seek(filler, peer, &step.state, seek).await)
+                let reply = match self.seek_all(filler, peer, &step.state, vec![seek]).await {
+                    Ok(mut replies) => replies.pop().unwrap_or(Reply::Absent),
+                    Err(error) if self.may_yet_answer(peer, &error, began) => {
+                        sleep(POLL / 4).await;
+                        Reply::Working
+                    }
+                    Err(_) => Reply::Absent,
+                };
+                (peer, reply)
             };
             let (asked, mut head) = (std::mem::take(&mut peers).into_iter().map(ask), None);
             for (peer, reply) in join_all(Vec::from_iter(asked)).await {
@@ -514,6 +527,14 @@ impl Owner {
         };
         hole.fill(&self.cells, head.prefix.clone(), head.at, head.cost);
         Some(head)
+    }
+
+    /// Whether a `peer` that has been asked for a copy since it `began`, and has given this `error`, is just busy or starting as this
+    /// worker is. To compute a key that it has would only make both busier.
+    fn may_yet_answer(&self, peer: WorkerId, error: &CallError, began: Instant) -> bool {
+        (matches!(error, CallError::TimedOut) || self.started_at.elapsed() < PEERS_PATIENCE)
+            && began.elapsed() < PEERS_PATIENCE
+            && self.peers.stream.head().state.placement.is_up(peer)
     }
 
     /// Waits until few enough keys like that of `range` are being computed here.
