@@ -80,6 +80,8 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [the-rule-of-upkeep](the-rule-of-upkeep.md): each key is charged for its own changes, so following it never costs more than computing it again.
 - [owners](owners.md): one rule says who holds a key, and heavy keys have two owners and checkpoints.
 - [workers-apart](workers-apart.md): workers at different positions replay no changes for a read, so an overload does not feed itself; and what following costs.
+- [preparing-heavy-keys](preparing-heavy-keys.md): finding and computing them on all cores, hurrying those that readers wait for, and five causes of stalls.
+- [rankings-of-groups](rankings-of-groups.md): a ranking of a join's counts follows differences, with bounds on the groups that it does not list.
 - [layers-of-the-dataflow](layers-of-the-dataflow.md): the cache, the filler and the follower are separate types, and where segments, owners and links will plug in.
 - [keepers](keepers.md): a heavy key is computed once, and what followers' lookups cost without hints.
 - [cold-keys-at-size](cold-keys-at-size.md): long upqueries go to their data, medium keys are held once, and why the shared pass went.

@@ -24,6 +24,7 @@ A probe that is stuck lapses by itself, so only the pieces that were under way w
 Otherwise ordinary threads do the work. They rest so as to take what the node's own tasks leave, and at least an eighth of each thread. So a node that is idle on a busy machine does not rest, and a saturated one still finishes.
 
 **`Host::idle_turn`** is for the slices of heavy keys, which take the locks of reads. One begins when a yield comes back within 25 µs, so that no other task was ready, or after 8 ms.
+It first let one slice through for the whole worker, and held back the keys that readers were waiting for. [Both were faults](preparing-heavy-keys.md).
 
 The store's reserved threads for backfills are gone, and so is their smaller budget for a page. A mirror's pages and a damaged store's are not background work: they are read as a miss is.
 
