@@ -29,6 +29,7 @@ A page with no key met a second fault. All the rows that tie in the first column
 | **Store exactly the rows that pass a sieve** | Chosen (`plan/src/sieve.rs`) |
 
 The sieve is stored beside the predicate, and is not derived from it on each start. So no later release, and no rebinding of a function, can change which rows an index has.
+The first sieve missed `IS NULL`, which the planner respells, and only the reproduction showed it.
 A sparse index says that it has no key columns. Code that picks an index for an upquery, a foreign key or a follower then passes over it without knowing of sieves.
 
 It costs something: a query that does not imply the condition has lost an index that it used to have, as in PostgreSQL. In the fuzzer's test of cost, `topic = 1 ORDER BY made` had been served by `(topic, made) WHERE state = 'open'`.
@@ -45,6 +46,7 @@ Taking the first of 985 jobs took 48 ms after 400,000 had been deleted, and 3.5 
 
 A compaction on demand frees nothing while the last seconds' snapshots hold the rows, and a busy queue always has new ones. So the engine remembers the long runs that reads have met (`store-rocks/src/gaps.rs`).
 The trap is that a read sees an old snapshot: a span that is empty there may have had a put since. A span is therefore watched before it is believed.
+The job then took 6 ms, and 6.8 before the deletes. A first version let any read use up a watch, so reads from one end of a list kept those from the other from ever learning.
 
 ## What is still refused
 

@@ -3,6 +3,7 @@
 
 import math
 import sys
+from collections import defaultdict
 from datetime import timedelta
 from pathlib import Path
 
