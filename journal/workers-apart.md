@@ -39,7 +39,7 @@ There was a second loop. An owner that was 200 ms behind said that it had nothin
 | No replay for reads and new cells (`9092851b`) | 16 stalled workers, 15,000 reads and 3,000 writes a second: private rows a second | 16,500 | 48 |
 | | Keys computed again for it, of 4,100 a second | 13 | 53 |
 | | The scene, with a switch for the old ways: private rows | 8,600 to 11,600 | 0 |
-| | Twelve real workers, in an overload: reads answered a second. The later build also loads segments faster | 100,000 | 156,000 to 185,000 |
+| | Twelve real workers, in an overload: reads answered a second. The later build also has other work on segments and heavy keys | 100,000 of 130,000 | 156,000 to 185,000 of 190,000 |
 | Each late flow and each lane has its own part of the graph (`3f41c8ea`) | 16 stalled workers: late flows' rows, for each 100 of those in step. The later build has more in memory too | 8 | 3 |
 | A follower that is 150 ms behind runs four times as long as it waits | Not measured by itself. Here workers compete for cores with each other, and not for their own threads | | |
 | An owner that answers other calls gets eight times as long, and a slow owner of a heavy key is hedged by the other | Not measured by themselves. On twelve workers, hedges had been 30 to 80% of fetches | | |
@@ -83,7 +83,7 @@ The counts gain and the times do not, so prices stay. It is worth trying again w
 
 With 16 workers and about 50 writes in a batch, in µs for a write at each worker. The workers share the processor's caches, so all of this runs cold.
 
-| Operators | Patching | The sieve, and starting flows | Reading notes | Remembering changes on paths | Tests for tables' cells | Making graphs, and sweeping | All |
+| Operators | Patching | The sieve, and starting flows | Reading notes | Remembering changes on paths | Tests for tables' cells | Making graphs, and sweeping | All, with the rest |
 |--:|--:|--:|--:|--:|--:|--:|--:|
 | 7.9 | 2.2 | 2.1 | 0.6 | 0.8 | 1.4 | 1.5 | 19 |
 
