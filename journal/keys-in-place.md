@@ -50,7 +50,7 @@ A feed's ranking reads the keys of fifty authors, and most of those are shared b
 | A watch must be told of a change | Its fill takes no key in place without a cell |
 | A window changes with no write | A route that reads the time has no recipe |
 
-No bug was planted in the simulator for these. A test of the laws reads a key after each kind of change beneath it.
+No bug was planted in the simulator for these. A test of the laws reads a key after changes beneath it, and gets a wrong sum if the answer does not rest on those rows.
 
 ## What it gains
 
@@ -68,6 +68,7 @@ A key in place takes about 15 µs where we had reckoned on 4. A quarter is looku
 
 A scan that reads past a head asks for a longer one, whose cell replaced the shorter and ended its version. So the answer was outdated when it was cached, as was every other answer over that list.
 A test of ten thousand reads of one key showed it, by failing one run in ten. The longer head now goes on with the version (`Head::succeed`), as a head that is widened from its reserve always did. Its gain on the site has not been measured apart.
+It may do so only at a position that the cache has reached, since the rows could otherwise change and change back unseen. No test forces that case.
 
 ## Where a miss is computed
 
