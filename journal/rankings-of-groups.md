@@ -40,4 +40,4 @@ The roofline is a patch for each changed pair of a held key, and that is about w
 - Only a count, from the greatest down, has bounds. A sum can be NULL or fall, and would need more care.
 - A ranking of a table's own groups still looks each up. That is one lookup, and a group that rises fast would use up the reserve of a key that takes a scan to compute.
 - A bound never falls, so in a window of time the reserve drains although the counts stay level. The cell then goes back to lookups.
-- No bug is planted for a bound that is too low. The head's model test covers it.
+- No bug is planted for a bound that is too low. The head's model test failed for each of three such mistakes that we made by hand.
