@@ -13,3 +13,17 @@
 **Cost.** On a full worker with a stalled log, a commit can answer long after its `statement_timeout`.
 
 **Test.** `nor_do_commits_that_have_stopped_waiting_for_a_place` in `crates/weir/tests/sessions/crowding.rs`.
+
+## The test failed again, for another reason
+
+Its worker came to peak at 126 to 133 MiB. We suspected the code's pages and the waiting commits, which was **wrong:** files took a steady 32 MiB, and the commits added 6. Most of the growth came before any commit, as the 1,300 transactions opened.
+
+A trace of allocations showed that each kept the tree and the plan of its `UPDATE`, about 20 KiB, in case a later DDL had to repeat it (`session/src/transaction/replay.rs`). That was on a lease, but its estimate fitted in the first 16 KiB, which are free.
+Now it keeps the text, and parses that again if it must. Only a statement that was part of another, such as a `PREPARE`, keeps its tree.
+
+| Peak in MiB, three runs each on a busy machine | Before | After |
+|---|---|---|
+| `plain` | 129, 130, 126 | 105, 105, 105 |
+| An earlier release build | 121, 123, 122 | Not measured |
+
+What else a small open transaction holds, about 10 KiB, is still on no lease. Only the limit on connections bounds it. Charging the trees in full was not built: they would have taken the room of statements that need it.

@@ -32,6 +32,11 @@ impl Parsed {
         &self.text
     }
 
+    /// Its text, if that is sure to [`parse`] to the same tree. The subject of a `PREPARE`, for one, has the text of the whole.
+    pub fn own_text(&self) -> Option<&Arc<str>> {
+        Some(&self.origin.text).filter(|text| !text.is_empty())
+    }
+
     /// If it is a query with no clause but its select list, its number of items, and the query with only some of those.
     pub fn as_select_list(&self) -> Option<(usize, impl Fn(std::ops::Range<usize>) -> Parsed)> {
         let Some(NodeEnum::SelectStmt(select)) = self.node.as_deref() else { return None };

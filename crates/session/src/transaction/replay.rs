@@ -39,14 +39,21 @@ pub(super) struct Replay {
     is_impossible: bool,
 }
 
-/// A statement is kept without its plan, which can be a thousand times as large.
 struct Write {
-    source: Arc<Source>,
+    statement: Kept,
     types: Vec<Type>,
     relations: Relations,
     input: Input,
     surroundings: Surroundings,
     told: Tag,
+}
+
+/// A statement's tree and plan take 20 KiB or more, in each of thousands of open transactions, and hardly any is repeated.
+enum Kept {
+    /// With the types that its client declared.
+    Text(Arc<str>, Vec<Type>),
+    /// One that was part of another, such as a `PREPARE`.
+    Tree(Arc<Source>),
 }
 
 /// All that a statement can read of its session, and that a later one can change.
@@ -88,7 +95,11 @@ impl Session {
                 && self.is_plain_block()
                 && !has_effect(&binding.statement)
                 && self.last_values.save() == surroundings.draws;
-        let bytes = bytes + statement.source.bytes;
+        let source = &statement.source;
+        let (kept, bytes) = match source.parsed.own_text() {
+            Some(text) => (Kept::Text(text.clone(), source.declared.clone()), bytes),
+            None => (Kept::Tree(source.clone()), bytes + source.bytes),
+        };
         let (lease, replay) = (self.lease(), &mut self.data().replay);
         match &result {
             Ok(Outcome::Done(tag))
@@ -98,7 +109,7 @@ impl Session {
                     && replay.lease.get_or_insert(lease).grow(bytes).is_ok() =>
             {
                 replay.writes.push(Write {
-                    source: statement.source.clone(),
+                    statement: kept,
                     types: statement.params().to_vec(),
                     relations: binding.relations.clone(),
                     input: input.clone(),
@@ -151,7 +162,11 @@ impl Session {
 
     /// Runs `write` again, and says whether its names meant the same and its client would have been told the same.
     async fn repeat_write(&mut self, write: &Write) -> Result<bool> {
-        let statement = Box::pin(self.bind(&write.source)).await?;
+        let source = match &write.statement {
+            Kept::Text(text, declared) => Box::pin(self.parse(text, declared)).await?[0].clone(),
+            Kept::Tree(source) => source.clone(),
+        };
+        let statement = Box::pin(self.bind(&source)).await?;
         if statement.params() != write.types {
             return Ok(false);
         }
