@@ -76,6 +76,15 @@ fn cost<const N: usize>(cluster: &Cluster, counters: [&str; N], work: impl FnOnc
     std::array::from_fn(|at| total(cluster, counters[at]) - before[at])
 }
 
+fn until_all_upqueries_end(cluster: &Cluster) {
+    wait_for("all upqueries to end", || {
+        let pause = || std::thread::sleep(std::time::Duration::from_secs(1));
+        anyhow::ensure!(cost(cluster, [ROWS_READ], pause) == [0]);
+        Ok(())
+    })
+    .unwrap();
+}
+
 type Rows = Vec<Vec<Option<String>>>;
 
 fn strict_read(cluster: &Cluster, worker: usize, sql: &str) -> Rows {
@@ -335,12 +344,17 @@ fn a_ranking_of_the_groups_of_a_join_is_followed_without_counting_those_that_it_
         client.batch_execute("SET weir.consistency = strict").unwrap();
         text_rows(&mut client, &format!("SELECT * FROM related {page}")).unwrap()
     };
-    wait_for("the ranking to have two owners", || {
+    wait_for("the order to be learned", || {
         read(0);
-        anyhow::ensure!(total(&cluster, "weir_heavy_keys_backed_up_total") > 0);
+        let plan = text_rows(&mut client, &format!("EXPLAIN SELECT * FROM related {page}"))?;
+        let plan = format!("{plan:?}");
+        anyhow::ensure!(plan.contains("Scan materialization") && !plan.contains("Sort"), "{plan}");
         Ok(())
     })
     .unwrap();
+    read(0);
+    // The plans that it had on the way there may have begun other heavy keys.
+    until_all_upqueries_end(&cluster);
     let mut write = |sql: String| client.batch_execute(&sql).unwrap();
     let [computed, keys] = cost(&cluster, [COMPUTED, "weir_view_keys_computed_total"], || {
         for nth in 1..=WRITES {
@@ -694,12 +708,7 @@ fn a_change_that_would_take_many_heavy_lookups_costs_about_what_its_key_did() {
         client.batch_execute("DELETE FROM stories WHERE id = 1").unwrap();
         let query = "SELECT count(DISTINCT author) FROM comments WHERE coalesce(story, 1) = 1";
         assert_eq!(read(), text_rows(&mut client, query).unwrap());
-        wait_for("all upqueries to end", || {
-            let pause = || std::thread::sleep(std::time::Duration::from_secs(1));
-            anyhow::ensure!(cost(&cluster, [ROWS_READ], pause) == [0]);
-            Ok(())
-        })
-        .unwrap();
+        until_all_upqueries_end(&cluster);
     });
     assert!(computed < 100, "{computed} heavy keys");
     assert_within_small_memory(&cluster);
