@@ -229,6 +229,7 @@ One that is **partly superseded** says what has changed since. Where [a bug](bug
 - [searching-for-an-order](searching-for-an-order.md): checking what clients saw against the promises.
 - [auditing-gates-and-new-sql](auditing-gates-and-new-sql.md): an independent audit of gates, scattered upqueries, `MERGE`, domains and temporary tables.
 - [auditing-homes-and-direct-reads](auditing-homes-and-direct-reads.md): the audit before release 0.2, of forwarding, hints, proofs, direct reads, races of plans and deferred keys.
+- [auditing-keys-in-place-and-the-past](auditing-keys-in-place-and-the-past.md): an independent audit of those and of sparse indexes, and how flaky tests were found by stalling nodes.
 - [auditing-partial-state](auditing-partial-state.md): an independent audit of kept keys, locks and cached queries, and of the tests that changed with them.
 - [auditing-subscriptions-and-watches](auditing-subscriptions-and-watches.md): an independent audit of those, of functions and of splits: what held, and how the tests changed.
 - [what-the-fixes-cost](what-the-fixes-cost.md): the site's benchmark beside release 0.2.

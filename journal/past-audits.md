@@ -518,3 +518,14 @@ Besides the runs in the manual, seed 3103 upgraded 0.3 to `e885b022`. It broke 6
 
 A random test of partitions under a raised bound found one fault. A `CREATE OR REPLACE VIEW` that had got `40003` stayed pending while most workers were away, and was published over a later one that had completed.
 That happened in 3 of about 20 heals at `e885b022`, and in none of 21 after `25a1b05e`.
+
+## After segments, far keys and receipts
+
+By `make audit ARGS="--rows 4000 --readers 3 --pause 0.03"`, on a busy machine. Only seed 3102 had the scenes, and 3105 had no subscription. [An earlier audit](auditing-homes-and-direct-reads.md) has the trials before these.
+
+| Commit | Seed | Workers; voters | Faults | Reads | Writes | Promises broken |
+|---|---|--:|--:|--:|--:|---|
+| `92639f80` | 3101 | 6; 3 | 57 | 10,587 | 5,543 | none |
+| `e885b022`, `--keeping churned` | 3102 | 6; 3 | 47 | 7,187 | 5,698 | none |
+| `eb437466`, `--keeping mirrored` | 3104 | 6; 3 | 75 | 15,643 | 8,394 | none |
+| 0.3, upgraded to `eb437466` | 3105 | 6; 3 | 32 | 9,567 | 5,263 | 67, only at workers that still ran 0.3, which has [that bug](bugs/new-advisory-lock-beside-a-change-of-schema.md) |

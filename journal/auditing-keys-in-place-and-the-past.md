@@ -1,0 +1,40 @@
+# Auditing keys in place, sparse indexes and the past
+
+An independent audit of the work after `604fc398`. [The manual](../docs/promises.md#the-latest-audit) has its recorded runs. All figures are single runs on a machine with a load of 100 to 200.
+
+## What it found
+
+**`weir.as_of` showed a role what it had never been allowed to see.** The past had today's rights only. So after `ALTER TABLE people DROP ssn; GRANT SELECT ON people TO guest`, the guest could read `ssn` for 15 minutes, and
+likewise the rows that a replaced view had come to hide. A read of the past now needs the right both then and now. It was found by reading, and no recorded run would have shown it.
+
+**The audit itself could hang** after its last read was judged. Its pool's processes had inherited a Python handler of SIGTERM, and one that was about to wait missed the signal.
+
+## What held
+
+| Suspicion | Trial |
+|---|---|
+| A replica that missed a staged write serves an old row by its primary key, once its peers have lost their disks | A staged `UPDATE`, `DELETE` and two `COPY`s, with later writes, and once with the peers only paused. Each read was right or refused. No index, view, check, rewrite or copy could be made from the short table |
+| A compressed or copied segment, or a key in place, is torn or stale | 78,305 strict reads of 240,000 rows of text, all mirrored, beside 9,786 writes, restarts, an emptied worker and migrations |
+| The bounds of a ranking let an unlisted group pass unseen | 72,035 reads of three rankings against a model, while groups rose from beneath the reserve, with kills and pauses, and some with `churned` |
+| A read of the past mixes two moments | 13,723 reads at 25 moments, through a drain, staged `UPDATE`s, rewrites, restarts, an emptied worker and a split. Renames, enums, functions, windows, cursors and prepared statements were tried singly |
+| A sparse index lacks a row that a query needs | 13,655 statements against PostgreSQL, on twelve types, with changes of type, staged loads, cascades and views |
+| An order in mixed directions, or a gap of deleted keys, skips a row | 3,252 statements against PostgreSQL, with old snapshots among them |
+| A block that arrives whole can be told from another | 803 random scripts gave the replies of the build before. 3,180 increments, by such blocks and by holders of locks, each counted once through kills and pauses |
+| Copies of all folders migrate while their originals serve | On the same host and on another. DDL was refused until the originals had stopped, and on another host until `weir forget --moved` |
+
+The simulator passed nine fresh seeds under each of nine ways of keeping. The fuzzer played 84 histories and over 2,000 views. Its one difference was a `FULL JOIN` that PostgreSQL refuses and Weir runs.
+
+## Finding flaky tests before CI does
+
+Running each program again on the busy machine found three flaky tests in 126 runs. **Stalling the nodes found four more in 18 runs of one program:** a wrapper stopped one of the test's processes at a time, for 20 to 120 ms.
+
+| Test | Cause | Mended by |
+|---|---|---|
+| A walk of one key, in `reach.rs` | The rows scanned for a long head vary with the last flush | Comparing fuel, which does not |
+| A cold read of resident rows | The gauge of cells is sampled, and could be from before the reads | Waiting for two later samples |
+| A range of a large key | A hedge read the head twice | One worker |
+| A miss that counts votes | A probe of a slow replica read a page again, and no metric said so | Counting probes as hedges |
+| Two tests of an audience | An index comes into memory by the clock, and its cells then go | Exact counts in files, and bounds by default |
+| Ten thousand reads of a cold key | The product: a longer head that was installed late ended the version of the shorter, so an answer was outdated at birth | The longer head goes on with that version |
+
+Most first guesses were wrong. We blamed segments for the first, the fourth and the last, and each then failed with rows in files too. For the last we also blamed forwarding and learning. Printing every counter at the failure was quicker than any of those guesses.
