@@ -42,6 +42,25 @@ A restart of all voters with no node away took 1.5 s of listening and an epoch, 
 
 Each rule has a planted bug, and a scene in which a voter would go on without an acknowledged write (`trusting_a_receipt_wrongly`, in `tools/simulator/tests/planted.rs`).
 
+## On real processes
+
+Three voters and four workers ran under `faults check --rate 1`, which found no violation in any run. These are single runs at `60cab9a3`, on a machine with five times as many busy threads as cores.
+
+| Fault | Until | Seconds |
+|---|---|--:|
+| One voter away, and another killed and restarted | the next write | 0.2, 0.3, 0.4, 0.7 |
+| All voters killed and restarted, with a worker down | the next write | 0.4, 1.0, 1.9 |
+| All workers return at other ports | the next write; then DDL | 1.5; 1.2 more |
+| The voters and one worker down | a watch ends with `57P03`. None of 60 reads under a raised bound was refused | 1.9 |
+| The leader runs a tenth of the time | another leads | 1.8 |
+| The leader loses 30% of its packets | another leads | 3.4, 4.9, and once not within 30 |
+| The leader and a worker die together | a transaction on a table which that had locked 3 s before | 0.6 |
+
+The run with no handover dropped packets at the sender, as did the one of 4.9 s. It was not explained. The other voters were starved too, so perhaps none was three times as fast.
+Two more runs with losses saw another leader within 0.3 s, which is too soon to be the handover, and had not checked who led just before. They are left out.
+
+[Several races](bugs/new-good-receipt-was-not-taken.md) used to spoil a good receipt.
+
 ## `weir forget`
 
 After a reboot the log still waits for every worker. `weir force-recovery` ended that, but it also overrides every other check. `weir forget` takes one worker off the list and nothing else: a forgotten worker vouches for nothing, and if it was heard to be ahead, the voters still wait.
