@@ -95,3 +95,11 @@ Three guesses are untested: that segments take room from answers, that a read wh
 
 1. How much of a read's 700 µs is the price of one read to a packet? Both full runs had thousands of connections, four deep, and the load may have fewer, sixteen deep.
 2. Do the next changes to residency, fills, positions and heavy keys gain here what they gain on one machine? The old build and the new take turns on one loading.
+
+## The third full run
+
+**The questions,** which twelve workers leave open, since their heavy keys and mirrors are a third as large, and they have a third of the peers:
+
+1. Does `CREATE` now have the heavy keys ready, and how long does that take?
+2. Which rate do 200 cores serve, and what fails first above it?
+3. What do clients see of a backfill, a storm, a destroyed worker, a killed leader, and a restart of all nodes?
