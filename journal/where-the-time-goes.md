@@ -96,6 +96,30 @@ Three guesses are untested: that segments take room from answers, that a read wh
 1. How much of a read's 700 µs is the price of one read to a packet? Both full runs had thousands of connections, four deep, and the load may have fewer, sixteen deep.
 2. Do the next changes to residency, fills, positions and heavy keys gain here what they gain on one machine? The old build and the new take turns on one loading.
 
+It had 12M accounts on twelve workers of 5 cores and `--memory 13GiB`, and took 70 core-hours. The load had 800 to 1,600 connections, with `--depth 16 --together 8`. Each row is one run, and the builds had no link-time optimization.
+Loading took 248 s and the backfills 490, with the machines 31% and 45% idle. Three workers were packing the long NULL key whenever we looked, and the other nine waited for them. No answer was wrong or stale.
+
+| Build | It adds | Offered | Answered | Read p50; p99, ms | A worker's µs for a read | Private flows' cost, per second and worker |
+|---|---|--:|--:|--:|--:|--:|
+| `604fc398`, 3 and 9 minutes after the load | | 30,000 | 4,000; 24,000 | over 10,000 | | |
+| The same, after 14 minutes | | 70,000 | 70,000 | 38; 177 | 560 | 600 |
+| The same | | 130,000 | 100,000 | over 10,000 | 460 | 300,000 |
+| `4e8c279b` | Mirrors from homes' memory; small totals in one lookup | 70,000 | 70,000 | 26; 126 | 390 | 150 |
+| The same | | 130,000 | 130,000 | 57; 306 | 290 | 800 |
+| `d77cd3a3` | No replay for a read | 190,000 | 156,000 | over 10,000 | 240 | 9,000 to 180,000 |
+| The same, with 5 threads and not 4 | | 190,000 | 90,000 | over 10,000 | | |
+| `60cab9a3` | Keys in place; compressed segments | 190,000 | 145,000 | over 10,000 | 290 | 500,000 |
+| The same | | 150,000 | 150,000 | 33; 194 | 250 | 20 |
+
+The last two columns are of two workers. The bare round trip beside 70,000 reads a second was 3 to 7 ms, with a p99 of 14 to 33.
+
+- **Packing reads did not help by itself.** At the same rate for a worker, the old build still took 560 µs. Most of that did not grow with the rate: it was loading segments and computing first keys.
+- **For the first nine minutes, only heavy keys mattered.** The front page and three rankings were missing, the machines were 30% idle, and their readers stalled every connection. Those keys were getting idle time, like any other.
+- **After a restart of all nodes,** the newer builds served 70,000 and 100,000 a second again in about 70 s.
+- **The overload still fed itself,** by a second way. An operator that is left behind looks heavy keys up at its old position. That takes private flows, and 25,000 lookups a second were older than the segments' history, so they went to files.
+- **A thread for each core was worse,** though a compaction may have had a part in that. The tunnel needs a core.
+- Reads of all other kinds also cost about three times what they do on one machine. A session took 25 µs for a read, and a sixth of each cause was the kernel's interrupts.
+
 ## The third full run
 
 **The questions,** which twelve workers leave open, since their heavy keys and mirrors are a third as large, and they have a third of the peers:
