@@ -133,3 +133,8 @@ In the last run a worker had 660 MB of segments after a minute, and loading them
 
 - **A scan with no key reads files,** even where its segment is resident. The chunks served those too.
 - **Decoding a row takes 0.1 µs,** so ten rows cost five times their lookup.
+
+## When memory is full
+
+At full size loading still took 14 to 26% of a worker, six minutes after a start, with no change in what it held in all. Indexes with a few uses a second came and went by hundreds of megabytes.
+A home's segment needed only to pay within an hour, and rates that fade in 30 s pass each other by chance. Once the room is nearly full, a load must now gain its cost in a minute, beyond what it displaces. [The full run](where-the-time-goes.md#the-third-full-run) has what that gained.

@@ -26,7 +26,9 @@ const KNOWLEDGE_TIME: f32 = 900.0;
 const EAGERNESS: f32 = 8.0;
 /// A home's are in memory only once in the cluster, and a read of files may wait for the disk. They need only pay within an hour.
 const HOME_EAGERNESS: f32 = 100.0;
-/// But fewer uses than this say nothing of their rate.
+/// Once the room is nearly full, any segment must gain its cost in a minute, beyond what those that it displaces did.
+const FULL_EAGERNESS: f32 = 2.0;
+/// Fewer uses than this say nothing of a home's rate.
 const LEAST_HOME_USES: f32 = 10.0;
 /// It is dropped when its savings have faded to one part in so many of what it was loaded for, after two minutes of no use or more.
 const IDLE_SHARE: f32 = 100.0;
@@ -347,6 +349,12 @@ pub fn plan(all: &[Standing], room: Room) -> Plan {
         let Some(victims) = freed.position(|freed| freed >= needed) else {
             continue;
         };
+        // Where memory is full, the rates of seldom used segments pass each other by chance. So a change must soon pay for its load.
+        let lost: f32 = held.iter().rev().take(victims).map(|it| it.savings - it.upkeep).sum();
+        let is_full = victims > 0 || taken > room - room / SLACK_SHARE;
+        if is_full && (ranked.savings - ranked.upkeep - lost) * FULL_EAGERNESS < ranked.load_cost {
+            continue;
+        }
         (0..victims).for_each(|_| taken -= drop_worst(&mut held));
         let &Standing { index, shard, role, .. } = standing;
         let paid = (ranked.allowance() - LOAD_COST) / role.byte_cost();

@@ -396,6 +396,16 @@ fn what_saves_most_for_each_byte_is_held() {
 }
 
 #[test]
+fn where_memory_is_full_a_load_must_soon_pay_for_itself() {
+    const BYTES: usize = 10 << 20;
+    let loads = |uses, room| {
+        let absent = standing(2, Stage::Absent, (uses, Role::Home), BYTES);
+        plan(&[standing(1, Stage::Resident, (1, Role::Home), BYTES), absent], room).loads.len()
+    };
+    assert_eq!([loads(4, 9 * BYTES), loads(4, BYTES * 3 / 2), loads(80, BYTES * 3 / 2)], [1, 0, 1]);
+}
+
+#[test]
 fn one_shard_of_an_index_of_unknown_size_is_tried_and_only_as_far_as_its_uses_pay() {
     let shard = |shard| Standing {
         shard: ShardId(shard),
