@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, ensure};
 use weir_net::Address;
-use weir_plan::{Catalog, Index, RowOrder, filter_project};
+use weir_plan::{Catalog, Index, RowOrder, Sieve, filter_project};
 use weir_store::{Bucket, Engine};
 use weir_types::{IndexId, Row, RowCodec};
 
@@ -103,7 +103,14 @@ fn compare_indexes(catalog: &Catalog, entries: &Rows) -> Result<()> {
     for index in catalog.indexes().filter(|index| catalog.is_on_disk(index)) {
         let table = catalog.table(index.table).expect("it has a table");
         let expected = match catalog.projected(index) {
-            None => Vec::from_iter(rows_of(catalog.primary_key(table))),
+            None => {
+                // The evaluator says which rows a sparse index has, and not the sieve's own code.
+                let test = index.sieve().map(Sieve::test);
+                let passes = |row: &Row| {
+                    filter_project(test.as_ref(), None, row).is_ok_and(|it| it.is_some())
+                };
+                Vec::from_iter(rows_of(catalog.primary_key(table)).filter(passes))
+            }
             Some((source, join)) => {
                 let project = |row: Row| {
                     let root = &join.parts[0];
