@@ -9,6 +9,8 @@ likewise the rows that a replaced view had come to hide. A read of the past now 
 
 **The audit itself could hang** after its last read was judged. Its pool's processes had inherited a Python handler of SIGTERM, and one that was about to wait missed the signal.
 
+**It also raised one false alarm,** of promise 30 in seed 4106. A power loss ended the trial `released-lock` before that had sent its `ADD COLUMN`, and the trial then read the column and rightly got `42703`. It now reads the column only once it has been added, and demands the same rows as before.
+
 ## What held
 
 | Suspicion | Trial |

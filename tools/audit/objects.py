@@ -49,14 +49,15 @@ class Merger(Crowd):
     def released_lock(self) -> None:
         """A migration need not wait for a write that has been undone, and the block must then go by its constraint."""
         self.create("CREATE TABLE {t} (id int PRIMARY KEY); CREATE TABLE {u} (id int)", "INSERT INTO {t} VALUES (1)")
-        value = self.rng.choice([-2, 2])
+        value, added = self.rng.choice([-2, 2]), "7"  # A fault may end the block before the column is asked for.
         with self.trying(f"a write that is undone [a check] an insert of {value}", block=True, expected=["23514"] * (value < 0), blame=89) as event:
             for sql in (READ_COMMITTED, "INSERT INTO {u} VALUES (1)", "SAVEPOINT s", "INSERT INTO {t} VALUES (-1)", "ROLLBACK TO s"):
                 self.execute(self.spell(sql))
             self.peer().migrate(self.spell("ALTER TABLE {t} ADD CHECK (id > 0), ADD n int DEFAULT 7"))
+            added = "n"
             self.execute(self.spell(f"INSERT INTO {{t}} VALUES ({value})"))
             self.execute("COMMIT")
-        seen = self.look(self.spell("SELECT id, n, (SELECT count(*) FROM {u}) FROM {t} ORDER BY id"))
+        seen = self.look(self.spell(f"SELECT id, {added}, (SELECT count(*) FROM {{u}}) FROM {{t}} ORDER BY id"))
         self.account(89, [event], seen, [[1, 7, 0]], [[1, 7, 1], [2, 7, 1]])
 
 
