@@ -127,3 +127,43 @@ The last two columns are of two workers. The bare round trip beside 70,000 reads
 1. Does `CREATE` now have the heavy keys ready, and how long does that take?
 2. Which rate do 200 cores serve, and what fails first above it?
 3. What do clients see of a backfill, a storm, a destroyed worker, a killed leader, and a restart of all nodes?
+
+It had the machines of the second run, with `--memory 16GiB` and four of 7 cores for the load. Its builds had no link-time optimization or profile. We changed them twice, by restarting all nodes: `4f8cad58` loaded the data, then came `92b2d732`, and then `02ba45a6` with [the rule for full memory](segments.md#when-memory-is-full).
+Each figure is one run. Reads went eight to a packet and at most 16 deep, on 3,600 to 6,400 connections. An answer had 6.5 rows, and about 58% of reads missed. No answer that was checked was wrong or stale.
+
+| Phase | Took | Second run | The limit | Half; 90%; all workers done | Computing; kernel; network; disk; host; idle, % | Why the last were last |
+|---|--:|--:|--:|--:|---|---|
+| Loading the rows | 277 s | 431 s | 45 s | 229; 234; 274 s | 51; 8; 5; 1; 4; 31 | **More work:** the last moved 1.9 times the usual bytes |
+| Backfills for 315 views | about 675 s | about 830 s | 110 s | 591; 592; 593 s, for the scans | 27; 5; 7; 0; 6; 54 | **Waiting for others.** The replicas of the long NULL key are the likely ones, as on twelve workers |
+| `CREATE` prepares about 21,000 heavy keys | about 135 s | none in 100 s | 2 s | | 23; 5; 6; 0; 5; 61 | **Waiting.** We did not find for what |
+| `lanternpost warm` | 102 s, and 8 views still failed | | | | | Learned orders, and keys that fan out late |
+| From then until 200,000 a second were answered in time | 50 s | 10 minutes, for 120,000 | | | | Loading segments |
+
+| Build | Offered | Answered | Read p50; p99, ms | Write p99, ms | A worker's µs for a read | Computing; kernel; network; disk; host; idle, % |
+|---|--:|--:|--:|--:|--:|---|
+| `4f8cad58` | 200,000 | all but about 20 in 10 s | 24; 120 | 140 | 380 | |
+| `92b2d732` | 300,000 | all but about 20 in 10 s | 26; 125 | 140 | 270 | 37; 9; 19; 0; 7; 29 |
+| The same, with no pipelining, on 16,000 connections | 300,000 | all but 35 in 25 s | 23 to 467; 158 to 1,425 | 290 to 7,300 | 290 | One worker's host took two thirds of its time |
+| `92b2d732` | 500,000 | all but 152 in 30 s | 58; 450 | 490 | 200 | 49; 8; 18; 0; 4; 22 |
+| `92b2d732` | 700,000 | 700,000, on a standing queue of 7 s | | 3,000 to 9,000 | 135 | 53; 8; 15; 0; 6; 18 |
+| The last | 750,000 | 628,000, and all in the last 5 s | over 10,000 | 1,300 to 8,700 | 190 | |
+
+The bare round trip beside 500,000 was 3 ms, with a p99 of 11 to 18. The µs are of two workers, and the limit is still 50.
+
+**So the peak is about 700,000, where it was 200,000, and an overload no longer feeds itself.** Private flows stayed under 500 rows a second at every rate, where they had reached 160,000.
+Part of that gain is the load's: it sent a quarter of the packets. The row with no pipelining bounds that part from above only roughly, since we did not look for that load's peak.
+
+**What limits it now,** from two workers at the peak of the last build:
+
+| | Share | |
+|---|--:|---|
+| Upqueries, and reads of stores | 24% | A read still makes 0.4 remote requests and 0.3 lookups in files. 11 GB of segments do not hold all that is read |
+| Following | 15% | That is 25 µs of **each** worker for a write, or 1,000 in all. At 50,000 writes a second it alone would take 50 cores |
+| Fills, and resident rows | 20% | Flat |
+| Sessions, sockets and answers | 21% | Flat, and about three times what they take on one machine |
+| Messages and the runtime | 8% | The tunnel takes a further sixth of each machine |
+| Loading segments | under 1% | It was 14 to 26% before the rule for full memory. That raised no peak that we could see |
+
+- **The slowest machines set the peak.** At 700,000 most workers were 15 to 25% idle, while the hosts of five took 20 to 37% of theirs. A client's queue is shared by its connections, so those workers' clients hold up the rest. Forwarded reads leave a slow worker, but its own clients do not.
+- **Latency is ten times the bare round trip's, even at 200,000 with a third of the cores idle.** A pipeline's eight reads wait for the slowest, links wait for fuller packets, and a miss makes up to three trips. We did not split it.
+- **After a restart of all nodes,** 300,000 a second were answered from 40 s after the stop, and in time from 85 s. After the second restart, 80% of 500,000 took 145 s. Each worker then restored about 290 heavy keys and computed 650 again. We do not know why; a view was replaced in its first seconds.
