@@ -22,6 +22,8 @@ use crate::redis;
 
 /// A tag and a length.
 const HEADER: usize = 5;
+/// A connection does not keep the buffer that a larger reply has taken. There are thousands, and a reply may have a gigabyte.
+const LARGE_REPLY_BYTES: usize = 1 << 20;
 const ENCODES: &str = "a short message without NUL bytes can be encoded";
 
 /// A statement, which each connection prepares when it first needs it.
@@ -188,7 +190,11 @@ impl<T> Connection<T> {
                     }
                     answered(request, reply, self.silent_since);
                 }
-                self.input.advance(std::mem::take(&mut self.scanned));
+                let length = std::mem::take(&mut self.scanned);
+                self.input.advance(length);
+                if length > LARGE_REPLY_BYTES {
+                    self.input = BytesMut::from(&self.input[..]);
+                }
             }
             // A short read has emptied the socket; asking again would cost a system call.
             if read < buffer.len() {
