@@ -167,3 +167,19 @@ Part of that gain is the load's: it sent a quarter of the packets. The row with 
 - **The slowest machines set the peak.** At 700,000 most workers were 15 to 25% idle, while the hosts of five took 20 to 37% of theirs. A client's queue is shared by its connections, so those workers' clients hold up the rest. Forwarded reads leave a slow worker, but its own clients do not.
 - **Latency is ten times the bare round trip's, even at 200,000 with a third of the cores idle.** A pipeline's eight reads wait for the slowest, links wait for fuller packets, and a miss makes up to three trips. We did not split it.
 - **After a restart of all nodes,** 300,000 a second were answered from 40 s after the stop, and in time from 85 s. After the second restart, 80% of 500,000 took 145 s. Each worker then restored about 290 heavy keys and computed 650 again. We do not know why; a view was replaced in its first seconds.
+
+### The events
+
+**The first attempt failed.** At 490,000 reads a second, all four machines of the load ran out of their 28 GB after 280 s. Until then one worker's counters show the full rate, through the first two minutes of the backfill.
+The likely cause is `suggested_follow_backs` of the most followed account, which has no limit and about 33M rows. The last build could at last deliver that, and each connection kept the buffer that it had taken. The load now lets go of those, which has not been tried at this size.
+
+That lost the load's record of 280 s of its writes. We played the events again on the same data all the same, from its older record, and without that view. [Those are the figures in the manual](../docs/scale.md#the-full-run). So that run cannot show that answers were right:
+
+- Its checks called 4.7M of 181M answers wrong and 1.0M stale, from the first milliseconds on. The twelve that we saw had more votes than the load knew of, as they should have.
+- Afterwards we compared about 1,000 stories' counts with their rows, through four workers, with four of the stories that it had named among them. All were equal.
+- Some of its writes repeated earlier ones, and so changed nothing.
+
+The backfill took 418 s, having lost a worker on the way, so the cold view was never opened. All but one of the lost worker's shards were copied within 140 s, and the last was not done after 295 s. It may be that of the long NULL key.
+Read p99 was unchanged by the backfill and by the loss itself, and rose threefold while shards were copied and afterwards. `weir status` then said that reads of `profile_hits` kept failing. Neither has been diagnosed.
+
+The run took 245 core-hours, of which 75 went to loading.
